@@ -1,0 +1,40 @@
+// Package batch is the encoding of points between a router and a replica group. A router encodes a point
+// once, and the same bytes pass through the group's log to every replica.
+package batch
+
+import "github.com/veltra-grid/wattshed/internal/point"
+
+// Points is a decoded batch. Its slices are reused from one batch to the next.
+type Points struct {
+	Fields     int // values per point
+	Partitions []uint32
+	Times      []int64
+	Values     []point.Value // point i has Values[i*Fields : (i+1)*Fields]
+	IDs        []byte        // the meter ids, end to end
+	IDEnds     []uint32      // where each point's id ends in IDs
+}
+
+// Len returns the number of points.
+func (p *Points) Len() int { return len(p.Times) }
+
+// Meter returns the id of point i.
+func (p *Points) Meter(i int) []byte {
+	if i == 0 {
+		return p.IDs[:p.IDEnds[0]]
+	}
+	return p.IDs[p.IDEnds[i-1]:p.IDEnds[i]]
+}
+
+// Reset empties p for points of the given number of fields.
+func (p *Points) Reset(fields int) {
+	*p = Points{fields, p.Partitions[:0], p.Times[:0], p.Values[:0], p.IDs[:0], p.IDEnds[:0]}
+}
+
+// Add appends one point.
+func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.Value) {
+	p.Partitions = append(p.Partitions, partition)
+	p.Times = append(p.Times, time)
+	p.Values = append(p.Values, values...)
+	p.IDs = append(p.IDs, meter...)
+	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))
+}

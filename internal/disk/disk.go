@@ -1,0 +1,128 @@
+// Package disk is a node's view of its file system, narrow enough for a simulated disk to stand in for it.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// FS is a tree of files. Paths are relative to the node's folder and use slashes. Creating, renaming and
+// removing survive a crash only after SyncDir of the folder; a file's bytes only after its Sync. An open
+// file stays readable after it is removed.
+type FS interface {
+	// Create makes an empty file, in place of any file of that name.
+	Create(path string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(path string) (File, error)
+	Remove(path string) error
+	RemoveAll(path string) error
+	Rename(from, to string) error
+	// MakeDir creates a folder and its parents durably, if they are missing.
+	MakeDir(path string) error
+	// List returns the sorted names in a folder.
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+	// Space returns the bytes still free, and the size of the disk.
+	Space() (free, total int64, err error)
+}
+
+// File is an open file. ReadAt may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	Size() (int64, error)
+}
+
+// CorruptError reports stored bytes that fail their checksum, make no sense or are missing.
+type CorruptError struct {
+	Path   string
+	Offset int64
+	Reason string
+}
+
+func (e *CorruptError) Error() string {
+	return fmt.Sprintf("%s is damaged at byte %d: %s", e.Path, e.Offset, e.Reason)
+}
+
+// OS is the FS rooted at a real folder.
+type OS string
+
+func (o OS) abs(path string) string { return filepath.Join(string(o), path) }
+
+func (o OS) open(path string, flag int) (File, error) {
+	f, err := os.OpenFile(o.abs(path), os.O_RDWR|flag, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+// Create implements FS.
+func (o OS) Create(path string) (File, error) {
+	// Truncating would pull the bytes from under a reader of the old file.
+	if err := o.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return o.open(path, os.O_CREATE|os.O_EXCL)
+}
+
+// Open implements FS.
+func (o OS) Open(path string) (File, error) { return o.open(path, 0) }
+
+// Remove implements FS.
+func (o OS) Remove(path string) error { return os.Remove(o.abs(path)) }
+
+// RemoveAll implements FS.
+func (o OS) RemoveAll(path string) error { return os.RemoveAll(o.abs(path)) }
+
+// Rename implements FS.
+func (o OS) Rename(from, to string) error { return os.Rename(o.abs(from), o.abs(to)) }
+
+// MakeDir implements FS.
+func (o OS) MakeDir(path string) error {
+	err := os.MkdirAll(o.abs(path), 0o700)
+	for err == nil && path != "." {
+		path = filepath.Dir(path)
+		err = o.SyncDir(path)
+	}
+	return err
+}
+
+// List implements FS.
+func (o OS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(o.abs(dir))
+	names := make([]string, len(entries))
+	for i, entry := range entries {
+		names[i] = entry.Name()
+	}
+	return names, err
+}
+
+// SyncDir implements FS.
+func (o OS) SyncDir(dir string) error {
+	f, err := os.Open(o.abs(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// Space implements FS.
+func (o OS) Space() (free, total int64, err error) {
+	var stat syscall.Statfs_t
+	err = syscall.Statfs(string(o), &stat)
+	return int64(stat.Bavail) * stat.Bsize, int64(stat.Blocks) * stat.Bsize, err
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Sync() error { return syscall.Fdatasync(int(f.Fd())) }
+
+func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }

@@ -1,0 +1,109 @@
+package disk
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// A sealed file is immutable, and its name ends in a hash of its bytes. Two replicas that have a file of the
+// same name have the same file, so one can be copied, skipped, checked or mended by its name alone.
+
+const (
+	sealedBufferBytes = 256 << 10
+	// sealedSyncBytes bounds the unsynced bytes of a large file, which the log's syncs would queue behind.
+	sealedSyncBytes = 16 << 20
+	partialSuffix   = ".partial"
+)
+
+// SealedWriter writes a sealed file.
+type SealedWriter struct {
+	*bufio.Writer
+	fs   FS
+	stem string
+	sink *hashingSink
+}
+
+type hashingSink struct {
+	file         File
+	hash         *xxhash.Digest
+	size, synced int64
+}
+
+func (s *hashingSink) Write(p []byte) (int, error) {
+	n, err := s.file.WriteAt(p, s.size)
+	_, _ = s.hash.Write(p[:n])
+	s.size += int64(n)
+	if err == nil && s.size-s.synced >= sealedSyncBytes {
+		s.synced, err = s.size, s.file.Sync()
+	}
+	return n, err
+}
+
+// CreateSealed starts a file in dir whose name will begin with label. Until Seal it has a temporary name
+// made from the label, so writers that run at the same time need distinct labels.
+func CreateSealed(fsys FS, dir, label string) (*SealedWriter, error) {
+	stem := path.Join(dir, label)
+	file, err := fsys.Create(stem + partialSuffix)
+	if err != nil {
+		return nil, err
+	}
+	sink := &hashingSink{file: file, hash: xxhash.New()}
+	return &SealedWriter{bufio.NewWriterSize(sink, sealedBufferBytes), fsys, stem, sink}, nil
+}
+
+// Seal makes the file durable and returns its name within its folder. On failure it removes the file.
+func (w *SealedWriter) Seal() (name string, err error) {
+	if err = errors.Join(w.Flush(), w.sink.file.Sync()); err == nil {
+		name = sealedName(w.stem, w.sink.hash)
+		err = w.fs.Rename(w.stem+partialSuffix, name)
+	}
+	if err != nil {
+		w.Abandon()
+		return "", err
+	}
+	return path.Base(name), errors.Join(w.sink.file.Close(), w.fs.SyncDir(path.Dir(name)))
+}
+
+// Abandon removes the unfinished file.
+func (w *SealedWriter) Abandon() {
+	_ = w.sink.file.Close()
+	_ = w.fs.Remove(w.stem + partialSuffix)
+}
+
+func sealedName(stem string, hash *xxhash.Digest) string {
+	return fmt.Sprintf("%s.%016x", stem, hash.Sum64())
+}
+
+// OpenSealed opens a sealed file that should exist, so its absence is a CorruptError.
+func OpenSealed(fsys FS, file string) (File, error) {
+	f, err := fsys.Open(file)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, &CorruptError{Path: file, Reason: "the file is missing"}
+	}
+	return f, err
+}
+
+// ReadSealed copies a sealed file to w, and then returns a CorruptError if its bytes do not match its name.
+func ReadSealed(fsys FS, file string, w io.Writer) error {
+	f, err := OpenSealed(fsys, file)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	hash := xxhash.New()
+	whole := io.NewSectionReader(f, 0, 1<<62)
+	if _, err := io.CopyBuffer(io.MultiWriter(hash, w), whole, make([]byte, sealedBufferBytes)); err != nil {
+		return err
+	}
+	if sealedName(strings.TrimSuffix(file, path.Ext(file)), hash) != file {
+		return &CorruptError{Path: file, Reason: "its bytes do not match the hash in its name"}
+	}
+	return nil
+}

@@ -1,0 +1,34 @@
+package point
+
+// KeyRange is the meter ids from Start up to End. An empty End is the top of the key space.
+type KeyRange struct {
+	Start, End string
+}
+
+// PrefixRange returns the range of the ids that begin with prefix.
+func PrefixRange(prefix string) KeyRange {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return KeyRange{prefix, prefix[:i] + string([]byte{prefix[i] + 1})}
+		}
+	}
+	return KeyRange{Start: prefix}
+}
+
+// Contains reports whether the meter lies in r.
+func (r KeyRange) Contains(meter []byte) bool {
+	return string(meter) >= r.Start && (r.End == "" || string(meter) < r.End)
+}
+
+// Overlaps reports whether some id lies in both ranges.
+func (r KeyRange) Overlaps(other KeyRange) bool {
+	return (r.End == "" || other.Start < r.End) && (other.End == "" || r.Start < other.End)
+}
+
+// Selector chooses the points of a read: those stamped in [From, To) of the listed Meters or, if there are
+// none, of all the meters in Keys.
+type Selector struct {
+	Meters   []string // sorted and distinct
+	Keys     KeyRange
+	From, To int64
+}

@@ -1,0 +1,30 @@
+package point
+
+// Series is some of one meter's points, in rising order of time.
+type Series struct {
+	Meter     []byte
+	Partition uint32 // the partition that all these points were stored under
+	Times     []int64
+	Values    [][]Value // Values[field][i] belongs to Times[i]
+}
+
+// Summaries is some of one meter's cold buckets, in rising order of time.
+type Summaries struct {
+	Meter  []byte
+	Times  []int64 // where each bucket starts
+	Counts []int64 // how many points each bucket holds
+	Fields []FieldSummaries
+}
+
+// FieldSummaries holds one field's figures for each bucket. Where a count is 0, the others are Missing.
+type FieldSummaries struct {
+	Counts        []int64
+	Min, Max, Sum []Value
+}
+
+// Cursor yields pieces in order of meter, then time. One meter may come as several pieces, none empty.
+type Cursor[T any] interface {
+	// Next returns the next piece, or nil at the end. The piece is valid until the next call.
+	Next() (*T, error)
+	Close()
+}
