@@ -1,0 +1,20 @@
+// Package auth decides who may talk to a Wattshed process: certificates between nodes, tokens for
+// clients, and the rules that keep web pages away from a cluster that has neither.
+package auth
+
+// A Scope is what a token allows, or what a route needs.
+type Scope string
+
+// Admin allows everything. Read and Write do not allow each other, so a collector's token cannot
+// read the fleet's data. Public marks the routes that need no token.
+const (
+	Public Scope = "public"
+	Read   Scope = "read"
+	Write  Scope = "write"
+	Admin  Scope = "admin"
+)
+
+// Allows reports whether a token of this scope may use a route that needs the other.
+func (s Scope) Allows(needed Scope) bool {
+	return needed == Public || s == Admin || s == needed
+}

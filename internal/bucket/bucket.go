@@ -1,0 +1,26 @@
+// Package bucket is the object storage that holds the cold tier.
+package bucket
+
+import (
+	"errors"
+	"io"
+)
+
+// ErrNotFound means that the bucket answered, and has no such object.
+var ErrNotFound = errors.New("no such object")
+
+// A Bucket holds named, immutable objects. Its methods are safe for concurrent use, and each gives
+// up after a bounded time. Names are paths of non-empty segments, and no name is a directory of another.
+type Bucket interface {
+	// Put stores size bytes from data, all or nothing, and returns once they are durable. After an
+	// error the object may still appear, even later. Data that is not an io.ReaderAt and an io.Seeker
+	// is held in memory whole.
+	Put(name string, data io.Reader, size int64) error
+	// ReadAt fills p from the offset. An object that ends too soon gives io.ErrUnexpectedEOF.
+	ReadAt(name string, p []byte, off int64) error
+	// Delete removes an object. Removing one that does not exist succeeds.
+	Delete(name string) error
+	// List visits the objects whose names start with prefix, in byte order, and stops at the first
+	// error. The visitor may use the bucket.
+	List(prefix string, visit func(name string, size int64) error) error
+}

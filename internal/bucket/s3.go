@@ -1,0 +1,178 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	maxAttempts     = 4
+	idleConnections = 64
+	connectTimeout  = 3 * time.Second
+	// A call, with its retries, gets callTimeout and the time that its bytes take at slowestRate.
+	callTimeout = 20 * time.Second
+	slowestRate = 1 << 20 // bytes a second
+)
+
+// S3 is a bucket of a cold-store or of any service that speaks Amazon's S3 protocol.
+type S3 struct {
+	core   *minio.Core
+	bucket string
+}
+
+// OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET without contacting it. HTTPS trusts
+// roots, or the system's authorities if that is nil. Credentials come from AWS_ACCESS_KEY_ID,
+// AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN and from nowhere else, and the region from AWS_REGION.
+func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") || u.RawQuery != "" {
+		return nil, errors.New("the cold URL should look like http://HOST:PORT/BUCKET or https://HOST/BUCKET")
+	}
+	if u.User != nil {
+		return nil, errors.New("the cold URL must hold no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	name := strings.Trim(u.Path, "/")
+	if err := s3utils.CheckValidBucketNameStrict(name); err != nil {
+		return nil, fmt.Errorf("the cold URL should end in a bucket's name, as in http://HOST:PORT/wattshed: %w", err)
+	}
+	core, err := minio.NewCore(u.Host, &minio.Options{
+		Creds:      credentials.NewEnvAWS(),
+		Secure:     u.Scheme == "https",
+		Region:     cmp.Or(os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*u), "us-east-1"),
+		MaxRetries: maxAttempts,
+		Transport:  newTransport(roots),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cold URL %s: %w", address, err)
+	}
+	return &S3{core: core, bucket: name}, nil
+}
+
+func newTransport(roots *x509.CertPool) *http.Transport {
+	return &http.Transport{
+		Proxy:                 http.ProxyFromEnvironment,
+		DialContext:           (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:       &tls.Config{RootCAs: roots},
+		TLSHandshakeTimeout:   connectTimeout,
+		ResponseHeaderTimeout: time.Minute,
+		IdleConnTimeout:       time.Minute,
+		MaxIdleConnsPerHost:   idleConnections,
+		DisableCompression:    true,
+	}
+}
+
+func callContext(size int64) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), callTimeout+time.Duration(size/slowestRate)*time.Second)
+}
+
+// Create makes the bucket if it is missing. It asks first, since credentials that may use a bucket
+// often may not create one.
+func (s *S3) Create() error {
+	ctx, cancel := callContext(0)
+	defer cancel()
+	exists, err := s.core.BucketExists(ctx, s.bucket)
+	if err == nil && !exists {
+		err = s.core.MakeBucket(ctx, s.bucket, minio.MakeBucketOptions{})
+	}
+	if minio.ToErrorResponse(err).Code == minio.BucketAlreadyOwnedByYou {
+		return nil
+	}
+	return s.describe("create", "", err)
+}
+
+// Put sends the object in one request, with an MD5 that the service checks before it keeps anything.
+func (s *S3) Put(name string, data io.Reader, size int64) error {
+	ctx, cancel := callContext(size)
+	defer cancel()
+	_, err := s.core.Client.PutObject(ctx, s.bucket, name, data, size, minio.PutObjectOptions{
+		SendContentMd5:       true,
+		DisableContentSha256: true,
+		DisableMultipart:     true,
+	})
+	return s.describe("put", name, err)
+}
+
+// ReadAt makes one range request.
+func (s *S3) ReadAt(name string, p []byte, off int64) error {
+	if len(p) == 0 {
+		return nil
+	}
+	return s.describe("read", name, s.readRange(name, p, off))
+}
+
+func (s *S3) readRange(name string, p []byte, off int64) error {
+	ctx, cancel := callContext(int64(len(p)))
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
+		return err
+	}
+	body, _, header, err := s.core.GetObject(ctx, s.bucket, name, options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if off > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
+		return errors.New("the service ignored the range that was asked for")
+	}
+	if _, err = io.ReadFull(body, p); errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}
+
+// Delete removes an object.
+func (s *S3) Delete(name string) error {
+	ctx, cancel := callContext(0)
+	defer cancel()
+	return s.describe("delete", name, s.core.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{}))
+}
+
+// List reads the listing a page at a time. Its timeout covers each wait for the service, and not
+// the time that the visitor takes.
+func (s *S3) List(prefix string, visit func(name string, size int64) error) error {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	stalled := time.AfterFunc(callTimeout, cancel)
+	defer stalled.Stop()
+	for object := range s.core.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		stalled.Stop()
+		if object.Err != nil {
+			return s.describe("list", prefix, object.Err)
+		}
+		if err := visit(object.Key, object.Size); err != nil {
+			return err
+		}
+		stalled.Reset(callTimeout)
+	}
+	// The library ends a cancelled listing without an error.
+	return s.describe("list", prefix, ctx.Err())
+}
+
+func (s *S3) describe(action, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = ErrNotFound
+	}
+	return fmt.Errorf("%s %s/%s/%s: %w", action, s.core.EndpointURL(), s.bucket, name, err)
+}
