@@ -1,0 +1,199 @@
+// Package client writes to, reads from and administers a Wattshed cluster
+// through its HTTP interface. A Client is safe for concurrent use.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Defaults for the zero values of Config.
+const (
+	DefaultRetryFor = 30 * time.Second
+	DefaultMeterTag = "meter"
+)
+
+const (
+	dialTimeout        = 3 * time.Second
+	maxIdleConnections = 8192
+	// maxErrorBytes leaves room for a refusal that lists every line of the largest request.
+	maxErrorBytes = 32 << 20
+)
+
+// Config says how to reach a cluster. Only URLs is required.
+type Config struct {
+	// URLs are the routers, such as http://127.0.0.1:8086. Requests take turns among them.
+	URLs []string
+	// Token is sent with every request.
+	Token string
+	// TLS replaces the system's settings for https URLs.
+	TLS *tls.Config
+	// Gzip compresses the bodies of writes.
+	Gzip bool
+	// RetryFor is how long after its start a call may begin another attempt.
+	// A negative value allows a single attempt.
+	RetryFor time.Duration
+	// MeterTag is the cluster's --meter-tag.
+	MeterTag string
+}
+
+// Client talks to the routers of one cluster.
+type Client struct {
+	config  Config
+	http    *http.Client
+	routers *routers
+}
+
+// New checks the configuration. It makes no request.
+func New(config Config) (*Client, error) {
+	if len(config.URLs) == 0 {
+		return nil, errors.New("no router URL given")
+	}
+	bases := make([]string, len(config.URLs))
+	for i, raw := range config.URLs {
+		u, err := url.Parse(raw)
+		if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" {
+			return nil, fmt.Errorf("%q is not a router URL; write it like http://127.0.0.1:8086", raw)
+		}
+		bases[i] = strings.TrimRight(raw, "/")
+	}
+	config.RetryFor = cmp.Or(config.RetryFor, DefaultRetryFor)
+	config.MeterTag = cmp.Or(config.MeterTag, DefaultMeterTag)
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     config.TLS,
+		TLSHandshakeTimeout: 2 * dialTimeout,
+		MaxIdleConnsPerHost: maxIdleConnections,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
+	return &Client{config: config, http: &http.Client{Transport: transport}, routers: newRouters(bases)}, nil
+}
+
+// Node returns a client for the single process at an address that Status
+// lists. It shares this client's credentials, URL scheme and connections.
+func (c *Client) Node(address string) *Client {
+	scheme, _, _ := strings.Cut(c.routers.bases[0], "://")
+	return &Client{config: c.config, http: c.http, routers: newRouters([]string{scheme + "://" + address})}
+}
+
+// Close releases idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Error is an answer with a status other than 2xx.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+
+	accepted int
+	refused  []Refusal
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s (HTTP %d)", cmp.Or(e.Message, http.StatusText(e.Status)), e.Status)
+}
+
+func readError(resp *http.Response) *Error {
+	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
+	var answer struct {
+		Error
+		Accepted int       `json:"accepted"`
+		Refused  []Refusal `json:"refused"`
+	}
+	if json.Unmarshal(body, &answer) != nil {
+		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body))}
+	}
+	answer.Status, answer.accepted, answer.refused = resp.StatusCode, answer.Accepted, answer.Refused
+	return &answer.Error
+}
+
+type request struct {
+	method, path string
+	contentType  string
+	gzipped      bool
+	body         []byte
+}
+
+// send makes one attempt at the next router. Any status but 2xx is an *Error.
+func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
+	router := c.routers.pick()
+	req, err := http.NewRequestWithContext(ctx, r.method, c.routers.bases[router]+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	if r.contentType != "" {
+		req.Header.Set("Content-Type", r.contentType)
+	}
+	if r.gzipped {
+		req.Header.Set("Content-Encoding", "gzip")
+	}
+	if c.config.Token != "" {
+		req.Header.Set("Authorization", "Token "+c.config.Token)
+	}
+	resp, err := c.http.Do(req)
+	if err != nil {
+		c.routers.avoid(router)
+		return nil, err
+	}
+	if resp.StatusCode/100 != 2 {
+		defer resp.Body.Close()
+		return nil, readError(resp)
+	}
+	return resp, nil
+}
+
+// open retries a request until its answer begins.
+func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
+	pause := newBackoff(c.config.RetryFor)
+	for {
+		resp, err := c.send(ctx, r)
+		if err == nil {
+			return resp.Body, nil
+		}
+		if !retryable(err) || !pause.wait(ctx) {
+			return nil, err
+		}
+	}
+}
+
+// Get returns the body of any endpoint, such as "/metrics". The caller closes it.
+func (c *Client) Get(ctx context.Context, path string) (io.ReadCloser, error) {
+	return c.open(ctx, request{method: http.MethodGet, path: path})
+}
+
+// Call sends in as JSON to any endpoint that is harmless to repeat, and decodes
+// the answer into out. Either may be nil.
+func (c *Client) Call(ctx context.Context, method, path string, in, out any) error {
+	r := request{method: method, path: path}
+	if in != nil {
+		body, err := json.Marshal(in)
+		if err != nil {
+			return err
+		}
+		r.body, r.contentType = body, "application/json"
+	}
+	body, err := c.open(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if out == nil {
+		return nil
+	}
+	if err := json.NewDecoder(body).Decode(out); err != nil {
+		return fmt.Errorf("reading the answer of %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// PartitionID names a partition for good.
+type PartitionID uint64
+
+// Scheme is one version of the layout: at Effective, some partitions end and others begin.
+type Scheme struct {
+	Version   uint64        `json:"version"`
+	Effective time.Time     `json:"effective"`
+	Begins    []PartitionID `json:"begins,omitempty"`
+	Ends      []PartitionID `json:"ends,omitempty"`
+}
+
+// Timeline is one router's copy of the schemes. It is final below Horizon.
+type Timeline struct {
+	Horizon time.Time `json:"horizon"`
+	Schemes []Scheme  `json:"schemes"`
+}
+
+// Partition holds the meters in [Start, End) over the time [From, Until).
+type Partition struct {
+	ID    PartitionID `json:"id"`
+	Start string      `json:"start"`
+	// End is empty at the top of the key space.
+	End  string    `json:"end"`
+	From time.Time `json:"from"`
+	// Until is nil while the partition is open.
+	Until    *time.Time `json:"until"`
+	Replicas []string   `json:"replicas"`
+	Leader   string     `json:"leader"`
+}
+
+// Holds reports whether a point of this meter and time belongs to the partition.
+func (p *Partition) Holds(meter string, t time.Time) bool {
+	return meter >= p.Start && (p.End == "" || meter < p.End) &&
+		!t.Before(p.From) && (p.Until == nil || t.Before(*p.Until))
+}
+
+// Change is one split, merge or move. Set exactly one of Split, Merge and Move.
+type Change struct {
+	Split PartitionID `json:"split,omitempty"`
+	// At lists the ids at which to split. Without any, a split halves the load.
+	At    []string      `json:"at,omitempty"`
+	Merge []PartitionID `json:"merge,omitempty"`
+	Move  PartitionID   `json:"move,omitempty"`
+	// To names a store to move to. Without one, less loaded stores are chosen.
+	To string `json:"to,omitempty"`
+}
+
+// Status is the health of a cluster.
+type Status struct {
+	// Settled means that every partition has all its replicas, caught up.
+	Settled bool         `json:"settled"`
+	Nodes   []NodeStatus `json:"nodes"`
+}
+
+// NodeStatus is the health of one node.
+type NodeStatus struct {
+	Name  string   `json:"name"`
+	Roles []string `json:"roles"`
+	HTTP  string   `json:"http"`
+	// State is up, down, catching_up, retiring or retired.
+	State         string `json:"state"`
+	ControlLeader bool   `json:"control_leader"`
+	PointsApplied uint64 `json:"points_applied"`
+}
+
+// Schemes lists the schemes of [from, to). A zero time leaves that side open.
+func (c *Client) Schemes(ctx context.Context, from, to time.Time) (Timeline, error) {
+	var timeline Timeline
+	err := c.Call(ctx, http.MethodGet, withRange("/v1/schemes", from, to), nil, &timeline)
+	return timeline, err
+}
+
+// Partitions lists the partitions that overlap [from, to). A zero time leaves that side open.
+func (c *Client) Partitions(ctx context.Context, from, to time.Time) ([]Partition, error) {
+	var answer struct{ Partitions []Partition }
+	err := c.Call(ctx, http.MethodGet, withRange("/v1/partitions", from, to), nil, &answer)
+	return answer.Partitions, err
+}
+
+// Change makes one scheme of all the changes, or none, and returns its Version
+// and Effective. The same requestID again gives the same answer; an empty one
+// is drawn at random.
+func (c *Client) Change(ctx context.Context, requestID string, changes ...Change) (Scheme, error) {
+	if requestID == "" {
+		requestID = rand.Text()
+	}
+	var scheme Scheme
+	err := c.Call(ctx, http.MethodPost, "/v1/schemes", map[string]any{"request_id": requestID, "changes": changes}, &scheme)
+	return scheme, err
+}
+
+// Status returns the health of the cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	var status Status
+	err := c.Call(ctx, http.MethodGet, "/v1/status", nil, &status)
+	return status, err
+}
+
+// Retire starts moving a node's replicas away. Status shows when it is retired.
+func (c *Client) Retire(ctx context.Context, node string) error {
+	return c.Call(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/retire", nil, nil)
+}
+
+func withRange(path string, from, to time.Time) string {
+	values := url.Values{}
+	for name, bound := range map[string]time.Time{"from": from, "to": to} {
+		if !bound.IsZero() {
+			values.Set(name, bound.UTC().Format(time.RFC3339Nano))
+		}
+	}
+	return path + "?" + values.Encode()
+}

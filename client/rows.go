@@ -1,0 +1,208 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+// ErrIncomplete means that an answer ended before the server vouched for it.
+// The rows that came are right, but others are missing.
+var ErrIncomplete = errors.New("the answer is incomplete")
+
+const (
+	// maxRowBytes is far above the size of a row with a 128-byte id and 16 summaries.
+	maxRowBytes = 16 << 10
+	windowBytes = 8 * maxRowBytes
+)
+
+var windows = sync.Pool{New: func() any { return new([windowBytes]byte) }}
+
+// Rows streams an answer. Call Next until it returns false, then check Err.
+type Rows struct {
+	body    io.ReadCloser
+	window  *[windowBytes]byte
+	readErr error
+	scan    scanner
+	started bool
+	names   []string
+	row     Row
+	extent  Extent
+	err     error
+}
+
+// Extent is what a complete answer says about itself.
+type Extent struct {
+	// From and To are the range for which the answer is exact. Over cold data
+	// it is wider than the one asked for.
+	From, To time.Time
+	// RetainedFrom is set if the range reaches past the cold retention.
+	RetainedFrom time.Time
+}
+
+func newRows(body io.ReadCloser) *Rows {
+	return &Rows{body: body, window: windows.Get().(*[windowBytes]byte)}
+}
+
+// Next moves to the next row. It closes the answer when there is none.
+func (r *Rows) Next() bool {
+	if r.window == nil {
+		return false
+	}
+	r.fill()
+	if !r.started {
+		r.scan.expect('{')
+		if string(r.scan.key()) != "rows" {
+			r.scan.broken = true
+		}
+		r.scan.expect('[')
+	}
+	if r.scan.take(']') {
+		r.finish(r.parseEnd())
+		return false
+	}
+	if r.started {
+		r.scan.expect(',')
+	}
+	r.started = true
+	if r.parseRow(); r.scan.broken {
+		r.finish(fmt.Errorf("%w: it breaks off in a row%s", ErrIncomplete, r.cause()))
+		return false
+	}
+	return true
+}
+
+// Row returns the current row. Next overwrites it and its Fields.
+func (r *Rows) Row() *Row { return &r.row }
+
+// Err is nil after the last row only if the answer was complete.
+func (r *Rows) Err() error { return r.err }
+
+// Extent is known once Next has returned false and Err is nil.
+func (r *Rows) Extent() Extent { return r.extent }
+
+// Close abandons the answer. It does nothing after the last row.
+func (r *Rows) Close() {
+	if r.window != nil {
+		r.finish(fmt.Errorf("%w: it was closed early", ErrIncomplete))
+	}
+}
+
+func (r *Rows) finish(err error) {
+	_ = r.body.Close()
+	windows.Put(r.window)
+	r.window, r.scan.rest, r.err = nil, nil, err
+}
+
+func (r *Rows) cause() string {
+	if r.readErr == nil || errors.Is(r.readErr, io.EOF) {
+		return ""
+	}
+	return ": " + r.readErr.Error()
+}
+
+// fill makes sure that the scanner holds a whole row, or all that is left.
+func (r *Rows) fill() {
+	if len(r.scan.rest) >= maxRowBytes || r.readErr != nil {
+		return
+	}
+	held := copy(r.window[:], r.scan.rest)
+	for held < maxRowBytes && r.readErr == nil {
+		var n int
+		n, r.readErr = r.body.Read(r.window[held:])
+		held += n
+	}
+	r.scan.rest = r.window[:held]
+}
+
+func (r *Rows) parseEnd() error {
+	var end struct {
+		From, To     *int64
+		RetainedFrom *int64 `json:"retained_from"`
+		Complete     bool
+		Error        string
+	}
+	rest := io.MultiReader(bytes.NewReader([]byte(`{"rows":[]`)), bytes.NewReader(r.scan.rest), r.body)
+	if err := json.NewDecoder(io.LimitReader(rest, windowBytes)).Decode(&end); err != nil || r.scan.broken {
+		return fmt.Errorf("%w: it breaks off after its rows%s", ErrIncomplete, r.cause())
+	}
+	if !end.Complete {
+		return fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
+	}
+	r.extent = Extent{From: optionalTime(end.From), To: optionalTime(end.To), RetainedFrom: optionalTime(end.RetainedFrom)}
+	return nil
+}
+
+func optionalTime(nanoseconds *int64) time.Time {
+	if nanoseconds == nil {
+		return time.Time{}
+	}
+	return time.Unix(0, *nanoseconds)
+}
+
+func (r *Rows) parseRow() {
+	s, row := &r.scan, &r.row
+	previousMeter := row.Meter
+	*row = Row{Count: 1, Fields: row.Fields[:0]}
+	for s.expect('{'); !s.broken; {
+		switch key := s.key(); string(key) {
+		case "meter":
+			if id := s.text(); string(id) == previousMeter {
+				row.Meter = previousMeter
+			} else {
+				row.Meter = string(id)
+			}
+		case "time":
+			row.Time = time.Unix(0, s.integer())
+		case "end":
+			row.End = time.Unix(0, s.integer())
+		case "count":
+			row.Count = s.integer()
+		default:
+			row.Fields = append(row.Fields, parseField(s, r.intern(key)))
+		}
+		if !s.take(',') {
+			break
+		}
+	}
+	s.expect('}')
+}
+
+func parseField(s *scanner, name string) Field {
+	if !s.take('{') {
+		value := s.float()
+		return Field{Name: name, Count: 1, Min: value, Max: value, Sum: value}
+	}
+	field := Field{Name: name}
+	for more := true; more && !s.broken; more = s.take(',') {
+		switch string(s.key()) {
+		case "count":
+			field.Count = s.integer()
+		case "min":
+			field.Min = s.float()
+		case "max":
+			field.Max = s.float()
+		case "sum":
+			field.Sum = s.float()
+		default:
+			s.number()
+		}
+	}
+	s.expect('}')
+	return field
+}
+
+// intern returns a field's name without allocating it for each row.
+func (r *Rows) intern(name []byte) string {
+	for _, known := range r.names {
+		if known == string(name) {
+			return known
+		}
+	}
+	r.names = append(r.names, string(name))
+	return r.names[len(r.names)-1]
+}

@@ -1,0 +1,250 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+)
+
+// attemptTimeout is well above the 4 s within which a running router answers a write.
+const attemptTimeout = 10 * time.Second
+
+// Reason says why a point was refused.
+type Reason string
+
+// The first three reasons are retryable and the rest are final.
+const (
+	SchemeUnsure Reason = "scheme_unsure"
+	Unavailable  Reason = "unavailable"
+	Overloaded   Reason = "overloaded"
+	Invalid      Reason = "invalid"
+	Conflict     Reason = "conflict"
+	TooOld       Reason = "too_old"
+	Future       Reason = "future"
+)
+
+// Precision is the unit of the timestamps in line protocol.
+type Precision string
+
+// The precisions that a router accepts.
+const (
+	Nanoseconds  Precision = "ns"
+	Microseconds Precision = "us"
+	Milliseconds Precision = "ms"
+	Seconds      Precision = "s"
+)
+
+// Refusal is a set of points that were not acknowledged, for one reason.
+type Refusal struct {
+	Reason    Reason `json:"reason"`
+	Retryable bool   `json:"retryable"`
+	// Lines counts the lines of the body, or the points, from 1.
+	Lines  []int  `json:"lines"`
+	Detail string `json:"detail"`
+}
+
+// Result is the outcome of every point of a write. A point that Refused does
+// not list is durable.
+type Result struct {
+	// Accepted counts the durable points, repeats included.
+	Accepted int
+	Refused  []Refusal
+	// Retried counts, by reason, how often a point was sent again.
+	Retried map[Reason]int
+}
+
+// Write stores points in one request, and retries as WriteLines does.
+func (c *Client) Write(ctx context.Context, points []Point) (Result, error) {
+	var body []byte
+	var unspellable []Refusal
+	for i, p := range points {
+		var err error
+		if body, err = appendLine(body, c.config.MeterTag, p); err != nil {
+			unspellable = append(unspellable, Refusal{Reason: Invalid, Lines: []int{i + 1}, Detail: err.Error()})
+			body = append(body, '\n')
+		}
+	}
+	result, err := c.WriteLines(ctx, body, Nanoseconds)
+	result.Refused = append(result.Refused, unspellable...)
+	return result, err
+}
+
+// WriteLines stores a body of line protocol. It sends the lines that need a
+// retry to the next router, until each has a final outcome or RetryFor has
+// passed. A final refusal is reported in the Result and is no error. An error
+// means that some lines have no final outcome; the Result then lists them as
+// retryable, and they may or may not be stored.
+//
+// After an error or a retry an abandoned request may still be reading body, so
+// reuse its memory only if the error is nil and Retried is empty.
+func (c *Client) WriteLines(ctx context.Context, body []byte, precision Precision) (Result, error) {
+	var result Result
+	pending := pendingLines{body: body}
+	pause := newBackoff(c.config.RetryFor)
+	for {
+		err := c.post(ctx, pending.body, precision)
+		if err == nil {
+			result.Accepted += countPoints(pending.body)
+			return result, nil
+		}
+		retry := pending.settle(err, &result)
+		if len(retry) == 0 {
+			return result, nil
+		}
+		if !retryable(err) || !pause.wait(ctx) {
+			result.Refused = append(result.Refused, retry...)
+			return result, err
+		}
+		if result.Retried == nil {
+			result.Retried = map[Reason]int{}
+		}
+		for _, refusal := range retry {
+			result.Retried[refusal.Reason] += len(refusal.Lines)
+		}
+		pending.keep(retry)
+	}
+}
+
+var gzipWriters = sync.Pool{New: func() any {
+	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed)
+	return w
+}}
+
+func compress(body []byte) []byte {
+	out := bytes.NewBuffer(make([]byte, 0, len(body)/4))
+	w := gzipWriters.Get().(*gzip.Writer)
+	defer gzipWriters.Put(w)
+	w.Reset(out)
+	// Writes to a bytes.Buffer cannot fail.
+	_, _ = w.Write(body)
+	_ = w.Close()
+	return out.Bytes()
+}
+
+func (c *Client) post(ctx context.Context, body []byte, precision Precision) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if c.config.Gzip {
+		body = compress(body)
+	}
+	resp, err := c.send(ctx, request{
+		method: http.MethodPost, path: "/api/v2/write?precision=" + string(precision),
+		contentType: "text/plain; charset=utf-8", gzipped: c.config.Gzip, body: body,
+	})
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusNoContent {
+		return &Error{Status: resp.StatusCode, Message: "the answer is not a router's acknowledgment; check the URL"}
+	}
+	return nil
+}
+
+// pendingLines are the lines of a write that have no final outcome yet.
+type pendingLines struct {
+	body []byte
+	// numbers maps each line of body to its line in the caller's. It is nil while they are the same.
+	numbers []int
+}
+
+func (p *pendingLines) original(line int) int {
+	if p.numbers == nil {
+		return line
+	}
+	return p.numbers[line-1]
+}
+
+// settle records in result what a failed attempt decided, and returns the rest.
+func (p *pendingLines) settle(err error, result *Result) (retry []Refusal) {
+	refused := []Refusal{{Reason: Unavailable, Retryable: true, Detail: err.Error()}}
+	if answer, ok := errors.AsType[*Error](err); ok && p.explainedBy(answer) {
+		refused = answer.refused
+		result.Accepted += answer.accepted
+	}
+	for _, refusal := range refused {
+		if len(refusal.Lines) == 0 {
+			refusal.Lines = pointLines(p.body)
+		}
+		for i, line := range refusal.Lines {
+			refusal.Lines[i] = p.original(line)
+		}
+		if refusal.Retryable {
+			retry = append(retry, refusal)
+		} else {
+			result.Refused = append(result.Refused, refusal)
+		}
+	}
+	return retry
+}
+
+// explainedBy reports whether an answer gives an outcome for each line. One
+// from a proxy, or one that names lines that were never sent, does not.
+func (p *pendingLines) explainedBy(answer *Error) bool {
+	if answer.Status != http.StatusUnprocessableEntity && answer.Status != http.StatusServiceUnavailable {
+		return false
+	}
+	lines := bytes.Count(bytes.TrimSuffix(p.body, []byte{'\n'}), []byte{'\n'}) + 1
+	return len(answer.refused) > 0 && !slices.ContainsFunc(answer.refused, func(r Refusal) bool {
+		return len(r.Lines) > 0 && (slices.Min(r.Lines) < 1 || slices.Max(r.Lines) > lines)
+	})
+}
+
+// keep drops all lines but the refused ones, and preserves their order.
+func (p *pendingLines) keep(retry []Refusal) {
+	var wanted []int
+	for _, refusal := range retry {
+		wanted = append(wanted, refusal.Lines...)
+	}
+	slices.Sort(wanted)
+	wanted = slices.Compact(wanted)
+	kept := pendingLines{numbers: wanted}
+	number := 0
+	for line := range bytes.Lines(p.body) {
+		number++
+		if len(wanted) > 0 && p.original(number) == wanted[0] {
+			kept.body, wanted = append(kept.body, line...), wanted[1:]
+		}
+	}
+	*p = kept
+}
+
+// isPoint reports whether a line is neither blank nor a comment.
+func isPoint(line []byte) bool {
+	for _, c := range line {
+		if c != ' ' && c != '\t' && c != '\r' && c != '\n' {
+			return c != '#'
+		}
+	}
+	return false
+}
+
+func countPoints(body []byte) (n int) {
+	for line := range bytes.Lines(body) {
+		if isPoint(line) {
+			n++
+		}
+	}
+	return n
+}
+
+func pointLines(body []byte) (numbers []int) {
+	number := 0
+	for line := range bytes.Lines(body) {
+		if number++; isPoint(line) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+func (r Refusal) String() string {
+	return fmt.Sprintf("%d points %s: %s", len(r.Lines), r.Reason, r.Detail)
+}
