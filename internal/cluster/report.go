@@ -1,0 +1,54 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+// Report is what each node tells the control leader, about once a second. Control keeps it only in memory.
+type Report struct {
+	Identity
+	Position Position
+	Clock    int64 // its wall clock
+	Usage    Usage
+	Ready    bool // it can do the job of each of its roles
+	// Pledged is the highest bound that the node had pledged when it came to hold Position.
+	Pledged       int64
+	PointsApplied int64
+	Replicas      []ReplicaReport
+}
+
+// Usage is how much of its machine a node takes.
+type Usage struct {
+	CPU                      float64 // the share of its cores that it used since the last report
+	MemoryBytes, MemoryLimit int64
+	DiskFree, DiskTotal      int64
+}
+
+// ReplicaReport describes one replica on the reporting node.
+type ReplicaReport struct {
+	Group    timeline.GroupID
+	Replica  uint64
+	CaughtUp bool // it votes, knows its leader, and has applied nearly all that is committed
+	Meters   int64
+	HotBytes int64
+	// The rest is set by the group's leader alone, once it has committed an entry in its term.
+	Leads bool
+	Term  uint64   `json:",omitempty"`
+	Conf  []uint64 `json:",omitempty"` // voters and learners
+	// ConfRevision is the revision of the group's record that Conf was last changed for.
+	ConfRevision uint64 `json:",omitempty"`
+	Load         *Load  `json:",omitempty"`
+}
+
+// Load is the traffic that was offered to a group's leader in some period, refused points included.
+type Load struct {
+	Period time.Duration
+	Points map[timeline.PartitionID]int64
+	// Samples are the ids of up to MaxSamples of those points, each point as likely as any other.
+	Samples []string
+}
+
+// MaxSamples bounds Load.Samples.
+const MaxSamples = 256

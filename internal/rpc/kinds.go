@@ -1,0 +1,79 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Kind says which handler a message is for. The numbers travel between nodes, so new kinds go at the end.
+type Kind uint8
+
+// The kinds of message.
+const (
+	KindRaft      Kind = iota + 1 // Raft messages of all the groups that two nodes share
+	KindMark                      // what is the furthest that you saw my disk get?
+	KindImage                     // open a replica's checkpoint for copying
+	KindFile                      // read part of a replica's file
+	KindWrite                     // points for a group's leader
+	KindQuery                     // one page of a read
+	KindView                      // what does your view have beyond mine?
+	KindFreshView                 // the same, confirmed by a majority of control
+	KindReport
+	KindInit
+	KindFound // start the control group
+	KindChange
+	KindStatus
+	KindRetire
+	KindConfigure
+	KindPlan
+	KindFence
+	KindPledge
+	KindRecover
+)
+
+// Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
+// their own, so that writes and heartbeats never queue behind them.
+func (k Kind) Bulk() bool { return k == KindFile || k == KindQuery }
+
+// Code sorts the ways in which a call fails.
+type Code uint8
+
+// The codes. Only Invalid, Conflict and NotFound are final.
+const (
+	Unavailable Code = iota + 1 // no answer, or the other node cannot serve now; the request may have taken effect
+	NotLeader                   // Detail holds the address of the leader, if one is known
+	Overloaded
+	Unsure // the store cannot confirm that the points lie where the timeline says
+	Invalid
+	Conflict
+	NotFound
+)
+
+// Error is a failed call. It reaches the caller with its code.
+type Error struct {
+	Code   Code
+	Detail string
+}
+
+func (e *Error) Error() string {
+	if e.Code == NotLeader {
+		return "the node does not lead its group"
+	}
+	return e.Detail
+}
+
+// Errorf returns an Error with a formatted detail.
+func Errorf(code Code, format string, args ...any) error {
+	return &Error{code, fmt.Sprintf(format, args...)}
+}
+
+// CodeOf returns the code of err: 0 for nil, and Unavailable for an error that has none.
+func CodeOf(err error) Code {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	if err != nil {
+		return Unavailable
+	}
+	return 0
+}
