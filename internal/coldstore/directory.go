@@ -1,0 +1,205 @@
+package coldstore
+
+import (
+	"crypto/rand"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+// uploadsDir holds objects until they are whole. No bucket can have this name.
+const uploadsDir = ".uploads"
+
+// directory keeps each object as the file BUCKET/KEY. It reaches files only through an os.Root, so
+// no name or symbolic link leads outside it.
+type directory struct {
+	root *os.Root
+	// pruning is held alone to remove empty folders, and shared to put a file into one.
+	pruning sync.RWMutex
+}
+
+// openDirectory discards the uploads that a crash cut short.
+func openDirectory(dir string) (*directory, error) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(root.RemoveAll(uploadsDir), root.Mkdir(uploadsDir, 0o700)); err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return &directory{root: root}, nil
+}
+
+// isMissing also covers a path that leads through a file.
+func isMissing(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+}
+
+func (d *directory) createBucket(bucket string) error {
+	if err := d.root.MkdirAll(bucket, 0o700); err != nil {
+		return err
+	}
+	return d.syncParents(bucket)
+}
+
+func (d *directory) checkBucket(bucket string) error {
+	_, err := d.root.Stat(bucket)
+	if isMissing(err) {
+		return errNoSuchBucket
+	}
+	return err
+}
+
+// put makes the object appear whole and durable, if its content reads to the end without an error.
+func (d *directory) put(name string, content io.Reader) error {
+	upload := path.Join(uploadsDir, rand.Text())
+	err := d.writeSynced(upload, content)
+	if err == nil {
+		err = d.publish(upload, name)
+	}
+	if err != nil {
+		// An upload that stays behind goes at the next start.
+		_ = d.root.Remove(upload)
+	}
+	return err
+}
+
+func (d *directory) writeSynced(name string, content io.Reader) error {
+	file, err := d.root.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if _, err := io.Copy(file, content); err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+func (d *directory) publish(upload, name string) error {
+	d.pruning.RLock()
+	defer d.pruning.RUnlock()
+	err := d.root.MkdirAll(path.Dir(name), 0o700)
+	if err == nil {
+		err = d.root.Rename(upload, name)
+	}
+	if errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) || errors.Is(err, fs.ErrExist) {
+		return errKeyClash
+	}
+	if err != nil {
+		return err
+	}
+	return d.syncParents(name)
+}
+
+// syncParents syncs every folder above the name. One that existed already needs it too, because a
+// concurrent request may have made it and not yet synced it.
+func (d *directory) syncParents(name string) error {
+	for name != "." {
+		name = path.Dir(name)
+		folder, err := d.root.Open(name)
+		if isMissing(err) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(folder.Sync(), folder.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *directory) open(name string) (*os.File, fs.FileInfo, error) {
+	file, err := d.root.Open(name)
+	if isMissing(err) {
+		return nil, nil, errNoSuchKey
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.IsDir() {
+		err = errNoSuchKey
+	}
+	if err != nil {
+		file.Close()
+		return nil, nil, err
+	}
+	return file, info, nil
+}
+
+// remove deletes the object durably, with the folders that it leaves empty.
+func (d *directory) remove(name string) error {
+	d.pruning.Lock()
+	err := d.root.Remove(name)
+	for folder := path.Dir(name); err == nil && strings.Contains(folder, "/"); folder = path.Dir(folder) {
+		err = d.root.Remove(folder)
+	}
+	d.pruning.Unlock()
+	if err != nil && !isMissing(err) && !errors.Is(err, syscall.ENOTEMPTY) {
+		return err
+	}
+	return d.syncParents(name)
+}
+
+// A listing collects one page of a bucket's objects in the byte order of their keys.
+type listing struct {
+	bucket, prefix, after string
+	limit                 int
+	objects               []listedObject
+}
+
+// walk adds the objects under a folder, which is "" or ends in a slash. It enters only the folders
+// that can hold a key of the page.
+func (d *directory) walk(l *listing, folder string) error {
+	keys, err := d.sortedKeys(l.bucket, folder)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		isFolder := strings.HasSuffix(key, "/")
+		inPrefix := strings.HasPrefix(key, l.prefix) || (isFolder && strings.HasPrefix(l.prefix, key))
+		onPage := key > l.after || (isFolder && strings.HasPrefix(l.after, key))
+		switch {
+		case len(l.objects) == l.limit:
+			return nil
+		case inPrefix && onPage && isFolder:
+			err = d.walk(l, key)
+		case inPrefix && onPage:
+			err = d.addObject(l, key)
+		}
+		if err != nil && !isMissing(err) {
+			return err
+		}
+	}
+	return nil
+}
+
+// sortedKeys gives each folder its slash before sorting, since "a.b" comes before "a/b".
+func (d *directory) sortedKeys(bucket, folder string) ([]string, error) {
+	entries, err := fs.ReadDir(d.root.FS(), path.Join(bucket, folder))
+	keys := make([]string, len(entries))
+	for i, entry := range entries {
+		if keys[i] = folder + entry.Name(); entry.IsDir() {
+			keys[i] += "/"
+		}
+	}
+	slices.Sort(keys)
+	return keys, err
+}
+
+func (d *directory) addObject(l *listing, key string) error {
+	info, err := d.root.Stat(path.Join(l.bucket, key))
+	if err == nil {
+		l.objects = append(l.objects, listedObject{Key: key, Size: info.Size(), LastModified: info.ModTime().UTC()})
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package coldstore
+
+import (
+	"encoding/xml"
+	"net/http"
+	"time"
+)
+
+// An s3Error is a refusal in S3's vocabulary.
+type s3Error struct {
+	XMLName xml.Name `xml:"Error"`
+	Code    string
+	Message string
+	status  int
+}
+
+func (e *s3Error) Error() string { return e.Message }
+
+func refusal(status int, code, message string) *s3Error {
+	return &s3Error{Code: code, Message: message, status: status}
+}
+
+var (
+	errNoSuchBucket = refusal(http.StatusNotFound, "NoSuchBucket", "the bucket does not exist; `wattshed init` creates it")
+	errNoSuchKey    = refusal(http.StatusNotFound, "NoSuchKey", "the object does not exist")
+	errBucketName   = refusal(http.StatusBadRequest, "InvalidBucketName", "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens")
+	errKey          = refusal(http.StatusBadRequest, "InvalidArgument", "a key is at most 1,024 bytes of UTF-8, in segments of 1 to 255 bytes other than . and ..")
+	errKeyClash     = refusal(http.StatusConflict, "InvalidArgument", "one key cannot be both an object and a folder of other objects")
+	errMaxKeys      = refusal(http.StatusBadRequest, "InvalidArgument", "max-keys must be a positive integer")
+	errBadDigest    = refusal(http.StatusBadRequest, "BadDigest", "the content does not match its Content-MD5")
+	errNoDigest     = refusal(http.StatusBadRequest, "InvalidDigest", "an upload needs a Content-MD5")
+	errIncomplete   = refusal(http.StatusBadRequest, "IncompleteBody", "the content ended before its Content-Length")
+	errNoLength     = refusal(http.StatusLengthRequired, "MissingContentLength", "an upload needs a Content-Length")
+	errTooLarge     = refusal(http.StatusBadRequest, "EntityTooLarge", "an object holds at most 5 GiB")
+	errSignature    = refusal(http.StatusForbidden, "AccessDenied", "the request is not signed with the cold store's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	errSkewed       = refusal(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than 15 minutes from the cold store's")
+	errUnsupported  = refusal(http.StatusNotImplemented, "NotImplemented", "cold-store supports creating a bucket, whole uploads, reads, deletes and ListObjectsV2 without a delimiter")
+)
+
+type listedObject struct {
+	Key          string
+	Size         int64
+	LastModified time.Time
+}
+
+type listResult struct {
+	XMLName               xml.Name `xml:"ListBucketResult"`
+	Name                  string
+	EncodingType          string
+	KeyCount              int
+	IsTruncated           bool
+	NextContinuationToken string `xml:",omitempty"`
+	Contents              []listedObject
+}
+
+func writeXML(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/xml")
+	w.WriteHeader(status)
+	// Encoding fails only when the client has gone.
+	_ = xml.NewEncoder(w).Encode(body)
+}

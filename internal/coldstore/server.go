@@ -1,0 +1,211 @@
+// Package coldstore serves a directory as object storage, through the part of Amazon's S3 protocol
+// that the cold tier uses. It answers a change only after the files and folders are synced.
+package coldstore
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/md5"
+	"encoding/base64"
+	"encoding/hex"
+	"errors"
+	"hash"
+	"io"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// The first three limits are S3's, and the last is the file system's.
+const (
+	maxObjectBytes  = 5 << 30
+	maxKeyBytes     = 1024
+	maxPageKeys     = 1000
+	maxSegmentBytes = 255
+)
+
+// Config describes a cold store.
+type Config struct {
+	// Dir must exist, and no other process may serve it.
+	Dir string
+	// Key signs every request. The zero Key lets anyone in.
+	Key Key
+	// Delay is added to each request, to stand in for a distant service.
+	Delay time.Duration
+	Log   *slog.Logger
+}
+
+// Server is an http.Handler for paths of the form /BUCKET and /BUCKET/KEY.
+type Server struct {
+	config Config
+	dir    *directory
+}
+
+// Open prepares to serve the directory.
+func Open(config Config) (*Server, error) {
+	dir, err := openDirectory(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{config: config, dir: dir}, nil
+}
+
+// Close releases the directory.
+func (s *Server) Close() error {
+	return s.dir.root.Close()
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	time.Sleep(s.config.Delay)
+	err := s.serve(w, r)
+	if err == nil {
+		return
+	}
+	answer, ok := errors.AsType[*s3Error](err)
+	if !ok {
+		s.config.Log.Error("cold store request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		answer = refusal(http.StatusInternalServerError, "InternalError", err.Error())
+	}
+	writeXML(w, answer.status, answer)
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
+	if s.config.Key != (Key{}) {
+		if err := s.config.Key.verify(r, time.Now()); err != nil {
+			return err
+		}
+	}
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
+	if s3utils.CheckValidBucketNameStrict(bucket) != nil {
+		return errBucketName
+	}
+	if key == "" && r.Method == http.MethodPut && r.URL.RawQuery == "" {
+		return s.dir.createBucket(bucket)
+	}
+	if err := s.dir.checkBucket(bucket); err != nil {
+		return err
+	}
+	switch {
+	case key != "":
+		return s.serveObject(w, r, bucket, key)
+	case r.Method == http.MethodHead:
+		return nil
+	case r.Method == http.MethodGet && r.URL.Query().Get("list-type") == "2":
+		return s.list(w, r.URL.Query(), bucket)
+	}
+	return errUnsupported
+}
+
+func validKey(key string) bool {
+	tooLong := func(segment string) bool { return len(segment) > maxSegmentBytes }
+	return fs.ValidPath(key) && key != "." && len(key) <= maxKeyBytes && !strings.Contains(key, "\x00") &&
+		!slices.ContainsFunc(strings.Split(key, "/"), tooLong)
+}
+
+func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key string) error {
+	name := bucket + "/" + key
+	switch {
+	case !validKey(key):
+		return errKey
+	case r.URL.RawQuery != "":
+		// A query asks for something other than the object, such as one part of an upload.
+		return errUnsupported
+	case r.Method == http.MethodGet || r.Method == http.MethodHead:
+		return s.get(w, r, name)
+	case r.Method == http.MethodPut:
+		return s.put(w, r, name)
+	case r.Method == http.MethodDelete:
+		if err := s.dir.remove(name); err != nil {
+			return err
+		}
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	return errUnsupported
+}
+
+func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error {
+	file, info, err := s.dir.open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	w.Header().Set("Content-Type", "application/octet-stream")
+	http.ServeContent(w, r, "", info.ModTime(), file)
+	return nil
+}
+
+func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error {
+	digest, err := base64.StdEncoding.DecodeString(r.Header.Get("Content-MD5"))
+	switch {
+	case strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING-"):
+		return errUnsupported
+	case err != nil || len(digest) != md5.Size:
+		return errNoDigest
+	case r.ContentLength < 0:
+		return errNoLength
+	case r.ContentLength > maxObjectBytes:
+		return errTooLarge
+	}
+	if err := s.dir.put(name, &checkedBody{body: r.Body, sum: md5.New(), want: digest}); err != nil {
+		return err
+	}
+	w.Header().Set("ETag", strconv.Quote(hex.EncodeToString(digest)))
+	return nil
+}
+
+// checkedBody reaches io.EOF only if the whole upload arrived and matches its digest.
+type checkedBody struct {
+	body io.Reader
+	sum  hash.Hash
+	want []byte
+}
+
+func (c *checkedBody) Read(p []byte) (int, error) {
+	n, err := c.body.Read(p)
+	c.sum.Write(p[:n])
+	switch {
+	case err != nil && !errors.Is(err, io.EOF):
+		return n, errIncomplete
+	case err != nil && !bytes.Equal(c.sum.Sum(nil), c.want):
+		return n, errBadDigest
+	}
+	return n, err
+}
+
+// list answers with one page. The continuation token is the page's last key, escaped.
+func (s *Server) list(w http.ResponseWriter, query url.Values, bucket string) error {
+	size, err := strconv.Atoi(cmp.Or(query.Get("max-keys"), strconv.Itoa(maxPageKeys)))
+	if err != nil || size < 1 {
+		return errMaxKeys
+	}
+	resume, err := url.QueryUnescape(query.Get("continuation-token"))
+	if err != nil {
+		return errKey
+	}
+	if query.Get("delimiter") != "" {
+		return errUnsupported
+	}
+	size = min(size, maxPageKeys)
+	page := listing{bucket: bucket, prefix: query.Get("prefix"), after: cmp.Or(resume, query.Get("start-after")), limit: size + 1}
+	if err := s.dir.walk(&page, ""); err != nil {
+		return err
+	}
+	result := listResult{Name: bucket, EncodingType: "url", KeyCount: min(size, len(page.objects)), IsTruncated: len(page.objects) > size}
+	result.Contents = page.objects[:result.KeyCount]
+	for i := range result.Contents {
+		result.Contents[i].Key = url.QueryEscape(result.Contents[i].Key)
+	}
+	if result.IsTruncated {
+		result.NextContinuationToken = result.Contents[size-1].Key
+	}
+	writeXML(w, http.StatusOK, result)
+	return nil
+}
