@@ -1,0 +1,70 @@
+package block
+
+import (
+	"container/list"
+	"sync"
+	"sync/atomic"
+)
+
+// LRU keeps the most recently used values, up to a total cost. It is safe for concurrent use.
+type LRU[K comparable, V any] struct {
+	mu     sync.Mutex
+	free   int64
+	recent list.List
+	byKey  map[K]*list.Element
+}
+
+type lruEntry[K comparable, V any] struct {
+	key   K
+	value V
+	cost  int64
+}
+
+// NewLRU returns an empty LRU.
+func NewLRU[K comparable, V any](capacity int64) *LRU[K, V] {
+	return &LRU[K, V]{free: capacity, byKey: map[K]*list.Element{}}
+}
+
+// Get returns the value of a key, calling load, with no lock held, if it is not kept.
+func (c *LRU[K, V]) Get(key K, load func() (value V, cost int64, err error)) (V, error) {
+	c.mu.Lock()
+	if element := c.byKey[key]; element != nil {
+		c.recent.MoveToFront(element)
+		c.mu.Unlock()
+		return element.Value.(*lruEntry[K, V]).value, nil
+	}
+	c.mu.Unlock()
+	value, cost, err := load()
+	if err == nil {
+		c.keep(&lruEntry[K, V]{key, value, cost})
+	}
+	return value, err
+}
+
+func (c *LRU[K, V]) keep(entry *lruEntry[K, V]) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.byKey[entry.key] != nil {
+		return
+	}
+	c.byKey[entry.key] = c.recent.PushFront(entry)
+	for c.free -= entry.cost; c.free < 0; {
+		oldest := c.recent.Remove(c.recent.Back()).(*lruEntry[K, V])
+		delete(c.byKey, oldest.key)
+		c.free += oldest.cost
+	}
+}
+
+// Cache holds the index pages of any number of Readers in bounded memory.
+type Cache struct {
+	pages *LRU[pageID, *indexPage]
+	files atomic.Uint64
+}
+
+type pageID struct {
+	file   uint64
+	offset int64
+}
+
+// NewCache returns a Cache that uses about the given number of bytes at most.
+func NewCache(bytes int64) *Cache { return &Cache{pages: NewLRU[pageID, *indexPage](bytes)} }
