@@ -12,7 +12,20 @@ import (
 	"go.yaml.in/yaml/v3"
 )
 
-const configFlag = "config"
+const (
+	configFlag = "config"
+	// explicitMark annotates a flag that only the command line may set.
+	explicitMark = "wattshed_command_line_only"
+)
+
+func commandLineOnly(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(flags.SetAnnotation(name, explicitMark, []string{"true"}))
+	}
+}
+
+// fillable reports whether the environment or the settings file may set the flag.
+func fillable(f *pflag.Flag) bool { return !f.Changed && f.Annotations[explicitMark] == nil }
 
 // prepareFlags gives each flag that the command line left out its value from the environment, or
 // else from the settings file, and then checks that none of the required ones is missing.
@@ -37,7 +50,7 @@ func prepareFlags(cmd *cobra.Command, _ []string) error {
 func applyEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		variable := "WATTSHED_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && !f.Changed && err == nil {
+		if value := os.Getenv(variable); value != "" && fillable(f) && err == nil {
 			if err = flags.Set(f.Name, value); err != nil {
 				err = fmt.Errorf("%s: %w", variable, err)
 			}
@@ -70,7 +83,7 @@ func applySetting(cmd *cobra.Command, name string, value yaml.Node) error {
 	if flag == nil && len(commandsWithFlag(cmd.Root(), name)) == 0 {
 		return fmt.Errorf("no command has a setting %q", name)
 	}
-	if flag == nil || flag.Changed {
+	if flag == nil || !fillable(flag) {
 		return nil
 	}
 	items := []*yaml.Node{&value}

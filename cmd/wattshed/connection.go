@@ -2,18 +2,21 @@ package main
 
 import (
 	"crypto/tls"
-	"net/http"
-	"net/url"
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/auth"
 )
 
 const (
 	defaultRouter = "127.0.0.1:8086"
-	// idleConnections is how many connections to one router stay open between requests.
-	idleConnections = 256
+	// manageRetry rides out an election, and still tells a person soon that nothing is there.
+	manageRetry = 5 * time.Second
 )
 
 // connection holds the flags that say how to reach a cluster over HTTP.
@@ -31,22 +34,41 @@ func addConnectionFlags(cmd *cobra.Command) *connection {
 	return c
 }
 
-// httpClient checks the flags and returns a client that trusts the authority that they name.
-func (c *connection) httpClient() (*http.Client, error) {
-	if len(c.urls) == 0 {
-		return nil, usagef("--url is empty")
-	}
-	for _, address := range c.urls {
-		if u, err := url.Parse(address); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return nil, usagef("--url %q should look like http://HOST:PORT or https://HOST:PORT", address)
-		}
-	}
+// open returns a client for the flags, with the rest of its configuration from config.
+func (c *connection) open(config client.Config) (*client.Client, error) {
 	roots, err := auth.TrustedRoots(c.caFile)
 	if err != nil {
 		return nil, err
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.TLSClientConfig = &tls.Config{RootCAs: roots}
-	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 0, idleConnections
-	return &http.Client{Transport: transport}, nil
+	config.URLs, config.Token, config.TLS = c.urls, c.token, &tls.Config{RootCAs: roots}
+	api, err := client.New(config)
+	if err != nil {
+		return nil, usagef("--url: %w", err)
+	}
+	return api, nil
+}
+
+// withClient makes cmd a command that calls a cluster.
+func withClient(cmd *cobra.Command, run func(cmd *cobra.Command, api *client.Client, args []string) error) *cobra.Command {
+	conn := addConnectionFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		api, err := conn.open(client.Config{RetryFor: manageRetry})
+		if err != nil {
+			return err
+		}
+		defer api.Close()
+		return run(cmd, api, args)
+	}
+	return cmd
+}
+
+// withHint adds what to try to the errors of reaching a cluster.
+func withHint(err error) error {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return fmt.Errorf("%w\nIs a cluster running there? Start one with `wattshed up`, or give its --url", err)
+	case errors.As(err, new(*tls.CertificateVerificationError)):
+		return fmt.Errorf("%w\nGive the cluster's ca.crt with --ca, and use a host name that its certificate lists", err)
+	}
+	return err
 }

@@ -61,7 +61,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintf(root.ErrOrStderr(), "wattshed: %v\n", err)
+	fmt.Fprintf(root.ErrOrStderr(), "wattshed: %v\n", withHint(err))
 	if !errors.As(err, new(usageError)) && cmd.HasParent() {
 		return exitFailure
 	}

@@ -6,15 +6,19 @@ package auth
 type Scope string
 
 // Admin allows everything. Read and Write do not allow each other, so a collector's token cannot
-// read the fleet's data. Public marks the routes that need no token.
+// read the fleet's data. Monitor allows only metrics. Public marks the routes that need no token.
 const (
-	Public Scope = "public"
-	Read   Scope = "read"
-	Write  Scope = "write"
-	Admin  Scope = "admin"
+	Public  Scope = "public"
+	Monitor Scope = "monitor"
+	Read    Scope = "read"
+	Write   Scope = "write"
+	Admin   Scope = "admin"
 )
+
+// TokenScopes are the scopes that a token can have.
+var TokenScopes = []Scope{Write, Read, Monitor, Admin}
 
 // Allows reports whether a token of this scope may use a route that needs the other.
 func (s Scope) Allows(needed Scope) bool {
-	return needed == Public || s == Admin || s == needed
+	return needed == Public || s == Admin || s == needed || (s == Read && needed == Monitor)
 }

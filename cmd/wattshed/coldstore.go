@@ -1,0 +1,31 @@
+package main
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/internal/daemon"
+)
+
+func newColdStoreCommand() *cobra.Command {
+	var config daemon.ColdStoreConfig
+	cmd := &cobra.Command{
+		Use:     "cold-store",
+		Short:   "Serve a folder as object storage for the cold tier",
+		GroupID: groupRun,
+		Args:    noArguments,
+		Example: "  wattshed cold-store --dir /srv/cold --listen 127.0.0.1:9086",
+	}
+	options := addProcessFlags(cmd)
+	cmd.Flags().StringVar(&config.Listen, "listen", "", "`HOST:PORT` to serve on (required)")
+	cmd.Flags().DurationVar(&config.Delay, "delay", 0, "wait this long before each request, to stand in for a distant service")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		config.Options, err = options()
+		if err = cmp.Or(err, checkAddress("listen", config.Listen)); err != nil {
+			return err
+		}
+		return daemon.RunColdStore(cmd.Context(), config)
+	}
+	return cmd
+}

@@ -1,0 +1,52 @@
+package main
+
+import (
+	"log/slog"
+	"net"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/internal/daemon"
+)
+
+// addProcessFlags adds the flags that every server has. The function that it returns reads them.
+func addProcessFlags(cmd *cobra.Command) func() (daemon.Options, error) {
+	options := daemon.Options{Version: version()}
+	var level slog.Level
+	flags := cmd.Flags()
+	flags.StringVar(&options.Dir, "dir", "", "`folder` of this process's data (required)")
+	flags.StringVar(&options.CredentialsDir, "credentials", "", "this host's `folder` from \"wattshed credentials\"; turns on TLS and tokens")
+	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback without credentials, and let anyone in")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
+	format := flags.String("log-format", "text", "text (key=value) or json")
+	cmd.MarkFlagsMutuallyExclusive("credentials", "insecure")
+	return func() (daemon.Options, error) {
+		switch handling := (&slog.HandlerOptions{Level: level}); *format {
+		case "text":
+			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), handling))
+		case "json":
+			options.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), handling))
+		default:
+			return options, usagef("--log-format %q is neither text nor json", *format)
+		}
+		if options.Dir == "" {
+			return options, usagef("--dir is missing")
+		}
+		return options, nil
+	}
+}
+
+func checkAddress(flag, address string) error {
+	if address == "" {
+		return usagef("--%s is missing; give it as HOST:PORT", flag)
+	}
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	if err != nil {
+		return usagef("--%s %q should be HOST:PORT, such as 127.0.0.1:7086, with no http://", flag, address)
+	}
+	return nil
+}

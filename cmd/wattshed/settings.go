@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/api"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+)
+
+func newSettingsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "settings",
+		Short:   "Show the cluster's settings, or change its retentions or autopilot",
+		Long:    "With no setting given, this shows them all. A shorter retention deletes data, so the command\nsays what would go and asks first.",
+		GroupID: groupManage,
+		Args:    noArguments,
+		Example: "  wattshed settings\n  wattshed settings --hot-retention 14d --autopilot=false",
+	}
+	flags := cmd.Flags()
+	var hot, cold time.Duration
+	flags.Var((*duration)(&hot), "hot-retention", "keep full resolution at least this long")
+	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
+	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
+	yes := flags.Bool("yes", false, "shorten a retention without asking")
+	// A settings file or a variable that was written for `init` must not change a running cluster.
+	commandLineOnly(flags, "hot-retention", "cold-retention", "autopilot", "yes")
+	show := addJSONFlag(cmd)
+	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		change := api.SettingsChange{
+			HotRetention:  ifGiven(cmd, "hot-retention", &hot),
+			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
+			Autopilot:     ifGiven(cmd, "autopilot", autopilot),
+		}
+		var settings cluster.Settings
+		err := c.Call(cmd.Context(), http.MethodGet, "/v1/settings", nil, &settings)
+		if err == nil && change != (api.SettingsChange{}) {
+			if change.AllowLoss, err = approve(cmd, change, settings, *yes); err == nil {
+				err = c.Call(cmd.Context(), http.MethodPatch, "/v1/settings", change, &settings)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return show(settings, func(out io.Writer) { describeSettings(out, settings) })
+	})
+}
+
+func ifGiven[T any](cmd *cobra.Command, flag string, value *T) *T {
+	if cmd.Flags().Changed(flag) {
+		return value
+	}
+	return nil
+}
+
+// approve reports whether the change loses data with the operator's consent.
+func approve(cmd *cobra.Command, change api.SettingsChange, old cluster.Settings, yes bool) (bool, error) {
+	next := change.Apply(old)
+	if err := next.Validate(); err != nil {
+		return false, usageError{err}
+	}
+	losses := change.Losses(old, time.Now())
+	if len(losses) == 0 {
+		return false, nil
+	}
+	fmt.Fprintln(cmd.ErrOrStderr(), strings.Join(losses, "\n"))
+	if yes {
+		return true, nil
+	}
+	fmt.Fprint(cmd.ErrOrStderr(), "This cannot be undone. Type yes to go ahead: ")
+	answered := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n')
+		answered <- strings.TrimSpace(line)
+	}()
+	select {
+	case answer := <-answered:
+		if answer == "yes" {
+			return true, nil
+		}
+	case <-cmd.Context().Done():
+	}
+	return false, errors.New("nothing was changed; in a script, add --yes")
+}
+
+func describeSettings(out io.Writer, s cluster.Settings) {
+	span := func(d time.Duration) string { return (*duration)(&d).String() }
+	fmt.Fprintf(out, "replicas\t%d\nlead\t%s\nlate-window\t%s\nmax-future\t%s\n", s.Replicas, span(s.Lead), span(s.LateWindow), span(s.FutureLimit()))
+	fmt.Fprintf(out, "hot-retention\t%s\ncold-bucket\t%s\ncold-retention\t%s\n", span(s.HotRetention), span(s.ColdBucket), span(s.ColdRetention))
+	fmt.Fprintf(out, "keep-raw\t%t\ncold-url\t%s\n", s.KeepRaw, cmp.Or(s.ColdURL, "none; data stays hot and is never dropped"))
+	fmt.Fprintf(out, "fields\t%s\nmeter-tag\t%s\nautopilot\t%t\n", strings.Join(s.Fields, ","), s.MeterTag, s.Autopilot)
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+)
+
+const statusPause = 250 * time.Millisecond
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "status",
+		Short:   "Show the health of the cluster and its nodes",
+		GroupID: groupManage,
+		Args:    noArguments,
+		Example: "  wattshed status\n  wattshed status --wait 5m --json",
+	}
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the cluster to be settled, and fail if it is not")
+	show := addJSONFlag(cmd)
+	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
+		status, err := awaitStatus(cmd.Context(), api, *wait, func(s client.Status) bool { return s.Settled })
+		if err == nil {
+			err = show(status, func(out io.Writer) { describeStatus(out, status) })
+		}
+		if err == nil && *wait > 0 && !status.Settled {
+			err = fmt.Errorf("the cluster did not settle within %v", *wait)
+		}
+		return err
+	})
+}
+
+// awaitStatus asks until done holds or the wait is over, and returns the last answer.
+func awaitStatus(ctx context.Context, api *client.Client, wait time.Duration, done func(client.Status) bool) (client.Status, error) {
+	for deadline := time.Now().Add(wait); ; time.Sleep(statusPause) {
+		status, err := api.Status(ctx)
+		if (err == nil && done(status)) || ctx.Err() != nil || !time.Now().Before(deadline) {
+			return status, err
+		}
+	}
+}
+
+func describeStatus(out io.Writer, status client.Status) {
+	fmt.Fprintln(out, "NODE\tSTATE\tROLES\tZONE\tHTTP\tPOINTS APPLIED")
+	for _, n := range status.Nodes {
+		roles := strings.Join(n.Roles, ",")
+		if n.ControlLeader {
+			roles += " (leads control)"
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\n", n.Name, n.State, roles, cmp.Or(n.Zone, "-"), n.HTTP, n.PointsApplied)
+	}
+	if status.Settled {
+		fmt.Fprintln(out, "Settled: every partition has all its replicas, caught up.")
+	} else {
+		fmt.Fprintln(out, "Not settled: some partition lacks a replica, or one is catching up.")
+	}
+}
+
+func newRetireCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "retire NODE",
+		Short:   "Move every replica off a node, so that its disk can go",
+		GroupID: groupManage,
+		Args:    positional(1, 1, "the name of one node (`wattshed status` lists them)"),
+		Example: "  wattshed retire s4 --wait 12h",
+	}
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the node to be retired, and fail if it is not")
+	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
+		name := args[0]
+		if err := api.Retire(cmd.Context(), name); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is retiring. Keep its disk until `wattshed status` shows it as retired.\n", name)
+		if *wait == 0 {
+			return nil
+		}
+		retired := func(s client.Status) bool {
+			return slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == name && n.State == string(cluster.Retired) })
+		}
+		if status, err := awaitStatus(cmd.Context(), api, *wait, retired); !retired(status) {
+			return cmp.Or(err, fmt.Errorf("%s is still retiring after %v", name, *wait))
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired, and its disk can go.\n", name)
+		return nil
+	})
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/internal/auth"
+	"github.com/veltra-grid/wattshed/internal/local"
+)
+
+func newUpCommand() *cobra.Command {
+	var config local.Config
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Run a cluster on this machine, one process for each node",
+		Long: "Up starts the nodes and a cold store, forms the cluster, and runs until it is interrupted.\n" +
+			"Its processes end with it. A cluster that is already in the folder resumes.",
+		GroupID: groupRun,
+		Args:    noArguments,
+		Example: "  wattshed up\n  wattshed up --dir /tmp/grid --stores 5 --hot-retention 1d",
+	}
+	settings, flags := addClusterFlags(cmd), cmd.Flags()
+	flags.StringVar(&config.Dir, "dir", "wattshed-data", "`folder` for every process's data and log")
+	flags.IntVar(&config.Stores, "stores", 0, "store nodes, of which the first three also form the control group (default 3)")
+	flags.IntVar(&config.Routers, "routers", 0, "router nodes (default 1)")
+	flags.StringVar(&config.RouterAddress, "http", defaultRouter, "loopback `HOST:PORT` of the first router")
+	flags.BoolVar(&config.Secure, "secure", false, "issue credentials, and require TLS and tokens")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if (flags.Changed("stores") && config.Stores < 1) || (flags.Changed("routers") && config.Routers < 1) {
+			return usagef("a cluster needs at least one store and one router")
+		}
+		if err := checkAddress("http", config.RouterAddress); err != nil {
+			return err
+		}
+		config.Settings = settings.arguments()
+		running, err := local.Start(cmd.Context(), config)
+		if err != nil {
+			return err
+		}
+		defer running.Close()
+		describeLocal(cmd.OutOrStdout(), running, config.Dir)
+		reportExits(cmd.Context(), cmd.ErrOrStderr(), running)
+		return nil
+	}
+	return cmd
+}
+
+func describeLocal(out io.Writer, running *local.Cluster, dir string) {
+	urls := running.RouterURLs()
+	fmt.Fprintf(out, "Wattshed is up at %s (open it in a browser for the console).\n", strings.Join(urls, " and "))
+	fmt.Fprintf(out, "Data and logs are in %s. Stop with Ctrl-C; the same command resumes.\n", dir)
+	if running.ClientConfig().TLS != nil {
+		fmt.Fprintf(out, "For the other commands:\n  export WATTSHED_URL=%s WATTSHED_CA=%s WATTSHED_TOKEN=$(cat %s)\n", urls[0],
+			filepath.Join(running.CredentialsDir(), auth.AuthorityFile), filepath.Join(running.CredentialsDir(), auth.AdminTokenFile))
+	}
+}
+
+// reportExits returns when the context ends. It leaves a process that exits down, so that one can
+// kill a node and watch the rest carry on.
+func reportExits(ctx context.Context, out io.Writer, running *local.Cluster) {
+	reported := make(map[string]bool)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		for _, p := range running.Processes() {
+			if !p.Running() && !reported[p.Name] {
+				reported[p.Name] = true
+				fmt.Fprintln(out, p.ExitError())
+			}
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package auth
+
+import (
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+)
+
+// A Refusal is why a request may not go on. It never holds any part of the request.
+type Refusal struct {
+	Status  int
+	Message string
+}
+
+// Tokens looks up the revocable tokens by hash. It returns an empty scope for one that it does not
+// know, and says whether its list is current.
+type Tokens func(hash string) (scope Scope, current bool)
+
+// A Guard admits or refuses HTTP requests.
+type Guard struct {
+	// Credentials turn tokens on. Without them every scope is open.
+	Credentials *Credentials
+	Tokens      Tokens
+	// LoopbackOnly refuses a request addressed to any name but localhost. A web page can point its
+	// own name at 127.0.0.1, and would then count as the same origin.
+	LoopbackOnly bool
+}
+
+var crossOrigin = http.NewCrossOriginProtection()
+
+// Check returns nil if the request may use a route that needs the scope.
+func (g *Guard) Check(r *http.Request, needed Scope) *Refusal {
+	if g.LoopbackOnly && !IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
+		return &Refusal{http.StatusForbidden, "this process has no credentials, so it answers only requests addressed to localhost or a loopback address"}
+	}
+	// Reads count as unsafe too, since a page that cannot see an answer could still start a scan.
+	unsafe := http.Request{Method: http.MethodPost, URL: r.URL, Header: r.Header, Host: r.Host}
+	if (needed != Public || r.Method != http.MethodGet) && crossOrigin.Check(&unsafe) != nil {
+		return &Refusal{http.StatusForbidden, "requests from other web sites are refused"}
+	}
+	if g.Credentials == nil || needed == Public {
+		return nil
+	}
+	return g.checkToken(presentedToken(r), needed)
+}
+
+func (g *Guard) checkToken(token string, needed Scope) *Refusal {
+	if token == "" {
+		return &Refusal{http.StatusUnauthorized, fmt.Sprintf("this needs a %s token; send it as `Authorization: Token TOKEN`, or with --token", needed)}
+	}
+	hash := HashToken(token)
+	scope, current := g.Credentials.builtIn[hash], true
+	if scope == "" && g.Tokens != nil {
+		scope, current = g.Tokens(hash)
+	}
+	switch {
+	case scope == "" && !current:
+		// Collectors drop a batch on a 401, so a node that may have missed a new token asks for a retry.
+		return &Refusal{http.StatusServiceUnavailable, "this node cannot check the token until it hears from the control group"}
+	case scope == "":
+		return &Refusal{http.StatusUnauthorized, "the token is unknown or revoked"}
+	case !scope.Allows(needed):
+		return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs a %s token, and got a %s token", needed, scope)}
+	}
+	return nil
+}
+
+// IsLoopback reports whether a host name or address can only mean this machine.
+func IsLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || (err == nil && address.IsLoopback())
+}

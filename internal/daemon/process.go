@@ -1,0 +1,116 @@
+// Package daemon runs a node or a cold store as a real process: it owns the folder's lock, the
+// listeners and their TLS, the HTTP server and the metrics.
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/veltra-grid/wattshed/internal/api"
+	"github.com/veltra-grid/wattshed/internal/auth"
+	"github.com/veltra-grid/wattshed/internal/dirlock"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	// idleTimeout outlasts the 90 s after which Go's clients drop a connection, so that they close first.
+	idleTimeout = 2 * time.Minute
+	// maxHeaderBytes is room for a query string that lists several thousand meters.
+	maxHeaderBytes = 1 << 20
+	// shutdownTimeout outlasts the longest wait of a write.
+	shutdownTimeout = 5 * time.Second
+)
+
+// Options are what every kind of process is given.
+type Options struct {
+	Dir string
+	// CredentialsDir is this host's folder from auth.Issue. It turns on TLS and tokens.
+	CredentialsDir string
+	// Insecure allows listening beyond loopback without credentials.
+	Insecure bool
+	Version  string
+	Log      *slog.Logger
+}
+
+type process struct {
+	Options
+	guard    auth.Guard
+	registry *prometheus.Registry
+	lock     io.Closer
+}
+
+// openProcess checks that the addresses are safe to listen on, and takes the folder.
+func openProcess(options Options, addresses ...string) (p *process, err error) {
+	p = &process{Options: options, registry: prometheus.NewRegistry()}
+	if options.CredentialsDir != "" {
+		if p.guard.Credentials, err = auth.Load(options.CredentialsDir); err != nil {
+			return nil, err
+		}
+	}
+	p.guard.LoopbackOnly = p.guard.Credentials == nil && !options.Insecure
+	for _, address := range addresses {
+		if p.guard.LoopbackOnly && !auth.IsLoopback(hostOf(address)) {
+			return nil, fmt.Errorf("%s can be reached from other machines; give --credentials (see `wattshed credentials --help`), or --insecure to let anyone in", address)
+		}
+	}
+	p.registerMetrics()
+	p.lock, err = dirlock.Take(options.Dir)
+	return p, err
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+func (p *process) registerMetrics() {
+	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(p.registry).NewGauge(prometheus.GaugeOpts{
+		Name: "wattshed_build_info", Help: "Always 1; the label gives the version.", ConstLabels: prometheus.Labels{"version": p.Version},
+	}).Set(1)
+	if credentials := p.guard.Credentials; credentials != nil {
+		promauto.With(p.registry).NewGauge(prometheus.GaugeOpts{
+			Name: "wattshed_certificate_expiry_timestamp_seconds", Help: "When this host's certificate expires.",
+		}).Set(float64(credentials.Expiry().Unix()))
+	}
+}
+
+// serveHTTP serves until the context ends, and then lets the requests under way finish.
+func (p *process) serveHTTP(ctx context.Context, listener net.Listener, routes []api.Route) error {
+	if p.guard.Credentials != nil {
+		listener = tls.NewListener(listener, p.guard.Credentials.ServerTLS())
+	}
+	server := &http.Server{
+		Handler:           api.NewHandler(routes, &p.guard, p.registry),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelWarn),
+	}
+	p.Log.Info("serving", "http", listener.Addr().String(), "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	p.Log.Info("stopping")
+	grace, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
