@@ -17,6 +17,8 @@ type Scheme struct {
 	Effective time.Time     `json:"effective"`
 	Begins    []PartitionID `json:"begins,omitempty"`
 	Ends      []PartitionID `json:"ends,omitempty"`
+	// Reason says who asked for the scheme, or what the autopilot saw.
+	Reason string `json:"reason,omitempty"`
 }
 
 // Timeline is one router's copy of the schemes. It is final below Horizon.
@@ -36,6 +38,8 @@ type Partition struct {
 	Until    *time.Time `json:"until"`
 	Replicas []string   `json:"replicas"`
 	Leader   string     `json:"leader"`
+	// Rate is the points a second that the partition is offered now.
+	Rate float64 `json:"rate"`
 }
 
 // Holds reports whether a point of this meter and time belongs to the partition.
@@ -66,6 +70,7 @@ type Status struct {
 type NodeStatus struct {
 	Name  string   `json:"name"`
 	Roles []string `json:"roles"`
+	Zone  string   `json:"zone,omitempty"`
 	HTTP  string   `json:"http"`
 	// State is up, down, catching_up, retiring or retired.
 	State         string `json:"state"`

@@ -51,7 +51,21 @@ func newRootCommand() *cobra.Command {
 		&cobra.Group{ID: groupData, Title: "Write and read:"},
 		&cobra.Group{ID: groupManage, Title: "Manage a cluster:"},
 	)
-	root.AddCommand()
+	root.AddCommand(
+		newUpCommand(),
+		newInitCommand(),
+		newColdStoreCommand(),
+		newCredentialsCommand(),
+
+		newStatusCommand(),
+		newPartitionsCommand(),
+		newSchemesCommand(),
+		newSplitCommand(),
+		newMergeCommand(),
+		newMoveCommand(),
+		newRetireCommand(),
+		newSettingsCommand(),
+	)
 	return root
 }
 
