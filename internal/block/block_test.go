@@ -150,7 +150,7 @@ func TestScansReturnExactlyTheSelectedRows(t *testing.T) {
 		r, _ := mustOpen(t, encodeRows(t, rows, rng))
 		for range 150 {
 			sel := randomSelector(rng, rows)
-			got, err := collect(r.ScanAhead(sel, 1<<rng.IntN(20)))
+			got, err := collect(r.WithReadAhead(ReadAhead{1 << rng.IntN(20), 1 << rng.IntN(16), inTurn}).Scan(sel))
 			if want := selected(rows, sel); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("seed %d, %+v: got %d rows and %v, want %d rows", seed, sel, len(got), err, len(want))
 			}
@@ -243,6 +243,32 @@ func TestMergeOrdersRowsThatInterleave(t *testing.T) {
 		}
 		if got, err := collect(Merge(cursors...)); err != nil || !slices.Equal(got, want) {
 			t.Fatalf("seed %d: got %d rows and %v, want %d rows", seed, len(got), err, len(want))
+		}
+	}
+}
+
+func TestCompactKeepsEveryRowFromItsBound(t *testing.T) {
+	for seed := range uint64(30) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		rows := randomRows(rng, 12, 4000)
+		var readers []*Reader[point.Series]
+		for from := int64(-5e5); from < 3e6; {
+			to := from + rng.Int64N(8e5)
+			r, _ := mustOpen(t, encodeRows(t, selected(rows, point.Selector{From: from, To: to}), rng))
+			readers, from = append(readers, r), to
+		}
+		want := selected(rows, point.Selector{From: rng.Int64N(2e6) - 1e6, To: 3e6})
+		from := slices.MinFunc(want, func(a, b row) int { return int(a.time - b.time) }).time
+		var file bytes.Buffer
+		info, err := Compact(&file, readers, from)
+		if err != nil || info.Rows != int64(len(want)) || info.From != from {
+			t.Fatalf("seed %d: got %+v and %v, want %d rows from %d", seed, info, err, len(want), from)
+		}
+		r, _ := mustOpen(t, file.Bytes())
+		for _, sel := range []point.Selector{everything, randomSelector(rng, rows), randomSelector(rng, rows)} {
+			if got, err := collect(r.Scan(sel)); err != nil || !slices.Equal(got, selected(want, sel)) {
+				t.Fatalf("seed %d, %+v: got %d rows and %v", seed, sel, len(got), err)
+			}
 		}
 	}
 }

@@ -1,38 +1,24 @@
 package block
 
 import (
-	"math"
-
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// gapShare sets how many unwanted bytes are read to spare a second read: the read-ahead divided by this.
-const gapShare = 8
-
 // chunkScan lists the encoded chunks that may hold rows of a selector.
 type chunkScan struct {
-	file      *file
-	sel       point.Selector // its Meters shrink as they are passed
-	walk      pageWalk
-	readAhead int64
-
-	planned []span // pages to visit; those within loaded are in buffer
-	visited int
-	loaded  span
-	buffer  []byte
+	file  *file
+	sel   point.Selector // its Meters shrink as they are passed
+	pages pageFetcher
 
 	parser pageParser
 	page   int64 // where the parser's page starts
 	done   bool
 }
 
-func (s *chunkScan) start(f *file, sel point.Selector, readAhead int64) {
-	*s = chunkScan{
-		file: f, sel: sel, readAhead: readAhead, planned: s.planned[:0], buffer: s.buffer,
-		walk: pageWalk{sel: sel, target: s.walk.target},
-		done: max(sel.From, f.info.From) >= min(sel.To, f.info.To),
-	}
-	s.walk.aim(key{time: math.MinInt64})
+func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
+	s.file, s.sel, s.done = f, sel, max(sel.From, f.info.From) >= min(sel.To, f.info.To)
+	s.parser.reset(nil)
+	s.pages.start(sel, ahead)
 }
 
 // next returns the next chunk, which is valid until the next call, or nil at the end.
@@ -77,47 +63,15 @@ func (s *chunkScan) endsTooEarly() bool {
 }
 
 func (s *chunkScan) turnPage() error {
-	if s.visited == len(s.planned) || s.planned[s.visited].end() > s.loaded.end() {
-		if err := s.load(); err != nil || s.done {
-			return err
-		}
+	page, offset, err := s.pages.next(s.file)
+	if s.done = page == nil; s.done {
+		return err
 	}
-	page := s.planned[s.visited]
-	s.visited++
-	payload, err := checkedPayload(s.buffer[page.offset-s.loaded.offset:][:page.size], page.offset)
+	payload, err := checkedPayload(page, offset)
 	if err != nil {
-		return s.file.damaged(page.offset, err)
+		return s.file.damaged(offset, err)
 	}
-	s.page = page.offset
+	s.page = offset
 	s.parser.reset(payload)
 	return nil
-}
-
-// load fetches, in one read, as many of the coming pages as lie close together.
-func (s *chunkScan) load() error {
-	s.planned, s.visited = append(s.planned[:0], s.planned[s.visited:]...), 0
-	var extent span
-	if len(s.planned) > 0 {
-		extent = s.planned[0]
-	}
-	for !s.walk.done {
-		page, err := s.walk.next(s.file)
-		if err != nil {
-			return err
-		}
-		if page.offset < max(extent.end(), s.loaded.end()) {
-			return s.file.damaged(page.offset, errMalformed)
-		}
-		if s.planned = append(s.planned, page); len(s.planned) == 1 {
-			extent = page
-		} else if page.end()-extent.offset > s.readAhead || page.offset-extent.end() > s.readAhead/gapShare {
-			break
-		}
-		extent.size = page.end() - extent.offset
-	}
-	if s.done = len(s.planned) == 0; s.done {
-		return nil
-	}
-	s.loaded, s.buffer = extent, resized(s.buffer, int(extent.size))
-	return s.file.read(s.buffer, extent.offset)
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// diskReadAhead is the largest read of a Scan.
-const diskReadAhead = 128 << 10
-
 // Reader reads one file. It keeps only the root of the index, needs no closing, and is safe for concurrent
 // use. Damage is reported as a *disk.CorruptError, and a failed read as the source's own error.
 type Reader[T Piece] struct{ file }
@@ -24,11 +21,12 @@ type file struct {
 	levels int
 	cache  *Cache
 	id     uint64
+	ahead  ReadAhead
 }
 
 // Open reads the end of a file of the given size, in one read. The name is for errors.
 func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*Reader[T], error) {
-	r := &Reader[T]{file{source: source, name: name, cache: cache, id: cache.files.Add(1)}}
+	r := &Reader[T]{file{source: source, name: name, cache: cache, id: cache.files.Add(1), ahead: diskReadAhead}}
 	tail := make([]byte, min(size, tailBytes))
 	start := size - int64(len(tail))
 	if err := r.read(tail, start); err != nil {
@@ -54,13 +52,15 @@ func (f *file) Info() Info { return f.info }
 // Memory returns about how many bytes the Reader holds.
 func (f *file) Memory() int64 { return f.root.bytes() + 256 }
 
-// Scan returns the selected rows. It reads nothing until the first call of Next.
-func (r *Reader[T]) Scan(sel point.Selector) point.Cursor[T] { return r.ScanAhead(sel, diskReadAhead) }
-
-// ScanAhead is Scan with reads of up to readAhead bytes, for sources where each read is slow.
-func (r *Reader[T]) ScanAhead(sel point.Selector, readAhead int64) point.Cursor[T] {
-	return newScan(r, sel, readAhead)
+// WithReadAhead returns a Reader of the same file whose scans fetch pages as ahead says.
+func (r *Reader[T]) WithReadAhead(ahead ReadAhead) *Reader[T] {
+	tuned := *r
+	tuned.ahead = ahead
+	return &tuned
 }
+
+// Scan returns the selected rows. It reads nothing until the first call of Next.
+func (r *Reader[T]) Scan(sel point.Selector) point.Cursor[T] { return newScan(r, sel) }
 
 func (f *file) read(p []byte, offset int64) error {
 	n, err := f.source.ReadAt(p, offset)

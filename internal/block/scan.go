@@ -24,12 +24,12 @@ type scanState[T Piece] struct {
 // scanPools is indexed by kind.
 var scanPools [3]sync.Pool
 
-func newScan[T Piece](r *Reader[T], sel point.Selector, readAhead int64) *scan[T] {
+func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
 	s := &scan[T]{shape: shapeOf[T]()}
 	if s.scanState, _ = scanPools[s.shape.kind()].Get().(*scanState[T]); s.scanState == nil {
 		s.scanState = &scanState[T]{}
 	}
-	s.chunks.start(&r.file, sel, readAhead)
+	s.chunks.start(&r.file, sel, r.ahead)
 	return s
 }
 
@@ -40,29 +40,32 @@ func (s *scan[T]) Next() (*T, error) {
 		if chunk, s.err = s.chunks.next(); chunk == nil {
 			break
 		}
-		if s.err = s.decode(chunk); s.err != nil {
-			break
-		}
-		times, sel := s.shape.header(&s.decoded).times, &s.chunks.sel
-		if times[0] >= sel.From && times[len(times)-1] < sel.To {
-			return &s.decoded, nil
-		}
-		from, _ := slices.BinarySearch(times, sel.From)
-		if to, _ := slices.BinarySearch(times, sel.To); from < to {
-			s.shape.view(&s.trimmed, &s.decoded, from, to)
-			return &s.trimmed, nil
+		var piece *T
+		if piece, s.err = s.decode(chunk); piece != nil {
+			return piece, nil
 		}
 	}
 	return nil, s.err
 }
 
-func (s *scan[T]) decode(chunk *record) error {
-	f := s.chunks.file
+// decode returns the chunk's rows that lie in the selected time, or nil if it has none.
+func (s *scan[T]) decode(chunk *record) (*T, error) {
+	f, sel := s.chunks.file, &s.chunks.sel
 	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, f.info.Fields)
 	if err := s.shape.decode(&s.codec, &s.decoded, chunk.body, chunk.key.time); err != nil {
-		return f.damaged(s.chunks.page, err)
+		return nil, f.damaged(s.chunks.page, err)
 	}
-	return nil
+	times := s.shape.header(&s.decoded).times
+	if times[0] >= sel.From && times[len(times)-1] < sel.To {
+		return &s.decoded, nil
+	}
+	from, _ := slices.BinarySearch(times, sel.From)
+	to, _ := slices.BinarySearch(times, sel.To)
+	if from >= to {
+		return nil, nil
+	}
+	s.shape.view(&s.trimmed, &s.decoded, from, to)
+	return &s.trimmed, nil
 }
 
 // Close implements point.Cursor.

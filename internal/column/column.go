@@ -98,3 +98,6 @@ func (c *Codec) DecodeSummaries(s *point.Summaries, chunk []byte, firstTime int6
 	}
 	return c.end()
 }
+
+// Rows returns how many rows a chunk holds, without decoding it.
+func Rows(chunk []byte) int { return new(Codec).begin(chunk) }
