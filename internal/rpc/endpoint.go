@@ -55,8 +55,8 @@ func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
 	_ = e.send(addr, Header{Kind: kind, Role: Message}, body)
 }
 
-// Call sends a request and waits for the reply. Every error is an *Error. The network may still hold the parts
-// of the body after a call has failed, so they may be reused only after one that succeeded.
+// Call sends a request and waits for the reply. Every error is an *Error. The body is the caller's again once
+// Call has returned.
 func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	c := &call{peer: addr, bulk: kind.Bulk(), answered: e.rt.NewSignal()}
 	e.mu.Lock()

@@ -30,8 +30,8 @@ type Network interface {
 	Addr() string
 	// Attach starts delivery to the receiver. It is called once, before any Send.
 	Attach(Receiver)
-	// Send queues a frame and never blocks. An error means that the frame was dropped. The parts of the body
-	// must never change afterwards.
+	// Send queues a frame and never blocks. An error means that the frame was dropped. It copies the body of a
+	// Question. The parts of any other body must never change afterwards.
 	Send(to string, header Header, body [][]byte) error
 	Stats() Stats
 }

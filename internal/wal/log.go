@@ -176,6 +176,7 @@ func (l *Log) readable(number uint64) *segment {
 func (l *Log) Release(segment uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	segment = min(segment, l.last().number)
 	if len(l.queue) > 0 {
 		l.queue[len(l.queue)-1].release = max(segment, l.queue[len(l.queue)-1].release)
 	} else if segment > l.released {

@@ -45,6 +45,7 @@ type connection struct {
 }
 
 func (l *link) send(header rpc.Header, body [][]byte) error {
+	f := newFrame(header, body)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.conns) == 0 && time.Since(l.refusedAt) < retryPause {
@@ -53,7 +54,7 @@ func (l *link) send(header rpc.Header, body [][]byte) error {
 	if l.queuedBytes >= maxQueuedBytes {
 		return rpc.Errorf(rpc.Overloaded, "the queue to %s is full", l.route.peer)
 	}
-	l.queue = append(l.queue, frame{header, slices.Clone(body)})
+	l.queue = append(l.queue, f)
 	l.queuedBytes += frameOverheadBytes + rpc.BodySize(body)
 	if !l.writing {
 		l.writing = true
@@ -92,6 +93,9 @@ func (l *link) write(conn *connection, frames []frame) {
 	l.network.messagesSent.Add(int64(len(frames)))
 	n, err := vectors.WriteTo(conn.Conn)
 	l.network.bytesSent.Add(n)
+	for _, f := range frames {
+		f.recycle()
+	}
 	if err != nil {
 		l.drop(conn, err)
 	}

@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"slices"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/rpc"
 )
@@ -65,6 +67,28 @@ func readHello(r io.Reader) (hello, error) {
 type frame struct {
 	header rpc.Header
 	body   [][]byte
+}
+
+// copies holds bodies of one part, for questions.
+var copies = sync.Pool{New: func() any { return new([1][]byte) }}
+
+// newFrame copies the body of a question, because its caller may time out and reuse it while it is still queued.
+func newFrame(header rpc.Header, body [][]byte) frame {
+	if header.Role != rpc.Question {
+		return frame{header, slices.Clone(body)}
+	}
+	whole := copies.Get().(*[1][]byte)
+	whole[0] = whole[0][:0]
+	for _, part := range body {
+		whole[0] = append(whole[0], part...)
+	}
+	return frame{header, whole[:]}
+}
+
+func (f frame) recycle() {
+	if f.header.Role == rpc.Question {
+		copies.Put((*[1][]byte)(f.body))
+	}
 }
 
 // encoder lays frames out for one writev. Headers and small parts are copied together, and large parts are not.

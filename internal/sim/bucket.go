@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/bucket"
+	"github.com/veltra-grid/wattshed/internal/bucket/membucket"
+)
+
+// maxLatePut is how long after a failed Put its object may still appear.
+const maxLatePut = 5 * time.Second
+
+var errBucket = errors.New("the cold store did not answer")
+
+// Bucket is a cold store that any process may use. It implements bucket.Bucket.
+type Bucket struct {
+	// Objects is the content, with no delays or failures.
+	Objects bucket.Bucket
+	// A request takes up to MaxDelay to arrive, and its answer as long again.
+	MaxDelay time.Duration
+	// Failure is the chance that a request fails, and 1 is an outage. A failed Put or Delete may still take effect.
+	Failure float64
+
+	world *World
+}
+
+// NewBucket returns an empty, healthy cold store.
+func (w *World) NewBucket() *Bucket {
+	return &Bucket{Objects: membucket.New(), MaxDelay: 10 * time.Millisecond, world: w}
+}
+
+// request performs an operation between two delays. A failure loses either the request or its answer.
+func (b *Bucket) request(operation func() error) error {
+	w := b.world
+	w.Sleep(w.Between(1, b.MaxDelay))
+	if !w.Chance(b.Failure) {
+		err := operation()
+		w.Sleep(w.Between(1, b.MaxDelay))
+		return err
+	}
+	if w.Chance(0.3) {
+		_ = operation()
+	}
+	return errBucket
+}
+
+// Put implements bucket.Bucket.
+func (b *Bucket) Put(name string, data io.Reader, size int64) error {
+	object := make([]byte, size)
+	if _, err := io.ReadFull(data, object); err != nil {
+		return err
+	}
+	put := func() error { return b.Objects.Put(name, bytes.NewReader(object), size) }
+	err := b.request(put)
+	if w := b.world; err != nil && w.Chance(0.3) {
+		w.after(w.Between(0, maxLatePut), func() { _ = put() })
+	}
+	return err
+}
+
+// ReadAt implements bucket.Bucket.
+func (b *Bucket) ReadAt(name string, p []byte, off int64) error {
+	return b.request(func() error { return b.Objects.ReadAt(name, p, off) })
+}
+
+// Delete implements bucket.Bucket.
+func (b *Bucket) Delete(name string) error {
+	return b.request(func() error { return b.Objects.Delete(name) })
+}
+
+// List implements bucket.Bucket.
+func (b *Bucket) List(prefix string, visit func(name string, size int64) error) error {
+	if err := b.request(func() error { return nil }); err != nil {
+		return err
+	}
+	return b.Objects.List(prefix, visit)
+}

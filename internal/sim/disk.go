@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"maps"
+	"path"
+	"slices"
+	"time"
+)
+
+const (
+	sectorBytes = 512
+	diskBytes   = 1 << 40
+)
+
+// Disk is a machine's files, both as its processes see them and as a power cut would leave them.
+type Disk struct {
+	// A sync takes from MinSync to MaxSync.
+	MinSync, MaxSync time.Duration
+	// Full makes every write fail that would grow a file.
+	Full bool
+	// FailSync makes the next sync of a file fail, and lose some of what it should have kept.
+	FailSync bool
+
+	world *World
+	root  *inode
+	// unsynced holds the changes to folders that are not yet durable, in order.
+	unsynced     []*dirChange
+	stalledUntil time.Duration
+}
+
+// inode is a file, or a folder if it has children.
+type inode struct {
+	children, durable map[string]*inode
+
+	data []byte
+	// undo holds the writes that are not yet durable, oldest first. Before them, synced were made durable.
+	undo   []write
+	synced int
+}
+
+type write struct {
+	offset, length int
+	// old is what the write covered of the file, which had oldSize bytes.
+	old     []byte
+	oldSize int
+}
+
+// dirChange sets or clears some names, all or none of which survive a power cut.
+type dirChange struct{ names []dirEntry }
+
+type dirEntry struct {
+	dir  *inode
+	name string
+	node *inode
+}
+
+func newDisk(w *World) *Disk {
+	return &Disk{MinSync: 200 * time.Microsecond, MaxSync: time.Millisecond, world: w, root: newFolder()}
+}
+
+func newFolder() *inode { return &inode{children: map[string]*inode{}, durable: map[string]*inode{}} }
+
+func setName(names map[string]*inode, e dirEntry) {
+	if e.node == nil {
+		delete(names, e.name)
+	} else {
+		names[e.name] = e.node
+	}
+}
+
+func (d *Disk) change(names ...dirEntry) {
+	for _, e := range names {
+		setName(e.dir.children, e)
+	}
+	d.unsynced = append(d.unsynced, &dirChange{names})
+}
+
+func (c *dirChange) persist() {
+	for _, e := range c.names {
+		setName(e.dir.durable, e)
+	}
+}
+
+// walk visits a tree, parents first and in the order of names.
+func (n *inode) walk(name string, visit func(name string, n *inode)) {
+	visit(name, n)
+	for _, child := range slices.Sorted(maps.Keys(n.children)) {
+		n.children[child].walk(path.Join(name, child), visit)
+	}
+}
+
+// losePower keeps none, some or all of the unsynced sectors and changes to folders.
+func (d *Disk) losePower() {
+	survival := []float64{0, 0, 0.5, 0.9, 1}[d.world.Random.IntN(5)]
+	for _, c := range d.unsynced {
+		if d.world.Chance(survival) {
+			c.persist()
+		}
+	}
+	d.unsynced = nil
+	d.root.walk("", func(_ string, n *inode) {
+		n.children = maps.Clone(n.durable)
+		d.tear(n, survival)
+	})
+}
+
+func (d *Disk) tear(n *inode, survival float64) {
+	if len(n.undo) == 0 {
+		return
+	}
+	for _, u := range slices.Backward(n.undo) {
+		for at, end := u.offset, u.offset+u.length; at < end; at += sectorBytes - at%sectorBytes {
+			if sector := n.data[at:min(end, at+sectorBytes-at%sectorBytes)]; !d.world.Chance(survival) {
+				clear(sector)
+				copy(sector, u.old[min(at-u.offset, len(u.old)):])
+			}
+		}
+	}
+	if oldSize := n.undo[0].oldSize; !d.world.Chance(survival) {
+		n.data = n.data[:oldSize+d.world.Random.IntN(2)*d.world.Random.IntN(len(n.data)-oldSize+1)]
+	}
+	n.synced, n.undo = n.synced+len(n.undo), nil
+}
+
+// Stall makes syncs wait until the given time has passed.
+func (d *Disk) Stall(length time.Duration) { d.stalledUntil = d.world.now + length }
+
+// Files returns the size of each file by its path.
+func (d *Disk) Files() map[string]int {
+	sizes := map[string]int{}
+	d.root.walk("", func(name string, n *inode) {
+		if n.children == nil {
+			sizes[name] = len(n.data)
+		}
+	})
+	return sizes
+}
+
+// FlipBit damages one bit of the byte at an offset of a file.
+func (d *Disk) FlipBit(file string, offset int) {
+	d.find(file).data[offset] ^= 1 << d.world.Random.IntN(8)
+}
+
+// Image is a copy of all of a disk's files.
+type Image struct{ root *inode }
+
+// Copy takes an Image of the disk as it is at this instant.
+func (d *Disk) Copy() Image { return Image{d.root.clone()} }
+
+// Restore puts the disk back as it was. No process may be running on it.
+func (d *Disk) Restore(image Image) { d.root, d.unsynced = image.root.clone(), nil }
+
+// Wipe empties the disk. No process may be running on it.
+func (d *Disk) Wipe() { d.Restore(Image{newFolder()}) }
+
+func (n *inode) clone() *inode {
+	if n.children == nil {
+		return &inode{data: slices.Clone(n.data)}
+	}
+	folder := newFolder()
+	for name, child := range n.children {
+		folder.children[name] = child.clone()
+	}
+	folder.durable = maps.Clone(folder.children)
+	return folder
+}

@@ -1,0 +1,166 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/rpc"
+)
+
+const (
+	// silenceTimeout is how long a sender takes to notice that its frames go nowhere.
+	silenceTimeout = 3 * time.Second
+	frameBytes     = 20
+)
+
+var errConnection = errors.New("the connection broke")
+
+// Weather is how the network treats each frame. The chances are from 0 to 1.
+type Weather struct {
+	MinDelay, MaxDelay time.Duration
+	// Loss drops a frame unnoticed, and Reset drops it and fails the calls between its two nodes.
+	Loss, Reset float64
+	// Lag holds up a frame and those behind it, and Reorder holds up the frame alone, for up to MaxLag.
+	Lag, Reorder float64
+	MaxLag       time.Duration
+}
+
+// Fair is a healthy network.
+var Fair = Weather{MinDelay: 200 * time.Microsecond, MaxDelay: time.Millisecond}
+
+// Cut drops the frames that go from one address to another, until mend is called. Cuts may overlap.
+func (w *World) Cut(from, to string) (mend func()) {
+	w.cuts[[2]string{from, to}]++
+	return func() { w.cuts[[2]string{from, to}]-- }
+}
+
+type route struct {
+	peer string
+	bulk bool
+}
+
+// link is a process's end of one lane to one peer.
+type link struct {
+	lastArrival time.Duration
+	// breaking is set while a report of a broken connection is on its way.
+	breaking bool
+}
+
+// Network returns the process's end of the network.
+func (p *Process) Network() rpc.Network { return network{p} }
+
+// Peers counts the addresses that the process has exchanged frames with.
+func (p *Process) Peers() int {
+	peers := map[string]bool{}
+	for _, r := range p.routes {
+		peers[r.peer] = true
+	}
+	return len(peers)
+}
+
+func (p *Process) link(r route) *link {
+	if p.links[r] == nil {
+		if p.links == nil {
+			p.links = map[route]*link{}
+		}
+		p.links[r], p.routes = new(link), append(p.routes, r)
+		p.stats.Connections++
+	}
+	return p.links[r]
+}
+
+// breakLink tells the process, after a delay, that a connection has broken.
+func (p *Process) breakLink(r route, delay time.Duration) {
+	l := p.link(r)
+	if delay == silenceTimeout {
+		if l.breaking {
+			return
+		}
+		l.breaking = true
+	}
+	p.world.after(delay, func() {
+		l.breaking = false
+		p.interrupt(func() { p.receiver.Broken(r.peer, r.bulk, errConnection) })
+	})
+}
+
+func (p *Process) closeConnections() {
+	w, addr := p.world, p.machine.Addr
+	for _, r := range p.routes {
+		if peer := w.listener(r.peer); peer != nil && !p.machine.dark && w.cuts[[2]string{addr, r.peer}] == 0 {
+			peer.breakLink(route{addr, r.bulk}, w.Weather.MaxDelay)
+		}
+	}
+}
+
+// listener returns the process that takes frames at an address, if there is one.
+func (w *World) listener(addr string) *Process {
+	if m := w.machines[addr]; m != nil && m.process != nil && !m.process.dead && m.process.receiver != nil {
+		return m.process
+	}
+	return nil
+}
+
+type network struct{ *Process }
+
+func (n network) Addr() string { return n.machine.Addr }
+
+func (n network) Attach(receiver rpc.Receiver) { n.receiver = receiver }
+
+func (n network) Stats() rpc.Stats { return n.stats }
+
+func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
+	if n.dead {
+		return errConnection
+	}
+	w, r, body := n.world, route{to, header.Kind.Bulk()}, bytes.Join(parts, nil)
+	n.stats.MessagesSent++
+	n.stats.BytesSent += int64(frameBytes + len(body))
+	w.record(xxhash.Sum64(body))
+
+	l, delay := n.link(r), w.Between(w.Weather.MinDelay, w.Weather.MaxDelay)
+	if w.Chance(w.Weather.Lag) {
+		delay += w.Between(0, w.Weather.MaxLag)
+	}
+	l.lastArrival = max(l.lastArrival, w.now+delay)
+	if delay = l.lastArrival - w.now; w.Chance(w.Weather.Reorder) {
+		delay += w.Between(0, w.Weather.MaxLag)
+	}
+	if !w.Chance(w.Weather.Loss) {
+		w.after(delay, func() { n.arrive(r, header, parts, body) })
+	}
+	return nil
+}
+
+func (n network) arrive(r route, header rpc.Header, parts [][]byte, body []byte) {
+	w, from := n.world, n.machine.Addr
+	back, peer := route{from, r.bulk}, w.listener(r.peer)
+	switch m := w.machines[r.peer]; {
+	case header.Role != rpc.Question && !sameBytes(parts, body):
+		w.Fail(errors.New(from + " changed the body of a frame after sending it"))
+	case w.cuts[[2]string{from, r.peer}] > 0 || m != nil && m.dark:
+		n.breakLink(r, silenceTimeout)
+	case peer == nil:
+		n.breakLink(r, w.Weather.MinDelay)
+	case w.Chance(w.Weather.Reset):
+		n.breakLink(r, w.Weather.MinDelay)
+		peer.breakLink(back, 0)
+	default:
+		peer.link(back)
+		peer.stats.MessagesReceived++
+		peer.stats.BytesReceived += int64(frameBytes + len(body))
+		peer.interrupt(func() { peer.receiver.Receive(from, header, body) })
+	}
+}
+
+func sameBytes(parts [][]byte, whole []byte) (same bool) {
+	for _, part := range parts {
+		if whole, same = bytes.CutPrefix(whole, part); !same {
+			return false
+		}
+	}
+	return len(whole) == 0
+}
