@@ -68,9 +68,9 @@ func (g *Group) Staying() []Member {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool { return m.Leaving })
 }
 
-// On returns the member that lives on the given disk, or nil.
+// On returns the newest member that lives on the given disk, or nil.
 func (g *Group) On(disk uint64) *Member {
-	for i := range g.Members {
+	for i := range slices.Backward(g.Members) {
 		if g.Members[i].Disk == disk {
 			return &g.Members[i]
 		}

@@ -10,6 +10,7 @@ import (
 type Report struct {
 	Identity
 	Position Position
+	Mark     Mark
 	Clock    int64 // its wall clock
 	Usage    Usage
 	Ready    bool // it can do the job of each of its roles
@@ -17,6 +18,14 @@ type Report struct {
 	Pledged       int64
 	PointsApplied int64
 	Replicas      []ReplicaReport
+}
+
+// Mark says how far a disk has come. Others remember it, so that an old copy of the disk can be told from it.
+type Mark struct {
+	Disk   uint64
+	Boot   uint64 // how often a node has started on the disk
+	Nonce  uint64 // drawn at random for each boot
+	Synced uint64 // the position of its write-ahead log
 }
 
 // Usage is how much of its machine a node takes.
