@@ -33,6 +33,12 @@ type ChangeResult struct {
 	Effective int64
 }
 
+// TokenRequest adds a token or revokes the one of its name.
+type TokenRequest struct {
+	Token  Token
+	Revoke bool
+}
+
 // Status is the control leader's picture of the cluster's health.
 type Status struct {
 	Settled bool         `json:"settled"`

@@ -16,10 +16,17 @@ type View struct {
 	Cluster  string // drawn at random when the cluster forms; empty until this node has heard of it
 	Revision uint64 // rises with every change but the Clock's
 	Settings Settings
+	Tokens   []Token
 	Nodes    []Node  // in order of name
 	Groups   []Group // group n is at index n
 	Timeline *timeline.Timeline
 	Clock    Clock
+}
+
+// Token is a client's credential. Only the hash of its secret is kept.
+type Token struct {
+	Name, Scope string
+	Hash        [32]byte
 }
 
 // Clock is the part of a view that moves by itself. Each of its times only rises.
@@ -89,6 +96,7 @@ type Update struct {
 	Revision uint64
 	Clock    Clock
 	Settings *Settings         `json:",omitempty"`
+	Tokens   []Token           `json:",omitempty"`
 	Nodes    []Node            `json:",omitempty"`
 	Groups   []Group           `json:",omitempty"`
 	Schemes  []timeline.Scheme `json:",omitempty"`
@@ -100,7 +108,8 @@ func (v *View) Since(have Position) *Update {
 	if have.Revision >= v.Revision {
 		return u
 	}
-	u.Settings, u.Schemes = &v.Settings, v.Timeline.Schemes()[min(have.Version, v.Timeline.Version()):]
+	u.Settings, u.Tokens = &v.Settings, v.Tokens
+	u.Schemes = v.Timeline.Schemes()[min(have.Version, v.Timeline.Version()):]
 	for _, n := range v.Nodes {
 		if n.Revision > have.Revision {
 			u.Nodes = append(u.Nodes, n)
@@ -136,7 +145,7 @@ func (v *View) With(u *Update) (*View, error) {
 		return nil, fmt.Errorf("the timeline at version %d differs from this node's", u.Clock.Version)
 	}
 	next := &View{
-		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Timeline: line, Clock: u.Clock,
+		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups),
 	}
 	for _, n := range u.Nodes {

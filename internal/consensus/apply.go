@@ -53,7 +53,8 @@ func (r *Replica) run() {
 	for r.revive() {
 		err := r.applyUntilTrouble()
 		r.closeMachine()
-		if err != nil && !r.Damage(err) {
+		if err != nil {
+			r.Damage(err)
 			r.logger.Error("the replica reopens its state", "error", err)
 			sched.Sleep(r.host.Runtime, retryPause)
 		}

@@ -93,4 +93,3 @@ func (r *Replica) answerProposal(index, term uint64, result []byte) {
 		}
 	}
 }
-

@@ -31,4 +31,6 @@ type Selector struct {
 	Meters   []string // sorted and distinct
 	Keys     KeyRange
 	From, To int64
+	// Newest is a hint: a cursor may leave out any row but each meter's newest in the range.
+	Newest bool
 }

@@ -20,7 +20,7 @@ const (
 	KindFreshView                 // the same, confirmed by a majority of control
 	KindReport
 	KindInit
-	KindFound // start the control group
+	KindFound // who are you, and have you a cluster?
 	KindChange
 	KindStatus
 	KindRetire
@@ -29,6 +29,7 @@ const (
 	KindFence
 	KindPledge
 	KindRecover
+	KindToken
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
@@ -47,6 +48,7 @@ const (
 	Invalid
 	Conflict
 	NotFound
+	Failed // the group was reached but something that it needs was not, so another replica would do no better
 )
 
 // Error is a failed call. It reaches the caller with its code.
@@ -76,4 +78,12 @@ func CodeOf(err error) Code {
 		return Unavailable
 	}
 	return 0
+}
+
+// LeaderOf returns the address that a NotLeader error points to, or "".
+func LeaderOf(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok && e.Code == NotLeader {
+		return e.Detail
+	}
+	return ""
 }

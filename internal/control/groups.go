@@ -1,0 +1,88 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/planner"
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+// groupLeader is a leader's account of its group.
+type groupLeader struct {
+	node string
+	cluster.ReplicaReport
+}
+
+// leadersOf returns each group's leader of the highest term.
+func leadersOf(reports map[string]*cluster.Report) map[timeline.GroupID]groupLeader {
+	leaders := map[timeline.GroupID]groupLeader{}
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		for _, r := range reports[name].Replicas {
+			if r.Leads && r.Term > leaders[r.Group].Term {
+				leaders[r.Group] = groupLeader{name, r}
+			}
+		}
+	}
+	return leaders
+}
+
+// recordGroups notes which groups have come alive, and forgets the members that have left for good.
+func (l *leader) recordGroups(d *draft) error {
+	leaders := leadersOf(l.fresh(downAfter))
+	for _, g := range d.view.Groups {
+		leader, ok := leaders[g.ID]
+		if !ok {
+			continue
+		}
+		members := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool {
+			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
+		})
+		if !g.Live || len(members) < len(g.Members) {
+			g.Live, g.Members = true, members
+			d.setGroup(g)
+		}
+	}
+	return nil
+}
+
+// planGroups commits the planner's new groups and changes of membership.
+func (l *leader) planGroups(d *draft) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.forming && len(d.view.Groups) == 1 {
+		return nil
+	}
+	next := timeline.GroupID(len(d.view.Groups))
+	for _, change := range l.planner.Groups(d.view, l.rt.Elapsed()) {
+		g := cluster.Group{ID: next}
+		if change.New {
+			next++
+		} else {
+			g = d.view.Groups[change.Group]
+		}
+		l.log.Info("changing a group", "group", g.ID, "add", change.Add, "leader", change.Leader, "reason", change.Reason)
+		d.setGroup(l.changed(d.view, g, change))
+	}
+	return nil
+}
+
+func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.GroupChange) cluster.Group {
+	g.Members = slices.Clone(g.Members)
+	for i, m := range g.Members {
+		g.Members[i].Leaving = m.Leaving || slices.Contains(change.Remove, m.Replica)
+	}
+	for _, name := range change.Add {
+		// A random id is never used twice, not even by a control group that was rebuilt from a copy.
+		m := cluster.Member{Replica: s.rt.Rand()>>1 | 1, Node: name, Disk: view.Node(name).Disk, WitnessFrom: timeline.Open}
+		if change.New {
+			m.WitnessFrom, g.Founders = 0, append(g.Founders, m.Replica)
+		}
+		g.Members = append(g.Members, m)
+	}
+	if change.Leader != "" {
+		g.Leader = change.Leader
+	}
+	return g
+}

@@ -1,0 +1,66 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/rpc"
+)
+
+// currentFor is how long a report vouches for its replicas: a little over the time between two.
+const currentFor = 1500 * time.Millisecond
+
+func (l *leader) status(none) (*cluster.Status, error) {
+	view, reports, current := l.view(), l.fresh(downAfter), l.fresh(currentFor)
+	if l.rt.Elapsed()-l.since < currentFor &&
+		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Down && reports[n.Name] == nil }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+	}
+	status := &cluster.Status{Settled: view.Formed(), Leaders: make([]string, len(view.Groups))}
+	leaders := leadersOf(reports)
+	holding, behind := map[string]bool{}, map[string]bool{}
+	for _, g := range view.Groups {
+		status.Leaders[g.ID] = leaders[g.ID].node
+		whole := leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
+		for _, m := range g.Members {
+			holding[m.Node] = true
+			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !caughtUp(reports[m.Node], m)
+			whole = whole && !m.Leaving && caughtUp(current[m.Node], m)
+		}
+		status.Settled = status.Settled && (whole || g.ID == cluster.ControlGroup)
+	}
+	for _, n := range view.Nodes {
+		node := cluster.NodeStatus{
+			Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, ControlLeader: n.Name == l.host.Name,
+			State: stateOf(n, reports[n.Name], holding[n.Name], behind[n.Name]),
+		}
+		if report := reports[n.Name]; report != nil {
+			node.PointsApplied = report.PointsApplied
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	status.Rates = l.planner.Rates()
+	return status, nil
+}
+
+func caughtUp(report *cluster.Report, m cluster.Member) bool {
+	return report != nil &&
+		slices.ContainsFunc(report.Replicas, func(r cluster.ReplicaReport) bool { return r.Replica == m.Replica && r.CaughtUp })
+}
+
+func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {
+	switch {
+	case n.Retiring && holding:
+		return cluster.Retiring
+	case n.Retiring:
+		return cluster.Retired
+	case report == nil:
+		return cluster.Down
+	case behind || !report.Ready:
+		return cluster.CatchingUp
+	}
+	return cluster.Up
+}

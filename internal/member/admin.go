@@ -1,0 +1,73 @@
+package member
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+const (
+	adminTimeout  = 6 * time.Second
+	statusTimeout = 2 * time.Second
+)
+
+// ErrNotFormed is the answer of a cluster that has no scheme yet.
+var ErrNotFormed = rpc.Errorf(rpc.Unavailable, "the cluster is not formed yet; run `wattshed init`")
+
+// command asks control for a change, and lets this node's own view show it before returning.
+func command[Reply any](a *Agent, kind rpc.Kind, request any) (Reply, error) {
+	reply, err := callControl[Reply](a, kind, adminTimeout, request)
+	if err == nil {
+		_, _ = a.Fresh(statusTimeout) // the change stands even if this fails
+	} else if rpc.CodeOf(err) == rpc.Failed {
+		err = rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	return reply, err
+}
+
+func order(a *Agent, kind rpc.Kind, request any) error {
+	_, err := command[struct{}](a, kind, request)
+	return err
+}
+
+// Init takes the next steps of forming the cluster. While it returns rpc.Unavailable, which says what the
+// cluster waits for, call it again.
+func (a *Agent) Init(req cluster.InitRequest) error { return order(a, rpc.KindInit, req) }
+
+// Change makes one scheme of an operator's changes.
+func (a *Agent) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
+	if req.RequestID == "" {
+		req.RequestID = fmt.Sprintf("%016x", a.Runtime.Rand()) // so that a retry makes no second scheme
+	}
+	return command[cluster.ChangeResult](a, rpc.KindChange, req)
+}
+
+// Retire starts to move every replica off a node.
+func (a *Agent) Retire(name string) error { return order(a, rpc.KindRetire, name) }
+
+// Configure changes the retentions and the autopilot's switch. Every other setting must be as it is.
+func (a *Agent) Configure(settings cluster.Settings) error {
+	return order(a, rpc.KindConfigure, settings)
+}
+
+// Token adds or revokes a client's token.
+func (a *Agent) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
+
+// Status returns the control leader's picture of the cluster.
+func (a *Agent) Status() (*cluster.Status, error) {
+	return callControl[*cluster.Status](a, rpc.KindStatus, statusTimeout, struct{}{})
+}
+
+// Plan returns the scheme that the autopilot would make now, or nil.
+func (a *Agent) Plan() (*timeline.Scheme, error) {
+	return callControl[*timeline.Scheme](a, rpc.KindPlan, statusTimeout, struct{}{})
+}
+
+// Report tells the control leader how the node is.
+func (a *Agent) Report(report *cluster.Report) error {
+	_, err := callControl[struct{}](a, rpc.KindReport, statusTimeout, report)
+	return err
+}

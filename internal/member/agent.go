@@ -1,0 +1,148 @@
+// Package member is every node's link to its cluster. It keeps the node's copy of the view fresh, passes it
+// on to whoever asks, and finds the leaders of control and of the data groups.
+package member
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/disk"
+	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
+)
+
+const (
+	// pollSlack is how much longer than the agreed wait a poll may take.
+	pollSlack = 500 * time.Millisecond
+	// pullTimeout allows for a whole view with a long timeline.
+	pullTimeout  = 10 * time.Second
+	failurePause = 100 * time.Millisecond
+)
+
+// Config is what an Agent runs on.
+type Config struct {
+	Runtime  sched.Runtime
+	FS       disk.FS
+	Endpoint *rpc.Endpoint
+	Log      *slog.Logger
+	Control  []string // the addresses of the control members, as given to the node
+}
+
+// Agent holds one node's copy of the view.
+type Agent struct {
+	Config
+	view    atomic.Pointer[cluster.View]
+	changed sched.Watch
+	adoptMu sync.Mutex
+
+	leaders leaders
+	fresh   rounds
+}
+
+// viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.
+type viewRequest struct {
+	Have    cluster.Position
+	Horizon int64
+	Wait    time.Duration
+}
+
+// Start loads the node's stored copy of the view, and keeps it fresh from then on.
+func Start(cfg Config) (*Agent, error) {
+	a := &Agent{Config: cfg}
+	view, err := loadView(cfg.FS)
+	if err != nil {
+		return nil, err
+	}
+	a.view.Store(view)
+	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
+	cfg.Runtime.Go(a.followLoop)
+	cfg.Runtime.Go(a.saveLoop)
+	return a, nil
+}
+
+// View returns the newest copy.
+func (a *Agent) View() *cluster.View { return a.view.Load() }
+
+// Await waits until the view meets a condition or the timeout passes, and returns the newest view either way.
+func (a *Agent) Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View {
+	a.changed.Await(a.Runtime, timeout, func() bool { return done(a.View()) })
+	return a.View()
+}
+
+// Adopt takes whatever is new in an update, from any source.
+func (a *Agent) Adopt(u *cluster.Update) error {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	old := a.View()
+	next, err := old.With(u)
+	if err == nil && next != old {
+		a.view.Store(next)
+		a.changed.Changed()
+	}
+	return err
+}
+
+// Pull brings the view up to that of another node.
+func (a *Agent) Pull(addr string, timeout time.Duration) error { return a.poll(addr, 0, timeout) }
+
+func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
+	view := a.View()
+	u, err := rpc.CallJSON[*cluster.Update](a.Endpoint, addr, rpc.KindView, timeout, viewRequest{view.Position(), view.Clock.Horizon, wait})
+	if err != nil {
+		return err
+	}
+	return a.Adopt(u)
+}
+
+func (a *Agent) serveView(_ string, req viewRequest) (*cluster.Update, error) {
+	view := a.Await(req.Wait, func(v *cluster.View) bool {
+		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
+	})
+	return view.Since(req.Have), nil
+}
+
+// followLoop polls one control member for as long as it has news, and then the next. Nodes start at random
+// members, so the leader does not send every update to every node.
+func (a *Agent) followLoop() {
+	var complained bool
+	for turn := a.Runtime.Rand() >> 1; ; {
+		before := a.View()
+		sources := slices.DeleteFunc(a.controlAddrs(before), func(addr string) bool { return addr == a.Endpoint.Addr() })
+		wait := 2 * before.Settings.Pulse()
+		if len(sources) == 0 {
+			sched.Sleep(a.Runtime, wait)
+			continue
+		}
+		addr, timeout := sources[turn%uint64(len(sources))], wait+pollSlack
+		if before.Revision == 0 {
+			timeout = pullTimeout
+		}
+		err := a.poll(addr, wait, timeout)
+		if after := a.View(); after.Revision == before.Revision && after.Clock == before.Clock {
+			turn++
+		}
+		if err != nil {
+			if _, unreachable := err.(*rpc.Error); !unreachable && !complained { //nolint:errorlint // calls do not wrap
+				a.Log.Error("cannot follow a control member", "member", addr, "error", err)
+				complained = true
+			}
+			sched.Sleep(a.Runtime, min(wait, failurePause))
+		}
+	}
+}
+
+// controlAddrs returns the addresses of the control members, both given and learned.
+func (a *Agent) controlAddrs(view *cluster.View) []string {
+	addrs := slices.Clone(a.Control)
+	if len(view.Groups) > 0 {
+		for _, m := range view.Groups[cluster.ControlGroup].Members {
+			addrs = append(addrs, view.Node(m.Node).Addr)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}

@@ -1,0 +1,146 @@
+package member
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+const (
+	// An attempt gets a third of a call's time, but no less than minAttempt, so that a leader which has
+	// fallen silent does not use it all.
+	minAttempt = time.Second
+	// shunFor is how long after a silent attempt a redirect to the same node is ignored.
+	shunFor            = 400 * time.Millisecond
+	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
+
+	groupCallVersion = 1
+)
+
+var errNoLeader = errors.New("it has no leader")
+
+// leaders remembers which node last answered for each group.
+type leaders struct {
+	mu    sync.Mutex
+	addrs map[timeline.GroupID]string
+}
+
+func (l *leaders) get(group timeline.GroupID) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.addrs[group]
+}
+
+func (l *leaders) set(group timeline.GroupID, addr string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.addrs == nil {
+		l.addrs = map[timeline.GroupID]string{}
+	}
+	l.addrs[group] = addr
+}
+
+// CallGroup sends a request to the leader of a data group, and retries across changes of leader until the
+// timeout. The request may take effect more than once. The body is the caller's again afterwards.
+func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	head := binary.LittleEndian.AppendUint32(append(make([]byte, 0, 32), groupCallVersion), uint32(group))
+	head = append(head, a.View().Cluster...)
+	request := slices.Concat(append([][]byte{head}, body...)...)
+	var reply []byte
+	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
+		reply, err = a.Endpoint.Call(addr, kind, timeout, request)
+		return err
+	})
+	return reply, err
+}
+
+// OpenGroupCall returns the group and the body of a request that CallGroup sent.
+func (a *Agent) OpenGroupCall(request []byte) (timeline.GroupID, []byte, error) {
+	id := a.View().Cluster
+	if end := 5 + len(id); id != "" && len(request) >= end && request[0] == groupCallVersion && string(request[5:end]) == id {
+		return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), request[end:], nil
+	}
+	return 0, nil, rpc.Errorf(rpc.Unavailable, "the store has not joined the caller's cluster, or runs another version")
+}
+
+func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
+	err = a.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+		reply, err = rpc.CallJSON[Reply](a.Endpoint, addr, kind, timeout, request)
+		return err
+	})
+	return reply, err
+}
+
+// callLeader tries the group's members, and follows their redirects, until one gives an answer that another
+// could not better.
+func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attempt func(addr string, timeout time.Duration) error) error {
+	deadline, attemptTime := sched.After(a.Runtime, timeout), max(minAttempt, timeout/3)
+	addr, silent, shunned := a.leaders.get(group), "", deadline
+	failure := errNoLeader
+	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
+		if addr == "" {
+			addr = a.candidate(group, tries)
+		}
+		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
+		err := attempt(addr, allowed.Left())
+		switch code := rpc.CodeOf(err); {
+		case code != rpc.Unavailable && code != rpc.NotLeader:
+			a.leaders.set(group, addr)
+			return err
+		case code == rpc.Unavailable:
+			failure = err
+			if allowed.Left() <= 0 {
+				silent, shunned = addr, sched.After(a.Runtime, shunFor)
+			}
+		}
+		if a.leaders.get(group) == addr {
+			a.leaders.set(group, "")
+		}
+		if addr = rpc.LeaderOf(err); addr == "" || tries > 2 {
+			sched.Sleep(a.Runtime, min(pause, deadline.Left()))
+			pause = min(2*pause, maxRetry)
+		}
+		if addr == "" {
+			if addr = a.leaders.get(group); addr == "" {
+				addr = a.candidate(group, tries+1)
+			}
+		}
+		for n := 1; addr == silent && shunned.Left() > 0 && n <= 2; n++ {
+			addr = a.candidate(group, tries+n)
+		}
+	}
+	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
+}
+
+// candidate returns the address of the nth member to try, starting with the preferred leader.
+func (a *Agent) candidate(group timeline.GroupID, n int) string {
+	view := a.View()
+	if group == cluster.ControlGroup {
+		addrs := a.controlAddrs(view)
+		return addrs[n%len(addrs)]
+	}
+	var addrs []string
+	for _, m := range view.Groups[group].Members {
+		if node := view.Node(m.Node); m.Node == view.Groups[group].Leader && !node.Down {
+			addrs = slices.Insert(addrs, 0, node.Addr)
+		} else {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	return addrs[n%len(addrs)]
+}
+
+func groupName(group timeline.GroupID) string {
+	if group == cluster.ControlGroup {
+		return "the control group"
+	}
+	return "replica group " + strconv.Itoa(int(group))
+}
