@@ -141,7 +141,6 @@ func (h *Host) Drain(timeout time.Duration) {
 }
 
 func (h *Host) tickLoop() {
-	var released uint64
 	sleep := h.Runtime.NewSignal()
 	for n := 1; ; n++ {
 		sleep.Wait(tickInterval)
@@ -152,22 +151,18 @@ func (h *Host) tickLoop() {
 		h.flush()
 		if n%ticksPerChore == 0 {
 			h.saveMarks()
-			released = h.releaseLog(released)
+			h.releaseLog()
 		}
 	}
 }
 
-// releaseLog lets go of the segments that no replica needs, and returns the first one kept.
-func (h *Host) releaseLog(released uint64) uint64 {
+// releaseLog lets go of the segments that no replica needs.
+func (h *Host) releaseLog() {
 	needed := h.wal.Segment()
 	for _, r := range h.Replicas() {
 		needed = min(needed, r.compactLog())
 	}
-	if needed > released {
-		// The write that made those entries needless may not be durable yet.
-		h.wal.Write(nil, nil, func() { h.wal.Release(needed) })
-	}
-	return max(needed, released)
+	h.wal.Release(needed)
 }
 
 // write appends to the log, and calls done once the write is durable and covered by the node's mark.

@@ -38,6 +38,7 @@ type Agent struct {
 	view    atomic.Pointer[cluster.View]
 	changed sched.Watch
 	adoptMu sync.Mutex
+	renewed time.Duration // when the horizon last rose; guarded by adoptMu, and 0 until it has
 
 	leaders leaders
 	fresh   rounds
@@ -80,10 +81,20 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 	old := a.View()
 	next, err := old.With(u)
 	if err == nil && next != old {
+		if next.Clock.Horizon > old.Clock.Horizon {
+			a.renewed = max(1, a.Runtime.Elapsed())
+		}
 		a.view.Store(next)
 		a.changed.Changed()
 	}
 	return err
+}
+
+// Live reports whether the horizon has risen within the last lead, so that live points can be placed.
+func (a *Agent) Live() bool {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	return a.renewed != 0 && a.Runtime.Elapsed()-a.renewed < a.View().Settings.Lead
 }
 
 // Pull brings the view up to that of another node.
