@@ -99,9 +99,9 @@ func TestDecodeRefuses(t *testing.T) {
 		"infinity":              encode(point.Value(math.Float64bits(math.Inf(1))), "a"),
 		"NaN":                   encode(0x7ff0000000000001, "a"),
 		"decimal as a float":    encode(point.Value(math.Float64bits(1.5)), "a"),
-		"trailing zero":         encode(point.FromDecimal(10, 0)+scaleUnit, "a"),
-		"wide, a trailing zero": encode(point.FromDecimal(1e12, 0)+scaleUnit, "a"),
-		"scale too large":       encode(one+12*scaleUnit, "a"),
+		"trailing zero":         encode(point.FromReduced(10, 1), "a"),
+		"wide, a trailing zero": encode(point.FromReduced(1e12, 1), "a"),
+		"scale too large":       encode(point.FromReduced(1, 12), "a"),
 	}
 	for n := 1; n < len(good); n++ {
 		cases[fmt.Sprint("cut at ", n)] = good[:n]

@@ -150,16 +150,10 @@ func getValues(row *[rowWindow]byte, n int, values []point.Value) (int, bool) {
 			continue
 		}
 		bad |= bit(mantissa%10 == 0) & bit(scale > 0)
-		values[i] = decimalZero | point.Value(scale)*scaleUnit | point.Value(mantissa)&(scaleUnit-1)
+		values[i] = point.FromReduced(int64(mantissa), scale)
 	}
 	return n, bad == 0 && missing < len(values)
 }
-
-// A decimal Value is put together from these without the search for trailing zeros that FromDecimal makes.
-var (
-	decimalZero = point.FromDecimal(0, 0)
-	scaleUnit   = point.FromDecimal(1, 1) - point.FromDecimal(1, 0)
-)
 
 // canonical reports whether v is finite, and the one Value that stands for its float.
 func canonical(v point.Value) bool {

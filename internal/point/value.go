@@ -42,6 +42,11 @@ func FromDecimal(mantissa int64, scale int) Value {
 		mantissa /= 10
 		scale--
 	}
+	return FromReduced(mantissa, scale)
+}
+
+// FromReduced is FromDecimal for a caller that knows that the scale is 0 or the mantissa does not end in 0.
+func FromReduced(mantissa int64, scale int) Value {
 	return Value(decimalTag | uint64(scale)<<mantissaBits | uint64(mantissa)&mantissaMask)
 }
 

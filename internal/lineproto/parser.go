@@ -1,0 +1,153 @@
+// Package lineproto parses InfluxDB line protocol into meter readings. It keeps only what Wattshed stores:
+// one tag, numeric fields with known names, and the timestamp. Each line stands alone, so a bad one never
+// costs its neighbours. Parsing allocates nothing per line.
+package lineproto
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/point"
+)
+
+// MaxLineLen is the most bytes that a line with a point may have.
+const MaxLineLen = 64 << 10
+
+// padding is how far past a line's newline the parser may read, so that it can load whole words.
+const padding = 32
+
+const byteOrderMark = "\ufeff"
+
+// Parser reads the lines of one body after another. It remembers how the last line was spelled, since the
+// next is nearly always spelled alike. The zero Parser is ready for Reset.
+type Parser struct {
+	// Line counts from 1, and includes blank lines and comments.
+	Line int
+	// Fault is why the line is invalid, or 0. Culprit is then the text at fault, if there is any.
+	Fault   Fault
+	Culprit []byte
+	// The line's point, if it has no Fault. The slices are valid until the next call of Next.
+	Meter  []byte
+	Time   int64
+	Values []point.Value
+
+	rest     []byte
+	meterTag string
+	fields   []string
+	unit     int64
+	maxCount int64 // the largest timestamp that fits in nanoseconds
+
+	head  literal                // the last line up to its meter id
+	keys  []literal              // each field's name with its equals sign
+	order [point.MaxFields]uint8 // which field the last line had at each position
+
+	values    [point.MaxFields]point.Value
+	padded    []byte // a copy of a line that has no padding after it in the body
+	unescaped []byte
+}
+
+// Reset starts on a new body, whose timestamps count the given unit. The meter id is the value of meterTag,
+// and Values follow the order of fields.
+func (p *Parser) Reset(body []byte, unit time.Duration, meterTag string, fields []string) {
+	p.rest, p.Line, p.Meter, p.Culprit = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil
+	p.unit, p.maxCount = int64(unit), math.MaxInt64/int64(unit)
+	if meterTag == p.meterTag && slices.Equal(fields, p.fields) {
+		return
+	}
+	p.meterTag, p.fields, p.Values = meterTag, fields, p.values[:len(fields)]
+	p.head, p.keys, p.order = literal{}, make([]literal, len(fields)), [point.MaxFields]uint8{}
+	for i, name := range fields {
+		p.keys[i].set([]byte(name + "="))
+	}
+}
+
+// Next moves to the next line that is neither blank nor a comment, and reports whether there is one.
+func (p *Parser) Next() bool {
+	for len(p.rest) > 0 {
+		p.Line++
+		line := p.rest
+		end := bytes.IndexByte(line, '\n')
+		if end < 0 {
+			end = len(line)
+		}
+		p.rest = line[min(end+1, len(line)):]
+		start := 0
+		for start < end && isBlank(line[start]) {
+			start++
+		}
+		switch {
+		case start == end || line[start] == '#':
+			continue
+		case end > MaxLineLen:
+			p.Fault, p.Culprit = LongLine, nil
+			return true
+		case len(p.rest) < padding:
+			p.padded = append(append(append(p.padded[:0], line[:end]...), '\n'), make([]byte, padding)...)
+			line = p.padded
+		}
+		p.Fault = p.parse(line, start)
+		return true
+	}
+	return false
+}
+
+// parse reads the line at s[i:]. Here and below, the line ends at a newline that is followed by padding.
+func (p *Parser) parse(s []byte, i int) Fault {
+	i, fault := p.parseSeries(s, i)
+	if fault != 0 {
+		return fault
+	}
+	if i, fault = p.parseFields(s, skipSpaces(s, i)); fault != 0 {
+		return fault
+	}
+	return p.parseTime(s, skipSpaces(s, i))
+}
+
+func (p *Parser) blame(fault Fault, culprit []byte) Fault {
+	p.Culprit = culprit
+	return fault
+}
+
+func isBlank(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\r') }
+
+func skipSpaces(s []byte, i int) int {
+	for s[i] == ' ' {
+		i++
+	}
+	return i
+}
+
+// atEnd reports whether the line has nothing but blanks from i on.
+func atEnd(s []byte, i int) bool {
+	for isBlank(s[i]) {
+		i++
+	}
+	return s[i] == '\n'
+}
+
+func word(s []byte, i int) uint64 { return binary.LittleEndian.Uint64(s[i:]) }
+
+// A literal is text that a line is expected to have, with no newline in it. Its first 16 bytes are
+// compared as two words.
+type literal struct {
+	text         []byte
+	words, masks [2]uint64
+}
+
+func (l *literal) set(text []byte) {
+	var first [16]byte
+	n := copy(first[:], text)
+	l.text = append(l.text[:0], text...)
+	l.words = [2]uint64{word(first[:], 0), word(first[:], 8)}
+	l.masks = [2]uint64{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
+}
+
+// starts reports whether s[i:] starts with the literal.
+func (l *literal) starts(s []byte, i int) bool {
+	s = s[i:]
+	return binary.LittleEndian.Uint64(s)&l.masks[0] == l.words[0] && binary.LittleEndian.Uint64(s[8:])&l.masks[1] == l.words[1] &&
+		(len(l.text) <= 16 || bytes.HasPrefix(s, l.text))
+}
