@@ -1,0 +1,29 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+)
+
+// The calls that InfluxDB's clients make before they write.
+
+func influxPing(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("X-Influxdb-Version", "wattshed")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func influxHealth(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, http.StatusOK, map[string]any{"name": "wattshed", "status": "pass", "message": "ready for writes", "checks": []any{}})
+}
+
+// influxQuery lets CREATE DATABASE succeed. A cluster has one set of meters, and ignores database names.
+func influxQuery(w http.ResponseWriter, req *http.Request) {
+	const maxFormBytes = 64 << 10
+	req.Body = http.MaxBytesReader(w, req.Body, maxFormBytes)
+	words := strings.Fields(strings.ToUpper(req.FormValue("q")))
+	if len(words) < 3 || words[0] != "CREATE" || words[1] != "DATABASE" {
+		writeError(w, http.StatusBadRequest, "CREATE DATABASE is the only InfluxQL that Wattshed takes; read through /v1/readings and /v1/aggregate")
+		return
+	}
+	writeJSON(w, http.StatusOK, map[string]any{"results": []any{map[string]int{"statement_id": 0}}})
+}

@@ -1,0 +1,64 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+// layout is what the router derives from one timeline. It never changes.
+type layout struct {
+	timeline *timeline.Timeline
+	index    *index   // over the starts of the current partitions
+	groups   []*group // by id; a group passes from one layout to the next
+	serving  []*group // those that have a current partition
+}
+
+// current returns the newest view and its layout.
+func (r *Router) current() (*cluster.View, *layout) {
+	if view, l := r.agent.View(), r.layout.Load(); l.timeline == view.Timeline {
+		return view, l
+	}
+	r.rebuilding.Lock()
+	defer r.rebuilding.Unlock()
+	view, l := r.agent.View(), r.layout.Load()
+	if l.timeline != view.Timeline {
+		l = r.newLayout(view.Timeline, slices.Clip(l.groups))
+		r.layout.Store(l)
+	}
+	return view, l
+}
+
+func (r *Router) newLayout(line *timeline.Timeline, groups []*group) *layout {
+	for _, p := range line.Partitions() {
+		for int(p.Group) >= len(groups) {
+			groups = append(groups, newGroup(r, timeline.GroupID(len(groups))))
+		}
+	}
+	l := &layout{timeline: line, groups: groups}
+	starts, seen := make([]string, len(line.Current())), make([]bool, len(groups))
+	for i, p := range line.Current() {
+		starts[i] = p.Keys.Start
+		if !seen[p.Group] {
+			seen[p.Group], l.serving = true, append(l.serving, groups[p.Group])
+		}
+	}
+	l.index = newIndex(starts)
+	return l
+}
+
+// place is Timeline.Place, with a faster search.
+func (l *layout) place(meter []byte, time int64) *timeline.Partition {
+	p := l.timeline.Current()[l.index.find(meter)]
+	if time < p.From {
+		return l.timeline.Rewind(p, meter, time)
+	}
+	return p
+}
+
+// congested reports whether every group is behind, so that no request could be served promptly.
+func (l *layout) congested(now time.Duration) bool {
+	return !slices.ContainsFunc(l.serving, func(g *group) bool { return !g.live.behind(now, shedAfter) })
+}

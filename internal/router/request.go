@@ -1,0 +1,209 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/batch"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/lineproto"
+	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+// backfillAge is how far behind cluster time all of a request's points for a group must be to count as
+// backfill, which yields to live writes.
+const backfillAge = time.Minute
+
+// Request is a write whose points are on their way.
+type Request struct {
+	router   *Router
+	deadline time.Duration
+	unit     time.Duration
+	points   int        // lines that are neither blank nor comments
+	unsure   heldPoints // points that wait for a newer view
+	settled  sched.Signal
+
+	mu        sync.Mutex
+	refusals  refusals
+	chains    []*parcel // for each chain the first parcel with no answer, or nil
+	open      int       // chains with no answer
+	probes    int       // those among them that wait only until probesEnd
+	probesEnd time.Duration
+	concluded bool // the Result is made, and answers come too late
+}
+
+// heldPoints is points with their line numbers.
+type heldPoints struct {
+	batch.Points
+	lines []uint32
+}
+
+func (h *heldPoints) add(line uint32, meter []byte, time int64, values []point.Value) {
+	h.Fields, h.lines = len(values), append(h.lines, line)
+	h.Add(0, meter, time, values)
+}
+
+// A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
+type pass struct {
+	request *Request
+	view    *cluster.View
+	layout  *layout
+	oldest  int64 // a point below it is too old
+	newest  int64 // a point above it may be from the future, and is held
+	parser  lineproto.Parser
+	sorter  sorter
+}
+
+var passes = sync.Pool{New: func() any { return new(pass) }}
+
+func (q *Request) newPass() *pass {
+	p := passes.Get().(*pass)
+	p.request = q
+	p.view, p.layout = q.router.current()
+	p.oldest, p.newest = max(p.view.Oldest(), 0), p.view.Newest()
+	return p
+}
+
+// Start parses a body that Admit has let in, and sends the points that it can place. It does not block, and
+// keeps no reference to body. The caller must then call Wait.
+func (r *Router) Start(body []byte, unit time.Duration) *Request {
+	q := &Request{router: r, deadline: r.rt.Elapsed() + AnswerWithin, unit: unit, settled: r.rt.NewSignal()}
+	p := q.newPass()
+	lines, settings := &p.parser, &p.view.Settings
+	for lines.Reset(body, unit, settings.MeterTag, settings.Fields); lines.Next(); q.points++ {
+		if lines.Fault != 0 {
+			q.refuseInvalid(lines, settings)
+		} else {
+			p.route(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
+		}
+	}
+	lines.Reset(nil, unit, settings.MeterTag, settings.Fields)
+	p.finish()
+	return q
+}
+
+// route puts a point in a parcel, holds it for a newer view, or refuses it.
+func (p *pass) route(line uint32, meter []byte, time int64, values []point.Value) {
+	if time < p.oldest {
+		p.request.refuseTime(point.TooOld, line, time, p.view)
+	} else if partition := p.layout.place(meter, time); time < p.view.Sure(partition) && time <= p.newest {
+		p.sorter.add(partition, line, meter, time, values)
+	} else {
+		p.request.unsure.add(line, meter, time, values)
+	}
+}
+
+// finish sends the pass's parcels.
+func (p *pass) finish() {
+	q := p.request
+	now := q.router.rt.Elapsed()
+	p.sorter.drain(func(id timeline.GroupID, c chain) {
+		group := p.layout.groups[id]
+		if c.newest < p.view.Clock.Time-int64(backfillAge) {
+			q.send(&group.backfill, c.first, now)
+		} else {
+			q.send(&group.live, c.first, now)
+		}
+	})
+	p.request, p.view, p.layout = nil, nil, nil
+	passes.Put(p)
+}
+
+func (q *Request) send(l *lane, first *parcel, now time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for p := first; p != nil; p = p.next {
+		p.request, p.chain = q, len(q.chains)
+		q.router.parcelBytes.Add(p.size())
+	}
+	if err := l.offer(first, now); err != nil {
+		q.dropLocked(first, err)
+		return
+	}
+	q.chains = append(q.chains, first)
+	q.open++
+	if first.probe {
+		q.probes++
+		q.probesEnd = now + probePatience
+	}
+}
+
+// answer records what became of a parcel: a failure, or else an outcome for each point, or none if all were
+// accepted. It releases the parcel, and returns the next one to send.
+func (q *Request) answer(p *parcel, outcomes []byte, failed *failure) *parcel {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if p.probe {
+		q.probes--
+	}
+	chain, next := p.chain, (*parcel)(nil)
+	if failed != nil || q.concluded {
+		q.dropLocked(p, failed)
+	} else {
+		for i, outcome := range outcomes {
+			if reason := point.Outcome(outcome); !reason.Accepted() {
+				q.refusals.add(groupFailures[reason], p.lines[i:i+1])
+			}
+		}
+		next = p.release()
+	}
+	if q.chains[chain] = next; next == nil {
+		q.open--
+	}
+	if q.open == q.probes {
+		q.settled.Notify()
+	}
+	return next
+}
+
+// dropLocked refuses and releases the parcels from p to the end of its chain.
+func (q *Request) dropLocked(p *parcel, failed *failure) {
+	for ; p != nil; p = p.release() {
+		if !q.concluded {
+			q.refusals.add(failed, p.lines)
+		}
+	}
+}
+
+// Wait returns the outcome of every line, at the latest AnswerWithin after Start.
+func (q *Request) Wait() Result {
+	if q.unsure.Len() > 0 {
+		q.resolveUnsure()
+	}
+	for left := q.patience(); left > 0; left = q.patience() {
+		q.settled.Wait(left)
+	}
+	result := q.conclude()
+	q.router.accepted.Add(int64(result.Accepted))
+	for _, refusal := range result.Refused {
+		q.router.refused[refusal.Reason].Add(int64(len(refusal.Lines)))
+	}
+	return result
+}
+
+// patience returns how much longer the open chains are worth waiting for.
+func (q *Request) patience() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch q.open {
+	case 0:
+		return 0
+	case q.probes:
+		return min(q.probesEnd, q.deadline) - q.router.rt.Elapsed()
+	}
+	return q.deadline - q.router.rt.Elapsed()
+}
+
+func (q *Request) conclude() Result {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.concluded = true
+	for _, p := range q.chains {
+		for ; p != nil; p = p.next {
+			q.refusals.add(noAnswer, p.lines)
+		}
+	}
+	return q.refusals.result(q.points)
+}
