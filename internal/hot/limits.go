@@ -1,0 +1,35 @@
+package hot
+
+import "time"
+
+const (
+	flushesPerWindow = 20
+	sealsPerWindow   = 3
+	// No block spans more than a retentionShare of the hot retention, unless it was sealed that long. So
+	// about that many blocks cover it, whatever it is, and little data outlives it.
+	retentionShare = 20
+	// A merge joins up to maxFanIn blocks, and is not worth its cost for fewer than minFanIn.
+	minFanIn, maxFanIn = 3, 12
+)
+
+// limits holds the sizes that an engine works by. None of them changes an outcome or an answer.
+type limits struct {
+	flushPeriod time.Duration
+	// spans holds the length of time that a sealed block covers, then that of each level of merging.
+	spans []int64
+	// A table with more meters than smallTable keeps its newcomers in a roster of their own.
+	smallTable int
+	// A memtable with more points than smallFlush keeps its late points in runs of their own.
+	smallFlush int
+	// stepRows is about how many points, or meters, one step of Maintain works on.
+	stepRows int
+}
+
+func defaultLimits(cfg Config) limits {
+	l := limits{flushPeriod: cfg.LateWindow / flushesPerWindow, smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15}
+	for span, fanIn := int64(cfg.LateWindow/sealsPerWindow), int64(minFanIn); fanIn >= minFanIn; span *= fanIn {
+		l.spans = append(l.spans, span)
+		fanIn = min(int64(cfg.HotRetention/retentionShare)/span, maxFanIn)
+	}
+	return l
+}

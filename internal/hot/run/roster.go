@@ -1,0 +1,121 @@
+package run
+
+import (
+	"io"
+	"math"
+	"sort"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/point"
+)
+
+const (
+	rosterMagic   = "WSRO"
+	rosterPageIDs = 128
+	// maxFilteredIDs is the size up to which a roster has a filter. Most look-ups in a larger one succeed.
+	maxFilteredIDs = 1 << 20
+)
+
+// End is the rank after all meters.
+const End = math.MaxUint32
+
+// WriteRoster writes the ids that next yields, in rising order, up to a nil one.
+func WriteRoster(out io.Writer, next func() []byte) error {
+	w := fileWriter{out: out}
+	var hashes []uint64
+	count, page := 0, make([]byte, 0, rosterPageIDs*16)
+	for id := next(); id != nil && w.err == nil; page = page[:0] {
+		first, previous := id, id[:0]
+		for end := count + rosterPageIDs; id != nil && count < end; previous, id = id, next() {
+			shared := 0
+			for shared < min(len(id), len(previous)) && id[shared] == previous[shared] {
+				shared++
+			}
+			page = append(append(page, byte(shared), byte(len(id)-shared)), id[shared:]...)
+			if count++; count <= maxFilteredIDs {
+				hashes = append(hashes, xxhash.Sum64(id))
+			}
+		}
+		w.addPage(page)
+		w.index = append(append(w.index, byte(len(first))), first...)
+	}
+	if count > maxFilteredIDs {
+		hashes = nil
+	}
+	return w.close(rosterMagic, newFilter(hashes), uint64(count))
+}
+
+// Roster reads a roster. It is safe for concurrent use.
+type Roster struct {
+	file
+	count     uint32
+	firstIDs  []byte // of each page, end to end
+	firstEnds []uint32
+}
+
+// OpenRoster reads the index of a roster. The name is for errors.
+func OpenRoster(source io.ReaderAt, size int64, name string) (*Roster, error) {
+	r := &Roster{file: file{source: source, name: name}, firstEnds: []uint32{0}}
+	return r, r.open(size, rosterMagic, func(d *decoder) {
+		if length := d.take(1); length != nil {
+			r.firstIDs = append(r.firstIDs, d.take(int(length[0]))...)
+		}
+		r.firstEnds = append(r.firstEnds, uint32(len(r.firstIDs)))
+	}, func(d *decoder) bool {
+		r.count = uint32(d.below(End))
+		return (int(r.count)+rosterPageIDs-1)/rosterPageIDs == r.pages()
+	})
+}
+
+// Memory returns about how many bytes the Roster holds.
+func (r *Roster) Memory() int64 { return r.memory() + int64(len(r.firstIDs)+4*len(r.firstEnds)) }
+
+// rosterCursor reads the ids of rosters.
+type rosterCursor struct {
+	pages  pageReader
+	roster *Roster
+	next   uint32 // the rank of the first id in rest
+	rest   []byte // of the page
+	length int
+	id     [point.MaxMeterLen]byte
+}
+
+// at returns the id of a rank below the roster's count, which is valid until the next call.
+func (c *rosterCursor) at(r *Roster, rank uint32) ([]byte, error) {
+	page := rank / rosterPageIDs
+	if r != c.roster || c.next <= page*rosterPageIDs || c.next > rank+1 {
+		c.roster = nil
+		rest, err := c.pages.read(&r.file, int(page))
+		if err != nil {
+			return nil, err
+		}
+		c.roster, c.rest, c.next, c.length = r, rest, page*rosterPageIDs, 0
+	}
+	for ; c.next <= rank; c.next++ {
+		if len(c.rest) < 2 {
+			return nil, r.corrupt(r.starts[page], "a page has too few ids")
+		}
+		shared, added := int(c.rest[0]), int(c.rest[1])
+		if shared > c.length || added == 0 || shared+added > len(c.id) || 2+added > len(c.rest) {
+			return nil, r.corrupt(r.starts[page], "an id makes no sense")
+		}
+		c.length = shared + copy(c.id[shared:], c.rest[2:2+added])
+		c.rest = c.rest[2+added:]
+	}
+	return c.id[:c.length], nil
+}
+
+// seek returns the rank of the first id that is not below the given one, and whether it is that one.
+func (c *rosterCursor) seek(r *Roster, id []byte) (rank uint32, found bool, err error) {
+	after := sort.Search(r.pages(), func(page int) bool {
+		return string(r.firstIDs[r.firstEnds[page]:r.firstEnds[page+1]]) > string(id)
+	})
+	end := min(uint32(after)*rosterPageIDs, r.count)
+	for rank = uint32(max(after-1, 0)) * rosterPageIDs; rank < end; rank++ {
+		if there, err := c.at(r, rank); err != nil || string(there) >= string(id) {
+			return rank, string(there) == string(id), err
+		}
+	}
+	return rank, false, nil
+}

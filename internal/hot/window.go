@@ -1,0 +1,219 @@
+package hot
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/hot/meters"
+	"github.com/veltra-grid/wattshed/internal/hot/run"
+	"github.com/veltra-grid/wattshed/internal/point"
+)
+
+// source yields the meters of a range, in order, from some of the runs or from a memtable.
+type source interface {
+	// Next returns the next meter, or nil at the end.
+	Next() ([]byte, error)
+	// Collect appends the rows of that meter, which may be none.
+	Collect(dst *run.Rows) error
+}
+
+// windowCursor reads the points that are not sealed yet. It gathers one meter's rows at a time from all the
+// runs and memtables.
+type windowCursor struct {
+	sel    point.Selector
+	window *sync.RWMutex
+	runs   []*runFile
+	chains []chainReader
+	finder run.Finder // for listed meters
+	ranged bool       // whether a range is read, from sources
+	heads  []head     // nil until the sources are opened
+	rows   run.Rows
+	given  int // how many of the rows Next has returned
+	series point.Series
+	err    error
+}
+
+type head struct {
+	source
+	meter []byte
+}
+
+func newWindowCursor(s *Snapshot, sel point.Selector) *windowCursor {
+	fields := s.engine.cfg.Fields
+	c := &windowCursor{sel: sel, window: &s.engine.window, runs: s.version.runs, ranged: len(sel.Meters) == 0}
+	c.rows.Fields, c.series.Values = fields, make([][]point.Value, fields)
+	for i, m := range s.version.memtables {
+		if m.overlaps(sel.From, sel.To) {
+			c.chains = append(c.chains, chainReader{memtable: m, visible: s.visible[i]})
+		}
+	}
+	return c
+}
+
+func (c *windowCursor) Close() {}
+
+func (c *windowCursor) Next() (*point.Series, error) {
+	for c.given == c.rows.Len() && c.err == nil {
+		c.rows.Reset()
+		c.given = 0
+		var more bool
+		if c.ranged {
+			more, c.err = c.gatherNext()
+		} else {
+			more, c.err = c.gatherListed()
+		}
+		if !more {
+			return nil, c.err
+		}
+		c.rows.Settle()
+	}
+	if c.err != nil {
+		return nil, c.err
+	}
+	return c.nextPiece(), nil
+}
+
+// nextPiece returns the following rows that share a partition.
+func (c *windowCursor) nextPiece() *point.Series {
+	rows, s, from := &c.rows, &c.series, c.given
+	s.Partition = rows.Partitions[from]
+	for c.given < rows.Len() && rows.Partitions[c.given] == s.Partition {
+		c.given++
+	}
+	s.Times = rows.Times[from:c.given]
+	for field := range s.Values {
+		column, values := slices.Grow(s.Values[field][:0], len(s.Times))[:len(s.Times)], rows.Values[from*rows.Fields+field:]
+		for i := range column {
+			column[i] = values[i*rows.Fields]
+		}
+		s.Values[field] = column
+	}
+	return s
+}
+
+// gatherListed gathers the rows of the next listed meter, and reports whether there was one.
+func (c *windowCursor) gatherListed() (bool, error) {
+	if len(c.sel.Meters) == 0 {
+		return false, nil
+	}
+	id := append(c.series.Meter[:0], c.sel.Meters[0]...)
+	c.series.Meter, c.sel.Meters = id, c.sel.Meters[1:]
+	c.finder.Choose(id)
+	for _, r := range c.runs {
+		if err := c.finder.Collect(&c.rows, r.Run, c.sel.From, c.sel.To); err != nil {
+			return false, err
+		}
+	}
+	readLocked(c.window, func() {
+		for i := range c.chains {
+			if m := &c.chains[i]; m.table.Find(id) != 0 {
+				m.collect(&c.rows, m.table.Number(m.table.Find(id)), c.sel.From, c.sel.To)
+			}
+		}
+	})
+	return true, nil
+}
+
+// gatherNext gathers the rows of the range's next meter, and reports whether there was one.
+func (c *windowCursor) gatherNext() (more bool, err error) {
+	if c.heads == nil {
+		if err := c.openSources(); err != nil {
+			return false, err
+		}
+	}
+	var least []byte
+	for _, h := range c.heads {
+		if h.meter != nil && (least == nil || bytes.Compare(h.meter, least) < 0) {
+			least = h.meter
+		}
+	}
+	if least == nil {
+		return false, nil
+	}
+	c.series.Meter = append(c.series.Meter[:0], least...)
+	for i := 0; i < len(c.heads) && err == nil; i++ {
+		if h := &c.heads[i]; bytes.Equal(h.meter, c.series.Meter) {
+			if err = h.Collect(&c.rows); err == nil {
+				h.meter, err = h.Next()
+			}
+		}
+	}
+	return true, err
+}
+
+func (c *windowCursor) openSources() (err error) {
+	c.heads = []head{}
+	left := keep(c.runs, func(r *runFile) bool { return r.Overlaps(c.sel.From, c.sel.To) })
+	for len(left) > 0 {
+		var sharing []*run.Run
+		roster := left[0].roster
+		for _, r := range left {
+			if r.roster == roster {
+				sharing = append(sharing, r.Run)
+			}
+		}
+		left = slices.DeleteFunc(left, func(r *runFile) bool { return r.roster == roster })
+		c.heads = append(c.heads, head{source: run.NewScan(sharing, c.sel)})
+	}
+	for _, chains := range c.chains {
+		var view meters.View
+		readLocked(c.window, func() { view = chains.table.View() })
+		s := &memtableSource{cursor: c, chains: chains, walk: view.Range(c.sel.Keys)}
+		s.rows.Fields = c.rows.Fields
+		c.heads = append(c.heads, head{source: s})
+	}
+	for i := 0; i < len(c.heads) && err == nil; i++ {
+		c.heads[i].meter, err = c.heads[i].Next()
+	}
+	return err
+}
+
+// memtableSource copies the rows of a Group of meters at a time, so that it holds up Apply only briefly.
+type memtableSource struct {
+	cursor  *windowCursor
+	chains  chainReader
+	walk    *meters.Walk
+	numbers []uint32
+	ids     [][]byte
+	starts  []int // where each meter's rows start, and where the last one's end
+	rows    run.Rows
+	next    int
+}
+
+func (s *memtableSource) Next() ([]byte, error) {
+	if s.next == len(s.ids) {
+		s.refill()
+	}
+	if len(s.ids) == 0 {
+		return nil, nil
+	}
+	s.next++
+	return s.ids[s.next-1], nil
+}
+
+func (s *memtableSource) refill() {
+	s.numbers, s.ids, s.starts, s.next = s.numbers[:0], s.ids[:0], append(s.starts[:0], 0), 0
+	for len(s.ids) < meters.Group {
+		number, id := s.walk.Next()
+		if id == nil {
+			break
+		}
+		s.numbers, s.ids = append(s.numbers, number), append(s.ids, id)
+	}
+	s.rows.Reset()
+	readLocked(s.cursor.window, func() {
+		s.chains.cache(s.numbers)
+		for _, number := range s.numbers {
+			s.chains.collect(&s.rows, number, s.cursor.sel.From, s.cursor.sel.To)
+			s.starts = append(s.starts, s.rows.Len())
+		}
+	})
+}
+
+func (s *memtableSource) Collect(dst *run.Rows) error {
+	for i := s.starts[s.next-1]; i < s.starts[s.next]; i++ {
+		copy(dst.Add(s.rows.Times[i], s.rows.Partitions[i]), s.rows.Row(i))
+	}
+	return nil
+}
