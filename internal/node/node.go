@@ -1,0 +1,190 @@
+// Package node puts together the parts of one node that talk to other nodes. It knows nothing of sockets,
+// HTTP or the operating system, so the same Node runs in a process and in the simulator.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/bucket"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/consensus"
+	"github.com/veltra-grid/wattshed/internal/control"
+	"github.com/veltra-grid/wattshed/internal/disk"
+	"github.com/veltra-grid/wattshed/internal/member"
+	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/store"
+)
+
+const (
+	reportPause = time.Second
+	// eagerPause replaces reportPause while a node starts, and for as long as control waits on its word.
+	eagerPause = 200 * time.Millisecond
+)
+
+// Config is what a Node is and runs on.
+type Config struct {
+	Identity cluster.Identity // its Disk is the node's to set
+	Control  []string         // the addresses of the control members
+	Runtime  sched.Runtime
+	FS       disk.FS
+	Endpoint *rpc.Endpoint
+	Log      *slog.Logger
+
+	OpenBucket func(url string) (bucket.Bucket, error)
+	Usage      func() cluster.Usage
+	// Fatal ends the process. It is called when a sync of the log fails.
+	Fatal func(error)
+}
+
+// Node runs until its process ends; after a crash at any moment, it starts again from its disk.
+type Node struct {
+	Agent *member.Agent
+	Store *store.Store // nil without the role
+
+	cfg     Config
+	host    *consensus.Host // nil on a node that is only a router
+	control *control.Service
+}
+
+// Start reads the node's disk, and then runs it in the background.
+func Start(cfg Config) (*Node, error) {
+	if len(cfg.Control) == 0 {
+		return nil, errors.New("a node needs the addresses of the control members")
+	}
+	agent, err := member.Start(member.Config{Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control})
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Agent: agent, cfg: cfg}
+	if cfg.Identity.Has(cluster.Control) || cfg.Identity.Has(cluster.Store) {
+		if err := n.startReplicas(); err != nil {
+			return nil, err
+		}
+	}
+	cfg.Runtime.Go(n.reportLoop)
+	return n, nil
+}
+
+func (n *Node) startReplicas() (err error) {
+	cfg := n.cfg
+	n.host, err = consensus.Open(consensus.Config{
+		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
+		OpenMachine: n.openMachine,
+	})
+	if err != nil {
+		return err
+	}
+	if cfg.Identity.Has(cluster.Store) {
+		n.Store = store.New(n.Agent, n.host, cfg.OpenBucket)
+	}
+	if cfg.Identity.Has(cluster.Control) {
+		n.control = control.New(n.Agent, n.host, n.identity)
+		n.control.Start()
+	}
+	cfg.Runtime.Go(n.followLoop)
+	return nil
+}
+
+func (n *Node) openMachine(r *consensus.Replica, dir string, state []byte) (consensus.Machine, error) {
+	switch {
+	case r.Group == cluster.ControlGroup && n.control != nil:
+		return n.control.OpenMachine(state)
+	case r.Group != cluster.ControlGroup && n.Store != nil:
+		return n.Store.OpenMachine(r, dir, state)
+	}
+	return nil, errors.New("the node was started without the role that this replica needs")
+}
+
+// followLoop keeps the node's replicas as the view wants them.
+func (n *Node) followLoop() {
+	n.host.Start(n.Agent.View(), n.cfg.Control)
+	for view := n.Agent.View(); ; {
+		n.host.Follow(view)
+		followed := view.Revision
+		view = n.Agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > followed })
+	}
+}
+
+func (n *Node) identity() cluster.Identity {
+	id := n.cfg.Identity
+	if n.host != nil {
+		id.Disk = n.host.Disk()
+	}
+	return id
+}
+
+func (n *Node) reportLoop() {
+	var complaint string
+	for sleep := n.cfg.Runtime.NewSignal(); ; {
+		report, pause := n.report(), reportPause
+		if !report.Ready {
+			pause = eagerPause
+		}
+		next := sched.After(n.cfg.Runtime, pause)
+		if n.host == nil || report.Disk != 0 {
+			if err := n.Agent.Report(report); rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
+				complaint = err.Error()
+				n.cfg.Log.Error("control refuses this node", "error", err)
+			}
+		}
+		sleep.Wait(next.Left())
+	}
+}
+
+func (n *Node) report() *cluster.Report {
+	report := &cluster.Report{
+		Identity: n.identity(), Position: n.Agent.View().Position(), Clock: n.cfg.Runtime.Now(),
+		Usage: n.cfg.Usage(), Ready: n.Ready() == nil,
+	}
+	if n.host != nil {
+		report.Mark = n.host.Mark()
+		for _, r := range n.host.Replicas() {
+			report.Replicas = append(report.Replicas, r.Report())
+		}
+	}
+	if n.Store != nil {
+		n.Store.Describe(report)
+	}
+	return report
+}
+
+// Ready returns why the node cannot do its job yet, or nil.
+func (n *Node) Ready() error {
+	view, id := n.Agent.View(), n.identity()
+	if !view.Formed() {
+		return member.ErrNotFormed
+	}
+	if record := view.Node(id.Name); record == nil || record.Disk != id.Disk {
+		return errors.New("the node has not joined the cluster on this disk yet")
+	}
+	if id.Has(cluster.Router) && !n.Agent.Live() {
+		return errors.New("the router has no current horizon")
+	}
+	for _, group := range view.Groups {
+		for _, m := range group.Members {
+			if m.Node == id.Name && !m.Leaving && !n.caughtUp(&group, m) {
+				return fmt.Errorf("the replica of group %d is catching up", group.ID)
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Node) caughtUp(group *cluster.Group, m cluster.Member) bool {
+	if n.host == nil {
+		return false
+	}
+	r := n.host.Replica(group.ID)
+	return r != nil && r.ID == m.Replica && r.Report().CaughtUp
+}
+
+// Drain hands the leadership of the node's groups to other members, ahead of a planned stop.
+func (n *Node) Drain(timeout time.Duration) {
+	if n.host != nil {
+		n.host.Drain(timeout)
+	}
+}
