@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/disk"
 	"github.com/veltra-grid/wattshed/internal/sched"
@@ -141,9 +139,17 @@ func (r *recovery) load(s *segment) (err error) {
 		return err
 	}
 	s.full = s.bytes >= int64(r.cfg.SegmentBytes)
-	r.content = slices.Grow(r.content[:0], int(s.bytes))[:s.bytes]
-	_, err = io.ReadFull(io.NewSectionReader(s.file, 0, s.bytes), r.content)
-	return err
+	span := disk.WholeBlocks(int(s.bytes))
+	if cap(r.content) < span {
+		r.content = disk.AlignedBuffer(span + span/8)
+	}
+	disk.SetDirect(s.file, true)
+	defer disk.SetDirect(s.file, false)
+	r.content = r.content[:s.bytes]
+	if n, err := s.file.ReadAt(r.content[:span], 0); n < len(r.content) {
+		return err
+	}
+	return nil
 }
 
 // hasBatch reports whether the loaded segment has the header of a batch at or after an offset.
