@@ -65,6 +65,7 @@ func newRootCommand() *cobra.Command {
 		newMoveCommand(),
 		newRetireCommand(),
 		newSettingsCommand(),
+		newTokenCommand(),
 	)
 	return root
 }

@@ -41,11 +41,8 @@ func checkAddress(flag, address string) error {
 	if address == "" {
 		return usagef("--%s is missing; give it as HOST:PORT", flag)
 	}
-	_, port, err := net.SplitHostPort(address)
-	if err == nil {
-		_, err = strconv.ParseUint(port, 10, 16)
-	}
-	if err != nil {
+	_, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
 		return usagef("--%s %q should be HOST:PORT, such as 127.0.0.1:7086, with no http://", flag, address)
 	}
 	return nil

@@ -22,6 +22,7 @@ type Control interface {
 	Plan() (*timeline.Scheme, error)
 	Retire(name string) error
 	Configure(cluster.Settings) error
+	Token(cluster.TokenRequest) error
 }
 
 type layout struct{ control Control }
@@ -127,9 +128,9 @@ func (l layout) partitions(r *http.Request) (any, error) {
 	if view.Settings.ColdURL != "" {
 		span.from = max(span.from, view.Clock.Aged-int64(view.Settings.ColdRetention))
 	}
-	listed := []partitionJSON{}
+	listed, meter := []partitionJSON{}, []byte(r.URL.Query().Get("meter"))
 	for _, p := range view.Timeline.Partitions() {
-		if !span.overlaps(p.From, p.Until) {
+		if !span.overlaps(p.From, p.Until) || (len(meter) > 0 && !p.Keys.Contains(meter)) {
 			continue
 		}
 		row := partitionJSON{

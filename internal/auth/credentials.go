@@ -27,7 +27,7 @@ const (
 type Credentials struct {
 	certificate tls.Certificate
 	authority   *x509.CertPool
-	builtIn     map[string]Scope
+	builtIn     map[Hash]Scope
 	// Roots holds the cluster's authority and the system's, for reaching the cold store.
 	Roots *x509.CertPool
 }

@@ -16,7 +16,7 @@ type Refusal struct {
 
 // Tokens looks up the revocable tokens by hash. It returns an empty scope for one that it does not
 // know, and says whether its list is current.
-type Tokens func(hash string) (scope Scope, current bool)
+type Tokens func(hash Hash) (scope Scope, current bool)
 
 // A Guard admits or refuses HTTP requests.
 type Guard struct {

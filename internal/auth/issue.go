@@ -122,7 +122,7 @@ func sharedFiles(dir string) (map[string][]byte, error) {
 	coldKey, coldErr := keepSecret(dir, ColdKeyFile, "AWS_ACCESS_KEY_ID=wattshed\nAWS_SECRET_ACCESS_KEY="+rand.Text())
 	admin, adminErr := keepSecret(dir, AdminTokenFile, NewToken())
 	monitor, monitorErr := keepSecret(dir, MonitorTokenFile, NewToken())
-	hashes, err := json.Marshal(map[string]Scope{HashToken(admin): Admin, HashToken(monitor): Monitor})
+	hashes, err := json.Marshal(map[Hash]Scope{HashToken(admin): Admin, HashToken(monitor): Monitor})
 	files := map[string][]byte{AuthorityFile: authority, ColdKeyFile: []byte(coldKey + "\n"), tokenHashesFile: hashes}
 	return files, errors.Join(authorityErr, coldErr, adminErr, monitorErr, err)
 }

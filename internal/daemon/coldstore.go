@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"net"
 	"os"
 	"time"
 
@@ -38,11 +37,7 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 		return err
 	}
 	defer store.Close()
-	listener, err := net.Listen("tcp", config.Listen)
-	if err != nil {
-		return err
-	}
 	// The store checks S3 signatures itself, so its route asks for no token.
 	objects := api.Route{Pattern: "/", Scope: auth.Public, Handler: store.ServeHTTP}
-	return p.serveHTTP(ctx, listener, append(api.ProcessRoutes(func() error { return nil }, p.registry), objects))
+	return p.serveHTTP(ctx, config.Listen, append(api.ProcessRoutes(func() error { return nil }, p.registry), objects))
 }

@@ -15,11 +15,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/veltra-grid/wattshed/internal/api"
 	"github.com/veltra-grid/wattshed/internal/auth"
 	"github.com/veltra-grid/wattshed/internal/dirlock"
+	"github.com/veltra-grid/wattshed/internal/disk"
 )
 
 const (
@@ -76,18 +76,24 @@ func hostOf(address string) string {
 
 func (p *process) registerMetrics() {
 	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	promauto.With(p.registry).NewGauge(prometheus.GaugeOpts{
-		Name: "wattshed_build_info", Help: "Always 1; the label gives the version.", ConstLabels: prometheus.Labels{"version": p.Version},
-	}).Set(1)
-	if credentials := p.guard.Credentials; credentials != nil {
-		promauto.With(p.registry).NewGauge(prometheus.GaugeOpts{
-			Name: "wattshed_certificate_expiry_timestamp_seconds", Help: "When this host's certificate expires.",
-		}).Set(float64(credentials.Expiry().Unix()))
-	}
+	p.collect(func(m metrics) {
+		m.add(prometheus.GaugeValue, "build_info", "Always 1; the label gives the version.", 1, prometheus.Labels{"version": p.Version})
+		if free, total, err := disk.OS(p.Dir).Space(); err == nil {
+			m.gauge("disk_free_bytes", "Free space on the disk of this process's folder.", free)
+			m.gauge("disk_size_bytes", "Size of the disk of this process's folder.", total)
+		}
+		if credentials := p.guard.Credentials; credentials != nil {
+			m.seconds("certificate_remaining", "Time until this host's certificate expires.", time.Until(credentials.Expiry()))
+		}
+	})
 }
 
 // serveHTTP serves until the context ends, and then lets the requests under way finish.
-func (p *process) serveHTTP(ctx context.Context, listener net.Listener, routes []api.Route) error {
+func (p *process) serveHTTP(ctx context.Context, address string, routes []api.Route) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
 	if p.guard.Credentials != nil {
 		listener = tls.NewListener(listener, p.guard.Credentials.ServerTLS())
 	}
@@ -98,7 +104,7 @@ func (p *process) serveHTTP(ctx context.Context, listener net.Listener, routes [
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelWarn),
 	}
-	p.Log.Info("serving", "http", listener.Addr().String(), "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
+	p.Log.Info("serving", "http", address, "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {
