@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 	)
 	root.AddCommand(
 		newUpCommand(),
+		newNodeCommand(),
 		newInitCommand(),
 		newColdStoreCommand(),
 		newCredentialsCommand(),

@@ -103,8 +103,14 @@ func storeMetrics(m metrics, s store.Stats) {
 }
 
 func routerMetrics(m metrics, s router.Stats) {
-	for outcome, points := range s.Points {
-		m.add(prometheus.CounterValue, "router_points_total", "Points offered to this router, by outcome.", float64(points),
-			prometheus.Labels{"outcome": point.Outcome(outcome).String()})
+	m.counter("points_accepted", "Points that this router acknowledged, repeats included.", s.Accepted)
+	m.counter("requests_shed", "Writes that this router refused whole as overloaded.", s.ShedRequests)
+	m.counter("group_calls", "Batches that this router sent to replica groups.", s.Calls)
+	m.gauge("held_bytes", "Size of the points in this router that have no outcome yet.", s.HeldBytes)
+	for reason := range point.Outcome(point.Outcomes) {
+		if !reason.Accepted() {
+			m.add(prometheus.CounterValue, "points_refused_total", "Lines that this router refused, by reason.",
+				float64(s.Refused[reason]), prometheus.Labels{"reason": reason.String()})
+		}
 	}
 }
