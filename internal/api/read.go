@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/http"
@@ -29,7 +30,7 @@ type question func(*query.Reader, *readForm) (*query.Answer, error)
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
-	var routes []Route
+	routes := prometheusRoutes(reader)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
 		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop,
@@ -53,13 +54,7 @@ func getOrPost(path string, handler http.HandlerFunc) []Route {
 }
 
 func readStatus(err error) int {
-	switch rpc.CodeOf(err) {
-	case rpc.Invalid:
-		return http.StatusBadRequest
-	case rpc.NotFound:
-		return http.StatusNotFound
-	}
-	return http.StatusServiceUnavailable
+	return cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable)
 }
 
 func writeReadError(w http.ResponseWriter, err error) { writeError(w, readStatus(err), err.Error()) }

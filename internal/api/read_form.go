@@ -38,13 +38,20 @@ type readForm struct {
 	explain   bool
 }
 
-func newReadForm(w http.ResponseWriter, r *http.Request, fields []string) *readForm {
-	f := &readForm{ctx: r.Context(), fields: fields}
+func parseReadForm(w http.ResponseWriter, r *http.Request) *readForm {
+	f := &readForm{ctx: r.Context()}
 	r.Body = http.MaxBytesReader(w, r.Body, maxReadFormBytes)
 	if err := r.ParseForm(); err != nil {
 		f.fail(fmt.Sprintf("the parameters cannot be read: %.200v", err))
 	}
 	f.values = r.Form
+	return f
+}
+
+// newReadForm also reads the parameters that say how to spell the answer.
+func newReadForm(w http.ResponseWriter, r *http.Request, fields []string) *readForm {
+	f := parseReadForm(w, r)
+	f.fields = fields
 	var err error
 	if f.precision, err = parsePrecision(f.text("precision")); err != nil {
 		f.fail(err.Error())

@@ -26,43 +26,63 @@ type rowFormat interface {
 	end(dst []byte, err error) []byte
 }
 
-var sendBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 // send streams the answer to the client.
 func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	format := newJSONFormat(f, answer)
 	if f.csv {
 		format = &csvFormat{form: f, answer: answer}
 	}
-	buffer, control := sendBuffers.Get().(*[]byte), http.NewResponseController(w)
-	out, begun := format.begin((*buffer)[:0], w.Header()), false
-	defer func() {
-		*buffer = out
-		sendBuffers.Put(buffer)
-	}()
+	out := newSender(w)
+	defer out.release()
+	out.bytes = format.begin(out.bytes, w.Header())
 	rows, err := answer.Next()
 	for ; rows != nil; rows, err = answer.Next() {
-		if out = format.appendRows(out, rows); len(out) >= sendBytes {
-			if begun = true; !sendPart(w, control, out) {
-				return
-			}
-			out = out[:0]
+		if out.bytes = format.appendRows(out.bytes, rows); !out.sendIfFull() {
+			return
 		}
 	}
-	if err != nil && !begun {
+	if err != nil && !out.begun {
 		writeReadError(w, err)
 		return
 	}
-	if out = format.end(out, err); !begun {
-		w.Header().Set("Content-Length", strconv.Itoa(len(out)))
-	}
-	sendPart(w, control, out)
+	out.bytes = format.end(out.bytes, err)
+	out.finish()
 }
 
-// sendPart reports whether the client is still there.
-func sendPart(w http.ResponseWriter, control *http.ResponseController, part []byte) bool {
+// sender gathers the bytes of an answer and sends them in large parts.
+type sender struct {
+	w     http.ResponseWriter
+	bytes []byte
+	begun bool
+}
+
+var senders = sync.Pool{New: func() any { return new(sender) }}
+
+func newSender(w http.ResponseWriter) *sender {
+	s := senders.Get().(*sender)
+	*s = sender{w: w, bytes: s.bytes[:0]}
+	return s
+}
+
+func (s *sender) release() {
+	s.w = nil
+	senders.Put(s)
+}
+
+// sendIfFull reports whether the client is still there.
+func (s *sender) sendIfFull() bool { return len(s.bytes) < sendBytes || s.send() }
+
+func (s *sender) finish() {
+	if !s.begun {
+		s.w.Header().Set("Content-Length", strconv.Itoa(len(s.bytes)))
+	}
+	s.send()
+}
+
+func (s *sender) send() bool {
 	// A writer that has no deadlines cannot stall either.
-	_ = control.SetWriteDeadline(time.Now().Add(stallTimeout))
-	_, err := w.Write(part)
+	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(stallTimeout))
+	_, err := s.w.Write(s.bytes)
+	s.bytes, s.begun = s.bytes[:0], true
 	return err == nil
 }

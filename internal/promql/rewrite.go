@@ -1,0 +1,67 @@
+package promql
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// statisticLabel tells the querier which figure of a summary to give as its sample.
+const statisticLabel = "__statistic__"
+
+// rewrites holds, for each function that a summary can answer exactly, an expression that does so. The
+// arguments are the function's selector for the min, max, sum and count. The clamp changes nothing: it lets a
+// quotient take the place of a call.
+var rewrites = map[string]string{
+	"min_over_time":   "min_over_time(%[1]s)",
+	"max_over_time":   "max_over_time(%[2]s)",
+	"sum_over_time":   "sum_over_time(%[3]s)",
+	"count_over_time": "sum_over_time(%[4]s)",
+	"avg_over_time":   "clamp_min(sum_over_time(%[3]s) / sum_over_time(%[4]s), -Inf)",
+}
+
+// summaryParser parses PromQL, and rewrites it to stay right where one sample stands for many points.
+type summaryParser struct{ parser.Parser }
+
+// ParseExpr implements parser.Parser.
+func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
+	expr, err := p.Parser.ParseExpr(input)
+	if err != nil {
+		return nil, err
+	}
+	var calls []*parser.Call
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if call, ok := node.(*parser.Call); ok && rewrites[call.Func.Name] != "" {
+			calls = append(calls, call)
+		}
+		return nil
+	})
+	for _, call := range calls {
+		if window, ok := withoutParentheses(call.Args[0]).(*parser.MatrixSelector); ok {
+			rewritten, err := p.Parser.ParseExpr(fmt.Sprintf(rewrites[call.Func.Name],
+				reading(window, "min"), reading(window, "max"), reading(window, "sum"), reading(window, "count")))
+			if err != nil {
+				return nil, err
+			}
+			call.Func, call.Args = rewritten.(*parser.Call).Func, rewritten.(*parser.Call).Args
+		}
+	}
+	return expr, nil
+}
+
+func withoutParentheses(expr parser.Expr) parser.Expr {
+	if parens, ok := expr.(*parser.ParenExpr); ok {
+		return withoutParentheses(parens.Expr)
+	}
+	return expr
+}
+
+// reading spells the window with a matcher for the statistic added.
+func reading(window *parser.MatrixSelector, statistic string) string {
+	marked, selector := *window, *window.VectorSelector.(*parser.VectorSelector)
+	selector.LabelMatchers = append(slices.Clip(selector.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, statisticLabel, statistic))
+	marked.VectorSelector = &selector
+	return marked.String()
+}
