@@ -66,7 +66,7 @@ func Serve(src Source, message []byte) ([]byte, error) {
 func (r *request) remainder() (selectors []point.Selector) {
 	rest, first := r.sel, r.resume.meter
 	if first != "" && r.resume.time > rest.From {
-		selectors = append(selectors, point.Selector{Meters: []string{first}, From: r.resume.time, To: rest.To})
+		selectors = append(selectors, point.Selector{Meters: []string{first}, From: r.resume.time, To: rest.To, Newest: rest.Newest})
 		first += "\x00"
 	}
 	if rest, some := StartingAt(rest, first); some {

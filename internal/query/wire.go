@@ -141,6 +141,7 @@ func decodeRequest(message []byte) (*request, error) {
 	if p.broken || len(p.rest) > 0 || !r.valid() {
 		return nil, errMalformed
 	}
+	r.sel.Newest = r.op == opNewest
 	return r, nil
 }
 
