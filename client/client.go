@@ -35,6 +35,8 @@ const (
 type Config struct {
 	// URLs are the routers, such as http://127.0.0.1:8086. Requests take turns among them.
 	URLs []string
+	// InOrder instead keeps requests on one router, the first at the start, until it fails.
+	InOrder bool
 	// Token is sent with every request.
 	Token string
 	// TLS replaces the system's settings for https URLs.
@@ -78,14 +80,14 @@ func New(config Config) (*Client, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
-	return &Client{config: config, http: &http.Client{Transport: transport}, routers: newRouters(bases)}, nil
+	return &Client{config: config, http: &http.Client{Transport: transport}, routers: newRouters(bases, config.InOrder)}, nil
 }
 
 // Node returns a client for the single process at an address that Status
 // lists. It shares this client's credentials, URL scheme and connections.
 func (c *Client) Node(address string) *Client {
 	scheme, _, _ := strings.Cut(c.routers.bases[0], "://")
-	return &Client{config: c.config, http: c.http, routers: newRouters([]string{scheme + "://" + address})}
+	return &Client{config: c.config, http: c.http, routers: newRouters([]string{scheme + "://" + address}, true)}
 }
 
 // Close releases idle connections.
@@ -149,6 +151,9 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	}
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
+		if c.routers.inOrder && resp.StatusCode >= http.StatusInternalServerError {
+			c.routers.next()
+		}
 		return nil, readError(resp)
 	}
 	return resp, nil

@@ -57,7 +57,7 @@ type Row struct {
 func (r *Row) IsSummary() bool { return !r.End.IsZero() }
 
 // Field holds the values of one field in a row. In a raw row Count is 1, and
-// Min, Max and Sum all hold the value.
+// Min, Max and Sum all hold the value. A Sum too large for a float64 is NaN.
 type Field struct {
 	Name          string
 	Count         int64

@@ -20,18 +20,24 @@ const (
 // routers deals requests among the routers that have answered lately.
 type routers struct {
 	bases      []string
+	inOrder    bool
 	avoidUntil []atomic.Int64
 	turn       atomic.Uint64
 }
 
-func newRouters(bases []string) *routers {
-	r := &routers{bases: bases, avoidUntil: make([]atomic.Int64, len(bases))}
-	r.turn.Store(rand.Uint64N(uint64(len(bases))))
+func newRouters(bases []string, inOrder bool) *routers {
+	r := &routers{bases: bases, inOrder: inOrder, avoidUntil: make([]atomic.Int64, len(bases))}
+	if !inOrder {
+		r.turn.Store(rand.Uint64N(uint64(len(bases))))
+	}
 	return r
 }
 
 func (r *routers) pick() int {
 	now := time.Now().UnixNano()
+	if current := int(r.turn.Load() % uint64(len(r.bases))); r.inOrder && r.avoidUntil[current].Load() < now {
+		return current
+	}
 	for range r.bases {
 		if i := r.next(); r.avoidUntil[i].Load() < now {
 			return i

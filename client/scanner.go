@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"encoding/json"
+	"math"
 	"strconv"
 )
 
@@ -90,7 +91,11 @@ func (s *scanner) integer() int64 {
 }
 
 func (s *scanner) float() float64 {
-	f, err := strconv.ParseFloat(string(s.number()), 64)
+	number := s.number()
+	if string(number) == "null" {
+		return math.NaN()
+	}
+	f, err := strconv.ParseFloat(string(number), 64)
 	s.broken = s.broken || err != nil
 	return f
 }

@@ -1,0 +1,153 @@
+package fleet
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// maxReplayDelay is the longest that a collector waits before it sends a batch again.
+const maxReplayDelay = 30 * time.Second
+
+// BatchID numbers the batches of a fleet densely, below BatchIDs.
+type BatchID int
+
+// Batch is one request of one collector.
+type Batch struct {
+	ID BatchID
+	// Due counts from the fleet's start.
+	Due time.Duration
+	// Replay marks the second sending of a batch.
+	Replay bool
+}
+
+// Shard is one of Count equal parts of a fleet. Every region is dealt among all parts.
+type Shard struct {
+	Index int `json:"index"`
+	Count int `json:"count"`
+}
+
+// Whole is the shard that holds the whole fleet.
+var Whole = Shard{Count: 1}
+
+// BatchIDs returns a bound above every BatchID.
+func (f *Fleet) BatchIDs() int { return len(f.squads) * int(f.endTick-f.firstTick) }
+
+func (f *Fleet) batchID(s *squad, tick int64) BatchID {
+	return BatchID(int(tick-f.firstTick)*len(f.squads) + s.number)
+}
+
+func (f *Fleet) locate(id BatchID) (*squad, int64) {
+	return &f.squads[int(id)%len(f.squads)], f.firstTick + int64(int(id)/len(f.squads))
+}
+
+// Schedule lists a shard's batches in the order in which they are due.
+func (f *Fleet) Schedule(shard Shard) []Batch {
+	var schedule []Batch
+	replayWithin := min(maxReplayDelay, f.config.Interval*2)
+	for i := shard.Index; i < len(f.squads); i += shard.Count {
+		s := &f.squads[i]
+		for tick := s.firstTick; tick < s.endTick; tick++ {
+			if !f.sends(s, tick) {
+				continue
+			}
+			batch := Batch{ID: f.batchID(s, tick), Due: f.due(s, tick)}
+			schedule = append(schedule, batch)
+			chance := draw(f.config.Seed, saltReplay, int64(batch.ID))
+			batch.Due, batch.Replay = batch.Due+time.Duration(1+below(chance<<32, int64(replayWithin))), true
+			if fraction(chance) < f.config.ReplayShare && batch.Due < f.config.Duration {
+				schedule = append(schedule, batch)
+			}
+		}
+	}
+	slices.SortStableFunc(schedule, func(a, b Batch) int { return cmp.Compare(a.Due, b.Due) })
+	return schedule
+}
+
+func (f *Fleet) due(s *squad, tick int64) time.Duration {
+	c, at := &f.config, f.offset(s, tick)
+	if held := at - (c.BacklogAt - c.Backlog); s.backlogged && held >= 0 && at < c.BacklogAt {
+		return c.BacklogAt + time.Duration(float64(held)/float64(c.Backlog)*float64(c.BacklogDrain))
+	}
+	return at
+}
+
+// Reports yields the reports of a batch, in the order of its lines. A report's
+// Meter is valid only until the next one.
+func (f *Fleet) Reports(id BatchID) iter.Seq[Report] {
+	return func(yield func(Report) bool) {
+		s, tick := f.locate(id)
+		previous := tick - 1
+		for !f.sends(s, previous) {
+			previous--
+		}
+		var m Meter
+		for i := range s.count {
+			if f.config.Shuffle {
+				i = int(permute(uint64(i), uint64(s.count), draw(f.config.Seed, saltOrder, int64(id))))
+			}
+			if m = f.meter(s, s.first+i); !m.arriving(previous, tick, yield) {
+				return
+			}
+		}
+	}
+}
+
+// arriving yields the reports that reach the collector after one tick and by another.
+func (m *Meter) arriving(after, by int64, yield func(Report) bool) bool {
+	switch {
+	case m.busy:
+		for slot := after*slotsPerTick + 1; slot <= by*slotsPerTick; slot++ {
+			if !yield(Report{m, slot}) {
+				return false
+			}
+		}
+	case m.flaky:
+		for tick := after + 1 - m.fleet.maxDelayTicks; tick <= by; tick++ {
+			if !m.fleet.sends(m.squad, tick) {
+				continue
+			}
+			if at := m.arrival(tick * slotsPerTick); at > after && at <= by && !yield(Report{m, tick * slotsPerTick}) {
+				return false
+			}
+		}
+	default:
+		return yield(Report{m, by * slotsPerTick})
+	}
+	return true
+}
+
+// MayHold reports whether a batch's collector has ids in [start, end). An empty end is the top.
+func (f *Fleet) MayHold(id BatchID, start, end string) bool {
+	if f.config.Scattered {
+		return true
+	}
+	s, _ := f.locate(id)
+	head := f.config.IDPrefix + s.prefix[:min(len(s.prefix), f.config.IDBytes-keyDigits)]
+	lowest := appendDigits([]byte(head), uint64(s.collector.first), keyDigits)
+	above := appendDigits([]byte(head), uint64(s.collector.first+s.size), keyDigits)
+	return string(above) > start && (end == "" || string(lowest) < end)
+}
+
+var fieldLabels = [3]string{" " + Fields[0] + "=", "," + Fields[1] + "=", "," + Fields[2] + "="}
+
+// AppendLines appends a batch as line protocol with nanosecond stamps.
+func (f *Fleet) AppendLines(dst []byte, id BatchID) []byte {
+	for report := range f.Reports(id) {
+		dst = report.Meter.AppendID(append(dst, "reading,meter="...))
+		if f.config.LongDecimals {
+			for i, value := range report.Values() {
+				dst = strconv.AppendFloat(append(dst, fieldLabels[i]...), value, 'f', -1, 64)
+			}
+		} else {
+			for i, scaled := range report.Scaled() {
+				dst = strconv.AppendUint(append(dst, fieldLabels[i]...), scaled/scales[i], 10)
+				dst = appendDigits(append(dst, '.'), scaled%scales[i], Decimals[i])
+			}
+		}
+		dst = append(strconv.AppendInt(append(dst, ' '), report.Stamp(), 10), '\n')
+	}
+	return dst
+}

@@ -1,0 +1,142 @@
+package fleet
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func build(t testing.TB, change func(*Config)) *Fleet {
+	config := Defaults()
+	config.Start, config.Meters, config.BatchPoints = time.Unix(1_800_000_000, 0), 6000, 50
+	change(&config)
+	f, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+var shapes = map[string]func(*Config){
+	"heatwave":  func(c *Config) { c.HeatAt, c.HeatFor, c.SurgeAt = 20*time.Second, 30*time.Second, 80*time.Second },
+	"scattered": func(c *Config) { c.Scattered, c.IDBytes, c.Jitter, c.Shuffle = true, 96, 400*time.Millisecond, true },
+	"short ids": func(c *Config) { c.IDBytes, c.IDPrefix, c.BatchPoints, c.LongDecimals = 10, "x/", 1, true },
+	"backlog": func(c *Config) {
+		c.Backlog, c.BacklogAt, c.BacklogDrain, c.LateShare = 10*time.Minute, 30*time.Second, time.Minute, 0.3
+	},
+}
+
+// The audit works points out by meter, while the load sends them by batch. The two must agree.
+func TestMetersAndBatchesHoldTheSamePoints(t *testing.T) {
+	for name, shape := range shapes {
+		t.Run(name, func(t *testing.T) {
+			f := build(t, shape)
+			sent := linesSent(t, f)
+			from, to := f.Span()
+			roster := f.Roster(Whole, 1)
+			for i, id := range roster.IDs() {
+				for report, batch := range roster.Meter(i).Reports(from.UnixNano(), to.UnixNano()) {
+					line := fmt.Sprint(id, report.Values(), report.Stamp())
+					if carrier, ok := sent[line]; !ok || carrier != batch || !f.MayHold(batch, id, id+"\x00") {
+						t.Fatalf("batch %d does not carry %s", batch, line)
+					}
+					delete(sent, line)
+				}
+			}
+			if len(sent) > 0 {
+				t.Errorf("%d points belong to no meter", len(sent))
+			}
+		})
+	}
+}
+
+func linesSent(t *testing.T, f *Fleet) map[string]BatchID {
+	sent := map[string]BatchID{}
+	for _, batch := range slices.Concat(f.Schedule(Shard{0, 2}), f.Schedule(Shard{1, 2})) {
+		for line := range strings.Lines(string(f.AppendLines(nil, batch.ID))) {
+			var id string
+			var v [3]float64
+			var stamp int64
+			if _, err := fmt.Sscanf(line, "reading,meter=%s voltage=%f,load=%f,temperature=%f %d", &id, &v[0], &v[1], &v[2], &stamp); err != nil {
+				t.Fatal(line, err)
+			}
+			if _, again := sent[fmt.Sprint(id, v, stamp)]; again != batch.Replay {
+				t.Fatalf("%q sent again: %v, in %+v", line, again, batch)
+			}
+			sent[fmt.Sprint(id, v, stamp)] = batch.ID
+		}
+	}
+	return sent
+}
+
+func TestRosterHasDistinctIdsInOrder(t *testing.T) {
+	for name, shape := range shapes {
+		f := build(t, shape)
+		ids := f.Roster(Whole, 1).IDs()
+		if !slices.IsSorted(ids) || len(slices.Compact(ids)) != f.config.Meters || len(ids[7]) != len(f.config.IDPrefix)+f.config.IDBytes {
+			t.Errorf("%s: bad ids, such as %q", name, ids[:3])
+		}
+	}
+}
+
+func TestHeatwaveAddsHalfToTheLoad(t *testing.T) {
+	f := build(t, func(c *Config) { c.HeatAt, c.HeatFor = 45*time.Second, 45*time.Second })
+	var points [2]float64
+	for _, batch := range f.Schedule(Whole) {
+		for range f.Reports(batch.ID) {
+			points[batch.Due/f.config.HeatAt]++
+		}
+	}
+	if ratio := points[1] / points[0]; math.Abs(ratio-1.5) > 0.05 {
+		t.Errorf("the load grows %.2f times", ratio)
+	}
+}
+
+// The bounds are those of real recordings. A generator below them would flatter compression.
+func TestStepsMatchRealMeters(t *testing.T) {
+	f := build(t, func(c *Config) { c.Meters, c.Duration, c.LateShare = 300, 2*time.Hour, 0 })
+	steps := [3]map[int64]float64{{}, {}, {}}
+	var total float64
+	roster := f.Roster(Whole, 1)
+	for i := range roster.Len() {
+		var previous [3]uint64
+		for report := range roster.Meter(i).Reports(0, math.MaxInt64) {
+			scaled := report.Scaled()
+			if previous[0] != 0 {
+				total++
+				for field := range steps {
+					steps[field][int64(scaled[field]-previous[field])]++
+				}
+			}
+			previous = scaled
+		}
+	}
+	for field, want := range [3]struct{ bits, repeats [2]float64 }{
+		{[2]float64{4.2, 4.8}, [2]float64{0.07, 0.12}},
+		{[2]float64{5, 7}, [2]float64{0.1, 0.3}},
+		{[2]float64{0.8, 1}, [2]float64{0.78, 0.84}},
+	} {
+		var bits float64
+		for _, n := range steps[field] {
+			bits -= n / total * math.Log2(n/total)
+		}
+		repeats := steps[field][0] / total
+		t.Logf("%s: %.2f bits, %.0f%% repeats", Fields[field], bits, 100*repeats)
+		if bits < want.bits[0] || bits > want.bits[1] || repeats < want.repeats[0] || repeats > want.repeats[1] {
+			t.Errorf("%s is outside %v", Fields[field], want)
+		}
+	}
+}
+
+func BenchmarkLine(b *testing.B) {
+	f := build(b, func(c *Config) { c.Meters, c.BatchPoints = 40_000_000, 5000 })
+	schedule := f.Schedule(Whole)
+	var body []byte
+	b.ResetTimer()
+	for i := 0; i*5000 < b.N; i++ {
+		body = f.AppendLines(body[:0], schedule[i%len(schedule)].ID)
+	}
+}

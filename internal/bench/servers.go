@@ -1,0 +1,174 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	sampleEvery     = 5 * time.Second
+	scrapeTimeout   = 2 * time.Second
+	parallelScrapes = 64
+)
+
+// Servers is what the servers' metrics showed, summed over all their processes.
+type Servers struct {
+	Processes  int     `json:"processes"`
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// PeakCores and PeakResident are the highest of the samples.
+	PeakCores    float64 `json:"peak_cores"`
+	PeakResident float64 `json:"peak_resident_bytes"`
+	// HotBytes and HotPoints count every replica, at the end.
+	HotBytes  float64 `json:"hot_bytes"`
+	HotPoints float64 `json:"hot_points"`
+	// Backlog is the committed log entries that were waiting to be applied when the writes ended.
+	Backlog       float64 `json:"backlog_entries"`
+	FailedScrapes int     `json:"failed_scrapes"`
+	// CPUSecondsBy splits CPUSeconds by process.
+	CPUSecondsBy map[string]float64 `json:"cpu_seconds_by_process"`
+}
+
+// servers samples every process's /metrics. Only the first shard does.
+type servers struct {
+	run *run
+	// sampling is held for a whole sample, and guards names, cpu and sampled.
+	sampling sync.Mutex
+	names    map[string]string
+	cpu      map[string]float64
+	sampled  time.Time
+
+	mu              sync.Mutex
+	usage           Servers
+	cores, resident float64
+}
+
+func newServers(r *run) *servers {
+	s := &servers{run: r, names: map[string]string{}, cpu: map[string]float64{}}
+	s.usage.CPUSecondsBy = map[string]float64{}
+	for _, address := range r.OtherProcesses {
+		s.names[address] = address
+	}
+	return s
+}
+
+func (s *servers) watch(ctx context.Context) {
+	for sleep(ctx, sampleEvery) {
+		s.sample(context.WithoutCancel(ctx))
+	}
+}
+
+func (s *servers) standingBacklog(ctx context.Context) float64 {
+	s.sample(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.usage.Backlog
+}
+
+func (s *servers) sample(ctx context.Context) {
+	if s.run.Shard.Index > 0 {
+		return
+	}
+	s.sampling.Lock()
+	defer s.sampling.Unlock()
+	s.discover(ctx)
+	addresses := slices.Collect(maps.Keys(s.names))
+	scraped := make([]map[string]float64, len(addresses))
+	var scrapes errgroup.Group
+	scrapes.SetLimit(parallelScrapes)
+	for i, address := range addresses {
+		scrapes.Go(func() error {
+			scraped[i] = s.scrape(ctx, address)
+			return nil
+		})
+	}
+	_ = scrapes.Wait()
+	s.add(addresses, scraped)
+}
+
+// discover adds the nodes that have joined. Those already known serve while control is away.
+func (s *servers) discover(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	status, _ := s.run.client.Status(ctx)
+	for _, node := range status.Nodes {
+		s.names[node.HTTP] = node.Name
+	}
+}
+
+// scrape sums each metric over its labels. It returns nil if the process does not answer.
+func (s *servers) scrape(ctx context.Context, address string) map[string]float64 {
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
+	defer cancel()
+	body, err := s.run.client.Node(address).Get(ctx, "/metrics")
+	if err != nil {
+		return nil
+	}
+	defer body.Close()
+	metrics := map[string]float64{}
+	for lines := bufio.NewScanner(body); lines.Scan(); {
+		line := lines.Text()
+		if value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64); err == nil {
+			metrics[line[:max(0, strings.IndexAny(line, "{ "))]] += value
+		}
+	}
+	return metrics
+}
+
+func (s *servers) add(addresses []string, scraped []map[string]float64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	u, before := &s.usage, s.usage.CPUSeconds
+	u.Processes, u.HotBytes, u.HotPoints, u.Backlog, s.resident = len(addresses), 0, 0, 0, 0
+	for i, metrics := range scraped {
+		if metrics == nil {
+			u.FailedScrapes++
+			continue
+		}
+		total := metrics["process_cpu_seconds_total"]
+		used := total - s.cpu[addresses[i]]
+		if used < 0 {
+			// The process has restarted.
+			used = total
+		}
+		if s.cpu[addresses[i]] = total; !s.sampled.IsZero() {
+			u.CPUSeconds += used
+			u.CPUSecondsBy[s.names[addresses[i]]] += used
+		}
+		s.resident += metrics["process_resident_memory_bytes"]
+		u.HotBytes += metrics["wattshed_hot_bytes"]
+		u.HotPoints += metrics["wattshed_hot_points"]
+		u.Backlog += metrics["wattshed_apply_backlog_entries"]
+	}
+	// CPU time comes in coarse ticks, so a short gap says little about the rate.
+	if gap := time.Since(s.sampled); gap > sampleEvery/2 {
+		s.cores = (u.CPUSeconds - before) / gap.Seconds()
+	}
+	s.sampled, u.PeakCores, u.PeakResident = time.Now(), max(u.PeakCores, s.cores), max(u.PeakResident, s.resident)
+}
+
+func (s *servers) describe() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.resident == 0 {
+		return ""
+	}
+	return fmt.Sprintf("  servers %5.2f cores, %s", s.cores, humanize.IBytes(uint64(s.resident)))
+}
+
+// cpuTime is what this process has used.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
