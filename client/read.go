@@ -1,8 +1,11 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -23,7 +26,7 @@ type Query struct {
 
 // Values spells the query as the parameters of a request, with times in nanoseconds.
 func (q Query) Values() url.Values {
-	values := url.Values{"precision": {string(Nanoseconds)}}
+	values := url.Values{}
 	if len(q.Meters) > 0 {
 		values["meter"] = q.Meters
 	} else {
@@ -70,12 +73,12 @@ func (f Field) Mean() float64 { return f.Sum / float64(f.Count) }
 // Readings returns the chosen points, ordered by meter and then by time. Cold
 // data comes as summaries.
 func (c *Client) Readings(ctx context.Context, q Query) (*Rows, error) {
-	return c.rows(ctx, "/v1/readings", q)
+	return c.Ask(ctx, "readings", q.Values())
 }
 
 // Aggregate returns summaries of the chosen points.
 func (c *Client) Aggregate(ctx context.Context, q Query) (*Rows, error) {
-	return c.rows(ctx, "/v1/aggregate", q)
+	return c.Ask(ctx, "aggregate", q.Values())
 }
 
 // ReplicaReadings returns all the raw points that one store holds under a
@@ -88,17 +91,50 @@ func (c *Client) ReplicaReadings(ctx context.Context, partition PartitionID) (*R
 	return newRows(body), nil
 }
 
-func formRequest(path string, values url.Values) request {
-	return request{
-		method: http.MethodPost, path: path,
-		contentType: "application/x-www-form-urlencoded", body: []byte(values.Encode()),
-	}
-}
-
-func (c *Client) rows(ctx context.Context, path string, q Query) (*Rows, error) {
-	body, err := c.open(ctx, formRequest(path, q.Values()))
+// Ask puts any question whose answer is rows, such as "latest" for /v1/latest.
+// Times among the parameters are in nanoseconds, as Query.Values gives them.
+func (c *Client) Ask(ctx context.Context, question string, parameters url.Values) (*Rows, error) {
+	parameters = maps.Clone(parameters)
+	parameters.Set("precision", string(Nanoseconds))
+	body, err := c.ask(ctx, question, parameters)
 	if err != nil {
 		return nil, err
 	}
 	return newRows(body), nil
+}
+
+// Export copies the router's own spelling of an answer to out: JSON, or CSV with
+// the parameter format=csv. After an error, what was written is not the whole answer.
+func (c *Client) Export(ctx context.Context, out io.Writer, question string, parameters url.Values) error {
+	body, err := c.ask(ctx, question, parameters)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var last tail
+	if _, err := io.Copy(out, io.TeeReader(body, &last)); err != nil {
+		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	}
+	// A CSV answer that fails breaks its connection instead.
+	if parameters.Get("format") != "csv" && !bytes.HasSuffix(bytes.TrimSpace(last), []byte(`"complete":true}`)) {
+		return fmt.Errorf("%w: it ends in %s", ErrIncomplete, bytes.TrimSpace(last))
+	}
+	return nil
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(p []byte) (int, error) {
+	const kept = 200
+	*t = append(*t, p[max(0, len(p)-kept):]...)
+	*t = (*t)[max(0, len(*t)-kept):]
+	return len(p), nil
+}
+
+func (c *Client) ask(ctx context.Context, question string, parameters url.Values) (io.ReadCloser, error) {
+	return c.open(ctx, request{
+		method: http.MethodPost, path: "/v1/" + question,
+		contentType: "application/x-www-form-urlencoded", body: []byte(parameters.Encode()),
+	})
 }

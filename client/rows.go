@@ -42,6 +42,8 @@ type Extent struct {
 	From, To time.Time
 	// RetainedFrom is set if the range reaches past the cold retention.
 	RetainedFrom time.Time
+	// Next is set if a limit cut a listing. As the parameter after, it asks for the next page.
+	Next string
 }
 
 func newRows(body io.ReadCloser) *Rows {
@@ -124,7 +126,7 @@ func (r *Rows) parseEnd() error {
 		From, To     *int64
 		RetainedFrom *int64 `json:"retained_from"`
 		Complete     bool
-		Error        string
+		Error, Next  string
 	}
 	rest := io.MultiReader(bytes.NewReader([]byte(`{"rows":[]`)), bytes.NewReader(r.scan.rest), r.body)
 	if err := json.NewDecoder(io.LimitReader(rest, windowBytes)).Decode(&end); err != nil || r.scan.broken {
@@ -133,7 +135,7 @@ func (r *Rows) parseEnd() error {
 	if !end.Complete {
 		return fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
 	}
-	r.extent = Extent{From: optionalTime(end.From), To: optionalTime(end.To), RetainedFrom: optionalTime(end.RetainedFrom)}
+	r.extent = Extent{From: optionalTime(end.From), To: optionalTime(end.To), RetainedFrom: optionalTime(end.RetainedFrom), Next: end.Next}
 	return nil
 }
 

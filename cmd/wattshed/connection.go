@@ -34,13 +34,18 @@ func addConnectionFlags(cmd *cobra.Command) *connection {
 	return c
 }
 
+// configure puts the flags into config.
+func (c *connection) configure(config *client.Config) error {
+	roots, err := auth.TrustedRoots(c.caFile)
+	config.URLs, config.Token, config.TLS = c.urls, c.token, &tls.Config{RootCAs: roots}
+	return err
+}
+
 // open returns a client for the flags, with the rest of its configuration from config.
 func (c *connection) open(config client.Config) (*client.Client, error) {
-	roots, err := auth.TrustedRoots(c.caFile)
-	if err != nil {
+	if err := c.configure(&config); err != nil {
 		return nil, err
 	}
-	config.URLs, config.Token, config.TLS = c.urls, c.token, &tls.Config{RootCAs: roots}
 	api, err := client.New(config)
 	if err != nil {
 		return nil, usagef("--url: %w", err)

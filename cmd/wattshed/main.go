@@ -52,11 +52,15 @@ func newRootCommand() *cobra.Command {
 		&cobra.Group{ID: groupManage, Title: "Manage a cluster:"},
 	)
 	root.AddCommand(
+		newDemoCommand(),
 		newUpCommand(),
 		newNodeCommand(),
 		newInitCommand(),
 		newColdStoreCommand(),
 		newCredentialsCommand(),
+		newBenchCommand(),
+
+		newQueryCommand(),
 
 		newStatusCommand(),
 		newPartitionsCommand(),

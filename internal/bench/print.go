@@ -95,7 +95,7 @@ func (r *Report) PrintVerdict(out io.Writer) {
 		s.line("MISSED", "%s", gate)
 	}
 	switch {
-	case !r.Counts():
+	case r.Err() != nil:
 		s.line("Result", "the run does not count")
 	case r.Number > 0:
 		s.line("Result", "%s points a second for each of %g cores", count(r.Number), r.Config.Cores)

@@ -72,14 +72,22 @@ func (r *Report) judge() {
 	// One shard's points say nothing about the whole cluster's cost.
 	if r.Config.Shard.Count == 1 {
 		r.PointsPerCPUSecond = ratio(float64(r.Writes.Points), r.Servers.CPUSeconds)
-		if r.Counts() && !r.Config.Saturate {
+		if r.Err() == nil && !r.Config.Saturate {
 			r.Number = ratio(r.Rate, r.Config.Cores)
 		}
 	}
 }
 
-// Counts reports whether the run passed every gate.
-func (r *Report) Counts() bool { return len(r.Broken)+len(r.Missed) == 0 }
+// Err says why the run does not count, or is nil if it does.
+func (r *Report) Err() error {
+	switch {
+	case len(r.Broken) > 0:
+		return errors.New("the audit failed")
+	case len(r.Missed) > 0:
+		return errors.New("the audit is clean, but the run missed a gate")
+	}
+	return nil
+}
 
 // Findings gathers what all the checks showed, during the run and after it.
 func (r *Report) Findings() (all audit.Findings) {

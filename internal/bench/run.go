@@ -45,9 +45,9 @@ type Config struct {
 	AuditShare   float64       `json:"audit_share"`
 	// Cores is how many the servers were given, or zero if that is unknown.
 	Cores float64 `json:"cores"`
-	// OtherProcesses are the HTTP addresses of servers that are no nodes, such as a cold store.
-	OtherProcesses []string  `json:"-"`
-	Progress       io.Writer `json:"-"`
+	// OtherProcesses names, by HTTP address, the servers that are no nodes, such as a cold store.
+	OtherProcesses map[string]string `json:"-"`
+	Progress       io.Writer         `json:"-"`
 }
 
 // Check names the first value that no run can have.

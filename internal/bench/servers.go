@@ -56,9 +56,7 @@ type servers struct {
 func newServers(r *run) *servers {
 	s := &servers{run: r, names: map[string]string{}, cpu: map[string]float64{}}
 	s.usage.CPUSecondsBy = map[string]float64{}
-	for _, address := range r.OtherProcesses {
-		s.names[address] = address
-	}
+	maps.Copy(s.names, r.OtherProcesses)
 	return s
 }
 

@@ -2,6 +2,8 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"strconv"
@@ -31,6 +33,19 @@ type Shard struct {
 
 // Whole is the shard that holds the whole fleet.
 var Whole = Shard{Count: 1}
+
+func (s *Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
+
+// Set reads a shard as String spells it.
+func (s *Shard) Set(text string) error {
+	if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &s.Index, &s.Count); err != nil {
+		return errors.New("want a shard such as 0/4")
+	}
+	return nil
+}
+
+// Type names the value in a command's help.
+func (s *Shard) Type() string { return "i/n" }
 
 // BatchIDs returns a bound above every BatchID.
 func (f *Fleet) BatchIDs() int { return len(f.squads) * int(f.endTick-f.firstTick) }

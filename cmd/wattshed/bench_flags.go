@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/veltra-grid/wattshed/internal/bench"
+	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/local"
+)
+
+type benchFlags struct {
+	fleet      *fleet.Config
+	run        bench.Config
+	connection *connection
+
+	// The rest describe the local cluster.
+	localSet        *pflag.FlagSet
+	local           local.Config
+	cluster         *clusterFlags
+	cpus            string
+	unsampled, keep bool
+}
+
+// addFleetFlags adds the flags that decide which ids the fleet has.
+func addFleetFlags(set *pflag.FlagSet) *fleet.Config {
+	c := new(fleet.Defaults())
+	set.IntVar(&c.Meters, "meters", c.Meters, "size of the fleet")
+	set.Uint64Var(&c.Seed, "seed", c.Seed, "decides every id, value and delay")
+	set.BoolVar(&c.Scattered, "scattered", false, "use ids that say nothing about a meter's region")
+	set.IntVar(&c.IDBytes, "id-bytes", c.IDBytes, "length of an id")
+	set.StringVar(&c.IDPrefix, "id-prefix", "", "goes before every id, to keep runs on one cluster apart")
+	set.IntVar(&c.BatchPoints, "batch", c.BatchPoints, "points in a request")
+	set.Float64Var(&c.HeatShare, "heat-share", c.HeatShare, "share of the meters in the region that has the heatwave")
+	return c
+}
+
+func addTrafficFlags(set *pflag.FlagSet, c *fleet.Config) {
+	set.DurationVar(&c.Duration, "duration", c.Duration, "how long the fleet reports")
+	set.DurationVar(&c.Interval, "interval", c.Interval, "time between a meter's reports")
+	set.DurationVar(&c.HeatAt, "heat-at", 0, "when the heatwave starts (default a third of the duration)")
+	set.DurationVar(&c.HeatFor, "heat-for", 0, "how long the heatwave lasts; 0s for none (default a third of the duration)")
+	set.DurationVar(&c.SurgeAt, "surge-at", 0, "from then on the whole fleet reports three times as often")
+	set.Float64Var(&c.LateShare, "late-share", c.LateShare, "share of the meters whose reports come late")
+	set.DurationVar(&c.MaxDelay, "max-delay", c.MaxDelay, "how late, but at most two thirds of the cluster's late window")
+	set.Float64Var(&c.ReplayShare, "replay-share", c.ReplayShare, "share of the batches that are sent twice")
+	set.DurationVar(&c.Jitter, "jitter", 0, "move each stamp by up to this much either way")
+	set.BoolVar(&c.Shuffle, "shuffle", false, "give each batch's lines a random order")
+	set.BoolVar(&c.LongDecimals, "long-decimals", false, "send values of 16 or 17 digits")
+	set.DurationVar(&c.Backlog, "backlog", 0, "a tenth of the collectors deliver this much held-back data")
+	set.DurationVar(&c.BacklogAt, "backlog-at", 0, "when they start to (default a third of the duration)")
+	set.DurationVar(&c.BacklogDrain, "backlog-drain", time.Minute, "how long they take")
+	set.TimeVar(&c.Start, "start", time.Time{}, []string{time.RFC3339}, "when to start, in RFC 3339; all shards need the same")
+}
+
+func addBenchFlags(cmd *cobra.Command) *benchFlags {
+	set := cmd.Flags()
+	set.SortFlags = false
+	f := &benchFlags{fleet: addFleetFlags(set), run: bench.Config{Shard: fleet.Whole}}
+	addTrafficFlags(set, f.fleet)
+	r := &f.run
+	set.Var(&r.Shard, "shard", "be generator i of n, counting from 0")
+	set.BoolVar(&r.Client.Gzip, "gzip", false, "compress the requests")
+	set.IntVar(&r.Connections, "connections", 0, "connections to the routers (default 256, or 16 with --saturate)")
+	set.BoolVar(&r.Saturate, "saturate", false, "send the last --duration of readings as fast as the cluster takes them")
+	set.DurationVar(&r.Warmup, "warmup", 0, "leave this much of the start out of the waits")
+	set.DurationVar(&r.Settle, "settle", 0, "count the servers' CPU time for this long after the writes")
+	set.Float64Var(&r.QueryRate, "queries", 50, "checked queries a second, over all shards")
+	set.DurationVar(&r.ReshapeEvery, "reshape-every", 0, "ask for a split, a move or a merge this often")
+	set.Float64Var(&r.AuditShare, "audit-share", 1, "share of the meters and partitions that are read back")
+	set.Float64Var(&r.Cores, "cores", 0, "cores that the servers have, for the figure a core (default as many as --server-cpus)")
+	f.connection = addConnectionFlags(cmd)
+	url := set.Lookup("url")
+	url.DefValue, url.Usage = "[]", "routers of a running cluster, which keeps the simulated points"
+	commandLineOnly(set, "url")
+
+	f.localSet = pflag.NewFlagSet("local", pflag.ContinueOnError)
+	f.localSet.StringVar(&f.local.Dir, "dir", "", "existing `folder` under which the local cluster lives (default the temporary folder)")
+	f.localSet.IntVar(&f.local.Stores, "stores", 3, "stores of the local cluster")
+	f.localSet.IntVar(&f.local.Routers, "routers", 1, "routers of the local cluster")
+	f.localSet.StringVar(&f.cpus, "server-cpus", "", "run the local cluster only on these CPUs, such as 0-7")
+	f.localSet.BoolVar(&f.local.Secure, "secure", false, "give the local cluster TLS and tokens")
+	f.localSet.BoolVar(&f.unsampled, "unsampled", false, "start the local cluster with no sample of the fleet's ids")
+	f.localSet.BoolVar(&f.keep, "keep", false, "keep the local cluster's data and logs")
+	set.AddFlagSet(f.localSet)
+	commandLineOnly(set, "dir")
+	f.cluster = addClusterFlags(cmd)
+	f.localSet.AddFlagSet(f.cluster.set)
+	return f
+}
+
+// complete fills in the defaults that depend on other flags, and checks the whole.
+func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
+	given, c := cmd.Flags().Changed, f.fleet
+	for name, value := range map[string]*time.Duration{"heat-at": &c.HeatAt, "heat-for": &c.HeatFor, "backlog-at": &c.BacklogAt} {
+		if !given(name) {
+			*value = c.Duration / 3
+		}
+	}
+	if c.Backlog == 0 {
+		c.BacklogAt, c.BacklogDrain = 0, 0
+	}
+	f.localSet.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed && given("url") {
+			err = fmt.Errorf("--%s describes a cluster that bench starts itself, so it does not go with --url", flag.Name)
+		}
+	})
+	if f.cpus != "" && err == nil {
+		f.local.CPUs, err = testbed.ParseCPUs(f.cpus)
+	}
+	f.local.Settings = f.cluster.arguments()
+	f.run.Fleet, f.run.Progress = *c, cmd.ErrOrStderr()
+	f.run.Cores = cmp.Or(f.run.Cores, float64(len(f.local.CPUs)))
+	return cmp.Or(err, f.run.Check())
+}

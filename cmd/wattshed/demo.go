@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/bench"
+	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/local"
+)
+
+const demoStores = 6
+
+// demoSettings shrink days to seconds, so that data goes cold while one watches.
+var demoSettings = []string{"--late-window=20s", "--hot-retention=30s", "--cold-bucket=10s"}
+
+// demoRun is light enough for two cores.
+func demoRun() bench.Config {
+	f := fleet.Defaults()
+	f.Meters, f.Interval, f.BatchPoints = 120_000, 3*time.Second, 2000
+	f.Duration, f.HeatAt, f.HeatFor = 120*time.Second, 15*time.Second, 30*time.Second
+	return bench.Config{Fleet: f, Shard: fleet.Whole, Connections: 32, QueryRate: 10, AuditShare: 1}
+}
+
+func newDemoCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Watch a cluster take a heatwave, and audit every point",
+		Long: "Demo starts a cluster of separate processes and feeds it a simulated fleet for two minutes.\n" +
+			"One region has a heatwave, partitions change under load, and old data goes cold. Then it reads\n" +
+			"every point back, and exits 1 if any is lost, doubled, misplaced or altered.",
+		GroupID: groupRun,
+		Args:    noArguments,
+		Example: "  wattshed demo\n  wattshed demo --stay --http 127.0.0.1:8086",
+	}
+	config := local.Config{Stores: demoStores, Routers: 2, Settings: demoSettings}
+	cmd.Flags().StringVar(&config.Dir, "dir", "", "existing `folder` under which the cluster lives (default the temporary folder)")
+	cmd.Flags().StringVar(&config.RouterAddress, "http", "", "loopback `HOST:PORT` of the console (default a free port)")
+	commandLineOnly(cmd.Flags(), "dir", "http")
+	stay := cmd.Flags().Bool("stay", false, "keep the cluster running after the audit, until Ctrl-C")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		run, out := demoRun(), cmd.OutOrStdout()
+		fmt.Fprintf(out, "Starting %d stores, %d routers and a cold store.\n", config.Stores, config.Routers)
+		bed, err := testbed.Start(cmd.Context(), config, &run.Fleet)
+		if err != nil {
+			return err
+		}
+		err = runDemo(cmd.Context(), out, bed, run)
+		failed := err != nil && cmd.Context().Err() == nil
+		if *stay && cmd.Context().Err() == nil {
+			fmt.Fprintf(out, "The console is still at %s. Stop with Ctrl-C.\n", bed.RouterURLs()[0])
+			<-cmd.Context().Done()
+		}
+		return errors.Join(err, leaveTestbed(cmd, bed, failed))
+	}
+	return cmd
+}
+
+func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench.Config) error {
+	api, err := client.New(bed.ClientConfig())
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	f := run.Fleet
+	fmt.Fprintf(out, "Watch the console at %s\n", bed.RouterURLs()[0])
+	fmt.Fprintf(out, "%d meters report every %s for %s. Some points come late, and some twice.\n", f.Meters, f.Interval, f.Duration)
+	fmt.Fprintf(out, "From %s to %s one region, a quarter of the fleet, reports three times as often.\n\n", f.HeatAt, f.HeatAt+f.HeatFor)
+
+	narrating, stop := context.WithCancel(ctx)
+	var narrator sync.WaitGroup
+	narrator.Go(func() { narrateSchemes(narrating, out, api) })
+	run.Progress = out
+	report, err := bed.Run(ctx, run)
+	stop()
+	narrator.Wait()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(out)
+	report.Print(out)
+	// A slow machine may miss the benchmark's gates on waits, but every promise must hold on it.
+	if len(report.Broken) > 0 || len(report.Writes.Refused) > 0 || report.Writes.UnsentBatches > 0 ||
+		slices.ContainsFunc(bed.Processes(), func(p *local.Process) bool { return !p.Running() }) {
+		report.PrintVerdict(out)
+		return report.Err()
+	}
+	return nil
+}
+
+// narrateSchemes prints each new scheme, with the reason for it.
+func narrateSchemes(ctx context.Context, out io.Writer, api *client.Client) {
+	began, told := time.Now(), uint64(1)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+		// A listing that fails is made up for by the next.
+		history, _ := api.Schemes(ctx, time.Time{}, time.Time{})
+		for _, s := range history.Schemes {
+			if s.Version > told {
+				fmt.Fprintf(out, "%5.0f s  scheme %d: %d partitions end and %d begin at %.0f s; %s\n", time.Since(began).Seconds(),
+					s.Version, len(s.Ends), len(s.Begins), s.Effective.Sub(began).Seconds(), s.Reason)
+				told = s.Version
+			}
+		}
+	}
+}
