@@ -2,6 +2,7 @@ package block
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -271,4 +272,45 @@ func TestCompactKeepsEveryRowFromItsBound(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheNewestHintKeepsEachMetersLastRow(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 5))
+	rows := randomRows(rng, 8, 9000)
+	r, _ := mustOpen(t, encodeRows(t, rows, rng))
+	lastOfEach := func(rows []row) []row {
+		slices.Reverse(rows)
+		return slices.CompactFunc(rows, func(a, b row) bool { return a.meter == b.meter })
+	}
+	for range 200 {
+		sel := randomSelector(rng, rows)
+		sel.Newest = true
+		if got, err := collect(r.Scan(sel)); err != nil || !slices.Equal(lastOfEach(got), lastOfEach(selected(rows, sel))) {
+			t.Fatalf("%+v lost a newest row: %v", sel, err)
+		}
+	}
+}
+
+// FuzzRead changes some bytes of a page and mends the page's checksum, so that the parsers meet the damage.
+func FuzzRead(f *testing.F) {
+	rng := rand.New(rand.NewPCG(6, 6))
+	sound := encodeRows(f, randomRows(rng, 100, 40), rng)
+	r, _ := mustOpen(f, sound)
+	_, root, _ := parseTail(sound, int64(len(sound)))
+	pages := []span{root, {root.end(), int64(len(sound)-trailerBytes) - root.end()}}
+	for _, entry := range r.root.entries {
+		pages = append(pages, entry.child)
+	}
+	for range 300 {
+		f.Add(rng.Uint32(), rng.Uint32(), []byte{byte(rng.Uint32())})
+	}
+	f.Fuzz(func(t *testing.T, which, at uint32, patch []byte) {
+		file, page := slices.Clone(sound), pages[int(which)%len(pages)]
+		payload := file[page.offset : page.end()-checksumBytes]
+		copy(payload[int(at)%len(payload):], patch)
+		binary.LittleEndian.PutUint32(file[page.end()-checksumBytes:], checksum(payload, page.offset))
+		if err := readAll(file); err != nil && !errors.As(err, new(*disk.CorruptError)) {
+			t.Fatalf("damage was reported as %v", err)
+		}
+	})
 }

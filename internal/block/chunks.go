@@ -31,7 +31,7 @@ func (s *chunkScan) next() (*record, error) {
 			}
 		case !s.parser.advance():
 			return nil, s.file.damaged(s.page, errMalformed)
-		case s.wants(s.parser.key.meter) && s.parser.key.time < s.sel.To && !s.endsTooEarly():
+		case s.wants(s.parser.key.meter) && s.parser.key.time < s.sel.To && !s.superseded():
 			return &s.parser.record, nil
 		}
 	}
@@ -53,13 +53,18 @@ func (s *chunkScan) wants(meter []byte) bool {
 	return s.sel.Meters[0] == string(meter)
 }
 
-// endsTooEarly reports whether the next chunk of the page proves that this one ends before the range.
-func (s *chunkScan) endsTooEarly() bool {
-	if s.parser.key.time >= s.sel.From || len(s.parser.rest) == 0 || s.parser.rest[0]&(idRespelt|suffixMask) != 0 {
+// superseded reports whether the next chunk of the page proves this one useless: it ends before the range, or
+// only the newest row is wanted and it has a later one.
+func (s *chunkScan) superseded() bool {
+	bound := s.sel.From
+	if s.sel.Newest {
+		bound = s.sel.To - 1
+	}
+	if s.parser.key.time >= bound || len(s.parser.rest) == 0 || s.parser.rest[0]&(idRespelt|suffixMask) != 0 {
 		return false
 	}
 	peek := s.parser
-	return peek.advance() && peek.key.time <= s.sel.From
+	return peek.advance() && peek.key.time <= bound
 }
 
 func (s *chunkScan) turnPage() error {

@@ -44,6 +44,12 @@ func rank(v point.Value) uint64 {
 
 // Add adds values, leaving out the Missing ones.
 func (t *Total) Add(values []point.Value) {
+	if len(values) >= batchFrom {
+		if least, greatest, sum, ok := addUpShort(values); ok {
+			t.addBatch(int64(len(values)), least, greatest, sum)
+			return
+		}
+	}
 	for _, v := range values {
 		if v != point.Missing {
 			r := rank(v)
@@ -65,9 +71,52 @@ func (t *Total) AddSummary(count int64, least, greatest, sum point.Value) {
 
 // AddSummaries adds the buckets of f from index from up to to.
 func (t *Total) AddSummaries(f *point.FieldSummaries, from, to int) {
+	if to-from >= batchFrom {
+		least, _, _, minOK := addUpShort(f.Min[from:to])
+		_, greatest, _, maxOK := addUpShort(f.Max[from:to])
+		if _, _, sum, ok := addUpShort(f.Sum[from:to]); ok && minOK && maxOK {
+			var count int64
+			for _, n := range f.Counts[from:to] {
+				count += n
+			}
+			t.addBatch(count, least, greatest, sum)
+			return
+		}
+	}
 	for i := from; i < to; i++ {
 		t.AddSummary(f.Counts[i], f.Min[i], f.Max[i], f.Sum[i])
 	}
+}
+
+// A batch of at least batchFrom short decimals is added up in plain integers, in units of 10^-batchScale.
+const (
+	batchFrom  = 4
+	batchScale = 5
+)
+
+// batchUnits converts a mantissa by its scale, and is 0 for the scales that are too fine.
+var batchUnits = [16]int64{1e5, 1e4, 1e3, 1e2, 1e1, 1}
+
+// addUpShort fails unless all the values are short decimals whose sum is sure to fit.
+func addUpShort(values []point.Value) (least, greatest, sum int64, ok bool) {
+	least, greatest = math.MaxInt64, math.MinInt64
+	for _, v := range values {
+		mantissa, scale, ok := v.Decimal()
+		unit := batchUnits[scale&15]
+		if !ok || unit == 0 {
+			return 0, 0, 0, false
+		}
+		n := mantissa * unit
+		least, greatest, sum = min(least, n), max(greatest, n), sum+n
+	}
+	return least, greatest, sum, bits.Len64(uint64(max(greatest, -least)))+bits.Len(uint(len(values))) < 64
+}
+
+func (t *Total) addBatch(count, least, greatest, sum int64) {
+	low, high := point.FromDecimal(least, batchScale), point.FromDecimal(greatest, batchScale)
+	t.count += count
+	t.widen(low, rank(low), high, rank(high))
+	t.addDecimal(sum, batchScale)
 }
 
 func (t *Total) widen(least point.Value, leastRank uint64, greatest point.Value, greatestRank uint64) {
@@ -89,6 +138,10 @@ func (t *Total) addToSum(v point.Value) {
 		}
 		return
 	}
+	t.addDecimal(mantissa, scale)
+}
+
+func (t *Total) addDecimal(mantissa int64, scale int) {
 	unit := point.Pow10[point.MaxScale-scale]
 	high, low := bits.Mul64(uint64(mantissa), uint64(unit))
 	low, carry := bits.Add64(t.low, low, 0)
