@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +42,7 @@ var (
 	laneFull    = &failure{point.Overloaded, "points for these replicas arrive faster than they are stored"}
 	laneYields  = &failure{point.Overloaded, "old points wait while the replicas are behind with new ones"}
 	laneFailing = &failure{point.Unavailable, "the replicas have stopped answering"}
+	laneStalled = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
 	badReply    = &failure{point.Unavailable, "the replicas gave an answer that this router cannot read"}
 )
 
@@ -147,7 +147,7 @@ func (l *lane) dispatch() {
 	load = slices.DeleteFunc(load, func(p *parcel) bool {
 		late := p.request.deadline-start < lastChance
 		if late {
-			p.request.answer(p, nil, laneFull)
+			p.request.answer(p, nil, laneStalled)
 		}
 		return late
 	})
@@ -188,8 +188,7 @@ func (l *lane) call(load []*parcel, start time.Duration) ([]byte, *failure) {
 		segments[i], points, deadline = p.points.Bytes(), points+len(p.lines), max(deadline, p.request.deadline)
 	}
 	l.router.calls.Add(1)
-	// The network may hold the body of an abandoned attempt for any length of time, so it gets a copy.
-	outcomes, err := l.router.agent.CallGroup(l.id, rpc.KindWrite, deadline-start, bytes.Join(segments, nil))
+	outcomes, err := l.router.agent.CallGroup(l.id, rpc.KindWrite, deadline-start, segments...)
 	l.learn(rpc.CodeOf(err), start, deadline)
 	switch code := rpc.CodeOf(err); {
 	case code == rpc.Overloaded:
