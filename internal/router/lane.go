@@ -18,7 +18,9 @@ const (
 	backfillCalls = 2
 	eagerBytes    = 4 << 10
 	eagerWait     = 500 * time.Microsecond
-	callBytes     = 512 << 10 // a call takes no more parcels once it has this much
+	// The delay that a lane's own load may add at its group. Backfill backs off first.
+	liveTarget     = 100 * time.Millisecond
+	backfillTarget = 25 * time.Millisecond
 )
 
 // When a lane refuses.
@@ -28,8 +30,8 @@ const (
 	// itself only after the longer refuseAfter, and then only the points for that group.
 	shedAfter   = 150 * time.Millisecond
 	refuseAfter = 500 * time.Millisecond
-	// lastChance is the least time before a request's deadline at which its points are still sent.
-	lastChance = 200 * time.Millisecond
+	// A group that has not answered for this long is silent.
+	silence = 500 * time.Millisecond
 	// A group that says that it is overloaded counts as behind for this long.
 	overloadMemory = 20 * time.Millisecond
 	// After a call has timed out, one parcel in each probeGap is let through, and its request waits for only
@@ -42,8 +44,6 @@ var (
 	laneFull    = &failure{point.Overloaded, "points for these replicas arrive faster than they are stored"}
 	laneYields  = &failure{point.Overloaded, "old points wait while the replicas are behind with new ones"}
 	laneFailing = &failure{point.Unavailable, "the replicas have stopped answering"}
-	laneStalled = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
-	badReply    = &failure{point.Unavailable, "the replicas gave an answer that this router cannot read"}
 )
 
 // A group is the router's side of one replica group.
@@ -55,8 +55,8 @@ type group struct {
 
 func newGroup(r *Router, id timeline.GroupID) *group {
 	g := &group{id: id, router: r}
-	g.live = lane{group: g, maxCalls: liveCalls, changed: r.rt.NewSignal()}
-	g.backfill = lane{group: g, maxCalls: backfillCalls, changed: r.rt.NewSignal()}
+	g.live = lane{group: g, maxCalls: liveCalls, window: window{target: liveTarget, bytes: firstWindow}, changed: r.rt.NewSignal()}
+	g.backfill = lane{group: g, maxCalls: backfillCalls, window: window{target: backfillTarget, bytes: firstWindow}, changed: r.rt.NewSignal()}
 	return g
 }
 
@@ -69,10 +69,12 @@ type lane struct {
 
 	mu            sync.Mutex // taken after a Request's
 	queue         []*parcel
-	bytes         int
-	calls         int // in flight
+	bytes         int // in the queue
+	calls, flight int // calls in flight, and their bytes
+	window        window
 	lastCall      time.Duration
 	lastAnswer    time.Duration
+	resumed       time.Duration // the first answer after the last silence
 	overloadedEnd time.Duration
 	failing       bool // a call has failed, and none has been answered since it began
 }
@@ -86,7 +88,7 @@ func (l *lane) behind(now, limit time.Duration) bool {
 }
 
 func (l *lane) waitedLocked(now, limit time.Duration) bool {
-	return len(l.queue) > 0 && now-l.queue[0].queued > limit && now-l.lastAnswer < refuseAfter
+	return len(l.queue) > 0 && now-max(l.queue[0].queued, l.resumed) > limit && now-l.lastAnswer < silence
 }
 
 // offer queues the first parcel of a chain, or says why not.
@@ -107,6 +109,13 @@ func (l *lane) offer(p *parcel, now time.Duration) *failure {
 	return nil
 }
 
+// push queues a later parcel of a chain that the lane has taken on.
+func (l *lane) push(p *parcel) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.pushLocked(p, l.router.rt.Elapsed())
+}
+
 func (l *lane) pushLocked(p *parcel, now time.Duration) {
 	p.queued, l.queue = now, append(l.queue, p)
 	l.bytes += len(p.points.Bytes())
@@ -120,7 +129,7 @@ func (l *lane) pushLocked(p *parcel, now time.Duration) {
 // delayLocked returns how long the queue should wait, unless something changes.
 func (l *lane) delayLocked(now time.Duration) time.Duration {
 	switch {
-	case l.calls == l.maxCalls:
+	case l.calls == l.maxCalls || l.flight >= l.window.bytes:
 		return sched.Forever
 	case l.calls == 0 || l.bytes >= eagerBytes<<l.calls:
 		return 0
@@ -134,102 +143,53 @@ func (l *lane) delay() (delay time.Duration, bytes int) {
 	return l.delayLocked(l.router.rt.Elapsed()), l.bytes
 }
 
-// dispatch makes the lane's next call.
-func (l *lane) dispatch() {
-	delay, bytes := l.delay()
-	for ; delay > 0; delay, bytes = l.delay() {
-		l.changed.Wait(delay)
-	}
-	if bytes < smallCall {
-		l.router.pacer.await(l.router.rt)
-	}
-	load, start := l.take()
-	load = slices.DeleteFunc(load, func(p *parcel) bool {
-		late := p.request.deadline-start < lastChance
-		if late {
-			p.request.answer(p, nil, laneStalled)
-		}
-		return late
-	})
-	var outcomes []byte
-	var failed *failure
-	if len(load) > 0 {
-		outcomes, failed = l.call(load, start)
-	}
-	l.mu.Lock()
-	if l.calls--; len(l.queue) > 0 {
-		l.changed.Notify()
-	}
-	l.mu.Unlock()
-	l.deliver(load, outcomes, failed)
-}
-
-// take removes one call's parcels from the queue.
-func (l *lane) take() (load []*parcel, now time.Duration) {
+// take removes the next call's parcels from the queue, and those that it is too late to send.
+func (l *lane) take() (c call, late []*parcel) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n, size := 0, 0
-	for ; n < len(l.queue) && size < callBytes; n++ {
-		size += len(l.queue[n].points.Bytes())
+	c.start = l.router.rt.Elapsed()
+	room, taken := max(min(l.window.bytes-l.flight, callBytes), 1), 0
+	c.parcels = make([]*parcel, 0, len(l.queue))
+	for ; taken < len(l.queue) && c.bytes < room; taken++ {
+		p := l.queue[taken]
+		if l.bytes -= len(p.points.Bytes()); p.request.deadline-c.start < lastChance {
+			late = append(late, p)
+			continue
+		}
+		c.parcels, c.bytes = append(c.parcels, p), c.bytes+len(p.points.Bytes())
+		c.deadline = max(c.deadline, p.request.deadline-callMargin)
 	}
-	load, l.queue = l.queue[:n:n], l.queue[n:]
-	l.bytes, l.lastCall = l.bytes-size, l.router.rt.Elapsed()
-	l.calls++
-	if len(l.queue) > 0 {
+	if l.queue = slices.Delete(l.queue, 0, taken); len(l.queue) > 0 {
 		l.router.rt.Go(l.dispatch)
 	}
-	return load, l.lastCall
+	if len(c.parcels) > 0 {
+		l.calls, l.flight, l.lastCall = l.calls+1, l.flight+c.bytes, c.start
+		c.flight = l.flight
+	}
+	return c, late
 }
 
-// call sends the parcels. It returns an outcome for each point, or none if all were accepted.
-func (l *lane) call(load []*parcel, start time.Duration) ([]byte, *failure) {
-	segments, points, deadline := make([][]byte, len(load)), 0, start
-	for i, p := range load {
-		segments[i], points, deadline = p.points.Bytes(), points+len(p.lines), max(deadline, p.request.deadline)
-	}
-	l.router.calls.Add(1)
-	outcomes, err := l.router.agent.CallGroup(l.id, rpc.KindWrite, deadline-start, segments...)
-	l.learn(rpc.CodeOf(err), start, deadline)
-	switch code := rpc.CodeOf(err); {
-	case code == rpc.Overloaded:
-		return nil, groupFailures[point.Overloaded]
-	case code == rpc.Unsure:
-		return nil, groupFailures[point.SchemeUnsure]
-	case err != nil:
-		return nil, &failure{point.Unavailable, "the point may or may not be stored: " + err.Error()}
-	case len(outcomes) > 0 && (len(outcomes) != points || slices.Max(outcomes) >= point.Outcomes):
-		return nil, badReply
-	}
-	return outcomes, nil
-}
-
-// learn updates what the lane knows of its group's health, after a call that ended with the given code.
-func (l *lane) learn(code rpc.Code, start, deadline time.Duration) {
+// learn ends a call, and updates what the lane knows of its group by the call's code.
+func (l *lane) learn(c call, code rpc.Code) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.calls, l.flight = l.calls-1, l.flight-c.bytes; len(l.queue) > 0 {
+		l.changed.Notify()
+	}
 	now := l.router.rt.Elapsed()
 	switch code {
-	case rpc.Unavailable, rpc.NotLeader:
-		// A call that returns long after its deadline shows that this process was paused, and nothing about the group.
-		l.failing = l.failing || l.lastAnswer <= start && now < deadline+time.Second
+	case 0:
+		least := c.flight <= minWindow || c.flight == c.bytes && len(c.parcels) == 1
+		l.window.observe(c.flight, least, now-c.start)
 	case rpc.Overloaded:
 		l.overloadedEnd = now + overloadMemory
-		fallthrough
-	default:
-		l.failing, l.lastAnswer = false, now
+	case rpc.Unavailable:
+		// A call that returns long after its deadline shows that this process was paused, and nothing about the group.
+		l.failing = l.failing || l.lastAnswer <= c.start && now < c.deadline+time.Second
+		return
 	}
-}
-
-// deliver gives each parcel its part of a call's answer, and queues the parcels that follow them.
-func (l *lane) deliver(load []*parcel, outcomes []byte, failed *failure) {
-	for _, p := range load {
-		n := min(len(p.lines), len(outcomes))
-		if next := p.request.answer(p, outcomes[:n], failed); next != nil {
-			l.mu.Lock()
-			l.pushLocked(next, l.router.rt.Elapsed())
-			l.mu.Unlock()
-		}
-		outcomes = outcomes[n:]
+	if now-l.lastAnswer >= silence {
+		l.resumed = now
 	}
-	clear(load)
+	l.failing, l.lastAnswer = false, now
 }

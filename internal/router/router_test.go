@@ -35,6 +35,7 @@ func simulate(t *testing.T, seed uint64, script func(*rig)) {
 			}
 		})
 		r := &rig{World: w, Router: New(w, c), t: t, cluster: c}
+		w.Sleep(time.Second)
 		script(r)
 		if w.Sleep(2 * AnswerWithin); r.Router.Stats().HeldBytes != 0 {
 			t.Errorf("an idle router still counts %d bytes", r.Router.Stats().HeldBytes)
