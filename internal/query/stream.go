@@ -1,7 +1,6 @@
 package query
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/rpc"
@@ -59,7 +58,7 @@ func (s *stream) receive() (err error) {
 	if rpc.CodeOf(err) == rpc.Invalid {
 		return err
 	} else if err != nil {
-		return fmt.Errorf("replica group %d cannot be read: %w", s.group, err)
+		return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", s.group, err)
 	}
 	s.answer.cost.add(&s.page)
 	if s.ahead, s.req.resume = nil, s.page.next; s.req.resume.meter != "" {

@@ -56,7 +56,7 @@ type page struct {
 	body                    []byte   // runs of rows, as appendRows writes them
 }
 
-var errMalformed = rpc.Errorf(rpc.Unavailable, "a query message between nodes is malformed")
+var errMalformed = rpc.Errorf(rpc.Failed, "a query message between nodes is malformed")
 
 func appendInts(dst []byte, numbers ...int64) []byte {
 	for _, n := range numbers {

@@ -1,0 +1,33 @@
+package query
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// The zones change their clocks at midnight in both directions, by half an hour, and by a whole day.
+func TestCalendarStepsBeginWhereTheLocalDateFirstChanges(t *testing.T) {
+	from, to := time.Date(2010, 1, 1, 12, 0, 0, 0, time.UTC), time.Date(2013, 1, 1, 12, 0, 0, 0, time.UTC)
+	for _, name := range []string{
+		"UTC", "Europe/Berlin", "Asia/Kathmandu", "Australia/Lord_Howe", "America/Sao_Paulo", "America/Havana", "America/St_Johns", "Pacific/Apia",
+	} {
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for period, layout := range map[Period]string{Day: time.DateOnly, Month: "2006-01"} {
+			var want []int64
+			reached := from.In(zone).Format(layout)
+			for at := from; at.Before(to); at = at.Add(15 * time.Minute) {
+				if date := at.In(zone).Format(layout); date > reached {
+					want, reached = append(want, at.UnixNano()), date
+				}
+			}
+			got := calendarSteps(period, zone, from.UnixNano(), to.UnixNano())
+			if !got.covers(from.UnixNano(), to.UnixNano()-1) || !slices.Equal(got.bounds[1:len(got.bounds)-1], want) {
+				t.Errorf("%s by %s: the %d bounds differ from the %d changes of date", name, layout, len(got.bounds), len(want))
+			}
+		}
+	}
+}
