@@ -108,24 +108,24 @@ func writeRefusals(out *bufio.Writer, head errorBody, result router.Result) {
 	fmt.Fprintf(out, `%s,"accepted":%d,"refused":[`, openObject(head), result.Accepted)
 	for i, refusal := range result.Refused {
 		if i > 0 {
-			out.WriteString(",")
+			fmt.Fprint(out, ",")
 		}
-		out.Write(openObject(struct {
+		_, _ = out.Write(openObject(struct {
 			Reason    string `json:"reason"`
 			Retryable bool   `json:"retryable"`
 			Detail    string `json:"detail"`
 		}{refusal.Reason.String(), refusal.Reason.Retryable(), refusal.Detail}))
 		before := `,"lines":[`
 		for _, line := range refusal.Lines {
-			out.Write(strconv.AppendUint(append(out.AvailableBuffer(), before...), uint64(line), 10))
+			_, _ = out.Write(strconv.AppendUint(append(out.AvailableBuffer(), before...), uint64(line), 10))
 			before = ","
 		}
 		if len(refusal.Lines) > 0 {
-			out.WriteString("]")
+			fmt.Fprint(out, "]")
 		}
-		out.WriteString("}")
+		fmt.Fprint(out, "}")
 	}
-	out.WriteString("]}\n")
+	fmt.Fprint(out, "]}\n")
 	// Writing fails only when the client has gone, and then there is no one to tell.
 	_ = out.Flush()
 }

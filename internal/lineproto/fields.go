@@ -17,7 +17,7 @@ func (p *Parser) parseFields(s []byte, i int) (int, Fault) {
 		values[field] = point.Missing
 	}
 	for position := 0; ; position++ {
-		expected := &p.order[position%point.MaxFields]
+		expected := &p.order[position&(point.MaxFields-1)]
 		if !p.keys[*expected].starts(s, i) {
 			if fault := p.findField(s, i, expected); fault != 0 {
 				return 0, fault
@@ -28,8 +28,9 @@ func (p *Parser) parseFields(s []byte, i int) (int, Fault) {
 		if values[field] != point.Missing {
 			return 0, p.blame(RepeatedField, s[key:i-1])
 		}
-		value, end := shortDecimal(s, i)
-		if end == 0 {
+		value, length := shortDecimal((*[16]byte)(s[i:]))
+		end := i + length
+		if length == 0 {
 			var fault Fault
 			end = tokenEnd(s, i)
 			if value, fault = parseNumber(s[i:end]); fault != 0 {
@@ -63,13 +64,12 @@ func (p *Parser) findField(s []byte, i int, found *uint8) Fault {
 }
 
 // shortDecimal reads a decimal of up to 7 characters and a sign that ends at a comma or a space, which is
-// nearly all that meters send. It has no branch on the number's length. For anything else, end is 0.
-func shortDecimal(s []byte, i int) (value point.Value, end int) {
-	sign := int64(1)
-	if s[i] == '-' {
-		sign, i = -1, i+1
+// nearly all that meters send. It has no branch on the number's length. For anything else, size is 0.
+func shortDecimal(s *[16]byte) (value point.Value, size int) {
+	text, sign := word(s[:], 0), int64(1)
+	if byte(text) == '-' {
+		text, sign, size = word(s[:], 1), -1, 1
 	}
-	text := word(s, i)
 	digits := text ^ '0'*eachByte
 	others := nonDigits(digits)
 	whole := uint(bits.TrailingZeros64(others)) &^ 7 // like the other lengths here, in bits
@@ -89,7 +89,7 @@ func shortDecimal(s []byte, i int) (value point.Value, end int) {
 	}
 	zeros := min(uint(bits.LeadingZeros64(digits))&^7, count-whole)
 	mantissa := int64(eightDigits(digits << (zeros & 63)))
-	return point.FromReduced(sign*mantissa, int(count-whole-zeros)>>3), i + int(length>>3)
+	return point.FromReduced(sign*mantissa, int(count-whole-zeros)>>3), size + int(length>>3)
 }
 
 // nonDigits takes 8 characters less '0', and sets the high bit of each that is no digit. Past the first
@@ -147,6 +147,12 @@ func parseInteger(text []byte, signed bool) (point.Value, Fault) {
 
 // parseTime reads the timestamp, which must end the line.
 func (p *Parser) parseTime(s []byte, start int) Fault {
+	if p.unit == 1 {
+		var ok bool
+		if p.Time, ok = nanosecondStamp((*[24]byte)(s[start:])); ok {
+			return 0
+		}
+	}
 	i, sign := start, int64(1)
 	if s[i] == '-' {
 		i, sign = i+1, -1
@@ -170,4 +176,12 @@ func (p *Parser) parseTime(s []byte, start int) Fault {
 	}
 	p.Time = sign * int64(count) * p.unit
 	return 0
+}
+
+// nanosecondStamp reads the usual timestamp: 19 digits and the end of the line.
+func nanosecondStamp(text *[24]byte) (time int64, ok bool) {
+	high, middle := word(text[:], 0)^'0'*eachByte, word(text[:], 8)^'0'*eachByte
+	low := (word(text[:], 16) ^ '0'*eachByte) << 40
+	time = int64(eightDigits(high)*1e11 + eightDigits(middle)*1e3 + eightDigits(low))
+	return time, nonDigits(high)|nonDigits(middle)|nonDigits(low) == 0 && text[19] == '\n' && time >= 0
 }

@@ -128,7 +128,7 @@ func atEnd(s []byte, i int) bool {
 	return s[i] == '\n'
 }
 
-func word(s []byte, i int) uint64 { return binary.LittleEndian.Uint64(s[i:]) }
+func word(s []byte, i int) uint64 { return binary.LittleEndian.Uint64(s[i : i+8]) }
 
 // A literal is text that a line is expected to have, with no newline in it. Its first 16 bytes are
 // compared as two words.
@@ -147,7 +147,9 @@ func (l *literal) set(text []byte) {
 
 // starts reports whether s[i:] starts with the literal.
 func (l *literal) starts(s []byte, i int) bool {
-	s = s[i:]
-	return binary.LittleEndian.Uint64(s)&l.masks[0] == l.words[0] && binary.LittleEndian.Uint64(s[8:])&l.masks[1] == l.words[1] &&
-		(len(l.text) <= 16 || bytes.HasPrefix(s, l.text))
+	if len(l.text) > 16 {
+		return bytes.HasPrefix(s[i:], l.text)
+	}
+	first := (*[16]byte)(s[i:])
+	return word(first[:], 0)&l.masks[0] == l.words[0] && word(first[:], 8)&l.masks[1] == l.words[1]
 }

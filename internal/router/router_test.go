@@ -37,8 +37,8 @@ func simulate(t *testing.T, seed uint64, script func(*rig)) {
 		r := &rig{World: w, Router: New(w, c), t: t, cluster: c}
 		w.Sleep(time.Second)
 		script(r)
-		if w.Sleep(2 * AnswerWithin); r.Router.Stats().HeldBytes != 0 {
-			t.Errorf("an idle router still counts %d bytes", r.Router.Stats().HeldBytes)
+		if w.Sleep(2 * AnswerWithin); r.Stats().HeldBytes != 0 {
+			t.Errorf("an idle router still counts %d bytes", r.Stats().HeldBytes)
 		}
 	})
 	if err != nil {
@@ -114,7 +114,7 @@ func TestEachLineHasItsOwnOutcome(t *testing.T) {
 				t.Errorf("%q is not in %s", want, details)
 			}
 		}
-		if stats := r.Router.Stats(); stats.Accepted != 3 || stats.Refused[point.Invalid] != 2 || stats.Calls != 2 {
+		if stats := r.Stats(); stats.Accepted != 3 || stats.Refused[point.Invalid] != 2 || stats.Calls != 2 {
 			t.Errorf("got %+v", stats)
 		}
 	})
@@ -182,7 +182,7 @@ func TestTheFirstLineForAPointStands(t *testing.T) {
 			stamp := r.Now() + int64(seed)*int64(2500*time.Millisecond)
 			body := line("a", stamp, 1) + r.lines(between, "a", 0) + line("a", stamp, 2)
 			r.expect(body, fmt.Sprintf("%d conflict[%d]", between+1, between+2), AnswerWithin)
-			if r.Router.Stats().Calls < 2 {
+			if r.Stats().Calls < 2 {
 				t.Error("the body went in one call")
 			}
 		})
@@ -200,7 +200,7 @@ func TestJoinedRequestsGetTheirOwnOutcomes(t *testing.T) {
 			r.expect(r.lines(i%7, "am", 0)+line("a", now, 2), fmt.Sprintf("%d conflict[%d]", i%7, i%7+1), time.Second)
 			return nil
 		})
-		if calls := r.Router.Stats().Calls; calls > requests/4 {
+		if calls := r.Stats().Calls; calls > requests/4 {
 			t.Errorf("%d requests made %d calls", requests, calls)
 		}
 	})
