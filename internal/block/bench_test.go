@@ -151,12 +151,13 @@ func BenchmarkCompact(b *testing.B) {
 	for _, reports := range []int{20, 240} {
 		whole := fileOf(b, &sliceCursor[point.Series]{fleetSeries(b, traffic[0].alter, 50_000/reports, 12*reports)})
 		var parts []*Reader[point.Series]
-		for from, width := whole.Info().From, int64(reports)*int64(reportEvery); from < whole.Info().To; from += width {
+		width := int64(reports) * int64(reportEvery)
+		for from := AlignDown(whole.Info().From, width); from < whole.Info().To; from += width {
 			parts = append(parts, fileOf(b, whole.Scan(point.Selector{From: from, To: from + width})))
 		}
-		info, _ := Compact(io.Discard, parts, 0)
+		info, _ := Compact(io.Discard, parts)
 		timeRows(b, fmt.Sprint(reports, "/compact"), info, func(*testing.B) error {
-			_, err := Compact(io.Discard, parts, 0)
+			_, err := Compact(io.Discard, parts)
 			return err
 		})
 		timeRows(b, fmt.Sprint(reports, "/merge"), whole.Info(), func(b *testing.B) error {

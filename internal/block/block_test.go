@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/disk"
 	"github.com/veltra-grid/wattshed/internal/point"
@@ -86,8 +87,8 @@ func encodeRows(t testing.TB, rows []row, rng *rand.Rand) []byte {
 
 func collect(cursor point.Cursor[point.Series]) (rows []row, err error) {
 	err = Each(cursor, func(s *point.Series) error {
-		for i, time := range s.Times {
-			rows = append(rows, row{string(s.Meter), time, s.Partition, [2]point.Value{s.Values[0][i], s.Values[1][i]}})
+		for i, at := range s.Times {
+			rows = append(rows, row{string(s.Meter), at, s.Partition, [2]point.Value{s.Values[0][i], s.Values[1][i]}})
 		}
 		return nil
 	})
@@ -248,28 +249,32 @@ func TestMergeOrdersRowsThatInterleave(t *testing.T) {
 	}
 }
 
-func TestCompactKeepsEveryRowFromItsBound(t *testing.T) {
-	for seed := range uint64(30) {
+func TestACompactionWritesWhatAWriterWould(t *testing.T) {
+	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 4))
-		rows := randomRows(rng, 12, 4000)
+		rows, hour := randomRows(rng, 6, 3000), int64(time.Hour)
+		stretch := hour / 500 / (50 << rng.IntN(6)) // An hour then holds 50 to 1,600 rows.
+		for i := range rows {
+			rows[i].time *= stretch
+		}
 		var readers []*Reader[point.Series]
-		for from := int64(-5e5); from < 3e6; {
-			to := from + rng.Int64N(8e5)
+		for from := -5e5 * stretch; from < 4e6*stretch; {
+			to := AlignDown(from, hour) + hour*(1+rng.Int64N(3)) + rng.Int64N(hour)*(rng.Int64N(5)/4)
 			r, _ := mustOpen(t, encodeRows(t, selected(rows, point.Selector{From: from, To: to}), rng))
 			readers, from = append(readers, r), to
 		}
-		want := selected(rows, point.Selector{From: rng.Int64N(2e6) - 1e6, To: 3e6})
-		from := slices.MinFunc(want, func(a, b row) int { return int(a.time - b.time) }).time
 		var file bytes.Buffer
-		info, err := Compact(&file, readers, from)
-		if err != nil || info.Rows != int64(len(want)) || info.From != from {
-			t.Fatalf("seed %d: got %+v and %v, want %d rows from %d", seed, info, err, len(want), from)
+		w := NewWriter[point.Series](&file, 2)
+		c := NewCompaction(w, readers)
+		for done := false; !done && w.err == nil; {
+			done, _ = c.Step(1 + rng.Int64N(5000))
 		}
-		r, _ := mustOpen(t, file.Bytes())
-		for _, sel := range []point.Selector{everything, randomSelector(rng, rows), randomSelector(rng, rows)} {
-			if got, err := collect(r.Scan(sel)); err != nil || !slices.Equal(got, selected(want, sel)) {
-				t.Fatalf("seed %d, %+v: got %d rows and %v", seed, sel, len(got), err)
-			}
+		c.Close()
+		if _, err := w.Close(); err != nil || !bytes.Equal(file.Bytes(), encodeRows(t, rows, rng)) {
+			t.Fatalf("seed %d: the files differ (%v)", seed, err)
+		}
+		if _, err := Compact(io.Discard, append(readers, readers...)); err == nil {
+			t.Fatalf("seed %d: files that overlap were joined", seed)
 		}
 	}
 }

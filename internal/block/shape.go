@@ -2,6 +2,7 @@ package block
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/column"
 	"github.com/veltra-grid/wattshed/internal/point"
@@ -26,6 +27,8 @@ func (h header) first() key { return key{h.meter, h.times[0]} }
 type shape[T Piece] interface {
 	kind() uint8
 	pageBytes() int
+	// grain is the span of time at whose multiples long chunks end.
+	grain() int64
 	header(piece *T) header
 	// reset empties the piece and names it, keeping its memory.
 	reset(piece *T, meter []byte, partition uint32, fields int)
@@ -51,6 +54,8 @@ func (seriesShape) kind() uint8 { return 1 }
 
 // Raw points are read from local disks, where a small page makes one meter's read cheap.
 func (seriesShape) pageBytes() int { return 8 << 10 }
+
+func (seriesShape) grain() int64 { return int64(time.Hour) }
 
 func (seriesShape) header(s *point.Series) header {
 	return header{s.Meter, s.Partition, s.Times, len(s.Values)}
@@ -94,6 +99,8 @@ func (summariesShape) kind() uint8 { return 2 }
 // Summaries are read from a bucket, where a request costs more than its bytes, and large pages keep the
 // index shallow.
 func (summariesShape) pageBytes() int { return 32 << 10 }
+
+func (summariesShape) grain() int64 { return int64(24 * time.Hour) }
 
 func (summariesShape) header(s *point.Summaries) header {
 	return header{s.Meter, 0, s.Times, len(s.Fields)}

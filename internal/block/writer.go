@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/column"
 	"github.com/veltra-grid/wattshed/internal/point"
@@ -41,22 +42,41 @@ func (w *Writer[T]) Add(piece *T) error {
 	if w.err = w.check(h, order); w.err != nil {
 		return w.err
 	}
-	rows := len(held.times)
 	if order != 0 || h.partition != held.partition {
 		w.cutChunk(h)
-		rows = 0
+		held.times = nil
 	}
 	w.count(len(h.times), h.times[0], h.times[len(h.times)-1])
-	for from := 0; from < len(h.times); {
-		to := min(len(h.times), from+column.MaxRows-rows)
-		w.shape.extend(&w.pending, piece, from, to)
-		if rows += to - from; rows == column.MaxRows {
-			w.cutChunk(h)
-			rows = 0
+	for from := 0; ; held.times = nil {
+		to := from + w.room(held.times, h.times[from:])
+		if w.shape.extend(&w.pending, piece, from, to); to == len(h.times) {
+			return w.err
 		}
+		w.cutChunk(h)
 		from = to
 	}
-	return w.err
+}
+
+// longChunk is the length from which a chunk's header costs little. A chunk ends when it is full, or when it is
+// long and reaches a new grain of time. Files that are cut at grains therefore have the same chunks as their
+// union, which lets a Compaction copy them.
+const longChunk = 160
+
+// room returns how many of the coming rows belong in the chunk that has the held ones.
+func (w *Writer[T]) room(held, coming []int64) int {
+	coming = coming[:min(len(coming), column.MaxRows-len(held))]
+	short := longChunk - len(held)
+	if short >= len(coming) {
+		return len(coming)
+	}
+	var reached int64 // the time of a row at which the chunk is long
+	if short > 0 {
+		reached = coming[short-1]
+	} else {
+		reached = held[len(held)-1]
+	}
+	grain := w.shape.grain()
+	return sort.Search(len(coming), func(i int) bool { return AlignDown(coming[i], grain) > reached })
 }
 
 // AddAll adds all that the cursor yields, and closes the cursor.

@@ -3,7 +3,6 @@ package cold
 import (
 	"errors"
 	"io"
-	"math"
 
 	"github.com/veltra-grid/wattshed/internal/block"
 	"github.com/veltra-grid/wattshed/internal/point"
@@ -75,7 +74,7 @@ func uploadMerged[T block.Piece](k *Keeper, merged segment, inputs []segment) (s
 		readers[i] = r.WithReadAhead(k.tier.readAhead(len(inputs)))
 	}
 	info, err := upload[T](k, merged, func(out io.Writer) (block.Info, error) {
-		return block.Compact(out, readers, math.MinInt64)
+		return block.Compact(out, readers)
 	})
 	return info.Size, blameBucket(err)
 }
