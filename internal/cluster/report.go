@@ -9,13 +9,12 @@ import (
 // Report is what each node tells the control leader, about once a second. Control keeps it only in memory.
 type Report struct {
 	Identity
-	Position Position
-	Mark     Mark
-	Clock    int64 // its wall clock
-	Usage    Usage
-	Ready    bool // it can do the job of each of its roles
-	// Pledged is the highest bound that the node had pledged when it came to hold Position.
-	Pledged       int64
+	Position      Position
+	Mark          Mark
+	Clock         int64 // its wall clock
+	Usage         Usage
+	Ready         bool   // it can do the job of each of its roles
+	Pledge        Pledge // a store's standing pledge, without its fences
 	PointsApplied int64
 	Replicas      []ReplicaReport
 }

@@ -21,6 +21,8 @@ type View struct {
 	Groups   []Group // group n is at index n
 	Timeline *timeline.Timeline
 	Clock    Clock
+
+	extension *extension // this node's own, and nil unless control has fallen silent
 }
 
 // Token is a client's credential. Only the hash of its secret is kept.
@@ -61,13 +63,6 @@ func searchNodes(nodes []Node, name string) (int, bool) {
 
 // Intact reports whether the member's node still has the disk that the member lives on.
 func (v *View) Intact(m Member) bool { return v.Node(m.Node).Disk == m.Disk }
-
-// Sure returns the bound below which this view is certain of p's extent. A point that Timeline.Place puts in
-// p belongs there for good if it is stamped below the bound; any other may not be written.
-func (v *View) Sure(*timeline.Partition) int64 { return v.Clock.Horizon }
-
-// Horizon returns the bound below which this view is sure for every meter.
-func (v *View) Horizon() int64 { return v.Clock.Horizon }
 
 // Oldest returns the bound below which a point is too old. Any view, however stale, may refuse by it.
 func (v *View) Oldest() int64 { return v.Clock.Time - int64(v.Settings.LateWindow) }

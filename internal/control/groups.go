@@ -28,19 +28,21 @@ func leadersOf(reports map[string]*cluster.Report) map[timeline.GroupID]groupLea
 	return leaders
 }
 
-// recordGroups notes which groups have come alive, and forgets the members that have left for good.
+// recordGroups notes which groups have come alive and which new members may fence, and forgets the members
+// that have left for good.
 func (l *leader) recordGroups(d *draft) error {
-	leaders := leadersOf(l.fresh(downAfter))
-	for _, g := range d.view.Groups {
-		leader, ok := leaders[g.ID]
-		if !ok {
-			continue
+	reports := l.fresh(downAfter)
+	leaders := leadersOf(reports)
+	for _, old := range d.view.Groups {
+		g, leader := old, leaders[old.ID]
+		g.Live, g.Members = g.Live || leader.Leads, slices.Clone(g.Members)
+		// A leaving member may be the only one that can vouch.
+		if waiting := vouch(&g, reports); !waiting && leader.ConfRevision >= g.Revision {
+			g.Members = slices.DeleteFunc(g.Members, func(m cluster.Member) bool {
+				return m.Leaving && !slices.Contains(leader.Conf, m.Replica)
+			})
 		}
-		members := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool {
-			return m.Leaving && leader.ConfRevision >= g.Revision && !slices.Contains(leader.Conf, m.Replica)
-		})
-		if !g.Live || len(members) < len(g.Members) {
-			g.Live, g.Members = true, members
+		if g.Live != old.Live || !slices.Equal(g.Members, old.Members) {
 			d.setGroup(g)
 		}
 	}
@@ -75,9 +77,11 @@ func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.Gr
 	}
 	for _, name := range change.Add {
 		// A random id is never used twice, not even by a control group that was rebuilt from a copy.
-		m := cluster.Member{Replica: s.rt.Rand()>>1 | 1, Node: name, Disk: view.Node(name).Disk, WitnessFrom: timeline.Open}
+		m := cluster.Member{Replica: s.rt.Rand()>>1 | 1, Node: name, Disk: view.Node(name).Disk}
 		if change.New {
-			m.WitnessFrom, g.Founders = 0, append(g.Founders, m.Replica)
+			g.Founders = append(g.Founders, m.Replica)
+		} else if g.ID != cluster.ControlGroup {
+			m.WitnessFrom = timeline.Open
 		}
 		g.Members = append(g.Members, m)
 	}

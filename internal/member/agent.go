@@ -25,6 +25,7 @@ const (
 
 // Config is what an Agent runs on.
 type Config struct {
+	Identity cluster.Identity
 	Runtime  sched.Runtime
 	FS       disk.FS
 	Endpoint *rpc.Endpoint
@@ -37,8 +38,13 @@ type Agent struct {
 	Config
 	view    atomic.Pointer[cluster.View]
 	changed sched.Watch
-	adoptMu sync.Mutex
-	renewed time.Duration // when the horizon last rose; guarded by adoptMu, and 0 until it has
+
+	// adoptMu is held while the view is replaced, and guards the fields below. Moments are Elapsed times.
+	adoptMu       sync.Mutex
+	renewed       time.Duration // when control's horizon last rose
+	extended      time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
+	horizonOffset int64         // the most that a horizon has been ahead of Elapsed
+	pledges       map[string]cluster.Pledge
 
 	leaders leaders
 	fresh   rounds
@@ -53,7 +59,7 @@ type viewRequest struct {
 
 // Start loads the node's stored copy of the view, and keeps it fresh from then on.
 func Start(cfg Config) (*Agent, error) {
-	a := &Agent{Config: cfg}
+	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed()}
 	view, err := loadView(cfg.FS)
 	if err != nil {
 		return nil, err
@@ -62,6 +68,7 @@ func Start(cfg Config) (*Agent, error) {
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
 	cfg.Runtime.Go(a.followLoop)
 	cfg.Runtime.Go(a.saveLoop)
+	cfg.Runtime.Go(a.pledgeLoop)
 	return a, nil
 }
 
@@ -81,20 +88,29 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 	old := a.View()
 	next, err := old.With(u)
 	if err == nil && next != old {
-		if next.Clock.Horizon > old.Clock.Horizon {
-			a.renewed = max(1, a.Runtime.Elapsed())
+		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
+			a.renewed, a.horizonOffset = now, max(a.horizonOffset, next.Clock.Horizon-int64(now))
 		}
-		a.view.Store(next)
-		a.changed.Changed()
+		a.install(next)
 	}
 	return err
+}
+
+// install publishes a view, extended by the pledges held.
+func (a *Agent) install(view *cluster.View) {
+	view = view.WithPledges(a.pledges)
+	if view.Horizon() > a.View().Horizon() {
+		a.extended = max(1, a.Runtime.Elapsed())
+	}
+	a.view.Store(view)
+	a.changed.Changed()
 }
 
 // Live reports whether the horizon has risen within the last lead, so that live points can be placed.
 func (a *Agent) Live() bool {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
-	return a.renewed != 0 && a.Runtime.Elapsed()-a.renewed < a.View().Settings.Lead
+	return a.extended != 0 && a.Runtime.Elapsed()-a.extended < a.View().Settings.Lead
 }
 
 // Pull brings the view up to that of another node.

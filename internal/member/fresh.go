@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -8,10 +9,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
-// freshTimeout outlasts an election of the control leader.
-const freshTimeout = 3 * time.Second
+const (
+	// freshTimeout outlasts an election of the control leader.
+	freshTimeout = 3 * time.Second
+	// controlPatience is how long a read waits for control before it turns to pledges.
+	controlPatience = 200 * time.Millisecond
+	pledgePatience  = time.Second
+)
 
 // rounds lets many callers share one call: each is served by the first round that starts after it came.
 type rounds struct {
@@ -65,14 +72,46 @@ func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
 	return a.View(), err
 }
 
-// Covering returns a view whose timeline names every partition that holds an acknowledged point of sel.
+// Covering returns a view whose timeline names every partition that holds an acknowledged point of sel. For
+// a range that reaches past the horizon it asks control or, if control is silent, the groups themselves.
 func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error) {
-	if view := a.View(); view.Formed() && sel.To <= view.Horizon() {
+	view, deadline := a.View(), sched.After(a.Runtime, timeout)
+	if view.Formed() && sel.To <= view.Horizon() {
 		return view, nil
 	}
-	view, err := a.Fresh(timeout)
-	if err == nil && !view.Formed() {
+	if !a.overdue() {
+		if view, err := a.Fresh(min(controlPatience, timeout)); err == nil && view.Formed() {
+			return view, nil
+		}
+	}
+	if view := a.coveringByPledges(sel, min(pledgePatience, deadline.Left())); view != nil {
+		return view, nil
+	}
+	view, err := a.Fresh(deadline.Left())
+	if !view.Formed() {
 		err = ErrNotFormed
 	}
 	return view, err
+}
+
+// coveringByPledges returns nil unless every open partition that sel touches is shown to have no end that
+// matters. Only pledges given after the read began can show that.
+func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cluster.View {
+	doubtful := func(view *cluster.View) (partitions []*timeline.Partition, groups []cluster.Group) {
+		for _, p := range view.Timeline.Touching(sel) {
+			if p.Until == timeline.Open && view.Sure(p) < sel.To {
+				partitions, groups = append(partitions, p), append(groups, view.Groups[p.Group])
+			}
+		}
+		return partitions, groups
+	}
+	_, groups := doubtful(a.View())
+	pledges := a.gather(a.View(), groups, timeout)
+	view := a.View()
+	partitions, _ := doubtful(view)
+	pledged := view.WithPledges(pledges)
+	if !view.Formed() || slices.ContainsFunc(partitions, func(p *timeline.Partition) bool { return !pledged.Unended(p, sel.To) }) {
+		return nil
+	}
+	return view
 }

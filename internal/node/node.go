@@ -55,7 +55,9 @@ func Start(cfg Config) (*Node, error) {
 	if len(cfg.Control) == 0 {
 		return nil, errors.New("a node needs the addresses of the control members")
 	}
-	agent, err := member.Start(member.Config{Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control})
+	agent, err := member.Start(member.Config{
+		Identity: cfg.Identity, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +81,9 @@ func (n *Node) startReplicas() (err error) {
 		return err
 	}
 	if cfg.Identity.Has(cluster.Store) {
-		n.Store = store.New(n.Agent, n.host, cfg.OpenBucket)
+		if n.Store, err = store.New(n.Agent, n.host, cfg.OpenBucket); err != nil {
+			return err
+		}
 	}
 	if cfg.Identity.Has(cluster.Control) {
 		n.control = control.New(n.Agent, n.host, n.identity)

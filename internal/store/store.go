@@ -28,6 +28,7 @@ type Store struct {
 	log        *slog.Logger
 	agent      *member.Agent
 	host       *consensus.Host
+	witness    *witness
 	shared     *hot.Shared
 	openBucket func(url string) (bucket.Bucket, error)
 
@@ -40,15 +41,19 @@ type Store struct {
 }
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
-func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) (bucket.Bucket, error)) *Store {
+func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) (bucket.Bucket, error)) (*Store, error) {
+	w, err := startWitness(agent, host)
+	if err != nil {
+		return nil, err
+	}
 	rt := agent.Runtime
 	s := &Store{
-		rt: rt, log: agent.Log, agent: agent, host: host, shared: hot.NewShared(rt), openBucket: openBucket,
+		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(rt), openBucket: openBucket,
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), reading: sched.NewSemaphore(rt, maxPages),
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
-	return s
+	return s, nil
 }
 
 // coldTier returns the cluster's cold tier, or nil if it has none.
@@ -88,7 +93,8 @@ func (s *Store) machine(group timeline.GroupID) *machine {
 
 // Describe adds what the store knows to a report. It starts a new period of counting load.
 func (s *Store) Describe(report *cluster.Report) {
-	report.PointsApplied = s.applied.Load()
+	report.PointsApplied, report.Pledge = s.applied.Load(), s.witness.pledge()
+	report.Pledge.Fences = nil
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		if m := s.machine(r.Group); m != nil {
