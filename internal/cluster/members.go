@@ -57,7 +57,8 @@ type Member struct {
 	Replica uint64 // its Raft id, never used again
 	Node    string
 	Disk    uint64
-	Leaving bool // it is to be removed once its replacement votes
+	Leaving bool   // it is to be removed once its replacement votes
+	Since   uint64 // the revision at which it joined or, if it is leaving, began to
 	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
 	// until control knows a bound on all that the earlier members pledged.
 	WitnessFrom int64

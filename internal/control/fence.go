@@ -102,19 +102,22 @@ func (l *leader) askFence(view *cluster.View, m cluster.Member, fence cluster.Fe
 	return max(pledge.Below, fence.Threshold+1)
 }
 
-// vouch lets a group's new members fence from a threshold on that no one can have passed on the pledges of
+// vouch lets a group's new members fence, from a threshold on that no one can have passed on the pledges of
 // the earlier members alone. It reports whether any member is still waiting for that.
 func vouch(g *cluster.Group, reports map[string]*cluster.Report) (waiting bool) {
-	from := int64(timeline.Open)
-	for _, m := range g.Members {
-		if report := reports[m.Node]; report != nil && report.Pledge.Disk == m.Disk && report.Pledge.Revision >= g.Revision {
-			from = min(from, max(m.WitnessFrom, report.Pledge.Below))
+	for i := range g.Members {
+		joined := &g.Members[i]
+		if joined.WitnessFrom != timeline.Open || joined.Leaving {
+			continue
 		}
-	}
-	for i, m := range g.Members {
-		if m.WitnessFrom == timeline.Open && !m.Leaving {
-			g.Members[i].WitnessFrom, waiting = from, from == timeline.Open
+		for _, m := range g.Members {
+			// Every view from before the new member needs m's pledge, or is covered by m's own WitnessFrom.
+			needed, report := !m.Leaving || m.Since >= joined.Since, reports[m.Node]
+			if needed && report != nil && report.Pledge.Disk == m.Disk && report.Pledge.Revision >= joined.Since {
+				joined.WitnessFrom = min(joined.WitnessFrom, max(m.WitnessFrom, report.Pledge.Below))
+			}
 		}
+		waiting = waiting || joined.WitnessFrom == timeline.Open
 	}
 	return waiting
 }

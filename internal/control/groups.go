@@ -73,11 +73,13 @@ func (l *leader) planGroups(d *draft) error {
 func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.GroupChange) cluster.Group {
 	g.Members = slices.Clone(g.Members)
 	for i, m := range g.Members {
-		g.Members[i].Leaving = m.Leaving || slices.Contains(change.Remove, m.Replica)
+		if !m.Leaving && slices.Contains(change.Remove, m.Replica) {
+			g.Members[i].Leaving, g.Members[i].Since = true, view.Revision+1
+		}
 	}
 	for _, name := range change.Add {
 		// A random id is never used twice, not even by a control group that was rebuilt from a copy.
-		m := cluster.Member{Replica: s.rt.Rand()>>1 | 1, Node: name, Disk: view.Node(name).Disk}
+		m := cluster.Member{Replica: s.rt.Rand()>>1 | 1, Node: name, Disk: view.Node(name).Disk, Since: view.Revision + 1}
 		if change.New {
 			g.Founders = append(g.Founders, m.Replica)
 		} else if g.ID != cluster.ControlGroup {

@@ -53,10 +53,10 @@ func (l *leaders) set(group timeline.GroupID, addr string) {
 func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	head := binary.LittleEndian.AppendUint32(append(make([]byte, 0, 32), groupCallVersion), uint32(group))
 	head = append(head, a.View().Cluster...)
-	request := slices.Concat(append([][]byte{head}, body...)...)
+	request := append([][]byte{head}, body...)
 	var reply []byte
 	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
-		reply, err = a.Endpoint.Call(addr, kind, timeout, request)
+		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
 		return err
 	})
 	return reply, err
