@@ -63,6 +63,7 @@ func newRootCommand() *cobra.Command {
 		newQueryCommand(),
 
 		newStatusCommand(),
+		newCheckColdCommand(),
 		newPartitionsCommand(),
 		newSchemesCommand(),
 		newSplitCommand(),

@@ -21,7 +21,7 @@ type GroupReport struct {
 	Usage
 	// Unlisted counts the bytes of uploads in progress, and of objects that wait to be swept.
 	Unlisted int64    `json:"unlisted_bytes"`
-	Problems []string `json:"problems"`
+	Problems []string `json:"problems,omitempty"`
 }
 
 // folder is the listing of one group's objects.
@@ -39,7 +39,7 @@ func (t *Tier) Check(deep bool) ([]GroupReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	var reports []GroupReport
+	reports := []GroupReport{}
 	for _, name := range slices.Sorted(maps.Keys(folders)) {
 		report, err := t.checkSettled(name, folders[name], deep)
 		if err != nil {
