@@ -16,31 +16,43 @@ const (
 // writeResiduals writes integers that lie around zero. Their arithmetic wraps, so any integers will do.
 func (c *Codec) writeResiduals(list []int64) {
 	w, codes := &c.writer, c.codes[:len(list)]
-	factor := commonFactor(list)
-	if !w.flag(factor != 0) {
+	nonzero, least := uint64(0), uint64(math.MaxUint64)
+	for i, n := range list {
+		code := zigzag(n)
+		codes[i], nonzero, least = code, nonzero+(code|-code)>>63, min(least, code-1)
+	}
+	if !w.flag(nonzero > 0) {
 		return
+	}
+	// Most lists have a member of 1 or -1, which spares the search for a factor.
+	factor := uint64(1)
+	if least >= zigzag(1) {
+		factor = commonFactor(list)
 	}
 	if w.flag(factor != 1) {
 		w.round(int64(factor))
-	}
-	// Dividing exactly is shifting, then multiplying by the inverse of the odd part.
-	shift, inverse := exactDivisor(factor)
-	var nonzero uint64
-	for i, n := range list {
-		code := zigzag(n >> (shift & 63) * int64(inverse))
-		codes[i], nonzero = code, nonzero+(code|-code)>>63
+		// Dividing exactly is shifting, then multiplying by the inverse of the odd part.
+		shift, inverse := exactDivisor(factor)
+		for i, n := range list {
+			codes[i] = zigzag(n >> (shift & 63) * int64(inverse))
+		}
 	}
 	if len(list) < sparseFrom || !w.flag(int(nonzero)*sparseShare <= len(list)) {
 		c.writeRice(codes)
 		return
 	}
+	c.writeSparse(codes)
+}
+
+// writeSparse writes the runs of zeros, and then the members that end them. It overwrites c.codes.
+func (c *Codec) writeSparse(codes []uint64) {
 	found, run := 0, uint64(0)
 	for _, code := range codes {
 		c.runs[found%MaxRows], c.codes[found%MaxRows] = run, code-1
 		set := (code | -code) >> 63
 		found, run = found+int(set), (run+1)&(set-1)
 	}
-	w.number(int64(found))
+	c.writer.number(int64(found))
 	c.writeRice(c.runs[:found])
 	c.writeRice(codes[:found])
 }
@@ -84,7 +96,7 @@ func fill[E any](list []E, value E) {
 	}
 }
 
-// commonFactor returns the greatest common divisor, which is 0 if all members are.
+// commonFactor returns the greatest common divisor of a list that is not all zeros.
 func commonFactor(list []int64) uint64 {
 	// Only 0 is a multiple of 0. Any other test costs one multiplication, and no division.
 	factor, shift, inverse, limit := uint64(0), 0, uint64(1), uint64(0)

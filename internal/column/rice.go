@@ -23,21 +23,14 @@ func chooseSplit(list []uint64) (low, longest uint) {
 		all |= u
 	}
 	longest = uint(bits.Len64(all))
-	least, escapes := ^uint(0), uint(0)
+	best, escapes := ^uint(0), uint(0)
 	for k := longest; k <= longest; k-- {
-		// The cost is in half bits. The quotients of j bits average (3*2^(j-1) - 1) / 2.
-		cost := 2*uint(len(list))*k + 2*escapes*(capQuotient+longest-k)
-		for j := uint(1); j <= capLog; j++ {
-			cost += uint(byLength[k+j]) * (3<<(j-1) - 1)
-		}
-		if cost <= least && k <= wordBits {
-			low, least = k, cost
-		} else if escapes == uint(len(list)) && k < wordBits {
-			break
-		}
-		escapes += uint(byLength[k+capLog])
+		// The cost is in half bits. A quotient of one bit is 1, and one of two bits averages 2.5.
+		oneBit, twoBits := uint(byLength[k+1]), uint(byLength[k+capLog])
+		cost := 2*uint(len(list))*k + 2*oneBit + 5*twoBits + 2*escapes*(capQuotient+longest-k)
+		best, escapes = min(best, cost<<escapeBits|k), escapes+twoBits
 	}
-	return low, longest
+	return min(best&(1<<escapeBits-1), wordBits), longest
 }
 
 func (c *Codec) writeRice(list []uint64) {
