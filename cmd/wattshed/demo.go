@@ -21,7 +21,7 @@ import (
 const demoStores = 6
 
 // demoSettings shrink days to seconds, so that data goes cold while one watches.
-var demoSettings = []string{"--late-window=20s", "--hot-retention=30s", "--cold-bucket=10s"}
+var demoSettings = []string{"--partitions=6", "--late-window=20s", "--hot-retention=30s", "--cold-bucket=10s"}
 
 // demoRun is light enough for two cores.
 func demoRun() bench.Config {
