@@ -21,9 +21,9 @@ type Value struct {
 	Value float64
 }
 
-// appendLine appends p as one line of line protocol, stamped in nanoseconds.
+// AppendLine appends p as one line of line protocol, stamped in nanoseconds.
 // It refuses only what that syntax cannot carry, and leaves the rest to the router.
-func appendLine(dst []byte, meterTag string, p Point) ([]byte, error) {
+func (p Point) AppendLine(dst []byte, meterTag string) ([]byte, error) {
 	if !time.Unix(0, p.Time.UnixNano()).Equal(p.Time) {
 		return dst, fmt.Errorf("time %s is outside the years 1678 to 2262", p.Time.Format(time.RFC3339))
 	}

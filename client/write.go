@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -66,8 +69,8 @@ func (c *Client) Write(ctx context.Context, points []Point) (Result, error) {
 	var unspellable []Refusal
 	for i, p := range points {
 		var err error
-		if body, err = appendLine(body, c.config.MeterTag, p); err != nil {
-			unspellable = append(unspellable, Refusal{Reason: Invalid, Lines: []int{i + 1}, Detail: err.Error()})
+		if body, err = p.AppendLine(body, c.config.MeterTag); err != nil {
+			unspellable = append(unspellable, Refusal{Reason: Invalid, Lines: []int{i + 1}, Detail: fmt.Sprintf("line %d: %v", i+1, err)})
 			body = append(body, '\n')
 		}
 	}
@@ -173,9 +176,7 @@ func (p *pendingLines) settle(err error, result *Result) (retry []Refusal) {
 		if len(refusal.Lines) == 0 {
 			refusal.Lines = pointLines(p.body)
 		}
-		for i, line := range refusal.Lines {
-			refusal.Lines[i] = p.original(line)
-		}
+		refusal.renumber(p.original)
 		if refusal.Retryable {
 			retry = append(retry, refusal)
 		} else {
@@ -243,6 +244,23 @@ func pointLines(body []byte) (numbers []int) {
 		}
 	}
 	return numbers
+}
+
+// mention is how a router's Detail names the first line that had each cause.
+var mention = regexp.MustCompile(`(^|\. )line (\d+)`)
+
+// renumber changes the line numbers, those in Detail too.
+func (r *Refusal) renumber(to func(line int) int) {
+	r.Detail = mention.ReplaceAllStringFunc(r.Detail, func(text string) string {
+		digits := strings.LastIndexByte(text, ' ') + 1
+		if line, _ := strconv.Atoi(text[digits:]); slices.Contains(r.Lines, line) {
+			return text[:digits] + strconv.Itoa(to(line))
+		}
+		return text
+	})
+	for i, line := range r.Lines {
+		r.Lines[i] = to(line)
+	}
 }
 
 func (r Refusal) String() string {

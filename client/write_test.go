@@ -66,13 +66,13 @@ func TestRetriesOnlyPendingLinesAndKeepsTheirNumbers(t *testing.T) {
 	s := newScript(t,
 		answer{503, `{"accepted":1,"refused":[{"reason":"invalid","lines":[1]},{"reason":"scheme_unsure","retryable":true,"lines":[6,4,5]}]}`},
 		answer{503, `{"accepted":1,"refused":[{"reason":"overloaded","retryable":true,"lines":[2,3]}]}`},
-		answer{422, `{"accepted":1,"refused":[{"reason":"conflict","lines":[2]}]}`})
+		answer{422, `{"accepted":1,"refused":[{"reason":"conflict","lines":[2],"detail":"line 2: differs"}]}`})
 	result, err := mustNew(t, Config{URLs: []string{s.url}, Gzip: true}).WriteLines(t.Context(), []byte("a\n# note\nb\nc\nd\ne"), Seconds)
 	assertEqual(t, err, nil)
 	assertEqual(t, s.bodies, []string{"a\n# note\nb\nc\nd\ne", "c\nd\ne", "d\ne"})
 	assertEqual(t, result, Result{
 		Accepted: 3,
-		Refused:  []Refusal{{Reason: Invalid, Lines: []int{1}}, {Reason: Conflict, Lines: []int{6}}},
+		Refused:  []Refusal{{Reason: Invalid, Lines: []int{1}}, {Reason: Conflict, Lines: []int{6}, Detail: "line 6: differs"}},
 		Retried:  map[Reason]int{SchemeUnsure: 3, Overloaded: 2},
 	})
 }

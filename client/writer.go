@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -70,7 +71,7 @@ func (w *Writer) Add(p Point, reference int) error {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	body, err := appendLine(w.body, w.client.config.MeterTag, p)
+	body, err := p.AppendLine(w.body, w.client.config.MeterTag)
 	if err != nil {
 		w.refuse(reference, err.Error())
 		return nil
@@ -124,10 +125,8 @@ func (w *Writer) flushLocked() {
 	w.body, w.references = make([]byte, 0, len(body)+len(body)/8), make([]int, 0, len(references))
 	w.requests.Go(func() error {
 		result, err := w.client.WriteLines(w.ctx, body, w.config.Precision)
-		for _, refusal := range result.Refused {
-			for i, line := range refusal.Lines {
-				refusal.Lines[i] = references[line-1]
-			}
+		for i := range result.Refused {
+			result.Refused[i].renumber(func(line int) int { return references[line-1] })
 		}
 		w.report(result)
 		return err
@@ -135,7 +134,7 @@ func (w *Writer) flushLocked() {
 }
 
 func (w *Writer) refuse(reference int, detail string) {
-	w.report(Result{Refused: []Refusal{{Reason: Invalid, Lines: []int{reference}, Detail: detail}}})
+	w.report(Result{Refused: []Refusal{{Reason: Invalid, Lines: []int{reference}, Detail: fmt.Sprintf("line %d: %s", reference, detail)}}})
 }
 
 func (w *Writer) report(result Result) {

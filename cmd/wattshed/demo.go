@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
@@ -18,16 +19,21 @@ import (
 	"github.com/veltra-grid/wattshed/internal/local"
 )
 
-const demoStores = 6
+const (
+	demoStores = 6
+	// demoJoinAt is when one more store joins, after the heatwave's cuts have been merged away.
+	demoJoinAt = 75 * time.Second
+)
 
-// demoSettings shrink days to seconds, so that data goes cold while one watches.
+// demoSettings shrink days to seconds, so that data goes cold while one watches. With
+// so few partitions the heatwave falls on two of them, and the autopilot has to act.
 var demoSettings = []string{"--partitions=6", "--late-window=20s", "--hot-retention=30s", "--cold-bucket=10s"}
 
 // demoRun is light enough for two cores.
 func demoRun() bench.Config {
 	f := fleet.Defaults()
 	f.Meters, f.Interval, f.BatchPoints = 120_000, 3*time.Second, 2000
-	f.Duration, f.HeatAt, f.HeatFor = 120*time.Second, 15*time.Second, 30*time.Second
+	f.Duration, f.HeatAt, f.HeatFor = 110*time.Second, 15*time.Second, 30*time.Second
 	return bench.Config{Fleet: f, Shard: fleet.Whole, Connections: 32, QueryRate: 10, AuditShare: 1}
 }
 
@@ -35,7 +41,7 @@ func newDemoCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Watch a cluster take a heatwave, and audit every point",
-		Long: "Demo starts a cluster of separate processes and feeds it a simulated fleet for two minutes.\n" +
+		Long: "Demo starts a cluster of separate processes and feeds it a simulated fleet for about two minutes.\n" +
 			"One region has a heatwave, partitions change under load, and old data goes cold. Then it reads\n" +
 			"every point back, and exits 1 if any is lost, doubled, misplaced or altered.",
 		GroupID: groupRun,
@@ -79,6 +85,7 @@ func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench
 	narrating, stop := context.WithCancel(ctx)
 	var narrator sync.WaitGroup
 	narrator.Go(func() { narrateSchemes(narrating, out, api) })
+	narrator.Go(func() { joinStore(narrating, out, bed) })
 	run.Progress = out
 	report, err := bed.Run(ctx, run)
 	stop()
@@ -97,6 +104,17 @@ func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench
 	return nil
 }
 
+func joinStore(ctx context.Context, out io.Writer, bed *testbed.Testbed) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(demoJoinAt):
+		fmt.Fprintf(out, "%5.0f s  one more store joins\n", demoJoinAt.Seconds())
+		if _, err := bed.AddStore(ctx); err != nil {
+			fmt.Fprintln(out, "The store did not start:", err)
+		}
+	}
+}
+
 // narrateSchemes prints each new scheme, with the reason for it.
 func narrateSchemes(ctx context.Context, out io.Writer, api *client.Client) {
 	began, told := time.Now(), uint64(1)
@@ -110,10 +128,21 @@ func narrateSchemes(ctx context.Context, out io.Writer, api *client.Client) {
 		history, _ := api.Schemes(ctx, time.Time{}, time.Time{})
 		for _, s := range history.Schemes {
 			if s.Version > told {
-				fmt.Fprintf(out, "%5.0f s  scheme %d: %d partitions end and %d begin at %.0f s; %s\n", time.Since(began).Seconds(),
-					s.Version, len(s.Ends), len(s.Begins), s.Effective.Sub(began).Seconds(), s.Reason)
+				fmt.Fprintf(out, "%5.0f s  scheme %d %s, from %.0f s on: %s\n", time.Since(began).Seconds(),
+					s.Version, schemeEffect(s), s.Effective.Sub(began).Seconds(), s.Reason)
 				told = s.Version
 			}
 		}
+	}
+}
+
+func schemeEffect(s client.Scheme) string {
+	switch ends, begins := english.Plural(len(s.Ends), "partition", ""), len(s.Begins); {
+	case begins > len(s.Ends):
+		return fmt.Sprintf("splits %s into %d", ends, begins)
+	case begins < len(s.Ends):
+		return fmt.Sprintf("merges %s into %d", ends, begins)
+	default:
+		return "moves " + ends
 	}
 }

@@ -60,6 +60,7 @@ func newRootCommand() *cobra.Command {
 		newCredentialsCommand(),
 		newBenchCommand(),
 
+		newWriteCommand(),
 		newQueryCommand(),
 
 		newStatusCommand(),

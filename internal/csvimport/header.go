@@ -67,6 +67,9 @@ func findHeader(lines *bufio.Reader, options Options) (header, error) {
 			}
 		}
 	}
+	if widest == nil {
+		return header{}, errors.New("it is empty, or has no header of columns separated by commas, semicolons, tabs or bars")
+	}
 	return header{}, fmt.Errorf("no header names both a time and one of the fields %s; the columns seem to be %.40q, so name them with --column time=NAME,%s=NAME",
 		strings.Join(options.Fields, ", "), widest[:min(len(widest), 20)], options.Fields[0])
 }

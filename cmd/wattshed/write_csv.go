@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/csvimport"
+)
+
+// csvFlags are the flags of `wattshed write` that apply only to CSV.
+type csvFlags struct {
+	set                    *pflag.FlagSet
+	options                csvimport.Options
+	replay                 csvimport.Replay
+	zone, decimal, shiftTo string
+}
+
+func addCSVFlags(cmd *cobra.Command) *csvFlags {
+	f := &csvFlags{set: pflag.NewFlagSet("csv", pflag.ContinueOnError)}
+	o := &f.options
+	f.set.StringVar(&o.Meter, "meter", "", "CSV: the `id` of every row, if no column has it")
+	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field")
+	f.set.StringVar(&f.zone, "tz", "", "CSV: `zone` of times that have no offset, such as UTC or Europe/Paris")
+	f.set.StringVar((*string)(&o.DateOrder), "date-order", "", "CSV: dmy or mdy, if no date in the file shows which")
+	f.set.StringVar(&f.decimal, "decimal", "", "CSV: the decimal `mark`, . or , if no number in the file shows which")
+	f.set.StringArrayVar(&o.Missing, "missing", nil, "CSV: one more `mark` of a missing value, such as -9999")
+	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), and send each row when its time comes")
+	f.set.Float64Var(&f.replay.Speed, "speed", 1, "CSV: with --shift-to, divide the time between rows by this")
+	cmd.Flags().AddFlagSet(f.set)
+	f.set.VisitAll(func(flag *pflag.Flag) { commandLineOnly(cmd.Flags(), flag.Name) })
+	cmd.Flags().StringSliceVar(&o.Fields, "fields", cluster.DefaultSettings().Fields, "the cluster's --fields, which are looked for among a CSV file's columns")
+	return f
+}
+
+func (f *csvFlags) given() (given bool) {
+	f.set.VisitAll(func(flag *pflag.Flag) { given = given || flag.Changed })
+	return given
+}
+
+func (f *csvFlags) check() (err error) {
+	switch order := f.options.DateOrder; {
+	case order != "" && order != csvimport.DayFirst && order != csvimport.MonthFirst:
+		return fmt.Errorf("--date-order %q is neither dmy nor mdy", order)
+	case len(f.options.Fields) == 0:
+		return errors.New("--fields is empty")
+	case !(f.replay.Speed > 0) || f.replay.Speed != 1 && f.shiftTo == "":
+		return errors.New("--speed must be above 0, and needs --shift-to")
+	case f.decimal == "." || f.decimal == ",":
+		f.options.Decimal = f.decimal[0]
+	case f.decimal != "":
+		return fmt.Errorf("--decimal %q is neither a point nor a comma", f.decimal)
+	}
+	zone, err := time.LoadLocation(f.zone)
+	if err != nil {
+		return fmt.Errorf("--tz: %w; want a name such as UTC or Europe/Paris", err)
+	}
+	if f.zone != "" {
+		f.options.Zone = zone
+	}
+	if f.shiftTo != "" {
+		if f.replay.Start, err = parseWhen(f.shiftTo, time.Now().Truncate(time.Second), zone); err != nil {
+			return fmt.Errorf("--shift-to: %w", err)
+		}
+	}
+	return nil
+}
+
+func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out sink) error {
+	rows, err := csvimport.NewReader(text, u.csv.options)
+	if err != nil {
+		return err
+	}
+	if unused := rows.Unused(); len(unused) > 0 {
+		u.cmd.PrintErrf("%s: leaving out the columns %q\n", name, unused)
+	}
+	if u.csv.shiftTo != "" {
+		u.cmd.PrintErrf("%s: shifting as --shift-to %s does\n", name, u.csv.replay.Start.UTC().Format(time.RFC3339Nano))
+	}
+	defer func() { u.summary.Blank += rows.Blank }()
+	for {
+		p, line, err := rows.Next()
+		if _, ok := errors.AsType[*csvimport.RowError](err); ok {
+			u.summary.add(name, client.Result{Refused: []client.Refusal{{Reason: client.Invalid, Lines: []int{line}, Detail: err.Error()}}})
+			continue
+		}
+		if err == nil && u.csv.shiftTo != "" {
+			if p.Time = u.csv.replay.Shift(p.Time); !u.dryRun {
+				err = csvimport.Await(ctx, p.Time)
+			}
+		}
+		if err == nil {
+			err = out.Add(p, line)
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}

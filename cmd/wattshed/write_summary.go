@@ -1,0 +1,117 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/veltra-grid/wattshed/client"
+)
+
+// maxRefusalExamples is how many causes are shown for each reason.
+const maxRefusalExamples = 5
+
+var refusalAdvice = map[client.Reason]string{
+	client.TooOld:       "older than the cluster's late window; --shift-to replays an old CSV recording now",
+	client.Future:       "stamped ahead of the cluster's clock; check the zone or the precision",
+	client.Conflict:     "the point is stored with another value, which stands",
+	client.Invalid:      "not understood",
+	client.Unavailable:  "not acknowledged in time; send the file again",
+	client.Overloaded:   "the cluster was too busy; send the file again",
+	client.SchemeUnsure: "no router was sure of the layout; send the file again",
+}
+
+// writeSummary gathers the outcomes of all the lines of all the files.
+type writeSummary struct {
+	Stored int `json:"stored"`
+	// Blank counts CSV rows in which every value was missing.
+	Blank   int                             `json:"blank"`
+	Refused map[client.Reason]*refusedLines `json:"refused"`
+
+	mu   sync.Mutex
+	file *os.File
+	list *bufio.Writer
+}
+
+type refusedLines struct {
+	Count    int      `json:"count"`
+	Examples []string `json:"examples"`
+}
+
+// newWriteSummary also lists every refused line in a new file, if given a path.
+func newWriteSummary(path string) (s *writeSummary, err error) {
+	s = &writeSummary{Refused: map[client.Reason]*refusedLines{}}
+	if path != "" {
+		if s.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666); err != nil {
+			return nil, fmt.Errorf("--refused needs a new file: %w", err)
+		}
+		s.list = bufio.NewWriter(s.file)
+	}
+	return s, nil
+}
+
+func (s *writeSummary) add(input string, result client.Result) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Stored += result.Accepted
+	for _, refusal := range result.Refused {
+		if s.Refused[refusal.Reason] == nil {
+			s.Refused[refusal.Reason] = new(refusedLines)
+		}
+		lines := s.Refused[refusal.Reason]
+		lines.Count += len(refusal.Lines)
+		if len(lines.Examples) < maxRefusalExamples {
+			lines.Examples = append(lines.Examples, input+": "+refusal.Detail)
+		}
+		if s.list != nil {
+			for _, line := range refusal.Lines {
+				fmt.Fprintf(s.list, "%s:%d: %s\n", input, line, refusal.Reason)
+			}
+		}
+	}
+}
+
+func (s *writeSummary) finish() error {
+	if s.file == nil {
+		return nil
+	}
+	return errors.Join(s.list.Flush(), s.file.Close())
+}
+
+func (s *writeSummary) refused() (n int) {
+	for _, lines := range s.Refused {
+		n += lines.Count
+	}
+	return n
+}
+
+func (s *writeSummary) err() error {
+	if n := s.refused(); n > 0 {
+		return fmt.Errorf("lines refused: %s", humanize.Comma(int64(n)))
+	}
+	return nil
+}
+
+func (s *writeSummary) describe(out io.Writer) {
+	fmt.Fprintf(out, "%s stored, counting any that were there already\n", humanize.Comma(int64(s.Stored)))
+	s.describeRefusals(out)
+}
+
+func (s *writeSummary) describeRefusals(out io.Writer) {
+	if s.Blank > 0 {
+		fmt.Fprintf(out, "%s skipped: every value in the row is missing\n", humanize.Comma(int64(s.Blank)))
+	}
+	for _, reason := range slices.Sorted(maps.Keys(s.Refused)) {
+		fmt.Fprintf(out, "%s %s: %s\n", humanize.Comma(int64(s.Refused[reason].Count)), reason, refusalAdvice[reason])
+		for _, example := range s.Refused[reason].Examples {
+			fmt.Fprintf(out, "    %s\n", example)
+		}
+	}
+}
