@@ -25,17 +25,24 @@ func newStatusCommand() *cobra.Command {
 		Args:    noArguments,
 		Example: "  wattshed status\n  wattshed status --wait 5m --json",
 	}
-	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the cluster to be settled, and fail if it is not")
+	wait := cmd.Flags().Duration("wait", 0, "wait up to this long until the cluster is settled with every node up, and fail if it is not")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		status, err := awaitStatus(cmd.Context(), api, *wait, func(s client.Status) bool { return s.Settled })
+		status, err := awaitStatus(cmd.Context(), api, *wait, healthy)
 		if err == nil {
 			err = show(status, func(out io.Writer) { describeStatus(out, status) })
 		}
-		if err == nil && *wait > 0 && !status.Settled {
-			err = fmt.Errorf("the cluster did not settle within %v", *wait)
+		if err == nil && *wait > 0 && !healthy(status) {
+			err = fmt.Errorf("the cluster is not settled with every node up after %v", *wait)
 		}
 		return err
+	})
+}
+
+// healthy holds when any one node may stop. Settled alone says nothing of control members and routers.
+func healthy(status client.Status) bool {
+	return status.Settled && !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool {
+		return n.State != string(cluster.Up) && n.State != string(cluster.Retired)
 	})
 }
 

@@ -64,7 +64,7 @@ func explainNoRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) 
 	}
 	if len(allowed) == 0 {
 		writeError(w, http.StatusNotFound, fmt.Sprintf(
-			"this process has no %.100q; writes and queries go to a node with the router role, and /openapi.json lists the endpoints", r.URL.Path))
+			"this process has no %.100q; writes and queries go to a node with the router role, and /openapi.yaml lists the endpoints", r.URL.Path))
 		return
 	}
 	w.Header().Set("Allow", strings.Join(allowed, ", "))

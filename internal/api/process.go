@@ -1,6 +1,7 @@
 package api
 
 import (
+	_ "embed"
 	"net/http"
 	"net/http/pprof"
 
@@ -9,6 +10,11 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/auth"
 )
+
+// Description describes every route in OpenAPI.
+//
+//go:embed openapi.yaml
+var Description []byte
 
 // ProcessRoutes are the endpoints of every process. Ready returns why it cannot do its job, or nil.
 func ProcessRoutes(ready func() error, metrics prometheus.Gatherer) []Route {
@@ -22,6 +28,10 @@ func ProcessRoutes(ready func() error, metrics prometheus.Gatherer) []Route {
 		}},
 		{"GET /metrics", auth.Monitor, promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP},
 		{"GET /debug/pprof/{profile}", auth.Admin, serveProfile},
+		{"GET /openapi.yaml", auth.Public, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/yaml")
+			_, _ = w.Write(Description)
+		}},
 	}
 }
 

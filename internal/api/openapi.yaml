@@ -1,0 +1,438 @@
+openapi: 3.0.3
+info:
+  title: Wattshed
+  version: "1"
+  description: >
+    The HTTP interface of a Wattshed node. Operations tagged `router` or `store` need that role, and
+    every node serves the others. On a cluster with credentials, `x-scope` is the scope that an
+    operation's token must have. Every range is half-open. A GET of a read also takes its parameters
+    as a POST form.
+security: [{token: []}, {basic: []}]
+
+paths:
+  /api/v2/write: &write
+    post:
+      tags: [router]
+      summary: Write points in InfluxDB line protocol, plain or gzip
+      x-scope: write
+      parameters:
+        - {name: precision, in: query, description: Unit of the timestamps, schema: {type: string, default: ns, enum: [ns, us, ms, s, "n", u, m, h]}}
+      requestBody:
+        content:
+          text/plain:
+            schema: {type: string}
+            example: reading,meter=north/f12/m00345 voltage=230.1,load=1.25 1798761600000000000
+      responses:
+        "204": {description: Every point is durable on a majority of its replicas}
+        "422": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: &error {$ref: "#/components/responses/Error"}
+  /write: *write
+  /ping:
+    get: {tags: [router], summary: InfluxDB's liveness check, x-scope: public, security: [], responses: {"204": {description: The router runs}, default: *error}}
+  /health:
+    get: {tags: [router], summary: InfluxDB's health check, x-scope: public, security: [], responses: &object {"200": {$ref: "#/components/responses/Object"}, default: *error}}
+  /query:
+    get: &influxQuery
+      tags: [router]
+      summary: Accept the CREATE DATABASE that InfluxDB's collectors send, and do nothing
+      x-scope: write
+      parameters: [{name: q, in: query, schema: {type: string}, example: CREATE DATABASE telegraf}]
+      responses: *object
+    post: *influxQuery
+
+  /v1/readings:
+    parameters:
+      - &meter {$ref: "#/components/parameters/meter"}
+      - &prefix {$ref: "#/components/parameters/prefix"}
+      - &from {$ref: "#/components/parameters/from"}
+      - &to {$ref: "#/components/parameters/to"}
+      - &precision {$ref: "#/components/parameters/precision"}
+      - &format {$ref: "#/components/parameters/format"}
+      - &ids {$ref: "#/components/parameters/ids"}
+      - &timeout {$ref: "#/components/parameters/timeout"}
+      - &explain {$ref: "#/components/parameters/explain"}
+    get: &readings
+      tags: [router]
+      summary: Every point of the chosen meters, raw where it is hot and summarised where it is cold
+      x-scope: read
+      responses: &rows {"200": {$ref: "#/components/responses/Rows"}, default: *error}
+    post: *readings
+  /v1/aggregate:
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain,
+      &step {name: step, in: query, description: "A duration, or day or month", schema: {type: string}, example: 5m},
+      &tz {name: tz, in: query, description: IANA zone of days and months, schema: {type: string, default: UTC}},
+      {name: by, in: query, schema: {type: string, enum: [meter]}, example: meter}]
+    get: &aggregate {tags: [router], summary: "Count, minimum, maximum and sum for each step", x-scope: read, responses: *rows}
+    post: *aggregate
+  /v1/band:
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain, *step, *tz,
+      &field {name: field, in: query, required: true, schema: {type: string}, example: voltage},
+      {name: min, in: query, schema: {type: number}, example: 207},
+      {name: max, in: query, schema: {type: number}, example: 253}]
+    get: &band {tags: [router], summary: The meters whose field left a band, x-scope: read, responses: *rows}
+    post: *band
+  /v1/top:
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain, *step, *tz, *field,
+      {name: "n", in: query, schema: {type: integer, default: 10}},
+      {name: rank, in: query, schema: {type: string, default: mean, enum: [mean, min, max, sum, count]}},
+      {name: order, in: query, schema: {type: string, default: desc, enum: [desc, asc]}}]
+    get: &top {tags: [router], summary: The meters that rank highest or lowest by a field, x-scope: read, responses: *rows}
+    post: *top
+  /v1/latest:
+    parameters: &listing [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain,
+      &limit {name: limit, in: query, description: Most meters in the answer, schema: {type: integer}, example: 1},
+      &after {name: after, in: query, description: The `next` of the page before, schema: {type: string}}]
+    get: &latest {tags: [router], summary: Each meter's last row, x-scope: read, responses: *rows}
+    post: *latest
+  /v1/silent:
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain, *limit, *after,
+      {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"}]
+    get: &silent {tags: [router], summary: The last row of each meter that has none since a time, x-scope: read, responses: *rows}
+    post: *silent
+  /v1/meters:
+    parameters: *listing
+    get: &meters {tags: [router], summary: The ids of the meters that have data, x-scope: read, responses: *rows}
+    post: *meters
+  /v1/replicas/{partition}/readings:
+    parameters: [{name: partition, in: path, required: true, schema: {type: integer}, example: 1}, *precision, *format]
+    get: &replica {tags: [store], summary: Every hot point that this store holds under one partition, x-scope: read, responses: *rows}
+    post: *replica
+
+  /api/v1/query:
+    parameters:
+      - &promql {name: query, in: query, required: true, schema: {type: string}, example: 'voltage{meter="a"}'}
+      - {name: time, in: query, description: Seconds since the Unix epoch or RFC 3339, schema: {type: string}}
+    get: &prometheus
+      tags: [router]
+      summary: Part of Prometheus's query API
+      externalDocs: {url: "https://prometheus.io/docs/prometheus/latest/querying/api/"}
+      x-scope: read
+      responses: {default: {$ref: "#/components/responses/Object"}}
+    post: *prometheus
+  /api/v1/query_range:
+    parameters:
+      - *promql
+      - {name: start, in: query, required: true, schema: {type: string}, example: "1798761600"}
+      - {name: end, in: query, required: true, schema: {type: string}, example: "1798765200"}
+      - {name: step, in: query, required: true, schema: {type: string}, example: 15s}
+    get: *prometheus
+    post: *prometheus
+  /api/v1/series:
+    parameters: [&match {name: "match[]", in: query, schema: {type: array, items: {type: string}}, example: voltage}, *limit]
+    get: *prometheus
+    post: *prometheus
+  /api/v1/label/{name}/values:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}, example: meter}, *match, *limit]
+    get: *prometheus
+    post: *prometheus
+  /api/v1/labels: &plainPrometheus {get: *prometheus, post: *prometheus}
+  /api/v1/metadata: *plainPrometheus
+  /api/v1/rules: *plainPrometheus
+  /api/v1/query_exemplars: *plainPrometheus
+
+  /v1/schemes:
+    get:
+      summary: This node's own copy of the schemes that are in force in a range
+      x-scope: read
+      parameters: [*from, *to, *precision]
+      responses:
+        "200": {description: The timeline, content: {application/json: {schema: {$ref: "#/components/schemas/Timeline"}}}}
+        default: *error
+    post:
+      summary: Make one scheme of all the changes, or none
+      x-scope: admin
+      parameters: [*precision]
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ChangeRequest"}
+            example: {request_id: first-split, changes: [{split: 1, at: [m]}]}
+      responses:
+        "200": {description: The scheme, content: {application/json: {schema: {$ref: "#/components/schemas/ChangeResult"}}}}
+        default: *error
+  /v1/partitions:
+    get:
+      summary: The partitions that overlap a range, within the cold retention
+      x-scope: read
+      parameters: [*from, *to, *precision, {name: meter, in: query, description: Only those that hold this meter, schema: {type: string}}]
+      responses:
+        "200": {description: The partitions, content: {application/json: {schema: {$ref: "#/components/schemas/Partitions"}}}}
+        default: *error
+  /v1/plan:
+    get:
+      summary: What the autopilot would do now
+      x-scope: admin
+      responses:
+        "200": {description: The plan, content: {application/json: {schema: {$ref: "#/components/schemas/Plan"}}}}
+        default: *error
+
+  /v1/init:
+    post:
+      summary: Form the cluster. While the answer is a 503, which says what it waits for, ask again
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/InitRequest"}
+      responses: &settings
+        "200": {description: The settings, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
+        default: *error
+  /v1/settings:
+    get: {summary: The cluster's settings, x-scope: read, responses: *settings}
+    patch:
+      summary: Change the retentions or the autopilot. Shortening a retention is a 409 without allow_loss
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/SettingsChange"}
+            example: {hot_retention: 1209600000000000}
+      responses: *settings
+  /v1/status:
+    get:
+      summary: The health of the cluster and its nodes
+      x-scope: read
+      responses:
+        "200": {description: The status, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: *error
+  /v1/nodes/{name}/retire:
+    post:
+      summary: Start moving every replica off a node
+      x-scope: admin
+      parameters: [{name: name, in: path, required: true, schema: {type: string}, example: r2}]
+      responses: {"202": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/tokens:
+    get:
+      summary: The names and scopes of the revocable tokens
+      x-scope: admin
+      responses:
+        "200": {description: The tokens, content: {application/json: {schema: {$ref: "#/components/schemas/Tokens"}}}}
+        default: *error
+  /v1/tokens/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}, example: grafana}]
+    put:
+      summary: Grant a token, given the hash of a secret that the client drew
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TokenGrant"}
+            example: {scope: read, sha256: 0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef}
+      responses: *object
+    delete: {summary: Revoke a token, x-scope: admin, responses: *object}
+
+  /ready:
+    get: {summary: 200 once this process can do its job, x-scope: public, security: [], responses: *object}
+  /metrics:
+    get: {summary: Metrics in Prometheus's text format, x-scope: monitor, responses: &file {"200": {description: The content}, default: *error}}
+  /debug/pprof/{profile}:
+    get:
+      summary: A Go profile, such as profile (CPU), heap or goroutine
+      x-scope: admin
+      parameters: [{name: profile, in: path, required: true, schema: {type: string}, example: heap}]
+      responses: *file
+  /openapi.yaml:
+    get: {summary: This description, x-scope: public, security: [], responses: *file}
+  /:
+    get: {tags: [router], summary: The console, x-scope: public, security: [], responses: *file}
+  /console/{file}:
+    get:
+      tags: [router]
+      summary: One of the console's files
+      x-scope: public
+      security: []
+      parameters: [{name: file, in: path, required: true, schema: {type: string}, example: main.js}]
+      responses: *file
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "`Authorization: Token …` works too"}
+    basic: {type: http, scheme: basic, description: "The token is the password, and the user name is ignored"}
+
+  parameters:
+    meter: {name: meter, in: query, description: A meter id; repeat it for more, schema: {type: array, items: {type: string}}}
+    prefix: {name: prefix, in: query, description: In place of meter; empty chooses all, allowEmptyValue: true, schema: {type: string}, example: ""}
+    from: {name: from, in: query, description: "RFC 3339, or an integer with precision", schema: {type: string}, example: "2000-01-01T00:00:00Z"}
+    to: {name: to, in: query, description: "RFC 3339, or an integer with precision", schema: {type: string}, example: "2100-01-01T00:00:00Z"}
+    precision: {name: precision, in: query, description: "Times are integers in this unit, in and out", schema: {type: string, enum: [ns, us, ms, s]}}
+    format: {name: format, in: query, schema: {type: string, default: json, enum: [json, csv]}}
+    ids: {name: ids, in: query, description: "In CSV, leave ids unguarded against spreadsheets", schema: {type: string, enum: [exact]}}
+    timeout: {name: timeout, in: query, description: Deadline of the whole answer, schema: {type: string, default: 10m}}
+    explain: {name: explain, in: query, description: Say what was read, schema: {type: boolean}, example: true}
+
+  responses:
+    Error:
+      description: A 503 may be retried. Any other failure is final
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Refused:
+      description: Some lines are refused, for good (422) or for now (503). The others are durable
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Object:
+      description: A JSON object
+      content: {application/json: {schema: {type: object}}}
+    Rows:
+      description: Rows in order of meter and time. An answer that lacks `complete` broke off
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Rows"}}
+        text/csv: {schema: {type: string}}
+
+  schemas:
+    Time:
+      description: RFC 3339, or an integer with precision
+      oneOf: &times [{type: string, format: date-time}, {type: integer, format: int64}]
+    Duration: {type: integer, format: int64, description: Nanoseconds}
+    Error:
+      type: object
+      additionalProperties: false
+      required: [code, message, error]
+      properties:
+        code: &text {type: string}
+        message: *text
+        error: {type: string, description: The same as message}
+        accepted: {type: integer, description: "Points not refused, repeats included"}
+        refused: {type: array, items: {$ref: "#/components/schemas/Refusal"}}
+    Refusal:
+      type: object
+      additionalProperties: false
+      required: [reason, retryable]
+      properties:
+        reason: {type: string, enum: [invalid, conflict, too_old, future, scheme_unsure, unavailable, overloaded]}
+        retryable: &flag {type: boolean}
+        lines: {type: array, items: &integer {type: integer}, description: "Counted from 1. Without it, the whole batch"}
+        detail: *text
+    Rows:
+      type: object
+      additionalProperties: false
+      required: [rows]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        from: &time {$ref: "#/components/schemas/Time"}
+        to: *time
+        retained_from: *time
+        next: *text
+        explain: {type: object}
+        error: *text
+        complete: *flag
+    Row:
+      type: object
+      description: One point, or with `end` a summary. Every other key is a field's name
+      properties: {meter: *text, time: *time, end: *time, count: *integer}
+      additionalProperties:
+        oneOf: [&number {type: number}, {$ref: "#/components/schemas/Summary"}]
+    Summary:
+      type: object
+      additionalProperties: false
+      required: [count, min, max, sum]
+      properties: {count: *integer, min: *number, max: *number, sum: {type: number, nullable: true}}
+    Timeline:
+      type: object
+      additionalProperties: false
+      required: [horizon, time, schemes]
+      properties: {horizon: *time, time: *time, schemes: {type: array, items: {$ref: "#/components/schemas/Scheme"}}}
+    Scheme:
+      type: object
+      additionalProperties: false
+      required: [version, effective, begins, ends]
+      properties: {version: *integer, effective: *time, begins: &integers {type: array, items: *integer}, ends: *integers, reason: *text, request_id: *text}
+    ChangeRequest:
+      type: object
+      additionalProperties: false
+      required: [changes]
+      properties:
+        request_id: {type: string, description: The same id again gives the same answer}
+        changes:
+          type: array
+          items:
+            type: object
+            description: One of split (with at), merge, and move (with to)
+            additionalProperties: false
+            properties: {split: *integer, at: &texts {type: array, items: *text}, merge: *integers, move: *integer, to: *text}
+    ChangeResult:
+      type: object
+      additionalProperties: false
+      required: [version, effective]
+      properties: {version: *integer, effective: *time}
+    Partitions:
+      type: object
+      required: [partitions]
+      properties: {partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}}
+    Partition:
+      type: object
+      additionalProperties: false
+      required: [id, start, end, from, until, group, replicas, leader, rate]
+      properties:
+        id: *integer
+        start: *text
+        end: {type: string, description: Empty at the top of the key space}
+        from: *time
+        until: {nullable: true, oneOf: *times, description: Null while the partition is open}
+        group: *integer
+        replicas: *texts
+        leader: {type: string, description: Empty if there is none or control cannot be asked}
+        rate: {type: number, description: Points a second that it is offered now}
+    Plan:
+      type: object
+      additionalProperties: false
+      required: [reason, ends, begins]
+      properties:
+        reason: *text
+        ends: *integers
+        begins: {type: array, items: {type: object, properties: {start: *text, end: *text, replicas: *texts}}}
+    InitRequest:
+      type: object
+      additionalProperties: false
+      required: [stores]
+      properties:
+        stores: {type: integer, description: How many stores to wait for}
+        cuts: {type: array, nullable: true, items: *text, description: Sorted ids at which scheme 1 is cut}
+        settings: {$ref: "#/components/schemas/Settings"}
+    Settings:
+      type: object
+      additionalProperties: false
+      properties:
+        replicas: *integer
+        lead: &duration {$ref: "#/components/schemas/Duration"}
+        late_window: *duration
+        max_future: *duration
+        hot_retention: *duration
+        cold_bucket: *duration
+        cold_retention: *duration
+        keep_raw: *flag
+        cold_url: *text
+        fields: *texts
+        meter_tag: *text
+        autopilot: *flag
+    SettingsChange:
+      type: object
+      additionalProperties: false
+      properties: {hot_retention: *duration, cold_retention: *duration, autopilot: *flag, allow_loss: *flag}
+    Status:
+      type: object
+      additionalProperties: false
+      required: [settled, nodes]
+      properties: {settled: *flag, nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}}
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, roles, http, state, control_leader, points_applied]
+      properties:
+        name: *text
+        roles: {type: array, items: {type: string, enum: [control, store, router]}}
+        zone: *text
+        http: *text
+        state: {type: string, enum: [up, down, catching_up, retiring, retired]}
+        control_leader: *flag
+        points_applied: *integer
+    TokenGrant:
+      type: object
+      additionalProperties: false
+      required: [scope, sha256]
+      properties:
+        scope: &scope {type: string, enum: [write, read, monitor, admin]}
+        sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Tokens:
+      type: object
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {type: object, additionalProperties: false, properties: {name: *text, scope: *scope}}}
