@@ -5,6 +5,8 @@ import (
 	"path"
 	"slices"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/sched"
 )
 
 const (
@@ -26,6 +28,7 @@ type Disk struct {
 	// unsynced holds the changes to folders that are not yet durable, in order.
 	unsynced     []*dirChange
 	stalledUntil time.Duration
+	stallChanged sched.Watch
 }
 
 // inode is a file, or a folder if it has children.
@@ -122,8 +125,12 @@ func (d *Disk) tear(n *inode, survival float64) {
 	n.synced, n.undo = n.synced+len(n.undo), nil
 }
 
-// Stall makes syncs wait until the given time has passed.
-func (d *Disk) Stall(length time.Duration) { d.stalledUntil = d.world.now + length }
+// Stall makes syncs wait until the given time has passed, in place of any earlier stall.
+func (d *Disk) Stall(length time.Duration) {
+	d.stalledUntil = d.world.now + length
+	d.stallChanged.Changed()
+	d.world.after(length, d.stallChanged.Changed)
+}
 
 // Files returns the size of each file by its path.
 func (d *Disk) Files() map[string]int {

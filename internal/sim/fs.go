@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/disk"
+	"github.com/veltra-grid/wattshed/internal/sched"
 )
 
 var errDead = errors.New("the process is dead")
@@ -145,9 +146,7 @@ func (f fileSystem) SyncDir(dir string) error {
 func (f fileSystem) awaitSync() error {
 	w := f.world
 	w.Sleep(w.Between(f.MinSync, f.MaxSync))
-	for w.now < f.stalledUntil {
-		w.Sleep(f.stalledUntil - w.now)
-	}
+	f.stallChanged.Await(w, sched.Forever, func() bool { return w.now >= f.stalledUntil })
 	if f.process.dead {
 		return errDead
 	}

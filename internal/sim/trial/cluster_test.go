@@ -1,0 +1,190 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/bucket"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/query"
+	"github.com/veltra-grid/wattshed/internal/router"
+	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// restartPause is how long a host's supervisor takes to notice that its node has ended.
+const restartPause = 100 * time.Millisecond
+
+// site is a simulated cluster.
+type site struct {
+	*sim.World
+	hosts   []*host
+	control []string
+	cold    *sim.Bucket
+	log     *slog.Logger
+}
+
+// host is a machine whose supervisor keeps a node running on it.
+type host struct {
+	cluster.Identity
+	machine *sim.Machine
+	process *sim.Process
+	// The parts of the node are nil while it starts.
+	node   *node.Node
+	router *router.Router
+	reader *query.Reader
+	// The supervisor starts nothing while keptDown is above zero, and never again once the host is gone.
+	keptDown int
+	gone     bool
+	cpu      float64
+}
+
+func newSite(w *sim.World, log io.Writer) *site {
+	s := &site{World: w, cold: w.NewBucket(), log: slog.New(slog.DiscardHandler)}
+	if log != nil {
+		s.log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.String("t", fmt.Sprintf("%.3f", w.Elapsed().Seconds()))
+			}
+			return a
+		}}))
+	}
+	return s
+}
+
+// addHost adds a machine, whose address is its name. Its node starts once the script next waits.
+func (s *site) addHost(zone string, roles ...cluster.Role) *host {
+	name := fmt.Sprintf("%c%d", roles[0][0], len(s.hosts))
+	h := &host{machine: s.NewMachine(name), Identity: cluster.Identity{Name: name, Addr: name, Zone: zone, Roles: roles}}
+	s.hosts = append(s.hosts, h)
+	s.Go(func() {
+		for s.Sleep(s.Between(0, restartPause)); !h.gone; s.Sleep(restartPause) {
+			if h.keptDown == 0 && (h.process == nil || !h.process.Alive()) {
+				s.boot(h)
+			}
+		}
+	})
+	return h
+}
+
+func (s *site) boot(h *host) {
+	p, log := h.machine.Boot(), s.log.With("node", h.Name)
+	h.process, h.node = p, nil
+	exit := func(err error) {
+		log.Error("exits", "error", err)
+		p.Kill()
+	}
+	p.Go(func() {
+		n, err := node.Start(node.Config{
+			Identity: h.Identity, Control: s.control, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()),
+			Log: log, Fatal: exit,
+			OpenBucket: func(string) (bucket.Bucket, error) { return s.cold, nil },
+			Usage: func() cluster.Usage {
+				free, total, _ := p.FS().Space()
+				return cluster.Usage{CPU: h.cpu, MemoryBytes: 1 << 30, MemoryLimit: 4 << 30, DiskFree: free, DiskTotal: total}
+			},
+		})
+		if err != nil {
+			exit(err)
+			return
+		}
+		if h.node = n; h.Has(cluster.Router) {
+			h.router, h.reader = router.New(p, n.Agent), query.NewReader(p, n.Agent)
+		}
+	})
+}
+
+func (h *host) up() bool { return h.node != nil && h.process.Alive() }
+
+// spawn runs job on the host's node, if it is up. The job ends with the node.
+func (h *host) spawn(job func()) {
+	if h.up() {
+		h.process.Go(job)
+	}
+}
+
+// ask runs job on the host's node and waits for it, as a client with a generous timeout would.
+func (s *site) ask(h *host, job func() error) error {
+	err, done := errors.New(h.Name+" did not answer"), s.NewSignal()
+	if h.up() {
+		h.spawn(func() {
+			err = job()
+			done.Notify()
+		})
+		done.Wait(15 * time.Second)
+	}
+	return err
+}
+
+// where returns the hosts that are still part of the site and meet a condition.
+func (s *site) where(wanted func(*host) bool) []*host {
+	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h.gone || !wanted(h) })
+}
+
+func (s *site) with(role cluster.Role) []*host {
+	return s.where(func(h *host) bool { return h.Has(role) })
+}
+
+func pick[T any](w *sim.World, from ...T) T { return from[w.Random.IntN(len(from))] }
+
+// await repeats attempt until it succeeds, and fails the run if it has not within the limit.
+func (s *site) await(what string, limit time.Duration, attempt func() error) {
+	for deadline := sched.After(s, limit); ; s.Sleep(250 * time.Millisecond) {
+		err := attempt()
+		if err == nil {
+			return
+		}
+		if deadline.Left() <= 0 {
+			s.Fail(fmt.Errorf("progress: %s took over %v: %w", what, limit, err))
+		}
+	}
+}
+
+// form does what `wattshed init` does.
+func (s *site) form(settings cluster.Settings, cuts []string, limit time.Duration) {
+	request := cluster.InitRequest{Settings: settings, Stores: len(s.with(cluster.Store)), Cuts: cuts}
+	s.await("forming the cluster", limit, func() error {
+		h := pick(s.World, s.with(cluster.Control)...)
+		return s.ask(h, func() error { return h.node.Agent.Init(request) })
+	})
+}
+
+// whole returns nil if every node is ready and every group has all its replicas, on intact disks.
+func (s *site) whole() error {
+	for _, h := range s.where(func(*host) bool { return true }) {
+		if !h.up() {
+			return errors.New(h.Name + " is not running")
+		}
+		if err := h.node.Ready(); err != nil {
+			return fmt.Errorf("%s is not ready: %w", h.Name, err)
+		}
+	}
+	h := pick(s.World, s.with(cluster.Router)...)
+	return s.ask(h, func() error {
+		status, err := h.node.Agent.Status()
+		if err != nil {
+			return err
+		}
+		view, err := h.node.Agent.Fresh(time.Second)
+		if err != nil {
+			return err
+		}
+		for _, group := range view.Groups {
+			for _, m := range group.Members {
+				if record := view.Node(m.Node); m.Leaving || !view.Intact(m) || record.Down {
+					return fmt.Errorf("group %d still has its old member on %s", group.ID, m.Node)
+				}
+			}
+		}
+		if !status.Settled {
+			return errors.New("the cluster has not settled")
+		}
+		return nil
+	})
+}

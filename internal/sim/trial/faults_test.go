@@ -1,0 +1,202 @@
+package trial
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// fault harms the cluster, starting with one host, and returns once it has undone what can be undone.
+type fault struct {
+	name   string
+	strike func(*trial, *host)
+}
+
+// passingFaults lose nothing that was synced, so any number of them may overlap.
+var passingFaults = []fault{
+	{"kill", func(t *trial, h *host) { t.crash(false, h) }},
+	{"power cut", func(t *trial, h *host) { t.crash(true, h) }},
+	{"power cut of many", func(t *trial, _ *host) { t.crash(true, t.some(pick(t.World, 0.5, 1))...) }},
+	{"power cut in a slow sync", (*trial).crashInSync},
+	{"planned stop", (*trial).drain},
+	{"pause", (*trial).pause},
+	{"isolation", func(t *trial, h *host) { t.cut([]*host{h}) }},
+	{"partition", func(t *trial, _ *host) { t.cut(t.some(0.4)) }},
+	{"cut links", (*trial).cutLinks},
+	{"bad network", (*trial).spoilNetwork},
+	{"clock jump", (*trial).jumpClock},
+	{"full disk", func(t *trial, h *host) { t.raise(&h.machine.Disk.Full) }},
+	{"failed sync", func(t *trial, h *host) { t.raise(&h.machine.Disk.FailSync) }},
+	{"stalled disk", (*trial).stallDisk},
+	{"busy store", (*trial).overwork},
+	{"cold store trouble", (*trial).spoilBucket},
+}
+
+// keepStriking starts faults until the storm ends. Each seed leaves out some kinds, so that the others come often
+// enough to meet in rare ways.
+func (t *trial) keepStriking() {
+	kinds := slices.DeleteFunc(slices.Clone(passingFaults), func(fault) bool { return t.Chance(0.4) })
+	for gap := t.Between(time.Second, 6*time.Second); len(kinds) > 0; {
+		if t.Sleep(t.Between(0, gap)); t.calm {
+			return
+		}
+		if targets := t.some(1); len(targets) > 0 {
+			t.start(pick(t.World, kinds...), t.prefer(targets))
+		}
+	}
+}
+
+func (t *trial) start(f fault, h *host) {
+	id := new(int)
+	t.striking = append(t.striking, id)
+	t.counts["fault: "+f.name]++
+	t.Go(func() {
+		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
+		f.strike(t, h)
+		t.log.Warn("FAULT ENDS", "kind", f.name, "host", h.Name)
+		t.striking = slices.DeleteFunc(t.striking, func(other *int) bool { return other == id })
+	})
+}
+
+// prefer picks a host, and more often one that has replicas.
+func (t *trial) prefer(hosts []*host) *host {
+	h := pick(t.World, hosts...)
+	if !hasReplicas(h) {
+		h = pick(t.World, hosts...)
+	}
+	return h
+}
+
+func hasReplicas(h *host) bool { return h.Has(cluster.Store) || h.Has(cluster.Control) }
+
+// some draws a share of the hosts that faults may strike.
+func (t *trial) some(share float64) []*host {
+	return t.where(func(h *host) bool { return !slices.Contains(t.sheltered, h) && t.Chance(share) })
+}
+
+// length draws how long a fault lasts: about a message, an election, or a repair.
+func (t *trial) length() time.Duration {
+	return t.Between(0, pick(t.World, 50*time.Millisecond, time.Second, 3*time.Second, 3*time.Second, 8*time.Second, 30*time.Second))
+}
+
+// last waits for the length of a fault, or until the storm ends.
+func (t *trial) last() { t.calmed.Await(t, t.length(), func() bool { return t.calm }) }
+
+func (t *trial) raise(flag *bool) {
+	*flag = true
+	t.last()
+	*flag = false
+}
+
+func (t *trial) takeDown(h *host, powerCut bool) {
+	if h.keptDown++; powerCut {
+		h.machine.CutPower()
+	} else if h.process != nil {
+		h.process.Kill()
+	}
+}
+
+func (t *trial) crash(powerCut bool, hosts ...*host) {
+	for _, h := range hosts {
+		t.takeDown(h, powerCut)
+	}
+	t.last()
+	for _, h := range hosts {
+		h.keptDown--
+		t.Sleep(t.Between(0, 300*time.Millisecond))
+	}
+}
+
+// crashInSync cuts the power of many hosts while all have bytes that they have written and not synced.
+func (t *trial) crashInSync(*host) {
+	hosts, wait := t.some(pick(t.World, 0.7, 1)), t.Between(0, 800*time.Millisecond)
+	for _, h := range hosts {
+		h.machine.Disk.Stall(wait + time.Millisecond)
+	}
+	t.Sleep(wait)
+	t.crash(true, hosts...)
+}
+
+func (t *trial) drain(h *host) {
+	_ = t.ask(h, func() error {
+		h.node.Drain(2 * time.Second)
+		return nil
+	})
+	t.crash(false, h)
+}
+
+func (t *trial) pause(h *host) {
+	if p := h.process; p != nil {
+		p.Pause()
+		t.last()
+		p.Resume()
+	}
+}
+
+// cut parts a side from the other hosts, in one direction or both.
+func (t *trial) cut(side []*host) {
+	direction := t.Random.IntN(4)
+	t.cutWhere(func(from, to *host) bool {
+		leaves, enters := slices.Contains(side, from), slices.Contains(side, to)
+		return leaves && !enters && direction != 0 || enters && !leaves && direction != 1
+	})
+}
+
+func (t *trial) cutLinks(*host) { t.cutWhere(func(_, _ *host) bool { return t.Chance(0.2) }) }
+
+func (t *trial) cutWhere(chosen func(from, to *host) bool) {
+	for _, from := range t.hosts {
+		for _, to := range t.hosts {
+			if safe := slices.Contains(t.sheltered, from) && slices.Contains(t.sheltered, to); !safe && chosen(from, to) {
+				defer t.Cut(from.Addr, to.Addr)()
+			}
+		}
+	}
+	t.last()
+}
+
+func (t *trial) spoilNetwork(*host) {
+	if len(t.sheltered) > 0 {
+		return
+	}
+	chance := func() float64 { return pick(t.World, 0, 0.01, 0.1) }
+	t.Weather = sim.Weather{
+		MinDelay: sim.Fair.MinDelay, MaxDelay: pick(t.World, time.Millisecond, 30*time.Millisecond),
+		Loss: chance(), Reset: chance(), Lag: chance() / 5, Reorder: chance(), MaxLag: t.Between(0, maxLag),
+	}
+	t.last()
+	t.Weather = sim.Fair
+}
+
+// jumpClock spares the control members whose clocks the cluster relies on, which are a majority.
+func (t *trial) jumpClock(h *host) {
+	if h.Has(cluster.Control) {
+		h = pick(t.World, t.fickle...)
+	}
+	size := pick(t.World, 2*time.Second, time.Minute, 48*time.Hour)
+	h.machine.ClockError = t.Between(-size, size)
+	t.last()
+	h.machine.ClockError = 0
+}
+
+func (t *trial) stallDisk(h *host) {
+	h.machine.Disk.Stall(time.Hour)
+	t.last()
+	h.machine.Disk.Stall(0)
+}
+
+// overwork gives the autopilot a reason to act.
+func (t *trial) overwork(h *host) {
+	h.cpu = 0.99
+	t.calmed.Await(t, 25*time.Second, func() bool { return t.calm })
+	h.cpu = 0
+}
+
+func (t *trial) spoilBucket(*host) {
+	delay := t.cold.MaxDelay
+	t.cold.Failure, t.cold.MaxDelay = pick(t.World, 0, 0.3, 1), pick(t.World, delay, 2*time.Second)
+	t.last()
+	t.cold.Failure, t.cold.MaxDelay = 0, 10*time.Millisecond
+}

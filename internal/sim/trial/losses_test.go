@@ -1,0 +1,137 @@
+package trial
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/disk"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// lastingFaults make a node forget or leave. No design survives them on a majority at once, so they come one
+// at a time, each after the cluster has become whole again. Passing faults overlap them freely.
+var lastingFaults = []fault{
+	{"wiped disk", (*trial).wipe},
+	{"old copy of a disk", (*trial).rollBack},
+	{"damaged log", (*trial).damageLog},
+	{"damaged file", (*trial).damageFile},
+	{"lost store", (*trial).loseStore},
+	{"replaced node", (*trial).replace},
+}
+
+const (
+	// witnessTime is long enough for a node's mark to reach a witness's disk, or to be asked for at a start.
+	witnessTime = 5 * time.Second
+	// lastBatchBytes is more than the last two batches of a log take in these runs.
+	lastBatchBytes = 16 * disk.BlockBytes
+)
+
+func (t *trial) keepLosing() {
+	defer func() { t.losing = false }()
+	for t.Sleep(t.Between(0, 10*time.Second)); !t.calm; t.Sleep(t.Between(0, time.Second)) {
+		if t.whole() != nil || t.calm {
+			continue
+		}
+		f, h := pick(t.World, lastingFaults...), pick(t.World, t.where(hasReplicas)...)
+		t.counts["fault: "+f.name]++
+		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
+		f.strike(t, h)
+		// Control's picture of the node must be newer than the fault before it can say that all is whole.
+		t.Sleep(witnessTime)
+	}
+}
+
+// alter changes the disk of a host while it is off.
+func (t *trial) alter(h *host, change func(*sim.Disk)) {
+	t.takeDown(h, true)
+	change(h.machine.Disk)
+	t.log.Warn("FAULT altered the disk", "host", h.Name)
+	t.Sleep(t.Between(0, 2*time.Second))
+	h.keptDown--
+}
+
+func (t *trial) wipe(h *host) { t.alter(h, (*sim.Disk).Wipe) }
+
+// rollBack restores an old copy. It can be told from the real disk only by a witness that saw the disk get
+// further, so the node and the control members are sheltered from before the swap until after the restart. Its
+// other peers are not.
+func (t *trial) rollBack(h *host) {
+	image := h.machine.Disk.Copy()
+	t.last()
+	t.sheltered = append(t.with(cluster.Control), h)
+	for earlier := slices.Clone(t.striking); len(earlier) > 0; t.Sleep(restartPause) {
+		earlier = slices.DeleteFunc(earlier, func(id *int) bool { return !slices.Contains(t.striking, id) })
+	}
+	t.Sleep(witnessTime + maxLag)
+	t.alter(h, func(d *sim.Disk) { d.Restore(image) })
+	t.Sleep(witnessTime)
+	t.sheltered = nil
+}
+
+// flip damages one of the files under a folder, at an offset that place picks, unless that is negative.
+func (t *trial) flip(h *host, dir string, place func(size int) int) {
+	sizes := h.machine.Disk.Files()
+	maps.DeleteFunc(sizes, func(name string, size int) bool { return !strings.HasPrefix(name, dir) || size == 0 })
+	if len(sizes) == 0 {
+		return
+	}
+	name := pick(t.World, slices.Sorted(maps.Keys(sizes))...)
+	if offset := place(sizes[name]); offset >= 0 {
+		t.log.Warn("FAULT flipped a bit", "file", name, "offset", offset)
+		h.machine.Disk.FlipBit(name, offset)
+	}
+}
+
+// damageLog spares the last batch before a power cut, where damage cannot be told from a torn write.
+func (t *trial) damageLog(h *host) {
+	t.alter(h, func(*sim.Disk) {
+		t.flip(h, "wal/", func(size int) int {
+			return t.Random.IntN(size)&^(disk.BlockBytes-1) - lastBatchBytes + t.Random.IntN(64)
+		})
+	})
+}
+
+func (t *trial) damageFile(h *host) {
+	for range 1 + t.Random.IntN(6) {
+		t.flip(h, pick(t.World, "groups/", "groups/", "groups/", "view"), t.Random.IntN)
+	}
+	t.Sleep(2 * witnessTime)
+}
+
+// loseStore ends a store for good, and adds a new one for its replicas to be rebuilt on.
+func (t *trial) loseStore(h *host) {
+	if len(h.Roles) == 1 && h.Has(cluster.Store) {
+		t.takeDown(h, true)
+		h.gone = true
+		t.addHost(h.Zone, h.Roles...)
+	}
+}
+
+// replace adds a node, retires an old one of the same roles, and switches that off once it is retired.
+func (t *trial) replace(h *host) {
+	// Nodes find the cluster by the control members that they were given, so one of those must stay.
+	if h.Name == t.control[len(t.control)-1] {
+		return
+	}
+	t.addHost(h.Zone, h.Roles...)
+	t.Sleep(t.Between(0, witnessTime))
+	t.await("retiring "+h.Name, stormLength+recoveryLimit, func() error {
+		via := pick(t.World, t.with(cluster.Router)...)
+		return t.ask(via, func() error {
+			if err := via.node.Agent.Retire(h.Name); err != nil {
+				return err
+			}
+			status, err := via.node.Agent.Status()
+			if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == cluster.Retired }) {
+				err = fmt.Errorf("%s still holds replicas", h.Name)
+			}
+			return err
+		})
+	})
+	t.takeDown(h, true)
+	h.gone = true
+}

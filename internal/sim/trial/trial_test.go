@@ -1,0 +1,187 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+const (
+	stormLength = 45 * time.Second
+	// recoveryLimit is how long each sign of progress may take once the faults have stopped.
+	recoveryLimit = 60 * time.Second
+	// maxLag is the longest that a bad network holds up a frame.
+	maxLag = 2 * time.Second
+	// clockSlack allows for control's rounding of its time.
+	clockSlack = time.Millisecond
+)
+
+// trial is one seed's run.
+type trial struct {
+	*site
+	settings    cluster.Settings
+	meters      []string
+	changeEvery time.Duration
+	// heatwave is the first of the meters that send most.
+	heatwave int
+
+	ledger  *ledger
+	history history
+	changes []answeredChange
+	counts  map[string]int
+
+	// fickle are the control members whose clocks may be wrong, and sheltered the hosts that no fault may strike.
+	fickle, sheltered []*host
+	striking          []*int
+	losing            bool
+	// calm ends the faults, and quiet the clients' traffic.
+	calm, quiet bool
+	calmed      sched.Watch
+}
+
+// outcome is what a run showed.
+type outcome struct {
+	Seed        uint64
+	Failure     string
+	Fingerprint uint64
+	Counts      map[string]int
+}
+
+// runTrial runs one seed, and writes the nodes' logs and the faults to log unless that is nil.
+func runTrial(seed uint64, log io.Writer) outcome {
+	result := outcome{Seed: seed, Counts: map[string]int{}}
+	err := sim.Run(seed, func(w *sim.World) {
+		t := &trial{site: newSite(w, log), counts: result.Counts}
+		defer func() { result.Fingerprint = w.Fingerprint() }()
+		t.build()
+		t.storm()
+		t.recover()
+		t.counts["seconds simulated"] = int(w.Elapsed().Seconds())
+	})
+	if err != nil {
+		result.Failure = err.Error()
+	}
+	return result
+}
+
+// check fails the run if a promise is broken.
+func (t *trial) check(who string, broken error) {
+	if broken != nil {
+		t.Fail(fmt.Errorf("%w (asking %s)", broken, who))
+	}
+}
+
+// clock shows a timestamp as the time since the run began.
+func clock(timestamp int64) string { return time.Duration(timestamp - sim.Epoch.UnixNano()).String() }
+
+// build draws the cluster's shape and settings.
+func (t *trial) build() {
+	w := t.World
+	controls, stores, zones := pick(w, 3, 3, 3, 5), pick(w, 3, 3, 4, 5, 6), pick(w, 1, 3)
+	shared := t.Chance(0.4)
+	for i := range controls {
+		roles := []cluster.Role{cluster.Control}
+		if shared && stores > 0 {
+			roles, stores = append(roles, cluster.Store, cluster.Router), stores-1
+		}
+		t.control = append(t.control, t.addHost(fmt.Sprint("zone", i%zones), roles...).Name)
+	}
+	t.fickle = slices.Clone(t.hosts[:controls/2])
+	for i := range stores {
+		t.addHost(fmt.Sprint("zone", i%zones), cluster.Store)
+	}
+	for len(t.with(cluster.Router)) < 2 {
+		t.addHost("", cluster.Router)
+	}
+	for _, h := range t.hosts {
+		h.machine.Disk.MaxSync = pick(w, time.Millisecond, time.Millisecond, 20*time.Millisecond)
+	}
+	t.Preemption = pick(w, 0, 0.01, 0.2)
+
+	s := cluster.DefaultSettings()
+	s.Lead, s.LateWindow = pick(w, 1, 2, s.Lead/time.Second)*time.Second, pick(w, 3*time.Second, 6*time.Second, 12*time.Second)
+	s.HotRetention, s.ColdBucket = s.LateWindow+pick(w, 0, s.LateWindow), pick(w, time.Second, 2500*time.Millisecond, 4*time.Second)
+	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 5*time.Minute, 5*time.Minute)
+	s.KeepRaw, s.Autopilot = t.Chance(0.25), t.Chance(0.75)
+	t.settings, t.ledger, t.changeEvery = s, newLedger(s.ColdBucket), pick(w, time.Second, time.Second, 5*time.Second)
+	for i := range 40 {
+		t.meters = append(t.meters, fmt.Sprintf("%c/m%02d", 'a'+i/10, i))
+	}
+	t.log.Info("built", "hosts", len(t.hosts), "settings", fmt.Sprintf("%+v", s))
+}
+
+// storm forms the cluster, and runs clients and faults against it. In some runs the faults start first.
+func (t *trial) storm() {
+	early := t.Chance(0.15)
+	if early {
+		t.Go(t.keepStriking)
+	}
+	t.Go(func() {
+		t.Sleep(stormLength)
+		t.calm = true
+		t.calmed.Changed()
+	})
+	cuts := slices.DeleteFunc(slices.Clone(t.meters[1:]), func(string) bool { return t.Chance(0.9) })
+	t.form(t.settings, cuts, stormLength+recoveryLimit)
+	t.Go(t.keepObserving)
+	t.await("publishing the first scheme", stormLength+recoveryLimit, func() error {
+		if len(t.history.schemes) == 0 {
+			return errors.New("no node holds it")
+		}
+		return nil
+	})
+	if !early {
+		t.Go(t.keepStriking)
+	}
+	t.losing = true
+	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, t.keepLosing} {
+		t.Go(task)
+	}
+	t.calmed.Await(t, sched.Forever, func() bool { return t.calm })
+	for len(t.striking) > 0 || t.losing {
+		t.Sleep(restartPause)
+	}
+}
+
+// recover requires the cluster to do each of its jobs again, and audits all that it holds.
+func (t *trial) recover() {
+	t.log.Warn("FAULTS ARE OVER")
+	t.await("becoming whole", recoveryLimit, t.whole)
+	t.await("taking writes", recoveryLimit, t.writeEverywhere)
+	t.quiet = true
+	routers := t.with(cluster.Router)
+	t.await("changing the scheme", recoveryLimit, func() error {
+		return t.ask(routers[0], func() error { return t.change(routers[0], t.nextChange()) })
+	})
+	t.await("moving old data to the cold tier", recoveryLimit, t.tiered)
+	t.await("auditing the replicas", recoveryLimit, t.auditReplicas)
+	for i, h := range routers[:2] {
+		t.await("reading everything", recoveryLimit, func() error {
+			return t.ask(h, func() error { return t.read(h, everything(), i == 1) })
+		})
+	}
+	t.checkPlacement()
+	t.checkChanges()
+}
+
+// tiered returns nil once no store holds hot data that is long past the hot retention.
+func (t *trial) tiered() error {
+	for _, h := range t.with(cluster.Store) {
+		err := t.ask(h, func() error {
+			if lag := h.node.Store.Stats().TieringLag; lag > t.settings.HotRetention+2*t.settings.ColdBucket {
+				return fmt.Errorf("%s holds data that is %v past the hot retention", h.Name, lag)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

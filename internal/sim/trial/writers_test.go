@@ -1,0 +1,132 @@
+package trial
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/point"
+)
+
+// line is one attempt to store a point.
+type line struct {
+	*entry
+	voltage int
+	warm    bool
+}
+
+// keepWriting sends batches to any router, without waiting for the answers.
+func (t *trial) keepWriting() {
+	for ; !t.quiet; t.Sleep(t.Between(0, 300*time.Millisecond)) {
+		var lines []line
+		for range 1 + t.Random.IntN(20) {
+			if e := t.nextPoint(); e != nil {
+				lines = append(lines, line{entry: e, warm: t.Chance(0.5)})
+				if t.Chance(0.03) {
+					lines[len(lines)-1].voltage = 1
+				}
+			}
+		}
+		h := pick(t.World, t.with(cluster.Router)...)
+		h.spawn(func() { _ = t.write(h, lines) })
+	}
+}
+
+// nextPoint draws a live, late, early or resent point, or one that lies right at a threshold.
+func (t *trial) nextPoint() *entry {
+	at, late := t.Now(), t.settings.LateWindow
+	switch draw := t.Random.IntN(100); {
+	case draw < 25 && len(t.ledger.all) > 0:
+		return pick(t.World, t.ledger.all[max(0, len(t.ledger.all)-pick(t.World, 30, 400)):]...)
+	case draw < 45:
+		at -= int64(t.Between(0, late+late/4))
+	case draw < 52:
+		at += int64(t.Between(0, t.settings.Lead+time.Second))
+	case draw < 53:
+		at += int64(t.Between(0, time.Minute))
+	case draw < 60 && len(t.history.schemes) > 1:
+		at = pick(t.World, t.history.schemes[max(1, len(t.history.schemes)-3):]...).Effective - t.Random.Int64N(2)
+	}
+	meter := t.Random.IntN(len(t.meters))
+	if t.Chance(0.6) {
+		meter = (t.heatwave + meter/5) % len(t.meters)
+	}
+	return t.newPoint(t.meters[meter], at)
+}
+
+func (t *trial) newPoint(meter string, at int64) *entry {
+	voltage := 225 + 10*t.Random.Float64()
+	if t.Chance(0.95) {
+		voltage = math.Round(10*voltage) / 10
+	}
+	return t.ledger.entry(identity{meter, at}, voltage)
+}
+
+// write sends lines through a router, records the outcome of each, and returns an error if any was refused.
+func (t *trial) write(h *host, lines []line) (refused error) {
+	var body []byte
+	for _, l := range lines {
+		body = fmt.Appendf(body, "reading,meter=%s voltage=%v,load=%v", l.meter, l.voltages[l.voltage], l.load)
+		if l.open[l.voltage]++; l.warm {
+			body, l.warmSent = fmt.Appendf(body, ",temperature=%v", temperature), true
+		}
+		body = fmt.Appendf(body, " %d\n", l.time)
+	}
+	sent := t.Now()
+	result := h.router.Write(body, time.Nanosecond)
+	for i, l := range lines {
+		outcome := point.Stored
+		for _, refusal := range result.Refused {
+			if refusal.Lines == nil || slices.Contains(refusal.Lines, uint32(i+1)) {
+				outcome, refused = refusal.Reason, fmt.Errorf("%v was refused as %v: %s", l.identity, refusal.Reason, refusal.Detail)
+			}
+		}
+		t.counts["points "+outcome.String()]++
+		t.check(h.Name, t.judge(l, outcome, sent))
+	}
+	return refused
+}
+
+// judge holds a line's outcome against the true time and the other attempts at its point.
+func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
+	var justified bool
+	switch outcome {
+	case point.Stored:
+		if l.warm {
+			l.warmed = min(l.warmed, t.Elapsed())
+		}
+		return l.learn(l.voltage, t.Elapsed())
+	case point.Conflict:
+		l.open[l.voltage]--
+		return l.learn(1-l.voltage, t.Elapsed())
+	case point.Future:
+		l.open[l.voltage]--
+		justified = l.time > sent
+	case point.TooOld:
+		justified = l.time < t.Now()-int64(t.settings.LateWindow)+int64(clockSlack)
+	default:
+		justified = outcome.Retryable()
+	}
+	if !justified {
+		return fmt.Errorf("refused: %v, sent at %s, was refused for good as %v", l.identity, clock(sent), outcome)
+	}
+	return nil
+}
+
+// writeEverywhere stores a live point of every meter through every router.
+func (t *trial) writeEverywhere() error {
+	for _, h := range t.with(cluster.Router) {
+		var lines []line
+		for _, meter := range t.meters {
+			if e := t.newPoint(meter, t.Now()); e != nil {
+				lines = append(lines, line{entry: e})
+			}
+		}
+		if err := t.ask(h, func() error { return t.write(h, lines) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
