@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -27,7 +28,7 @@ const (
 
 var errNoLeader = errors.New("it has no leader")
 
-// leaders remembers which node last answered for each group.
+// leaders remembers which node to try first for each group.
 type leaders struct {
 	mu    sync.Mutex
 	addrs map[timeline.GroupID]string
@@ -85,10 +86,10 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 	deadline, attemptTime := sched.After(a.Runtime, timeout), max(minAttempt, timeout/3)
 	addr, silent, shunned := a.leaders.get(group), "", deadline
 	failure := errNoLeader
+	if addr == "" {
+		addr = a.candidateAfter(group, "")
+	}
 	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
-		if addr == "" {
-			addr = a.candidate(group, tries)
-		}
 		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
 		err := attempt(addr, allowed.Left())
 		switch code := rpc.CodeOf(err); {
@@ -101,41 +102,44 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 				silent, shunned = addr, sched.After(a.Runtime, shunFor)
 			}
 		}
-		if a.leaders.get(group) == addr {
-			a.leaders.set(group, "")
+		redirect := rpc.LeaderOf(err)
+		next := cmp.Or(redirect, a.candidateAfter(group, addr))
+		if next == silent && shunned.Left() > 0 {
+			next = a.candidateAfter(group, silent)
 		}
-		if addr = rpc.LeaderOf(err); addr == "" || tries > 2 {
+		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
+		if a.leaders.get(group) == addr || a.leaders.get(group) == "" {
+			a.leaders.set(group, next)
+		}
+		if redirect == "" || tries > 2 {
 			sched.Sleep(a.Runtime, min(pause, deadline.Left()))
 			pause = min(2*pause, maxRetry)
 		}
-		if addr == "" {
-			if addr = a.leaders.get(group); addr == "" {
-				addr = a.candidate(group, tries+1)
-			}
-		}
-		for n := 1; addr == silent && shunned.Left() > 0 && n <= 2; n++ {
-			addr = a.candidate(group, tries+n)
-		}
+		addr = next
 	}
 	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
 }
 
-// candidate returns the address of the nth member to try, starting with the preferred leader.
-func (a *Agent) candidate(group timeline.GroupID, n int) string {
+// candidateAfter returns the address of the member to try after addr, or of the first if addr is none of them.
+func (a *Agent) candidateAfter(group timeline.GroupID, addr string) string {
+	addrs := a.candidates(group)
+	return addrs[(slices.Index(addrs, addr)+1)%len(addrs)]
+}
+
+// candidates returns the addresses of a group's members, starting with the preferred leader.
+func (a *Agent) candidates(group timeline.GroupID) (addrs []string) {
 	view := a.View()
 	if group == cluster.ControlGroup {
-		addrs := a.controlAddrs(view)
-		return addrs[n%len(addrs)]
+		return a.controlAddrs(view)
 	}
-	var addrs []string
 	for _, m := range view.Groups[group].Members {
 		if node := view.Node(m.Node); m.Node == view.Groups[group].Leader && !node.Down {
 			addrs = slices.Insert(addrs, 0, node.Addr)
-		} else {
+		} else if !slices.Contains(addrs, node.Addr) {
 			addrs = append(addrs, node.Addr)
 		}
 	}
-	return addrs[n%len(addrs)]
+	return slices.Compact(addrs)
 }
 
 func groupName(group timeline.GroupID) string {
