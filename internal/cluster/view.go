@@ -21,6 +21,9 @@ type View struct {
 	Groups   []Group // group n is at index n
 	Timeline *timeline.Timeline
 	Clock    Clock
+	// Present is set in a view that control has just confirmed: a time that a majority of its members' clocks had
+	// not passed. The Clock cannot tell that, since it stands still through an outage.
+	Present int64
 
 	extension *extension // this node's own, and nil unless control has fallen silent
 }
@@ -70,7 +73,7 @@ func (v *View) Oldest() int64 { return v.Clock.Time - int64(v.Settings.LateWindo
 // Newest returns the bound above which a point is from the future. Only a view that control confirmed after
 // the point arrived may refuse by it.
 func (v *View) Newest() int64 {
-	now := max(v.Clock.Time, v.Clock.Horizon-int64(v.Settings.Lead))
+	now := max(v.Present, v.Clock.Time, v.Clock.Horizon-int64(v.Settings.Lead))
 	return now + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
 }
 
@@ -95,6 +98,12 @@ type Update struct {
 	Nodes    []Node            `json:",omitempty"`
 	Groups   []Group           `json:",omitempty"`
 	Schemes  []timeline.Scheme `json:",omitempty"`
+}
+
+// Confirmation is control's answer to a request for the current view.
+type Confirmation struct {
+	*Update
+	Present int64
 }
 
 // Since returns the update that brings a holder of have up to v.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,6 +21,15 @@ func (c clocks) majority() (int64, bool) {
 		return 0, false
 	}
 	return slices.Sorted(slices.Values(c.readings))[len(c.readings)-needed], true
+}
+
+// present returns the lowest time that a majority of all members are known not to have passed.
+func (c clocks) present() int64 {
+	needed := c.members/2 + 1
+	if len(c.readings) < needed {
+		return math.MaxInt64 / 2
+	}
+	return slices.Sorted(slices.Values(c.readings))[needed-1]
 }
 
 func (l *leader) memberClocks(view *cluster.View) clocks {

@@ -101,7 +101,7 @@ func (s *Service) publish(view *cluster.View) {
 	}
 }
 
-func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Update, error) {
+func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Confirmation, error) {
 	l, err := s.leading()
 	if err != nil {
 		return nil, err
@@ -110,5 +110,6 @@ func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Upda
 	if err != nil {
 		return nil, err
 	}
-	return m.(*machine).view.Load().Since(have), nil
+	view := m.(*machine).view.Load()
+	return &cluster.Confirmation{Update: view.Since(have), Present: l.memberClocks(view).present()}, nil
 }

@@ -48,6 +48,7 @@ type Agent struct {
 
 	leaders leaders
 	fresh   rounds
+	present atomic.Int64 // from the last round
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.

@@ -63,13 +63,16 @@ func (r *rounds) run(call func() error) {
 // Fresh returns a view that has all that control had committed when the call began.
 func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
 	err := a.fresh.join(a.Runtime, timeout, func() error {
-		u, err := callControl[*cluster.Update](a, rpc.KindFreshView, freshTimeout, a.View().Position())
+		confirmed, err := callControl[cluster.Confirmation](a, rpc.KindFreshView, freshTimeout, a.View().Position())
 		if err != nil {
 			return err
 		}
-		return a.Adopt(u)
+		a.present.Store(confirmed.Present)
+		return a.Adopt(confirmed.Update)
 	})
-	return a.View(), err
+	view := *a.View()
+	view.Present = a.present.Load()
+	return &view, err
 }
 
 // Covering returns a view whose timeline names every partition that holds an acknowledged point of sel. For
