@@ -78,6 +78,27 @@ func TestExtentIsOneThatEveryGroupCanServe(t *testing.T) {
 	}
 }
 
+func TestBucketWhoseSidesAreInDifferentTiersIsOneRow(t *testing.T) {
+	var points []querytest.Point
+	for i := range int64(10) {
+		points = append(points, querytest.Point{Meter: "a", Time: begin + (100+i)*second, Values: querytest.Values(float64(i), 0, 0)})
+	}
+	want := aggregateOf(points, true, func(int64) (int64, int64) { return begin + 100*second, begin + 110*second })
+	for _, cold := range []timeline.GroupID{1, 2} {
+		cluster, reader := moved(t, points)
+		cluster.BeforePage = func(group timeline.GroupID, tiers *querytest.Tiers) error {
+			if group == cold {
+				tiers.ColdBelow = end
+			}
+			return nil
+		}
+		rows, _ := whole(t)(reader.Readings(t.Context(), everything))
+		sameRows(t, "readings", rows, want)
+		rows, _ = whole(t)(reader.Latest(t.Context(), everything))
+		sameRows(t, "latest", rows, want)
+	}
+}
+
 func TestExtremeRanges(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 5*bucket})

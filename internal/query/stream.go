@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/rpc"
@@ -82,7 +83,7 @@ func (s *stream) nextRows() (*Rows, error) {
 	}
 	a, rows := s.answer, &s.decoded
 	rest, err := a.codec.decodeRows(rows, s.page.body, len(a.Fields))
-	if err != nil || !rows.Raw() && !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
+	if err != nil || !slices.IsSorted(rows.Times) || !rows.Raw() && !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
 		return nil, errMalformed
 	}
 	s.page.body = rest
