@@ -40,7 +40,8 @@ func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
 }
 
 // notText matches the ids that a spreadsheet could take for a formula, a number, a date or a truth value.
-var notText = regexp.MustCompile(`^(?i:[^\pL]|(true|false)\s*$|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[ ./-]*\d[\d ,./-]*$)`)
+var notText = regexp.MustCompile(`^(?i:[^\pL]|(true|false)\s*$|` +
+	`(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[ ./-]*\d[\d ,./-]*$)`)
 
 func doubleQuotes(text []byte) []byte { return bytes.ReplaceAll(text, []byte(`"`), []byte(`""`)) }
 

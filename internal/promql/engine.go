@@ -67,7 +67,7 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(*prom.Result)
 		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
 		lookback: max(lookback, e.reader.View().Settings.ColdBucket),
 	}
-	q, err := e.prepare(ctx, r, source)
+	q, err := e.prepare(ctx, r, source, source.lookback)
 	if err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
@@ -92,9 +92,9 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(*prom.Result)
 	return ExecutionError{result.Err}
 }
 
-func (e *Engine) prepare(ctx context.Context, r Request, source *querier) (prom.Query, error) {
+func (e *Engine) prepare(ctx context.Context, r Request, source storage.Querier, lookback time.Duration) (prom.Query, error) {
 	queryable := storage.QueryableFunc(func(_, _ int64) (storage.Querier, error) { return source, nil })
-	options := prom.NewPrometheusQueryOpts(false, source.lookback, nil)
+	options := prom.NewPrometheusQueryOpts(false, lookback, nil)
 	if r.Step == 0 {
 		return e.engine.NewInstantQuery(ctx, queryable, options, r.Expr, r.End)
 	}

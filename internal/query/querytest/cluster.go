@@ -56,7 +56,7 @@ func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cl
 	}
 	for _, p := range line.Partitions() {
 		if c.groups[p.Group] == nil {
-			c.groups[p.Group] = &group{settings: &c.Current.Settings, points: blockOf(owned[p.Group], len(settings.Fields))}
+			c.groups[p.Group] = &group{settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
 		}
 	}
 	return c
@@ -67,7 +67,8 @@ func Sort(points []Point) {
 	slices.SortFunc(points, func(a, b Point) int { return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Time, b.Time)) })
 }
 
-func blockOf(points []Point, fields int) *block.Reader[point.Series] {
+// Block sorts the points and returns a block that holds them.
+func Block(points []Point, fields int) *block.Reader[point.Series] {
 	Sort(points)
 	var file bytes.Buffer
 	writer := block.NewWriter[point.Series](&file, fields)
