@@ -12,44 +12,45 @@ const (
 	fanOut = 8 // keys in a node, which fill a cache line
 )
 
-// index finds which of a list of ranges holds an id. Each level compares a few bytes of the id as one
+// index finds the value for the range that holds an id. Each level compares a few bytes of the id as one
 // integer, with no branch on the outcome. Starts that agree in those bytes are told apart by a deeper level,
 // so a long shared prefix is read once and not at every comparison.
-type index struct {
-	entries []entry // in order of key, from 0
-	// tree is a B-tree over the entries' keys, root first. Node n of a tier holds the lowest key of each of
-	// the fanOut nodes from n*fanOut on in the next tier. Spare places hold a key above all others.
+//
+// A request usually finds the index gone from the processor's cache, so it is kept small.
+type index[T any] struct {
+	// tree is a B-tree of keys, root first. Node n of a tier holds the lowest key of each of the fanOut nodes
+	// from n*fanOut on in the next tier. The first key is 0, and spare places hold one above all others.
 	tree [][][fanOut]uint64
-}
-
-type entry struct {
-	key    uint64
-	last   int    // the last range whose start has this key or a lower one
-	deeper *index // if the starts with this key go on
+	// For each key of the last tier: the value of the last range whose start has that key or a lower one, and
+	// the next level if the starts with that key go on.
+	values []T
+	deeper []*index[T]
 }
 
 // newIndex returns the index of the ranges with the given starts, which rise from the empty string.
-func newIndex(starts []string) *index { return newLevel(starts, 0, 0) }
+func newIndex[T any](starts []string, values []T) *index[T] {
+	return newLevel(starts, values, values[0], 0)
+}
 
-// newLevel indexes starts, which are those of the ranges from first on and share their first depth bytes.
-func newLevel(starts []string, first, depth int) *index {
-	x := &index{entries: []entry{{last: first - 1}}}
+// newLevel indexes starts that share their first depth bytes. An id that sorts before them all gets below.
+func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] {
+	x, keys := &index[T]{values: []T{below}, deeper: []*index[T]{nil}}, []uint64{0}
 	for from, to := 0, 0; from < len(starts); from = to {
 		key := levelKey([]byte(starts[from][depth:]))
 		for to < len(starts) && levelKey([]byte(starts[to][depth:])) == key {
 			to++
 		}
-		e := entry{key: key, last: first + to - 1}
+		var deeper *index[T]
 		if len(starts[from]) > depth+stride {
-			e.deeper = newLevel(starts[from:to], first+from, depth+stride)
+			deeper = newLevel(starts[from:to], values[from:to], x.values[len(x.values)-1], depth+stride)
 		}
-		x.entries = append(x.entries, e)
+		keys, x.values, x.deeper = append(keys, key), append(x.values, values[to-1]), append(x.deeper, deeper)
 	}
-	for span := 1; span < len(x.entries); span *= fanOut {
-		tier := make([][fanOut]uint64, (len(x.entries)-1)/(span*fanOut)+1)
+	for span := 1; span < len(keys); span *= fanOut {
+		tier := make([][fanOut]uint64, (len(keys)-1)/(span*fanOut)+1)
 		for i := range len(tier) * fanOut {
-			if tier[i/fanOut][i%fanOut] = math.MaxUint64; i*span < len(x.entries) {
-				tier[i/fanOut][i%fanOut] = x.entries[i*span].key
+			if tier[i/fanOut][i%fanOut] = math.MaxUint64; i*span < len(keys) {
+				tier[i/fanOut][i%fanOut] = keys[i*span]
 			}
 		}
 		x.tree = slices.Insert(x.tree, 0, tier)
@@ -70,21 +71,21 @@ func levelKey(id []byte) uint64 {
 	return key
 }
 
-// find returns the number of the range that holds id.
-func (x *index) find(id []byte) int {
+// find returns the value of the range that holds id.
+func (x *index[T]) find(id []byte) T {
 	for {
 		key, at := levelKey(id), uint64(0)
+		var node *[fanOut]uint64
 		for _, tier := range x.tree {
-			node := &tier[at]
+			node = &tier[at]
 			higher := countHigher(countHigher(countHigher(countHigher(0, node[1], key), node[2], key), node[3], key), node[4], key)
 			higher += countHigher(countHigher(countHigher(0, node[5], key), node[6], key), node[7], key)
 			at = at*fanOut + fanOut - 1 - higher
 		}
-		e := &x.entries[at]
-		if e.key != key || e.deeper == nil {
-			return e.last
+		if node[at%fanOut] != key || x.deeper[at] == nil {
+			return x.values[at]
 		}
-		x, id = e.deeper, id[stride:]
+		x, id = x.deeper[at], id[stride:]
 	}
 }
 

@@ -12,6 +12,14 @@ func search(starts []string, id []byte) int {
 	return sort.Search(len(starts), func(i int) bool { return starts[i] > string(id) }) - 1
 }
 
+func numbered(starts []string) *index[int] {
+	numbers := make([]int, len(starts))
+	for i := range numbers {
+		numbers[i] = i
+	}
+	return newIndex(starts, numbers)
+}
+
 func TestIndexAgreesWithPlainSearch(t *testing.T) {
 	for seed := range uint64(200) {
 		rng, ids := rand.New(rand.NewPCG(seed, 0)), []string{""}
@@ -24,7 +32,7 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 			ids = append(ids, id)
 		}
 		starts := slices.Compact(slices.Sorted(slices.Values(ids[:1+rng.IntN(300)])))
-		x := newIndex(starts)
+		x := numbered(starts)
 		for _, id := range ids {
 			if got, want := x.find([]byte(id)), search(starts, []byte(id)); got != want {
 				t.Fatalf("seed %d: %q is in range %d, not %d", seed, id, want, got)
@@ -44,7 +52,7 @@ func BenchmarkFind(b *testing.B) {
 			ids[i], starts[1+i%(len(starts)-1)] = []byte(draw()), draw()
 		}
 		slices.Sort(starts)
-		x := newIndex(starts)
+		x := numbered(starts)
 		b.Run(name+"/index", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				x.find(ids[i&(len(ids)-1)])

@@ -11,10 +11,19 @@ import (
 // layout is what the router derives from one timeline. It never changes.
 type layout struct {
 	timeline *timeline.Timeline
-	index    *index   // over the starts of the current partitions
-	groups   []*group // by id; a group passes from one layout to the next
-	serving  []*group // those that have a current partition
+	index    *index[target] // of the current partitions
+	groups   []*group       // by id; a group passes from one layout to the next
+	serving  []*group       // those that have a current partition
 }
+
+// A target is as much of a partition as nearly every point needs.
+type target struct {
+	from      int64
+	partition timeline.PartitionID
+	group     timeline.GroupID
+}
+
+func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group} }
 
 // current returns the newest view and its layout.
 func (r *Router) current() (*cluster.View, *layout) {
@@ -38,24 +47,19 @@ func (r *Router) newLayout(line *timeline.Timeline, groups []*group) *layout {
 		}
 	}
 	l := &layout{timeline: line, groups: groups}
-	starts, seen := make([]string, len(line.Current())), make([]bool, len(groups))
-	for i, p := range line.Current() {
-		starts[i] = p.Keys.Start
+	var starts []string
+	var targets []target
+	seen := make([]bool, len(groups))
+	for _, p := range line.Current() {
+		starts, targets = append(starts, p.Keys.Start), append(targets, targetOf(p))
 		if !seen[p.Group] {
 			seen[p.Group], l.serving = true, append(l.serving, groups[p.Group])
 		}
 	}
-	l.index = newIndex(starts)
-	return l
-}
-
-// place is Timeline.Place, with a faster search.
-func (l *layout) place(meter []byte, time int64) *timeline.Partition {
-	p := l.timeline.Current()[l.index.find(meter)]
-	if time < p.From {
-		return l.timeline.Rewind(p, meter, time)
+	if len(starts) > 0 {
+		l.index = newIndex(starts, targets)
 	}
-	return p
+	return l
 }
 
 // congested reports whether every group is behind, so that no request could be served promptly.

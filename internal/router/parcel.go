@@ -58,19 +58,19 @@ type chain struct {
 	newest      int64 // the highest timestamp in it
 }
 
-func (s *sorter) add(p *timeline.Partition, line uint32, meter []byte, time int64, values []point.Value) {
-	if int(p.Group) >= len(s.chains) {
-		s.chains = append(s.chains, make([]chain, int(p.Group)+1-len(s.chains))...)
+func (s *sorter) add(to target, line uint32, meter []byte, time int64, values []point.Value) {
+	if int(to.group) >= len(s.chains) {
+		s.chains = append(s.chains, make([]chain, int(to.group)+1-len(s.chains))...)
 	}
-	c := &s.chains[p.Group]
+	c := &s.chains[to.group]
 	if c.first == nil {
 		first := parcels.Get().(*parcel)
-		*c, s.used = chain{first, first, math.MinInt64}, append(s.used, p.Group)
+		*c, s.used = chain{first, first, math.MinInt64}, append(s.used, to.group)
 	} else if len(c.last.points.Bytes()) >= parcelLimit {
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}
-	c.last.points.Add(uint32(p.ID), meter, time, values)
+	c.last.points.Add(uint32(to.partition), meter, time, values)
 	c.last.lines = append(c.last.lines, line)
 	c.newest = max(c.newest, time)
 }

@@ -88,8 +88,14 @@ func (r *Router) Start(body []byte, unit time.Duration) *Request {
 func (p *pass) route(line uint32, meter []byte, time int64, values []point.Value) {
 	if time < p.oldest {
 		p.request.refuseTime(point.TooOld, line, time, p.view)
-	} else if partition := p.layout.place(meter, time); time < p.view.Sure(partition) && time <= p.newest {
-		p.sorter.add(partition, line, meter, time, values)
+		return
+	}
+	to, schemes := p.layout.index.find(meter), p.view.Timeline
+	if time < to.from {
+		to = targetOf(schemes.Rewind(schemes.Partition(to.partition), meter, time))
+	}
+	if (time < p.view.Horizon() || time < p.view.Sure(schemes.Partition(to.partition))) && time <= p.newest {
+		p.sorter.add(to, line, meter, time, values)
 	} else {
 		p.request.unsure.add(line, meter, time, values)
 	}
