@@ -141,13 +141,28 @@ func randomLine(rng *rand.Rand) string {
 	return line
 }
 
+// lookalike returns a line of the same shape with other digits, or now and then one that only nearly has it.
+func lookalike(rng *rand.Rand, line string) string {
+	text := []byte(line)
+	for i, c := range text {
+		if isDigit(c) && rng.IntN(3) == 0 {
+			text[i] = "000123456789"[rng.IntN(12)]
+		} else if rng.IntN(400) == 0 {
+			text[i] = c ^ 1<<rng.IntN(8)
+		}
+	}
+	return string(text)
+}
+
 func TestAgreesWithTheLibrary(t *testing.T) {
 	const bodies, linesEach = 2000, 50
 	rng, valid := rand.New(rand.NewPCG(1, 2)), 0
 	for range bodies {
 		lines := make([]string, linesEach)
 		for i := range lines {
-			lines[i] = randomLine(rng)
+			if lines[i] = randomLine(rng); i > 0 && rng.IntN(2) == 0 {
+				lines[i] = lookalike(rng, lines[rng.IntN(i)])
+			}
 		}
 		valid += compare(t, strings.Join(lines, "\n"))
 	}
@@ -159,7 +174,8 @@ func TestAgreesWithTheLibrary(t *testing.T) {
 func FuzzParser(f *testing.F) {
 	rng := rand.New(rand.NewPCG(3, 4))
 	for range 20 {
-		f.Add(randomLine(rng) + "\n" + randomLine(rng))
+		line := randomLine(rng)
+		f.Add(line + "\n" + lookalike(rng, line))
 	}
 	f.Fuzz(func(t *testing.T, body string) { compare(t, body[:min(len(body), MaxLineLen)]) })
 }
@@ -168,6 +184,7 @@ func BenchmarkParse(b *testing.B) {
 	const lines = 20000
 	for _, shape := range []struct{ name, format string }{
 		{"plain", "reading,meter=north/f12/m%05d voltage=%.1f,load=%.3f,temperature=%.1f %d\n"},
+		{"trimmed", "reading,meter=north/f12/m%05d voltage=%.4g,load=%.3g,temperature=%.3g %d\n"},
 		{"tagged", "reading,feeder=f%[1]d,host=collector-7,meter=m%05[1]d,phase=b load=%.3[3]f,temperature=%.1[4]f,voltage=%.1[2]f %[5]d\n"},
 		{"floats", "reading,meter=north/f12/m%05d voltage=%v,load=%v,temperature=%v %d\n"},
 	} {

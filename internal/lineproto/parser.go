@@ -17,9 +17,11 @@ import (
 const MaxLineLen = 64 << 10
 
 // padding is how far past a line's newline the parser may read, so that it can load whole words.
-const padding = 32
+const padding = len(tail{})
 
 const byteOrderMark = "\ufeff"
+
+var noValues = [point.MaxFields]point.Value(slices.Repeat([]point.Value{point.Missing}, point.MaxFields))
 
 // Parser reads the lines of one body after another. It remembers how the last line was spelled, since the
 // next is nearly always spelled alike. The zero Parser is ready for Reset.
@@ -40,9 +42,10 @@ type Parser struct {
 	unit     int64
 	maxCount int64 // the largest timestamp that fits in nanoseconds
 
-	head  literal                // the last line up to its meter id
-	keys  []literal              // each field's name with its equals sign
-	order [point.MaxFields]uint8 // which field the last line had at each position
+	head   literal                // the last line up to its meter id
+	keys   []literal              // each field's name with its equals sign
+	order  [point.MaxFields]uint8 // which field the last line had at each position
+	shapes [1 << shapeBits]*shape
 
 	values    [point.MaxFields]point.Value
 	padded    []byte // a copy of a line that has no padding after it in the body
@@ -59,6 +62,7 @@ func (p *Parser) Reset(body []byte, unit time.Duration, meterTag string, fields 
 	}
 	p.meterTag, p.fields, p.Values = meterTag, fields, p.values[:len(fields)]
 	p.head, p.keys, p.order = literal{}, make([]literal, len(fields)), [point.MaxFields]uint8{}
+	clear(p.shapes[:])
 	for i, name := range fields {
 		p.keys[i].set([]byte(name + "="))
 	}
@@ -88,19 +92,45 @@ func (p *Parser) Next() bool {
 			p.padded = append(append(append(p.padded[:0], line[:end]...), '\n'), make([]byte, padding)...)
 			line = p.padded
 		}
-		p.Fault = p.parse(line, start)
+		p.Fault = p.parse(line, start, end)
 		return true
 	}
 	return false
 }
 
 // parse reads the line at s[i:]. Here and below, the line ends at a newline that is followed by padding.
-func (p *Parser) parse(s []byte, i int) Fault {
+func (p *Parser) parse(s []byte, i, end int) Fault {
 	i, fault := p.parseSeries(s, i)
 	if fault != 0 {
 		return fault
 	}
-	if i, fault = p.parseFields(s, skipSpaces(s, i)); fault != 0 {
+	if i = skipSpaces(s, i); end-i >= maxTail {
+		return p.parseTail(s, i)
+	}
+	t := (*tail)(s[i:])
+	known := &p.shapes[t.slot(end-i)]
+	if *known != nil && (*known).matches(t) {
+		p.values = noValues
+		if count, ok := (*known).read(t, &p.values); ok && count <= uint64(p.maxCount) {
+			p.Time = int64(count) * p.unit
+			return 0
+		}
+		return p.parseTail(s, i)
+	}
+	if fault = p.parseTail(s, i); fault == 0 {
+		if *known == nil {
+			*known = new(shape)
+		}
+		(*known).learn(s[i:end+1], p.order[:])
+	}
+	return fault
+}
+
+// parseTail reads the fields and the timestamp, whatever their shape.
+func (p *Parser) parseTail(s []byte, i int) Fault {
+	p.values = noValues
+	i, fault := p.parseFields(s, i)
+	if fault != 0 {
 		return fault
 	}
 	return p.parseTime(s, skipSpaces(s, i))

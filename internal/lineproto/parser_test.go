@@ -2,7 +2,10 @@ package lineproto
 
 import (
 	"math"
+	"math/big"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -88,5 +91,21 @@ func TestResetForgetsTheLastMeterTag(t *testing.T) {
 	p.Reset([]byte(line), 1, "my id", []string{"load"})
 	if !p.Next() || p.Fault != 0 || string(p.Meter) != "b" || len(p.Values) != 1 {
 		t.Errorf("got fault %q, meter %q, values %x", p.Fault, p.Meter, p.Values)
+	}
+}
+
+func TestLongDecimalsRoundAsStrconvDoes(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 8))
+	for range 300_000 {
+		// Odd numbers above 2^53, and their halves and quarters, lie midway between two floats or just beside that.
+		digits := strconv.FormatUint(rng.Uint64N(1e19)>>rng.IntN(64), 10)
+		dot := rng.IntN(len(digits) + 1)
+		midway := new(big.Rat).SetFrac64(1<<53+rng.Int64N(1<<53)|1, 1<<rng.IntN(4)).FloatString(3)
+		for _, text := range []string{digits[:dot] + "." + digits[dot:], midway, midway[:len(midway)-1] + "1"} {
+			want, _ := strconv.ParseFloat(text, 64)
+			if got, ok := plainDecimal([]byte(text)); !ok && len(text) <= safeDigits+1 || ok && got != want {
+				t.Fatalf("%s: got %v, want %v", text, got, want)
+			}
+		}
 	}
 }
