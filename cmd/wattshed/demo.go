@@ -128,21 +128,30 @@ func narrateSchemes(ctx context.Context, out io.Writer, api *client.Client) {
 		history, _ := api.Schemes(ctx, time.Time{}, time.Time{})
 		for _, s := range history.Schemes {
 			if s.Version > told {
+				partitions, _ := api.Partitions(ctx, time.Time{}, time.Time{})
 				fmt.Fprintf(out, "%5.0f s  scheme %d %s, from %.0f s on: %s\n", time.Since(began).Seconds(),
-					s.Version, schemeEffect(s), s.Effective.Sub(began).Seconds(), s.Reason)
+					s.Version, schemeEffect(s, partitions), s.Effective.Sub(began).Seconds(), s.Reason)
 				told = s.Version
 			}
 		}
 	}
 }
 
-func schemeEffect(s client.Scheme) string {
-	switch ends, begins := english.Plural(len(s.Ends), "partition", ""), len(s.Begins); {
-	case begins > len(s.Ends):
-		return fmt.Sprintf("splits %s into %d", ends, begins)
-	case begins < len(s.Ends):
-		return fmt.Sprintf("merges %s into %d", ends, begins)
-	default:
-		return "moves " + ends
+// schemeEffect says what a scheme does to the partitions, and how many ranges it hands to other stores.
+func schemeEffect(s client.Scheme, partitions []client.Partition) string {
+	moved := 0
+	for _, after := range partitions {
+		if slices.Contains(s.Begins, after.ID) && slices.ContainsFunc(partitions, func(before client.Partition) bool {
+			return before.Holds(after.Start, after.From.Add(-1)) && !slices.Equal(before.Replicas, after.Replicas)
+		}) {
+			moved++
+		}
 	}
+	verb := "splits"
+	if len(s.Begins) < len(s.Ends) {
+		verb = "merges"
+	} else if len(s.Begins) == len(s.Ends) {
+		verb = "redraws"
+	}
+	return fmt.Sprintf("%s %s into %d and moves %d", verb, english.Plural(len(s.Ends), "partition", ""), len(s.Begins), moved)
 }

@@ -1,0 +1,87 @@
+// Command peers gives the same points to Wattshed and to other time-series
+// stores, one after another, and compares what each costs and reads back.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/bench/testbed"
+)
+
+// setup is what every trial shares.
+type setup struct {
+	fleet       fleet.Config
+	binary      string
+	cpuList     string
+	cpus        []int
+	dir         string
+	connections int
+}
+
+var systems = map[string]func() system{
+	"wattshed":         func() system { return new(wattshed) },
+	"clickhouse":       func() system { return new(clickHouse) },
+	"victoria-metrics": func() system { return new(victoriaMetrics) },
+	"influxdb":         func() system { return new(influxDB) },
+}
+
+func main() {
+	s := setup{fleet: fleet.Defaults()}
+	// Not every peer drops a repeated batch, so none is sent.
+	s.fleet.ReplayShare = 0
+	flag.IntVar(&s.fleet.Meters, "meters", 1_000_000, "size of the fleet")
+	flag.DurationVar(&s.fleet.Duration, "duration", 10*time.Minute, "span of the readings")
+	flag.DurationVar(&s.fleet.MaxDelay, "max-delay", 3*time.Minute, "how late a late point may be")
+	flag.BoolVar(&s.fleet.Scattered, "scattered", true, "use ids that say nothing about a meter's region")
+	flag.StringVar(&s.binary, "wattshed", "./wattshed", "the program to measure")
+	flag.StringVar(&s.cpuList, "server-cpus", "0-3", "the CPUs of all the server processes")
+	flag.StringVar(&s.dir, "dir", "", "folder under which the servers keep their data (default the temporary folder)")
+	flag.IntVar(&s.connections, "connections", 16, "batches in flight")
+	names := flag.String("systems", "wattshed,clickhouse,victoria-metrics,influxdb", "the systems to run, in order")
+	rounds := flag.Int("rounds", 1, "how often to run each")
+	flag.Parse()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := compare(ctx, s, strings.Split(*names, ","), *rounds)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// compare prints a Markdown table, a row as each trial ends.
+func compare(ctx context.Context, s setup, names []string, rounds int) (err error) {
+	if s.cpus, err = testbed.ParseCPUs(s.cpuList); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if systems[name] == nil {
+			return fmt.Errorf("there is no system %q", name)
+		}
+	}
+	fmt.Println(tableHead)
+	var failures []error
+	for range rounds {
+		for _, name := range names {
+			result, err := runTrial(ctx, s, systems[name]())
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err != nil {
+				failures = append(failures, fmt.Errorf("%s: %w", name, err))
+				continue
+			}
+			fmt.Println(result.row(name))
+		}
+	}
+	return errors.Join(failures...)
+}
