@@ -31,7 +31,7 @@ type Parser struct {
 	// Fault is why the line is invalid, or 0. Culprit is then the text at fault, if there is any.
 	Fault   Fault
 	Culprit []byte
-	// The line's point, if it has no Fault. The slices are valid until the next call of Next.
+	// The line's point, if it has no Fault. Values is valid until the next call of Next, and Meter until Reset.
 	Meter  []byte
 	Time   int64
 	Values []point.Value
@@ -47,15 +47,15 @@ type Parser struct {
 	order  [point.MaxFields]uint8 // which field the last line had at each position
 	shapes [1 << shapeBits]*shape
 
-	values    [point.MaxFields]point.Value
-	padded    []byte // a copy of a line that has no padding after it in the body
-	unescaped []byte
+	values [point.MaxFields]point.Value
+	copies []byte // of the lines that have no padding after them in the body, and of ids without their escapes
 }
 
 // Reset starts on a new body, whose timestamps count the given unit. The meter id is the value of meterTag,
 // and Values follow the order of fields.
 func (p *Parser) Reset(body []byte, unit time.Duration, meterTag string, fields []string) {
 	p.rest, p.Line, p.Meter, p.Culprit = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil
+	p.copies = p.copies[:0]
 	p.unit, p.maxCount = int64(unit), math.MaxInt64/int64(unit)
 	if meterTag == p.meterTag && slices.Equal(fields, p.fields) {
 		return
@@ -89,8 +89,7 @@ func (p *Parser) Next() bool {
 			p.Fault, p.Culprit = LongLine, nil
 			return true
 		case len(p.rest) < padding:
-			p.padded = append(append(append(p.padded[:0], line[:end]...), '\n'), make([]byte, padding)...)
-			line = p.padded
+			line = append(append(p.room(end+1+padding), line[:end]...), '\n')[:end+1+padding]
 		}
 		p.Fault = p.parse(line, start, end)
 		return true
@@ -134,6 +133,16 @@ func (p *Parser) parseTail(s []byte, i int) Fault {
 		return fault
 	}
 	return p.parseTime(s, skipSpaces(s, i))
+}
+
+// room returns an empty slice with space for n bytes, which stay untouched until Reset.
+func (p *Parser) room(n int) []byte {
+	if cap(p.copies)-len(p.copies) < n {
+		p.copies = make([]byte, 0, max(n, 16<<10))
+	}
+	start := len(p.copies)
+	p.copies = p.copies[:start+n]
+	return p.copies[start : start : start+n]
 }
 
 func (p *Parser) blame(fault Fault, culprit []byte) Fault {

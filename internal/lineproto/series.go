@@ -137,11 +137,11 @@ func (p *Parser) unescape(name []byte) []byte {
 	if bytes.IndexByte(name, '\\') < 0 {
 		return name
 	}
-	p.unescaped = p.unescaped[:0]
+	plain := p.room(len(name))
 	for i, c := range name {
 		if !isEscape(name, i) {
-			p.unescaped = append(p.unescaped, c)
+			plain = append(plain, c)
 		}
 	}
-	return p.unescaped
+	return plain
 }

@@ -4,17 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/batch"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/lineproto"
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/sched"
-	"github.com/veltra-grid/wattshed/internal/timeline"
 )
-
-// backfillAge is how far behind cluster time all of a request's points for a group must be to count as
-// backfill, which yields to live writes.
-const backfillAge = time.Minute
 
 // Request is a write whose points are on their way.
 type Request struct {
@@ -34,38 +26,6 @@ type Request struct {
 	concluded bool // the Result is made, and answers come too late
 }
 
-// heldPoints is points with their line numbers.
-type heldPoints struct {
-	batch.Points
-	lines []uint32
-}
-
-func (h *heldPoints) add(line uint32, meter []byte, time int64, values []point.Value) {
-	h.Fields, h.lines = len(values), append(h.lines, line)
-	h.Add(0, meter, time, values)
-}
-
-// A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
-type pass struct {
-	request *Request
-	view    *cluster.View
-	layout  *layout
-	oldest  int64 // a point below it is too old
-	newest  int64 // a point above it may be from the future, and is held
-	parser  lineproto.Parser
-	sorter  sorter
-}
-
-var passes = sync.Pool{New: func() any { return new(pass) }}
-
-func (q *Request) newPass() *pass {
-	p := passes.Get().(*pass)
-	p.request = q
-	p.view, p.layout = q.router.current()
-	p.oldest, p.newest = max(p.view.Oldest(), 0), p.view.Newest()
-	return p
-}
-
 // Start parses a body that Admit has let in, and sends the points that it can place. It does not block, and
 // keeps no reference to body. The caller must then call Wait.
 func (r *Router) Start(body []byte, unit time.Duration) *Request {
@@ -76,45 +36,11 @@ func (r *Router) Start(body []byte, unit time.Duration) *Request {
 		if lines.Fault != 0 {
 			q.refuseInvalid(lines, settings)
 		} else {
-			p.route(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
+			p.add(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
 		}
 	}
-	lines.Reset(nil, unit, settings.MeterTag, settings.Fields)
 	p.finish()
 	return q
-}
-
-// route puts a point in a parcel, holds it for a newer view, or refuses it.
-func (p *pass) route(line uint32, meter []byte, time int64, values []point.Value) {
-	if time < p.oldest {
-		p.request.refuseTime(point.TooOld, line, time, p.view)
-		return
-	}
-	to, schemes := p.layout.index.find(meter), p.view.Timeline
-	if time < to.from {
-		to = targetOf(schemes.Rewind(schemes.Partition(to.partition), meter, time))
-	}
-	if (time < p.view.Horizon() || time < p.view.Sure(schemes.Partition(to.partition))) && time <= p.newest {
-		p.sorter.add(to, line, meter, time, values)
-	} else {
-		p.request.unsure.add(line, meter, time, values)
-	}
-}
-
-// finish sends the pass's parcels.
-func (p *pass) finish() {
-	q := p.request
-	now := q.router.rt.Elapsed()
-	p.sorter.drain(func(id timeline.GroupID, c chain) {
-		group := p.layout.groups[id]
-		if c.newest < p.view.Clock.Time-int64(backfillAge) {
-			q.send(&group.backfill, c.first, now)
-		} else {
-			q.send(&group.live, c.first, now)
-		}
-	})
-	p.request, p.view, p.layout = nil, nil, nil
-	passes.Put(p)
 }
 
 func (q *Request) send(l *lane, first *parcel, now time.Duration) {

@@ -47,6 +47,8 @@ type Router struct {
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
 
+	silentAt atomic.Int64 // the cluster time at which control last failed to confirm a view
+
 	parcelBytes, unsureBytes atomic.Int64
 	accepted, shed, calls    atomic.Int64
 	refused                  [point.Outcomes]atomic.Int64

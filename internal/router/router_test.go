@@ -251,3 +251,32 @@ func TestADeadGroupHoldsUpNoOther(t *testing.T) {
 		r.expect(r.lines(3, "amx", 0), "3", time.Millisecond)
 	})
 }
+
+func TestPledgesKeepWritesPromptWhileControlIsDown(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.cluster.CutOff, r.cluster.ControlDown = true, true
+		r.Sleep(time.Minute)
+		r.cluster.Pledge(1, 3)
+		r.expect(r.lines(2, "ax", 0), "2", 0)
+		r.expect(r.lines(3, "amx", 0), "2 scheme_unsure[2]", freshPatience)
+		r.expect(r.lines(3, "amx", 0), "2 scheme_unsure[2]", silentPatience)
+	})
+}
+
+func TestAShortFutureLimitHoldsBelowTheHorizon(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.cluster.Settings().MaxFuture = time.Second
+		r.cluster.Pulse()
+		r.expect(r.lines(1, "a", -time.Second)+r.lines(1, "a", -3*time.Second), "1 future[2]", time.Millisecond)
+	})
+}
+
+func TestEscapedIDsSurviveUntilTheyAreSent(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		var body string
+		for i := range 3000 {
+			body += line(fmt.Sprintf(`a\ %d`, i), r.Now(), i)
+		}
+		r.expect(body, "3000", 0)
+	})
+}

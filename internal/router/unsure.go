@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/batch"
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/point"
 )
@@ -12,6 +13,9 @@ import (
 const (
 	// storeAllowance is the part of a request's time that is kept for the groups, however long it waits for a view.
 	storeAllowance = time.Second
+	// A request waits freshPatience for control. Once one has waited in vain the others wait only silentPatience,
+	// until cluster time moves again.
+	freshPatience, silentPatience = time.Second, 10 * time.Millisecond
 	// maxUnsureBytes bounds the points that all requests together hold for a newer view. It has room for what
 	// piles up during a long pause, and is apart from maxParcelBytes so that fast clocks cannot crowd out other meters.
 	maxUnsureBytes = 128 << 20
@@ -21,6 +25,17 @@ var (
 	unsureView = &failure{point.SchemeUnsure, "this router is not yet sure of the scheme at that timestamp"}
 	tooUnsure  = &failure{point.Overloaded, "this router holds as many points as it may while it waits to learn their scheme"}
 )
+
+// heldPoints is points with their line numbers.
+type heldPoints struct {
+	batch.Points
+	lines []uint32
+}
+
+func (h *heldPoints) add(line uint32, meter []byte, time int64, values []point.Value) {
+	h.Fields, h.lines = len(values), append(h.lines, line)
+	h.Add(0, meter, time, values)
+}
 
 // resolveUnsure sends or refuses the points that Start could not place. It waits for newer views while they
 // can be expected to cover one of the points in time.
@@ -56,12 +71,17 @@ func (q *Request) reach(view *cluster.View) int64 {
 // renewView asks control for its view if some held point is so far ahead that either this router's view is
 // stale or the point is from the future. It returns nil if there is no need, or no answer.
 func (q *Request) renewView() *cluster.View {
-	view := q.router.agent.View()
-	if latest := slices.Max(q.unsure.Times); latest <= view.Newest() && latest < q.reach(view) || q.viewTime() <= 0 {
+	r := q.router
+	view, patience := r.agent.View(), freshPatience
+	if latest := slices.Max(q.unsure.Times); latest <= view.Newest() && latest < q.reach(view) {
 		return nil
 	}
-	fresh, err := q.router.agent.Fresh(q.viewTime())
+	if r.silentAt.Load() == view.Clock.Time {
+		patience = silentPatience
+	}
+	fresh, err := r.agent.Fresh(min(patience, q.viewTime()))
 	if err != nil {
+		r.silentAt.Store(view.Clock.Time)
 		return nil
 	}
 	return fresh
@@ -72,12 +92,12 @@ func (q *Request) renewView() *cluster.View {
 func (q *Request) retry(fresh *cluster.View) *cluster.View {
 	held, p := q.unsure, q.newPass()
 	view := p.view
-	q.unsure, p.newest = heldPoints{}, math.MaxInt64
+	q.unsure, p.doubt = heldPoints{}, 0
 	for i, time := range held.Times {
 		if fresh != nil && time > fresh.Newest() {
 			q.refuseTime(point.Future, held.lines[i], time, fresh)
 		} else {
-			p.route(held.lines[i], held.Meter(i), time, held.Values[i*held.Fields:(i+1)*held.Fields])
+			p.add(held.lines[i], held.Meter(i), time, held.Values[i*held.Fields:(i+1)*held.Fields])
 		}
 	}
 	p.finish()

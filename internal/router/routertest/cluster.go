@@ -79,6 +79,21 @@ func (c *Cluster) Pulse() {
 	}
 }
 
+// Settings returns the settings, for the caller to change before the next Pulse.
+func (c *Cluster) Settings() *cluster.Settings { return &c.truth.Load().Settings }
+
+// Pledge extends the router's view by one lead from now, for the given groups alone.
+func (c *Cluster) Pledge(groups ...timeline.GroupID) {
+	view, pledges := *c.View(), map[string]cluster.Pledge{}
+	view.Groups = make([]cluster.Group, len(view.Timeline.Partitions())+1)
+	for _, id := range groups {
+		store := fmt.Sprint("s", id)
+		view.Groups[id] = cluster.Group{ID: id, Members: []cluster.Member{{Node: store}}}
+		pledges[store] = cluster.Pledge{Below: c.rt.Now() + int64(view.Settings.Lead)}
+	}
+	c.known.Store(view.WithPledges(pledges))
+}
+
 // View implements router.Agent.
 func (c *Cluster) View() *cluster.View { return c.known.Load() }
 

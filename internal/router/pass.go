@@ -1,0 +1,104 @@
+package router
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/lineproto"
+	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/timeline"
+)
+
+const (
+	// backfillAge is how far behind cluster time all of a request's points for a group must be to count as
+	// backfill, which yields to live writes.
+	backfillAge = time.Minute
+	// stageSize is how many points are looked up together, so that their cache misses overlap.
+	stageSize = 32
+)
+
+// A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
+type pass struct {
+	request *Request
+	view    *cluster.View
+	layout  *layout
+	// A point this close below the bound of certainty may be further ahead than the cluster allows, and is held
+	// for control to judge. It is 0 unless max-future is shorter than the lead.
+	doubt int64
+
+	parser lineproto.Parser
+	sorter sorter
+	staged int
+	stage  [stageSize]stagedPoint
+}
+
+type stagedPoint struct {
+	meter  []byte
+	time   int64
+	line   uint32
+	to     target
+	values [point.MaxFields]point.Value
+}
+
+var passes = sync.Pool{New: func() any { return new(pass) }}
+
+func (q *Request) newPass() *pass {
+	p := passes.Get().(*pass)
+	p.request = q
+	p.view, p.layout = q.router.current()
+	p.doubt = max(0, p.view.Clock.Horizon-p.view.Newest())
+	return p
+}
+
+// add takes a point, whose meter must not change before finish.
+func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) {
+	s := &p.stage[p.staged]
+	s.line, s.meter, s.time = line, meter, time
+	copy(s.values[:], values)
+	if p.staged++; p.staged == stageSize {
+		p.flush()
+	}
+}
+
+// flush puts each staged point in a parcel, holds it for a newer view, or refuses it.
+func (p *pass) flush() {
+	stage, view := p.stage[:p.staged], p.view
+	for i := range stage {
+		stage[i].to = p.layout.index.find(stage[i].meter)
+	}
+	oldest, horizon, fields := max(view.Oldest(), 0), view.Horizon()-p.doubt, len(view.Settings.Fields)
+	for i := range stage {
+		s := &stage[i]
+		if s.time < oldest {
+			p.request.refuseTime(point.TooOld, s.line, s.time, view)
+			continue
+		}
+		if s.time < s.to.from {
+			s.to = targetOf(view.Timeline.Rewind(view.Timeline.Partition(s.to.partition), s.meter, s.time))
+		}
+		if s.time < horizon || s.time < view.Sure(view.Timeline.Partition(s.to.partition))-p.doubt {
+			p.sorter.add(s.to, s.line, s.meter, s.time, s.values[:fields])
+		} else {
+			p.request.unsure.add(s.line, s.meter, s.time, s.values[:fields])
+		}
+	}
+	p.staged = 0
+}
+
+// finish sends the pass's parcels, and ends the pass.
+func (p *pass) finish() {
+	p.flush()
+	q := p.request
+	now := q.router.rt.Elapsed()
+	p.sorter.drain(func(id timeline.GroupID, c chain) {
+		group := p.layout.groups[id]
+		if c.newest < p.view.Clock.Time-int64(backfillAge) {
+			q.send(&group.backfill, c.first, now)
+		} else {
+			q.send(&group.live, c.first, now)
+		}
+	})
+	p.request, p.view, p.layout = nil, nil, nil
+	passes.Put(p)
+}
