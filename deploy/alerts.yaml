@@ -1,0 +1,68 @@
+# Prometheus alert rules for whatever endangers one of Wattshed's promises. docs/operating.md says
+# what to do about each.
+groups:
+  - name: wattshed
+    rules:
+      - alert: WattshedHorizonRunningOut
+        expr: wattshed_horizon_remaining_seconds < wattshed_lead_seconds / 4
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is about to refuse current points, or already does"
+      - alert: WattshedControlSilent
+        expr: wattshed_clock_ahead_seconds > 10
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} hears no cluster time, or its own clock is ahead"
+      - alert: WattshedGroupWithoutMajority
+        expr: max by (job) (wattshed_groups_without_majority) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Some partitions can be neither written nor read
+      - alert: WattshedReplicasMissing
+        expr: max by (job) (wattshed_groups_missing_replicas) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Some partitions have fewer copies than they should
+      - alert: WattshedPointsTooOld
+        expr: sum by (job) (increase(wattshed_points_refused_total{reason="too_old"}[5m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Points are being refused for good because of their age
+      - alert: WattshedWritesRefused
+        expr: sum by (job) (rate(wattshed_http_requests_total{route=~"POST (/api/v2)?/write", code="503"}[1m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Collectors keep being told to retry, and their points age meanwhile
+      - alert: WattshedDiskNearlyFull
+        expr: wattshed_disk_free_bytes / wattshed_disk_size_bytes < 0.1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has under a tenth of its disk left"
+      - alert: WattshedTieringBehind
+        expr: wattshed_tiering_lag_seconds > wattshed_hot_retention_seconds / 2 + 3 * wattshed_cold_bucket_seconds
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is not moving old data to the cold store"
+      - alert: WattshedProcessDown
+        expr: up{job="wattshed"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+      - alert: WattshedNodeNotReady
+        expr: wattshed_ready == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up"
+      - alert: WattshedCertificateExpiring
+        expr: wattshed_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"

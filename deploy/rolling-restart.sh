@@ -1,0 +1,30 @@
+#!/usr/bin/env bash
+# Restarts nodes one at a time, and goes on only while every other node is up and caught up.
+#
+#   rolling-restart.sh https://db1.example.net:8086 https://db2.example.net:8086 ...
+#
+# Each argument is a node's HTTP address. Its host must be reachable by ssh, with sudo for
+# systemctl. WATTSHED_TOKEN and WATTSHED_CA are as for the other commands, and PATIENCE is how many
+# seconds one node may take to come back.
+set -euo pipefail
+
+if [ $# -eq 0 ]; then
+  echo "usage: $0 NODE_URL..." >&2
+  exit 2
+fi
+patience=${PATIENCE:-600}
+
+for url in "$@"; do
+  host=${url#*://}
+  host=${host%:*}
+  wattshed status --url "$url" --wait "${patience}s" >/dev/null
+  echo "Restarting $url"
+  ssh "${host//[][]/}" sudo systemctl restart wattshed
+  # Control can lag a quick restart by a second, so the node itself must say that it is ready.
+  curl --silent --fail --output /dev/null ${WATTSHED_CA:+--cacert "$WATTSHED_CA"} \
+    --retry "$patience" --retry-max-time "$patience" --retry-delay 1 --retry-all-errors "$url/ready" || {
+    echo "$url is not ready after $patience s; no other node was restarted after it" >&2
+    exit 1
+  }
+done
+wattshed status --url "$1" --wait "${patience}s"

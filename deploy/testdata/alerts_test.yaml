@@ -1,0 +1,26 @@
+# For `promtool test rules`: a healthy cluster is quiet, and each fault raises its own alert.
+rule_files: [../alerts.yaml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: wattshed_lead_seconds, values: 4x80}
+      - {series: wattshed_hot_retention_seconds, values: 604800x80}
+      - {series: wattshed_cold_bucket_seconds, values: 300x80}
+      - {series: wattshed_disk_size_bytes, values: 1000x80}
+      - {series: wattshed_horizon_remaining_seconds, values: 3.5x39 0.5x40}
+      - {series: wattshed_clock_ahead_seconds, values: 0.5x39 30x40}
+      - {series: wattshed_groups_without_majority, values: 0x39 1x40}
+      # A restart takes a replica away for a minute or two, and that alone raises nothing.
+      - {series: wattshed_groups_missing_replicas, values: 0x36 2x2 2x40}
+      - {series: 'wattshed_points_refused_total{reason="too_old"}', values: 7x39 8+1x40}
+      - {series: 'wattshed_points_refused_total{reason="invalid"}', values: 0+5x80}
+      - {series: 'wattshed_http_requests_total{route="POST /write", code="503"}', values: 2x39 3+1x40}
+      - {series: wattshed_disk_free_bytes, values: 500x39 50x40}
+      - {series: wattshed_tiering_lag_seconds, values: 40000x39 400000x40}
+      - {series: 'up{job="wattshed"}', values: 1x39 0x40}
+      - {series: wattshed_ready, values: 1x39 0x40}
+      - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
+    promql_expr_test:
+      - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
+      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 11}]}

@@ -1,0 +1,78 @@
+package auth
+
+import (
+	"crypto/x509"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func issueAndLoad(t *testing.T, dir string, names ...string) *Credentials {
+	t.Helper()
+	hostDir, err := Issue(dir, names)
+	if err != nil {
+		t.Fatal(err)
+	}
+	credentials, err := Load(hostDir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return credentials
+}
+
+func TestHostsIssuedAtDifferentTimesTrustEachOther(t *testing.T) {
+	dir := t.TempDir()
+	first, later := issueAndLoad(t, dir, "db1.example", "192.0.2.1"), issueAndLoad(t, dir, "db2.example")
+	if _, err := later.certificate.Leaf.Verify(x509.VerifyOptions{Roots: first.authority, DNSName: "db2.example"}); err != nil {
+		t.Error(err)
+	}
+	if first.Covers("192.0.2.1") != nil || first.Covers("db2.example") == nil {
+		t.Error("a certificate must cover its host's names, and no others")
+	}
+	admin, err := ReadSecret(dir, AdminTokenFile)
+	if err != nil || first.builtIn[HashToken(admin)] != Admin || later.builtIn[HashToken(admin)] != Admin {
+		t.Errorf("both hosts must know the admin token (%v)", err)
+	}
+
+	if err := os.Remove(filepath.Join(dir, AdminTokenFile)); err != nil {
+		t.Fatal(err)
+	}
+	if renewed := issueAndLoad(t, dir, "db1.example"); renewed.builtIn[HashToken(admin)] != "" {
+		t.Error("a replaced admin token still works")
+	}
+}
+
+func TestAHostsFolderIsPrivateAndHoldsNoOperatorSecret(t *testing.T) {
+	dir := t.TempDir()
+	issueAndLoad(t, dir, "db1")
+	authorityKey, _ := ReadSecret(dir, authorityKeyFile)
+	err := filepath.WalkDir(filepath.Join(dir, HostsDir), func(path string, entry fs.DirEntry, _ error) error {
+		info, err := entry.Info()
+		text, _ := os.ReadFile(path)
+		if err == nil && (info.Mode().Perm()&0o077 != 0 || strings.Contains(string(text), "wst_") || strings.Contains(string(text), authorityKey)) {
+			t.Errorf("%s is open to others, or holds a secret of the operator's", path)
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestMistakesAreRefused(t *testing.T) {
+	dir := t.TempDir()
+	for _, name := range []string{"", "..", "../db1", "db1:7086", "https://db1"} {
+		if _, err := Issue(dir, []string{name}); err == nil {
+			t.Errorf("issued a certificate for %q", name)
+		}
+	}
+	issueAndLoad(t, dir, "db1")
+	if _, err := Load(dir); err == nil {
+		t.Error("the operator's folder was taken for a host's")
+	}
+	if _, err := Issue(filepath.Join(dir, HostsDir, "db1"), []string{"db2"}); err == nil {
+		t.Error("a second authority was made in a host's folder")
+	}
+}
