@@ -55,6 +55,8 @@ type Config struct {
 	CPUs []int
 	// ColdDelay is added to each request to the cold store.
 	ColdDelay time.Duration
+	// ClockOffset shifts the wall clock of every node.
+	ClockOffset time.Duration
 	// Secure issues credentials to a new cluster, which then needs TLS and tokens everywhere.
 	Secure bool
 }
