@@ -71,8 +71,8 @@ func levelKey(id []byte) uint64 {
 	return key
 }
 
-// find returns the value of the range that holds id.
-func (x *index[T]) find(id []byte) T {
+// find returns the value of the range that holds id, without reading it.
+func (x *index[T]) find(id []byte) *T {
 	for {
 		key, at := levelKey(id), uint64(0)
 		var node *[fanOut]uint64
@@ -83,7 +83,7 @@ func (x *index[T]) find(id []byte) T {
 			at = at*fanOut + fanOut - 1 - higher
 		}
 		if node[at%fanOut] != key || x.deeper[at] == nil {
-			return x.values[at]
+			return &x.values[at]
 		}
 		x, id = x.deeper[at], id[stride:]
 	}

@@ -34,7 +34,7 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 		starts := slices.Compact(slices.Sorted(slices.Values(ids[:1+rng.IntN(300)])))
 		x := numbered(starts)
 		for _, id := range ids {
-			if got, want := x.find([]byte(id)), search(starts, []byte(id)); got != want {
+			if got, want := *x.find([]byte(id)), search(starts, []byte(id)); got != want {
 				t.Fatalf("seed %d: %q is in range %d, not %d", seed, id, want, got)
 			}
 		}

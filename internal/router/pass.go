@@ -64,8 +64,12 @@ func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) 
 // flush puts each staged point in a parcel, holds it for a newer view, or refuses it.
 func (p *pass) flush() {
 	stage, view := p.stage[:p.staged], p.view
+	var found [stageSize]*target
 	for i := range stage {
-		stage[i].to = p.layout.index.find(stage[i].meter)
+		found[i] = p.layout.index.find(stage[i].meter)
+	}
+	for i := range stage {
+		stage[i].to = *found[i]
 	}
 	oldest, horizon, fields := max(view.Oldest(), 0), view.Horizon()-p.doubt, len(view.Settings.Fields)
 	for i := range stage {
