@@ -131,7 +131,7 @@ func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, valu
 		if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
 			return err
 		}
-		if a.rows.Settle(); a.rows.Len() > 0 && compare(a.rows.Row(0), values) != point.Stored {
+		if a.rows.Settle(); a.rows.Len() > 0 && compare(a.rows.Row(0).Values(), values) != point.Stored {
 			break
 		}
 	}
@@ -146,10 +146,10 @@ func (a *applier) reconcile(m *memtable, number uint32, stamp int64, partition u
 		return point.Stored
 	}
 	stored := a.rows.Row(0)
-	outcome := compare(stored, values)
+	outcome := compare(stored.Values(), values)
 	if outcome == point.Stored {
-		run.Fill(stored, values)
-		m.add(number, stamp, a.rows.Partitions[0], stored)
+		stored.Fill(values)
+		m.add(number, stamp, stored.Partition(), stored.Values())
 	}
 	return outcome
 }

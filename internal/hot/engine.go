@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/block"
 	"github.com/veltra-grid/wattshed/internal/disk"
 	"github.com/veltra-grid/wattshed/internal/hot/meters"
+	"github.com/veltra-grid/wattshed/internal/hot/run"
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/sched"
 )
@@ -105,7 +106,7 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	held.memtables = []*memtable{newMemtable(newTable(meters.New(cfg.LateWindow)), &cfg.Shared.unflushed)}
 	e.current, e.unsealedPoints, e.flushes = held.hold(), saved.UnsealedPoints, saved.Flushes
 	e.floor.Store(saved.Floor)
-	e.applier.rows.Fields, e.owned = cfg.Fields, map[string]bool{}
+	e.applier.rows, e.owned = run.NewRows(cfg.Fields), map[string]bool{}
 	for name := range held.files() {
 		e.owned[name] = true
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/disk"
-	"github.com/veltra-grid/wattshed/internal/hot/meters"
 	"github.com/veltra-grid/wattshed/internal/hot/run"
 )
 
@@ -114,19 +113,19 @@ func (f *flush) writeCohort(cohort int, lateBelow int64) error {
 // fill writes the rows of the listed meters to the late output and the other.
 func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err error) {
 	cfg := &f.engine.cfg
-	rows := run.Rows{Fields: cfg.Fields}
+	rows := run.NewRows(cfg.Fields)
 	for rank, number := range list {
-		if rank%meters.Group == 0 {
+		if rank%chainGroup == 0 {
 			if f.engine.closed.Load() {
 				return ErrClosed
 			}
-			f.chains.cache(list[rank:min(rank+meters.Group, len(list))])
+			f.chains.cache(list[rank:min(rank+chainGroup, len(list))])
 		}
 		rows.Reset()
 		f.chains.collect(&rows, number, f.frozen.sealed, math.MaxInt64)
 		rows.Settle()
 		bounds := [3]int{0, 0, rows.Len()}
-		for bounds[1] < rows.Len() && rows.Times[bounds[1]] < lateBelow {
+		for bounds[1] < rows.Len() && rows.Row(bounds[1]).Time() < lateBelow {
 			bounds[1]++
 		}
 		for i := range outputs {

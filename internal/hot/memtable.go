@@ -3,10 +3,8 @@ package hot
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync/atomic"
 
-	"github.com/veltra-grid/wattshed/internal/hot/meters"
 	"github.com/veltra-grid/wattshed/internal/hot/region"
 	"github.com/veltra-grid/wattshed/internal/hot/run"
 	"github.com/veltra-grid/wattshed/internal/point"
@@ -17,6 +15,10 @@ const (
 	maxMemtableBytes = math.MaxUint32
 	// maxChainSteps is how far a search follows a meter's chain before it indexes the chain instead.
 	maxChainSteps = 64
+	// chainGroup is how many chains are read at a time. The pages of many more would not stay in the TLB.
+	chainGroup = 64
+	// entryReach is how far past its start the loads of a usual entry go.
+	entryReach = 23
 	// sampleEvery is how many points there are for each sampled time.
 	sampleEvery = 1 << 10
 )
@@ -70,7 +72,7 @@ func (m *memtable) reserve(points int) error {
 	if err := m.heads.Extend(m.table.Len()); err != nil {
 		return err
 	}
-	return m.entries.Extend(m.size + points*maxEntryBytes + rawBytes)
+	return m.entries.Extend(m.size + points*maxEntryBytes + entryReach)
 }
 
 func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) {
@@ -141,10 +143,10 @@ type chainReader struct {
 	touched byte
 }
 
-// cache brings the chains of at most a Group of meters into the processor's cache. It follows them side by
+// cache brings the chains of at most a chainGroup of meters into the processor's cache. It follows them side by
 // side, so that their misses overlap.
 func (r *chainReader) cache(numbers []uint32) {
-	var buffer [meters.Group]uint32
+	var buffer [chainGroup]uint32
 	entries, touched := buffer[:len(numbers)], r.touched
 	for i, meter := range numbers {
 		entries[i] = r.head(meter)
@@ -157,7 +159,7 @@ func (r *chainReader) cache(numbers []uint32) {
 		}
 		entries = entries[:left]
 		for i, entry := range entries {
-			touched += r.entries.Items[entry+16]
+			touched += r.entries.Items[entry+entryReach]
 			entries[i] = r.link(entry)
 		}
 	}
@@ -172,7 +174,7 @@ func (r *chainReader) collect(dst *run.Rows, meter uint32, from, to int64) {
 			r.chain = append(r.chain, entry)
 		}
 	}
-	for _, entry := range slices.Backward(r.chain) {
-		r.copyEntry(dst, entry, from, to)
+	for i := len(r.chain) - 1; i >= 0; i-- {
+		r.copyEntry(dst, r.chain[i], from, to)
 	}
 }

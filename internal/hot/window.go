@@ -42,7 +42,7 @@ type head struct {
 func newWindowCursor(s *Snapshot, sel point.Selector) *windowCursor {
 	fields := s.engine.cfg.Fields
 	c := &windowCursor{sel: sel, window: &s.engine.window, runs: s.version.runs, ranged: len(sel.Meters) == 0}
-	c.rows.Fields, c.series.Values = fields, make([][]point.Value, fields)
+	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
 	for i, m := range s.version.memtables {
 		if m.overlaps(sel.From, sel.To) {
 			c.chains = append(c.chains, chainReader{memtable: m, visible: s.visible[i]})
@@ -71,25 +71,9 @@ func (c *windowCursor) Next() (*point.Series, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	return c.nextPiece(), nil
-}
-
-// nextPiece returns the following rows that share a partition.
-func (c *windowCursor) nextPiece() *point.Series {
-	rows, s, from := &c.rows, &c.series, c.given
-	s.Partition = rows.Partitions[from]
-	for c.given < rows.Len() && rows.Partitions[c.given] == s.Partition {
-		c.given++
-	}
-	s.Times = rows.Times[from:c.given]
-	for field := range s.Values {
-		column, values := slices.Grow(s.Values[field][:0], len(s.Times))[:len(s.Times)], rows.Values[from*rows.Fields+field:]
-		for i := range column {
-			column[i] = values[i*rows.Fields]
-		}
-		s.Values[field] = column
-	}
-	return s
+	c.rows.Piece(&c.series, c.given)
+	c.given += len(c.series.Times)
+	return &c.series, nil
 }
 
 // gatherListed gathers the rows of the next listed meter, and reports whether there was one.
@@ -160,7 +144,7 @@ func (c *windowCursor) openSources() (err error) {
 		var view meters.View
 		readLocked(c.window, func() { view = chains.table.View() })
 		s := &memtableSource{cursor: c, chains: chains, walk: view.Range(c.sel.Keys)}
-		s.rows.Fields = c.rows.Fields
+		s.rows = run.NewRows(len(c.series.Values))
 		c.heads = append(c.heads, head{source: s})
 	}
 	for i := 0; i < len(c.heads) && err == nil; i++ {
@@ -169,7 +153,7 @@ func (c *windowCursor) openSources() (err error) {
 	return err
 }
 
-// memtableSource copies the rows of a Group of meters at a time, so that it holds up Apply only briefly.
+// memtableSource copies the rows of a few meters at a time, so that it holds up Apply only briefly.
 type memtableSource struct {
 	cursor  *windowCursor
 	chains  chainReader
@@ -194,7 +178,7 @@ func (s *memtableSource) Next() ([]byte, error) {
 
 func (s *memtableSource) refill() {
 	s.numbers, s.ids, s.starts, s.next = s.numbers[:0], s.ids[:0], append(s.starts[:0], 0), 0
-	for len(s.ids) < meters.Group {
+	for len(s.ids) < chainGroup {
 		number, id := s.walk.Next()
 		if id == nil {
 			break
@@ -212,8 +196,6 @@ func (s *memtableSource) refill() {
 }
 
 func (s *memtableSource) Collect(dst *run.Rows) error {
-	for i := s.starts[s.next-1]; i < s.starts[s.next]; i++ {
-		copy(dst.Add(s.rows.Times[i], s.rows.Partitions[i]), s.rows.Row(i))
-	}
+	dst.Append(&s.rows, s.starts[s.next-1], s.starts[s.next])
 	return nil
 }

@@ -13,14 +13,18 @@ import (
 type cursor struct {
 	run       *Run
 	pages     pageReader
-	page      page
 	index, at int    // of the page, and of the row in it
 	rank      uint32 // of the row; End after the last
+	ranks     [pageRows]uint32
+	decoded   Rows // some rows of the page
+	first     int  // the row of the page at which they start
+	page      page
 }
 
 // load moves to the first row of a page, or to the end.
 func (c *cursor) load(index int) error {
 	c.index, c.at, c.rank = index, 0, End
+	c.decoded.width, c.decoded.count, c.first = valueCells+c.run.fields, 0, 0
 	if index == c.run.pages() {
 		return nil
 	}
@@ -31,7 +35,24 @@ func (c *cursor) load(index int) error {
 	if !c.page.parse(data, c.run.fields) {
 		return c.run.corrupt(c.run.starts[index], "a page makes no sense")
 	}
-	c.rank = c.run.firstRanks[index]
+	c.page.decodeRanks(&c.ranks, c.run.firstRanks[index])
+	c.rank = c.ranks[0]
+	return nil
+}
+
+// decode decodes the rows from the present one up to end.
+func (c *cursor) decode(end int) {
+	c.decoded.Reset()
+	c.first = c.at
+	c.page.decode(&c.decoded, c.at, end)
+}
+
+// moveTo moves to a row of the page, or past its last to the next page.
+func (c *cursor) moveTo(row int) error {
+	if row == c.page.rows {
+		return c.load(c.index + 1)
+	}
+	c.at, c.rank = row, c.ranks[row]
 	return nil
 }
 
@@ -46,7 +67,10 @@ func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
 			if err == nil {
 				err = c.load(first + i)
 			}
-			return err != nil || c.page.time(0) > from
+			if err == nil {
+				c.decode(1)
+			}
+			return err != nil || c.decoded.time(0) > from
 		})
 	}
 	if err == nil {
@@ -55,29 +79,35 @@ func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
 	if err != nil {
 		return err
 	}
-	gaps, at, reached := c.page.gaps, 0, c.rank
-	for reached < rank {
-		if at++; at == c.page.rows {
-			return c.load(c.index + 1)
-		}
-		reached += uint32(gaps.excess(at))
-	}
-	c.at, c.rank = at, reached
-	return nil
+	row, _ := slices.BinarySearch(c.ranks[:c.page.rows], rank)
+	return c.moveTo(row)
 }
 
-// take appends the meter's rows in [from, to) to dst. It then stands on the next meter or, if stop is set,
-// anywhere.
-func (c *cursor) take(dst *Rows, from, to int64, stop bool) error {
+// take appends the meter's rows in [from, to) to dst. In a scan it decodes ahead, and ends on the next meter.
+// Otherwise it does no more than it must, and ends anywhere.
+func (c *cursor) take(dst *Rows, from, to int64, scan bool) error {
 	for rank := c.rank; c.rank == rank; {
-		if time := c.page.time(c.at); time >= from && time < to {
-			c.page.copyRow(dst, c.at, time)
-		} else if stop && time >= to {
+		end := c.at + 1
+		for end < c.page.rows && c.ranks[end] == rank {
+			end++
+		}
+		if !scan {
+			c.decode(end)
+		} else if end > c.first+c.decoded.Len() {
+			c.decode(c.page.rows)
+		}
+		low, high := c.at-c.first, end-c.first
+		for low < high && c.decoded.time(low) < from {
+			low++
+		}
+		for low < high && c.decoded.time(high-1) >= to {
+			high--
+		}
+		dst.Append(&c.decoded, low, high)
+		if !scan && high < end-c.first {
 			return nil
 		}
-		if c.at++; c.at < c.page.rows {
-			c.rank += uint32(c.page.gaps.excess(c.at))
-		} else if err := c.load(c.index + 1); err != nil {
+		if err := c.moveTo(end); err != nil {
 			return err
 		}
 	}
@@ -130,7 +160,7 @@ func (f *Finder) Collect(dst *Rows, r *Run, from, to int64) error {
 	if err := f.cursor.seek(r, rank, from); err != nil || f.cursor.rank != rank {
 		return err
 	}
-	return f.cursor.take(dst, from, to, true)
+	return f.cursor.take(dst, from, to, false)
 }
 
 // Scan reads a range of meters from runs that share a roster.
@@ -181,7 +211,7 @@ func (s *Scan) Collect(dst *Rows) error {
 	for i, rank := range s.ranks {
 		if rank == s.rank {
 			c := &s.cursors[i]
-			if err := c.take(dst, s.sel.From, s.sel.To, false); err != nil {
+			if err := c.take(dst, s.sel.From, s.sel.To, true); err != nil {
 				return err
 			}
 			s.ranks[i] = c.rank

@@ -1,78 +1,143 @@
 package run
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// Rows gathers one meter's points, in any order. A point that gained fields may be there several times.
-type Rows struct {
-	Fields     int
-	Times      []int64
-	Partitions []uint32
-	Values     []point.Value // row i has Values[i*Fields : (i+1)*Fields]
+// The cells of a row.
+const (
+	timeCell = iota
+	partitionCell
+	valueCells
+)
 
-	order []int32
-	spare *Rows
+// maxInsertedRows is the most rows that are sorted by insertion, which is quickest when few are out of place.
+const maxInsertedRows = 256
+
+// Row is one point: its time, its partition and its values.
+type Row []point.Value
+
+// Time returns the point's timestamp.
+func (r Row) Time() int64 { return int64(r[timeCell]) }
+
+// Partition returns the partition that the point was stored under.
+func (r Row) Partition() uint32 { return uint32(r[partitionCell]) }
+
+// Values returns the point's values.
+func (r Row) Values() []point.Value { return r[valueCells:] }
+
+// Fill gives r the fields that it lacks and values has.
+func (r Row) Fill(values []point.Value) {
+	for field, value := range values {
+		if r[valueCells+field] == point.Missing {
+			r[valueCells+field] = value
+		}
+	}
 }
 
-// Len returns the number of rows.
-func (r *Rows) Len() int { return len(r.Times) }
+// Rows gathers one meter's points, in any order. A point that gained fields may be there several times.
+type Rows struct {
+	width, count int
+	cells        []point.Value // row after row
+}
 
-// Row returns the values of row i.
-func (r *Rows) Row(i int) []point.Value { return r.Values[i*r.Fields : (i+1)*r.Fields] }
+// NewRows returns no rows of the given number of fields.
+func NewRows(fields int) Rows { return Rows{width: valueCells + fields} }
+
+// Len returns the number of rows.
+func (r *Rows) Len() int { return r.count }
+
+// Row returns row i.
+func (r *Rows) Row(i int) Row { return r.cells[i*r.width : (i+1)*r.width] }
+
+func (r *Rows) time(i int) int64 { return int64(r.cells[i*r.width]) }
 
 // Reset empties r.
-func (r *Rows) Reset() { r.Times, r.Partitions, r.Values = r.Times[:0], r.Partitions[:0], r.Values[:0] }
+func (r *Rows) Reset() { r.count = 0 }
+
+// extend appends n rows, and returns their cells for the caller to set.
+func (r *Rows) extend(n int) []point.Value {
+	start, end := r.count*r.width, (r.count+n)*r.width
+	if r.count += n; end > len(r.cells) {
+		r.cells = append(r.cells, make([]point.Value, end)...)
+	}
+	return r.cells[start:end]
+}
 
 // Add appends a row, and returns its values for the caller to set.
 func (r *Rows) Add(time int64, partition uint32) []point.Value {
-	r.Times, r.Partitions = append(r.Times, time), append(r.Partitions, partition)
-	start := len(r.Values)
-	r.Values = slices.Grow(r.Values, r.Fields)[:start+r.Fields]
-	return r.Values[start:]
+	row := r.extend(1)
+	row[timeCell], row[partitionCell] = point.Value(time), point.Value(partition)
+	return row[valueCells:]
+}
+
+// Append appends the rows [from, to) of other.
+func (r *Rows) Append(other *Rows, from, to int) {
+	copy(r.extend(to-from), other.cells[from*r.width:to*r.width])
 }
 
 // Settle sorts the rows by time, and joins those of the same time.
 func (r *Rows) Settle() {
-	for i := 1; i < len(r.Times); i++ {
-		if r.Times[i] <= r.Times[i-1] {
-			r.sort()
-			return
+	settled := 1
+	for settled < r.count && r.time(settled) > r.time(settled-1) {
+		settled++
+	}
+	if settled >= r.count {
+		return
+	}
+	if r.count > maxInsertedRows {
+		sort.Stable((*byTime)(r))
+		settled = 1
+	}
+	var held [valueCells + point.MaxFields]point.Value
+	for next := settled; next < r.count; next++ {
+		time, at := r.time(next), settled
+		for at > 0 && r.time(at-1) >= time {
+			at--
 		}
+		if at < settled && r.time(at) == time {
+			r.Row(at).Fill(r.Row(next).Values())
+			continue
+		}
+		if at < next {
+			copy(held[:], r.Row(next))
+			copy(r.cells[(at+1)*r.width:], r.cells[at*r.width:settled*r.width])
+			copy(r.Row(at), held[:])
+		}
+		settled++
+	}
+	r.count = settled
+}
+
+type byTime Rows
+
+func (r *byTime) Len() int           { return r.count }
+func (r *byTime) Less(i, j int) bool { return (*Rows)(r).time(i) < (*Rows)(r).time(j) }
+
+func (r *byTime) Swap(i, j int) {
+	a, b := (*Rows)(r).Row(i), (*Rows)(r).Row(j)
+	for cell := range a {
+		a[cell], b[cell] = b[cell], a[cell]
 	}
 }
 
-func (r *Rows) sort() {
-	r.order = r.order[:0]
-	for i := range r.Times {
-		r.order = append(r.order, int32(i))
+// Piece sets all of s but its meter to the rows that start at from and share a partition. It reuses the
+// memory of s, which must have one column for each field.
+func (r *Rows) Piece(s *point.Series, from int) {
+	width, cells := r.width, r.cells[from*r.width:r.count*r.width]
+	partition, times := cells[partitionCell], s.Times[:0]
+	for at := 0; at < len(cells) && cells[at+partitionCell] == partition; at += width {
+		times = append(times, int64(cells[at]))
 	}
-	slices.SortFunc(r.order, func(a, b int32) int { return cmp.Compare(r.Times[a], r.Times[b]) })
-	if r.spare == nil {
-		r.spare = &Rows{Fields: r.Fields}
-	}
-	sorted := r.spare
-	sorted.Reset()
-	for _, i := range r.order {
-		if last := sorted.Len() - 1; last >= 0 && sorted.Times[last] == r.Times[i] {
-			Fill(sorted.Row(last), r.Row(int(i)))
-		} else {
-			copy(sorted.Add(r.Times[i], r.Partitions[i]), r.Row(int(i)))
+	s.Partition, s.Times = uint32(partition), times
+	for field := range s.Values {
+		column := slices.Grow(s.Values[field][:0], len(times))[:len(times)]
+		for i, at := 0, valueCells+field; i < len(column); i, at = i+1, at+width {
+			column[i] = cells[at]
 		}
-	}
-	r.Times, sorted.Times = sorted.Times, r.Times
-	r.Partitions, sorted.Partitions = sorted.Partitions, r.Partitions
-	r.Values, sorted.Values = sorted.Values, r.Values
-}
-
-// Fill gives row the fields that it lacks and other has.
-func Fill(row, other []point.Value) {
-	for field, value := range row {
-		if value == point.Missing {
-			row[field] = other[field]
-		}
+		s.Values[field] = column
 	}
 }

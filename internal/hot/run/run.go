@@ -5,8 +5,6 @@ import (
 	"io"
 	"math"
 	"slices"
-
-	"github.com/veltra-grid/wattshed/internal/point"
 )
 
 const (
@@ -22,14 +20,16 @@ type Writer struct {
 	buffer      []byte
 	ranks       []uint64 // for the filter, and one more once there are too many
 	maxFiltered int
-	firstRank   int64 // of the last page written
+	pageRank    uint32 // of the first row of the last page begun
+	pageGap     uint32 // from the page before that
+	rank        uint32 // of the last row
 	first, last int64
 }
 
 // NewWriter starts a run for a roster of the given length.
 func NewWriter(out io.Writer, fields, rosterLen int) *Writer {
 	w := &Writer{file: fileWriter{out: out}, maxFiltered: rosterLen / sparseShare, first: math.MaxInt64}
-	w.encoder.values = make([][pageRows]point.Value, fields)
+	w.encoder.rows = NewRows(fields)
 	return w
 }
 
@@ -38,15 +38,15 @@ func (w *Writer) Add(rank uint32, rows *Rows, from, to int) {
 	if len(w.ranks) <= w.maxFiltered {
 		w.ranks = append(w.ranks, uint64(rank))
 	}
-	w.first, w.last = min(w.first, rows.Times[from]), max(w.last, rows.Times[to-1])
-	e := &w.encoder
-	for i := from; i < to; i++ {
-		at := uint8(e.rows)
-		e.ranks[at], e.partitions[at], e.times[at] = int64(rank), int64(rows.Partitions[i]), rows.Times[i]
-		for field, value := range rows.Row(i) {
-			e.values[field][at] = value
+	w.first, w.last = min(w.first, rows.time(from)), max(w.last, rows.time(to-1))
+	for page := &w.encoder.rows; from < to; {
+		if page.Len() == 0 {
+			w.pageGap, w.pageRank, w.rank = rank-w.pageRank, rank, rank
 		}
-		if e.rows++; e.rows == pageRows {
+		w.encoder.gaps[page.Len()], w.rank = int64(rank-w.rank), rank
+		fitting := min(to-from, pageRows-page.Len())
+		page.Append(rows, from, from+fitting)
+		if from += fitting; page.Len() == pageRows {
 			w.endPage()
 		}
 	}
@@ -55,19 +55,21 @@ func (w *Writer) Add(rank uint32, rows *Rows, from, to int) {
 func (w *Writer) endPage() {
 	w.buffer = w.encoder.encode(w.buffer[:0])
 	w.file.addPage(w.buffer)
-	w.file.index = binary.AppendUvarint(w.file.index, uint64(w.encoder.ranks[0]-w.firstRank))
-	w.firstRank, w.encoder.rows = w.encoder.ranks[0], 0
+	w.file.index = binary.AppendUvarint(w.file.index, uint64(w.pageGap))
+	w.encoder.rows.Reset()
+	clear(w.encoder.gaps[:])
 }
 
 // Close writes the rest of the run. It does not close the io.Writer.
 func (w *Writer) Close() error {
-	if w.encoder.rows > 0 {
+	if w.encoder.rows.Len() > 0 {
 		w.endPage()
 	}
 	if len(w.ranks) > w.maxFiltered {
 		w.ranks = nil
 	}
-	return w.file.close(runMagic, newFilter(w.ranks), uint64(len(w.encoder.values)), uint64(w.first), uint64(w.last))
+	fields := w.encoder.rows.width - valueCells
+	return w.file.close(runMagic, newFilter(w.ranks), uint64(fields), uint64(w.first), uint64(w.last))
 }
 
 // Run reads a run. It is safe for concurrent use.
