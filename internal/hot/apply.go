@@ -17,8 +17,7 @@ type applier struct {
 	numbers [meters.Group]uint32
 	rows    run.Rows
 	finder  run.Finder
-	touched uint32
-	added   int64 // points, in this call
+	added   int64 // the points of this call, less those found to be too old or known
 }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
@@ -31,7 +30,7 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	defer e.leave()
 	v := e.acquire()
 	defer v.release()
-	e.applier.added = 0
+	e.applier.added = int64(pts.Len())
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
 		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
 	}
@@ -60,48 +59,47 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 	if err := m.table.Resolve(pts, first, e.Floor(), refs); err != nil {
 		return err
 	}
-	if err := m.reserve(len(refs)); err != nil {
+	if err := m.heads.Extend(m.table.Len()); err != nil {
 		return err
 	}
-	a.findNumbers(m, refs)
-	oldest, last := m.oldest.Load(), m.last.Load()
-	for i, ref := range refs {
-		if ref == 0 {
-			outcomes[i] = point.TooOld
-			continue
-		}
-		at := first + i
-		stamp, values := pts.Times[at], pts.Values[at*pts.Fields:(at+1)*pts.Fields]
-		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
-			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
-				return err
-			}
-			outcomes[i] = a.reconcile(m, a.numbers[i], stamp, pts.Partitions[at], values)
-		} else {
-			m.add(a.numbers[i], stamp, pts.Partitions[at], values)
-			outcomes[i] = point.Stored
-			a.added++
-		}
-		oldest, last = min(oldest, stamp), max(last, stamp)
-	}
-	m.oldest.Store(oldest)
-	m.last.Store(last)
-	e.cfg.Shared.unflushed.Add(int64(m.size) - int64(m.published.Swap(uint32(m.size))))
-	return nil
-}
-
-// findNumbers sets the meters' numbers, and brings the heads of their chains into the processor's cache.
-func (a *applier) findNumbers(m *memtable, refs []meters.Ref) {
 	for i, ref := range refs {
 		if ref != 0 {
 			a.numbers[i] = m.table.Number(ref)
 		}
 	}
-	touched := a.touched
-	for _, number := range a.numbers[:len(refs)] {
-		touched += m.head(number)
+	m.cache(a.numbers[:len(refs)], pts.Partitions[first:first+len(refs)])
+	oldest, last := m.oldest.Load(), m.last.Load()
+	for i, ref := range refs {
+		if ref == 0 {
+			outcomes[i] = point.TooOld
+			a.added--
+			continue
+		}
+		at := first + i
+		stamp, values := pts.Times[at], pts.Values[at*pts.Fields:(at+1)*pts.Fields]
+		partition, outcome := pts.Partitions[at], point.Stored
+		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
+			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
+				return err
+			}
+			if a.rows.Len() > 0 {
+				stored := a.rows.Row(0)
+				outcome = compare(stored.Values(), values)
+				stored.Fill(values)
+				partition, values = stored.Partition(), stored.Values()
+				a.added--
+			}
+		}
+		if outcomes[i] = outcome; outcome == point.Stored {
+			if err := m.add(a.numbers[i], stamp, partition, values); err != nil {
+				return err
+			}
+		}
+		oldest, last = min(oldest, stamp), max(last, stamp)
 	}
-	a.touched = touched
+	m.oldest.Store(oldest)
+	m.last.Store(last)
+	return nil
 }
 
 // lookUp leaves in a.rows what is stored for a meter and time, if anything. It stops early once it has found
@@ -136,22 +134,6 @@ func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, valu
 		}
 	}
 	return nil
-}
-
-// reconcile stores what a point adds to the one that lookUp found.
-func (a *applier) reconcile(m *memtable, number uint32, stamp int64, partition uint32, values []point.Value) point.Outcome {
-	if a.rows.Len() == 0 {
-		m.add(number, stamp, partition, values)
-		a.added++
-		return point.Stored
-	}
-	stored := a.rows.Row(0)
-	outcome := compare(stored.Values(), values)
-	if outcome == point.Stored {
-		stored.Fill(values)
-		m.add(number, stamp, stored.Partition(), stored.Values())
-	}
-	return outcome
 }
 
 // compare returns the outcome of offering values for a point that has the stored ones.

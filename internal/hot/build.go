@@ -14,10 +14,33 @@ import (
 type build struct {
 	engine   *Engine
 	from, to int64
-	merged   []*blockFile // nil when sealing
-	cursor   point.Cursor[point.Series]
-	file     *disk.SealedWriter // nil until the first point
+	sources  *version
+	file     *disk.SealedWriter // nil until the first step
 	writer   *block.Writer[point.Series]
+	feed     feed
+}
+
+// feed moves points into a block's writer.
+type feed interface {
+	Step(rows int64) (done bool, err error)
+	Close()
+}
+
+// cursorFeed is the feed of a seal.
+type cursorFeed struct {
+	point.Cursor[point.Series]
+	writer *block.Writer[point.Series]
+}
+
+func (f cursorFeed) Step(rows int64) (done bool, err error) {
+	for rows > 0 && err == nil {
+		var series *point.Series
+		if series, err = f.Next(); series == nil {
+			return err == nil, err
+		}
+		rows, err = rows-int64(len(series.Times)), f.writer.Add(series)
+	}
+	return false, err
 }
 
 // plan returns the oldest build that a level is ready for, or nil. Level 0 seals.
@@ -35,7 +58,7 @@ func (e *Engine) plan(level int) *build {
 		// Without points, all the closed time is sealed at once.
 		start := min(block.AlignDown(c.oldestUnsealed(), span), closed-span)
 		from, to := max(start, c.sealed), start+span
-		return &build{engine: e, from: from, to: to, cursor: e.scanOf(c.window(from, to), from, to)}
+		return &build{engine: e, from: from, to: to, sources: c.window(from, to).hold()}
 	}
 	for rest := c.blocks; len(rest) > 0; {
 		from := block.AlignDown(rest[0].Info().From, span)
@@ -44,64 +67,69 @@ func (e *Engine) plan(level int) *build {
 			within++
 		}
 		if within > 1 && from >= c.dropped && from+span <= c.sealed {
-			cursor := e.scanOf(contents{blocks: rest[:within]}, from, from+span)
-			return &build{engine: e, from: from, to: from + span, merged: rest[:within], cursor: cursor}
+			return &build{engine: e, from: from, to: from + span, sources: contents{blocks: rest[:within]}.hold()}
 		}
 		rest = rest[max(within, 1):]
 	}
 	return nil
 }
 
-// step does some of the work. After it reports an error or that it is done, the build is over.
+func (b *build) start() (err error) {
+	cfg := &b.engine.cfg
+	if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, fmt.Sprintf("block-%d-%d", b.from, b.to)); err != nil {
+		return err
+	}
+	b.writer = block.NewWriter[point.Series](b.file, cfg.Fields)
+	if len(b.sources.blocks) == 0 {
+		b.feed = cursorFeed{b.engine.scan(b.sources, point.Selector{From: b.from, To: b.to}), b.writer}
+		return nil
+	}
+	var readers []*block.Reader[point.Series]
+	for _, source := range b.sources.blocks {
+		readers = append(readers, source.Reader)
+	}
+	b.feed = block.NewCompaction(b.writer, readers)
+	return nil
+}
+
+// step does some of the work. After it reports an error or that it is done, the build must be closed.
 func (b *build) step() (done bool, err error) {
-	for rows := 0; rows < b.engine.limits.stepRows; {
-		series, err := b.cursor.Next()
-		if series != nil {
-			rows += len(series.Times)
-			err = b.add(series)
-		}
-		if err != nil {
-			b.abandon()
+	if len(b.sources.blocks)+len(b.sources.runs)+len(b.sources.memtables) == 0 {
+		b.install(nil)
+		return true, nil
+	}
+	if b.file == nil {
+		if err := b.start(); err != nil {
 			return false, err
 		}
-		if series == nil {
-			return true, b.finish()
-		}
 	}
-	return false, nil
+	if done, err = b.feed.Step(int64(b.engine.limits.stepRows)); !done || err != nil {
+		return false, err
+	}
+	return true, b.finish()
 }
 
-func (b *build) add(series *point.Series) (err error) {
-	if b.file == nil {
-		cfg := &b.engine.cfg
-		if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, fmt.Sprintf("block-%d-%d", b.from, b.to)); err != nil {
-			return err
-		}
-		b.writer = block.NewWriter[point.Series](b.file, cfg.Fields)
+func (b *build) close() {
+	if b.feed != nil {
+		b.feed.Close()
 	}
-	return b.writer.Add(series)
-}
-
-func (b *build) abandon() {
-	b.cursor.Close()
 	if b.file != nil {
 		b.file.Abandon()
 	}
+	b.sources.release()
 }
 
 func (b *build) finish() error {
-	if b.file == nil {
-		b.cursor.Close()
+	info, err := b.writer.Close()
+	if err != nil {
+		return err
+	}
+	if info.Rows == 0 {
 		b.install(nil)
 		return nil
 	}
-	if _, err := b.writer.Close(); err != nil {
-		b.abandon()
-		return err
-	}
-	b.cursor.Close()
 	name, err := b.file.Seal()
-	if err != nil {
+	if b.file = nil; err != nil {
 		return err
 	}
 	files := opener{cfg: &b.engine.cfg}
@@ -121,10 +149,10 @@ func (b *build) install(built *blockFile) {
 		if built == nil {
 			return
 		}
-		blocks := keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.merged, old) })
+		blocks := keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.sources.blocks, old) })
 		at := len(keep(blocks, func(old *blockFile) bool { return old.Info().From < b.from }))
 		next.blocks = slices.Insert(blocks, at, built)
-		if b.merged == nil {
+		if len(b.sources.blocks) == 0 {
 			e.unsealedPoints -= built.Info().Rows
 		}
 		e.owned[built.name], e.filesChanged = true, true

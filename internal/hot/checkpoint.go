@@ -63,9 +63,9 @@ func (e *Engine) Freeze() *Checkpoint {
 		c.meters = t.View()
 		if e.tableStale {
 			t.retain()
-			e.parent, t = t, newTable(t.Successor())
+			e.parent, t = t, newTable(t.Successor(), e.cfg.Shared)
 		}
-		next.memtables = []*memtable{c.frozen.live(), newMemtable(t, &e.cfg.Shared.unflushed)}
+		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
 		e.flushes++
 		c.figures = manifest{Floor: e.Floor(), UnsealedPoints: e.unsealedPoints, Flushes: e.flushes}
 		e.pending, e.flushDue, e.filesChanged, e.tableStale = c, 0, false, false

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/block"
 	"github.com/veltra-grid/wattshed/internal/disk"
 	"github.com/veltra-grid/wattshed/internal/hot/meters"
+	"github.com/veltra-grid/wattshed/internal/hot/region"
 	"github.com/veltra-grid/wattshed/internal/hot/run"
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/sched"
@@ -31,6 +32,7 @@ var ErrClosed = errors.New("the hot tier of this replica is closed")
 // Shared is what all the engines of a process share.
 type Shared struct {
 	cache     *block.Cache
+	chunks    region.Pool   // for memtables
 	unflushed atomic.Int64  // bytes in memtables
 	builders  atomic.Int64  // engines that are sealing or merging
 	phase     atomic.Uint64 // of the last engine's checkpoints, as a fraction of their period
@@ -103,7 +105,7 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	held.memtables = []*memtable{newMemtable(newTable(meters.New(cfg.LateWindow)), &cfg.Shared.unflushed)}
+	held.memtables = []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow), cfg.Shared))}
 	e.current, e.unsealedPoints, e.flushes = held.hold(), saved.UnsealedPoints, saved.Flushes
 	e.floor.Store(saved.Floor)
 	e.applier.rows, e.owned = run.NewRows(cfg.Fields), map[string]bool{}
@@ -189,7 +191,7 @@ func (e *Engine) Stats() Stats {
 		s.MemoryBytes += e.parent.Bytes()
 	}
 	for _, m := range e.current.memtables {
-		s.MemoryBytes += m.heads.Bytes() + m.entries.Bytes()
+		s.MemoryBytes += m.heads.Bytes() + int64(m.size)
 	}
 	for _, b := range e.current.blocks {
 		s.Points += b.Info().Rows

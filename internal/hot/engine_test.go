@@ -119,7 +119,7 @@ func (r *replica) settle() {
 }
 
 func (r *replica) verify(m *model, sel point.Selector) {
-	snapshot, want := r.engine.Snapshot(), m.scan(sel)
+	snapshot, want, offered := r.engine.Snapshot(), m.scan(sel), m.offered
 	oldest, some := snapshot.Oldest()
 	if slices.ContainsFunc(want, func(r row) bool { return !some || r.time < oldest }) {
 		panic("Oldest is not a lower bound")
@@ -130,7 +130,7 @@ func (r *replica) verify(m *model, sel point.Selector) {
 		r.world.Sleep(delay)
 		got, err := readAll(snapshot.Scan(sel))
 		check(err)
-		if err := difference(got, want); err != nil {
+		if err := difference(m.asOf(got, offered), want); err != nil {
 			panic(fmt.Sprintf("%+v: %v", sel, err))
 		}
 	})
@@ -171,7 +171,7 @@ func blocksOf(r *replica) []string {
 func runModel(w *sim.World, seed uint64) {
 	t := &traffic{Rand: rand.New(rand.NewPCG(seed, 1)), window: testWindow, grain: []int64{1, 1e3, 1e6, 1e7}[seed%4]}
 	t.fleet = 1 + t.IntN(1<<(2+t.IntN(9)))
-	m, log := &model{rows: map[pointKey]row{}}, []entry{}
+	m, log := newModel(), []entry{}
 	calm, unlucky := &replica{world: w, machine: w.NewMachine("calm")}, &replica{world: w, machine: w.NewMachine("unlucky")}
 	calm.boot()
 	unlucky.boot()

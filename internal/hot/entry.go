@@ -7,16 +7,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// An entry is one point in a memtable: a link, then its time, partition and values as numbers. A number
+// An entry is one point in a memtable: a link, then its time and values as numbers. A number
 // takes 1 to 7 bytes, with that length in its lowest three bits, so that it is written and read without a
 // loop. A length of 0 is followed by 8 raw bytes.
 const (
 	linkBytes     = 4
 	rawBytes      = 9
 	numberLimit   = 1 << 53
-	maxEntryBytes = linkBytes + (2+point.MaxFields)*rawBytes
 	missingNumber = 15 // a scale that no decimal has
 	millisecond   = 1e6
+	// entryReach is how far past its start the loads of a usual entry go.
+	entryReach = 20
 )
 
 func zigzag(n int64) uint64   { return uint64(n<<1 ^ n>>63) }

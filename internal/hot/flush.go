@@ -28,7 +28,7 @@ type flush struct {
 
 func newFlush(c *Checkpoint) *flush {
 	m := c.frozen.live()
-	return &flush{Checkpoint: c, chains: chainReader{memtable: m, visible: math.MaxUint32}, files: opener{cfg: &c.engine.cfg}}
+	return &flush{Checkpoint: c, chains: chainReader{memtable: m}, files: opener{cfg: &c.engine.cfg}}
 }
 
 func (f *flush) write() error {
@@ -119,7 +119,7 @@ func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err
 			if f.engine.closed.Load() {
 				return ErrClosed
 			}
-			f.chains.cache(list[rank:min(rank+chainGroup, len(list))])
+			f.chains.cacheChains(list[rank:min(rank+chainGroup, len(list))])
 		}
 		rows.Reset()
 		f.chains.collect(&rows, number, f.frozen.sealed, math.MaxInt64)

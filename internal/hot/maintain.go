@@ -29,7 +29,7 @@ func (u *upkeep) abandon() {
 	}
 	for _, b := range u.builds {
 		if b != nil {
-			b.abandon()
+			b.close()
 		}
 	}
 }
@@ -69,8 +69,10 @@ func (e *Engine) warmUp() (bool, error) {
 		w.length = max(4*w.length, int64(e.limits.flushPeriod/2))
 		w.from = max(e.warmFrom-w.length, e.Floor())
 		e.mu.Lock()
-		w.cursor = e.scanOf(contents{runs: e.current.window(w.from, e.warmFrom).runs}, w.from, e.warmFrom)
+		runs := contents{runs: e.current.window(w.from, e.warmFrom).runs}.hold()
 		e.mu.Unlock()
+		w.cursor = e.scan(runs, point.Selector{From: w.from, To: e.warmFrom})
+		runs.release()
 	}
 	more, err := true, error(nil)
 	for rows := 0; rows < e.limits.stepRows && more && err == nil; rows += len(w.times) {
@@ -195,6 +197,7 @@ func (e *Engine) buildBlocks() (bool, error) {
 		done, err := e.paced(b)
 		if u.builds[level] = b; done || err != nil {
 			u.builds[level] = nil
+			b.close()
 		}
 		return true, err
 	}

@@ -2,7 +2,9 @@ package hot
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/hot/region"
@@ -13,33 +15,46 @@ import (
 const (
 	// maxMemtableBytes is what a link can reach. A checkpoint is wanted at half of it.
 	maxMemtableBytes = math.MaxUint32
+	pageBytes        = 4 << 10
+	partitionBytes   = 4
 	// maxChainSteps is how far a search follows a meter's chain before it indexes the chain instead.
 	maxChainSteps = 64
-	// chainGroup is how many chains are read at a time. The pages of many more would not stay in the TLB.
+	// chainGroup is how many chains are read at a time.
 	chainGroup = 64
-	// entryReach is how far past its start the loads of a usual entry go.
-	entryReach = 23
 	// sampleEvery is how many points there are for each sampled time.
 	sampleEvery = 1 << 10
 )
 
-// memtable holds the points applied since a checkpoint, in the order of their arrival. Each entry links to
-// its meter's previous one, and 0 ends the chain. Entries never change, so the memtable as it once was is the
-// entries below its size at the time. Engine.window guards it until it is frozen.
+var errMemtableFull = errors.New("4 GiB of points are waiting for a checkpoint")
+
+// memtable holds the points applied since a checkpoint. Each entry links to its meter's previous one, and 0
+// ends the chain. Engine.window guards a memtable until it is frozen, and then it never changes.
+//
+// A page starts with a partition, and holds entries of that partition only. Since a partition is a range of
+// ids, a walk through the meters in order stays within a few pages at a time, and seldom misses the cache.
 type memtable struct {
 	counted
-	table   *table
-	heads   region.Array[uint32] // by meter number
-	entries region.Array[byte]
-	size    int
-	base    int64 // the time of the first entry
-	count   int
-	samples []int64
-	busy    map[uint32]*chainIndex // by meter number
+	shared   *Shared
+	table    *table
+	heads    region.Array[uint32] // by meter number
+	chunks   [][]byte             // the first grows on the heap, and the others are from the pool
+	size     int                  // of all pages
+	maxEntry uint32               // the most bytes that writing an entry touches
+	streams  map[uint32]*stream   // by partition
+	recent   []*stream            // some streams, by the low bits of their partition
+	base     int64                // the time of the first entry
+	count    int
+	touched  uint32 // takes the results of loads that are made only to fill the cache
+	samples  []int64
+	busy     map[uint32]*chainIndex // by meter number
 
-	// These may be read without the lock, and cover whole entries only.
-	published    atomic.Uint32 // the size
-	oldest, last atomic.Int64
+	oldest, last atomic.Int64 // of the times; may be read without the lock
+}
+
+// stream is where a partition's next entry goes.
+type stream struct {
+	partition uint32
+	next, end uint32
 }
 
 // chainIndex finds the entries of a very busy meter by their time.
@@ -48,16 +63,19 @@ type chainIndex struct {
 	upTo    uint32
 }
 
-func newMemtable(t *table, unflushed *atomic.Int64) *memtable {
-	m := &memtable{table: t, size: 1, busy: map[uint32]*chainIndex{}}
-	m.heads, m.entries = region.New[uint32](1<<28), region.New[byte](maxMemtableBytes)
+func newMemtable(cfg *Config, t *table) *memtable {
+	m := &memtable{
+		shared: cfg.Shared, table: t, heads: region.New[uint32](1 << 28), chunks: make([][]byte, 1),
+		maxEntry: uint32(max(linkBytes+(1+cfg.Fields)*rawBytes, entryReach+1)),
+		streams:  map[uint32]*stream{}, recent: make([]*stream, 1), busy: map[uint32]*chainIndex{},
+	}
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
 	t.retain()
 	m.free = func() {
-		unflushed.Add(-int64(m.published.Load()))
+		m.shared.unflushed.Add(-int64(m.size))
+		m.shared.chunks.Put(m.chunks[1:])
 		m.heads.Free()
-		m.entries.Free()
 		t.release()
 	}
 	return m
@@ -67,26 +85,76 @@ func (m *memtable) overlaps(from, to int64) bool {
 	return m.oldest.Load() < to && m.last.Load() >= from
 }
 
-// reserve makes room for the given number of points, of any meters in the table.
-func (m *memtable) reserve(points int) error {
-	if err := m.heads.Extend(m.table.Len()); err != nil {
-		return err
-	}
-	return m.entries.Extend(m.size + points*maxEntryBytes + entryReach)
+// at returns the memory from an address to the end of its chunk.
+func (m *memtable) at(address uint32) []byte {
+	return m.chunks[address/region.ChunkBytes][address%region.ChunkBytes:]
 }
 
-func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) {
+// add appends an entry for a meter that heads has room for.
+func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) (err error) {
+	s := m.recent[int(partition)&(len(m.recent)-1)]
+	if s == nil || s.partition != partition || s.end-s.next < m.maxEntry {
+		if s, err = m.openStream(partition); err != nil {
+			return err
+		}
+	}
 	if m.count%sampleEvery == 0 {
 		m.samples = append(m.samples, time)
 		m.base = m.samples[0]
 	}
-	entries, at := m.entries.Items, m.size
-	binary.LittleEndian.PutUint32(entries[at:], m.heads.Items[meter])
-	m.heads.Items[meter] = uint32(at)
-	at = putTime(entries, at+linkBytes, time-m.base)
-	at = putNumber(entries, at, uint64(partition))
-	m.size = putValues(entries, at, values)
 	m.count++
+	entry, head := m.at(s.next), &m.heads.Items[meter]
+	binary.LittleEndian.PutUint32(entry, *head)
+	*head = s.next
+	s.next += uint32(putValues(entry, putTime(entry, linkBytes, time-m.base), values))
+	return nil
+}
+
+// cache brings what add will write for some meters and partitions into the processor's cache. Stores that miss
+// would wait for each other, but these loads do not.
+func (m *memtable) cache(numbers, partitions []uint32) {
+	touched := m.touched
+	for _, meter := range numbers {
+		touched += m.head(meter)
+	}
+	for _, partition := range partitions {
+		if s := m.recent[int(partition)&(len(m.recent)-1)]; s != nil {
+			touched += uint32(m.at(min(s.next+2*entryReach, s.end-1))[0])
+		}
+	}
+	m.touched = touched
+}
+
+// openStream returns a partition's stream, with room for an entry.
+func (m *memtable) openStream(partition uint32) (*stream, error) {
+	s := m.streams[partition]
+	if s == nil {
+		s = &stream{partition: partition}
+		if m.streams[partition] = s; len(m.recent) < 8*len(m.streams) {
+			m.recent = make([]*stream, 2*len(m.recent))
+		}
+	}
+	m.recent[int(partition)&(len(m.recent)-1)] = s
+	if s.end-s.next >= m.maxEntry {
+		return s, nil
+	}
+	switch {
+	case m.size+pageBytes > maxMemtableBytes:
+		return nil, errMemtableFull
+	case m.size < region.ChunkBytes:
+		m.chunks[0] = slices.Grow(m.chunks[0], pageBytes)[:m.size+pageBytes]
+	case m.size%region.ChunkBytes == 0:
+		chunk, err := m.shared.chunks.Get()
+		if err != nil {
+			return nil, err
+		}
+		m.chunks = append(m.chunks, chunk)
+	}
+	binary.LittleEndian.PutUint32(m.at(uint32(m.size)), partition)
+	s.next, s.end = uint32(m.size+partitionBytes), uint32(m.size+pageBytes)
+	m.size += pageBytes
+	m.shared.unflushed.Add(pageBytes)
+	return s, nil
 }
 
 func (m *memtable) head(meter uint32) uint32 {
@@ -96,28 +164,26 @@ func (m *memtable) head(meter uint32) uint32 {
 	return m.heads.Items[meter]
 }
 
-func (m *memtable) link(entry uint32) uint32 {
-	return binary.LittleEndian.Uint32(m.entries.Items[entry:])
-}
+func (m *memtable) link(entry uint32) uint32 { return binary.LittleEndian.Uint32(m.at(entry)) }
 
 func (m *memtable) time(entry uint32) int64 {
-	distance, _ := getTime(m.entries.Items, int(entry)+linkBytes)
+	distance, _ := getTime(m.at(entry), linkBytes)
 	return m.base + distance
 }
 
 // copyEntry appends an entry to dst if it is stamped in [from, to).
 func (m *memtable) copyEntry(dst *run.Rows, entry uint32, from, to int64) {
-	distance, at := getTime(m.entries.Items, int(entry)+linkBytes)
+	page := m.at(entry &^ (pageBytes - 1))
+	distance, at := getTime(page, int(entry%pageBytes)+linkBytes)
 	if time := m.base + distance; time >= from && time < to {
-		partition, _, at := getNumber(m.entries.Items, at)
-		getValues(m.entries.Items, at, dst.Add(time, uint32(partition)))
+		getValues(page, at, dst.Add(time, binary.LittleEndian.Uint32(page)))
 	}
 }
 
 // find returns a meter's latest entry with the given time, or 0. Only Apply may call it.
 func (m *memtable) find(meter uint32, time int64) uint32 {
 	entry := m.head(meter)
-	for steps := 0; steps < maxChainSteps; steps++ {
+	for range maxChainSteps {
 		if entry == 0 || m.time(entry) == time {
 			return entry
 		}
@@ -128,24 +194,30 @@ func (m *memtable) find(meter uint32, time int64) uint32 {
 		index = &chainIndex{entries: map[int64]uint32{}}
 		m.busy[meter] = index
 	}
-	for entry = m.head(meter); entry > index.upTo; entry = m.link(entry) {
-		index.entries[m.time(entry)] = max(entry, index.entries[m.time(entry)])
+	for _, entry := range slices.Backward(m.appendChain(nil, meter, index.upTo)) {
+		index.entries[m.time(entry)], index.upTo = entry, entry
 	}
-	index.upTo = m.head(meter)
 	return index.entries[time]
 }
 
-// chainReader reads the chains of a memtable as it was at one size.
+// appendChain appends a meter's entries from the latest back to end, which is left out.
+func (m *memtable) appendChain(chain []uint32, meter, end uint32) []uint32 {
+	for entry := m.head(meter); entry != end; entry = m.link(entry) {
+		chain = append(chain, entry)
+	}
+	return chain
+}
+
+// chainReader reads the chains of a memtable.
 type chainReader struct {
 	*memtable
-	visible uint32
 	chain   []uint32
 	touched byte
 }
 
-// cache brings the chains of at most a chainGroup of meters into the processor's cache. It follows them side by
-// side, so that their misses overlap.
-func (r *chainReader) cache(numbers []uint32) {
+// cacheChains brings the chains of at most a chainGroup of meters into the processor's cache. It follows them side
+// by side, so that their misses overlap.
+func (r *chainReader) cacheChains(numbers []uint32) {
 	var buffer [chainGroup]uint32
 	entries, touched := buffer[:len(numbers)], r.touched
 	for i, meter := range numbers {
@@ -159,8 +231,9 @@ func (r *chainReader) cache(numbers []uint32) {
 		}
 		entries = entries[:left]
 		for i, entry := range entries {
-			touched += r.entries.Items[entry+entryReach]
-			entries[i] = r.link(entry)
+			bytes := r.at(entry)
+			touched += bytes[entryReach]
+			entries[i] = binary.LittleEndian.Uint32(bytes)
 		}
 	}
 	r.touched = touched
@@ -168,12 +241,7 @@ func (r *chainReader) cache(numbers []uint32) {
 
 // collect appends a meter's rows in [from, to) to dst, in the order of their arrival.
 func (r *chainReader) collect(dst *run.Rows, meter uint32, from, to int64) {
-	r.chain = r.chain[:0]
-	for entry := r.head(meter); entry != 0; entry = r.link(entry) {
-		if entry < r.visible {
-			r.chain = append(r.chain, entry)
-		}
-	}
+	r.chain = r.appendChain(r.chain[:0], meter, 0)
 	for i := len(r.chain) - 1; i >= 0; i-- {
 		r.copyEntry(dst, r.chain[i], from, to)
 	}

@@ -30,27 +30,33 @@ type row struct {
 // model is the plain map that an engine must agree with.
 type model struct {
 	rows           map[pointKey]row
+	since          map[pointKey][1 + testFields]int // the number of the point that brought the row, and each field
+	offered        int
 	floor, dropped int64
 }
 
+func newModel() *model {
+	return &model{rows: map[pointKey]row{}, since: map[pointKey][1 + testFields]int{}}
+}
+
 func (m *model) apply(offered row) point.Outcome {
-	if offered.time < m.floor {
+	if m.offered++; offered.time < m.floor {
 		return point.TooOld
 	}
 	stored, known := m.rows[offered.pointKey]
 	if !known {
-		m.rows[offered.pointKey] = offered
+		m.rows[offered.pointKey], m.since[offered.pointKey] = offered, [1 + testFields]int{m.offered}
 		return point.Stored
 	}
-	before := stored
+	before, since := stored, m.since[offered.pointKey]
 	for field, value := range offered.values {
-		if stored.values[field] == point.Missing {
-			stored.values[field] = value
+		if stored.values[field] == point.Missing && value != point.Missing {
+			stored.values[field], since[1+field] = value, m.offered
 		} else if value != point.Missing && value != stored.values[field] {
 			return point.Conflict
 		}
 	}
-	if m.rows[offered.pointKey] = stored; stored == before {
+	if m.rows[offered.pointKey], m.since[offered.pointKey] = stored, since; stored == before {
 		return point.Repeat
 	}
 	return point.Stored
@@ -70,6 +76,18 @@ func (m *model) scan(sel point.Selector) (rows []row) {
 		return int(a.time - b.time)
 	})
 	return rows
+}
+
+// asOf removes from rows the points and fields that the model gained after the given number of points.
+func (m *model) asOf(rows []row, offered int) []row {
+	for i, r := range rows {
+		for field, value := range r.values {
+			if m.since[r.pointKey][1+field] > offered && value == m.rows[r.pointKey].values[field] {
+				rows[i].values[field] = point.Missing
+			}
+		}
+	}
+	return keep(rows, func(r row) bool { return m.since[r.pointKey][0] <= offered })
 }
 
 var everything = point.Selector{To: math.MaxInt64}

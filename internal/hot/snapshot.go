@@ -8,12 +8,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// Snapshot is an engine's points at one moment. It stays valid until Release, even if the engine is closed,
-// and is safe for concurrent use until then.
+// Snapshot holds all the points that an engine had at one moment, whatever is sealed or dropped afterwards.
+// Its scans may also show some of what was applied later. It stays valid until Release, even if the engine is
+// closed, and is safe for concurrent use until then.
 type Snapshot struct {
 	engine  *Engine
 	version *version // nil if the engine was closed, and after Release
-	visible []uint32 // the size of each memtable
 }
 
 // Snapshot returns everything applied so far.
@@ -22,19 +22,7 @@ func (e *Engine) Snapshot() *Snapshot {
 		return &Snapshot{}
 	}
 	defer e.leave()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.snapshotOf(e.current)
-}
-
-// snapshotOf must be called with mu held, so that the version and the sizes are of one moment.
-func (e *Engine) snapshotOf(v *version) *Snapshot {
-	v.retain()
-	s := &Snapshot{engine: e, version: v}
-	for _, m := range v.memtables {
-		s.visible = append(s.visible, m.published.Load())
-	}
-	return s
+	return &Snapshot{e, e.acquire()}
 }
 
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
@@ -60,10 +48,13 @@ func (s *Snapshot) Oldest() (int64, bool) {
 
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
 func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
-	v := s.version
-	if v == nil {
+	if s.version == nil {
 		return &heldCursor{}
 	}
+	return s.engine.scan(s.version, sel)
+}
+
+func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series] {
 	sel.From = max(sel.From, v.dropped)
 	var cursors []point.Cursor[point.Series]
 	for _, b := range v.blocks {
@@ -72,23 +63,13 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 		}
 	}
 	if sel.From = max(sel.From, v.sealed); sel.From < sel.To && len(v.runs)+len(v.memtables) > 0 {
-		cursors = append(cursors, newWindowCursor(s, sel))
+		cursors = append(cursors, newWindowCursor(e, v, sel))
 	}
 	v.retain()
 	if len(cursors) == 1 {
 		return &heldCursor{cursors[0], v}
 	}
 	return &heldCursor{block.Merge(cursors...), v}
-}
-
-// scanOf returns the points stamped in [from, to) of a part of the engine, and holds only that part. It must
-// be called with mu held.
-func (e *Engine) scanOf(part contents, from, to int64) point.Cursor[point.Series] {
-	v := part.hold()
-	defer v.release()
-	s := e.snapshotOf(v)
-	defer s.Release()
-	return s.Scan(point.Selector{From: from, To: to})
 }
 
 // heldCursor holds the version that its cursor reads. Without one it fails.

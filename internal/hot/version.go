@@ -31,7 +31,12 @@ type table struct {
 	rosters []string
 }
 
-func newTable(t *meters.Table) *table { return &table{counted: counted{free: t.Free}, Table: t} }
+func newTable(t *meters.Table, shared *Shared) *table {
+	return &table{Table: t, counted: counted{free: func() {
+		t.Free()
+		shared.chunks.Empty() // meters have left, and so has their need for memtables
+	}}}
+}
 
 // contents says where an engine's points are. Those below sealed are in blocks, and those from sealed on are
 // in runs and memtables, whose older points no longer count. The slices are never changed in place.

@@ -39,13 +39,13 @@ type head struct {
 	meter []byte
 }
 
-func newWindowCursor(s *Snapshot, sel point.Selector) *windowCursor {
-	fields := s.engine.cfg.Fields
-	c := &windowCursor{sel: sel, window: &s.engine.window, runs: s.version.runs, ranged: len(sel.Meters) == 0}
+func newWindowCursor(e *Engine, v *version, sel point.Selector) *windowCursor {
+	fields := e.cfg.Fields
+	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs, ranged: len(sel.Meters) == 0}
 	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
-	for i, m := range s.version.memtables {
+	for _, m := range v.memtables {
 		if m.overlaps(sel.From, sel.To) {
-			c.chains = append(c.chains, chainReader{memtable: m, visible: s.visible[i]})
+			c.chains = append(c.chains, chainReader{memtable: m})
 		}
 	}
 	return c
@@ -187,7 +187,7 @@ func (s *memtableSource) refill() {
 	}
 	s.rows.Reset()
 	readLocked(s.cursor.window, func() {
-		s.chains.cache(s.numbers)
+		s.chains.cacheChains(s.numbers)
 		for _, number := range s.numbers {
 			s.chains.collect(&s.rows, number, s.cursor.sel.From, s.cursor.sel.To)
 			s.starts = append(s.starts, s.rows.Len())

@@ -43,18 +43,21 @@ func (r records) id(ref Ref) []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(rec), idOffset)), rec.idLen)
 }
 
+func (r records) is(ref Ref, id []byte) bool { return string(r.id(ref)) == string(id) }
+
 // Table is the table of meters. Its user must keep calls that change it apart from all others.
 type Table struct {
-	seed    maphash.Seed
-	scale   uint64
-	index   index
-	records region.Array[uint64]
-	refs    region.Array[uint32] // by number
-	lists   [][]uint32           // see View.Lists
-	listed  int                  // the meters numbered below this are in lists
-	parent  *Table               // see Successor
-	visited int                  // how many of the parent's meters Inherit has looked at
-	touched uint64               // takes the results of loads that are made only to fill the cache
+	seed     maphash.Seed
+	scale    uint64
+	index    index
+	records  region.Array[uint64]
+	refs     region.Array[uint32] // by number
+	lists    [][]uint32           // see View.Lists
+	listed   int                  // the meters numbered below this are in lists
+	parent   *Table               // see Successor
+	visited  int                  // how many of the parent's meters Inherit has looked at
+	expected Ref                  // the record after the one that was guessed last
+	touched  uint64               // takes the results of loads that are made only to fill the cache
 }
 
 // New returns an empty table.
@@ -62,7 +65,7 @@ func New(lateWindow time.Duration) *Table { return newTable(slotScale(int64(late
 
 func newTable(scale uint64) *Table {
 	return &Table{
-		seed: maphash.MakeSeed(), scale: scale, index: newIndex(),
+		seed: maphash.MakeSeed(), scale: scale, index: newIndex(), expected: 1,
 		records: region.New[uint64](1 << 31), refs: region.New[uint32](maxMeters),
 	}
 }
@@ -89,48 +92,10 @@ func (t *Table) Find(id []byte) Ref { return t.find(id, t.hash(id)) }
 
 func (t *Table) find(id []byte, hash uint32) Ref {
 	ref, slot := t.index.probe(t.index.home(hash), hash)
-	for ref != 0 && string(records(t.records.Items).id(ref)) != string(id) {
+	for ref != 0 && !records(t.records.Items).is(ref, id) {
 		ref, slot = t.index.probe(following(slot), hash)
 	}
 	return ref
-}
-
-// Resolve sets refs, at most a Group, to the meters of the points from first on, and adds the meters that
-// are new. A point stamped below floor gets 0.
-func (t *Table) Resolve(pts *batch.Points, first int, floor int64, refs []Ref) error {
-	var hashes, homes [Group]uint32
-	for i := range refs {
-		hashes[i] = t.hash(pts.Meter(first + i))
-	}
-	for i := range refs {
-		homes[i] = t.index.home(hashes[i])
-	}
-	slots, all, touched := t.index.slots.Items, t.records.Items, uint64(0)
-	for _, home := range homes[:len(refs)] {
-		touched += slots[home] + slots[home&^segmentMask|(home+3)&segmentMask]
-	}
-	for i := range refs {
-		refs[i], _ = t.index.probe(homes[i], hashes[i])
-	}
-	if last := len(all) - 1; last >= 0 && len(refs) > 0 {
-		reach := recordWords(len(pts.Meter(first))) - 1
-		for _, ref := range refs {
-			touched += all[ref] + all[min(int(ref)+reach/2, last)] + all[min(int(ref)+reach, last)]
-		}
-	}
-	t.touched = touched
-	for i, ref := range refs {
-		id := pts.Meter(first + i)
-		if pts.Times[first+i] < floor {
-			refs[i] = 0
-		} else if ref == 0 || string(records(all).id(ref)) != string(id) {
-			var err error
-			if refs[i], err = t.intern(id, hashes[i]); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 func (t *Table) intern(id []byte, hash uint32) (Ref, error) {

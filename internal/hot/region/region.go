@@ -43,12 +43,10 @@ func (a *Array[T]) move(n int) error {
 		return nil
 	}
 	// Address space for the whole limit is reserved at once. Only the pages that are touched take memory.
-	mapping, err := syscall.Mmap(-1, 0, a.limit*size, syscall.PROT_READ|syscall.PROT_WRITE,
-		syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
+	mapping, err := reserve(a.limit * size)
 	if err != nil {
-		return fmt.Errorf("reserving %d MiB of address space: %w", a.limit*size>>20, err)
+		return err
 	}
-	_ = syscall.Madvise(mapping, syscall.MADV_HUGEPAGE) // small pages are slower, but work
 	items := unsafe.Slice((*T)(unsafe.Pointer(&mapping[0])), a.limit)
 	a.Items, a.mapping = items[:copy(items, a.Items)], mapping
 	return nil
@@ -63,4 +61,14 @@ func (a *Array[T]) Free() {
 		_ = syscall.Munmap(a.mapping)
 	}
 	*a = Array[T]{}
+}
+
+func reserve(bytes int) ([]byte, error) {
+	mapping, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE,
+		syscall.MAP_PRIVATE|syscall.MAP_ANON|syscall.MAP_NORESERVE)
+	if err != nil {
+		return nil, fmt.Errorf("reserving %d MiB of address space: %w", bytes>>20, err)
+	}
+	_ = syscall.Madvise(mapping, syscall.MADV_HUGEPAGE) // small pages are slower, but work
+	return mapping, nil
 }

@@ -3,6 +3,7 @@ package run
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/point"
 )
@@ -41,22 +42,31 @@ type valueColumn struct {
 	exceptions []byte
 }
 
+// commonValues holds the Values of small mantissas by scale. Working one out takes a branch on whether it ends
+// in a zero, which is often mispredicted.
+var commonValues = sync.OnceValue(func() *[point.MaxScale + 1][]point.Value {
+	var values [point.MaxScale + 1][]point.Value
+	for scale := range values[:4] {
+		values[scale] = make([]point.Value, 1<<14)
+		for mantissa := range values[scale] {
+			values[scale][mantissa] = point.FromDecimal(int64(mantissa), scale)
+		}
+	}
+	return &values
+})
+
 // convert sets every width-th of the cells to the value of an excess.
 func (c *valueColumn) convert(cells []point.Value, width int, excesses []uint64) {
-	listed, least, scale := uint64(len(c.exceptions)/8), c.least, c.scale
+	listed, least, common := uint64(len(c.exceptions)/8), uint64(c.least), commonValues()[c.scale]
 	for i, excess := range excesses {
-		if excess < listed {
+		switch mantissa := least + excess; {
+		case excess < listed:
 			cells[i*width] = point.Value(binary.LittleEndian.Uint64(c.exceptions[8*excess:]))
-			continue
+		case mantissa < uint64(len(common)):
+			cells[i*width] = common[mantissa]
+		default:
+			cells[i*width] = point.FromDecimal(int64(mantissa), c.scale)
 		}
-		// One mantissa in ten ends in a zero, which is too often for a branch.
-		mantissa := least + int64(excess)
-		tenth, zeros := mantissa/10, 0
-		if tenth*10 == mantissa {
-			zeros = 1
-		}
-		zeros = min(zeros, scale)
-		cells[i*width] = point.FromDecimal(mantissa+(tenth-mantissa)&-int64(zeros), scale-zeros)
 	}
 }
 
