@@ -41,7 +41,7 @@ type memtable struct {
 	size     int                  // of all pages
 	maxEntry uint32               // the most bytes that writing an entry touches
 	streams  map[uint32]*stream   // by partition
-	recent   []*stream            // some streams, by the low bits of their partition
+	recent   []*stream            // some streams, by a hash of their partition
 	base     int64                // the time of the first entry
 	count    int
 	touched  uint32 // takes the results of loads that are made only to fill the cache
@@ -90,9 +90,13 @@ func (m *memtable) at(address uint32) []byte {
 	return m.chunks[address/region.ChunkBytes][address%region.ChunkBytes:]
 }
 
+func (m *memtable) slot(partition uint32) **stream {
+	return &m.recent[uint64(partition*0x9e3779b9)*uint64(len(m.recent))>>32]
+}
+
 // add appends an entry for a meter that heads has room for.
 func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) (err error) {
-	s := m.recent[int(partition)&(len(m.recent)-1)]
+	s := *m.slot(partition)
 	if s == nil || s.partition != partition || s.end-s.next < m.maxEntry {
 		if s, err = m.openStream(partition); err != nil {
 			return err
@@ -118,7 +122,7 @@ func (m *memtable) cache(numbers, partitions []uint32) {
 		touched += m.head(meter)
 	}
 	for _, partition := range partitions {
-		if s := m.recent[int(partition)&(len(m.recent)-1)]; s != nil {
+		if s := *m.slot(partition); s != nil {
 			touched += uint32(m.at(min(s.next+2*entryReach, s.end-1))[0])
 		}
 	}
@@ -134,7 +138,7 @@ func (m *memtable) openStream(partition uint32) (*stream, error) {
 			m.recent = make([]*stream, 2*len(m.recent))
 		}
 	}
-	m.recent[int(partition)&(len(m.recent)-1)] = s
+	*m.slot(partition) = s
 	if s.end-s.next >= m.maxEntry {
 		return s, nil
 	}
