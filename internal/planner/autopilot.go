@@ -15,8 +15,8 @@ const (
 	lostFor = 3 * time.Second
 	// leastLoad is the cluster's load, in points a second, below which balance is not worth a scheme.
 	leastLoad = 50
-	// leastRelief is how much nearer to its fair share a plan must bring some alarming resource.
-	leastRelief = 0.05
+	// tidyAfter is how long the layout must have stood before a scheme is made only to save cuts.
+	tidyAfter = 5 * time.Minute
 	// A cluster that began as one partition is cut into this many for each group, or into maxSpread in all
 	// if that gives each group at least one.
 	spreadPerGroup = 8
@@ -39,7 +39,7 @@ func (p *Planner) Next(view *cluster.View, now time.Duration) *timeline.Scheme {
 		return nil
 	}
 	reason := l.evacuate()
-	if last := view.Timeline.Schemes()[view.Timeline.Version()-1]; reason == "" && last.Effective <= view.Clock.Time {
+	if reason == "" && l.sinceLastScheme() >= 0 {
 		reason = l.improve()
 	}
 	if reason == "" {
@@ -72,17 +72,17 @@ func (l *layout) evacuate() string {
 }
 
 func (l *layout) improve() string {
-	seen := l.planner.slotsSeen()
+	known := l.planner.secondsKnown()
 	switch {
-	case l.total < leastLoad || seen == 0:
+	case l.total < leastLoad || known < surgeSeconds || l.failing():
 		return ""
 	case l.view.Timeline.Version() == 1 && len(l.pieces) == 1:
 		return l.spread()
-	case seen < periodSlots || l.ebbing():
+	case known < periodSeconds || l.ebbing():
 		return ""
 	}
 	alarms := l.alarms()
-	merged := l.merge()
+	merged, cooled := l.merge()
 	if len(alarms) > 0 {
 		if slices.ContainsFunc(l.resources, (*resource).alarming) {
 			l.balance()
@@ -92,19 +92,35 @@ func (l *layout) improve() string {
 		}
 		// The moves achieve too little, so only the merges are kept.
 		*l = *l.planner.newLayout(l.view)
-		merged = l.merge()
+		merged, cooled = l.merge()
 	}
-	if merged == 0 {
-		return ""
+	switch {
+	case cooled:
+		return fmt.Sprintf("the heat has passed, so %d of the cuts can go", merged)
+	case merged > 0 && l.sinceLastScheme() >= tidyAfter:
+		return fmt.Sprintf("the load no longer needs %d of the cuts", merged)
 	}
-	return fmt.Sprintf("the load no longer needs %d of the cuts", merged)
+	return ""
+}
+
+// failing reports whether a group with ranges has just lost its majority, and may yet regain it.
+func (l *layout) failing() bool {
+	return slices.ContainsFunc(l.pieces, func(p *piece) bool {
+		return !p.group.usable && !peek(l.planner.groups, p.group.id).lost.lasted(lostFor)
+	})
+}
+
+// sinceLastScheme is negative until the last scheme is in force.
+func (l *layout) sinceLastScheme() time.Duration {
+	schemes := l.view.Timeline.Schemes()
+	return time.Duration(l.view.Clock.Time - schemes[len(schemes)-1].Effective)
 }
 
 // ebbing reports whether the load is still falling, so that its last period says little about its next.
 func (l *layout) ebbing() bool {
 	const stillFalling = 0.95
-	return l.recent.mean(0, periodSlots) < stillFalling*l.recent.mean(2, periodSlots) &&
-		!slices.ContainsFunc(l.pieces, func(p *piece) bool { return p.surging })
+	return l.recent.mean(0, periodSeconds) < stillFalling*l.recent.mean(2*surgeSeconds, periodSeconds) &&
+		!slices.ContainsFunc(l.pieces, (*piece).surging)
 }
 
 // spread cuts the only partition at the quantiles of its traffic, and deals the pieces across the groups.
@@ -148,7 +164,8 @@ func (l *layout) relief(alarms []alarm) string {
 	var best *alarm
 	most := 0.0
 	for i, a := range alarms {
-		if relief := math.Abs(a.was-1) - math.Abs(a.ratio()-1); relief >= leastRelief && relief*a.importance > most {
+		relief := math.Abs(a.was-1) - math.Abs(a.ratio()-1)
+		if relief >= (a.tooHigh-a.high)/2 && relief*a.importance > most {
 			best, most = &alarms[i], relief*a.importance
 		}
 	}

@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -14,48 +13,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
-// Meters report once a period and collectors may sweep them in order, so only a mean over a whole period is
-// sure to be fair to every range. Load is counted in shorter slots so that a surge can be seen sooner.
+// sampleBudget is how many ids are kept from one report of every group, unless that leaves a group with
+// fewer than minSamples.
 const (
-	slotLength  = 5 * time.Second
-	periodSlots = 3
-	period      = periodSlots * slotLength
-	slotCount   = 2*periodSlots + 1
-	remembered  = slotCount * slotLength
-
-	// sampleBudget is how many ids are kept from one report of every group, unless that leaves a group
-	// with fewer than minSamples.
 	sampleBudget = 32 << 10
 	minSamples   = 48
 )
-
-// slots holds points a second for each slot, newest first.
-type slots [slotCount]float64
-
-func (s *slots) mean(from, count int) float64 {
-	sum := 0.0
-	for _, rate := range s[from : from+count] {
-		sum += rate
-	}
-	return sum / float64(count)
-}
-
-// forecast returns the rate to plan for, given that the first seen slots are known.
-func (s *slots) forecast(seen int) (rate float64, surging bool) {
-	if seen <= periodSlots {
-		return s.mean(0, max(seen, 1)), false
-	}
-	// The newest slot is believed alone only if it is far outside the swing of an earlier period.
-	earlier := s[seen-periodSlots : seen]
-	low, high := slices.Min(earlier), slices.Max(earlier)
-	if s[0] > 1.1*high+2*(high-low)+4*math.Sqrt((high+1)/slotLength.Seconds()) {
-		return s[0], true
-	}
-	// A burst at the edge of a period can be counted twice or missed. The median of three periods ignores that.
-	means := [...]float64{s.mean(0, periodSlots), s.mean(1, periodSlots), s.mean(min(2, seen-periodSlots), periodSlots)}
-	slices.Sort(means[:])
-	return means[1], false
-}
 
 // history is a group's latest loads, oldest first.
 type history []record
@@ -92,18 +55,18 @@ func (h *history) add(now time.Duration, load *cluster.Load, keep int) bool {
 	return total > 0
 }
 
-// overlap returns the part of r that lies in the given slots. Slots count back from the newest record, so
+// overlap returns the part of r that lies in the given seconds. They count back from the newest record, so
 // that a report which is still on its way leaves no hole.
-func (h history) overlap(r *record, slot, count int) float64 {
-	to := h[len(h)-1].to - time.Duration(slot)*slotLength
-	from := to - time.Duration(count)*slotLength
+func (h history) overlap(r *record, second, count int) float64 {
+	to := h[len(h)-1].to - time.Duration(second)*time.Second
+	from := to - time.Duration(count)*time.Second
 	return float64(max(0, min(to, r.to)-max(from, r.from))) / float64(r.to-r.from)
 }
 
 // A tally is one partition's load.
 type tally struct {
 	partition timeline.PartitionID
-	rates     slots
+	points    seconds
 }
 
 // tallies returns the load of each partition that the group was lately offered points for, in order of id.
@@ -113,20 +76,17 @@ func (h history) tallies(now time.Duration) []tally {
 	}
 	var tallies []tally
 	for i := range h {
-		newest := int((h[len(h)-1].to - h[i].to) / slotLength)
-		for slot := newest; slot < slotCount; slot++ {
-			share := h.overlap(&h[i], slot, 1) / slotLength.Seconds()
-			if share == 0 {
-				break
+		newest := int((h[len(h)-1].to - h[i].to) / time.Second)
+		oldest := int((h[len(h)-1].to - h[i].from) / time.Second)
+		for _, c := range h[i].counts {
+			at, found := slices.BinarySearchFunc(tallies, c.partition, func(t tally, id timeline.PartitionID) int {
+				return cmp.Compare(t.partition, id)
+			})
+			if !found {
+				tallies = slices.Insert(tallies, at, tally{partition: c.partition})
 			}
-			for _, c := range h[i].counts {
-				at, found := slices.BinarySearchFunc(tallies, c.partition, func(t tally, id timeline.PartitionID) int {
-					return cmp.Compare(t.partition, id)
-				})
-				if !found {
-					tallies = slices.Insert(tallies, at, tally{partition: c.partition})
-				}
-				tallies[at].rates[slot] += c.points * share
+			for second := newest; second <= min(oldest, keptSeconds-1); second++ {
+				tallies[at].points[second] += c.points * h.overlap(&h[i], second, 1)
 			}
 		}
 	}
@@ -139,10 +99,10 @@ type sample struct {
 	weight float64
 }
 
-// appendSamples appends the ids in keys that were offered during the given slots.
-func (h history) appendSamples(dst []sample, keys point.KeyRange, slot, count int) []sample {
+// appendSamples appends the ids in keys that were offered during the given seconds.
+func (h history) appendSamples(dst []sample, keys point.KeyRange, second, count int) []sample {
 	for i := range h {
-		weight := h.overlap(&h[i], slot, count) * h[i].weight
+		weight := h.overlap(&h[i], second, count) * h[i].weight
 		if weight <= 0 {
 			continue
 		}

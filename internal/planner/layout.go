@@ -21,7 +21,7 @@ type layout struct {
 	groups    []*group // by id
 	usable    []*group
 	resources []*resource
-	recent    slots   // the whole cluster's load
+	recent    seconds // the whole cluster's load
 	total     float64 // the sum of the pieces' rates
 }
 
@@ -33,7 +33,8 @@ type piece struct {
 	renewed bool                // it begins anew even if it is unchanged
 	held    bool                // an operator made it not long ago
 	rate    float64
-	surging bool
+	span    int                // the seconds that the rate rests on
+	swing   float64            // how much more it got in the last period than in the one before, each second
 	sources []timeline.GroupID // the groups that were lately offered its meters
 	samples []sample           // filled when first needed
 }
@@ -45,11 +46,13 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 		byOperator := view.Timeline.Schemes()[schemeAt(view.Timeline, part.From)].RequestID != ""
 		l.pieces = append(l.pieces, &piece{keys: part.Keys, origin: part, held: byOperator && l.age(part) < holdFor(view.Settings)})
 	}
-	for i, rates := range l.attribute() {
-		l.pieces[i].rate, l.pieces[i].surging = rates.forecast(p.slotsSeen())
+	erratic := p.unrest.level() > erraticFrom
+	for i, load := range l.attribute() {
+		l.pieces[i].rate, l.pieces[i].span = load.forecast(p.secondsKnown(), erratic)
+		l.pieces[i].swing = load.mean(0, periodSeconds) - load.mean(periodSeconds, periodSeconds)
 		l.total += l.pieces[i].rate
-		for slot, rate := range rates {
-			l.recent[slot] += rate
+		for second, points := range load {
+			l.recent[second] += points
 		}
 	}
 	l.addGroups()
@@ -72,8 +75,9 @@ func (l *layout) age(part *timeline.Partition) time.Duration {
 // attribute returns the load of each piece's meters. What a partition was offered just before or after its
 // end passes to its heirs, so a change shows in the figures before it is in force and is not made twice.
 // Points for partitions that ended earlier are late ones, which no scheme can move.
-func (l *layout) attribute() []slots {
-	loads := make([]slots, len(l.pieces))
+func (l *layout) attribute() []seconds {
+	loads := make([]seconds, len(l.pieces))
+	var scratch []sample
 	for _, g := range dataGroups(l.view) {
 		past := peek(l.planner.groups, g.ID).history
 		for _, t := range past.tallies(l.planner.now) {
@@ -90,30 +94,32 @@ func (l *layout) attribute() []slots {
 					heir.sources = append(heir.sources, g.ID)
 				}
 			}
-			for slot, rate := range t.rates {
+			for second := 0; second < keptSeconds; second++ {
 				var samples []sample
-				if last-first > 1 && rate > 0 {
-					samples = past.appendSamples(nil, part.Keys, slot, 1)
+				if last-first > 1 && t.points[second] > 0 {
+					samples = past.appendSamples(scratch[:0], part.Keys, second, 1)
+					scratch = samples
 				}
-				l.divide(loads[first:last], first, slot, rate, samples)
+				l.divide(loads[first:last], first, second, t.points[second], samples)
 			}
 		}
 	}
 	return loads
 }
 
-// divide shares one slot's rate among the heirs that start at index first: as the samples fall, or evenly.
-func (l *layout) divide(heirs []slots, first, slot int, rate float64, samples []sample) {
+// divide shares one second's points among the heirs that start at index first: as the samples fall, or evenly.
+func (l *layout) divide(heirs []seconds, first, second int, points float64, samples []sample) {
 	sum := 0.0
 	for _, s := range samples {
 		sum += s.weight
 	}
 	for _, s := range samples {
-		heirs[l.index(s.meter)-first][slot] += rate * s.weight / sum
+		at := sort.Search(len(heirs), func(i int) bool { return l.pieces[first+i].keys.Start > s.meter }) - 1
+		heirs[at][second] += points * s.weight / sum
 	}
-	if len(samples) == 0 {
+	if len(samples) == 0 && points > 0 {
 		for i := range heirs {
-			heirs[i][slot] += rate / float64(len(heirs))
+			heirs[i][second] += points / float64(len(heirs))
 		}
 	}
 }
@@ -127,18 +133,16 @@ func (l *layout) index(meter string) int {
 // sampled returns the piece's known meters in order, with weights that add up to its rate.
 func (l *layout) sampled(p *piece) []sample {
 	if p.samples == nil {
-		span := periodSlots
-		if p.surging {
-			span = 1
-		}
 		samples := []sample{}
 		for _, id := range p.sources {
-			samples = peek(l.planner.groups, id).history.appendSamples(samples, p.keys, 0, span)
+			samples = peek(l.planner.groups, id).history.appendSamples(samples, p.keys, 0, p.span)
 		}
 		p.samples = collate(samples, p.rate)
 	}
 	return p.samples
 }
+
+func (p *piece) surging() bool { return p.span < periodSeconds }
 
 // moveTo puts the piece on g, or on no group if g is nil.
 func (p *piece) moveTo(g *group) {

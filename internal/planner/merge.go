@@ -5,20 +5,25 @@ import (
 	"time"
 )
 
-// mergeAge is how long a partition stands before the autopilot may join it to a neighbour.
-const mergeAge = 30 * time.Second
+const (
+	// mergeAge is how long a partition stands before the autopilot may join it to a neighbour.
+	mergeAge = 30 * time.Second
+	// cooledBelow is the part of its peak at which a partition's heat has passed.
+	cooledBelow = 0.6
+)
 
-// merge removes every cut that balance can do without, and returns how many. The cuts of scheme 1 stay, since
-// they spread a regional surge before anything reacts. The pieces must be in key order.
-func (l *layout) merge() int {
+// merge removes every cut that balance can do without. It returns how many, and whether any lay beside a
+// partition whose heat has passed. The cuts of scheme 1 stay, since they spread a regional surge before
+// anything reacts. The pieces must be in key order.
+func (l *layout) merge() (merged int, cooled bool) {
 	var firstCuts []string
 	for _, part := range l.view.Timeline.Schemes()[0].Begins {
 		firstCuts = append(firstCuts, part.Keys.Start)
 	}
 	ripe := func(p *piece) bool {
-		return !p.held && !p.surging && p.group.usable && (p.origin == nil || l.age(p.origin) >= mergeAge)
+		return !p.held && !p.surging() && p.group.usable && (p.origin == nil || l.age(p.origin) >= mergeAge)
 	}
-	merged := 0
+	cool := func(p *piece) bool { return p.origin != nil && p.rate < cooledBelow*l.planner.peaks[p.origin.ID] }
 	var kept []*piece
 	for _, p := range l.pieces {
 		for len(kept) > 0 {
@@ -30,6 +35,7 @@ func (l *layout) merge() int {
 			if home == nil {
 				break
 			}
+			cooled = cooled || cool(lower) || cool(p)
 			lower.join(p, home)
 			p, kept = lower, kept[:len(kept)-1]
 			merged++
@@ -37,7 +43,7 @@ func (l *layout) merge() int {
 		kept = append(kept, p)
 	}
 	l.pieces = kept
-	return merged
+	return merged, cooled
 }
 
 // commonHome returns the group of a or of b that can best carry both, or nil if neither can.
@@ -53,8 +59,8 @@ func commonHome(a, b *piece) *group {
 	return nil
 }
 
-// moveCost returns what moving p adds to the imbalance, and whether the move is harmless: it leaves within
-// the inner band every resource that it pushes outward.
+// moveCost returns what moving p adds to the imbalance, and whether the move is harmless: it is tiny or
+// improves the balance, and it leaves within the inner band every resource that it pushes outward.
 func moveCost(p *piece, to *group) (cost float64, harmless bool) {
 	harmless = to.whole || to == p.group
 	p.group.differences(to, func(r *resource, sign float64) {
@@ -64,5 +70,5 @@ func moveCost(p *piece, to *group) (cost float64, harmless bool) {
 			harmless = false
 		}
 	})
-	return cost, harmless
+	return cost, harmless && (cost <= 0 || p.rate < 2*leastMove*to.task().fair)
 }

@@ -17,6 +17,9 @@ type Planner struct {
 	groups   map[timeline.GroupID]*groupState
 	traffic  spell // how long points have been arriving
 	newcomer spell // how long some store has been waiting for groups
+	surveyed time.Duration
+	unrest   unrest
+	peaks    map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
 type nodeState struct {
@@ -64,7 +67,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		g.term = replica.Term
 		g.led.note(now, true)
 		if replica.Load != nil && g.history.add(now, replica.Load, sampleBudget/len(p.groups)) {
-			if now-p.traffic.last > period+slotLength {
+			if now-p.traffic.last > remembered {
 				p.traffic.on = false
 			}
 			p.traffic.note(now, true)
@@ -78,7 +81,7 @@ func (p *Planner) Rates() map[timeline.PartitionID]float64 {
 	for _, g := range p.groups {
 		// A partition has one group, so no sum depends on the order of the groups.
 		for _, t := range g.history.tallies(p.now) {
-			if rate := t.rates.mean(0, min(periodSlots, max(p.slotsSeen(), 1))); rate > 0 {
+			if rate := t.points.mean(0, min(periodSeconds, max(p.secondsKnown(), 1))); rate > 0 {
 				rates[t.partition] = rate
 			}
 		}
@@ -86,12 +89,12 @@ func (p *Planner) Rates() map[timeline.PartitionID]float64 {
 	return rates
 }
 
-// slotsSeen returns how many whole slots have passed since points began to arrive.
-func (p *Planner) slotsSeen() int {
+// secondsKnown returns how many of the remembered seconds came after points began to arrive.
+func (p *Planner) secondsKnown() int {
 	if !p.traffic.on {
 		return 0
 	}
-	return min(int((p.now-p.traffic.first)/slotLength), slotCount)
+	return min(int((p.now-p.traffic.first)/time.Second), keptSeconds)
 }
 
 func entry[K comparable, V any](m map[K]*V, key K) *V {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
 const (
@@ -45,7 +46,7 @@ func (r *roster) repair() {
 		r.replaceMissing(t, patience)
 	}
 	for _, t := range able {
-		if t.change.Reason == "" && !t.changing() {
+		if t.change.Reason == "" && !t.changing() && t.allWitness() {
 			r.replaceMisplaced(t)
 		}
 	}
@@ -53,9 +54,14 @@ func (r *roster) repair() {
 
 func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }
 
+// allWitness reports whether every member has been vouched for. Until then the older ones must stay to do it.
+func (t *team) allWitness() bool {
+	return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.WitnessFrom == timeline.Open })
+}
+
 // steady reports whether the group can spare a member for a move that is not urgent.
 func (r *roster) steady(t *team) bool {
-	return t.record.Live && !t.changing() && whole(r.view, t.record)
+	return t.record.Live && !t.changing() && whole(r.view, t.record) && t.allWitness()
 }
 
 func (r *roster) replaceMissing(t *team, patience time.Duration) {

@@ -31,6 +31,7 @@ type resource struct {
 	store      string // empty for a group's task
 	importance float64
 	load, fair float64 // points a second
+	chance     float64 // how far the load may swing with no change in the fleet
 	groups     []*group
 }
 
@@ -41,8 +42,7 @@ func (r *resource) astray() bool { return r.ratio() > r.high || r.ratio() < r.lo
 
 // alarming reports whether the load lies outside the outer band, by more than chance would explain.
 func (r *resource) alarming() bool {
-	chance := 3 * math.Sqrt(r.fair/slotLength.Seconds())
-	return r.load > max(r.tooHigh*r.fair, r.high*r.fair+chance) || r.load < min(r.tooLow*r.fair, r.low*r.fair-chance)
+	return r.load > max(r.tooHigh*r.fair, r.high*r.fair+r.chance) || r.load < min(r.tooLow*r.fair, r.low*r.fair-r.chance)
 }
 
 // A group is a replica group as a place for load.
@@ -149,5 +149,9 @@ func (l *layout) shareOut(settings cluster.Settings) {
 			}
 		}
 		l.resources = append(l.resources, task)
+	}
+	groupSwing := l.planner.unrest.level() * l.total / float64(max(len(l.usable), 1))
+	for _, r := range l.resources {
+		r.chance = 3 * max(math.Sqrt(r.fair/surgeSeconds), groupSwing*math.Sqrt(float64(len(r.groups))))
 	}
 }

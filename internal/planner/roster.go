@@ -23,6 +23,7 @@ type GroupChange struct {
 // calls it about twice a second, with a view that shows the changes of the last call.
 func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watch(view, now)
+	p.survey(view)
 	var changes []GroupChange
 	if len(view.Groups) > 0 && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
 		if change := controlChange(view); change.Reason != "" {
