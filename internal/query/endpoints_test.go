@@ -1,0 +1,109 @@
+package query_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/local/localtest"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+const day = 24 * time.Hour
+
+// feed writes a report every 15 s for the meters under a prefix, over the span that ends at now.
+func feed(b *testing.B, c *client.Client, prefix string, meters int, span time.Duration, now time.Time) {
+	rng, lines := rand.New(rand.NewPCG(1, 1)), []byte{}
+	for at := now.Add(-span); at.Before(now); {
+		for meter := range meters {
+			lines = fmt.Appendf(lines, "r,meter=%s/m%06d voltage=%.1f,load=%.3f,temperature=%.1f %d\n",
+				prefix, meter, 230+2*rng.NormFloat64(), rng.ExpFloat64(), 21+rng.Float64()/4, at.Unix())
+		}
+		if at = at.Add(15 * time.Second); len(lines) > 1<<20 || !at.Before(now) {
+			if result, err := c.WriteLines(b.Context(), lines, client.Seconds); err != nil || len(result.Refused) > 0 {
+				b.Fatalf("%+v: %v", result, err)
+			}
+			lines = lines[:0]
+		}
+	}
+}
+
+// BenchmarkEndpoints times each endpoint over HTTP on a cluster of real processes, one request at a time.
+func BenchmarkEndpoints(b *testing.B) {
+	c := localtest.Client(b, localtest.Start(b, local.Config{Settings: strings.Fields("--late-window 8d --hot-retention 8d --autopilot=false")}))
+	now := time.Now().Truncate(15 * time.Minute)
+	feed(b, c, "week", 1, 7*day, now)
+	feed(b, c, "feeder", 1000, day, now)
+	feed(b, c, "city", 100_000, 5*time.Minute, now)
+	last := func(span time.Duration) string {
+		from, to := now.Add(-span).UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)
+		return fmt.Sprintf("&from=%s&to=%s&start=%[1]s&end=%[2]s&time=%[2]s", from, to)
+	}
+	for _, call := range [][2]string{
+		{"readings/30m", "/v1/readings?meter=feeder/m000500" + last(30*time.Minute)},
+		{"readings/week", "/v1/readings?meter=week/m000000" + last(7*day)},
+		{"readings/feeder", "/v1/readings?prefix=feeder/" + last(day)},
+		{"readings/city", "/v1/readings?prefix=city/" + last(day)},
+		{"csv/week", "/v1/readings?format=csv&meter=week/m000000" + last(7*day)},
+		{"csv/feeder", "/v1/readings?format=csv&prefix=feeder/" + last(day)},
+		{"aggregate/week", "/v1/aggregate?meter=week/m000000&step=day&tz=Europe/Berlin" + last(7*day)},
+		{"aggregate/feeder", "/v1/aggregate?prefix=feeder/&step=15m" + last(day)},
+		{"aggregate/feeder-by-meter", "/v1/aggregate?prefix=feeder/&step=15m&by=meter" + last(day)},
+		{"band/feeder", "/v1/band?prefix=feeder/&field=voltage&min=222" + last(day)},
+		{"band/city", "/v1/band?prefix=city/&field=voltage&min=222" + last(day)},
+		{"top/feeder", "/v1/top?prefix=feeder/&field=load" + last(day)},
+		{"top/city", "/v1/top?prefix=city/&field=load" + last(day)},
+		{"latest/one", "/v1/latest?meter=week/m000000"},
+		{"latest/feeder", "/v1/latest?prefix=feeder/"},
+		{"latest/city", "/v1/latest?prefix=city/"},
+		{"silent/city", "/v1/silent?prefix=city/&since=" + now.Add(-time.Minute).UTC().Format(time.RFC3339)},
+		{"meters/page", "/v1/meters?prefix=&after=city/m050000"},
+		{"promql/instant", "/api/v1/query?query=" + url.QueryEscape(`voltage{meter="week/m000000"}`) + last(0)},
+		{"promql/week", "/api/v1/query_range?step=10m&query=" + url.QueryEscape(`avg_over_time(voltage{meter="week/m000000"}[10m])`) + last(7*day)},
+		{"promql/feeder", "/api/v1/query_range?step=15m&query=" + url.QueryEscape(`sum(avg_over_time(load{meter=~"feeder/.*"}[15m]))`) + last(day)},
+		{"promql/labels", "/api/v1/label/meter/values?limit=40000"},
+	} {
+		b.Run(call[0], func(b *testing.B) { timeCall(b, c, call[1]) })
+	}
+}
+
+func timeCall(b *testing.B, c *client.Client, path string) {
+	var took []time.Duration
+	var answer tail
+	for b.Loop() {
+		began := time.Now()
+		body, err := c.Get(b.Context(), path)
+		if err != nil {
+			b.Fatal(err)
+		}
+		answer.size = 0
+		if _, err = io.Copy(&answer, body); err != nil || body.Close() != nil || bytes.Contains(answer.last, []byte(`"error"`)) {
+			b.Fatalf("the answer ends with %s: %v", answer.last, err)
+		}
+		took = append(took, time.Since(began))
+	}
+	slices.Sort(took)
+	b.ReportMetric(took[len(took)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(took[len(took)-1].Seconds()*1000, "max-ms")
+	b.ReportMetric(float64(answer.size), "bytes")
+}
+
+// tail counts what is written to it, and keeps the end.
+type tail struct {
+	size int
+	last []byte
+}
+
+func (t *tail) Write(p []byte) (int, error) {
+	t.size, t.last = t.size+len(p), append(t.last[:0], p[max(0, len(p)-200):]...)
+	return len(p), nil
+}
