@@ -172,11 +172,14 @@ func decodePage(message []byte) (page, error) {
 	return g, nil
 }
 
-// The kinds of run in a page's body.
+// The flags of a run in a page's body.
 const (
-	runOfPoints = iota
-	runOfSummaries
+	runRaw = 1 << iota
+	runPlain
 )
+
+// packFrom is the length from which a run is compressed.
+const packFrom = 4
 
 // rowCodec writes and reads the runs in a page's body.
 type rowCodec struct {
@@ -186,28 +189,38 @@ type rowCodec struct {
 
 // appendRows appends a run of at most column.MaxRows rows.
 func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
-	kind := int64(runOfSummaries)
+	var flags int64
 	if r.Raw() {
-		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
-	} else {
+		flags = runRaw
+	}
+	switch {
+	case len(r.Times) < packFrom:
+		flags, c.chunk = flags|runPlain, appendPlain(c.chunk[:0], r)
+	case r.Raw():
+		c.chunk = c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
+	default:
 		c.chunk = c.AppendSummaries(c.chunk[:0], &r.Summaries)
 	}
-	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
+	return appendText(appendText(appendInts(dst, flags, r.Times[0]), r.Meter), c.chunk)
 }
 
 // decodeRows fills r with the first run of the body, and returns the rest.
-func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
+func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) (_ []byte, err error) {
 	p := parser{rest: body}
-	kind, first := p.int(), p.int()
-	r.reset(p.text(), fields)
-	err, chunk := errMalformed, p.text()
-	switch {
+	flags, first := p.int(), p.int()
+	if r.reset(p.text(), fields); flags&runRaw != 0 {
+		r.Values = resized(r.Values, fields)
+	}
+	switch chunk := p.text(); {
 	case p.broken:
-	case kind == runOfPoints:
-		series := point.Series{Times: r.Times, Values: resized(r.Values, fields)}
+		err = errMalformed
+	case flags&runPlain != 0:
+		err = decodePlain(r, chunk)
+	case r.Raw():
+		series := point.Series{Times: r.Times, Values: r.Values}
 		err = c.DecodeSeries(&series, chunk, first)
-		r.Times, r.Values = series.Times, series.Values
-	case kind == runOfSummaries:
+		r.Times = series.Times
+	default:
 		err = c.DecodeSummaries(&r.Summaries, chunk, first)
 	}
 	return p.rest, err
