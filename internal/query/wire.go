@@ -172,14 +172,11 @@ func decodePage(message []byte) (page, error) {
 	return g, nil
 }
 
-// The flags of a run in a page's body.
+// The kinds of run in a page's body.
 const (
-	runRaw = 1 << iota
-	runPlain
+	runOfPoints = iota
+	runOfSummaries
 )
-
-// packFrom is the length from which a run is compressed.
-const packFrom = 4
 
 // rowCodec writes and reads the runs in a page's body.
 type rowCodec struct {
@@ -189,38 +186,28 @@ type rowCodec struct {
 
 // appendRows appends a run of at most column.MaxRows rows.
 func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
-	var flags int64
+	kind := int64(runOfSummaries)
 	if r.Raw() {
-		flags = runRaw
-	}
-	switch {
-	case len(r.Times) < packFrom:
-		flags, c.chunk = flags|runPlain, appendPlain(c.chunk[:0], r)
-	case r.Raw():
-		c.chunk = c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
-	default:
+		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
+	} else {
 		c.chunk = c.AppendSummaries(c.chunk[:0], &r.Summaries)
 	}
-	return appendText(appendText(appendInts(dst, flags, r.Times[0]), r.Meter), c.chunk)
+	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
 }
 
 // decodeRows fills r with the first run of the body, and returns the rest.
-func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) (_ []byte, err error) {
+func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
 	p := parser{rest: body}
-	flags, first := p.int(), p.int()
-	if r.reset(p.text(), fields); flags&runRaw != 0 {
-		r.Values = resized(r.Values, fields)
-	}
-	switch chunk := p.text(); {
+	kind, first := p.int(), p.int()
+	r.reset(p.text(), fields)
+	err, chunk := errMalformed, p.text()
+	switch {
 	case p.broken:
-		err = errMalformed
-	case flags&runPlain != 0:
-		err = decodePlain(r, chunk)
-	case r.Raw():
-		series := point.Series{Times: r.Times, Values: r.Values}
+	case kind == runOfPoints:
+		series := point.Series{Times: r.Times, Values: resized(r.Values, fields)}
 		err = c.DecodeSeries(&series, chunk, first)
-		r.Times = series.Times
-	default:
+		r.Times, r.Values = series.Times, series.Values
+	case kind == runOfSummaries:
 		err = c.DecodeSummaries(&r.Summaries, chunk, first)
 	}
 	return p.rest, err
