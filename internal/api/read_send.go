@@ -70,7 +70,19 @@ func (s *sender) release() {
 }
 
 // sendIfFull reports whether the client is still there.
-func (s *sender) sendIfFull() bool { return len(s.bytes) < sendBytes || s.send() }
+func (s *sender) sendIfFull() bool {
+	if len(s.bytes) < sendBytes {
+		return true
+	}
+	// HTTP/2 ends a stream at its deadline even if nothing is being written, and the next rows may be far off.
+	defer s.setDeadline(time.Time{})
+	return s.send()
+}
+
+func (s *sender) setDeadline(t time.Time) {
+	// A writer that has no deadlines cannot stall either.
+	_ = http.NewResponseController(s.w).SetWriteDeadline(t)
+}
 
 func (s *sender) finish() {
 	if !s.begun {
@@ -80,8 +92,7 @@ func (s *sender) finish() {
 }
 
 func (s *sender) send() bool {
-	// A writer that has no deadlines cannot stall either.
-	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(stallTimeout))
+	s.setDeadline(time.Now().Add(stallTimeout))
 	_, err := s.w.Write(s.bytes)
 	s.bytes, s.begun = s.bytes[:0], true
 	return err == nil

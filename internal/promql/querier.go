@@ -95,7 +95,10 @@ func (l *loader) shapeCells(hints *storage.SelectHints) {
 	}
 }
 
-func (l *loader) cell(t int64) int64 { return block.AlignDown(t-1-l.cellEdge, l.cellWidth) }
+// cellEnd returns the last millisecond of the cell that holds t.
+func (l *loader) cellEnd(t int64) int64 {
+	return l.cellEdge + block.AlignDown(t-1-l.cellEdge, l.cellWidth) + l.cellWidth
+}
 
 // after returns the first nanosecond whose sample is stamped later than the millisecond.
 func after(ms int64) int64 { return min(max(ms, -1), math.MaxInt64/millisecond-1)*millisecond + 1 }
@@ -148,45 +151,75 @@ func (l *loader) beginSeries(meter string, names []string, fields []int) {
 	}
 }
 
+// addRows folds one field of the rows into a series, cell by cell.
 func (l *loader) addRows(series int, answer *query.Answer, rows *query.Rows, field int) {
-	for i, t := range rows.Times {
-		var value, count float64
+	var pending cell
+	for i := range rows.Times {
+		t, value, count := l.sample(answer, rows, field, i)
 		switch {
-		case rows.Raw() && rows.Values[field][i] != point.Missing:
-			// Rounding up keeps a point on the right side of a window's edges, which are open on the left.
-			t, value, count = (t+millisecond-1)/millisecond, rows.Values[field][i].Float(), 1
-			if l.statistic == query.Count {
-				value = 1
-			}
-		case !rows.Raw() && rows.Fields[field].Counts[i] > 0:
-			// A summary counts in the window that holds its last millisecond.
-			summary := &rows.Fields[field]
-			t, value, count = answer.End(t)/millisecond-1, l.statistic.Of(summary, i), float64(summary.Counts[i])
+		case count == 0:
+		case pending.count > 0 && t <= pending.end:
+			pending.T, pending.F, pending.count = t, l.fold(pending.F, value), pending.count+count
 		default:
-			continue
+			l.addCell(series, pending)
+			pending = cell{prom.FPoint{T: t, F: value}, count, l.cellEnd(t)}
 		}
-		if l.addSample(&l.series[series], t, value); l.statistic == query.Sum {
-			l.addSample(&l.counts[series], t, count)
-		}
+	}
+	l.addCell(series, pending)
+}
+
+// cell is a sample that stands for count points up to end.
+type cell struct {
+	prom.FPoint
+	count, end int64
+}
+
+// sample returns a row's time in milliseconds, its statistic, and how many values it stands for.
+func (l *loader) sample(answer *query.Answer, rows *query.Rows, field, i int) (t int64, value float64, count int64) {
+	if !rows.Raw() {
+		// A summary counts in the window that holds its last millisecond.
+		summary := &rows.Fields[field]
+		return answer.End(rows.Times[i])/millisecond - 1, l.statistic.Of(summary, i), summary.Counts[i]
+	}
+	v := rows.Values[field][i]
+	if v == point.Missing {
+		return 0, 0, 0
+	}
+	if value = 1; l.statistic != query.Count {
+		value = v.Float()
+	}
+	// Rounding up keeps a point on the right side of a window's edges, which are open on the left.
+	return (rows.Times[i] + millisecond - 1) / millisecond, value, 1
+}
+
+func (l *loader) fold(earlier, later float64) float64 {
+	switch l.statistic {
+	case query.Min:
+		return min(earlier, later)
+	case query.Max:
+		return max(earlier, later)
+	case query.Sum, query.Count:
+		return earlier + later
+	}
+	return later
+}
+
+func (l *loader) addCell(series int, c cell) {
+	if c.count == 0 {
+		return
+	}
+	if l.extend(&l.series[series], c); l.statistic == query.Sum {
+		c.F = float64(c.count)
+		l.extend(&l.counts[series], c)
 	}
 }
 
-func (l *loader) addSample(s *prom.Series, t int64, value float64) {
-	n := len(s.Floats)
-	if n == 0 || l.cell(t) != l.cell(s.Floats[n-1].T) {
-		s.Floats, l.samples = append(s.Floats, prom.FPoint{T: t, F: value}), l.samples+1
-		return
-	}
-	last := &s.Floats[n-1]
-	switch last.T = t; l.statistic {
-	case query.Min:
-		last.F = min(last.F, value)
-	case query.Max:
-		last.F = max(last.F, value)
-	case query.Sum, query.Count:
-		last.F += value
-	default:
-		last.F = value
+// extend appends the cell, or folds it into the last sample if an earlier run of rows began that cell.
+func (l *loader) extend(s *prom.Series, c cell) {
+	if last := len(s.Floats) - 1; last >= 0 && s.Floats[last].T > c.end-l.cellWidth {
+		s.Floats[last] = prom.FPoint{T: c.T, F: l.fold(s.Floats[last].F, c.F)}
+	} else {
+		s.Floats, l.samples = append(s.Floats, c.FPoint), l.samples+1
 	}
 }
 

@@ -22,6 +22,11 @@ const (
 	// The groups of one query share sharedPageBytes, but each may send minPageBytes.
 	sharedPageBytes = 8 << 20
 	minPageBytes    = 16 << 10
+	// An aggregate forks each group's stream at most maxForks times, and into maxForkedStreams in all. Each
+	// fork must have about forkRows of each meter, since it finds every meter anew.
+	maxForks         = 3
+	maxForkedStreams = 12
+	forkRows         = 1024
 	// wantedRowBytes is a guess at what a page takes for a meter's only row.
 	wantedRowBytes = 64
 )
@@ -67,9 +72,10 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
 	}
 	known, deadline := edgesOf(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
+	grain := coldGrain(op, &view.Settings)
 	for range maxAttempts {
 		a := &Answer{
-			Extent: known.extent(q.From, q.To, coldGrain(op, &view.Settings)), Fields: view.Settings.Fields,
+			Extent: known.extent(q.From, q.To, grain), Fields: view.Settings.Fields,
 			reader: r, ctx: ctx, deadline: deadline, codec: rowCodecs.Get().(*rowCodec),
 		}
 		a.release = a.freeMemory
@@ -81,8 +87,9 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		}
 		streams, err := a.start(req, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
-			a.combine(op, streams)
-			return a, nil
+			if err = a.combine(op, streams, grain); err == nil {
+				return a, nil
+			}
 		}
 		if a.Close(); err != nil {
 			return nil, err
@@ -119,14 +126,13 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	if wanted > 0 {
 		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
 	}
-	decodedBytes := column.MaxRows * 8 * (2 + 4*len(a.Fields))
-	if err := a.Reserve(min(queryMemory/2, len(groups)*(2*req.pageBytes+decodedBytes))); err != nil {
+	if err := a.reserveStreams(len(groups), req.pageBytes); err != nil {
 		return nil, err
 	}
 	streams := make([]*stream, len(groups))
 	for i, group := range groups {
-		s := &stream{answer: a, group: group, req: req}
-		if s.source, streams[i] = s.nextRows, s; len(req.sel.Meters) > 1 && len(groups) > 1 {
+		s := newStream(a, group, req)
+		if streams[i] = s; len(req.sel.Meters) > 1 && len(groups) > 1 {
 			s.req.sel.Meters = metersOf(group, a.partitions, req.sel)
 		}
 		// The caller's own task makes the last call, so a read of one group hands nothing over.
@@ -144,13 +150,33 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	return streams, nil
 }
 
-func (a *Answer) combine(op operation, streams []*stream) {
+// reserveStreams takes the memory for two pages and one decoded run of each stream.
+func (a *Answer) reserveStreams(n, pageBytes int) error {
+	return a.Reserve(min(queryMemory/2, n*(2*pageBytes+column.MaxRows*8*(2+4*len(a.Fields)))))
+}
+
+// combine makes the answer's rows out of streams that each hold a first page.
+func (a *Answer) combine(op operation, streams []*stream, grain int64) error {
+	// Only sums leave the stores with more work than the router.
+	if groups := len(streams); op.sums() {
+		for _, s := range streams[:groups] {
+			forks := s.fork(min(maxForks, maxForkedStreams/groups-1), grain)
+			if err := a.reserveStreams(len(forks), s.req.pageBytes); err != nil {
+				return err
+			}
+			streams = append(streams, forks...)
+		}
+	}
+	for _, s := range streams {
+		s.readAhead()
+	}
 	fields := len(a.Fields)
 	if op == opSumOverall {
 		a.rows = sumOverall(inTurn(streams), &a.steps, fields, func() error { return a.Reserve(stepBytes(fields)) })
 	} else {
 		a.rows = merge(streams, &a.steps, fields)
 	}
+	return nil
 }
 
 func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {

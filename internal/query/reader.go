@@ -40,13 +40,13 @@ type Reader struct {
 	rt     sched.Runtime
 	agent  Agent
 	memory *sched.Semaphore
-	// pageBytes is the most that a page is asked to hold.
-	pageBytes int
+	// These start as the constants, and tests lower them.
+	pageBytes, forkRows int
 }
 
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
-	return &Reader{rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), pageBytes: maxPageBytes}
+	return &Reader{rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), pageBytes: maxPageBytes, forkRows: forkRows}
 }
 
 // View returns the router's newest view.

@@ -129,9 +129,21 @@ func (p *pager) nextRows() (*Rows, error) {
 	} else {
 		p.flags |= flagCold
 	}
-	p.meter, p.lastTime = append(p.meter[:0], tier.rows.Meter...), tier.rows.Times[to-1]
-	p.scanned, p.work = p.scanned+int64(to-from), p.work+to-from+runWork
-	return p.run.view(tier.rows, from, to), nil
+	p.count(p.run.view(tier.rows, from, to))
+	return &p.run, nil
+}
+
+// count notes that the page has taken the rows.
+func (p *pager) count(r *Rows) {
+	if p.scanned == 0 || r.Times[0] < p.earliest {
+		p.earliest = r.Times[0]
+	}
+	if string(r.Meter) != string(p.meter) {
+		p.meter, p.meters = append(p.meter[:0], r.Meter...), p.meters+1
+	}
+	p.lastTime = r.Times[len(r.Times)-1]
+	p.latest = max(p.latest, p.lastTime)
+	p.scanned, p.work = p.scanned+int64(len(r.Times)), p.work+len(r.Times)+runWork
 }
 
 func (p *pager) nextTier() (*lookahead, error) {

@@ -27,6 +27,12 @@ type stream struct {
 	decoded Rows
 }
 
+func newStream(a *Answer, group timeline.GroupID, req request) *stream {
+	s := &stream{answer: a, group: group, req: req}
+	s.source = s.nextRows
+	return s
+}
+
 // fetch is one call for a page. Its results may be read once done has been notified.
 type fetch struct {
 	done  sched.Signal
@@ -45,7 +51,7 @@ func (s *stream) prepare() func() {
 	}
 }
 
-// receive waits for the page that is being fetched, and starts on the one after it.
+// receive waits for the page that is being fetched.
 func (s *stream) receive() (err error) {
 	for arrived := false; !arrived; {
 		arrived = s.ahead.done.Wait(pollInterval)
@@ -62,10 +68,32 @@ func (s *stream) receive() (err error) {
 		return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", s.group, err)
 	}
 	s.answer.cost.add(&s.page)
-	if s.ahead, s.req.resume = nil, s.page.next; s.req.resume.meter != "" {
+	s.ahead, s.req.resume = nil, s.page.next
+	return nil
+}
+
+// readAhead starts to fetch the page after the one that was received, if there is one.
+func (s *stream) readAhead() {
+	if s.req.resume.meter != "" {
 		s.answer.reader.rt.Go(s.prepare())
 	}
-	return nil
+}
+
+// fork hands parts of the stream's remaining time to at most n new streams, so that its store scans them side
+// by side. The first page shows where the points lie, and whether each meter has enough to share out.
+func (s *stream) fork(n int, grain int64) (forks []*stream) {
+	p := &s.page
+	if p.next.meter == "" || p.meters < 2 {
+		return nil
+	}
+	parts := min(int64(n)+1, p.scanned/p.meters/int64(s.answer.reader.forkRows))
+	for part := parts - 1; part > 0; part-- {
+		if cut := roundDown(p.earliest+(p.latest-p.earliest)/parts*part, grain); s.req.sel.From < cut && cut < s.req.sel.To {
+			later := newStream(s.answer, s.group, s.req)
+			later.req.sel.From, s.req.sel.To, forks = cut, cut, append(forks, later)
+		}
+	}
+	return forks
 }
 
 // nextRows is the stream's cursor.
@@ -80,6 +108,7 @@ func (s *stream) nextRows() (*Rows, error) {
 		if s.page.flags&flagShifted != 0 {
 			return nil, rpc.Errorf(rpc.Unavailable, "the start of the range went cold or expired while it was being read; ask again")
 		}
+		s.readAhead()
 	}
 	a, rows := s.answer, &s.decoded
 	rest, err := a.codec.decodeRows(rows, s.page.body, len(a.Fields))

@@ -51,7 +51,8 @@ const (
 type page struct {
 	flags                   int64
 	coldBelow, retainedFrom int64
-	scanned                 int64    // rows read from the tiers
+	scanned, meters         int64    // rows read from the tiers, and of how many meters
+	earliest, latest        int64    // among the times of those rows
 	next                    position // zero after the last page
 	body                    []byte   // runs of rows, as appendRows writes them
 }
@@ -153,8 +154,8 @@ func (r *request) valid() bool {
 }
 
 func (g *page) encode() []byte {
-	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+64), wireVersion)
-	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.scanned, g.next.time)
+	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+96), wireVersion)
+	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
 	return append(appendText(out, g.next.meter), g.body...)
 }
 
@@ -163,8 +164,8 @@ func decodePage(message []byte) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	g := page{flags: p.int(), coldBelow: p.int(), retainedFrom: p.int(), scanned: p.int()}
-	g.next.time = p.int()
+	g := page{flags: p.int(), coldBelow: p.int(), retainedFrom: p.int(), scanned: p.int(), meters: p.int()}
+	g.earliest, g.latest, g.next.time = p.int(), p.int(), p.int()
 	g.next.meter = string(p.text())
 	if g.body = p.rest; p.broken {
 		return page{}, errMalformed
