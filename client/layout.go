@@ -38,7 +38,7 @@ type Partition struct {
 	Until    *time.Time `json:"until"`
 	Replicas []string   `json:"replicas"`
 	Leader   string     `json:"leader"`
-	// Rate is the points a second that the partition is offered now.
+	// Rate is the points a second that the partition was offered lately.
 	Rate float64 `json:"rate"`
 }
 

@@ -370,7 +370,7 @@ components:
         group: *integer
         replicas: *texts
         leader: {type: string, description: Empty if there is none or control cannot be asked}
-        rate: {type: number, description: Points a second that it is offered now}
+        rate: {type: number, description: Points a second that it was offered lately}
     Plan:
       type: object
       additionalProperties: false
