@@ -43,10 +43,11 @@ func (p *pageBuilder) add(r record) {
 	for shared < min(len(meter), len(p.last.meter)) && meter[shared] == p.last.meter[shared] {
 		shared++
 	}
-	at, suffix := len(p.bytes), len(meter)-shared
-	out := append(p.bytes, byte(suffix))
-	if len(meter) != len(p.last.meter) || suffix > suffixMask {
-		out = append(out[:at], idRespelt, byte(shared), byte(suffix))
+	out, at, suffix := p.bytes, len(p.bytes), len(meter)-shared
+	if len(meter) == len(p.last.meter) && suffix <= suffixMask {
+		out = append(out, byte(suffix))
+	} else {
+		out = append(out, idRespelt, byte(shared), byte(suffix))
 	}
 	out = append(out, meter[shared:]...)
 	if r.partition != p.partition {

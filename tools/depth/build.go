@@ -1,0 +1,189 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/member"
+	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/sched"
+)
+
+const (
+	// lateWindow must cover a step of the clock. At the default, three years would take 100,000 steps.
+	lateWindow = 6 * time.Hour
+	// ageEvery is how far retention may fall behind the clock.
+	ageEvery = 20 * day
+	// usualPartitions is the number that the random splits and merges hover around.
+	usualPartitions = 16
+	batchPoints     = 16_000
+	writers         = 6
+	patience        = 5 * time.Minute
+)
+
+// builder replays a history into a real cluster, one step of the clock for each scheme change.
+type builder struct {
+	served
+	clock   *clock
+	control *member.Agent
+	rng     *rand.Rand
+}
+
+func build(ctx context.Context, o options) error {
+	o.shape.End = time.Now().Truncate(time.Minute)
+	r, err := newRecord(o.shape)
+	if err != nil {
+		return err
+	}
+	step := (time.Duration(r.Days) * day / time.Duration(r.Changes)).Truncate(time.Millisecond) + time.Millisecond
+	if step > lateWindow-10*time.Minute {
+		return fmt.Errorf("a step of %v does not fit the late window; ask for more changes", step)
+	}
+	// The cluster forms a little before its first point, since its time can never step back.
+	c, err := local.Start(ctx, local.Config{
+		Binary: o.binary, Dir: o.dir, Controls: 1, ClockOffset: time.Until(r.start()) - time.Hour,
+		Settings: []string{"--late-window=" + lateWindow.String(), "--autopilot=false"},
+	})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	b := &builder{served: served{record: r, cluster: c}, clock: new(clock), rng: rand.New(rand.NewPCG(1, 2))}
+	b.clock.set(r.start())
+	control, err := takeOverControl(c.WithRole(cluster.Control)[0], b.clock)
+	if err != nil {
+		return err
+	}
+	b.control = control.Agent
+	if b.api, err = client.New(c.ClientConfig()); err != nil {
+		return err
+	}
+	if err := b.replay(ctx, step); err != nil {
+		return err
+	}
+	return errors.Join(b.describe(ctx), r.save(o.dir))
+}
+
+func (b *builder) replay(ctx context.Context, step time.Duration) error {
+	began, aged := time.Now(), b.start()
+	if err := b.age(ctx, aged); err != nil {
+		return err
+	}
+	for from := b.start(); from.Before(b.End); from = from.Add(step) {
+		// The change takes effect at the horizon, a moment after from, and its commit publishes the new time.
+		to := from.Add(min(step, b.End.Sub(from)))
+		b.clock.set(to)
+		if _, err := b.api.Change(ctx, "", b.randomChange()); err != nil {
+			return err
+		}
+		if err := b.write(ctx, from, to); err != nil {
+			return err
+		}
+		if to.Sub(aged) >= ageEvery || to.Equal(b.End) {
+			if err := b.age(ctx, to); err != nil {
+				return err
+			}
+			aged = to
+			log.Printf("%4d of %d days after %v", to.Sub(b.start())/day, b.Days, time.Since(began).Round(time.Second))
+		}
+	}
+	return nil
+}
+
+// age lets retention catch up with the clock, which it does only as the monotonic clock moves, and then waits
+// for the stores to do the work. Control takes the leap for a silence of all nodes, until their next reports.
+func (b *builder) age(ctx context.Context, now time.Time) error {
+	err := await("retention to catch up", func() (bool, error) {
+		if b.control.View().Clock.Aged >= now.UnixNano() {
+			return true, nil
+		}
+		b.clock.skipped.Add(int64(ageEvery))
+		time.Sleep(time.Second)
+		return false, nil
+	})
+	if err != nil {
+		return err
+	}
+	return await("the cluster to settle", func() (bool, error) {
+		status, err := b.api.Status(ctx)
+		if err != nil || !status.Settled {
+			return false, err
+		}
+		lag, err := b.metric(ctx, "tiering_lag_seconds")
+		return lag < float64(len(b.cluster.WithRole(cluster.Store)))*(day+time.Hour).Seconds(), err
+	})
+}
+
+func await(what string, done func() (bool, error)) error {
+	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+		if ok, err := done(); ok && err == nil {
+			return nil
+		} else if time.Now().After(deadline) {
+			return errors.Join(fmt.Errorf("gave up waiting for %s", what), err)
+		}
+	}
+}
+
+func (b *builder) randomChange() client.Change {
+	open := b.control.View().Timeline.Current()
+	i := b.rng.IntN(len(open))
+	id, cut := client.PartitionID(open[i].ID), meterID(b.rng.IntN(b.Meters))
+	switch crowded := b.rng.IntN(2*usualPartitions) < len(open); {
+	case len(open) > 2 && b.rng.IntN(3) == 0:
+	case crowded && i+1 < len(open):
+		return client.Change{Merge: []client.PartitionID{id, client.PartitionID(open[i+1].ID)}}
+	default:
+		for _, p := range open {
+			if p.Keys.Contains([]byte(cut)) && p.Keys.Start != cut {
+				return client.Change{Split: client.PartitionID(p.ID), At: []string{cut}}
+			}
+		}
+	}
+	return client.Change{Move: id}
+}
+
+// write sends the points of [from, to) as line protocol, a few meters a request.
+func (b *builder) write(ctx context.Context, from, to time.Time) error {
+	interval := b.OldInterval
+	if b.End.Sub(to) < fullRateDays*day {
+		interval = fleet.Defaults().Interval
+	}
+	meters := max(1, batchPoints/int(to.Sub(from)/interval+1))
+	return sched.Parallel(sched.Real{}, (b.Meters+meters-1)/meters, writers, func(batch int) error {
+		lines := make([]byte, 0, 100*batchPoints)
+		for meter := batch * meters; meter < min(b.Meters, (batch+1)*meters); meter++ {
+			head := "reading,meter=" + meterID(meter)
+			for stamp, values := range b.points(meter, from, to) {
+				lines = appendLine(append(lines, head...), stamp, values)
+			}
+		}
+		result, err := b.api.WriteLines(ctx, lines, client.Milliseconds)
+		if err == nil && len(result.Refused) > 0 {
+			err = fmt.Errorf("points from %v were refused: %v", from, result.Refused[0])
+		}
+		return err
+	})
+}
+
+var fieldHeads = [3]string{" voltage=", ",load=", ",temperature="}
+
+func appendLine(dst []byte, stamp int64, values [3]uint64) []byte {
+	for field, scaled := range values {
+		// Adding the unit keeps the leading zeros of the fraction, behind a 1 that becomes the point.
+		unit := uint64(point.Pow10[fleet.Decimals[field]])
+		dst = strconv.AppendUint(append(dst, fieldHeads[field]...), scaled/unit, 10)
+		dot := len(dst)
+		dst = strconv.AppendUint(dst, unit+scaled%unit, 10)
+		dst[dot] = '.'
+	}
+	return append(strconv.AppendInt(append(dst, ' '), stamp/1e6, 10), '\n')
+}

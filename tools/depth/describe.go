@@ -1,0 +1,66 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/bucket"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/cold"
+	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/sched"
+)
+
+// metric adds up a metric, named by the end of its name, over the stores.
+func (s *served) metric(ctx context.Context, name string) (sum float64, err error) {
+	for _, store := range s.cluster.WithRole(cluster.Store) {
+		body, err := s.api.Node(store.HTTP).Get(ctx, "/metrics")
+		if err != nil {
+			return 0, err
+		}
+		value, lines := 0.0, bufio.NewScanner(body)
+		err = fmt.Errorf("%s has no metric %s", store.Name, name)
+		for lines.Scan() {
+			if key, text, _ := strings.Cut(lines.Text(), " "); strings.HasSuffix(key, name) {
+				value, err = strconv.ParseFloat(text, 64)
+			}
+		}
+		if err := errors.Join(err, lines.Err(), body.Close()); err != nil {
+			return 0, err
+		}
+		sum += value
+	}
+	return sum, nil
+}
+
+// describe prints what the cluster holds.
+func (s *served) describe(ctx context.Context) error {
+	line, err := s.api.Schemes(ctx, time.Time{}, time.Time{})
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%d meters, %d days, %d schemes\n", s.Meters, s.Days, len(line.Schemes))
+	for _, name := range []string{
+		"points_applied_total", "hot_points", "hot_bytes", "hot_written_bytes_total", "process_resident_memory_bytes", "process_open_fds",
+	} {
+		sum, err := s.metric(ctx, name)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("all stores: %s %.0f\n", name, sum)
+	}
+	objects, err := bucket.OpenS3(s.cluster.Process(local.ColdStore).URL()+"/wattshed", nil)
+	if err != nil {
+		return err
+	}
+	reports, err := cold.NewTier(sched.Real{}, objects, 0).Check(false)
+	for _, r := range reports {
+		fmt.Printf("cold: %+v, %.2f B a summary, %d B unlisted, problems %q\n", r.Usage, float64(r.SummaryBytes)/float64(r.Rows), r.Unlisted, r.Problems)
+	}
+	return err
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/cluster"
+)
+
+// trial is one kind of query and its timings.
+type trial struct {
+	name       string
+	ask        func(meter int) question
+	cold, warm []time.Duration
+	bytes      int64
+}
+
+func (t *trial) Write(p []byte) (int, error) {
+	t.bytes += int64(len(p))
+	return len(p), nil
+}
+
+func (s *served) trials() []*trial {
+	stepped := func(q question, step time.Duration) question {
+		q.aggregate, q.Step = true, step
+		return q
+	}
+	return []*trial{
+		{name: "One meter, 7 days raw", ask: func(meter int) question { return oneMeter(meter, s.End.Add(-7*day), s.End) }},
+		{name: "One meter, all history by day", ask: func(meter int) question { return stepped(oneMeter(meter, s.oldest(), s.End), day) }},
+		{name: "One meter, all history as stored", ask: func(meter int) question { return oneMeter(meter, s.oldest(), s.End) }},
+		{name: "1,000 meters, the last 24 hours by 15 minutes", ask: func(meter int) question {
+			return stepped(s.underPrefix(meter, 3, s.End.Add(-day), s.End), 15*time.Minute)
+		}},
+		{name: "1,000 meters, a cold day by 15 minutes", ask: func(meter int) question {
+			from := s.oldest().Add(time.Duration(meter%(s.Days-2*fullRateDays)) * day)
+			return stepped(s.underPrefix(meter, 3, from, from.Add(day)), 15*time.Minute)
+		}},
+	}
+}
+
+// measure times each query to the last byte of its answer: first on stores that have just started, with their
+// files dropped from the page cache, and then again for another meter.
+func measure(ctx context.Context, o options) error {
+	s, err := serve(ctx, o, o.coldDelay)
+	if err != nil {
+		return err
+	}
+	defer s.cluster.Close()
+	rng, trials := rand.New(rand.NewPCG(5, 6)), s.trials()
+	var restarts []time.Duration
+	for range o.samples {
+		for _, t := range trials {
+			took, err := s.restartStores(ctx)
+			if err != nil {
+				return err
+			}
+			restarts = append(restarts, took)
+			for _, times := range []*[]time.Duration{&t.cold, &t.warm} {
+				q := t.ask(rng.IntN(s.Meters))
+				parameters, began := q.Values(), time.Now()
+				parameters.Set("precision", string(client.Nanoseconds))
+				if err := s.api.Export(ctx, t, q.path(), parameters); err != nil {
+					return fmt.Errorf("%s: %w", t.name, err)
+				}
+				*times = append(*times, time.Since(began))
+			}
+		}
+	}
+	fmt.Println("| Query | Answer | Cold caches: p50, p99 | Warm: p50, p99 |\n|---|---|---|---|")
+	for _, t := range trials {
+		fmt.Printf("| %s | %d kB | %s | %s |\n", t.name, t.bytes/int64(2*o.samples)/1000, quantiles(t.cold), quantiles(t.warm))
+	}
+	fmt.Printf("all stores restart and serve in %s\n", quantiles(restarts))
+	return s.describe(ctx)
+}
+
+func quantiles(times []time.Duration) string {
+	slices.Sort(times)
+	at := func(percent int) float64 { return times[(len(times)*percent+99)/100-1].Seconds() * 1000 }
+	return fmt.Sprintf("%.0f ms, %.0f ms", at(50), at(99))
+}
+
+// restartStores empties every cache, and returns how long the stores then take to answer for all their groups.
+func (s *served) restartStores(ctx context.Context) (time.Duration, error) {
+	stores := s.cluster.WithRole(cluster.Store)
+	var err error
+	for _, p := range stores {
+		p.Kill()
+	}
+	for _, p := range stores {
+		err = errors.Join(err, dropFromPageCache(p.Dir()))
+	}
+	began := time.Now()
+	for _, p := range stores {
+		err = errors.Join(err, p.Start())
+	}
+	if err = errors.Join(err, s.cluster.WaitReady(ctx)); err != nil {
+		return 0, err
+	}
+	// No point lies after the end, so this finds each group's leader and reads no data.
+	_, err = s.verify(ctx, question{Query: client.Query{From: s.End, To: s.End.Add(time.Second)}})
+	return time.Since(began), err
+}
+
+func dropFromPageCache(dir string) error {
+	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
+	})
+}
