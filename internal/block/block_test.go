@@ -152,7 +152,7 @@ func TestScansReturnExactlyTheSelectedRows(t *testing.T) {
 		r, _ := mustOpen(t, encodeRows(t, rows, rng))
 		for range 150 {
 			sel := randomSelector(rng, rows)
-			got, err := collect(r.WithReadAhead(ReadAhead{1 << rng.IntN(20), 1 << rng.IntN(16), inTurn}).Scan(sel))
+			got, err := collect(r.WithReadAhead(ReadAhead{1 << rng.IntN(22), 1 << rng.IntN(22), 1 << rng.IntN(16), inTurn}).Scan(sel))
 			if want := selected(rows, sel); err != nil || !slices.Equal(got, want) {
 				t.Fatalf("seed %d, %+v: got %d rows and %v, want %d rows", seed, sel, len(got), err, len(want))
 			}

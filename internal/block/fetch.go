@@ -8,13 +8,17 @@ import (
 
 // ReadAhead says how a scan fetches the pages that it is about to need.
 type ReadAhead struct {
-	Bytes int64 // a round of reads ends once it has this many
-	Gap   int64 // up to this many unwanted bytes are read to join two reads
+	// A round of reads ends once it has First bytes. Each later round may have twice as many, up to Most.
+	First, Most int64
+	Gap         int64 // up to this many unwanted bytes are read to join two reads
 	// Run makes the reads of one round, in any order or all at once.
 	Run func(reads int, read func(i int) error) error
 }
 
-var diskReadAhead = ReadAhead{Bytes: 128 << 10, Gap: 8 << 10, Run: inTurn}
+// maxRead cuts a long run of pages into reads that can go side by side.
+const maxRead = 1 << 20
+
+var diskReadAhead = ReadAhead{First: 32 << 10, Most: 128 << 10, Gap: 8 << 10, Run: inTurn}
 
 func inTurn(reads int, read func(i int) error) error {
 	for i := range reads {
@@ -66,7 +70,7 @@ func (p *pageFetcher) next(f *file) (page []byte, offset int64, err error) {
 func (p *pageFetcher) fetch(f *file) error {
 	p.pages, p.reads, p.visited = p.pages[:0], p.reads[:0], 0
 	var size int64
-	for !p.walk.done && size < p.ahead.Bytes {
+	for !p.walk.done && size < p.ahead.First {
 		page, err := p.walk.next(f)
 		if err != nil {
 			return err
@@ -74,7 +78,7 @@ func (p *pageFetcher) fetch(f *file) error {
 		if page.offset < p.end || page.size < checksumBytes {
 			return f.damaged(page.offset, errMalformed)
 		}
-		if len(p.reads) == 0 || page.offset-p.end > p.ahead.Gap {
+		if len(p.reads) == 0 || page.offset-p.end > p.ahead.Gap || p.reads[len(p.reads)-1].size >= maxRead {
 			p.reads = append(p.reads, placed{page, size})
 		}
 		read := &p.reads[len(p.reads)-1]
@@ -82,7 +86,7 @@ func (p *pageFetcher) fetch(f *file) error {
 		size, p.end = read.at+read.size, page.end()
 		p.pages = append(p.pages, placed{page, size - page.size})
 	}
-	p.buffer = resized(p.buffer, int(size))
+	p.buffer, p.ahead.First = resized(p.buffer, int(size)), min(2*p.ahead.First, p.ahead.Most)
 	return p.ahead.Run(len(p.reads), func(i int) error {
 		read := p.reads[i]
 		return f.read(p.buffer[read.at:][:read.size], read.offset)

@@ -71,7 +71,7 @@ func uploadMerged[T block.Piece](k *Keeper, merged segment, inputs []segment) (s
 		if err != nil {
 			return 0, err
 		}
-		readers[i] = r.WithReadAhead(k.tier.readAhead(len(inputs)))
+		readers[i] = r.WithReadAhead(k.tier.readAhead(scanBytes / len(inputs)))
 	}
 	info, err := upload[T](k, merged, func(out io.Writer) (block.Info, error) {
 		return block.Compact(out, readers)

@@ -24,7 +24,7 @@ func readBack[T block.Piece](t *Tier, s segment, keys point.KeyRange, limit int6
 	if err != nil {
 		return 0, "", err
 	}
-	cursor := r.WithReadAhead(t.readAhead(1)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To})
+	cursor := r.WithReadAhead(t.readAhead(scanBytes / 2)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To})
 	defer cursor.Close()
 	for last := []byte(nil); ; {
 		piece, err := cursor.Next()

@@ -8,15 +8,18 @@ import (
 )
 
 const (
-	// scanBytes is the read-ahead that one scan shares among its segments, within the bounds below.
-	scanBytes    = 32 << 20
+	// scanBytes is the read-ahead that one scan shares among its segments. It starts with a quarter of that,
+	// which is about what one page of an answer takes.
+	scanBytes = 16 << 20
+	// wideScans is how many scans get scanBytes at once. Others get minReadAhead for each
+	// segment, which holds one meter's month.
+	wideScans    = 12
 	minReadAhead = 128 << 10
-	maxReadAhead = 4 << 20
 	// joinGap is about what a bucket delivers in a tenth of the time that a request takes.
 	joinGap = 64 << 10
 	// segmentsAtOnce and readsAtOnce bound a scan's requests: across segments, and within each.
 	segmentsAtOnce = 64
-	readsAtOnce    = 8
+	readsAtOnce    = 16
 	// uploadsAtOnce bounds the handovers and merges of one process, and so their memory and CPU.
 	uploadsAtOnce = 2
 )
@@ -28,12 +31,13 @@ type Tier struct {
 	pages   *block.Cache
 	readers *block.LRU[string, any] // a *block.Reader for each file name
 	uploads *sched.Semaphore
+	wide    *sched.Semaphore
 }
 
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.
 func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
-		rt: rt, bucket: b, uploads: sched.NewSemaphore(rt, uploadsAtOnce),
+		rt: rt, bucket: b, uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
 		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2),
 	}
 }
@@ -49,10 +53,11 @@ func (t *Tier) Raw(c *Catalog, sel point.Selector) point.Cursor[point.Series] {
 	return newScan[point.Series](t, c, sel)
 }
 
-// readAhead is for one of a number of files that are read side by side.
-func (t *Tier) readAhead(files int) block.ReadAhead {
+// readAhead is for a file that may have about so many bytes read ahead.
+func (t *Tier) readAhead(bytes int) block.ReadAhead {
 	return block.ReadAhead{
-		Bytes: min(max(scanBytes/int64(files), minReadAhead), maxReadAhead),
+		First: int64(max(bytes/4, minReadAhead)),
+		Most:  int64(max(bytes, minReadAhead)),
 		Gap:   joinGap,
 		Run:   func(reads int, read func(int) error) error { return sched.Parallel(t.rt, reads, readsAtOnce, read) },
 	}
@@ -78,6 +83,7 @@ type scan[T block.Piece] struct {
 	sel      point.Selector
 	segments []segment
 	merged   point.Cursor[T] // nil until the first call of Next
+	wide     bool            // it holds one of the Tier's wideScans
 	err      error
 }
 
@@ -107,12 +113,16 @@ func (s *scan[T]) Next() (*T, error) {
 // begin opens all the segments and reads their first pages at once, so that years cost one segment's wait.
 func (s *scan[T]) begin() error {
 	cursors := make([]point.Cursor[T], len(s.segments))
+	ahead := s.tier.readAhead(0)
+	if s.wide = len(cursors) > 0 && s.tier.wide.Acquire(1, 0); s.wide {
+		ahead = s.tier.readAhead(scanBytes / len(cursors))
+	}
 	err := sched.Parallel(s.tier.rt, len(cursors), segmentsAtOnce, func(i int) error {
 		cursor := &primed[T]{}
 		cursors[i] = cursor
 		r, err := cachedReader[T](s.tier, s.segments[i])
 		if err == nil {
-			cursor.rest = r.WithReadAhead(s.tier.readAhead(len(cursors))).Scan(s.sel)
+			cursor.rest = r.WithReadAhead(ahead).Scan(s.sel)
 			cursor.first, err = cursor.rest.Next()
 		}
 		return err
@@ -133,6 +143,10 @@ func firstOf(err error) error {
 func (s *scan[T]) Close() {
 	if s.merged != nil {
 		s.merged.Close()
+	}
+	if s.wide {
+		s.wide = false
+		s.tier.wide.Release(1)
 	}
 }
 
