@@ -71,6 +71,7 @@ func newRootCommand() *cobra.Command {
 		newMergeCommand(),
 		newMoveCommand(),
 		newRetireCommand(),
+		newRecoverCommand(),
 		newSettingsCommand(),
 		newTokenCommand(),
 	)

@@ -21,6 +21,7 @@ type Control interface {
 	Change(cluster.ChangeRequest) (cluster.ChangeResult, error)
 	Plan() (*timeline.Scheme, error)
 	Retire(name string) error
+	Recover(cluster.RecoverRequest) ([]cluster.Loss, error)
 	Configure(cluster.Settings) error
 	Token(cluster.TokenRequest) error
 }

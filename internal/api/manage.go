@@ -24,6 +24,7 @@ func ManageRoutes(control Control, createBucket func(url string) error) []Route 
 		{"POST /v1/init", auth.Admin, answerJSON(http.StatusOK, m.form)},
 		{"GET /v1/status", auth.Read, answerJSON(http.StatusOK, m.status)},
 		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, m.retire)},
+		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
 		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},
 		{"PATCH /v1/settings", auth.Admin, answerJSON(http.StatusOK, m.configure)},
 	}
@@ -54,6 +55,15 @@ func (m manager) status(*http.Request) (any, error) {
 func (m manager) retire(r *http.Request) (any, error) {
 	name := r.PathValue("name")
 	return map[string]any{"name": name, "state": cluster.Retiring}, m.control.Retire(name)
+}
+
+func (m manager) recover(r *http.Request) (any, error) {
+	var request cluster.RecoverRequest
+	if err := readJSON(r, &request); err != nil {
+		return nil, err
+	}
+	losses, err := m.control.Recover(request)
+	return map[string]any{"losses": append([]cluster.Loss{}, losses...)}, err
 }
 
 func (m manager) formedView() (*cluster.View, error) {

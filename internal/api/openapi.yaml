@@ -178,6 +178,18 @@ paths:
       responses: &settings
         "200": {description: The settings, content: {application/json: {schema: {$ref: "#/components/schemas/Settings"}}}}
         default: *error
+  /v1/recover:
+    post:
+      summary: Rebuild the named groups (0 is control) without their missing members. With none named, only list what that would cost
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}}}
+            example: {groups: []}
+      responses:
+        "200": {description: The groups without a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
+        default: *error
   /v1/settings:
     get: {summary: The cluster's settings, x-scope: read, responses: *settings}
     patch:
@@ -379,6 +391,21 @@ components:
         reason: *text
         ends: *integers
         begins: {type: array, items: {type: object, properties: {start: *text, end: *text, replicas: *texts}}}
+    Losses:
+      type: object
+      required: [losses]
+      properties:
+        losses:
+          type: array
+          items:
+            type: object
+            properties:
+              group: {type: integer}
+              missing: {type: array, nullable: true, items: {type: string}}
+              survivor: {type: string}
+              partitions: {type: array, nullable: true, items: {type: integer}}
+              effect: {type: string}
+              recovered: {type: boolean}
     InitRequest:
       type: object
       additionalProperties: false

@@ -59,6 +59,8 @@ type Member struct {
 	Disk    uint64
 	Leaving bool   // it is to be removed once its replacement votes
 	Since   uint64 // the revision at which it joined or, if it is leaving, began to
+	// Inherits is set by an operator's recovery: the replica on the same disk whose log this one takes over.
+	Inherits uint64 `json:",omitempty"`
 	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
 	// until control knows a bound on all that the earlier members pledged.
 	WitnessFrom int64

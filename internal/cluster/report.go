@@ -36,11 +36,13 @@ type Usage struct {
 
 // ReplicaReport describes one replica on the reporting node.
 type ReplicaReport struct {
-	Group    timeline.GroupID
-	Replica  uint64
-	CaughtUp bool // it votes, knows its leader, and has applied nearly all that is committed
-	Meters   int64
-	HotBytes int64
+	Group               timeline.GroupID
+	Replica             uint64
+	CaughtUp            bool   // it votes, knows its leader, and has applied nearly all that is committed
+	LastTerm, LastIndex uint64 // the end of its log
+	Floor               int64  // it holds every point that its group ever accepts below this
+	Meters              int64
+	HotBytes            int64
 	// The rest is set by the group's leader alone, once it has committed an entry in its term.
 	Leads bool
 	Term  uint64   `json:",omitempty"`

@@ -135,7 +135,9 @@ func (v *View) With(u *Update) (*View, error) {
 	switch {
 	case v.Cluster != "" && u.Cluster != "" && u.Cluster != v.Cluster:
 		return nil, ErrForeign
-	case u.Revision <= v.Revision:
+	case u.Revision < v.Revision:
+		return v, nil
+	case u.Revision == v.Revision:
 		return v.WithClock(u.Clock), nil
 	case u.Since.Revision > v.Revision || u.Since.Version > v.Timeline.Version() || u.Settings == nil:
 		return nil, fmt.Errorf("an update from revision %d does not continue revision %d", u.Since.Revision, v.Revision)

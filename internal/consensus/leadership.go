@@ -161,8 +161,12 @@ func (r *Replica) changeConf(e *pb.Entry) {
 	if err := proto.Unmarshal(e.Data, change); err != nil {
 		panic(err) // the entry is checksummed, and reconcile made it
 	}
+	revision := binary.LittleEndian.Uint64(change.Context)
+	if revision < r.conf().Revision {
+		return // it is from before the group was rebuilt
+	}
 	state := r.node.ApplyConfChange(change)
-	next := conf{state.Voters, state.Learners, binary.LittleEndian.Uint64(change.Context)}
+	next := conf{state.Voters, state.Learners, revision}
 	r.confs = append(r.confs, confAt{e.GetIndex(), next})
 	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners))
 }

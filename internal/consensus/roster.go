@@ -24,6 +24,11 @@ func (h *Host) Follow(view *cluster.View) {
 	}
 	h.revision = view.Revision
 	ownDisk := h.Disk()
+	for _, r := range h.Replicas() {
+		if m := view.Groups[r.Group].On(ownDisk); m != nil && m.Inherits == r.ID {
+			h.inherit(r, m)
+		}
+	}
 	h.drop(slices.DeleteFunc(slices.Clone(h.Replicas()), func(r *Replica) bool {
 		m := view.Groups[r.Group].On(ownDisk)
 		return m != nil && m.Replica == r.ID
@@ -51,9 +56,26 @@ func (h *Host) add(group *cluster.Group, id uint64) {
 	h.launch(r)
 }
 
+// inherit turns a replica into the only voter of a rebuilt group. It then commits its whole log.
+func (h *Host) inherit(old *Replica, m *cluster.Member) {
+	old.stop()
+	note, hard := old.note, hardState{Term: old.hard.Term, Commit: old.hard.Commit}
+	note.ID, note.Checkpoint.Conf = m.Replica, conf{Voters: []uint64{m.Replica}, Revision: m.Since}
+	h.writeAndWait(note.note(), hard.note(old.hardKey), jsonNote(rosterKey, h.revision))
+	var log raftLog
+	old.locked(func() { log, log.slots = *old.log, slices.Clone(old.log.slots) })
+	r, err := h.newReplica(note, hard, &log)
+	if err != nil {
+		panic(err) // the same log was whole a moment ago
+	}
+	h.launch(r)
+}
+
+// launch runs replicas, each in place of any other of its group.
 func (h *Host) launch(replicas ...*Replica) {
-	all := slices.Concat(h.Replicas(), replicas)
-	slices.SortFunc(all, func(a, b *Replica) int { return cmp.Compare(a.Group, b.Group) })
+	all := slices.Concat(replicas, h.Replicas())
+	slices.SortStableFunc(all, func(a, b *Replica) int { return cmp.Compare(a.Group, b.Group) })
+	all = slices.CompactFunc(all, func(a, b *Replica) bool { return a.Group == b.Group })
 	h.replicas.Store(&all)
 	for _, r := range replicas {
 		h.Runtime.Go(r.run)

@@ -50,6 +50,19 @@ func (s *Service) serveInit(_ string, req cluster.InitRequest) (none, error) {
 	return none{}, l.amend(func(d *draft) error { return l.form(d, req) })
 }
 
+// founders returns the control members that answer, in order of name, and the addresses of the rest.
+func (s *Service) founders() (founders []founder, silent []string) {
+	for _, addr := range s.agent.Control {
+		if f, err := rpc.CallJSON[founder](s.agent.Endpoint, addr, rpc.KindFound, founderTimeout, none{}); err == nil && f.Disk != 0 {
+			founders = append(founders, f)
+		} else {
+			silent = append(silent, addr)
+		}
+	}
+	slices.SortFunc(founders, func(a, b founder) int { return strings.Compare(a.Name, b.Name) })
+	return founders, silent
+}
+
 // found makes the first view, unless there is one. Only the member with the lowest name does, and only when
 // no member has heard of a cluster, so there is never a second.
 func (s *Service) found(settings cluster.Settings) error {
@@ -58,15 +71,17 @@ func (s *Service) found(settings cluster.Settings) error {
 	if s.agent.View().Cluster != "" {
 		return nil
 	}
+	founders, silent := s.founders()
+	if len(silent) > 0 {
+		return waitingFor("the control member at %s", silent[0])
+	}
 	var nodes []cluster.Node
-	for _, addr := range s.agent.Control {
-		f, err := rpc.CallJSON[founder](s.agent.Endpoint, addr, rpc.KindFound, founderTimeout, none{})
-		if err != nil || f.Disk == 0 || f.Cluster != "" {
-			return waitingFor("the control member at %s", addr)
+	for _, f := range founders {
+		if f.Cluster != "" {
+			return waitingFor("word of the cluster that %s belongs to", f.Name)
 		}
 		nodes = append(nodes, cluster.Node{Identity: f.Identity, Revision: 1})
 	}
-	slices.SortFunc(nodes, func(a, b cluster.Node) int { return strings.Compare(a.Name, b.Name) })
 	change := planner.GroupChange{New: true, Leader: nodes[0].Name}
 	for _, n := range nodes {
 		if slices.Contains(change.Add, n.Name) {

@@ -33,6 +33,9 @@ func advance(view *cluster.View, u *cluster.Update) (*cluster.View, error) {
 	if u.Since != view.Position() {
 		return nil, errors.New("the view changed while the update was drafted")
 	}
+	if view.Cluster == "" {
+		return view.With(u) // the view that founded, or rebuilt, the control group
+	}
 	for _, scheme := range u.Schemes {
 		if scheme.Effective < view.Clock.Horizon {
 			return nil, errors.New("the threshold lies below the horizon")

@@ -70,11 +70,14 @@ func (l *leader) nextScheme(view *cluster.View) *timeline.Scheme {
 
 // cutOver gives the scheme the earliest threshold that no one can have written past, and drafts it.
 func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
-	schemes := d.view.Timeline.Schemes()
-	earliest := max(d.view.Clock.Horizon, schemes[len(schemes)-1].Effective+int64(time.Millisecond))
-	if scheme.Effective, err = l.fence(d.view, scheme.Ends, earliest); err != nil {
+	if scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view)); err != nil {
 		return err
 	}
-	l.log.Info("changing the scheme", "version", len(schemes)+1, "ends", len(scheme.Ends), "begins", len(scheme.Begins), "reason", scheme.Reason)
+	l.log.Info("changing the scheme", "version", d.view.Timeline.Version()+1, "ends", len(scheme.Ends), "begins", len(scheme.Begins), "reason", scheme.Reason)
 	return d.addScheme(scheme)
+}
+
+func earliestThreshold(view *cluster.View) int64 {
+	schemes := view.Timeline.Schemes()
+	return max(view.Clock.Horizon, schemes[len(schemes)-1].Effective+int64(time.Millisecond))
 }

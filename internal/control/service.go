@@ -45,6 +45,7 @@ func (s *Service) Start() {
 	rpc.HandleJSON(endpoint, rpc.KindFound, s.serveFounder)
 	rpc.HandleJSON(endpoint, rpc.KindInit, s.serveInit)
 	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
+	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
 	handle(s, rpc.KindReport, (*leader).takeReport)
 	handle(s, rpc.KindStatus, (*leader).status)
 	handle(s, rpc.KindChange, (*leader).change)

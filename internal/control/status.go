@@ -25,8 +25,8 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		whole := leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true
-			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !caughtUp(reports[m.Node], m)
-			whole = whole && !m.Leaving && caughtUp(current[m.Node], m)
+			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp
+			whole = whole && !m.Leaving && replicaOf(current[m.Node], m).CaughtUp
 		}
 		status.Settled = status.Settled && (whole || g.ID == cluster.ControlGroup)
 	}
@@ -46,9 +46,14 @@ func (l *leader) status(none) (*cluster.Status, error) {
 	return status, nil
 }
 
-func caughtUp(report *cluster.Report, m cluster.Member) bool {
-	return report != nil &&
-		slices.ContainsFunc(report.Replicas, func(r cluster.ReplicaReport) bool { return r.Replica == m.Replica && r.CaughtUp })
+// replicaOf returns what a report, which may be nil, says of a member.
+func replicaOf(report *cluster.Report, m cluster.Member) cluster.ReplicaReport {
+	if report != nil {
+		if i := slices.IndexFunc(report.Replicas, func(r cluster.ReplicaReport) bool { return r.Replica == m.Replica }); i >= 0 {
+			return report.Replicas[i]
+		}
+	}
+	return cluster.ReplicaReport{}
 }
 
 func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {

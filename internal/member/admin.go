@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	adminTimeout  = 6 * time.Second
-	statusTimeout = 2 * time.Second
+	adminTimeout   = 6 * time.Second
+	recoverTimeout = 30 * time.Second
+	statusTimeout  = 2 * time.Second
 )
 
 // ErrNotFormed is the answer of a cluster that has no scheme yet.
@@ -55,6 +56,11 @@ func (a *Agent) Configure(settings cluster.Settings) error {
 
 // Token adds or revokes a client's token.
 func (a *Agent) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
+
+// Recover describes the groups that have lost their majority, and rebuilds those that the request names.
+func (a *Agent) Recover(req cluster.RecoverRequest) ([]cluster.Loss, error) {
+	return callControl[[]cluster.Loss](a, rpc.KindRecover, recoverTimeout, req)
+}
 
 // Status returns the control leader's picture of the cluster.
 func (a *Agent) Status() (*cluster.Status, error) {

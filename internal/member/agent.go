@@ -46,6 +46,7 @@ type Agent struct {
 	horizonOffset int64         // the most that a horizon has been ahead of Elapsed
 	pledges       map[string]cluster.Pledge
 
+	pulling atomic.Bool
 	leaders leaders
 	fresh   rounds
 	present atomic.Int64 // from the last round
@@ -126,7 +127,12 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	return a.Adopt(u)
 }
 
-func (a *Agent) serveView(_ string, req viewRequest) (*cluster.Update, error) {
+// serveView lets a node that has lost its disk learn from those who poll it, in case no control member knows better.
+func (a *Agent) serveView(from string, req viewRequest) (*cluster.Update, error) {
+	if req.Have.Cluster != "" && a.View().Cluster == "" && a.pulling.CompareAndSwap(false, true) {
+		_ = a.Pull(from, pullTimeout) // the next poll tries again
+		a.pulling.Store(false)
+	}
 	view := a.Await(req.Wait, func(v *cluster.View) bool {
 		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
 	})

@@ -99,7 +99,7 @@ func (s *Store) Describe(report *cluster.Report) {
 		r := &report.Replicas[i]
 		if m := s.machine(r.Group); m != nil {
 			stats := m.engine.Stats()
-			r.Meters, r.HotBytes = stats.Meters, stats.DiskBytes
+			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
 				r.Load = load
 			}
