@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
 )
@@ -119,6 +120,9 @@ func (p *plan) drawAddress(into *string) error {
 }
 
 func checkFree(address string) error {
+	// A child forked meanwhile would hold the socket until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err

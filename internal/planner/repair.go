@@ -43,13 +43,28 @@ func (r *roster) repair() {
 	}
 	patience := r.patience()
 	for _, t := range able {
-		r.replaceMissing(t, patience)
+		if !r.fill(t) {
+			r.replaceMissing(t, patience)
+		}
 	}
 	for _, t := range able {
 		if t.change.Reason == "" && !t.changing() && t.allWitness() {
 			r.replaceMisplaced(t)
 		}
 	}
+}
+
+// fill gives a group that was recovered from one copy its other members at once, and reports whether it did.
+func (r *roster) fill(t *team) bool {
+	for len(t.members) < r.view.Settings.Replicas {
+		h := r.recruit(t, nil)
+		if h == nil || t.record.On(h.Disk) != nil {
+			break
+		}
+		t.seat(h)
+		t.change.Add, t.change.Reason = append(t.change.Add, h.Name), "the group is short of replicas"
+	}
+	return t.change.Reason != ""
 }
 
 func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }
