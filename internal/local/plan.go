@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -111,12 +112,25 @@ func (p *plan) drawAddress(into *string) error {
 	for range maxPortDraws {
 		address := net.JoinHostPort(loopback, strconv.Itoa(firstPort+rand.IntN(lastPort-firstPort)))
 		planned := func(s Spec) bool { return s.Listen == address || s.HTTP == address }
-		if !slices.ContainsFunc(p.Processes, planned) && checkFree(address) == nil {
+		if !slices.ContainsFunc(p.Processes, planned) && reserve(address) && checkFree(address) == nil {
 			*into = address
 			return nil
 		}
 	}
 	return fmt.Errorf("found no free port on %s", loopback)
+}
+
+// reserved keeps the reservations from being collected.
+var reserved sync.Map
+
+// reserve holds the UDP port of the same number until this program ends. Every local cluster does so, which
+// keeps one from drawing a port whose process in another has not started yet, or is down.
+func reserve(address string) bool {
+	socket, err := net.ListenPacket("udp", address)
+	if err == nil {
+		reserved.Store(address, socket)
+	}
+	return err == nil
 }
 
 func checkFree(address string) error {

@@ -95,11 +95,12 @@ func (a *Agent) keepPledges(pledges map[string]cluster.Pledge) {
 	if len(pledges)+len(a.pledges) == 0 {
 		return
 	}
-	if pledges == nil {
+	switch {
+	case pledges == nil:
 		maps.DeleteFunc(a.pledges, func(_ string, p cluster.Pledge) bool { return p.Below <= view.Clock.Horizon })
-	} else if a.pledges == nil {
+	case a.pledges == nil:
 		a.pledges = pledges
-	} else {
+	default:
 		maps.Copy(a.pledges, pledges)
 	}
 	a.install(view)

@@ -15,10 +15,11 @@ func TestFloatsComeBackBitForBit(t *testing.T) {
 		floats = append(floats, math.Float64frombits(rng.Uint64()), rng.NormFloat64()*1e3)
 	}
 	for _, f := range floats {
-		if got := f; !math.IsNaN(f) {
-			if got = FromFloat(f).Float(); math.Float64bits(got) != math.Float64bits(f) {
-				t.Fatalf("%v came back as %v", f, got)
-			}
+		if math.IsNaN(f) {
+			continue
+		}
+		if got := FromFloat(f).Float(); math.Float64bits(got) != math.Float64bits(f) {
+			t.Fatalf("%v came back as %v", f, got)
 		}
 	}
 }

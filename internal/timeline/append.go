@@ -44,7 +44,7 @@ func (t *Timeline) add(s Scheme) error {
 		return err
 	}
 	kept := slices.DeleteFunc(slices.Clone(t.open), func(p *Partition) bool { return t.Partition(p.ID).Until != Open })
-	t.open = append(kept, begun...)
+	t.open = slices.Concat(kept, begun)
 	slices.SortFunc(t.open, byKey)
 	if err := checkTiling(t.open); err != nil {
 		return err

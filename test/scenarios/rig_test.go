@@ -40,7 +40,7 @@ type rig struct {
 
 func start(t *testing.T, config local.Config, settings ...string) *rig {
 	t.Parallel()
-	config.Dir, config.Settings = t.TempDir(), append(settings, "--autopilot=false")
+	config.Dir, config.Settings = t.TempDir(), append([]string{"--autopilot=false"}, settings...)
 	r := &rig{T: t, config: config, acked: map[key]bool{}}
 	r.resume()
 	return r
