@@ -108,7 +108,7 @@ func newQuestionCommand(q question) *cobra.Command {
 
 // read turns the flags into parameters, with times in RFC 3339 or else in nanoseconds.
 func (q question) read(cmd *cobra.Command, rfc3339 bool) (url.Values, error) {
-	flags, parameters, now := cmd.Flags(), url.Values{}, time.Now()
+	flags, parameters, now := cmd.Flags(), url.Values{}, time.Now().Truncate(time.Millisecond)
 	parameters["meter"], _ = flags.GetStringArray("meter")
 	for _, name := range append([]string{"prefix", "from", "to", "timeout"}, q.parameters...) {
 		if value, _ := flags.GetString(name); value != "" || flags.Changed(name) {

@@ -22,7 +22,7 @@ var refusalAdvice = map[client.Reason]string{
 	client.TooOld:       "older than the cluster's late window; --shift-to replays an old CSV recording now",
 	client.Future:       "stamped ahead of the cluster's clock; check the zone or the precision",
 	client.Conflict:     "the point is stored with another value, which stands",
-	client.Invalid:      "not understood",
+	client.Invalid:      "not understood; input that is not named *.csv needs --format csv to be read as CSV",
 	client.Unavailable:  "not acknowledged in time; send the file again",
 	client.Overloaded:   "the cluster was too busy; send the file again",
 	client.SchemeUnsure: "no router was sure of the layout; send the file again",

@@ -38,6 +38,8 @@ type header struct {
 
 	meter, time, date int
 	fields            []fieldColumn
+	// end is the column that marks a summary in Wattshed's own CSV.
+	end int
 }
 
 // findHeader takes the first line that names a time and a value, with whichever delimiter makes it do so.
@@ -94,6 +96,9 @@ func (h *header) match(options Options) (bool, error) {
 		return index
 	}
 	h.meter, h.time, h.date = find("meter"), find("time"), find("date")
+	if h.end = slices.Index(h.names, "end"); !slices.Contains(h.names, "count") {
+		h.end = -1
+	}
 	for _, field := range options.Fields {
 		if index := find(field); index >= 0 {
 			h.fields = append(h.fields, fieldColumn{field, index})
@@ -143,7 +148,7 @@ func (h *header) timeText(cells []string) string {
 	switch {
 	case h.time < 0:
 		return cells[h.date]
-	case h.date < 0 || !timeOfDay.MatchString(cells[h.time]):
+	case h.date < 0 || !isTimeOfDay(cells[h.time]):
 		return cells[h.time]
 	}
 	return cells[h.date] + " " + cells[h.time]

@@ -34,7 +34,7 @@ type numberReader struct {
 
 // learn takes the decimal mark from a cell that can be read in only one way.
 func (r *numberReader) learn(cell string) {
-	if r.mark != 0 {
+	if r.mark != 0 || !strings.ContainsAny(cell, ".,") {
 		return
 	}
 	if m := fractional.FindStringSubmatch(cell); m != nil && !strings.Contains(m[1], m[2]) && !eitherWay.MatchString(cell) {

@@ -214,6 +214,9 @@ func (r *Reader) fit(cells []string) ([]string, error) {
 }
 
 func (r *Reader) point(cells []string) (p client.Point, err error) {
+	if r.header.end >= 0 && cells[r.header.end] != "" {
+		return p, errors.New("the row has an end and a count, so it is a summary and not a reading")
+	}
 	if p.Time, err = r.times.read(r.header.timeText(cells)); err != nil {
 		return p, err
 	}

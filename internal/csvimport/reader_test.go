@@ -77,6 +77,7 @@ func TestWhatIsUnclearIsNamedAndNeverGuessed(t *testing.T) {
 		{head + "1801483200;1\"" + good, "refused: line 2: bare \""},
 		{"time,load\n1801483200,1,5", "the row has 3 cells"},
 		{"time,load,voltage\n1801483200,1", "the row has 2 cells"},
+		{"time,end,count,load\n1801483200,1801483500,20,1", "is a summary"},
 		{"time,load,Load\n", "both \"load\" and \"Load\""},
 		{"time,meter,load\n", "leave out --meter"},
 		{"Title, of sorts\nZeit;Last;U\n1801483200;1;2", "the columns seem to be [\"Zeit\" \"Last\" \"U\"]"},
@@ -128,4 +129,17 @@ func FuzzReader(f *testing.F) {
 			t.Error(got)
 		}
 	})
+}
+
+func BenchmarkRow(b *testing.B) {
+	var text strings.Builder
+	text.WriteString("Meter;Date;Time;Voltage;Load\r\n")
+	for i := range b.N {
+		fmt.Fprintf(&text, "m%d;%s;230,%d;1,%03d\r\n", i, time.Unix(1_800_000_000+int64(i), 0).Format("02.01.2006;15:04:05"), i%10, i%1000)
+	}
+	b.ResetTimer()
+	r, err := NewReader(strings.NewReader(text.String()), Options{Fields: []string{"voltage", "load"}, Zone: time.UTC})
+	for err == nil {
+		_, _, err = r.Next()
+	}
 }

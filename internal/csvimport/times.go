@@ -1,11 +1,10 @@
 package csvimport
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -22,11 +21,13 @@ const (
 const nanosecondDigits = 9
 
 var (
-	timeOfDay = regexp.MustCompile(`^\d\d?:\d\d`)
 	epochTime = regexp.MustCompile(`^(\d{10})(?:[.,](\d{1,9})|(\d{3}|\d{6}|\d{9}))?$`)
 	civilTime = regexp.MustCompile(`(?i)^(\d{1,4}|[a-z]{3,9})[-/. ]+(\d\d?|[a-z]{3,9})[-/., ]+(\d{1,4})` +
 		`[T, ]+(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?[ \x{a0}\x{202f}]*([ap]m)? *(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?$`)
 )
+
+// isTimeOfDay reports whether a text starts with an hour and a colon.
+func isTimeOfDay(text string) bool { return strings.Contains(text[:min(len(text), 3)], ":") }
 
 func looksLikeTime(text string) bool {
 	return epochTime.MatchString(text) || civilTime.MatchString(text)
@@ -34,34 +35,55 @@ func looksLikeTime(text string) bool {
 
 // timeReader reads the times of one file, all of which have the same order of day and month.
 type timeReader struct {
-	zone  *time.Location
-	order DateOrder
-	// Rows of many meters often share a time.
-	lastText string
-	last     time.Time
+	zone         *time.Location
+	order        DateOrder
+	epoch, civil matcher
+}
+
+// matcher spares a pattern the texts that differ from the last only in their
+// digits. The patterns treat all digits alike, so their groups stay in place.
+type matcher struct {
+	last   string
+	bounds []int
+	groups []string
+}
+
+func isDigit(c byte) bool { return c >= '0' && c <= '9' }
+
+func sameShape(a, b string) bool {
+	same := len(a) == len(b)
+	for i := 0; same && i < len(a); i++ {
+		same = a[i] == b[i] || isDigit(a[i]) && isDigit(b[i])
+	}
+	return same
+}
+
+// match returns what FindStringSubmatch would, valid until the next call.
+func (m *matcher) match(pattern *regexp.Regexp, text string) []string {
+	if !sameShape(text, m.last) {
+		m.last, m.bounds = text, pattern.FindStringSubmatchIndex(text)
+	}
+	m.groups = m.groups[:0]
+	for i := 0; i < len(m.bounds); i += 2 {
+		m.groups = append(m.groups, text[max(0, m.bounds[i]):max(0, m.bounds[i+1])])
+	}
+	return m.groups
 }
 
 func (r *timeReader) read(text string) (time.Time, error) {
-	if text == r.lastText && text != "" {
-		return r.last, nil
-	}
 	t, err := r.parse(text)
 	if err != nil {
 		return t, fmt.Errorf("the time %.60q %w", text, err)
 	}
-	r.lastText, r.last = text, t
 	return t, nil
 }
 
 func (r *timeReader) parse(text string) (time.Time, error) {
-	if t, err := time.Parse(time.RFC3339, text); err == nil {
-		return t, nil
-	}
-	if m := epochTime.FindStringSubmatch(text); m != nil {
+	if m := r.epoch.match(epochTime, text); len(m) > 0 {
 		return time.Unix(int64(number(m[1])), int64(nanoseconds(m[2]+m[3]))), nil
 	}
-	m := civilTime.FindStringSubmatch(text)
-	if m == nil {
+	m := r.civil.match(civilTime, text)
+	if len(m) == 0 {
 		return time.Time{}, errors.New("is not a date with a time of day, such as 2027-01-05 12:00:15, nor a Unix time")
 	}
 	year, month, day, err := r.date(m[1], m[2], m[3])
@@ -84,14 +106,16 @@ func (r *timeReader) parse(text string) (time.Time, error) {
 	return r.inZone(wall)
 }
 
-// number reads digits that a pattern has matched. None give zero.
-func number(digits string) int {
-	n, _ := strconv.Atoi(digits)
+// number reads the digits that a text starts with. None give zero.
+func number(text string) (n int) {
+	for i := 0; i < len(text) && isDigit(text[i]); i++ {
+		n = 10*n + int(text[i]-'0')
+	}
 	return n
 }
 
 func nanoseconds(fraction string) int {
-	return number(fraction + strings.Repeat("0", nanosecondDigits-len(fraction)))
+	return number(fraction) * int(math.Pow10(nanosecondDigits-len(fraction)))
 }
 
 func offset(text string) time.Duration {
@@ -119,7 +143,7 @@ func (r *timeReader) date(a, b, c string) (year, month, day int, err error) {
 	first, second := number(a), number(b)
 	switch {
 	case len(a) == 4 && first > 0:
-		return first, cmp.Or(second, monthNamed(b)), number(c), nil
+		return first, max(second, monthNamed(b)), number(c), nil
 	case len(c) != 4:
 		return 0, 0, 0, errors.New("has no four-digit year")
 	case first == 0:
