@@ -94,9 +94,10 @@ func (c *Client) ReplicaReadings(ctx context.Context, partition PartitionID) (*R
 // Ask puts any question whose answer is rows, such as "latest" for /v1/latest.
 // Times among the parameters are in nanoseconds, as Query.Values gives them.
 func (c *Client) Ask(ctx context.Context, question string, parameters url.Values) (*Rows, error) {
-	parameters = maps.Clone(parameters)
-	parameters.Set("precision", string(Nanoseconds))
-	body, err := c.ask(ctx, question, parameters)
+	inNanoseconds := url.Values{}
+	maps.Copy(inNanoseconds, parameters)
+	inNanoseconds.Set("precision", string(Nanoseconds))
+	body, err := c.ask(ctx, question, inNanoseconds)
 	if err != nil {
 		return nil, err
 	}

@@ -78,3 +78,13 @@ func BenchmarkRows(b *testing.B) {
 		_ = rows.Row()
 	}
 }
+
+func TestExportFailsUnlessTheAnswerIsComplete(t *testing.T) {
+	for text, want := range map[string]error{longAnswer(500) + "\n": nil, `{"rows":[],"error":"x"}`: ErrIncomplete} {
+		var out strings.Builder
+		err := mustNew(t, Config{URLs: []string{newScript(t, answer{200, text}).url}}).Export(t.Context(), &out, "latest", nil)
+		if !errors.Is(err, want) || out.String() != text {
+			t.Errorf("%.40q gave %v", text, err)
+		}
+	}
+}

@@ -63,6 +63,9 @@ func (f *benchFlags) runLocally(cmd *cobra.Command) (*bench.Report, error) {
 		return nil, err
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "The cluster is up at %s, with its data and logs in %s.\n", bed.RouterURLs()[0], bed.Dir)
+	if f.killAt > 0 {
+		f.run.Beside = append(f.run.Beside, bed.Outage(f.killAt, f.killFor, cmd.ErrOrStderr()))
+	}
 	report, err := bed.Run(cmd.Context(), f.run)
 	return report, errors.Join(err, leaveTestbed(cmd, bed, f.keep))
 }

@@ -25,6 +25,7 @@ type benchFlags struct {
 	cluster         *clusterFlags
 	cpus            string
 	unsampled, keep bool
+	killAt, killFor time.Duration
 }
 
 // addFleetFlags adds the flags that decide which ids the fleet has.
@@ -78,7 +79,12 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	url := set.Lookup("url")
 	url.DefValue, url.Usage = "[]", "routers of a running cluster, which keeps the simulated points"
 	commandLineOnly(set, "url")
+	f.addLocalFlags(cmd)
+	return f
+}
 
+func (f *benchFlags) addLocalFlags(cmd *cobra.Command) {
+	set := cmd.Flags()
 	f.localSet = pflag.NewFlagSet("local", pflag.ContinueOnError)
 	f.localSet.StringVar(&f.local.Dir, "dir", "", "existing `folder` under which the local cluster lives (default the temporary folder)")
 	f.localSet.IntVar(&f.local.Stores, "stores", 3, "stores of the local cluster")
@@ -86,12 +92,13 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	f.localSet.StringVar(&f.cpus, "server-cpus", "", "run the local cluster only on these CPUs, such as 0-7")
 	f.localSet.BoolVar(&f.local.Secure, "secure", false, "give the local cluster TLS and tokens")
 	f.localSet.BoolVar(&f.unsampled, "unsampled", false, "start the local cluster with no sample of the fleet's ids")
+	f.localSet.DurationVar(&f.killAt, "kill-at", 0, "kill a store of the local cluster at this time")
+	f.localSet.DurationVar(&f.killFor, "kill-for", 20*time.Second, "how long that store stays down")
 	f.localSet.BoolVar(&f.keep, "keep", false, "keep the local cluster's data and logs")
 	set.AddFlagSet(f.localSet)
 	commandLineOnly(set, "dir")
 	f.cluster = addClusterFlags(cmd)
 	f.localSet.AddFlagSet(f.cluster.set)
-	return f
 }
 
 // complete fills in the defaults that depend on other flags, and checks the whole.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -82,14 +81,12 @@ func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench
 	fmt.Fprintf(out, "%d meters report every %s for %s. Some points come late, and some twice.\n", f.Meters, f.Interval, f.Duration)
 	fmt.Fprintf(out, "From %s to %s one region, a quarter of the fleet, reports three times as often.\n\n", f.HeatAt, f.HeatAt+f.HeatFor)
 
-	narrating, stop := context.WithCancel(ctx)
-	var narrator sync.WaitGroup
-	narrator.Go(func() { narrateSchemes(narrating, out, api) })
-	narrator.Go(func() { joinStore(narrating, out, bed) })
 	run.Progress = out
+	run.Beside = []func(context.Context){
+		func(ctx context.Context) { narrateSchemes(ctx, out, api) },
+		func(ctx context.Context) { joinStore(ctx, out, bed) },
+	}
 	report, err := bed.Run(ctx, run)
-	stop()
-	narrator.Wait()
 	if err != nil {
 		return err
 	}
@@ -105,9 +102,7 @@ func runDemo(ctx context.Context, out io.Writer, bed *testbed.Testbed, run bench
 }
 
 func joinStore(ctx context.Context, out io.Writer, bed *testbed.Testbed) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(demoJoinAt):
+	if bench.Sleep(ctx, demoJoinAt) {
 		fmt.Fprintf(out, "%5.0f s  one more store joins\n", demoJoinAt.Seconds())
 		if _, err := bed.AddStore(ctx); err != nil {
 			fmt.Fprintln(out, "The store did not start:", err)
@@ -118,12 +113,7 @@ func joinStore(ctx context.Context, out io.Writer, bed *testbed.Testbed) {
 // narrateSchemes prints each new scheme, with the reason for it.
 func narrateSchemes(ctx context.Context, out io.Writer, api *client.Client) {
 	began, told := time.Now(), uint64(1)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second):
-		}
+	for bench.Sleep(ctx, time.Second) {
 		// A listing that fails is made up for by the next.
 		history, _ := api.Schemes(ctx, time.Time{}, time.Time{})
 		for _, s := range history.Schemes {

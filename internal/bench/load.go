@@ -71,7 +71,7 @@ func (l *load) send(ctx context.Context) {
 	}
 	for i, batch := range l.schedule {
 		wait := time.Until(l.run.Fleet.Start.Add(batch.Due))
-		if !sleep(ctx, wait) || !l.run.Saturate && -wait > giveUpAfter {
+		if !Sleep(ctx, wait) || !l.run.Saturate && -wait > giveUpAfter {
 			break
 		}
 		due <- i

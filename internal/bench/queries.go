@@ -185,7 +185,7 @@ func (q *queries) probeFreshness(ctx context.Context, stop <-chan struct{}) {
 				break
 			}
 		}
-		sleep(ctx, probeEvery*time.Duration(q.run.Shard.Count))
+		Sleep(ctx, probeEvery*time.Duration(q.run.Shard.Count))
 	}
 }
 
@@ -199,7 +199,7 @@ func (q *queries) probe(ctx context.Context, report fleet.Report, acknowledged t
 			q.record(freshnessName, time.Since(acknowledged), findings, err)
 			return
 		}
-		sleep(ctx, pollEvery/10)
+		Sleep(ctx, pollEvery/10)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/bench/audit"
+	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 )
 
 // ReportVersion is the version of a Report's JSON.
@@ -31,7 +32,7 @@ type Report struct {
 
 	// Rate is distinct acknowledged points a second: in the heatwave if there
 	// was one, else over the whole run. Number is Rate for each provisioned
-	// core, and zero unless the run counts and was open loop.
+	// core, and zero unless the run counts and was open loop at the usual interval.
 	Rate               float64 `json:"rate"`
 	Number             float64 `json:"number"`
 	WorstWindowP99     float64 `json:"worst_window_p99_ms"`
@@ -72,7 +73,7 @@ func (r *Report) judge() {
 	// One shard's points say nothing about the whole cluster's cost.
 	if r.Config.Shard.Count == 1 {
 		r.PointsPerCPUSecond = ratio(float64(r.Writes.Points), r.Servers.CPUSeconds)
-		if r.Err() == nil && !r.Config.Saturate {
+		if r.Err() == nil && !r.Config.Saturate && r.Config.Fleet.Interval == fleet.Defaults().Interval {
 			r.Number = ratio(r.Rate, r.Config.Cores)
 		}
 	}

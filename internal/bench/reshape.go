@@ -24,7 +24,7 @@ type Reshapes struct {
 // reshape asks in turn for a split, a move and a merge, each of a random open partition.
 func (r *run) reshape(ctx context.Context) (result Reshapes) {
 	random := rand.New(rand.NewPCG(r.Fleet.Seed, 0))
-	for turn := 0; sleep(ctx, time.Until(r.load.begin.Add(time.Duration(turn+1)*r.ReshapeEvery))); turn++ {
+	for turn := 0; Sleep(ctx, time.Until(r.load.begin.Add(time.Duration(turn+1)*r.ReshapeEvery))); turn++ {
 		partitions, err := r.client.Partitions(ctx, time.Now(), time.Time{})
 		if err == nil {
 			_, err = r.client.Change(ctx, "", r.pickChange(partitions, turn, random))

@@ -47,7 +47,9 @@ type Config struct {
 	Cores float64 `json:"cores"`
 	// OtherProcesses names, by HTTP address, the servers that are no nodes, such as a cold store.
 	OtherProcesses map[string]string `json:"-"`
-	Progress       io.Writer         `json:"-"`
+	// Beside are called when the writes begin, with a context that ends when the writes do.
+	Beside   []func(context.Context) `json:"-"`
+	Progress io.Writer               `json:"-"`
 }
 
 // Check names the first value that no run can have.
@@ -190,7 +192,7 @@ func (r *run) checkUnused(ctx context.Context) error {
 }
 
 func (r *run) drive(ctx context.Context, report *Report) {
-	sleep(ctx, time.Until(r.load.begin))
+	Sleep(ctx, time.Until(r.load.begin))
 	watching, stopWatching := context.WithCancel(ctx)
 	writing, stopWriting := context.WithCancel(ctx)
 	var watcher, beside sync.WaitGroup
@@ -198,6 +200,9 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	beside.Go(func() { r.narrate(writing) })
 	beside.Go(func() { r.queries.mix(ctx, writing.Done()) })
 	beside.Go(func() { r.queries.probeFreshness(ctx, writing.Done()) })
+	for _, work := range r.Beside {
+		beside.Go(func() { work(writing) })
+	}
 	if r.ReshapeEvery > 0 && r.Shard.Index == 0 {
 		beside.Go(func() { report.Reshapes = r.reshape(writing) })
 	}
@@ -208,7 +213,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	backlog := r.servers.standingBacklog(ctx)
 	stopWriting()
 	beside.Wait()
-	sleep(ctx, r.Settle)
+	Sleep(ctx, r.Settle)
 	stopWatching()
 	watcher.Wait()
 	r.servers.sample(ctx)
@@ -218,7 +223,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 
 func (r *run) audit(ctx context.Context, report *Report) {
 	r.say("Auditing %d meters.", r.roster.Len())
-	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && ctx.Err() == nil; sleep(ctx, pollEvery) {
+	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && ctx.Err() == nil; Sleep(ctx, pollEvery) {
 		if status, err := r.client.Status(ctx); err == nil && status.Settled {
 			break
 		}
@@ -247,7 +252,7 @@ func (r *run) say(format string, args ...any) {
 // narrate prints a line for each window.
 func (r *run) narrate(ctx context.Context) {
 	var before int64
-	for next := r.load.begin.Add(Window); sleep(ctx, time.Until(next)); next = next.Add(Window) {
+	for next := r.load.begin.Add(Window); Sleep(ctx, time.Until(next)); next = next.Add(Window) {
 		accepted := r.load.accepted.Load()
 		line := fmt.Sprintf("%5.0f s  %9s points/s  longest wait %6.0f ms", next.Sub(r.load.begin).Seconds(),
 			count(float64(accepted-before)/Window.Seconds()), milliseconds(time.Duration(r.load.longest.Swap(0))))
@@ -256,8 +261,8 @@ func (r *run) narrate(ctx context.Context) {
 	}
 }
 
-// sleep reports false if the context ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
+// Sleep reports false if the context ended first.
+func Sleep(ctx context.Context, d time.Duration) bool {
 	if d > 0 {
 		select {
 		case <-time.After(d):

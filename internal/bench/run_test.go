@@ -149,7 +149,7 @@ func TestGates(t *testing.T) {
 		"not sent":                                func(r *Report) { r.Writes.UnsentBatches = 1 },
 		"did not finish":                          func(r *Report) { r.AuditError = "x" },
 	} {
-		r := Report{Config: Config{Cores: 4, QueryRate: 1, Shard: fleet.Whole}, Writes: Writes{HeatRate: 1000}}
+		r := Report{Config: Config{Fleet: fleet.Defaults(), Cores: 4, QueryRate: 1, Shard: fleet.Whole}, Writes: Writes{HeatRate: 1000}}
 		spoil(&r)
 		r.judge()
 		var out bytes.Buffer

@@ -61,7 +61,7 @@ func newServers(r *run) *servers {
 }
 
 func (s *servers) watch(ctx context.Context) {
-	for sleep(ctx, sampleEvery) {
+	for Sleep(ctx, sampleEvery) {
 		s.sample(context.WithoutCancel(ctx))
 	}
 }

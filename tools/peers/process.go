@@ -17,6 +17,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/veltra-grid/wattshed/internal/bench"
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 )
 
@@ -58,7 +59,7 @@ func (p *peer) launch(ctx context.Context, s setup, dir string, files map[string
 		return nil, err
 	}
 	p.cmd, p.dataDir = cmd, filepath.Join(dir, "data")
-	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline) && ctx.Err() == nil; pause(ctx, 100*time.Millisecond) {
+	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline) && ctx.Err() == nil; bench.Sleep(ctx, 100*time.Millisecond) {
 		if _, err := p.call(ctx, http.MethodGet, "/ping", nil); err == nil {
 			return []int{cmd.Process.Pid}, nil
 		}

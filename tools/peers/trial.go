@@ -125,19 +125,12 @@ func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, connect
 }
 
 func settle(ctx context.Context, pids []int, notBefore time.Time) {
-	pause(ctx, time.Until(notBefore))
+	bench.Sleep(ctx, time.Until(notBefore))
 	for deadline := time.Now().Add(maxSettling); time.Now().Before(deadline); {
 		before := cpuSeconds(pids)
-		if pause(ctx, quietFor); cpuSeconds(pids)-before < quietCores*quietFor.Seconds() || ctx.Err() != nil {
+		if bench.Sleep(ctx, quietFor); cpuSeconds(pids)-before < quietCores*quietFor.Seconds() || ctx.Err() != nil {
 			return
 		}
-	}
-}
-
-func pause(ctx context.Context, d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
 	}
 }
 

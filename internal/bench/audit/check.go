@@ -50,9 +50,10 @@ type walk struct {
 func (c Check) Rows(rows *client.Rows) (Findings, error) {
 	w := walk{Check: c}
 	w.advance()
-	previous := ""
+	previous, earliest, latest := "", int64(math.MaxInt64), int64(math.MinInt64)
 	for rows.Next() {
 		row := rows.Row()
+		earliest, latest = min(earliest, row.Time.UnixNano()), max(latest, row.Time.UnixNano())
 		if c.Partition != nil && !c.Partition.Holds(row.Meter, row.Time) {
 			w.findings.note(Misplaced, 1, row.Meter, row.Time.UnixNano(), c.Source)
 			continue
@@ -68,10 +69,16 @@ func (c Check) Rows(rows *client.Rows) (Findings, error) {
 			w.row(row)
 		}
 	}
-	for rows.Err() == nil && w.meter != nil {
+	if rows.Err() != nil {
+		return w.findings, rows.Err()
+	}
+	for w.meter != nil {
 		w.advance()
 	}
-	return w.findings, rows.Err()
+	if stated := rows.Extent(); c.Partition == nil && (earliest < stated.From.UnixNano() || latest >= stated.To.UnixNano()) {
+		w.findings.note(Invented, 1, previous, earliest, c.Source+": rows lie outside the range that the answer states")
+	}
+	return w.findings, nil
 }
 
 func (w *walk) advance() {

@@ -76,6 +76,7 @@ func (a Final) readReplicas(ctx context.Context, whole Check, report *Report) er
 	if err != nil {
 		return err
 	}
+	checkTiling(partitions, time.Now().Add(clockSlack-a.HotRetention), &report.Replicas)
 	reads := newReads(ctx, &report.Replicas)
 	stride := a.Shard.Count * int(math.Round(1/a.Share))
 	for i := a.Shard.Index; i < len(partitions); i += stride {

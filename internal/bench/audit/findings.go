@@ -19,11 +19,12 @@ const (
 	Stale Fault = "stale"
 	// Doubled is a point that comes twice or out of order, or a summary that counts too many.
 	Doubled Fault = "doubled"
-	// Misplaced is a point stored under a partition that does not hold its meter and time.
+	// Misplaced is a point stored under a partition that does not hold its meter and time,
+	// or a moment at which the partitions do not hold every id exactly once.
 	Misplaced Fault = "misplaced"
 	// WrongValue is a point or a summary with other values than were sent.
 	WrongValue Fault = "wrong_value"
-	// Invented is a point that was never sent.
+	// Invented is a point that was never sent, or not asked for.
 	Invented Fault = "invented"
 )
 

@@ -4,14 +4,17 @@ package testbed
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/bench"
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/local"
 )
 
@@ -49,11 +52,11 @@ func Start(ctx context.Context, config local.Config, sampled *fleet.Config) (_ *
 		}
 		config.Settings = append(slices.Clone(config.Settings), "--sample-meters="+path)
 	}
-	cluster, err := local.Start(ctx, config)
+	running, err := local.Start(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	return &Testbed{cluster, config.Dir}, nil
+	return &Testbed{running, config.Dir}, nil
 }
 
 // SampleIDs returns an even sample of a fleet's ids, one a line.
@@ -82,6 +85,23 @@ func (t *Testbed) Run(ctx context.Context, config bench.Config) (*bench.Report, 
 		}
 	}
 	return report, nil
+}
+
+// Outage returns work for bench.Config.Beside that kills the first store at an
+// offset, and starts it again after a while or when the writes end.
+func (t *Testbed) Outage(at, length time.Duration, progress io.Writer) func(context.Context) {
+	return func(ctx context.Context) {
+		if !bench.Sleep(ctx, at) {
+			return
+		}
+		store := t.WithRole(cluster.Store)[0]
+		store.Kill()
+		fmt.Fprintf(progress, "%5.0f s  %s is killed\n", at.Seconds(), store.Name)
+		bench.Sleep(ctx, length)
+		if err := store.Start(); err != nil {
+			fmt.Fprintln(progress, err)
+		}
+	}
 }
 
 // Remove stops the cluster and deletes its folder.
