@@ -12,10 +12,16 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/bench/testbed"
+)
+
+// These count intervals. At 15 s they are 10, 3 and 15 minutes.
+const (
+	reports         = 40
+	delayIntervals  = 12
+	windowIntervals = 60
 )
 
 // setup is what every trial shares.
@@ -40,8 +46,7 @@ func main() {
 	// Not every peer drops a repeated batch, so none is sent.
 	s.fleet.ReplayShare = 0
 	flag.IntVar(&s.fleet.Meters, "meters", 1_000_000, "size of the fleet")
-	flag.DurationVar(&s.fleet.Duration, "duration", 10*time.Minute, "span of the readings")
-	flag.DurationVar(&s.fleet.MaxDelay, "max-delay", 3*time.Minute, "how late a late point may be")
+	flag.DurationVar(&s.fleet.Interval, "interval", s.fleet.Interval, "time between reports; the delays and Wattshed's late window shrink with it")
 	flag.BoolVar(&s.fleet.Scattered, "scattered", true, "use ids that say nothing about a meter's region")
 	flag.StringVar(&s.binary, "wattshed", "./wattshed", "the program to measure")
 	flag.StringVar(&s.cpuList, "server-cpus", "0-3", "the CPUs of all the server processes")
@@ -50,6 +55,7 @@ func main() {
 	names := flag.String("systems", "wattshed,clickhouse,victoria-metrics,influxdb", "the systems to run, in order")
 	rounds := flag.Int("rounds", 1, "how often to run each")
 	flag.Parse()
+	s.fleet.Duration, s.fleet.MaxDelay = reports*s.fleet.Interval, delayIntervals*s.fleet.Interval
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := compare(ctx, s, strings.Split(*names, ","), *rounds)

@@ -19,7 +19,7 @@ const (
 	readMeters = 1000
 	// A system has settled once it uses under quietCores for quietFor.
 	quietCores  = 0.15
-	quietFor    = 10 * time.Second
+	quietFor    = 5 * time.Second
 	maxSettling = 5 * time.Minute
 )
 

@@ -21,8 +21,7 @@ type wattshed struct {
 }
 
 func (w *wattshed) start(ctx context.Context, s setup, dir string) (pids []int, err error) {
-	// The window must take the oldest point. At the default span and delay it is the default.
-	w.lateWindow = s.fleet.Duration + s.fleet.MaxDelay + 2*time.Minute
+	w.lateWindow = windowIntervals * s.fleet.Interval
 	config := local.Config{Binary: s.binary, Dir: dir, CPUs: s.cpus, Settings: []string{"--late-window=" + w.lateWindow.String()}}
 	if w.bed, err = testbed.Start(ctx, config, &s.fleet); err != nil {
 		return nil, err
@@ -49,7 +48,7 @@ func (w *wattshed) write(ctx context.Context, body []byte) error {
 }
 
 // deferral lets the last points be sealed: the window must pass the end of their block, which spans a third of it.
-func (w *wattshed) deferral() time.Duration { return w.lateWindow*4/3 + quietFor }
+func (w *wattshed) deferral() time.Duration { return w.lateWindow*4/3 + w.lateWindow/20 }
 
 func (w *wattshed) read(ctx context.Context, meter string, from, to time.Time) (all []reading, err error) {
 	rows, err := w.client.Readings(ctx, client.Query{Meters: []string{meter}, From: from, To: to})
