@@ -28,8 +28,8 @@ const (
 	maxLaneBytes = 16 << 20
 	// Once every group's points wait for shedAfter, requests are refused whole. One group's lane refuses by
 	// itself only after the longer refuseAfter, and then only the points for that group.
-	shedAfter   = 150 * time.Millisecond
-	refuseAfter = 500 * time.Millisecond
+	shedAfter   = 300 * time.Millisecond
+	refuseAfter = 900 * time.Millisecond
 	// A group that has not answered for this long is silent.
 	silence = 500 * time.Millisecond
 	// A group that says that it is overloaded counts as behind for this long.
@@ -87,13 +87,19 @@ func (l *lane) behind(now, limit time.Duration) bool {
 	return now < l.overloadedEnd || l.waitedLocked(now, limit)
 }
 
+// waitedLocked reports whether the first parcel has waited for limit, or the last will wait far longer. Under
+// a sudden flood the last shows it much sooner.
 func (l *lane) waitedLocked(now, limit time.Duration) bool {
-	return len(l.queue) > 0 && now-max(l.queue[0].queued, l.resumed) > limit && now-l.lastAnswer < silence
+	if len(l.queue) == 0 || now-l.lastAnswer >= silence {
+		return false
+	}
+	first, last := now-max(l.queue[0].queued, l.resumed), l.window.timeFor(l.bytes)
+	return first > limit || first > limit/4 && last > 2*limit
 }
 
 // offer queues the first parcel of a chain, or says why not.
 func (l *lane) offer(p *parcel, now time.Duration) *failure {
-	if l == &l.backfill && l.live.behind(now, shedAfter/2) {
+	if l == &l.backfill && l.live.behind(now, shedAfter/4) {
 		return laneYields
 	}
 	l.mu.Lock()

@@ -34,3 +34,8 @@ func (w *window) observe(flight int, least bool, took time.Duration) {
 	}
 	w.bytes = min(max(w.bytes, minWindow), maxWindow)
 }
+
+// timeFor returns how long a busy group takes to store the given bytes.
+func (w *window) timeFor(bytes int) time.Duration {
+	return (w.base + w.target) * time.Duration(bytes) / time.Duration(w.bytes)
+}
