@@ -42,11 +42,12 @@ type segment struct {
 
 // op is one change to a Catalog. The bounds only rise, so zero leaves one as it is.
 type op struct {
-	Follows      uint64   `json:"follows"`
-	Intent       string   `json:"intent,omitempty"`
-	Below        int64    `json:"below,omitempty"`
-	RetainedFrom int64    `json:"retained_from,omitempty"`
-	Add          *segment `json:"add,omitempty"` // fulfils the intent, and replaces the segments within its time
+	Follows      uint64    `json:"follows"`
+	Intent       string    `json:"intent,omitempty"`
+	Below        int64     `json:"below,omitempty"`
+	RetainedFrom int64     `json:"retained_from,omitempty"`
+	Add          *segment  `json:"add,omitempty"`   // fulfils the intent, and replaces the segments within its time
+	Adopt        *manifest `json:"adopt,omitempty"` // a later catalog of the same group, to continue from
 }
 
 // Below returns the bound under which the group's data is cold, and no longer hot. It is a whole bucket.
@@ -85,6 +86,9 @@ func (c *Catalog) Apply(encoded []byte) (*Catalog, error) {
 	if o.Follows != old.Revision || o.Add != nil && o.Add.Name != old.Intent {
 		return c, nil
 	}
+	if o.Adopt != nil {
+		return c.adopt(*o.Adopt)
+	}
 	next := manifest{
 		Revision: old.Revision + 1, Edition: old.Edition, Intent: o.Intent,
 		Below: max(old.Below, o.Below), RetainedFrom: max(old.RetainedFrom, o.RetainedFrom),
@@ -102,6 +106,15 @@ func (c *Catalog) Apply(encoded []byte) (*Catalog, error) {
 		next.Edition = next.Revision
 	}
 	return checked(next)
+}
+
+func (c *Catalog) adopt(later manifest) (*Catalog, error) {
+	if later.Revision <= c.state.Revision || later.Below < c.Below() || later.RetainedFrom < c.RetainedFrom() {
+		return c, nil
+	}
+	later.Revision++
+	later.Edition, later.Intent = later.Revision, ""
+	return checked(later)
 }
 
 func checked(m manifest) (*Catalog, error) {

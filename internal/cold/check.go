@@ -6,12 +6,7 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strings"
-
-	"github.com/veltra-grid/wattshed/internal/bucket"
 )
-
-const maxManifestBytes = 64 << 20
 
 // GroupReport is what Check found in one group's folder.
 type GroupReport struct {
@@ -62,7 +57,7 @@ func (t *Tier) listFolders(prefix string) (map[string]*folder, error) {
 			f = &folder{bytes: map[string]int64{}}
 			folders[path.Dir(object)] = f
 		}
-		if strings.HasSuffix(object, manifestSuffix) {
+		if isManifest(object) {
 			f.manifest, f.manifestSize = object, size
 		} else {
 			f.bytes[owner] += size
@@ -122,22 +117,4 @@ func (t *Tier) checkFolder(name string, f *folder, deep bool) (GroupReport, erro
 		}
 	}
 	return report, err
-}
-
-func readManifest(b bucket.Bucket, f *folder) (*Catalog, error) {
-	if f.manifest == "" {
-		return &Catalog{}, nil
-	}
-	if f.manifestSize == 0 || f.manifestSize > maxManifestBytes {
-		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, f.manifest, f.manifestSize)
-	}
-	data := make([]byte, f.manifestSize)
-	if err := b.ReadAt(f.manifest, data, 0); err != nil {
-		return nil, blameBucket(err)
-	}
-	catalog, err := Decode(data)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, f.manifest, err)
-	}
-	return catalog, nil
 }

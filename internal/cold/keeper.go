@@ -54,10 +54,11 @@ type Keeper struct {
 	ages     ages
 	catalog  *Catalog
 
-	chores  []chore
-	damaged map[string]bool // the segments that merges leave alone
-	sweeper sweeper
-	scrub   scrubPosition
+	chores     []chore
+	catchUpDue time.Duration
+	damaged    map[string]bool // the segments that merges leave alone
+	sweeper    sweeper
+	scrub      scrubPosition
 }
 
 type chore struct {
@@ -70,6 +71,7 @@ type chore struct {
 func (t *Tier) NewKeeper(g Group) *Keeper {
 	k := &Keeper{tier: t, group: g, damaged: map[string]bool{}}
 	k.chores = []chore{
+		{name: "catch-up", run: k.catchUp},
 		{name: "handover", run: k.handOver},
 		{name: "expiry", run: k.expire},
 		{name: "merge", run: k.merge},
@@ -82,8 +84,8 @@ func (t *Tier) NewKeeper(g Group) *Keeper {
 // Pause returns how long the caller should wait after a Step that did no work.
 func (k *Keeper) Pause() time.Duration { return min(time.Second, agesOf(k.group.Settings()).retry/2) }
 
-// Step does each chore that is due, once, and reports whether there may be more to do at once. With nothing
-// due it does no I/O. A chore that fails rests for a while, and does not hold up the others. A
+// Step does each chore that is due, once, and reports whether there may be more to do at once. A chore
+// that fails rests for a while, and does not hold up the others. A
 // *disk.CorruptError among the errors comes from the Snapshot's Scan.
 func (k *Keeper) Step() (worked bool, err error) {
 	for i := range k.chores {
@@ -103,8 +105,16 @@ func (k *Keeper) Step() (worked bool, err error) {
 	return worked, err
 }
 
-// commit proposes an op that was decided on k.catalog. It takes effect only if that is still the latest.
+// commit proposes an op that was decided on k.catalog, unless the bucket knows of a newer one.
 func (k *Keeper) commit(o op) error {
+	if err := k.adoptNewer(); err != nil {
+		return err
+	}
+	return k.propose(o)
+}
+
+// propose commits an op that takes effect only if k.catalog is still the latest.
+func (k *Keeper) propose(o op) error {
 	o.Follows = k.catalog.state.Revision
 	return k.group.Commit(seal(o))
 }

@@ -48,12 +48,12 @@ func TestDataGoesColdAndAwayOnTime(t *testing.T) {
 	}
 }
 
-func TestAnEmptyGroupAdvancesWithoutTouchingTheBucket(t *testing.T) {
+func TestAnEmptyGroupAdvancesWithoutStoringAnything(t *testing.T) {
 	r := newRig(t, time.Second)
 	r.quietFrom = origin
 	l, k := r.newLeader()
 	l.before = func(call string) error {
-		if call != "commit" {
+		if call != "commit" && call != "list" {
 			t.Errorf("an empty group made a %s call", call)
 		}
 		return nil
@@ -154,6 +154,27 @@ func TestRivalsFailuresAndNewRetentionsLoseNothing(t *testing.T) {
 		failing = false
 		r.mustRun(keepers[0], 20*time.Second, time.Second)
 		r.settle(keepers[0])
+		r.auditBucket()
+	}
+}
+
+func TestAGroupRebuiltFromAStaleSurvivorKeepsWhatItMissed(t *testing.T) {
+	for missed := time.Second; missed < 250*time.Second; missed += 7 * time.Second {
+		r := newMergingRig(t)
+		_, lost := r.newLeader()
+		r.mustRun(lost, 45*time.Second, time.Second)
+		survived := r.catalog
+		r.mustRun(lost, missed, time.Second)
+		reached := r.catalog.Below()
+		r.catalog = survived
+		_, survivor := r.newLeader()
+		if _, err := survivor.Step(); err != nil || r.catalog.Below() < reached {
+			t.Fatalf("after missing %v, the survivor's first step gave %v and %+v", missed, err, r.catalog)
+		}
+		r.audit(r.catalog)
+		r.mustRun(survivor, 30*time.Second, time.Second)
+		r.settle(survivor)
+		r.audit(r.catalog)
 		r.auditBucket()
 	}
 }

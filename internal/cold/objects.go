@@ -19,7 +19,8 @@ import (
 // memory of an upload, and keeps the catalog's size independent of the number of meters.
 const stripeBytes = 8 << 20
 
-const manifestSuffix = ".manifest"
+// manifestPrefix lets a listing find the manifests without walking over the data.
+const manifestPrefix = "manifest-"
 
 // ErrDamaged marks a cold object that is missing, cut short or corrupt. Such errors are never a
 // *disk.CorruptError, since no replica's own files are at fault.
@@ -40,14 +41,16 @@ func segmentName(prefix string, revision, nonce uint64) string {
 }
 
 func manifestName(prefix string, revision uint64) string {
-	return path.Join(prefix, fmt.Sprintf("%012d%s", revision, manifestSuffix))
+	return path.Join(prefix, fmt.Sprintf("%s%012d", manifestPrefix, revision))
 }
+
+func isManifest(object string) bool { return strings.HasPrefix(path.Base(object), manifestPrefix) }
 
 // parseName returns the segment or manifest that an object belongs to, and its revision.
 func parseName(object string) (owner string, revision uint64, ok bool) {
 	dir, base := path.Split(object)
 	stem, _, _ := strings.Cut(base, ".")
-	number, _, _ := strings.Cut(stem, "-")
+	number, _, _ := strings.Cut(strings.TrimPrefix(stem, manifestPrefix), "-")
 	revision, err := strconv.ParseUint(number, 10, 64)
 	return dir + stem, revision, err == nil && len(number) >= 12
 }

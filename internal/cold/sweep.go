@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"time"
@@ -39,14 +38,6 @@ func (k *Keeper) sweep() (bool, error) {
 	return false, nil
 }
 
-func (k *Keeper) publishManifest() error {
-	if len(k.catalog.state.Segments) == 0 {
-		return nil
-	}
-	data := k.catalog.Encode()
-	return k.tier.bucket.Put(manifestName(k.group.Prefix(), k.catalog.state.Revision), bytes.NewReader(data), int64(len(data)))
-}
-
 func (k *Keeper) deleteDead(witness *Catalog) error {
 	return k.tier.bucket.List(strings.TrimSuffix(k.group.Prefix(), "/")+"/", func(object string, _ int64) error {
 		if witness.disowns(object) {
@@ -59,7 +50,7 @@ func (k *Keeper) deleteDead(witness *Catalog) error {
 // disowns reports whether an object in the group's folder is dead for good.
 func (c *Catalog) disowns(object string) bool {
 	owner, revision, ok := parseName(object)
-	if strings.HasSuffix(object, manifestSuffix) {
+	if isManifest(object) {
 		return ok && revision < c.state.Edition
 	}
 	return ok && revision <= c.state.Revision && owner != c.state.Intent && !c.names(owner)

@@ -83,7 +83,7 @@ func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
 	}
 	err := fill(&s)
 	if err == nil && s.Points == 0 {
-		return k.commit(op{Below: s.To})
+		return k.propose(op{Below: s.To})
 	}
 	if err == nil {
 		err = k.tier.verify(s)
@@ -92,7 +92,7 @@ func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
 		// Once the intent has fallen, the new leader may have swept the upload away.
 		return errors.Join(k.intentStands(), err)
 	}
-	return k.commit(op{Below: s.To, Add: &s})
+	return k.propose(op{Below: s.To, Add: &s})
 }
 
 func (k *Keeper) intentStands() error {

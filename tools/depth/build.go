@@ -22,11 +22,11 @@ const (
 	// lateWindow must cover a step of the clock. At the default, three years would take 100,000 steps.
 	lateWindow = 6 * time.Hour
 	// ageEvery is how far retention may fall behind the clock.
-	ageEvery = 20 * day
+	ageEvery = 40 * day
 	// usualPartitions is the number that the random splits and merges hover around.
 	usualPartitions = 16
 	batchPoints     = 16_000
-	writers         = 6
+	writers         = 8
 	patience        = 5 * time.Minute
 )
 

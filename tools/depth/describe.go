@@ -59,8 +59,14 @@ func (s *served) describe(ctx context.Context) error {
 		return err
 	}
 	reports, err := cold.NewTier(sched.Real{}, objects, 0).Check(false)
+	var segments, points, rows, bytes, unlisted int64
 	for _, r := range reports {
-		fmt.Printf("cold: %+v, %.2f B a summary, %d B unlisted, problems %q\n", r.Usage, float64(r.SummaryBytes)/float64(r.Rows), r.Unlisted, r.Problems)
+		segments, points, rows, bytes, unlisted = segments+r.Segments, points+r.Points, rows+r.Rows, bytes+r.SummaryBytes, unlisted+r.Unlisted
+		if len(r.Problems) > 0 {
+			err = errors.Join(err, errors.New(strings.Join(r.Problems, "\n")))
+		}
 	}
+	fmt.Printf("cold: %d groups, %d segments, %d points in %d summaries of %.2f bytes, %d bytes not yet swept\n",
+		len(reports), segments, points, rows, float64(bytes)/float64(rows), unlisted)
 	return err
 }

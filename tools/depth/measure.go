@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,23 +31,25 @@ func (t *trial) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-func (s *served) trials() []*trial {
+// rounds returns the trials in sets that can share one restart, since they read almost nothing in common.
+func (s *served) rounds() [][]*trial {
 	stepped := func(q question, step time.Duration) question {
 		q.aggregate, q.Step = true, step
 		return q
 	}
-	return []*trial{
+	return [][]*trial{{
 		{name: "One meter, 7 days raw", ask: func(meter int) question { return oneMeter(meter, s.End.Add(-7*day), s.End) }},
-		{name: "One meter, all history by day", ask: func(meter int) question { return stepped(oneMeter(meter, s.oldest(), s.End), day) }},
-		{name: "One meter, all history as stored", ask: func(meter int) question { return oneMeter(meter, s.oldest(), s.End) }},
-		{name: "1,000 meters, the last 24 hours by 15 minutes", ask: func(meter int) question {
-			return stepped(s.underPrefix(meter, 3, s.End.Add(-day), s.End), 15*time.Minute)
-		}},
-		{name: "1,000 meters, a cold day by 15 minutes", ask: func(meter int) question {
+		{name: "A region, a cold day by 15 minutes", ask: func(meter int) question {
 			from := s.oldest().Add(time.Duration(meter%(s.Days-2*fullRateDays)) * day)
 			return stepped(s.underPrefix(meter, 3, from, from.Add(day)), 15*time.Minute)
 		}},
-	}
+		{name: "One meter, all history by day", ask: func(meter int) question { return stepped(oneMeter(meter, s.oldest(), s.End), day) }},
+	}, {
+		{name: "A region, the last 24 hours by 15 minutes", ask: func(meter int) question {
+			return stepped(s.underPrefix(meter, 3, s.End.Add(-day), s.End), 15*time.Minute)
+		}},
+		{name: "One meter, all history as stored", ask: func(meter int) question { return oneMeter(meter, s.oldest(), s.End) }},
+	}}
 }
 
 // measure times each query to the last byte of its answer: first on stores that have just started, with their
@@ -57,32 +60,38 @@ func measure(ctx context.Context, o options) error {
 		return err
 	}
 	defer s.cluster.Close()
-	rng, trials := rand.New(rand.NewPCG(5, 6)), s.trials()
+	rng, rounds := rand.New(rand.NewPCG(5, 6)), s.rounds()
 	var restarts []time.Duration
-	for range o.samples {
+	for _, trials := range slices.Repeat(rounds, o.samples) {
+		took, err := s.restartStores(ctx)
+		restarts = append(restarts, took)
 		for _, t := range trials {
-			took, err := s.restartStores(ctx)
-			if err != nil {
-				return err
-			}
-			restarts = append(restarts, took)
-			for _, times := range []*[]time.Duration{&t.cold, &t.warm} {
-				q := t.ask(rng.IntN(s.Meters))
-				parameters, began := q.Values(), time.Now()
-				parameters.Set("precision", string(client.Nanoseconds))
-				if err := s.api.Export(ctx, t, q.path(), parameters); err != nil {
-					return fmt.Errorf("%s: %w", t.name, err)
-				}
-				*times = append(*times, time.Since(began))
-			}
+			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.cold))
+		}
+		for _, t := range trials {
+			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.warm))
+		}
+		if err != nil {
+			return err
 		}
 	}
 	fmt.Println("| Query | Answer | Cold caches: p50, p99 | Warm: p50, p99 |\n|---|---|---|---|")
-	for _, t := range trials {
+	for _, t := range slices.Concat(rounds...) {
 		fmt.Printf("| %s | %d kB | %s | %s |\n", t.name, t.bytes/int64(2*o.samples)/1000, quantiles(t.cold), quantiles(t.warm))
 	}
 	fmt.Printf("all stores restart and serve in %s\n", quantiles(restarts))
 	return s.describe(ctx)
+}
+
+func (s *served) time(ctx context.Context, t *trial, meter int, times *[]time.Duration) error {
+	q := t.ask(meter)
+	parameters, began := q.Values(), time.Now()
+	parameters.Set("precision", string(client.Nanoseconds))
+	if err := s.api.Export(ctx, t, q.path(), parameters); err != nil {
+		return fmt.Errorf("%s: %w", t.name, err)
+	}
+	*times = append(*times, time.Since(began))
+	return nil
 }
 
 func quantiles(times []time.Duration) string {
