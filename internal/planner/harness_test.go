@@ -142,8 +142,8 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-// until runs until the condition holds, and returns how long that took.
-func (w *world) until(limit time.Duration, what string, holds func() bool) time.Duration {
+// until runs until the condition holds.
+func (w *world) until(limit time.Duration, what string, holds func() bool) {
 	w.Helper()
 	start := w.clock
 	for !holds() {
@@ -151,7 +151,6 @@ func (w *world) until(limit time.Duration, what string, holds func() bool) time.
 			w.Fatalf("%s: not within %v; the busiest store has %.2f times the mean; schemes:\n%s", what, limit, w.busiest(), w.reasons())
 		}
 	}
-	return w.clock - start
 }
 
 func (w *world) reasons() string {
