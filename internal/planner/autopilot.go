@@ -81,23 +81,45 @@ func (l *layout) improve() string {
 	case known < periodSeconds || l.ebbing():
 		return ""
 	}
-	alarms := l.alarms()
-	merged, cooled := l.merge()
-	if len(alarms) > 0 {
-		if slices.ContainsFunc(l.resources, (*resource).alarming) {
-			l.balance()
-		}
-		if reason := l.relief(alarms); reason != "" {
+	for _, step := range []func(*layout) string{(*layout).mergeBack, (*layout).rebalance, (*layout).tidy} {
+		if reason := step(l); reason != "" {
 			return reason
 		}
-		// The moves achieve too little, so only the merges are kept.
-		*l = *l.planner.newLayout(l.view)
-		merged, cooled = l.merge()
+		if slices.ContainsFunc(l.pieces, (*piece).changed) {
+			*l = *l.planner.newLayout(l.view)
+		}
 	}
-	switch {
-	case cooled:
-		return fmt.Sprintf("the heat has passed, so %d of the cuts can go", merged)
-	case merged > 0 && l.sinceLastScheme() >= tidyAfter:
+	return ""
+}
+
+// mergeBack undoes the cuts that a heatwave called for, and then makes those that today's load needs.
+func (l *layout) mergeBack() string {
+	pieces, alarms := len(l.pieces), len(l.alarms())
+	if spent := l.spent(); len(spent) == 0 || l.merge(spent) == 0 {
+		return ""
+	}
+	if l.balance(); len(l.pieces) >= pieces || len(l.alarms()) > alarms {
+		return ""
+	}
+	return fmt.Sprintf("the heat has passed, so %d of the cuts can go", pieces-len(l.pieces))
+}
+
+func (l *layout) rebalance() string {
+	alarms := l.alarms()
+	if len(alarms) == 0 {
+		return ""
+	}
+	if l.merge(nil); len(l.alarms()) > 0 {
+		l.balance()
+	}
+	return l.relief(alarms)
+}
+
+func (l *layout) tidy() string {
+	if l.sinceLastScheme() < tidyAfter {
+		return ""
+	}
+	if merged := l.merge(nil); merged > 0 {
 		return fmt.Sprintf("the load no longer needs %d of the cuts", merged)
 	}
 	return ""
@@ -118,8 +140,8 @@ func (l *layout) sinceLastScheme() time.Duration {
 
 // ebbing reports whether the load is still falling, so that its last period says little about its next.
 func (l *layout) ebbing() bool {
-	const stillFalling = 0.95
-	return l.recent.mean(0, periodSeconds) < stillFalling*l.recent.mean(2*surgeSeconds, periodSeconds) &&
+	const stillFalling = 0.97
+	return l.recent.mean(0, periodSeconds) < stillFalling*l.recent.mean(2*stagger, periodSeconds) &&
 		!slices.ContainsFunc(l.pieces, (*piece).surging)
 }
 

@@ -20,6 +20,8 @@ const (
 	surgeSeconds = 5
 	// slipSeconds is how far a burst may slip from one period to the next.
 	slipSeconds = 1
+	// stagger is how far apart the periods start whose means are compared.
+	stagger = 3
 )
 
 // seconds holds the points of each of the last seconds, newest first.
@@ -37,7 +39,7 @@ func (s *seconds) mean(from, count int) float64 { return s.sum(from, count) / fl
 
 // forecast returns the rate to plan for and the number of seconds that it rests on, given how many are known.
 func (s *seconds) forecast(known int, erratic bool) (rate float64, span int) {
-	const stagger, margin = 3, 1.1
+	const margin = 1.1
 	if known < periodSeconds+2*stagger || erratic {
 		return s.mean(0, max(known, 1)), max(known, 1)
 	}
@@ -70,6 +72,8 @@ type unrest struct {
 
 const (
 	surveyEvery = 5 * time.Second
+	// peakDecay is what is left of a peak after each survey, so that it is forgotten in a few minutes.
+	peakDecay = 0.99
 	// erraticFrom is the unrest above which no surge is believed until it shows in the mean of two periods.
 	erraticFrom = 0.05
 )
@@ -81,11 +85,9 @@ func (p *Planner) survey(view *cluster.View) {
 	}
 	l, peaks := p.newLayout(view), map[timeline.PartitionID]float64{}
 	for _, piece := range l.pieces {
-		// Erratic traffic has no peak worth the name, and a surge is not yet measured well.
-		if id := piece.origin.ID; piece.span == periodSeconds {
-			peaks[id] = max(p.peaks[id], piece.rate)
-		} else if piece.surging() {
-			peaks[id] = p.peaks[id]
+		// Only a steady rate that was counted makes a peak, not one inherited by samples or seen in a surge.
+		if peaks[piece.origin.ID] = peakDecay * piece.peak; piece.span == periodSeconds && l.age(piece.origin) >= period {
+			peaks[piece.origin.ID] = max(peakDecay*piece.peak, piece.rate)
 		}
 	}
 	p.surveyed, p.peaks = p.now, peaks

@@ -33,6 +33,7 @@ type piece struct {
 	renewed bool                // it begins anew even if it is unchanged
 	held    bool                // an operator made it not long ago
 	rate    float64
+	peak    float64            // the highest rate that it has lately had
 	span    int                // the seconds that the rate rests on
 	swing   float64            // how much more it got in the last period than in the one before, each second
 	sources []timeline.GroupID // the groups that were lately offered its meters
@@ -44,7 +45,9 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 	current := view.Timeline.Current()
 	for _, part := range current {
 		byOperator := view.Timeline.Schemes()[schemeAt(view.Timeline, part.From)].RequestID != ""
-		l.pieces = append(l.pieces, &piece{keys: part.Keys, origin: part, held: byOperator && l.age(part) < holdFor(view.Settings)})
+		l.pieces = append(l.pieces, &piece{
+			keys: part.Keys, origin: part, peak: p.peaks[part.ID], held: byOperator && l.age(part) < holdFor(view.Settings),
+		})
 	}
 	erratic := p.unrest.level() > erraticFrom
 	for i, load := range l.attribute() {
@@ -142,6 +145,8 @@ func (l *layout) sampled(p *piece) []sample {
 	return p.samples
 }
 
+func (p *piece) changed() bool { return p.origin == nil || p.origin.Group != p.group.id || p.renewed }
+
 func (p *piece) surging() bool { return p.span < periodSeconds }
 
 // moveTo puts the piece on g, or on no group if g is nil.
@@ -227,7 +232,7 @@ func (l *layout) scheme(reason string) timeline.Scheme {
 	for _, p := range l.pieces {
 		switch {
 		case p.group == nil:
-		case p.origin != nil && p.origin.Group == p.group.id && !p.renewed:
+		case !p.changed():
 			kept[p.origin.ID] = true
 		default:
 			s.Begins = append(s.Begins, timeline.Partition{Keys: p.keys, Group: p.group.id})

@@ -5,8 +5,11 @@ package autopilot
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/bench"
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/local"
 	"github.com/veltra-grid/wattshed/internal/local/localtest"
 )
@@ -52,7 +56,7 @@ type reading struct {
 // newFleet returns a fleet whose batches are small enough for a few seconds' load to be smooth.
 func newFleet(meters int, duration time.Duration) fleet.Config {
 	config := fleet.Defaults()
-	config.Meters, config.BatchPoints, config.Duration, config.IDPrefix = meters, meters/1000, duration, "m/"
+	config.Meters, config.BatchPoints, config.Duration, config.IDPrefix = meters, max(meters/5000, 60), duration, "m/"
 	return config
 }
 
@@ -99,16 +103,10 @@ func (t *trial) send(config fleet.Config) {
 // run plays the trial to its end and stops the cluster.
 func (t *trial) run() {
 	t.send(t.fleet)
-	for end := t.fleet.Start.Add(t.fleet.Duration); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
-		status, err := t.client.Status(t.Context())
-		if err != nil {
-			continue
-		}
+	for end := t.fleet.Start.Add(t.fleet.Duration); time.Now().Before(end); time.Sleep(time.Second / 2) {
 		r := reading{time.Since(t.fleet.Start), map[string]float64{}}
-		for _, node := range status.Nodes {
-			if slices.Contains(node.Roles, "store") {
-				r.applied[node.Name] = float64(node.PointsApplied)
-			}
+		for _, store := range t.bed.WithRole(cluster.Store) {
+			r.applied[store.Name] = t.applied(store)
 		}
 		t.readings = append(t.readings, r)
 	}
@@ -127,6 +125,23 @@ func (t *trial) run() {
 		fmt.Fprintf(&history, "\n%5.1f s: -%d +%d: %s", s.Effective.Sub(t.fleet.Start).Seconds(), len(s.Ends), len(s.Begins), s.Reason)
 	}
 	t.Log(history.String())
+}
+
+var appliedPattern = regexp.MustCompile(`points_applied_total (\S+)`)
+
+// applied asks the store itself, since control's figure is up to a second old. A store that is still starting
+// has applied nothing.
+func (t *trial) applied(store *local.Process) (points float64) {
+	body, err := t.client.Node(store.HTTP).Get(t.Context(), "/metrics")
+	if err != nil {
+		return 0
+	}
+	defer body.Close()
+	text, _ := io.ReadAll(body)
+	if match := appliedPattern.FindSubmatch(text); match != nil {
+		points, _ = strconv.ParseFloat(string(match[1]), 64)
+	}
+	return points
 }
 
 // shares returns what each store applied in a span of time, as a multiple of the mean.
