@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,8 +52,8 @@ func TestMain(m *testing.M) {
 }
 
 // runShard runs seeds in a process of their own. Runs cannot share one, since each takes over crypto/rand.
-func runShard(first uint64, count int) (results []outcome) {
-	command := exec.Command(os.Args[0], "-shard", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count))
+func runShard(program string, first uint64, count int) (results []outcome) {
+	command := exec.Command(program, "-shard", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count))
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOTRACEBACK=all")
 	var complaints bytes.Buffer
 	command.Stderr = &complaints
@@ -68,33 +69,43 @@ func runShard(first uint64, count int) (results []outcome) {
 	return results
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+// runSeeds shares seeds out over the cores, until all have run or enough have failed. It returns the failures in
+// order of seed, and the sums of the runs' counts.
+func runSeeds(program string, first uint64, count, enough int) (failed []outcome, totals map[string]int) {
 	var mu sync.Mutex
-	totals, failures := map[string]int{}, 0
-	_ = sched.Parallel(sched.Real{}, (*seedCount+seedsPerShard-1)/seedsPerShard, runtime.GOMAXPROCS(0), func(i int) error {
-		mu.Lock()
-		defer mu.Unlock()
-		if failures >= *maxFailures {
+	var stop atomic.Bool
+	totals = map[string]int{}
+	_ = sched.Parallel(sched.Real{}, (count+seedsPerShard-1)/seedsPerShard, runtime.GOMAXPROCS(0), func(i int) error {
+		if stop.Load() {
 			return nil
 		}
-		mu.Unlock()
-		results := runShard(*firstSeed+uint64(i*seedsPerShard), min(seedsPerShard, *seedCount-i*seedsPerShard))
+		results := runShard(program, first+uint64(i*seedsPerShard), min(seedsPerShard, count-i*seedsPerShard))
 		mu.Lock()
+		defer mu.Unlock()
 		for _, result := range results {
 			if totals["seeds"]++; result.Failure != "" {
-				failures++
-				t.Errorf("seed %d: %s", result.Seed, result.Failure)
+				failed = append(failed, result)
 			}
 			for name, n := range result.Counts {
 				totals[name] += n
 			}
 		}
+		stop.Store(len(failed) >= enough)
 		return nil
 	})
+	slices.SortFunc(failed, func(a, b outcome) int { return cmp.Compare(a.Seed, b.Seed) })
+	return failed, totals
+}
+
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	failed, totals := runSeeds(os.Args[0], *firstSeed, *seedCount, *maxFailures)
+	for _, result := range failed {
+		t.Errorf("seed %d: %s", result.Seed, result.Failure)
+	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12d %s", totals[name], name)
 	}
-	if failures > 0 {
+	if len(failed) > 0 {
 		t.Log("to see a seed's faults and logs: go test ./internal/sim/trial -v -replay SEED")
 	}
 }
@@ -102,9 +113,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // Each seed runs in two processes and at two places in a process's life, so that nothing but the seed can count.
 func TestASeedReplaysExactly(t *testing.T) {
 	const count = 6
-	shared := runShard(*firstSeed, count)
+	shared := runShard(os.Args[0], *firstSeed, count)
 	for i, want := range shared {
-		if got := runShard(want.Seed, 1)[0]; got.Fingerprint != want.Fingerprint {
+		if got := runShard(os.Args[0], want.Seed, 1)[0]; got.Fingerprint != want.Fingerprint {
 			t.Errorf("seed %d took another course the second time", want.Seed)
 		}
 		if i > 0 && want.Fingerprint == shared[0].Fingerprint {

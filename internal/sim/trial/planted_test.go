@@ -1,0 +1,130 @@
+package trial
+
+import (
+	"bytes"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("planted", false, "build each planted bug, and require some seed to catch it")
+
+// plantedSeeds is how many seeds a planted bug may survive.
+const plantedSeeds = 300
+
+// edit replaces the one occurrence of a text in a file under internal.
+type edit struct{ file, old, replacement string }
+
+// plantedBugs show that the trials can fail. Each is built into a copy of the sources that only the compiler
+// sees, so the product has no hooks for them.
+var plantedBugs = map[string][]edit{
+	"acknowledge before the sync": {
+		{"wal/writer.go", "if !written || !w.survive(file.Sync()) {", "if w.cfg.Runtime.Go(func() { _ = file.Sync() }); !written {"},
+	},
+	"carry on after a failed sync": {
+		{"wal/writer.go", "if syncErr != nil {", "if syncErr = nil; syncErr != nil {"},
+	},
+	"checkpoint files are not synced": {
+		{"disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
+	},
+	"threshold below the horizon": {
+		{"control/schemes.go", "max(d.view.Clock.Horizon,", "max(d.view.Clock.Time,"},
+		{"control/machine.go", "scheme.Effective < view.Clock.Horizon", "false"},
+	},
+	"guess past the horizon": {
+		{"cluster/pledge.go", "int64 {\n\tif v.extension == nil {\n\t\treturn v.Clock.Horizon\n\t}\n\tbound",
+			"int64 {\n\tif v.extension == nil {\n\t\treturn math.MaxInt64\n\t}\n\tbound"},
+	},
+	"end a partition with no fence": {
+		{"control/fence.go", "if needed == earliest {", "if needed >= earliest {"},
+	},
+	"trust the pledges of some members": {
+		{"cluster/pledge.go", "pledge.Revision > v.Revision {\n\t\t\treturn", "pledge.Revision > v.Revision {\n\t\t\tcontinue"},
+	},
+	"read from a stale timeline": {
+		{"member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
+	},
+	"read from a deposed leader": {
+		{"consensus/read.go", "if index != 0 && r.applied >= index {", "if r.leading || index != 0 && r.applied >= index {"},
+	},
+	"acknowledge before the commit": {
+		{"store/write.go", "return r.Propose(c.entry, req.Reply)",
+			"err := r.Propose(c.entry, func([]byte, error) {})\nif err == nil {\nreq.Reply(nil, nil)\n}\nreturn err"},
+	},
+	"an old copy of a disk votes": {
+		{"consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
+	},
+	"an emptied disk keeps its identity": {
+		{"consensus/marks.go", "Disk: h.Runtime.Rand() | 1,", "Disk: uint64(h.Name[len(h.Name)-1]) | uint64(len(h.Name))<<8,"},
+	},
+	"drop before the cold commit": {
+		{"cold/upload.go", "op{Intent: s.Name}", "op{Intent: s.Name, Below: s.To}"},
+	},
+	"hand over time that is still open": {
+		{"cold/upload.go", "k.ripe(k.settings.HotRetention, hot.Floor)", "k.ripe(k.settings.HotRetention/2, math.MaxInt64)"},
+	},
+	"sweep an upload in progress": {
+		{"cold/sweep.go", "revision <= c.state.Revision && owner != c.state.Intent && ", ""},
+	},
+	"store a resent point again": {
+		{"hot/apply.go", " || stamp < e.warmFrom {", " {"},
+	},
+	"serve a block that fails its checksum": {
+		{"block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
+	},
+	"follow the fastest clock": {
+		{"control/clock.go", "c.Time = max(c.Time, floorMilli(agreed))", "c.Time = max(c.Time, floorMilli(slices.Max(members.readings)))"},
+	},
+	"judge the future by a stale time": {
+		{"cluster/view.go", "max(v.Present, ", "max("},
+	},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("it builds the tests once for each bug; ask for it with -planted")
+	}
+	for _, name := range slices.Sorted(maps.Keys(plantedBugs)) {
+		t.Run(name, func(t *testing.T) {
+			failed, _ := runSeeds(buildWith(t, plantedBugs[name]), *firstSeed, plantedSeeds, 1)
+			if len(failed) == 0 {
+				t.Fatalf("%d seeds missed it", plantedSeeds)
+			}
+			reason, _, _ := strings.Cut(failed[0].Failure, "\n")
+			t.Logf("seed %d %s", failed[0].Seed, reason)
+		})
+	}
+}
+
+// buildWith compiles this package's tests with the edits made, and returns the program.
+func buildWith(t *testing.T, edits []edit) string {
+	dir, replace := t.TempDir(), map[string]string{}
+	write := func(name string, content []byte) string {
+		if err := os.WriteFile(filepath.Join(dir, name), content, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		return filepath.Join(dir, name)
+	}
+	for i, e := range edits {
+		original := filepath.Join("../..", e.file)
+		source, err := os.ReadFile(original)
+		if n := bytes.Count(source, []byte(e.old)); n != 1 {
+			t.Fatalf("%s has %q %d times, so the planted bug needs an update (%v)", e.file, e.old, n, err)
+		}
+		replace[original] = write(fmt.Sprint(i, ".go"), bytes.Replace(source, []byte(e.old), []byte(e.replacement), 1))
+	}
+	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
+	program := filepath.Join(dir, "trial.test")
+	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", write("overlay.json", overlay), "-o", program)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return program
+}
