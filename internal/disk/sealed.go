@@ -16,7 +16,8 @@ import (
 // same name have the same file, so one can be copied, skipped, checked or mended by its name alone.
 
 const (
-	sealedBufferBytes = 256 << 10
+	sealedWriteBytes = 64 << 10
+	sealedReadBytes  = 256 << 10
 	// sealedSyncBytes bounds the unsynced bytes of a large file, which the log's syncs would queue behind.
 	sealedSyncBytes = 16 << 20
 	partialSuffix   = ".partial"
@@ -55,7 +56,7 @@ func CreateSealed(fsys FS, dir, label string) (*SealedWriter, error) {
 		return nil, err
 	}
 	sink := &hashingSink{file: file, hash: xxhash.New()}
-	return &SealedWriter{bufio.NewWriterSize(sink, sealedBufferBytes), fsys, stem, sink}, nil
+	return &SealedWriter{bufio.NewWriterSize(sink, sealedWriteBytes), fsys, stem, sink}, nil
 }
 
 // Seal makes the file durable and returns its name within its folder. On failure it removes the file.
@@ -97,9 +98,12 @@ func ReadSealed(fsys FS, file string, w io.Writer) error {
 		return err
 	}
 	defer f.Close()
-	hash := xxhash.New()
-	whole := io.NewSectionReader(f, 0, 1<<62)
-	if _, err := io.CopyBuffer(io.MultiWriter(hash, w), whole, make([]byte, sealedBufferBytes)); err != nil {
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	hash, buffer := xxhash.New(), make([]byte, min(size+1, sealedReadBytes))
+	if _, err := io.CopyBuffer(io.MultiWriter(hash, w), io.NewSectionReader(f, 0, size), buffer); err != nil {
 		return err
 	}
 	if sealedName(strings.TrimSuffix(file, path.Ext(file)), hash) != file {

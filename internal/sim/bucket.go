@@ -10,8 +10,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/bucket/membucket"
 )
 
-// maxLatePut is how long after a failed Put its object may still appear.
-const maxLatePut = 5 * time.Second
+const (
+	// FairBucketDelay is the MaxDelay of a healthy Bucket.
+	FairBucketDelay = 10 * time.Millisecond
+	// maxLatePut is how long after a failed Put its object may still appear.
+	maxLatePut = 5 * time.Second
+)
 
 var errBucket = errors.New("the cold store did not answer")
 
@@ -23,13 +27,15 @@ type Bucket struct {
 	MaxDelay time.Duration
 	// Failure is the chance that a request fails, and 1 is an outage. A failed Put or Delete may still take effect.
 	Failure float64
+	// Garble is the chance that a read comes back with one bit flipped.
+	Garble float64
 
 	world *World
 }
 
 // NewBucket returns an empty, healthy cold store.
 func (w *World) NewBucket() *Bucket {
-	return &Bucket{Objects: membucket.New(), MaxDelay: 10 * time.Millisecond, world: w}
+	return &Bucket{Objects: membucket.New(), MaxDelay: FairBucketDelay, world: w}
 }
 
 // request performs an operation between two delays. A failure loses either the request or its answer.
@@ -63,7 +69,11 @@ func (b *Bucket) Put(name string, data io.Reader, size int64) error {
 
 // ReadAt implements bucket.Bucket.
 func (b *Bucket) ReadAt(name string, p []byte, off int64) error {
-	return b.request(func() error { return b.Objects.ReadAt(name, p, off) })
+	err := b.request(func() error { return b.Objects.ReadAt(name, p, off) })
+	if random := b.world.Random; len(p) > 0 && b.world.Chance(b.Garble) {
+		p[random.IntN(len(p))] ^= 1 << random.IntN(8)
+	}
+	return err
 }
 
 // Delete implements bucket.Bucket.

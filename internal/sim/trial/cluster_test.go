@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,25 @@ type site struct {
 	control []string
 	cold    *sim.Bucket
 	log     *slog.Logger
+	// onEvent, if set, is called whenever a node logs.
+	onEvent func(*host)
+}
+
+// eventHandler passes a node's log on, and tells the site of each line.
+type eventHandler struct {
+	slog.Handler
+	event func()
+}
+
+func (eventHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+
+func (e eventHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return eventHandler{e.Handler.WithAttrs(attrs), e.event}
+}
+
+func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
+	e.event()
+	return e.Handler.Handle(ctx, record)
 }
 
 // host is a machine whose supervisor keeps a node running on it.
@@ -74,7 +94,12 @@ func (s *site) addHost(zone string, roles ...cluster.Role) *host {
 }
 
 func (s *site) boot(h *host) {
-	p, log := h.machine.Boot(), s.log.With("node", h.Name)
+	p := h.machine.Boot()
+	log := slog.New(eventHandler{s.log.Handler(), func() {
+		if s.onEvent != nil && p.Alive() {
+			s.onEvent(h)
+		}
+	}}).With("node", h.Name)
 	h.process, h.node = p, nil
 	exit := func(err error) {
 		log.Error("exits", "error", err)

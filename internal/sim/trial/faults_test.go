@@ -14,6 +14,9 @@ type fault struct {
 	strike func(*trial, *host)
 }
 
+// maxPounces is how many faults may be under way before events stop drawing more.
+const maxPounces = 4
+
 // passingFaults lose nothing that was synced, so any number of them may overlap.
 var passingFaults = []fault{
 	{"kill", func(t *trial, h *host) { t.crash(false, h) }},
@@ -38,6 +41,14 @@ var passingFaults = []fault{
 // enough to meet in rare ways.
 func (t *trial) keepStriking() {
 	kinds := slices.DeleteFunc(slices.Clone(passingFaults), func(fault) bool { return t.Chance(0.4) })
+	if pounce := pick(t.World, 0, 0.02, 0.1); len(kinds) > 0 {
+		// A node logs its turning points, such as an election won or a copy installed, which are worth a fault.
+		t.onEvent = func(h *host) {
+			if !t.calm && len(t.striking) < maxPounces && !slices.Contains(t.sheltered, h) && t.Chance(pounce) {
+				t.start(pick(t.World, kinds...), h)
+			}
+		}
+	}
 	for gap := t.Between(time.Second, 6*time.Second); len(kinds) > 0; {
 		if t.Sleep(t.Between(0, gap)); t.calm {
 			return
@@ -53,6 +64,7 @@ func (t *trial) start(f fault, h *host) {
 	t.striking = append(t.striking, id)
 	t.counts["fault: "+f.name]++
 	t.Go(func() {
+		t.Sleep(t.Between(0, 2*time.Millisecond))
 		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
 		f.strike(t, h)
 		t.log.Warn("FAULT ENDS", "kind", f.name, "host", h.Name)
@@ -138,23 +150,32 @@ func (t *trial) pause(h *host) {
 // cut parts a side from the other hosts, in one direction or both.
 func (t *trial) cut(side []*host) {
 	direction := t.Random.IntN(4)
-	t.cutWhere(func(from, to *host) bool {
+	defer t.cutWhere(func(from, to *host) bool {
 		leaves, enters := slices.Contains(side, from), slices.Contains(side, to)
 		return leaves && !enters && direction != 0 || enters && !leaves && direction != 1
-	})
+	})()
+	t.last()
 }
 
-func (t *trial) cutLinks(*host) { t.cutWhere(func(_, _ *host) bool { return t.Chance(0.2) }) }
+func (t *trial) cutLinks(*host) {
+	defer t.cutWhere(func(_, _ *host) bool { return t.Chance(0.2) })()
+	t.last()
+}
 
-func (t *trial) cutWhere(chosen func(from, to *host) bool) {
+func (t *trial) cutWhere(chosen func(from, to *host) bool) (mend func()) {
+	var mends []func()
 	for _, from := range t.hosts {
 		for _, to := range t.hosts {
 			if safe := slices.Contains(t.sheltered, from) && slices.Contains(t.sheltered, to); !safe && chosen(from, to) {
-				defer t.Cut(from.Addr, to.Addr)()
+				mends = append(mends, t.Cut(from.Addr, to.Addr))
 			}
 		}
 	}
-	t.last()
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
 }
 
 func (t *trial) spoilNetwork(*host) {
@@ -195,8 +216,8 @@ func (t *trial) overwork(h *host) {
 }
 
 func (t *trial) spoilBucket(*host) {
-	delay := t.cold.MaxDelay
-	t.cold.Failure, t.cold.MaxDelay = pick(t.World, 0, 0.3, 1), pick(t.World, delay, 2*time.Second)
+	t.cold.Failure, t.cold.Garble = pick(t.World, 0, 0.3, 1), pick(t.World, 0, 0.2)
+	t.cold.MaxDelay = pick(t.World, sim.FairBucketDelay, 2*time.Second)
 	t.last()
-	t.cold.Failure, t.cold.MaxDelay = 0, 10*time.Millisecond
+	t.cold.Failure, t.cold.Garble, t.cold.MaxDelay = 0, 0, sim.FairBucketDelay
 }

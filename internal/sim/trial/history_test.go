@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
@@ -81,7 +82,9 @@ func (t *trial) checkPlacement() {
 func (t *trial) keepChanging() {
 	var requests []cluster.ChangeRequest
 	for ; !t.quiet; t.Sleep(t.Between(0, 2*t.changeEvery)) {
-		t.heatwave += t.Random.IntN(3)
+		if t.Chance(0.1) {
+			t.reconfigure()
+		}
 		request := t.nextChange()
 		if requests = append(requests, request); t.Chance(0.2) {
 			request = pick(t.World, requests...)
@@ -89,6 +92,14 @@ func (t *trial) keepChanging() {
 		h := pick(t.World, t.with(cluster.Router)...)
 		h.spawn(func() { _ = t.change(h, request) })
 	}
+}
+
+// reconfigure changes the retentions, though never to less than those that the checks go by.
+func (t *trial) reconfigure() {
+	settings, h := t.settings, pick(t.World, t.with(cluster.Router)...)
+	settings.HotRetention *= pick[time.Duration](t.World, 1, 1, 2)
+	settings.ColdRetention *= pick[time.Duration](t.World, 2, 100)
+	h.spawn(func() { _ = h.node.Agent.Configure(settings) })
 }
 
 func (t *trial) nextChange() cluster.ChangeRequest {
@@ -139,9 +150,16 @@ func (t *trial) checkChanges() {
 	}
 }
 
+// keepObserving samples the nodes' views, and looks out for messages that breed.
 func (t *trial) keepObserving() {
-	for {
+	const pause, maxMessages = 100 * time.Millisecond, 5000
+	for sent := map[*sim.Process]int64{}; ; t.Sleep(pause) {
 		t.observeViews()
-		t.Sleep(100 * time.Millisecond)
+		for _, h := range t.where((*host).up) {
+			before := sent[h.process]
+			if sent[h.process] = h.process.Network().Stats().MessagesSent; sent[h.process] > before+maxMessages {
+				t.check(h.Name, fmt.Errorf("progress: a node sent over %d messages in %v", maxMessages, pause))
+			}
+		}
 	}
 }

@@ -54,7 +54,26 @@ func (t *trial) alter(h *host, change func(*sim.Disk)) {
 	h.keptDown--
 }
 
-func (t *trial) wipe(h *host) { t.alter(h, (*sim.Disk).Wipe) }
+// ambush alters a disk at the worst moment. A lagging peer has missed the latest writes, and is the only one
+// that the node can reach when it returns. If the two made a majority, they would erase those writes.
+func (t *trial) ambush(h *host, lead time.Duration, change func(*sim.Disk)) {
+	peers := slices.DeleteFunc(t.some(pick(t.World, 0.0, 1, 1)), func(peer *host) bool { return peer == h || !hasReplicas(peer) })
+	t.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	lagging := min(len(peers), 1+t.Random.IntN(2))
+	mend := t.isolate(peers[:lagging])
+	t.Sleep(lead)
+	mend()
+	defer t.isolate(peers[lagging:])()
+	t.alter(h, change)
+	t.Sleep(witnessTime + t.Between(0, witnessTime))
+}
+
+// isolate cuts each of the hosts off from all others.
+func (t *trial) isolate(hosts []*host) (mend func()) {
+	return t.cutWhere(func(from, to *host) bool { return slices.Contains(hosts, from) || slices.Contains(hosts, to) })
+}
+
+func (t *trial) wipe(h *host) { t.ambush(h, t.Between(0, time.Second), (*sim.Disk).Wipe) }
 
 // rollBack restores an old copy. It can be told from the real disk only by a witness that saw the disk get
 // further, so the node and the control members are sheltered from before the swap until after the restart. Its
@@ -66,9 +85,7 @@ func (t *trial) rollBack(h *host) {
 	for earlier := slices.Clone(t.striking); len(earlier) > 0; t.Sleep(restartPause) {
 		earlier = slices.DeleteFunc(earlier, func(id *int) bool { return !slices.Contains(t.striking, id) })
 	}
-	t.Sleep(witnessTime + maxLag)
-	t.alter(h, func(d *sim.Disk) { d.Restore(image) })
-	t.Sleep(witnessTime)
+	t.ambush(h, witnessTime+maxLag, func(d *sim.Disk) { d.Restore(image) })
 	t.sheltered = nil
 }
 
@@ -96,7 +113,7 @@ func (t *trial) damageLog(h *host) {
 }
 
 func (t *trial) damageFile(h *host) {
-	for range 1 + t.Random.IntN(6) {
+	for range pick(t.World, 1, 5, 100) {
 		t.flip(h, pick(t.World, "groups/", "groups/", "groups/", "view"), t.Random.IntN)
 	}
 	t.Sleep(2 * witnessTime)

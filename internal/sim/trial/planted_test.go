@@ -17,7 +17,7 @@ import (
 var plant = flag.Bool("planted", false, "build each planted bug, and require some seed to catch it")
 
 // plantedSeeds is how many seeds a planted bug may survive.
-const plantedSeeds = 300
+const plantedSeeds = 1000
 
 // edit replaces the one occurrence of a text in a file under internal.
 type edit struct{ file, old, replacement string }

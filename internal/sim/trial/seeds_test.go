@@ -29,8 +29,9 @@ var (
 
 const (
 	seedsPerShard = 4
-	// shardTimeout ends a shard whose one running task never waits, as on a mutex that a waiting task holds.
-	shardTimeout = 5 * time.Minute
+	// stuckAfter ends a run whose one running task never yields, as on a mutex that a waiting task holds. A run
+	// takes about a second.
+	stuckAfter = time.Minute
 )
 
 func TestMain(m *testing.M) {
@@ -42,9 +43,10 @@ func TestMain(m *testing.M) {
 			os.Exit(1)
 		}
 	case *shard:
-		time.AfterFunc(shardTimeout, func() { panic("the shard is stuck") })
 		for i := range uint64(*seedCount) {
+			watchdog := time.AfterFunc(stuckAfter, func() { panic("the run is stuck") })
 			_ = json.NewEncoder(os.Stdout).Encode(runTrial(*firstSeed+i, nil))
+			watchdog.Stop()
 		}
 	default:
 		os.Exit(m.Run())

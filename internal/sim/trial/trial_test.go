@@ -4,7 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"math/bits"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -28,8 +32,7 @@ type trial struct {
 	settings    cluster.Settings
 	meters      []string
 	changeEvery time.Duration
-	// heatwave is the first of the meters that send most.
-	heatwave int
+	maxBatch    int
 
 	ledger  *ledger
 	history history
@@ -60,6 +63,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t := &trial{site: newSite(w, log), counts: result.Counts}
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		t.build()
+		t.configure()
 		t.storm()
 		t.recover()
 		t.counts["seconds simulated"] = int(w.Elapsed().Seconds())
@@ -80,7 +84,7 @@ func (t *trial) check(who string, broken error) {
 // clock shows a timestamp as the time since the run began.
 func clock(timestamp int64) string { return time.Duration(timestamp - sim.Epoch.UnixNano()).String() }
 
-// build draws the cluster's shape and settings.
+// build draws the cluster's shape.
 func (t *trial) build() {
 	w := t.World
 	controls, stores, zones := pick(w, 3, 3, 3, 5), pick(w, 3, 3, 4, 5, 6), pick(w, 1, 3)
@@ -104,12 +108,24 @@ func (t *trial) build() {
 	}
 	t.Preemption = pick(w, 0, 0.01, 0.2)
 
-	s := cluster.DefaultSettings()
+}
+
+// configure draws the cluster's settings and its workload.
+func (t *trial) configure() {
+	w, s := t.World, cluster.DefaultSettings()
+	if len(t.with(cluster.Store)) >= 5 && t.Chance(0.2) {
+		s.Replicas = 5
+	}
 	s.Lead, s.LateWindow = pick(w, 1, 2, s.Lead/time.Second)*time.Second, pick(w, 3*time.Second, 6*time.Second, 12*time.Second)
 	s.HotRetention, s.ColdBucket = s.LateWindow+pick(w, 0, s.LateWindow), pick(w, time.Second, 2500*time.Millisecond, 4*time.Second)
 	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 5*time.Minute, 5*time.Minute)
 	s.KeepRaw, s.Autopilot = t.Chance(0.25), t.Chance(0.75)
 	t.settings, t.ledger, t.changeEvery = s, newLedger(s.ColdBucket), pick(w, time.Second, time.Second, 5*time.Second)
+	t.maxBatch = pick(w, 4, 20, 20)
+	if s.Autopilot && t.Chance(0.3) {
+		// The autopilot ignores a light load, and leaves an operator's partitions alone.
+		t.maxBatch, t.changeEvery = 60, time.Minute
+	}
 	for i := range 40 {
 		t.meters = append(t.meters, fmt.Sprintf("%c/m%02d", 'a'+i/10, i))
 	}
@@ -127,7 +143,8 @@ func (t *trial) storm() {
 		t.calm = true
 		t.calmed.Changed()
 	})
-	cuts := slices.DeleteFunc(slices.Clone(t.meters[1:]), func(string) bool { return t.Chance(0.9) })
+	sparse := pick(t.World, 0.7, 0.9, 1)
+	cuts := slices.DeleteFunc(slices.Clone(t.meters[1:]), func(string) bool { return t.Chance(sparse) })
 	t.form(t.settings, cuts, stormLength+recoveryLimit)
 	t.Go(t.keepObserving)
 	t.await("publishing the first scheme", stormLength+recoveryLimit, func() error {
@@ -152,10 +169,15 @@ func (t *trial) storm() {
 // recover requires the cluster to do each of its jobs again, and audits all that it holds.
 func (t *trial) recover() {
 	t.log.Warn("FAULTS ARE OVER")
-	t.await("becoming whole", recoveryLimit, t.whole)
+	start := t.Elapsed()
 	t.await("taking writes", recoveryLimit, t.writeEverywhere)
+	t.counts[fmt.Sprintf("runs that took writes again within %2d s", 1<<bits.Len(uint((t.Elapsed()-start)/time.Second)))]++
+	t.await("becoming whole", recoveryLimit, t.whole)
 	t.quiet = true
 	routers := t.with(cluster.Router)
+	t.await("setting the retentions", recoveryLimit, func() error {
+		return t.ask(routers[0], func() error { return routers[0].node.Agent.Configure(t.settings) })
+	})
 	t.await("changing the scheme", recoveryLimit, func() error {
 		return t.ask(routers[0], func() error { return t.change(routers[0], t.nextChange()) })
 	})
@@ -168,6 +190,21 @@ func (t *trial) recover() {
 	}
 	t.checkPlacement()
 	t.checkChanges()
+	if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) {
+		t.await("giving back the space of expired data", 3*recoveryLimit, t.emptied)
+	}
+}
+
+// emptied returns nil once neither the bucket nor any store's groups hold points.
+func (t *trial) emptied() error {
+	for _, h := range t.with(cluster.Store) {
+		for _, name := range slices.Sorted(maps.Keys(h.machine.Disk.Files())) {
+			if strings.HasPrefix(name, "groups/") && !strings.HasPrefix(path.Base(name), "state.") {
+				return fmt.Errorf("%s still has %s", h.Name, name)
+			}
+		}
+	}
+	return t.cold.Objects.List("", func(name string, _ int64) error { return fmt.Errorf("the bucket still has %s", name) })
 }
 
 // tiered returns nil once no store holds hot data that is long past the hot retention.

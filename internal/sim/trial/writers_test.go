@@ -10,6 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
+// heatwaveLength is how long the same few meters send most of the points.
+const heatwaveLength = 25 * time.Second
+
 // line is one attempt to store a point.
 type line struct {
 	*entry
@@ -21,7 +24,7 @@ type line struct {
 func (t *trial) keepWriting() {
 	for ; !t.quiet; t.Sleep(t.Between(0, 300*time.Millisecond)) {
 		var lines []line
-		for range 1 + t.Random.IntN(20) {
+		for range 1 + t.Random.IntN(t.maxBatch) {
 			if e := t.nextPoint(); e != nil {
 				lines = append(lines, line{entry: e, warm: t.Chance(0.5)})
 				if t.Chance(0.03) {
@@ -50,8 +53,8 @@ func (t *trial) nextPoint() *entry {
 		at = pick(t.World, t.history.schemes[max(1, len(t.history.schemes)-3):]...).Effective - t.Random.Int64N(2)
 	}
 	meter := t.Random.IntN(len(t.meters))
-	if t.Chance(0.6) {
-		meter = (t.heatwave + meter/5) % len(t.meters)
+	if heatwave := 10 * int(t.Elapsed()/heatwaveLength); t.Chance(0.6) {
+		meter = (heatwave + meter/5) % len(t.meters)
 	}
 	return t.newPoint(t.meters[meter], at)
 }
