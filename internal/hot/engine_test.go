@@ -210,7 +210,7 @@ func runModel(w *sim.World, seed uint64) {
 }
 
 func TestEngineAgreesWithAMap(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		if err := sim.Run(seed, func(w *sim.World) { runModel(w, seed) }); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}

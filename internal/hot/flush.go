@@ -114,15 +114,15 @@ func (f *flush) writeCohort(cohort int, lateBelow int64) error {
 func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err error) {
 	cfg := &f.engine.cfg
 	rows := run.NewRows(cfg.Fields)
-	for rank, number := range list {
+	for rank := range list {
 		if rank%chainGroup == 0 {
 			if f.engine.closed.Load() {
 				return ErrClosed
 			}
-			f.chains.cacheChains(list[rank:min(rank+chainGroup, len(list))])
+			f.chains.load(list[rank:min(rank+chainGroup, len(list))])
 		}
 		rows.Reset()
-		f.chains.collect(&rows, number, f.frozen.sealed, math.MaxInt64)
+		f.chains.collect(&rows, rank%chainGroup, f.frozen.sealed, math.MaxInt64)
 		rows.Settle()
 		bounds := [3]int{0, 0, rows.Len()}
 		for bounds[1] < rows.Len() && rows.Row(bounds[1]).Time() < lateBelow {

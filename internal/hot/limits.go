@@ -10,6 +10,7 @@ const (
 	retentionShare = 20
 	// A merge joins up to maxFanIn blocks, and is not worth its cost for fewer than minFanIn.
 	minFanIn, maxFanIn = 3, 12
+	day                = int64(24 * time.Hour)
 )
 
 // limits holds the sizes that an engine works by. None of them changes an outcome or an answer.
@@ -30,6 +31,9 @@ func defaultLimits(cfg Config) limits {
 	for span, fanIn := int64(cfg.LateWindow/sealsPerWindow), int64(minFanIn); fanIn >= minFanIn; span *= fanIn {
 		l.spans = append(l.spans, span)
 		fanIn = min(int64(cfg.HotRetention/retentionShare)/span, maxFanIn)
+		for fanIn >= minFanIn && day%span == 0 && day%(span*fanIn) != 0 && span*fanIn%day != 0 {
+			fanIn-- // data goes cold a day at a time, and a block should not straddle two days
+		}
 	}
 	return l
 }

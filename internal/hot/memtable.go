@@ -16,7 +16,6 @@ const (
 	// maxMemtableBytes is what a link can reach. A checkpoint is wanted at half of it.
 	maxMemtableBytes = math.MaxUint32
 	pageBytes        = 4 << 10
-	partitionBytes   = 4
 	// maxChainSteps is how far a search follows a meter's chain before it indexes the chain instead.
 	maxChainSteps = 64
 	// chainGroup is how many chains are read at a time.
@@ -30,23 +29,24 @@ var errMemtableFull = errors.New("4 GiB of points are waiting for a checkpoint")
 // memtable holds the points applied since a checkpoint. Each entry links to its meter's previous one, and 0
 // ends the chain. Engine.window guards a memtable until it is frozen, and then it never changes.
 //
-// A page starts with a partition, and holds entries of that partition only. Since a partition is a range of
+// A page holds the entries of one partition. Since a partition is a range of
 // ids, a walk through the meters in order stays within a few pages at a time, and seldom misses the cache.
 type memtable struct {
 	counted
-	shared   *Shared
-	table    *table
-	heads    region.Array[uint32] // by meter number
-	chunks   [][]byte             // the first grows on the heap, and the others are from the pool
-	size     int                  // of all pages
-	maxEntry uint32               // the most bytes that writing an entry touches
-	streams  map[uint32]*stream   // by partition
-	recent   []*stream            // some streams, by a hash of their partition
-	base     int64                // the time of the first entry
-	count    int
-	touched  uint32 // takes the results of loads that are made only to fill the cache
-	samples  []int64
-	busy     map[uint32]*chainIndex // by meter number
+	shared     *Shared
+	table      *table
+	heads      region.Array[uint32] // by meter number
+	chunks     [][]byte             // the first grows on the heap, and the others are from the pool
+	partitions []uint32             // by page
+	size       int                  // of all pages
+	maxEntry   uint32               // the most bytes that writing an entry touches
+	streams    map[uint32]*stream   // by partition
+	recent     []*stream            // some streams, by a hash of their partition
+	base       int64                // the time of the first entry
+	count      int
+	touched    uint32 // takes the results of loads that are made only to fill the cache
+	samples    []int64
+	busy       map[uint32]*chainIndex // by meter number
 
 	oldest, last atomic.Int64 // of the times; may be read without the lock
 }
@@ -154,8 +154,8 @@ func (m *memtable) openStream(partition uint32) (*stream, error) {
 		}
 		m.chunks = append(m.chunks, chunk)
 	}
-	binary.LittleEndian.PutUint32(m.at(uint32(m.size)), partition)
-	s.next, s.end = uint32(m.size+partitionBytes), uint32(m.size+pageBytes)
+	m.partitions = append(m.partitions, partition)
+	s.next, s.end = uint32(max(m.size, 1)), uint32(m.size+pageBytes)
 	m.size += pageBytes
 	m.shared.unflushed.Add(pageBytes)
 	return s, nil
@@ -177,10 +177,10 @@ func (m *memtable) time(entry uint32) int64 {
 
 // copyEntry appends an entry to dst if it is stamped in [from, to).
 func (m *memtable) copyEntry(dst *run.Rows, entry uint32, from, to int64) {
-	page := m.at(entry &^ (pageBytes - 1))
-	distance, at := getTime(page, int(entry%pageBytes)+linkBytes)
+	bytes := m.at(entry)
+	distance, at := getTime(bytes, linkBytes)
 	if time := m.base + distance; time >= from && time < to {
-		getValues(page, at, dst.Add(time, binary.LittleEndian.Uint32(page)))
+		getValues(bytes, at, dst.Add(time, m.partitions[entry/pageBytes]))
 	}
 }
 
@@ -198,55 +198,52 @@ func (m *memtable) find(meter uint32, time int64) uint32 {
 		index = &chainIndex{entries: map[int64]uint32{}}
 		m.busy[meter] = index
 	}
-	for _, entry := range slices.Backward(m.appendChain(nil, meter, index.upTo)) {
+	var added []uint32
+	for entry := m.head(meter); entry != index.upTo; entry = m.link(entry) {
+		added = append(added, entry)
+	}
+	for _, entry := range slices.Backward(added) {
 		index.entries[m.time(entry)], index.upTo = entry, entry
 	}
 	return index.entries[time]
 }
 
-// appendChain appends a meter's entries from the latest back to end, which is left out.
-func (m *memtable) appendChain(chain []uint32, meter, end uint32) []uint32 {
-	for entry := m.head(meter); entry != end; entry = m.link(entry) {
-		chain = append(chain, entry)
-	}
-	return chain
-}
-
-// chainReader reads the chains of a memtable.
+// chainReader reads the chains of a few meters at a time.
 type chainReader struct {
 	*memtable
-	chain   []uint32
+	chains  [][]uint32 // the entries of each meter, the latest first
 	touched byte
 }
 
-// cacheChains brings the chains of at most a chainGroup of meters into the processor's cache. It follows them side
-// by side, so that their misses overlap.
-func (r *chainReader) cacheChains(numbers []uint32) {
-	var buffer [chainGroup]uint32
-	entries, touched := buffer[:len(numbers)], r.touched
+// load finds the entries of at most a chainGroup of meters, and brings them into the processor's cache. It
+// follows the chains side by side, so that their misses overlap.
+func (r *chainReader) load(numbers []uint32) {
+	var entries [chainGroup]uint32
+	var buffer [chainGroup]uint8
+	r.chains = slices.Grow(r.chains[:0], len(numbers))[:len(numbers)]
+	open, touched := buffer[:len(numbers)], r.touched
 	for i, meter := range numbers {
-		entries[i] = r.head(meter)
+		entries[i], open[i], r.chains[i] = r.head(meter), uint8(i), r.chains[i][:0]
 	}
-	for steps := 0; len(entries) > 0 && steps < maxChainSteps; steps++ {
+	for len(open) > 0 {
 		left := 0
-		for _, entry := range entries {
-			entries[left] = entry
-			left += int(min(entry, 1))
+		for _, i := range open {
+			open[left] = i
+			left += int((uint64(entries[i]) + math.MaxUint32) >> 32)
 		}
-		entries = entries[:left]
-		for i, entry := range entries {
-			bytes := r.at(entry)
+		open = open[:left]
+		for _, i := range open {
+			bytes := r.at(entries[i])
 			touched += bytes[entryReach]
-			entries[i] = binary.LittleEndian.Uint32(bytes)
+			r.chains[i], entries[i] = append(r.chains[i], entries[i]), binary.LittleEndian.Uint32(bytes)
 		}
 	}
 	r.touched = touched
 }
 
-// collect appends a meter's rows in [from, to) to dst, in the order of their arrival.
-func (r *chainReader) collect(dst *run.Rows, meter uint32, from, to int64) {
-	r.chain = r.appendChain(r.chain[:0], meter, 0)
-	for i := len(r.chain) - 1; i >= 0; i-- {
-		r.copyEntry(dst, r.chain[i], from, to)
+// collect appends the rows in [from, to) of the i-th loaded meter to dst, in the order of their arrival.
+func (r *chainReader) collect(dst *run.Rows, i int, from, to int64) {
+	for chain := r.chains[i]; len(chain) > 0; chain = chain[:len(chain)-1] {
+		r.copyEntry(dst, chain[len(chain)-1], from, to)
 	}
 }

@@ -25,14 +25,15 @@ type windowCursor struct {
 	window *sync.RWMutex
 	runs   []*runFile
 	chains []chainReader
-	finder run.Finder // for listed meters
-	ranged bool       // whether a range is read, from sources
-	heads  []head     // nil until the sources are opened
+	finder *run.Finder // for listed meters; nil if a range is read, from sources
+	heads  []head      // nil until the sources are opened
 	rows   run.Rows
 	given  int // how many of the rows Next has returned
 	series point.Series
 	err    error
 }
+
+var finders = sync.Pool{New: func() any { return new(run.Finder) }}
 
 type head struct {
 	source
@@ -41,7 +42,10 @@ type head struct {
 
 func newWindowCursor(e *Engine, v *version, sel point.Selector) *windowCursor {
 	fields := e.cfg.Fields
-	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs, ranged: len(sel.Meters) == 0}
+	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs}
+	if len(sel.Meters) > 0 {
+		c.finder = finders.Get().(*run.Finder)
+	}
 	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
 	for _, m := range v.memtables {
 		if m.overlaps(sel.From, sel.To) {
@@ -51,14 +55,18 @@ func newWindowCursor(e *Engine, v *version, sel point.Selector) *windowCursor {
 	return c
 }
 
-func (c *windowCursor) Close() {}
+func (c *windowCursor) Close() {
+	if c.finder != nil {
+		finders.Put(c.finder)
+	}
+}
 
 func (c *windowCursor) Next() (*point.Series, error) {
 	for c.given == c.rows.Len() && c.err == nil {
 		c.rows.Reset()
 		c.given = 0
 		var more bool
-		if c.ranged {
+		if c.finder == nil {
 			more, c.err = c.gatherNext()
 		} else {
 			more, c.err = c.gatherListed()
@@ -81,8 +89,8 @@ func (c *windowCursor) gatherListed() (bool, error) {
 	if len(c.sel.Meters) == 0 {
 		return false, nil
 	}
-	id := append(c.series.Meter[:0], c.sel.Meters[0]...)
-	c.series.Meter, c.sel.Meters = id, c.sel.Meters[1:]
+	c.series.Meter, c.sel.Meters = append(c.series.Meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:]
+	id := c.series.Meter
 	c.finder.Choose(id)
 	for _, r := range c.runs {
 		if err := c.finder.Collect(&c.rows, r.Run, c.sel.From, c.sel.To); err != nil {
@@ -91,8 +99,10 @@ func (c *windowCursor) gatherListed() (bool, error) {
 	}
 	readLocked(c.window, func() {
 		for i := range c.chains {
-			if m := &c.chains[i]; m.table.Find(id) != 0 {
-				m.collect(&c.rows, m.table.Number(m.table.Find(id)), c.sel.From, c.sel.To)
+			m := &c.chains[i]
+			if ref := m.table.Find(id); ref != 0 {
+				m.load([]uint32{m.table.Number(ref)})
+				m.collect(&c.rows, 0, c.sel.From, c.sel.To)
 			}
 		}
 	})
@@ -187,9 +197,9 @@ func (s *memtableSource) refill() {
 	}
 	s.rows.Reset()
 	readLocked(s.cursor.window, func() {
-		s.chains.cacheChains(s.numbers)
-		for _, number := range s.numbers {
-			s.chains.collect(&s.rows, number, s.cursor.sel.From, s.cursor.sel.To)
+		s.chains.load(s.numbers)
+		for i := range s.numbers {
+			s.chains.collect(&s.rows, i, s.cursor.sel.From, s.cursor.sel.To)
 			s.starts = append(s.starts, s.rows.Len())
 		}
 	})

@@ -8,40 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// column reads what appendColumn wrote.
-type column struct {
-	packed []byte
-	least  int64
-	width  uint
-}
-
-func (c *column) parse(d *decoder, rows int) {
-	zigzag := d.number()
-	c.least, c.width = int64(zigzag>>1)^-int64(zigzag&1), uint(d.below(65))
-	if c.packed = d.take((rows*int(c.width) + 7) / 8); !d.bad {
-		c.packed = c.packed[:len(c.packed)+slack]
-	}
-}
-
-// unpack sets excesses to those of the rows from first on.
-func (c *column) unpack(excesses []uint64, first int) []uint64 {
-	if c.width == 0 {
-		clear(excesses)
-		return excesses
-	}
-	packed, width, mask := c.packed, c.width, uint64(1)<<c.width-1
-	for i, bit := 0, uint(first)*width; i < len(excesses); i, bit = i+1, bit+width {
-		excesses[i] = binary.LittleEndian.Uint64(packed[bit/8:bit/8+8]) >> (bit & 7) & mask
-	}
-	return excesses
-}
-
-type valueColumn struct {
-	column
-	scale      int
-	exceptions []byte
-}
-
 // commonValues holds the Values of small mantissas by scale. Working one out takes a branch on whether it ends
 // in a zero, which is often mispredicted.
 var commonValues = sync.OnceValue(func() *[point.MaxScale + 1][]point.Value {
@@ -55,72 +21,128 @@ var commonValues = sync.OnceValue(func() *[point.MaxScale + 1][]point.Value {
 	return &values
 })
 
-// convert sets every width-th of the cells to the value of an excess.
-func (c *valueColumn) convert(cells []point.Value, width int, excesses []uint64) {
-	listed, least, common := uint64(len(c.exceptions)/8), uint64(c.least), commonValues()[c.scale]
-	for i, excess := range excesses {
-		switch mantissa := least + excess; {
-		case excess < listed:
-			cells[i*width] = point.Value(binary.LittleEndian.Uint64(c.exceptions[8*excess:]))
-		case mantissa < uint64(len(common)):
-			cells[i*width] = common[mantissa]
-		default:
-			cells[i*width] = point.FromDecimal(int64(mantissa), c.scale)
-		}
-	}
-}
-
 // page is a parsed page.
 type page struct {
-	rows                    int
-	gaps, partitions, times column
-	timeBase, timeUnit      int64
-	values                  []valueColumn
-	scratch                 [pageRows]uint64
+	pieces              int
+	ranks               [pageRows]uint32     // by piece
+	starts              [pageRows + 1]uint16 // the first row of each piece, and the number of rows
+	partitions          column
+	times               columnPair
+	timeBase            uint64
+	firstUnit, stepUnit uint64
+	values              []valueColumns
+}
+
+type columnPair struct{ firsts, steps column }
+
+type valueColumns struct {
+	columnPair
+	scale          int
+	exceptions     []byte
+	firstException uint64 // its code
+}
+
+// scratch is the space for decoding, which any number of pages may share.
+type scratch struct {
+	layout  layout
+	numbers [pageRows]uint64
 }
 
 // parse reports whether data, which must have slack after it, is a page with the given number of fields.
-func (p *page) parse(data []byte, fields int) bool {
-	if len(data) == 0 {
-		return false
-	}
-	d := decoder{rest: data[1:]}
-	p.rows = int(data[0]) + 1
-	p.gaps.parse(&d, p.rows)
-	p.partitions.parse(&d, p.rows)
-	p.timeBase, p.timeUnit = int64(d.number()), timeUnits[d.below(len(timeUnits))]
-	p.times.parse(&d, p.rows)
+func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
+	d := decoder{rest: data}
+	p.pieces = d.below(pageRows) + 1
+	steps := d.below(pageRows - p.pieces + 1)
+	var gaps, lengths column
+	gaps.parse(&d, p.pieces)
+	lengths.parse(&d, p.pieces)
+	p.partitions.parse(&d, p.pieces)
+	p.timeBase, p.firstUnit = d.number(), d.number()
+	p.times.firsts.parse(&d, p.pieces)
+	p.stepUnit = d.number()
+	p.times.steps.parse(&d, steps)
 	p.values = slices.Grow(p.values[:0], fields)[:fields]
 	for field := range p.values {
-		c := &p.values[field]
-		c.scale = d.below(point.MaxScale + 1)
-		c.exceptions = d.take(8 * d.below(pageRows+1))
-		c.parse(&d, p.rows)
+		p.values[field].parse(&d, p.pieces, steps)
 	}
-	return !d.bad && len(d.rest) == 0
-}
-
-// decodeRanks sets the rank of each row, given the first.
-func (p *page) decodeRanks(ranks *[pageRows]uint32, rank uint32) {
-	for i, gap := range p.gaps.unpack(p.scratch[:p.rows], 0) {
+	if d.bad || len(d.rest) > 0 {
+		return false
+	}
+	for piece, gap := range gaps.unpack(s.numbers[:p.pieces], 0) {
 		rank += uint32(gap)
-		ranks[uint8(i)] = rank
+		p.ranks[piece] = rank
 	}
+	rows := uint64(0)
+	for piece, length := range lengths.unpack(s.numbers[:p.pieces], 0) {
+		if length-1 >= pageRows {
+			return false
+		}
+		rows += length
+		p.starts[piece+1] = uint16(rows)
+	}
+	return rows == uint64(p.pieces+steps)
 }
 
-// decode appends the rows [from, to) to dst.
-func (p *page) decode(dst *Rows, from, to int) {
-	cells, width, scratch := dst.extend(to-from), dst.width, p.scratch[:to-from]
-	base, unit := p.timeBase+p.times.least*p.timeUnit, p.timeUnit
-	for i, excess := range p.times.unpack(scratch, from) {
-		cells[i*width+timeCell] = point.Value(base + int64(excess)*unit)
+func (c *valueColumns) parse(d *decoder, pieces, steps int) {
+	c.scale, c.exceptions = d.below(point.MaxScale+1), nil
+	if count := d.below(pageRows + 1); count > 0 {
+		c.firstException = unzigzag(d.number())
+		c.exceptions = d.take(8 * count)
 	}
-	least := uint64(p.partitions.least)
-	for i, excess := range p.partitions.unpack(scratch, from) {
-		cells[i*width+partitionCell] = point.Value(least + excess)
+	c.firsts.parse(d, pieces)
+	c.steps.parse(d, steps)
+}
+
+// decode appends the rows of the pieces [from, to) to dst.
+func (p *page) decode(dst *Rows, from, to int, s *scratch) {
+	s.layout.set(p.starts[from : to+1])
+	rows, firstStep := len(s.layout.places), int(p.starts[from])-from
+	cells, width := dst.extend(rows), dst.width
+	firsts, steps := s.numbers[:to-from], s.numbers[to-from:rows]
+
+	p.partitions.unpack(firsts, from)
+	clear(steps)
+	s.join(cells[partitionCell:], width)
+
+	for i, first := range p.times.firsts.unpack(firsts, from) {
+		firsts[i] = p.timeBase + first*p.firstUnit
 	}
+	for i, step := range p.times.steps.unpack(steps, firstStep) {
+		steps[i] = step * p.stepUnit
+	}
+	s.join(cells[timeCell:], width)
+
 	for field := range p.values {
 		c := &p.values[field]
-		c.convert(cells[valueCells+field:], width, c.unpack(scratch, from))
+		c.firsts.unpack(firsts, from)
+		for i, step := range c.steps.unpack(steps, firstStep) {
+			steps[i] = unzigzag(step)
+		}
+		s.join(cells[valueCells+field:], width)
+		c.convert(cells[valueCells+field:], width)
+	}
+}
+
+// join adds up the first numbers and the steps, into every width-th of the cells.
+func (s *scratch) join(cells []point.Value, width int) {
+	hasStep, sum := s.layout.steps[:len(s.layout.places)], uint64(0)
+	for row, place := range s.layout.places {
+		sum = sum&uint64(hasStep[row]) + s.numbers[place%pageRows]
+		cells[row*width] = point.Value(sum)
+	}
+}
+
+// convert turns every width-th of the cells from a code into its value.
+func (c *valueColumns) convert(cells []point.Value, width int) {
+	first, listed, common := c.firstException, uint64(len(c.exceptions)/8), commonValues()[c.scale]
+	for at := 0; at < len(cells); at += width {
+		switch code := uint64(cells[at]); {
+		case code-first < listed:
+			cells[at] = point.Value(binary.LittleEndian.Uint64(c.exceptions[8*(code-first):]))
+		case code < uint64(len(common)):
+			cells[at] = common[code]
+		default:
+			cells[at] = point.FromDecimal(int64(code), c.scale)
+		}
 	}
 }

@@ -17,7 +17,7 @@ const (
 	formatVersion = 1
 	checksumBytes = 4
 	trailerBytes  = 4 + 4 + 1 // the length of the index, the magic and the version
-	maxPageBytes  = 1 << 16
+	maxPageBytes  = 1 << 18
 	maxReadAhead  = 128 << 10
 	// slack is the room after a page in memory, which lets its last value be read by a load of 8 bytes.
 	slack = 8

@@ -124,20 +124,30 @@ func (r *byTime) Swap(i, j int) {
 	}
 }
 
+// pieceEnd returns where the rows that share the partition of row from end, which is at most at limit.
+func (r *Rows) pieceEnd(from, limit int) int {
+	end, at := from+1, from*r.width+partitionCell
+	for end < limit && r.cells[at+r.width] == r.cells[at] {
+		end, at = end+1, at+r.width
+	}
+	return end
+}
+
 // Piece sets all of s but its meter to the rows that start at from and share a partition. It reuses the
 // memory of s, which must have one column for each field.
 func (r *Rows) Piece(s *point.Series, from int) {
-	width, cells := r.width, r.cells[from*r.width:r.count*r.width]
-	partition, times := cells[partitionCell], s.Times[:0]
-	for at := 0; at < len(cells) && cells[at+partitionCell] == partition; at += width {
-		times = append(times, int64(cells[at]))
-	}
-	s.Partition, s.Times = uint32(partition), times
+	count, cells := r.pieceEnd(from, r.count)-from, r.cells[from*r.width:]
+	s.Partition, s.Times = r.Row(from).Partition(), gather(s.Times, count, cells, r.width)
 	for field := range s.Values {
-		column := slices.Grow(s.Values[field][:0], len(times))[:len(times)]
-		for i, at := 0, valueCells+field; i < len(column); i, at = i+1, at+width {
-			column[i] = cells[at]
-		}
-		s.Values[field] = column
+		s.Values[field] = gather(s.Values[field], count, cells[valueCells+field:], r.width)
 	}
+}
+
+// gather returns count cells that lie width apart, in the memory of column.
+func gather[T int64 | point.Value](column []T, count int, cells []point.Value, width int) []T {
+	column = slices.Grow(column[:0], count)[:count]
+	for i := range column {
+		column[i] = T(cells[i*width])
+	}
+	return column
 }

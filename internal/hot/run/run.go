@@ -39,14 +39,14 @@ func (w *Writer) Add(rank uint32, rows *Rows, from, to int) {
 		w.ranks = append(w.ranks, uint64(rank))
 	}
 	w.first, w.last = min(w.first, rows.time(from)), max(w.last, rows.time(to-1))
-	for page := &w.encoder.rows; from < to; {
-		if page.Len() == 0 {
+	for e := &w.encoder; from < to; {
+		if e.rows.Len() == 0 {
 			w.pageGap, w.pageRank, w.rank = rank-w.pageRank, rank, rank
 		}
-		w.encoder.gaps[page.Len()], w.rank = int64(rank-w.rank), rank
-		fitting := min(to-from, pageRows-page.Len())
-		page.Append(rows, from, from+fitting)
-		if from += fitting; page.Len() == pageRows {
+		e.gaps, e.starts, w.rank = append(e.gaps, uint64(rank-w.rank)), append(e.starts, uint16(e.rows.Len())), rank
+		end := rows.pieceEnd(from, min(to, from+pageRows-e.rows.Len()))
+		e.rows.Append(rows, from, end)
+		if from = end; e.rows.Len() == pageRows {
 			w.endPage()
 		}
 	}
@@ -56,8 +56,6 @@ func (w *Writer) endPage() {
 	w.buffer = w.encoder.encode(w.buffer[:0])
 	w.file.addPage(w.buffer)
 	w.file.index = binary.AppendUvarint(w.file.index, uint64(w.pageGap))
-	w.encoder.rows.Reset()
-	clear(w.encoder.gaps[:])
 }
 
 // Close writes the rest of the run. It does not close the io.Writer.

@@ -1,0 +1,101 @@
+package run
+
+import (
+	"slices"
+	"sort"
+)
+
+// cursor stands on one piece of a run.
+type cursor struct {
+	run       *Run
+	scratch   *scratch
+	pages     pageReader
+	index, at int    // of the page, and of the piece in it
+	rank      uint32 // of the piece; End after the last
+	decoded   Rows   // the rows of the page's pieces in [from, to)
+	from, to  int
+	page      page
+}
+
+// load moves to the first piece of a page, or to the end.
+func (c *cursor) load(index int) error {
+	c.index, c.at, c.rank, c.to = index, 0, End, 0
+	if index == c.run.pages() {
+		return nil
+	}
+	data, err := c.pages.read(&c.run.file, index)
+	if err != nil {
+		return err
+	}
+	if !c.page.parse(data, c.run.fields, c.run.firstRanks[index], c.scratch) {
+		return c.run.corrupt(c.run.starts[index], "a page makes no sense")
+	}
+	c.rank = c.page.ranks[0]
+	return nil
+}
+
+// decode decodes up to the given number of pieces, from the present one on.
+func (c *cursor) decode(pieces int) {
+	c.decoded.width, c.decoded.count = valueCells+c.run.fields, 0
+	c.from, c.to = c.at, min(c.at+pieces, c.page.pieces)
+	c.page.decode(&c.decoded, c.from, c.to, c.scratch)
+}
+
+// moveTo moves to a piece of the page, or past its last to the next page.
+func (c *cursor) moveTo(piece int) error {
+	if piece == c.page.pieces {
+		return c.load(c.index + 1)
+	}
+	c.at, c.rank = piece, c.page.ranks[piece]
+	return nil
+}
+
+// seek moves to the first piece of a run whose rank is not below the given one. It may pass over rows of that
+// rank stamped below from.
+func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
+	c.run = r
+	first, _ := slices.BinarySearch(r.firstRanks, rank)
+	if first+1 < r.pages() && r.firstRanks[first+1] == rank { // a very busy meter, with pages to itself
+		end, _ := slices.BinarySearch(r.firstRanks, rank+1)
+		first += sort.Search(end-first, func(i int) bool {
+			if err == nil {
+				err = c.load(first + i)
+			}
+			return err != nil || int64(c.page.timeBase) > from
+		})
+	}
+	if err == nil {
+		err = c.load(max(first-1, 0))
+	}
+	if err != nil {
+		return err
+	}
+	piece, _ := slices.BinarySearch(c.page.ranks[:c.page.pieces], rank)
+	return c.moveTo(piece)
+}
+
+// take appends the meter's rows in [from, to) to dst. When it must decode, it decodes the given number of
+// pieces. With more than one it ends on the next meter, and otherwise it may stop at a row that is too new.
+func (c *cursor) take(dst *Rows, from, to int64, ahead int) error {
+	for rank := c.rank; c.rank == rank; {
+		if c.at >= c.to {
+			c.decode(ahead)
+		}
+		starts := &c.page.starts
+		low, end := int(starts[c.at]-starts[c.from]), int(starts[c.at+1]-starts[c.from])
+		high := end
+		for low < high && c.decoded.time(low) < from {
+			low++
+		}
+		for low < high && c.decoded.time(high-1) >= to {
+			high--
+		}
+		if dst.Append(&c.decoded, low, high); ahead == 1 && high < end {
+			return nil
+		}
+		if err := c.moveTo(c.at + 1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
