@@ -25,14 +25,14 @@ import (
 
 var testKey = coldstore.Key{ID: "test-id", Secret: "test-secret"}
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func openS3(t *testing.T, address string) *bucket.S3 {
+func openS3(t testing.TB, address string) *bucket.S3 {
 	t.Setenv("AWS_ACCESS_KEY_ID", testKey.ID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", testKey.Secret)
 	b, err := bucket.OpenS3(address+"/cold", nil)
@@ -41,7 +41,7 @@ func openS3(t *testing.T, address string) *bucket.S3 {
 }
 
 // coldStoreBehind serves a cold store through a handler that may interfere with its requests.
-func coldStoreBehind(t *testing.T, front func(store http.Handler, w http.ResponseWriter, r *http.Request)) bucket.Bucket {
+func coldStoreBehind(t testing.TB, front func(store http.Handler, w http.ResponseWriter, r *http.Request)) bucket.Bucket {
 	store, err := coldstore.Open(coldstore.Config{Dir: t.TempDir(), Key: testKey, Log: slog.Default()})
 	must(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { front(store, w, r) }))
@@ -52,7 +52,7 @@ func coldStoreBehind(t *testing.T, front func(store http.Handler, w http.Respons
 	return b
 }
 
-func startMinIO(t *testing.T) bucket.Bucket {
+func startMinIO(t testing.TB) bucket.Bucket {
 	if _, err := exec.LookPath("minio"); err != nil {
 		t.Skip("the minio server is not installed")
 	}
@@ -71,12 +71,14 @@ func startMinIO(t *testing.T) bucket.Bucket {
 	return b
 }
 
+var buckets = map[string]func(testing.TB) bucket.Bucket{
+	"memory":     func(testing.TB) bucket.Bucket { return membucket.New() },
+	"cold-store": func(t testing.TB) bucket.Bucket { return coldStoreBehind(t, http.Handler.ServeHTTP) },
+	"minio":      startMinIO,
+}
+
 func TestEveryBucketKeepsTheContract(t *testing.T) {
-	for name, open := range map[string]func(*testing.T) bucket.Bucket{
-		"memory":     func(*testing.T) bucket.Bucket { return membucket.New() },
-		"cold-store": func(t *testing.T) bucket.Bucket { return coldStoreBehind(t, http.Handler.ServeHTTP) },
-		"minio":      startMinIO,
-	} {
+	for name, open := range buckets {
 		t.Run(name, func(t *testing.T) {
 			b := open(t)
 			checkReads(t, b)
@@ -173,6 +175,28 @@ func TestBadURLsAreRefusedWithoutEchoingSecrets(t *testing.T) {
 	for _, address := range []string{"", "host:9000/cold", "s3://cold", "http://host", "http://host/cold/folder", "http://id:hunter2@host/cold"} {
 		if _, err := bucket.OpenS3(address, nil); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q gave %v", address, err)
+		}
+	}
+}
+
+func BenchmarkBucket(b *testing.B) {
+	for name, open := range buckets {
+		for _, size := range []int64{16 << 10, 64 << 20} {
+			content := make([]byte, size)
+			measure := func(b *testing.B, step func(bucket.Bucket) error) {
+				store := open(b)
+				must(b, store.Put("object", bytes.NewReader(content), size))
+				b.SetBytes(size)
+				for b.Loop() {
+					must(b, step(store))
+				}
+			}
+			b.Run(fmt.Sprintf("%s/put/%dKiB", name, size>>10), func(b *testing.B) {
+				measure(b, func(store bucket.Bucket) error { return store.Put("object", bytes.NewReader(content), size) })
+			})
+			b.Run(fmt.Sprintf("%s/read/%dKiB", name, size>>10), func(b *testing.B) {
+				measure(b, func(store bucket.Bucket) error { return store.ReadAt("object", content, 0) })
+			})
 		}
 	}
 }

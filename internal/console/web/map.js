@@ -79,6 +79,7 @@ function legend(heaviest, frame) {
 
 /**
  * Paints the loads as one path for each shade, so that thousands of partitions stay cheap to draw.
+ * Each is at least a pixel high and the heaviest go on top, so that a hot one never drops out of sight.
  * @param {{p: Partition, top: number, bottom: number}[]} boxes
  * @param {(time: number) => number} x @param {number} now @param {number} heaviest
  */
@@ -87,7 +88,7 @@ function heatPaths(boxes, x, now, heaviest) {
   for (const { p, top, bottom } of boxes) {
     loadSteps(p).forEach(({ time, rate }, i, steps) => {
       const from = i === 0 ? Math.max(p.from, time - firstRateDelay) : time, to = steps[i + 1]?.time ?? Math.min(p.until ?? now, now);
-      paths[Math.round(rate / heaviest * (shades - 1))] += `M${x(from)} ${top}H${x(to)}V${bottom}H${x(from)}Z`;
+      paths[Math.round(rate / heaviest * (shades - 1))] += `M${x(from)} ${top}H${x(to)}V${Math.max(bottom, top + 1)}H${x(from)}Z`;
     });
   }
   return paths.map((d, shade) => shape("path", { d, fill: heat(shade), "shape-rendering": "crispEdges" }));
