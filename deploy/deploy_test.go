@@ -25,12 +25,7 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = localtest.Must
 
 func need(t *testing.T, program string) {
 	if _, err := exec.LookPath(program); err != nil {

@@ -32,12 +32,7 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = localtest.Must
 
 // An operation is one method of one path of the OpenAPI description.
 type operation struct{ *routers.Route }

@@ -15,12 +15,7 @@ import (
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+var must = localtest.Must
 
 func expectRefusal(t *testing.T, config local.Config, says string) {
 	t.Helper()

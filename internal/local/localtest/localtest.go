@@ -59,9 +59,7 @@ func Start(t testing.TB, config local.Config) *local.Cluster {
 		config.Dir = t.TempDir()
 	}
 	c, err := local.Start(t.Context(), config)
-	if err != nil {
-		t.Fatal(err)
-	}
+	Must(t, err)
 	t.Cleanup(func() {
 		c.Close()
 		for _, p := range c.Processes() {
@@ -77,11 +75,17 @@ func Start(t testing.TB, config local.Config) *local.Cluster {
 func Client(t testing.TB, c *local.Cluster) *client.Client {
 	t.Helper()
 	api, err := client.New(c.ClientConfig())
+	Must(t, err)
+	t.Cleanup(api.Close)
+	return api
+}
+
+// Must ends the test at an error.
+func Must(t testing.TB, err error) {
+	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(api.Close)
-	return api
 }
 
 // Eventually fails the test with check's last error unless it returns nil within a minute.
