@@ -261,3 +261,16 @@ func BenchmarkThousandStores(b *testing.B) {
 	b.Run("NextAfterTheSplits", next)
 	b.Logf("busiest %.2f\n%s", w.busiest(), w.reasons())
 }
+
+func TestLateTrafficIsMovedOnce(t *testing.T) {
+	w := newWorld(t, 1, 9).addCollectors(90, false).form(9)
+	for _, c := range w.fleet {
+		c.behind = 5 * time.Minute
+	}
+	w.pace(w.fleet[:20], period/3)
+	w.run(time.Minute)
+	w.quiet(4 * time.Minute)
+	if !w.balanced() {
+		t.Fatal(w.reasons())
+	}
+}

@@ -226,3 +226,25 @@ func TestTheControlGroupFollowsTheRole(t *testing.T) {
 	w.addNode("c3", "", cluster.Control)
 	expect("c1", "c2", "c3")
 }
+
+func TestAStoreThatIsLeavingAGroupIsNotPickedToJoinIt(t *testing.T) {
+	w := newWorld(t, 1, 5).form(1)
+	g := &w.view.Groups[1]
+	spare := storeName(slices.IndexFunc(w.view.Nodes, func(n cluster.Node) bool { return g.On(n.Disk) == nil }))
+	leaver := g.Members[0].Node
+	g.Members[0].Leaving = true
+	g.Members = append(g.Members, cluster.Member{Replica: 1, Node: spare, Disk: w.view.Node(spare).Disk})
+	w.view.Node(spare).Down, w.view.Node(spare).Retiring = true, true
+	changes := w.Groups(w.view, 0)
+	if c := changes[0]; c.Group != 1 || len(c.Add) != 1 || c.Add[0] == leaver {
+		t.Fatalf("%+v", changes)
+	}
+}
+
+func TestARecoveredGroupIsFilled(t *testing.T) {
+	w := newWorld(t, 1, 6, "a", "b", "c").form(1)
+	w.view.Groups[2].Members = w.view.Groups[2].Members[:1]
+	if w.planGroups(); w.census().sharedZones > 0 {
+		t.Fatalf("%+v", w.view.Groups[2])
+	}
+}

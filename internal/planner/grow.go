@@ -57,7 +57,7 @@ func (r *roster) takeSeat(h *host) {
 	var best *team
 	var leaver *host
 	for _, t := range r.teams {
-		if t.record == nil || t.change.Reason != "" || !r.steady(t) || slices.Contains(t.members, h) {
+		if t.record == nil || t.change.Reason != "" || !r.steady(t) || !t.admits(h) {
 			continue
 		}
 		for _, m := range t.members {

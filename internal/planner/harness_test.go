@@ -52,7 +52,8 @@ type collector struct {
 	meters      []string
 	weight      int
 	every, next time.Duration
-	erratic     bool // it sends at random times, as often on average
+	behind      time.Duration // how old its points are
+	erratic     bool          // it sends at random times, as often on average
 }
 
 func newWorld(t testing.TB, seed uint64, stores int, zones ...string) *world {
@@ -171,7 +172,7 @@ func (w *world) send() {
 				c.next += c.every
 			}
 			for _, meter := range c.meters {
-				stamp := w.view.Clock.Time
+				stamp := w.view.Clock.Time - int64(c.behind)
 				if len(c.meters) > 1 && w.rng.Float64() < lateShare {
 					stamp -= w.rng.Int64N(int64(lateBy))
 				}

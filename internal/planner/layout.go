@@ -75,58 +75,6 @@ func (l *layout) age(part *timeline.Partition) time.Duration {
 	return time.Duration(l.view.Clock.Time - part.From)
 }
 
-// attribute returns the load of each piece's meters. What a partition was offered just before or after its
-// end passes to its heirs, so a change shows in the figures before it is in force and is not made twice.
-// Points for partitions that ended earlier are late ones, which no scheme can move.
-func (l *layout) attribute() []seconds {
-	loads := make([]seconds, len(l.pieces))
-	var scratch []sample
-	for _, g := range dataGroups(l.view) {
-		past := peek(l.planner.groups, g.ID).history
-		for _, t := range past.tallies(l.planner.now) {
-			part := l.view.Timeline.Partition(t.partition)
-			if part == nil || part.Until < l.view.Clock.Time-int64(remembered) {
-				continue
-			}
-			first, last := l.index(part.Keys.Start), len(l.pieces)
-			if part.Keys.End != "" {
-				last = sort.Search(last, func(i int) bool { return l.pieces[i].keys.Start >= part.Keys.End })
-			}
-			for _, heir := range l.pieces[first:last] {
-				if !slices.Contains(heir.sources, g.ID) {
-					heir.sources = append(heir.sources, g.ID)
-				}
-			}
-			for second := 0; second < keptSeconds; second++ {
-				var samples []sample
-				if last-first > 1 && t.points[second] > 0 {
-					samples = past.appendSamples(scratch[:0], part.Keys, second, 1)
-					scratch = samples
-				}
-				l.divide(loads[first:last], first, second, t.points[second], samples)
-			}
-		}
-	}
-	return loads
-}
-
-// divide shares one second's points among the heirs that start at index first: as the samples fall, or evenly.
-func (l *layout) divide(heirs []seconds, first, second int, points float64, samples []sample) {
-	sum := 0.0
-	for _, s := range samples {
-		sum += s.weight
-	}
-	for _, s := range samples {
-		at := sort.Search(len(heirs), func(i int) bool { return l.pieces[first+i].keys.Start > s.meter }) - 1
-		heirs[at][second] += points * s.weight / sum
-	}
-	if len(samples) == 0 && points > 0 {
-		for i := range heirs {
-			heirs[i][second] += points / float64(len(heirs))
-		}
-	}
-}
-
 // index returns the place of the current partition that holds the meter.
 func (l *layout) index(meter string) int {
 	current := l.view.Timeline.Current()

@@ -58,7 +58,7 @@ func (r *roster) repair() {
 func (r *roster) fill(t *team) bool {
 	for len(t.members) < r.view.Settings.Replicas {
 		h := r.recruit(t, nil)
-		if h == nil || t.record.On(h.Disk) != nil {
+		if h == nil {
 			break
 		}
 		t.seat(h)
@@ -136,11 +136,6 @@ func (t *team) replace(leaver, joiner *host, reason string) bool {
 		}
 	}
 	if joiner != leaver {
-		// A disk holds one replica of a group, so a node that is still leaving it cannot join again.
-		if t.record.On(joiner.Disk) != nil {
-			t.change.Remove = nil
-			return false
-		}
 		t.unseat(leaver)
 		t.seat(joiner)
 	}

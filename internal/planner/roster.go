@@ -112,6 +112,11 @@ func (t *team) unseat(h *host) {
 	}
 }
 
+// admits reports whether h can join. A disk holds one replica of a group, so one that is still leaving cannot.
+func (t *team) admits(h *host) bool {
+	return !slices.Contains(t.members, h) && (t.record == nil || t.record.On(h.Disk) == nil)
+}
+
 // inZone counts the members in a zone, leaving one out.
 func (t *team) inZone(zone string, except *host) int {
 	count := 0
@@ -121,7 +126,7 @@ func (t *team) inZone(zone string, except *host) int {
 	return count
 }
 
-// recruit returns the best store to join t in place of leaver, which may be nil, or nil if all are members.
+// recruit returns the best store to join t in place of leaver, which may be nil, or nil if none can.
 // It takes the emptiest zone, then the fewest groups, then the next in turn. Taking turns lays new groups
 // out as a ring, in which a store has the same few peers however large the cluster is.
 func (r *roster) recruit(t *team, leaver *host) *host {
@@ -130,7 +135,7 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 	for i := range r.ready {
 		at := (r.cursor + i) % len(r.ready)
 		h := r.ready[at]
-		if slices.Contains(t.members, h) {
+		if !t.admits(h) {
 			continue
 		}
 		crowd := t.inZone(h.Zone, leaver)
