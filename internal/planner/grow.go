@@ -11,7 +11,7 @@ import (
 const (
 	// minGroups is the fewest data groups in a cluster. One task applies each, so a few large stores need
 	// more groups than stores to use their cores.
-	minGroups = 1998
+	minGroups = 6
 	// maxGroupsPerStore bounds the groups that come of adding and retiring stores, since a group never ends.
 	maxGroupsPerStore = 4
 	// gatherFor lets stores that are started together form groups with each other.
