@@ -6,12 +6,17 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/rpc"
 )
 
-// maxJSONBytes is room for a request that cuts the key space at 30,000 of the longest ids.
-const maxJSONBytes = 4 << 20
+const (
+	// maxJSONBytes is room for a request that cuts the key space at 30,000 of the longest ids.
+	maxJSONBytes = 4 << 20
+	// jsonTimeout bounds how long a client may take to send its request and read the answer.
+	jsonTimeout = time.Minute
+)
 
 var statusOfCode = map[rpc.Code]int{
 	rpc.Invalid:  http.StatusBadRequest,
@@ -23,6 +28,9 @@ var statusOfCode = map[rpc.Code]int{
 // and one with no final code asks for a retry.
 func answerJSON(success int, call func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		// Setting a deadline fails only on a connection that is already closed.
+		connection, deadline := http.NewResponseController(w), time.Now().Add(jsonTimeout)
+		_, _ = connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline)
 		r.Body = http.MaxBytesReader(w, r.Body, maxJSONBytes)
 		answer, err := call(r)
 		if err != nil {
