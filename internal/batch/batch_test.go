@@ -59,7 +59,7 @@ func TestJoinedSegmentsDecodeToTheirPoints(t *testing.T) {
 		want := randomPoints(rng, 1+rng.IntN(point.MaxFields), rng.IntN(200))
 		var data []byte
 		for i, time := range want.Times {
-			e.Add(want.Partitions[i], want.Meter(i), time, want.Values[i*want.Fields:(i+1)*want.Fields])
+			e.Add(want.Partitions[i], want.Meter(i), time, want.ValuesOf(i))
 			if rng.IntN(20) == 0 || i == want.Len()-1 {
 				data = append(data, e.Bytes()...)
 				e.Reset()

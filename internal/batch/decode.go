@@ -95,7 +95,7 @@ func (p *Points) decodeRows(data []byte, first int) ([]byte, error) {
 		if !utf8.RuneStart(p.appendMeter(lastLen, shared, meterLen, row[n:])) {
 			return nil, errMeter
 		}
-		n, ok := getValues(row, n+meterLen-shared, p.Values[i*p.Fields:(i+1)*p.Fields])
+		n, ok := getValues(row, n+meterLen-shared, p.ValuesOf(i))
 		if at += n; at > len(data) {
 			return nil, errTruncated
 		}

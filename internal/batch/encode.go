@@ -28,6 +28,9 @@ func (e *Encoder) Reset() { e.data, e.rows = e.data[:0], 0 }
 // Bytes returns the points added so far. The slice is valid until the next Add or Reset.
 func (e *Encoder) Bytes() []byte { return e.data }
 
+// Join appends whole segments.
+func (e *Encoder) Join(segments []byte) { e.data, e.rows = append(e.data, segments...), 0 }
+
 // Add appends one point, which must be valid: Decode refuses the whole batch otherwise. All points must
 // have the same number of values.
 func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point.Value) {
@@ -117,7 +120,7 @@ func sharedPrefix(a, b []byte) int {
 func (p *Points) Encode(dst []byte) []byte {
 	e := Encoder{data: dst}
 	for i, time := range p.Times {
-		e.Add(p.Partitions[i], p.Meter(i), time, p.Values[i*p.Fields:(i+1)*p.Fields])
+		e.Add(p.Partitions[i], p.Meter(i), time, p.ValuesOf(i))
 	}
 	return e.data
 }

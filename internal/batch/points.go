@@ -25,6 +25,9 @@ func (p *Points) Meter(i int) []byte {
 	return p.IDs[p.IDEnds[i-1]:p.IDEnds[i]]
 }
 
+// ValuesOf returns the values of point i.
+func (p *Points) ValuesOf(i int) []point.Value { return p.Values[i*p.Fields : (i+1)*p.Fields] }
+
 // Reset empties p for points of the given number of fields.
 func (p *Points) Reset(fields int) {
 	*p = Points{fields, p.Partitions[:0], p.Times[:0], p.Values[:0], p.IDs[:0], p.IDEnds[:0]}

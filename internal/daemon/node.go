@@ -111,6 +111,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role) []api.Route {
 	}
 	if slices.Contains(roles, cluster.Router) {
 		writer, reader := router.New(n.Agent.Runtime, n.Agent), query.NewReader(n.Agent.Runtime, n.Agent)
+		writer.JoinRelays(n.Agent.Endpoint)
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = slices.Concat(routes, api.WriteRoutes(writer), api.ReadRoutes(reader), console.Routes())
 	}

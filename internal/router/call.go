@@ -37,7 +37,7 @@ func (l *lane) dispatch() {
 		l.changed.Wait(delay)
 	}
 	if bytes < smallCall {
-		l.router.pacer.await(l.router.rt)
+		l.router.awaitTurn(l.turns)
 	}
 	c, late := l.take()
 	for _, p := range late {
@@ -51,7 +51,7 @@ func (l *lane) dispatch() {
 		segments[i], points = p.points.Bytes(), points+len(p.lines)
 	}
 	l.router.calls.Add(1)
-	outcomes, err := l.router.agent.CallGroup(l.id, rpc.KindWrite, c.deadline-c.start, segments...)
+	outcomes, err := l.send(c.deadline-c.start, segments)
 	l.learn(c, rpc.CodeOf(err))
 	l.deliver(c.parcels, outcomes, explain(outcomes, points, err))
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sched"
-	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
 // When a lane calls. With no call in flight it calls at once. Each call in flight doubles what it takes to
@@ -46,24 +45,26 @@ var (
 	laneFailing = &failure{point.Unavailable, "the replicas have stopped answering"}
 )
 
-// A group is the router's side of one replica group.
-type group struct {
-	id             timeline.GroupID
-	router         *Router
+// A destination is a replica group, or a relay that stands for several.
+type destination struct {
+	router *Router
+	// send makes one call. It returns an outcome for each point, or none if all were accepted.
+	send           func(timeout time.Duration, segments [][]byte) ([]byte, error)
+	turns          int // of the pacer's, for each small call
 	live, backfill lane
 }
 
-func newGroup(r *Router, id timeline.GroupID) *group {
-	g := &group{id: id, router: r}
-	g.live = lane{group: g, maxCalls: liveCalls, window: window{target: liveTarget, bytes: firstWindow}, changed: r.rt.NewSignal()}
-	g.backfill = lane{group: g, maxCalls: backfillCalls, window: window{target: backfillTarget, bytes: firstWindow}, changed: r.rt.NewSignal()}
-	return g
+func (r *Router) newDestination(turns int, send func(time.Duration, [][]byte) ([]byte, error)) *destination {
+	d := &destination{router: r, send: send, turns: turns}
+	d.live = lane{destination: d, maxCalls: liveCalls, window: newWindow(liveTarget), changed: r.rt.NewSignal()}
+	d.backfill = lane{destination: d, maxCalls: backfillCalls, window: newWindow(backfillTarget), changed: r.rt.NewSignal()}
+	return d
 }
 
-// A lane is a queue of parcels for one group. While it is not empty, one task waits for the moment to call.
+// A lane is a queue of parcels for one destination. While it is not empty, one task waits for the moment to call.
 // That task then makes the call, and leaves any parcels that remain to a new task.
 type lane struct {
-	*group
+	*destination
 	maxCalls int
 	changed  sched.Signal
 
@@ -137,6 +138,8 @@ func (l *lane) delayLocked(now time.Duration) time.Duration {
 	switch {
 	case l.calls == l.maxCalls || l.flight >= l.window.bytes:
 		return sched.Forever
+	case l.queue[0].request.relayed && l.bytes < smallCall:
+		return l.queue[0].queued + relayLinger - now
 	case l.calls == 0 || l.bytes >= eagerBytes<<l.calls:
 		return 0
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
@@ -12,8 +13,8 @@ import (
 type layout struct {
 	timeline *timeline.Timeline
 	index    *index[target] // of the current partitions
-	groups   []*group       // by id; a group passes from one layout to the next
-	serving  []*group       // those that have a current partition
+	groups   []*destination // by id; a group passes from one layout to the next
+	serving  []*destination // those that have a current partition
 }
 
 // A target is as much of a partition as nearly every point needs.
@@ -40,10 +41,10 @@ func (r *Router) current() (*cluster.View, *layout) {
 	return view, l
 }
 
-func (r *Router) newLayout(line *timeline.Timeline, groups []*group) *layout {
+func (r *Router) newLayout(line *timeline.Timeline, groups []*destination) *layout {
 	for _, p := range line.Partitions() {
 		for int(p.Group) >= len(groups) {
-			groups = append(groups, newGroup(r, timeline.GroupID(len(groups))))
+			groups = append(groups, r.newGroup(timeline.GroupID(len(groups))))
 		}
 	}
 	l := &layout{timeline: line, groups: groups}
@@ -62,7 +63,13 @@ func (r *Router) newLayout(line *timeline.Timeline, groups []*group) *layout {
 	return l
 }
 
+func (r *Router) newGroup(id timeline.GroupID) *destination {
+	return r.newDestination(1, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		return r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
+	})
+}
+
 // congested reports whether every group is behind, so that no request could be served promptly.
 func (l *layout) congested(now time.Duration) bool {
-	return !slices.ContainsFunc(l.serving, func(g *group) bool { return !g.live.behind(now, shedAfter) })
+	return !slices.ContainsFunc(l.serving, func(g *destination) bool { return !g.live.behind(now, shedAfter) })
 }

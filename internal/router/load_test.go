@@ -1,7 +1,6 @@
 package router
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -77,29 +76,6 @@ func TestBackfillYieldsToLiveWrites(t *testing.T) {
 		t.Logf("live %+v, backfill %+v", live, backfill)
 		if live.whole != 500 || live.slowest > 250*time.Millisecond || backfill.whole < 50 {
 			t.Errorf("live %+v, backfill %+v", live, backfill)
-		}
-	})
-}
-
-func TestCallsStayFewWithManyGroups(t *testing.T) {
-	simulate(t, 1, func(r *rig) {
-		const groups, perSecond, seconds = 400, 50, 3
-		cuts := make([]string, groups-1)
-		for i := range cuts {
-			cuts[i] = fmt.Sprintf("%03d", i+1)
-		}
-		r.cluster.Recut(groups, cuts...)
-		r.Sleep(10 * time.Second)
-		r.silence(0)
-		got := r.offer(perSecond, seconds*time.Second, func() (body string) {
-			for _, cut := range cuts {
-				body += line(cut, r.Now(), 1)
-			}
-			return body
-		})
-		calls, allowed := r.Router.Stats().Calls, int64((seconds+1)*time.Second/smallCallGap)
-		if got.whole != perSecond*seconds || got.slowest > 2*groups*smallCallGap || calls > allowed {
-			t.Errorf("got %+v with %d calls", got, calls)
 		}
 	})
 }

@@ -22,14 +22,15 @@ type pacer struct {
 	next time.Duration // the earliest turn that is free
 }
 
-// await waits for a turn.
-func (p *pacer) await(rt sched.Runtime) {
-	now := rt.Elapsed()
+// awaitTurn waits until the router may make a small call that counts for the given number of turns.
+func (r *Router) awaitTurn(turns int) {
+	p, now := &r.pacer, r.rt.Elapsed()
 	p.mu.Lock()
 	turn := max(p.next, now-pacerBurst)
-	p.next = turn + smallCallGap
+	p.next = turn + time.Duration(turns)*smallCallGap
 	p.mu.Unlock()
 	if turn > now {
-		sched.Sleep(rt, turn-now)
+		r.relays.noteCrowd(int((turn-now)/smallCallGap), now)
+		sched.Sleep(r.rt, turn-now)
 	}
 }

@@ -34,39 +34,48 @@ func (p *parcel) size() int64 {
 	return int64(len(p.points.Bytes()) + 4*len(p.lines) + overhead)
 }
 
-// release ends the parcel's life, and returns the one that follows it.
+// release ends the life of a parcel that was sent, and returns the one that follows it.
 func (p *parcel) release() *parcel {
-	next, size := p.next, p.size()
-	p.request.router.parcelBytes.Add(-size)
-	// Otherwise every parcel in the pool would in time keep the memory of the largest request.
-	if int64(cap(p.points.Bytes())) <= 8*size {
+	next := p.next
+	p.request.router.parcelBytes.Add(-p.size())
+	p.recycle()
+	return next
+}
+
+// absorb moves the points of other, which has not been sent, to the end of p.
+func (p *parcel) absorb(other *parcel) {
+	p.points.Join(other.points.Bytes())
+	p.lines = append(p.lines, other.lines...)
+	other.recycle()
+}
+
+func (p *parcel) recycle() {
+	// Without this test, every parcel in the pool would in time keep the memory of the largest request.
+	if int64(cap(p.points.Bytes())) <= 8*p.size() {
 		p.points.Reset()
 		p.lines, p.next, p.request, p.probe = p.lines[:0], nil, nil, false
 		parcels.Put(p)
 	}
-	return next
 }
 
 // A sorter gathers a request's points into one chain of parcels for each group.
 type sorter struct {
-	chains []chain            // by group
-	used   []timeline.GroupID // the groups that have a chain
+	chains []chain
+	places []int32 // by group: how many chains there are up to and including its own, or 0
 }
 
 type chain struct {
+	group       timeline.GroupID
 	first, last *parcel
 	newest      int64 // the highest timestamp in it
 }
 
 func (s *sorter) add(to target, line uint32, meter []byte, time int64, values []point.Value) {
-	if int(to.group) >= len(s.chains) {
-		s.chains = append(s.chains, make([]chain, int(to.group)+1-len(s.chains))...)
+	if int(to.group) >= len(s.places) || s.places[to.group] == 0 {
+		s.begin(to.group)
 	}
-	c := &s.chains[to.group]
-	if c.first == nil {
-		first := parcels.Get().(*parcel)
-		*c, s.used = chain{first, first, math.MinInt64}, append(s.used, to.group)
-	} else if len(c.last.points.Bytes()) >= parcelLimit {
+	c := &s.chains[s.places[to.group]-1]
+	if len(c.last.points.Bytes()) >= parcelLimit {
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}
@@ -75,11 +84,19 @@ func (s *sorter) add(to target, line uint32, meter []byte, time int64, values []
 	c.newest = max(c.newest, time)
 }
 
-// drain hands over each chain, and leaves the sorter empty.
-func (s *sorter) drain(take func(timeline.GroupID, chain)) {
-	for _, group := range s.used {
-		take(group, s.chains[group])
-		s.chains[group] = chain{}
+func (s *sorter) begin(group timeline.GroupID) {
+	first := parcels.Get().(*parcel)
+	s.chains = append(s.chains, chain{group, first, first, math.MinInt64})
+	s.places = append(s.places, make([]int32, max(0, int(group)+1-len(s.places)))...)
+	s.places[group] = int32(len(s.chains))
+}
+
+// drain returns the chains, which are valid until the next add, and leaves the sorter empty.
+func (s *sorter) drain() []chain {
+	chains := s.chains
+	for _, c := range chains {
+		s.places[c.group] = 0
 	}
-	s.used = s.used[:0]
+	s.chains = chains[:0]
+	return chains
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/lineproto"
 	"github.com/veltra-grid/wattshed/internal/point"
-	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
 const (
@@ -93,16 +92,25 @@ func (p *pass) flush() {
 // finish sends the pass's parcels, and ends the pass.
 func (p *pass) finish() {
 	p.flush()
-	q := p.request
-	now := q.router.rt.Elapsed()
-	p.sorter.drain(func(id timeline.GroupID, c chain) {
-		group := p.layout.groups[id]
-		if c.newest < p.view.Clock.Time-int64(backfillAge) {
-			q.send(&group.backfill, c.first, now)
-		} else {
-			q.send(&group.live, c.first, now)
+	r, chains := p.request.router, p.sorter.drain()
+	now := r.rt.Elapsed()
+	if !p.request.relayed {
+		r.relays.noteCrowd(len(chains), now)
+		if relays := r.usableRelays(p.view, len(p.layout.serving), now); len(relays) > 0 {
+			chains = p.bundle(chains, relays, now)
 		}
-	})
+	}
+	for _, c := range chains {
+		p.send(p.layout.groups[c.group], c, now)
+	}
 	p.request, p.view, p.layout = nil, nil, nil
 	passes.Put(p)
+}
+
+func (p *pass) send(to *destination, c chain, now time.Duration) {
+	if c.newest < p.view.Clock.Time-int64(backfillAge) {
+		p.request.send(&to.backfill, c.first, now)
+	} else {
+		p.request.send(&to.live, c.first, now)
+	}
 }

@@ -13,6 +13,7 @@ type Request struct {
 	router   *Router
 	deadline time.Duration
 	unit     time.Duration
+	relayed  bool       // its points were placed before, and go straight to their groups
 	points   int        // lines that are neither blank nor comments
 	unsure   heldPoints // points that wait for a newer view
 	settled  sched.Signal
@@ -26,10 +27,15 @@ type Request struct {
 	concluded bool // the Result is made, and answers come too late
 }
 
+func (r *Router) newRequest(timeout time.Duration) *Request {
+	return &Request{router: r, deadline: r.rt.Elapsed() + timeout, settled: r.rt.NewSignal()}
+}
+
 // Start parses a body that Admit has let in, and sends the points that it can place. It does not block, and
 // keeps no reference to body. The caller must then call Wait.
 func (r *Router) Start(body []byte, unit time.Duration) *Request {
-	q := &Request{router: r, deadline: r.rt.Elapsed() + AnswerWithin, unit: unit, settled: r.rt.NewSignal()}
+	q := r.newRequest(AnswerWithin)
+	q.unit = unit
 	p := q.newPass()
 	lines, settings := &p.parser, &p.view.Settings
 	for lines.Reset(body, unit, settings.MeterTag, settings.Fields); lines.Next(); q.points++ {
@@ -104,10 +110,7 @@ func (q *Request) Wait() Result {
 	if q.unsure.Len() > 0 {
 		q.resolveUnsure()
 	}
-	for left := q.patience(); left > 0; left = q.patience() {
-		q.settled.Wait(left)
-	}
-	result := q.conclude()
+	result := q.collect()
 	q.router.accepted.Add(int64(result.Accepted))
 	for _, refusal := range result.Refused {
 		q.router.refused[refusal.Reason].Add(int64(len(refusal.Lines)))
@@ -128,7 +131,11 @@ func (q *Request) patience() time.Duration {
 	return q.deadline - q.router.rt.Elapsed()
 }
 
-func (q *Request) conclude() Result {
+// collect waits for the answers to all that was sent.
+func (q *Request) collect() Result {
+	for left := q.patience(); left > 0; left = q.patience() {
+		q.settled.Wait(left)
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.concluded = true

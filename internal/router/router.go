@@ -40,9 +40,10 @@ type Agent interface {
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
 type Router struct {
-	rt    sched.Runtime
-	agent Agent
-	pacer pacer
+	rt     sched.Runtime
+	agent  Agent
+	pacer  pacer
+	relays relays
 
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
@@ -95,7 +96,7 @@ type Stats struct {
 	Accepted     int64                 // points, repeats included
 	Refused      [point.Outcomes]int64 // lines, by reason
 	ShedRequests int64                 // requests refused whole, whose lines were not counted
-	Calls        int64                 // to groups
+	Calls        int64                 // to groups and relays
 	HeldBytes    int64                 // of points that have no outcome yet
 }
 

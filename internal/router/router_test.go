@@ -19,12 +19,12 @@ import (
 type rig struct {
 	*sim.World
 	*Router
-	t       *testing.T
+	t       testing.TB
 	cluster *routertest.Cluster
 	serial  int
 }
 
-func simulate(t *testing.T, seed uint64, script func(*rig)) {
+func simulate(t testing.TB, seed uint64, script func(*rig)) {
 	t.Helper()
 	err := sim.Run(seed, func(w *sim.World) {
 		c := routertest.New(w, 3, "h", "p")

@@ -97,7 +97,7 @@ func (q *Request) retry(fresh *cluster.View) *cluster.View {
 		if fresh != nil && time > fresh.Newest() {
 			q.refuseTime(point.Future, held.lines[i], time, fresh)
 		} else {
-			p.add(held.lines[i], held.Meter(i), time, held.Values[i*held.Fields:(i+1)*held.Fields])
+			p.add(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
 		}
 	}
 	p.finish()

@@ -16,6 +16,8 @@ type window struct {
 	base   time.Duration // a round trip that this lane's own load does not lengthen; 0 until one is seen
 }
 
+func newWindow(target time.Duration) window { return window{target: target, bytes: firstWindow} }
+
 // observe learns from a call that took the given time, and was sent when flight bytes were under way,
 // its own included. If least is set, the lane could not have sent less.
 func (w *window) observe(flight int, least bool, took time.Duration) {

@@ -30,6 +30,7 @@ const (
 	KindPledge
 	KindRecover
 	KindToken
+	KindRelay // points for another router to pass on
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

@@ -82,6 +82,17 @@ func (c *Cluster) Pulse() {
 // Settings returns the settings, for the caller to change before the next Pulse.
 func (c *Cluster) Settings() *cluster.Settings { return &c.truth.Load().Settings }
 
+// SetRouters names the cluster's routers by their addresses.
+func (c *Cluster) SetRouters(addrs ...string) {
+	view := *c.truth.Load()
+	view.Revision, view.Nodes = view.Revision+1, nil
+	for _, addr := range addrs {
+		view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: addr, Addr: addr, Roles: []cluster.Role{cluster.Router}}})
+	}
+	c.truth.Store(&view)
+	c.Pulse()
+}
+
 // Pledge extends the router's view by one lead from now, for the given groups alone.
 func (c *Cluster) Pledge(groups ...timeline.GroupID) {
 	view, pledges := *c.View(), map[string]cluster.Pledge{}
@@ -130,7 +141,7 @@ func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Dur
 		if uint32(p.ID) != points.Partitions[i] || p.Group != group || time >= view.Sure(p) {
 			panic(fmt.Sprintf("meter %q at %d is misplaced", points.Meter(i), time))
 		}
-		outcomes[i] = byte(c.store(key{string(points.Meter(i)), time}, points.Values[i*points.Fields:(i+1)*points.Fields]))
+		outcomes[i] = byte(c.store(key{string(points.Meter(i)), time}, points.ValuesOf(i)))
 	}
 	if point.Outcome(slices.Max(outcomes)).Accepted() {
 		return nil, nil

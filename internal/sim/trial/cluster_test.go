@@ -121,6 +121,7 @@ func (s *site) boot(h *host) {
 		}
 		if h.node = n; h.Has(cluster.Router) {
 			h.router, h.reader = router.New(p, n.Agent), query.NewReader(p, n.Agent)
+			h.router.JoinRelays(n.Agent.Endpoint)
 		}
 	})
 }
