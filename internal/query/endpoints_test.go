@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,13 +38,34 @@ func feed(b *testing.B, c *client.Client, prefix string, meters int, span time.D
 	}
 }
 
-// BenchmarkEndpoints times each endpoint over HTTP on a cluster of real processes, one request at a time.
-func BenchmarkEndpoints(b *testing.B) {
-	c := localtest.Client(b, localtest.Start(b, local.Config{Settings: strings.Fields("--late-window 8d --hot-retention 8d --autopilot=false")}))
-	now := time.Now().Truncate(15 * time.Minute)
+// agedCluster returns a cluster whose data ends at now and is sealed as it would be in service. It is fed while
+// its clocks are a week behind, and then restarted with the right time.
+func agedCluster(b *testing.B, now time.Time) *client.Client {
+	config := local.Config{
+		Dir: b.TempDir(), ClockOffset: -7*day - time.Hour,
+		Settings: strings.Fields("--lead 172h --max-future 172h --hot-retention 8d --autopilot=false"),
+	}
+	behind := localtest.Start(b, config)
+	c := localtest.Client(b, behind)
 	feed(b, c, "week", 1, 7*day, now)
 	feed(b, c, "feeder", 1000, day, now)
 	feed(b, c, "city", 100_000, 5*time.Minute, now)
+	behind.Close()
+	config.ClockOffset = 0
+	c = localtest.Client(b, localtest.Start(b, config))
+	// Sealing and merging are over once the stores' files stop changing.
+	for before, files := []string{}, []string{}; len(files) == 0 || !slices.Equal(before, files); {
+		time.Sleep(8 * time.Second)
+		before = files
+		files, _ = filepath.Glob(filepath.Join(config.Dir, "*", "groups", "*", "block-*"))
+	}
+	return c
+}
+
+// BenchmarkEndpoints times each endpoint over HTTP on a cluster of real processes, one request at a time.
+func BenchmarkEndpoints(b *testing.B) {
+	now := time.Now().Truncate(15 * time.Second)
+	c := agedCluster(b, now)
 	last := func(span time.Duration) string {
 		from, to := now.Add(-span).UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339)
 		return fmt.Sprintf("&from=%s&to=%s&start=%[1]s&end=%[2]s&time=%[2]s", from, to)
