@@ -26,6 +26,8 @@ func newRecoverCommand() *cobra.Command {
 	dryRun := cmd.Flags().Bool("dry-run", false, "list the groups without a majority, and change nothing")
 	control := cmd.Flags().Bool("control", false, "rebuild the control group")
 	groups := cmd.Flags().UintSlice("group", nil, "rebuild these replica `groups`")
+	// A node's settings have a "control" too, and must never start a recovery.
+	commandLineOnly(cmd.Flags(), "control", "group")
 	cmd.MarkFlagsOneRequired("dry-run", "control", "group")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
