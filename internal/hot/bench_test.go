@@ -18,9 +18,8 @@ import (
 )
 
 var (
-	benchMeters   = flag.Int("meters", 500_000, "how many meters BenchmarkLife has")
-	benchInMemory = flag.Bool("in-memory", false, "keep the open window in memory")
-	benchLength   = flag.Duration("length", 31*time.Minute, "how much time BenchmarkLife covers")
+	benchMeters = flag.Int("meters", 500_000, "how many meters BenchmarkLife has")
+	benchLength = flag.Duration("length", 31*time.Minute, "how much time BenchmarkLife covers")
 )
 
 // fastForward is a Runtime whose monotonic clock the benchmark sets.
@@ -157,9 +156,6 @@ func BenchmarkLife(b *testing.B) {
 				check(err)
 			}
 			open()
-			if *benchInMemory {
-				l.engine.limits.windowInMemory, l.engine.limits.flushPeriod = true, 150*time.Second
-			}
 			l.live()
 			l.report()
 			l.engine.Close()

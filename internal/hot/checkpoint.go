@@ -32,7 +32,7 @@ func (e *Engine) WantsCheckpoint() bool {
 		return e.filesChanged || e.tableStale
 	}
 	m := e.current.live()
-	overAllowance := !e.limits.windowInMemory && m.size > minMemtableBytes+memtableBytesPerMeter*m.table.Len()
+	overAllowance := m.size > minMemtableBytes+memtableBytesPerMeter*m.table.Len()
 	return e.cfg.Runtime.Elapsed() >= e.flushDue || m.size > maxMemtableBytes/2 ||
 		overAllowance && e.cfg.Shared.unflushed.Load() > sharedMemtableBytes
 }
@@ -65,7 +65,7 @@ func (e *Engine) Freeze() *Checkpoint {
 			t.retain()
 			e.parent, t = t, newTable(t.Successor(), e.cfg.Shared)
 		}
-		next.memtables = append(slices.Clip(next.memtables), newMemtable(&e.cfg, t))
+		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
 		e.flushes++
 		c.figures = manifest{Floor: e.Floor(), UnsealedPoints: e.unsealedPoints, Flushes: e.flushes}
 		e.pending, e.flushDue, e.filesChanged, e.tableStale = c, 0, false, false
@@ -97,9 +97,7 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 	c.state, c.files = state, slices.Sorted(maps.Keys(saved.files()))
 	f.keepOrder()
 	e.update(func(next *contents) {
-		next.runs, next.memtables, e.pending = slices.Concat(next.runs, f.runs), keep(next.memtables, func(m *memtable) bool {
-			return m == next.memtables[len(next.memtables)-1] || e.limits.windowInMemory && m.last.Load() >= next.sealed
-		}), nil
+		next.runs, next.memtables, e.pending = slices.Concat(next.runs, f.runs), []*memtable{next.memtables[1]}, nil
 	})
 	c.frozen.release()
 	return c.state, c.files, nil

@@ -34,7 +34,7 @@ func newFlush(c *Checkpoint) *flush {
 func (f *flush) write() error {
 	f.formCohorts()
 	lateBelow := f.lateBelow()
-	for cohort := 0; cohort < len(f.cohorts) && f.chains.count > 0 && !f.engine.limits.windowInMemory; cohort++ {
+	for cohort := 0; cohort < len(f.cohorts) && f.chains.count > 0; cohort++ {
 		if err := f.writeCohort(cohort, lateBelow); err != nil {
 			return err
 		}

@@ -24,9 +24,6 @@ type limits struct {
 	smallFlush int
 	// stepRows is about how many points, or meters, one step of Maintain works on.
 	stepRows int
-	// windowInMemory keeps frozen memtables until they are sealed, and writes no runs. A restart would need
-	// the whole window from the log, so only the benchmark may set it.
-	windowInMemory bool
 }
 
 func defaultLimits(cfg Config) limits {
