@@ -74,6 +74,20 @@ func (e *Engine) plan(level int) *build {
 	return nil
 }
 
+// fits reports whether a merge would leave the disk as much room as it takes. A merge can wait, and the log
+// cannot.
+func (b *build) fits() bool {
+	var needed int64
+	for _, source := range b.sources.blocks {
+		needed += 2 * source.size
+	}
+	if needed == 0 {
+		return true
+	}
+	free, _, err := b.engine.cfg.FS.Space()
+	return err == nil && free >= needed
+}
+
 func (b *build) start() (err error) {
 	cfg := &b.engine.cfg
 	if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, fmt.Sprintf("block-%d-%d", b.from, b.to)); err != nil {

@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path"
@@ -123,6 +124,12 @@ func (r *replica) verify(m *model, sel point.Selector) {
 	oldest, some := snapshot.Oldest()
 	if slices.ContainsFunc(want, func(r row) bool { return !some || r.time < oldest }) {
 		panic("Oldest is not a lower bound")
+	}
+	if sel.Newest {
+		defer snapshot.Release()
+		got, err := readAll(snapshot.Scan(sel))
+		check(errors.Join(err, difference(newest(got), newest(want))))
+		return
 	}
 	delay := r.world.Between(0, testWindow) * time.Duration(r.world.Random.IntN(2))
 	r.process.Go(func() {

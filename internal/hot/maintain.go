@@ -71,8 +71,7 @@ func (e *Engine) warmUp() (bool, error) {
 		e.mu.Lock()
 		runs := contents{runs: e.current.window(w.from, e.warmFrom).runs}.hold()
 		e.mu.Unlock()
-		w.cursor = e.scan(runs, point.Selector{From: w.from, To: e.warmFrom})
-		runs.release()
+		w.cursor = &heldCursor{newWindowCursor(e, runs, point.Selector{From: w.from, To: e.warmFrom}, 0), runs}
 	}
 	more, err := true, error(nil)
 	for rows := 0; rows < e.limits.stepRows && more && err == nil; rows += len(w.times) {
@@ -191,6 +190,10 @@ func (e *Engine) buildBlocks() (bool, error) {
 	for level, b := range u.builds {
 		if b == nil {
 			if b = e.plan(level); b == nil {
+				continue
+			}
+			if !b.fits() {
+				b.close()
 				continue
 			}
 		}

@@ -90,6 +90,16 @@ func (m *model) asOf(rows []row, offered int) []row {
 	return keep(rows, func(r row) bool { return m.since[r.pointKey][0] <= offered })
 }
 
+// newest returns the last row of each meter.
+func newest(rows []row) (last []row) {
+	for i, r := range rows {
+		if i+1 == len(rows) || rows[i+1].meter != r.meter {
+			last = append(last, r)
+		}
+	}
+	return last
+}
+
 var everything = point.Selector{To: math.MaxInt64}
 
 func readAll(cursor point.Cursor[point.Series]) (rows []row, err error) {
@@ -189,6 +199,7 @@ func (t *traffic) selector(now int64) point.Selector {
 		sel.From = now - t.Int64N(3*int64(t.window))
 		sel.To = sel.From + t.Int64N(2*int64(t.window))
 	}
+	sel.Newest = t.IntN(4) == 0
 	switch t.IntN(4) {
 	case 0:
 		sel.Meters = []string{t.meter(), t.meter(), "b-absent", t.meter()}

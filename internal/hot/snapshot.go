@@ -63,7 +63,7 @@ func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series]
 		}
 	}
 	if sel.From = max(sel.From, v.sealed); sel.From < sel.To && len(v.runs)+len(v.memtables) > 0 {
-		cursors = append(cursors, newWindowCursor(e, v, sel))
+		cursors = append(cursors, newWindowCursor(e, v, sel, e.cfg.Fields))
 	}
 	v.retain()
 	if len(cursors) == 1 {

@@ -40,8 +40,8 @@ type head struct {
 	meter []byte
 }
 
-func newWindowCursor(e *Engine, v *version, sel point.Selector) *windowCursor {
-	fields := e.cfg.Fields
+// newWindowCursor reads only the given number of fields. The version must be held until it is closed.
+func newWindowCursor(e *Engine, v *version, sel point.Selector, fields int) *windowCursor {
 	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs}
 	if len(sel.Meters) > 0 {
 		c.finder = finders.Get().(*run.Finder)
@@ -74,7 +74,9 @@ func (c *windowCursor) Next() (*point.Series, error) {
 		if !more {
 			return nil, c.err
 		}
-		c.rows.Settle()
+		if c.rows.Settle(); c.sel.Newest {
+			c.given = max(c.rows.Len()-1, 0) // the older rows may lack fields that were not read
+		}
 	}
 	if c.err != nil {
 		return nil, c.err
@@ -92,8 +94,11 @@ func (c *windowCursor) gatherListed() (bool, error) {
 	c.series.Meter, c.sel.Meters = append(c.series.Meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:]
 	id := c.series.Meter
 	c.finder.Choose(id)
-	for _, r := range c.runs {
-		if err := c.finder.Collect(&c.rows, r.Run, c.sel.From, c.sel.To); err != nil {
+	for i := range c.runs {
+		if c.sel.Newest {
+			i = len(c.runs) - 1 - i
+		}
+		if err := c.finder.Collect(&c.rows, c.runs[i].Run, c.rows.WantedFrom(&c.sel), c.sel.To); err != nil {
 			return false, err
 		}
 	}

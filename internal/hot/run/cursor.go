@@ -14,6 +14,7 @@ type cursor struct {
 	rank      uint32 // of the piece; End after the last
 	decoded   Rows   // the rows of the page's pieces in [from, to)
 	from, to  int
+	ahead     int // how many pieces were to be decoded last
 	page      page
 }
 
@@ -34,10 +35,14 @@ func (c *cursor) load(index int) error {
 	return nil
 }
 
-// decode decodes up to the given number of pieces, from the present one on.
-func (c *cursor) decode(pieces int) {
-	c.decoded.width, c.decoded.count = valueCells+c.run.fields, 0
-	c.from, c.to = c.at, min(c.at+pieces, c.page.pieces)
+// decode decodes some pieces from the present one on: more and more while none is passed over. It leaves out
+// the fields that rows of the given width have no room for.
+func (c *cursor) decode(width int) {
+	if c.at != c.to {
+		c.ahead = 0
+	}
+	c.decoded.width, c.decoded.count, c.ahead = width, 0, min(4*c.ahead+1, pageRows)
+	c.from, c.to = c.at, min(c.at+c.ahead, c.page.pieces)
 	c.page.decode(&c.decoded, c.from, c.to, c.scratch)
 }
 
@@ -53,7 +58,7 @@ func (c *cursor) moveTo(piece int) error {
 // seek moves to the first piece of a run whose rank is not below the given one. It may pass over rows of that
 // rank stamped below from.
 func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
-	c.run = r
+	c.run, c.ahead = r, 0
 	first, _ := slices.BinarySearch(r.firstRanks, rank)
 	if first+1 < r.pages() && r.firstRanks[first+1] == rank { // a very busy meter, with pages to itself
 		end, _ := slices.BinarySearch(r.firstRanks, rank+1)
@@ -74,12 +79,15 @@ func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
 	return c.moveTo(piece)
 }
 
-// take appends the meter's rows in [from, to) to dst. When it must decode, it decodes the given number of
-// pieces. With more than one it ends on the next meter, and otherwise it may stop at a row that is too new.
-func (c *cursor) take(dst *Rows, from, to int64, ahead int) error {
-	for rank := c.rank; c.rank == rank; {
+// take appends the meter's rows in [from, to) to dst, and moves to the next meter. If it may stop early, it
+// does so at a row that is too new.
+func (c *cursor) take(dst *Rows, from, to int64, mayStop bool) (err error) {
+	for rank := c.rank; c.rank == rank && err == nil; err = c.moveTo(c.at + 1) {
+		if from > c.run.Last {
+			continue
+		}
 		if c.at >= c.to {
-			c.decode(ahead)
+			c.decode(dst.width)
 		}
 		starts := &c.page.starts
 		low, end := int(starts[c.at]-starts[c.from]), int(starts[c.at+1]-starts[c.from])
@@ -90,12 +98,9 @@ func (c *cursor) take(dst *Rows, from, to int64, ahead int) error {
 		for low < high && c.decoded.time(high-1) >= to {
 			high--
 		}
-		if dst.Append(&c.decoded, low, high); ahead == 1 && high < end {
+		if dst.Append(&c.decoded, low, high); mayStop && high < end {
 			return nil
 		}
-		if err := c.moveTo(c.at + 1); err != nil {
-			return err
-		}
 	}
-	return nil
+	return err
 }

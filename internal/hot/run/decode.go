@@ -112,7 +112,7 @@ func (p *page) decode(dst *Rows, from, to int, s *scratch) {
 	}
 	s.join(cells[timeCell:], width)
 
-	for field := range p.values {
+	for field := range width - valueCells {
 		c := &p.values[field]
 		c.firsts.unpack(firsts, from)
 		for i, step := range c.steps.unpack(steps, firstStep) {

@@ -56,7 +56,7 @@ func (f *Finder) Collect(dst *Rows, r *Run, from, to int64) error {
 	if err := f.cursor.seek(r, rank, from); err != nil || f.cursor.rank != rank {
 		return err
 	}
-	return f.cursor.take(dst, from, to, 1)
+	return f.cursor.take(dst, from, to, true)
 }
 
 // Scan reads a range of meters from runs that share a roster.
@@ -67,12 +67,11 @@ type Scan struct {
 	cursors []cursor
 	ranks   []uint32 // the cursors' ranks, side by side since each meter looks at them all
 	rank    uint32
-	ahead   int // how many pieces are decoded at a time; it grows as the scan goes on
 	scratch scratch
 }
 
-// NewScan returns a Scan of the selector's Keys and times. There must be at least one run.
-func NewScan(runs []*Run, sel point.Selector) *Scan { return &Scan{runs: runs, sel: sel, ahead: 16} }
+// NewScan returns a Scan of the selector's Keys and times. There must be at least one run, and the oldest come first.
+func NewScan(runs []*Run, sel point.Selector) *Scan { return &Scan{runs: runs, sel: sel} }
 
 func (s *Scan) start() error {
 	rank, _, err := s.roster.seek(s.runs[0].Roster, []byte(s.sel.Keys.Start))
@@ -107,11 +106,13 @@ func (s *Scan) Next() ([]byte, error) {
 
 // Collect appends the rows of the meter that Next returned to dst.
 func (s *Scan) Collect(dst *Rows) error {
-	s.ahead = min(s.ahead+1, pageRows)
-	for i, rank := range s.ranks {
-		if rank == s.rank {
+	for i := range s.ranks {
+		if s.sel.Newest {
+			i = len(s.ranks) - 1 - i
+		}
+		if s.ranks[i] == s.rank {
 			c := &s.cursors[i]
-			if err := c.take(dst, s.sel.From, s.sel.To, s.ahead); err != nil {
+			if err := c.take(dst, dst.WantedFrom(&s.sel), s.sel.To, false); err != nil {
 				return err
 			}
 			s.ranks[i] = c.rank

@@ -79,6 +79,15 @@ func (r *Rows) Append(other *Rows, from, to int) {
 	copy(r.extend(to-from), other.cells[from*r.width:to*r.width])
 }
 
+// WantedFrom returns the oldest time that a selector may still want, once r holds some of a meter's rows.
+func (r *Rows) WantedFrom(sel *point.Selector) int64 {
+	from := sel.From
+	for i := 0; sel.Newest && i < r.count; i++ {
+		from = max(from, r.time(i))
+	}
+	return from
+}
+
 // Settle sorts the rows by time, and joins those of the same time.
 func (r *Rows) Settle() {
 	settled := 1
