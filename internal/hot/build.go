@@ -9,8 +9,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// build writes the block of one aligned span of closed time, step by step: from runs and memtables when it
-// seals, and from smaller blocks when it merges. The block's name and bytes depend only on the span's points.
+// build writes the block of one aligned span of closed time, step by step: from runs when it seals, and
+// from smaller blocks when it merges. The block's name and bytes depend only on the span's points.
 type build struct {
 	engine   *Engine
 	from, to int64
@@ -58,7 +58,10 @@ func (e *Engine) plan(level int) *build {
 		// Without points, all the closed time is sealed at once.
 		start := min(block.AlignDown(c.oldestUnsealed(), span), closed-span)
 		from, to := max(start, c.sealed), start+span
-		return &build{engine: e, from: from, to: to, sources: c.window(from, to).hold()}
+		if slices.ContainsFunc(c.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
+			return nil // it is flushed soon, and a seal would keep it in memory for much longer
+		}
+		return &build{engine: e, from: from, to: to, sources: c.runsOf(from, to).hold()}
 	}
 	for rest := c.blocks; len(rest) > 0; {
 		from := block.AlignDown(rest[0].Info().From, span)
@@ -108,7 +111,7 @@ func (b *build) start() (err error) {
 
 // step does some of the work. After it reports an error or that it is done, the build must be closed.
 func (b *build) step() (done bool, err error) {
-	if len(b.sources.blocks)+len(b.sources.runs)+len(b.sources.memtables) == 0 {
+	if len(b.sources.blocks)+len(b.sources.runs) == 0 {
 		b.install(nil)
 		return true, nil
 	}

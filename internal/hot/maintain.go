@@ -69,7 +69,7 @@ func (e *Engine) warmUp() (bool, error) {
 		w.length = max(4*w.length, int64(e.limits.flushPeriod/2))
 		w.from = max(e.warmFrom-w.length, e.Floor())
 		e.mu.Lock()
-		runs := contents{runs: e.current.window(w.from, e.warmFrom).runs}.hold()
+		runs := e.current.runsOf(w.from, e.warmFrom).hold()
 		e.mu.Unlock()
 		w.cursor = &heldCursor{newWindowCursor(e, runs, point.Selector{From: w.from, To: e.warmFrom}, 0), runs}
 	}

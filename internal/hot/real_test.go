@@ -144,6 +144,7 @@ func TestDamageIsNeverServed(t *testing.T) {
 		check(b.apply(round(second, 300), point.Stored))
 	}
 	b.RaiseFloor(10e9)
+	b.checkpoint()
 	check(b.maintain())
 	b.checkpoint()
 	b.Close()

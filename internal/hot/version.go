@@ -88,12 +88,9 @@ func (c contents) files() map[string]*file {
 	return files
 }
 
-// window returns the runs and memtables of c that may hold points stamped in [from, to).
-func (c contents) window(from, to int64) contents {
-	return contents{
-		runs:      keep(c.runs, func(r *runFile) bool { return r.Overlaps(from, to) }),
-		memtables: keep(c.memtables, func(m *memtable) bool { return m.overlaps(from, to) }),
-	}
+// runsOf returns the runs of c that may hold points stamped in [from, to).
+func (c contents) runsOf(from, to int64) contents {
+	return contents{runs: keep(c.runs, func(r *runFile) bool { return r.Overlaps(from, to) })}
 }
 
 // oldestUnsealed returns a lower bound of the times from sealed on, or math.MaxInt64 if there are none.

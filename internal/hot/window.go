@@ -143,7 +143,7 @@ func (c *windowCursor) gatherNext() (more bool, err error) {
 
 func (c *windowCursor) openSources() (err error) {
 	c.heads = []head{}
-	left := keep(c.runs, func(r *runFile) bool { return r.Overlaps(c.sel.From, c.sel.To) })
+	left := contents{runs: c.runs}.runsOf(c.sel.From, c.sel.To).runs
 	for len(left) > 0 {
 		var sharing []*run.Run
 		roster := left[0].roster
