@@ -73,7 +73,7 @@ func (r *Report) printAudit(s sheet) {
 		scope = fmt.Sprintf("a sample: %g%% of the meters and partitions", 100*a.Share)
 	}
 	s.line("Audit", "%s; %s points read back raw and %s in summaries", scope, count(a.Queries.RawPoints), count(a.Queries.SummarizedPoints))
-	s.line("", "%s points checked in place on %s replicas", count(a.Replicas.RawPoints), count(a.ReplicasRead))
+	s.line("", "%s points checked in place on %s replicas", count(a.Replicas.Placed), count(a.ReplicasRead))
 	if a.ReplicasDown > 0 {
 		s.line("", "%d replicas were not read, because their store is down", a.ReplicasDown)
 	}

@@ -98,8 +98,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	}
 	defer r.client.Close()
 	report := &Report{Config: r.Config}
-	r.drive(ctx, report)
-	r.audit(ctx, report)
+	if r.drive(ctx, report); ctx.Err() == nil {
+		r.audit(ctx, report)
+	}
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}

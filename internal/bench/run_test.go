@@ -133,7 +133,7 @@ func TestShardsAddUpToTheWholeFleet(t *testing.T) {
 		t.Error("two of three shards were merged")
 	}
 	merged, err := Merge(shards)
-	if err != nil || merged.Writes.Points != want || merged.Audit.Queries.RawPoints != want || len(merged.Broken) > 0 {
+	if err != nil || merged.Writes.Points != want || merged.Audit.Queries.RawPoints != want || merged.Audit.Replicas.Placed != want || len(merged.Broken) > 0 {
 		t.Errorf("want %d points, got %+v, %v", want, merged, err)
 	}
 }

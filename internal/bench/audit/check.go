@@ -54,9 +54,12 @@ func (c Check) Rows(rows *client.Rows) (Findings, error) {
 	for rows.Next() {
 		row := rows.Row()
 		earliest, latest = min(earliest, row.Time.UnixNano()), max(latest, row.Time.UnixNano())
-		if c.Partition != nil && !c.Partition.Holds(row.Meter, row.Time) {
-			w.findings.note(Misplaced, 1, row.Meter, row.Time.UnixNano(), c.Source)
-			continue
+		if c.Partition != nil {
+			if !c.Partition.Holds(row.Meter, row.Time) {
+				w.findings.note(Misplaced, 1, row.Meter, row.Time.UnixNano(), c.Source)
+				continue
+			}
+			w.findings.Placed++
 		}
 		if row.Meter < previous {
 			w.findings.note(Doubled, row.Count, row.Meter, row.Time.UnixNano(), c.Source+": after meter "+previous)

@@ -33,6 +33,8 @@ type Findings struct {
 	// RawPoints and SummarizedPoints count the points checked, in raw rows and in summaries.
 	RawPoints        int64 `json:"raw_points"`
 	SummarizedPoints int64 `json:"summarized_points"`
+	// Placed counts the points found within their partition, of audited meters or not.
+	Placed int64 `json:"placed"`
 	// Expired counts acknowledged points that were absent but older than the retention.
 	Expired  int64           `json:"expired"`
 	Faults   map[Fault]int64 `json:"faults,omitempty"`
@@ -43,6 +45,7 @@ type Findings struct {
 func (f *Findings) Add(other Findings) {
 	f.RawPoints += other.RawPoints
 	f.SummarizedPoints += other.SummarizedPoints
+	f.Placed += other.Placed
 	f.Expired += other.Expired
 	for fault, n := range other.Faults {
 		f.count(fault, n)
