@@ -21,6 +21,10 @@ import (
 const (
 	// lateWindow must cover a step of the clock. At the default, three years would take 100,000 steps.
 	lateWindow = 6 * time.Hour
+	// A history ends sealedAfter before the present, and stays hot that much longer. Otherwise the long late
+	// window would leave a third of the last day unsealed, where the default leaves a seventieth.
+	sealedAfter  = 8*time.Hour + 5*time.Minute
+	hotRetention = 7*day + sealedAfter
 	// ageEvery is how far retention may fall behind the clock.
 	ageEvery = 40 * day
 	// usualPartitions is the number that the random splits and merges hover around.
@@ -39,7 +43,7 @@ type builder struct {
 }
 
 func build(ctx context.Context, o options) error {
-	o.shape.End = time.Now().Truncate(time.Minute)
+	o.shape.End = time.Now().Add(-sealedAfter).Truncate(time.Minute)
 	r, err := newRecord(o.shape)
 	if err != nil {
 		return err
@@ -51,7 +55,7 @@ func build(ctx context.Context, o options) error {
 	// The cluster forms a little before its first point, since its time can never step back.
 	c, err := local.Start(ctx, local.Config{
 		Binary: o.binary, Dir: o.dir, Controls: 1, ClockOffset: time.Until(r.start()) - time.Hour,
-		Settings: []string{"--late-window=" + lateWindow.String(), "--autopilot=false"},
+		Settings: []string{"--late-window=" + lateWindow.String(), "--hot-retention=" + hotRetention.String(), "--autopilot=false"},
 	})
 	if err != nil {
 		return err
@@ -88,7 +92,7 @@ func (b *builder) replay(ctx context.Context, step time.Duration) error {
 		if err := b.write(ctx, from, to); err != nil {
 			return err
 		}
-		if to.Sub(aged) >= ageEvery || to.Equal(b.End) {
+		if to.Sub(aged) >= ageEvery {
 			if err := b.age(ctx, to); err != nil {
 				return err
 			}
@@ -96,7 +100,8 @@ func (b *builder) replay(ctx context.Context, step time.Duration) error {
 			log.Printf("%4d of %d days after %v", to.Sub(b.start())/day, b.Days, time.Since(began).Round(time.Second))
 		}
 	}
-	return nil
+	b.clock.set(b.End.Add(sealedAfter))
+	return b.age(ctx, b.End.Add(sealedAfter))
 }
 
 // age lets retention catch up with the clock, which it does only as the monotonic clock moves, and then waits
