@@ -7,12 +7,16 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/sched"
 )
+
+const checkers = 8
 
 // question is a query, with the numbers of the meters that it chooses.
 type question struct {
@@ -74,24 +78,28 @@ func check(ctx context.Context, o options) error {
 		return err
 	}
 	defer s.cluster.Close()
-	rng, points := rand.New(rand.NewPCG(3, 4)), int64(0)
+	rng := rand.New(rand.NewPCG(3, 4))
 	var questions []question
 	for range o.samples {
 		questions = append(questions, s.randomQuestion(rng))
 	}
-	for meter := 0; meter < s.Meters; meter += 100 {
-		q := s.underPrefix(meter, 2, s.oldest(), s.End)
+	for meter := 0; meter < s.Meters; meter += 10 {
+		q := s.underPrefix(meter, 1, s.oldest(), s.End)
 		q.aggregate, q.ByMeter, q.Step = true, true, day
 		questions = append(questions, q)
 	}
-	for _, q := range questions {
-		n, err := s.verify(ctx, q)
-		if err != nil {
-			return fmt.Errorf("/v1/%s?%s: %w", q.path(), q.Values().Encode(), err)
+	var points atomic.Int64
+	err = sched.Parallel(sched.Real{}, len(questions), checkers, func(i int) error {
+		n, err := s.verify(ctx, questions[i])
+		if points.Add(n); err != nil {
+			return fmt.Errorf("/v1/%s?%s: %w", questions[i].path(), questions[i].Values().Encode(), err)
 		}
-		points += n
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	fmt.Printf("%d random answers and every meter's every day are right; they stand for %d points\n", o.samples, points)
+	fmt.Printf("%d random answers and every meter's every day are right; they stand for %d points\n", o.samples, points.Load())
 	return s.describe(ctx)
 }
 
