@@ -31,6 +31,8 @@ const (
 	even = 1.25
 	// period is the time between a meter's reports. Load is judged over a whole one.
 	period = 15 * time.Second
+	// auditedMeters bounds the audit of a large fleet.
+	auditedMeters = 100_000
 	// headStart lets the fleets get ready before they are due.
 	headStart = 2 * time.Second
 )
@@ -92,7 +94,7 @@ func (t *trial) at(offset time.Duration, do func(context.Context) error) {
 // send adds a fleet to the run, and audits it afterwards.
 func (t *trial) send(config fleet.Config) {
 	t.at(config.Start.Sub(t.fleet.Start)-headStart, func(ctx context.Context) error {
-		report, err := t.bed.Run(ctx, bench.Config{Fleet: config, Shard: fleet.Whole, QueryRate: 2, AuditShare: 1})
+		report, err := t.bed.Run(ctx, bench.Config{Fleet: config, Shard: fleet.Whole, QueryRate: 2, AuditShare: min(1, auditedMeters/float64(config.Meters))})
 		if err == nil && len(report.Broken) > 0 {
 			err = fmt.Errorf("fleet %s: %s", config.IDPrefix, strings.Join(report.Broken, "; "))
 		}
@@ -127,7 +129,7 @@ func (t *trial) run() {
 	t.Log(history.String())
 }
 
-var appliedPattern = regexp.MustCompile(`points_applied_total (\S+)`)
+var appliedPattern = regexp.MustCompile(`(?m)^wattshed_points_applied_total (\S+)`)
 
 // applied asks the store itself, since control's figure is up to a second old. A store that is still starting
 // has applied nothing.
