@@ -25,6 +25,9 @@ const (
 	// window would leave a third of the last day unsealed, where the default leaves a seventieth.
 	sealedAfter  = 8*time.Hour + 5*time.Minute
 	hotRetention = 7*day + sealedAfter
+	// rest lets each replica finish sealing and take its periodic checkpoint. A restart would otherwise replay
+	// months of points.
+	rest = 65 * time.Second
 	// ageEvery is how far retention may fall behind the clock.
 	ageEvery = 40 * day
 	// usualPartitions is the number that the random splits and merges hover around.
@@ -101,7 +104,9 @@ func (b *builder) replay(ctx context.Context, step time.Duration) error {
 		}
 	}
 	b.clock.set(b.End.Add(sealedAfter))
-	return b.age(ctx, b.End.Add(sealedAfter))
+	err := b.age(ctx, b.End.Add(sealedAfter))
+	time.Sleep(rest)
+	return err
 }
 
 // age lets retention catch up with the clock, which it does only as the monotonic clock moves, and then waits
