@@ -150,7 +150,7 @@ func (t *trial) applied(store *local.Process) (points float64) {
 func (t *trial) shares(from, length time.Duration) map[string]float64 {
 	applied := func(at time.Duration) map[string]float64 {
 		i, _ := slices.BinarySearchFunc(t.readings, at, func(r reading, at time.Duration) int { return int(r.at - at) })
-		return t.readings[min(i, len(t.readings)-1)].applied
+		return t.readings[max(i-1, 0)].applied
 	}
 	before, shares, total := applied(from), maps.Clone(applied(from+length)), 0.0
 	for name := range shares {
