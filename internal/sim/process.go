@@ -53,6 +53,7 @@ type Process struct {
 	bootedAt     time.Duration
 	tasks        []*task
 	dead, paused bool
+	wakeups      int64
 	// held is what happens when a paused process resumes.
 	held []func()
 
@@ -97,8 +98,8 @@ func (p *Process) forget(t *task) {
 	p.tasks = p.tasks[:len(p.tasks)-1]
 }
 
-// Tasks counts the tasks that have not ended.
-func (p *Process) Tasks() int { return len(p.tasks) }
+// Wakeups counts how often one of the process's tasks has been run.
+func (p *Process) Wakeups() int64 { return p.wakeups }
 
 // Alive reports whether the process has not been killed.
 func (p *Process) Alive() bool { return !p.dead }

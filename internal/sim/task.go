@@ -70,6 +70,7 @@ func (w *World) dispatch(t *task) {
 		p.held = append(p.held, func() { w.ready = append(w.ready, t) })
 	default:
 		w.running = t
+		p.wakeups++
 		t.resume()
 		w.running = nil
 	}

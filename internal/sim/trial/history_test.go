@@ -82,6 +82,9 @@ func (t *trial) checkPlacement() {
 func (t *trial) keepChanging() {
 	var requests []cluster.ChangeRequest
 	for ; !t.quiet; t.Sleep(t.Between(0, 2*t.changeEvery)) {
+		if t.resting {
+			continue
+		}
 		if t.Chance(0.1) {
 			t.reconfigure()
 		}

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,7 +18,10 @@ import (
 var lastingFaults = []fault{
 	{"wiped disk", (*trial).wipe},
 	{"old copy of a disk", (*trial).rollBack},
+	{"old copy, with witnesses late", (*trial).rollBackUnseen},
 	{"damaged log", (*trial).damageLog},
+	{"log damaged in use", (*trial).damageLiveLog},
+	{"lost majority", (*trial).loseMajority},
 	{"damaged file", (*trial).damageFile},
 	{"lost store", (*trial).loseStore},
 	{"replaced node", (*trial).replace},
@@ -40,6 +44,7 @@ func (t *trial) keepLosing() {
 		t.counts["fault: "+f.name]++
 		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
 		f.strike(t, h)
+		t.sheltered = nil
 		// Control's picture of the node must be newer than the fault before it can say that all is whole.
 		t.Sleep(witnessTime)
 	}
@@ -81,12 +86,70 @@ func (t *trial) wipe(h *host) { t.ambush(h, t.Between(0, time.Second), (*sim.Dis
 func (t *trial) rollBack(h *host) {
 	image := h.machine.Disk.Copy()
 	t.last()
-	t.sheltered = append(t.with(cluster.Control), h)
+	t.shelter(append(t.with(cluster.Control), h))
+	t.ambush(h, witnessTime+maxLag, func(d *sim.Disk) { d.Restore(image) })
+}
+
+// shelter keeps faults from the hosts until the lasting fault is over, and waits out those under way.
+func (t *trial) shelter(hosts []*host) {
+	t.sheltered = hosts
 	for earlier := slices.Clone(t.striking); len(earlier) > 0; t.Sleep(restartPause) {
 		earlier = slices.DeleteFunc(earlier, func(id *int) bool { return !slices.Contains(t.striking, id) })
 	}
-	t.ambush(h, witnessTime+maxLag, func(d *sim.Disk) { d.Restore(image) })
-	t.sheltered = nil
+}
+
+// shelterAll ends all other faults, and waits until every replica has caught up.
+func (t *trial) shelterAll() {
+	t.shelter(t.hosts)
+	t.Sleep(witnessTime + maxLag)
+	t.await("becoming whole", recoveryLimit, t.whole)
+}
+
+// rollBackUnseen starts a node on an old copy while it can reach no one. It runs, and must notice later. That
+// is safe only while its peers are all well.
+func (t *trial) rollBackUnseen(h *host) {
+	image := h.machine.Disk.Copy()
+	t.shelterAll()
+	var mends []func()
+	for _, peer := range t.hosts {
+		mends = append(mends, t.Cut(h.Addr, peer.Addr), t.Cut(peer.Addr, h.Addr))
+	}
+	t.alter(h, func(d *sim.Disk) { d.Restore(image) })
+	t.Sleep(witnessTime)
+	for _, mend := range mends {
+		mend()
+	}
+	t.Sleep(witnessTime)
+}
+
+// loseMajority wipes two disks at once, and has an operator recover the groups that they shared. Clients rest
+// beforehand, so that the survivors hold everything and every promise must still hold.
+func (t *trial) loseMajority(h *host) {
+	t.shelterAll()
+	t.resting = true
+	t.Sleep(witnessTime)
+	other := pick(t.World, t.where(func(peer *host) bool { return peer != h && peer.Has(h.Roles[0]) })...)
+	t.Go(func() { t.alter(other, (*sim.Disk).Wipe) })
+	t.alter(h, (*sim.Disk).Wipe)
+	t.resting = false
+	t.Sleep(witnessTime)
+	t.await("recovering", recoveryLimit, func() error {
+		via := pick(t.World, t.with(cluster.Router)...)
+		err := t.ask(via, func() error {
+			var request cluster.RecoverRequest
+			losses, err := via.node.Agent.Recover(request)
+			for _, loss := range losses {
+				request.Groups = append(request.Groups, loss.Group)
+			}
+			if len(losses) > 0 {
+				t.log.Warn("FAULT recovering", "groups", request.Groups)
+				_, err = via.node.Agent.Recover(request)
+				t.Sleep(witnessTime)
+			}
+			return err
+		})
+		return cmp.Or(err, t.whole())
+	})
 }
 
 // flip damages one of the files under a folder, at an offset that place picks, unless that is negative.
@@ -104,12 +167,26 @@ func (t *trial) flip(h *host, dir string, place func(size int) int) {
 }
 
 // damageLog spares the last batch before a power cut, where damage cannot be told from a torn write.
-func (t *trial) damageLog(h *host) {
-	t.alter(h, func(*sim.Disk) {
-		t.flip(h, "wal/", func(size int) int {
-			return t.Random.IntN(size)&^(disk.BlockBytes-1) - lastBatchBytes + t.Random.IntN(64)
-		})
+func (t *trial) damageLog(h *host) { t.alter(h, func(*sim.Disk) { t.flipInLog(h) }) }
+
+func (t *trial) flipInLog(h *host) {
+	t.flip(h, "wal/", func(size int) int {
+		return t.Random.IntN(size)&^(disk.BlockBytes-1) - lastBatchBytes + t.Random.IntN(100)
 	})
+}
+
+// damageLiveLog strikes just after a restart, when a node reads entries back from its log. A second restart
+// brings out any damage that it has not met, which would otherwise count together with the next lasting fault.
+func (t *trial) damageLiveLog(h *host) {
+	t.alter(h, func(*sim.Disk) {})
+	for !h.up() {
+		t.Sleep(time.Millisecond)
+	}
+	for range 100 {
+		t.flipInLog(h)
+	}
+	t.Sleep(t.Between(0, 2*witnessTime))
+	t.alter(h, func(*sim.Disk) {})
 }
 
 func (t *trial) damageFile(h *host) {

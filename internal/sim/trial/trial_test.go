@@ -43,9 +43,9 @@ type trial struct {
 	fickle, sheltered []*host
 	striking          []*int
 	losing            bool
-	// calm ends the faults, and quiet the clients' traffic.
-	calm, quiet bool
-	calmed      sched.Watch
+	// calm ends the faults, and quiet the clients' traffic. While they are resting, clients change nothing.
+	calm, quiet, resting bool
+	calmed               sched.Watch
 }
 
 // outcome is what a run showed.

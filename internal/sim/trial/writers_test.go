@@ -23,6 +23,9 @@ type line struct {
 // keepWriting sends batches to any router, without waiting for the answers.
 func (t *trial) keepWriting() {
 	for ; !t.quiet; t.Sleep(t.Between(0, 300*time.Millisecond)) {
+		if t.resting {
+			continue
+		}
 		var lines []line
 		for range 1 + t.Random.IntN(t.maxBatch) {
 			if e := t.nextPoint(); e != nil {
