@@ -131,6 +131,8 @@ func (r *Replica) reconcile(group *cluster.Group) {
 }
 
 // nextConfChange adds a member as a learner, promotes it once it keeps up, and only then removes a voter.
+// A dead voter goes just before the promotion instead: counting it in a larger majority would leave the group
+// stuck for good if the newcomer were lost too.
 func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, id uint64, ok bool) {
 	conf, allVote := r.conf(), true
 	for _, m := range group.Members {
@@ -147,6 +149,9 @@ func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, 
 	for id, p := range r.followers() {
 		switch wanted := staying(group, id); {
 		case wanted && p.IsLearner && r.keepsUp(p):
+			if dead := r.deadVoter(group); dead != 0 {
+				return pb.ConfChangeRemoveNode, dead, true
+			}
 			return pb.ConfChangeAddNode, id, true
 		case !wanted && (p.IsLearner || allVote):
 			return pb.ConfChangeRemoveNode, id, true
@@ -154,6 +159,17 @@ func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, 
 	}
 	// Control forgets a leaving member only when no leader could add it again, which takes the new revision.
 	return pb.ConfChangeUpdateNode, r.ID, conf.Revision < group.Revision
+}
+
+// deadVoter returns a leaving voter whose node is down or has lost its disk, or 0.
+func (r *Replica) deadVoter(group *cluster.Group) uint64 {
+	view := r.host.view.Load()
+	for _, m := range group.Members {
+		if m.Leaving && m.Replica != r.ID && slices.Contains(r.conf().Voters, m.Replica) && (!view.Intact(m) || view.Node(m.Node).Down) {
+			return m.Replica
+		}
+	}
+	return 0
 }
 
 func (r *Replica) changeConf(e *pb.Entry) {
