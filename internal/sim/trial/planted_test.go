@@ -35,7 +35,7 @@ var plantedBugs = map[string][]edit{
 		{"disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
 	},
 	"threshold below the horizon": {
-		{"control/schemes.go", "max(d.view.Clock.Horizon,", "max(d.view.Clock.Time,"},
+		{"control/schemes.go", "max(view.Clock.Horizon,", "max(view.Clock.Time,"},
 		{"control/machine.go", "scheme.Effective < view.Clock.Horizon", "false"},
 	},
 	"guess past the horizon": {
