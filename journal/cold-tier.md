@@ -1,0 +1,73 @@
+# The cold tier
+
+## The problem
+
+A group's leader moves closed time into a bucket while partitions split, leaders change and queries run. A leader can be
+paused at any instruction, and wake after its successor has done a day's work. Its upload may land at any time after that.
+Three years of the fleet are about 100 TB, one meter's three years must take tens of reads at 20 ms each, and nothing in
+memory may grow with retention.
+
+## One fence instead of several
+
+The plan had intents, aborts, commits, retired lists and a "forget" step, each with its own rule for a stale proposer. The catalog
+has one rule instead: an op names the revision that it follows, and does nothing at any other. A commit follows its own intent, so
+anything in between, such as a new leader's intent, is the abort. A duplicate proposal is harmless for the same reason.
+
+Two leaders can propose an intent for the same revision, and the loser would take the winner's intent for its own. The name therefore carries a
+random number as well, and a leader uploads only if the applied intent has its name.
+
+The price is one upload at a time for each group. A month's merge delays a handover, which a hot retention of days can afford.
+
+## Deleting without a list of the dead
+
+An object whose revision is at most the catalog's, and which the catalog does not name, can never be named again. So any copy of the catalog
+says safely what to delete. The keeper holds a catalog for a grace period, then lists the folder and deletes by it. Merged inputs, expired
+segments, failed uploads and a deposed leader's late upload all go this one way, with no replicated state and no clock in the catalog.
+
+That argument had a hole, which I saw only when thinking about `recover`. A group rebuilt from a stale survivor goes *back* to an old
+catalog. As its revisions rise again, it would sweep a merged segment that it never heard of, whose inputs are already gone. The
+manifest is always put before a sweep, so the bucket knows better: a keeper now lists the manifests before it begins an op, and adopts a
+newer one through the log (665e94f).
+
+`TestALeaderPausedAtAnyCallDoesNoHarm` stops a leader before each of its first 219 commits and bucket calls, runs a successor for 50 s, wakes the old one
+with a stale catalog, and then audits both the rows and the bucket.
+
+## Objects of bounded size, and a catalog that stays small
+
+The obvious cut is by meter: each object a block of its own, listed in the catalog. At 32 MB an object, the fleet has three
+million of them, so the catalog would need a second level with its own cache and its own sweep. I did not build that. A segment is instead *one* block, cut
+into objects every 8 MiB of its bytes. The block's index already finds a meter at any size, an upload holds one object in memory, and the catalog has one
+entry for each span of time: 50 for a group after three years, whatever the number of meters.
+
+What this gives up: a merge cannot resume, because the index is written last.
+
+## Widths
+
+Handing over by the hour and merging into days, then months, would write each row three times, and would read each hot block once for every hour in it. The hot
+retention is a minimum, so the tier hands over a whole day when it is a sixth of that retention or less. Each row is then written twice. After three years, 1,079 MB
+were live and 1,062 MB of days had been replaced.
+
+For short retentions the widths shrink with them. The first budget for "gone by 260 s" of a 200 s retention was 20 s of segment width and two grace periods.
+Queries then needed the tier to lag behind the router's clock, and a whole bucket of lag would have left 4 s spare, or 0.4 s at a tenth of those ages. The
+lag became one grace period, and that period 1/32 of the retention.
+
+## Reading
+
+A scan opens all its segments at once and reads their first pages at once, so a meter's three years cost two waits of 20 ms: the
+index, then the data. With the indexes cached they cost one.
+
+The first version read one extent at a time, so a list of scattered meters would have cost a wait for each meter in each segment. Reads now go in rounds, up to 16 at once. The
+next mistake was a read-ahead of 32 MB from the start. A page of an answer reopens its cursors and uses about 4 MB, and a store allows 256 pages at once.
+The read-ahead now starts at 4 MB and doubles to 16, and only 12 scans get that much (2e8e805).
+
+## Building three years
+
+The simulator fires every timer, and three years are 200 million pulses of the horizon. But stores and routers read no wall clock at all. They follow cluster time, so
+`tools/depth` runs real processes for all of them, and only the single control member runs on a clock that leaps. It needed no hook in the product. Retention may advance only
+twice as fast as the monotonic clock, so that clock leaps too, every 40 days, which the cluster takes for a pause.
+
+Two things went wrong.
+
+- The first full-size check failed with points missing and doubled, and replicas disagreed. I had built the folder with one binary and served it with a newer one, and the layout of the hot tier's runs
+  had changed in between under the same version number. With one binary, a two-day backlog of sealing and repeated `kill -9`, the check is clean. A format's version must rise even before a release.
+- The build needs a late window of 6 hours. That left a third of the last day unsealed, and reading the open window was about 60% of the profile of a 24-hour query. The history now ends 8 hours before the present.
