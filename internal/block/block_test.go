@@ -279,14 +279,15 @@ func TestACompactionWritesWhatAWriterWould(t *testing.T) {
 	}
 }
 
+func lastOfEach(rows []row) []row {
+	slices.Reverse(rows)
+	return slices.CompactFunc(rows, func(a, b row) bool { return a.meter == b.meter })
+}
+
 func TestTheNewestHintKeepsEachMetersLastRow(t *testing.T) {
 	rng := rand.New(rand.NewPCG(5, 5))
 	rows := randomRows(rng, 8, 9000)
 	r, _ := mustOpen(t, encodeRows(t, rows, rng))
-	lastOfEach := func(rows []row) []row {
-		slices.Reverse(rows)
-		return slices.CompactFunc(rows, func(a, b row) bool { return a.meter == b.meter })
-	}
 	for range 200 {
 		sel := randomSelector(rng, rows)
 		sel.Newest = true

@@ -69,6 +69,9 @@ func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series]
 	if len(cursors) == 1 {
 		return &heldCursor{cursors[0], v}
 	}
+	if sel.Newest {
+		return &heldCursor{block.Newest(cursors...), v}
+	}
 	return &heldCursor{block.Merge(cursors...), v}
 }
 
