@@ -179,6 +179,38 @@ func TestAGroupRebuiltFromAStaleSurvivorKeepsWhatItMissed(t *testing.T) {
 	}
 }
 
+func TestADeposedLeadersSweepSparesAnUploadInProgress(t *testing.T) {
+	r := newMergingRig(t)
+	slow, k := r.newLeader()
+	r.mustRun(k, 30*time.Second, time.Second)
+	swept := 0
+	slow.before = func(call string) error {
+		if _, deposed := r.newLeader(); call == "commit" && r.catalog.state.Intent != "" {
+			swept++
+			return deposed.deleteDead(r.catalog)
+		}
+		return nil
+	}
+	if r.mustRun(k, 5*time.Second, time.Second); swept == 0 {
+		t.Fatal("no upload took place")
+	}
+	r.audit(r.catalog)
+}
+
+func TestAnUploadThatReadsBackWrongStaysHot(t *testing.T) {
+	r := newRig(t, time.Second)
+	l, k := r.newLeader()
+	l.before = func(call string) error {
+		if name := fileOf[point.Summaries](segment{Name: r.catalog.state.Intent}).stripe(0); call == "read" {
+			return r.bucket.Put(name, bytes.NewReader(make([]byte, 1<<10)), 1<<10)
+		}
+		return nil
+	}
+	if err := r.run(k, 150*time.Second, time.Second); !errors.Is(err, ErrDamaged) || r.catalog.Below() > origin {
+		t.Fatalf("got %v and %+v", err, r.catalog)
+	}
+}
+
 func TestAFileSpansObjects(t *testing.T) {
 	r := newRig(t, time.Second)
 	r.settings.KeepRaw, r.meters, r.interval, r.quietFrom = true, 500, 3e6, origin+20e9
