@@ -156,7 +156,7 @@ func (f *flush) roster(cohort int) (*rosterFile, error) {
 	}
 	walk := f.meters.Merge(f.cohorts[cohort])
 	name, err := f.seal(out, run.WriteRoster(out, func() []byte {
-		_, id := walk.Next()
+		_, id := walk.NextID()
 		return id
 	}))
 	if err != nil {

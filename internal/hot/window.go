@@ -194,7 +194,7 @@ func (s *memtableSource) Next() ([]byte, error) {
 func (s *memtableSource) refill() {
 	s.numbers, s.ids, s.starts, s.next = s.numbers[:0], s.ids[:0], append(s.starts[:0], 0), 0
 	for len(s.ids) < chainGroup {
-		number, id := s.walk.Next()
+		number, id := s.walk.NextID()
 		if id == nil {
 			break
 		}

@@ -14,6 +14,9 @@ import (
 // insertion that reaches the bound sorts them.
 const maxUnlisted = 1 << 15
 
+// walkAhead is how many ids of a list a Walk reads at a time.
+const walkAhead = 32
+
 // View reads the ids of the meters that a table held at one moment. It may be used while the table changes.
 type View struct {
 	// Lists holds meter numbers, each list in order of id. No meter is in two, and no list ever changes.
@@ -95,16 +98,17 @@ func (v View) Range(keys point.KeyRange) *Walk {
 
 // Walk yields the meters of some lists in order of id.
 type Walk struct {
-	view    View
-	heap    []*walker // by id
-	touched uint8
+	view View
+	heap []*walker // by id
 }
 
-// walker is the rest of one list. The ids of its first few meters have been brought into the cache.
+// walker is the rest of one list. It copies a few ids at a time, so that their cache misses overlap, and so
+// that the ids that hundreds of walkers compare lie in little memory.
 type walker struct {
 	id     []byte
 	list   []uint32
-	cached int
+	copied []byte // the ids after id, each after a byte of length
+	buffer []byte
 }
 
 // Merge walks through the given lists.
@@ -112,45 +116,58 @@ func (v View) Merge(lists ...[]uint32) *Walk {
 	w := &Walk{view: v}
 	for _, list := range lists {
 		if len(list) > 0 {
-			w.heap = append(w.heap, &walker{id: v.id(list[0]), list: list})
+			w.heap = append(w.heap, &walker{list: list})
+			w.heap[len(w.heap)-1].load(v)
 		}
 	}
 	slices.SortFunc(w.heap, func(a, b *walker) int { return bytes.Compare(a.id, b.id) })
 	return w
 }
 
-// Next returns the next meter, or a nil id at the end. The id stays valid as long as the table does.
-func (w *Walk) Next() (number uint32, id []byte) {
+// load sets id to that of the list's first meter.
+func (w *walker) load(v View) {
+	if len(w.copied) == 0 {
+		var refs [walkAhead]uint32
+		var lengths [walkAhead]uint8
+		next := w.list[:min(len(w.list), walkAhead)]
+		for i, number := range next {
+			refs[i] = v.refs[number]
+		}
+		for i := range next {
+			lengths[i] = v.records.at(Ref(refs[i])).idLen
+		}
+		w.buffer = w.buffer[:0]
+		for i := range next {
+			w.buffer = append(append(w.buffer, lengths[i]), v.records.id(Ref(refs[i]))...)
+		}
+		w.copied = w.buffer
+	}
+	end := 1 + int(w.copied[0])
+	w.id, w.copied = w.copied[1:end], w.copied[end:]
+}
+
+// Next returns the next meter, or false at the end.
+func (w *Walk) Next() (number uint32, ok bool) {
 	if len(w.heap) == 0 {
-		return 0, nil
+		return 0, false
 	}
 	top := w.heap[0]
-	number, id = top.list[0], top.id
-	if top.list = top.list[1:]; len(top.list) > 0 {
-		if top.cached--; top.cached <= 0 {
-			w.cache(top)
-		}
-		top.id = w.view.id(top.list[0])
+	if number, top.list = top.list[0], top.list[1:]; len(top.list) > 0 {
+		top.load(w.view)
 	} else {
 		last := len(w.heap) - 1
 		w.heap[0], w.heap = w.heap[last], w.heap[:last]
 	}
 	w.sink()
-	return number, id
+	return number, true
 }
 
-func (w *Walk) cache(of *walker) {
-	var refs [Group / 4]uint32
-	of.cached = min(len(refs), len(of.list))
-	for i, number := range of.list[:of.cached] {
-		refs[i] = w.view.refs[number]
+// NextID is Next with the meter's id, which is nil at the end and stays valid as long as the table does.
+func (w *Walk) NextID() (number uint32, id []byte) {
+	if number, ok := w.Next(); ok {
+		return number, w.view.id(number)
 	}
-	touched := w.touched
-	for _, ref := range refs[:of.cached] {
-		id := w.view.records.id(Ref(ref))
-		touched += id[len(id)-1]
-	}
-	w.touched = touched
+	return 0, nil
 }
 
 // sink moves the top of the heap down to its place.

@@ -50,7 +50,7 @@ func TestEachMeterIsFoundOnceAndInOrder(t *testing.T) {
 	for _, keys := range []point.KeyRange{{}, point.PrefixRange("000a"), point.PrefixRange("a"), {Start: "z"}} {
 		var got []string
 		walk := table.View().Range(keys)
-		for _, id := walk.Next(); id != nil; _, id = walk.Next() {
+		for _, id := walk.NextID(); id != nil; _, id = walk.NextID() {
 			got = append(got, string(id))
 		}
 		if want := slices.DeleteFunc(slices.Clone(sorted), func(id string) bool { return !keys.Contains([]byte(id)) }); !slices.Equal(got, want) {
