@@ -1,8 +1,10 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/disk"
@@ -133,9 +135,13 @@ func (w *writer) create(s *segment) bool {
 	return w.survive(fs.SyncDir(w.cfg.Dir))
 }
 
-// retry repeats an operation until it succeeds, and reports false if the log is closed first.
+// retry repeats an operation until it succeeds, and reports false if the log is closed first. A direct write
+// meets the device's own errors, which count as a failed sync.
 func (w *writer) retry(operation func() error) bool {
-	for operation() != nil {
+	for err := operation(); err != nil; err = operation() {
+		if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EINVAL) {
+			return w.survive(err)
+		}
 		w.mu.Lock()
 		closed := w.closed
 		w.mu.Unlock()

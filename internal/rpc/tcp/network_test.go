@@ -144,10 +144,15 @@ func TestNodesWithAndWithoutTLSRefuseEachOther(t *testing.T) {
 }
 
 func BenchmarkCall(b *testing.B) {
+	b.Run("plain", func(b *testing.B) { benchmarkCall(b, nil) })
+	b.Run("tls", func(b *testing.B) { benchmarkCall(b, loopbackTLS()) })
+}
+
+func benchmarkCall(b *testing.B, config *tls.Config) {
 	for _, size := range []int{100, 100_000} {
 		for _, callers := range []int{1, 32} {
 			b.Run(fmt.Sprintf("bytes=%d/callers=%d", size, callers), func(b *testing.B) {
-				client, server := pair(b, nil)
+				client, server := pair(b, config)
 				server.Handle(rpc.KindWrite, func(r *rpc.Request) { go r.Reply(nil, nil) })
 				body := make([]byte, size)
 				b.SetBytes(int64(size))

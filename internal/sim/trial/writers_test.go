@@ -121,16 +121,19 @@ func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
 	return nil
 }
 
+func (t *trial) liveLines() (lines []line) {
+	for _, meter := range t.meters {
+		if e := t.newPoint(meter, t.Now()); e != nil {
+			lines = append(lines, line{entry: e})
+		}
+	}
+	return lines
+}
+
 // writeEverywhere stores a live point of every meter through every router.
 func (t *trial) writeEverywhere() error {
 	for _, h := range t.with(cluster.Router) {
-		var lines []line
-		for _, meter := range t.meters {
-			if e := t.newPoint(meter, t.Now()); e != nil {
-				lines = append(lines, line{entry: e})
-			}
-		}
-		if err := t.ask(h, func() error { return t.write(h, lines) }); err != nil {
+		if err := t.ask(h, func() error { return t.write(h, t.liveLines()) }); err != nil {
 			return err
 		}
 	}
