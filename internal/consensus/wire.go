@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -26,6 +25,12 @@ const (
 )
 
 var errBadFrame = errors.New("a Raft frame is malformed")
+
+// peerMessages are the kinds that one member sends to another.
+var peerMessages = []pb.MessageType{
+	pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote,
+	pb.MsgVoteResp, pb.MsgSnap, pb.MsgTransferLeader, pb.MsgTimeoutNow, pb.MsgReadIndex, pb.MsgReadIndexResp,
+}
 
 // frame collects the messages for one node.
 type frame struct {
@@ -114,7 +119,7 @@ func (r *frameReader) message() (timeline.GroupID, *pb.Message) {
 		})
 	}
 	m.Context = r.bytes()
-	r.bad = r.bad || raft.IsLocalMsg(m.GetType()) || m.GetType() == pb.MsgProp
+	r.bad = r.bad || !slices.Contains(peerMessages, m.GetType())
 	return timeline.GroupID(n[0]), m
 }
 
