@@ -43,7 +43,7 @@ otherwise idle machine. The ranges are over the three runs.
 | Router paused 30 s: longest wait | 30.4–30.6 s | 30.3–30.6 s | 30.6–32.5 s |
 | Messages a second from six stores and a router, steady | 1,116–1,124 | 1,126–1,132 | 1,122–1,136 |
 | The same, control down | (stalled) | (stalled) | 1,294–1,313 |
-| Lines of code for the rule | 0 | 0 | about 560 more |
+| Lines of code for the rule | 0 | 0 | 524 more |
 
 C's worst figures are all from one run in which the machine's virtual CPUs waited 52 s for their host; the other runs waited
 under 1 s. In the paused router's row about 410 of 600 batches were sent again under every rule, because the client's
@@ -57,8 +57,8 @@ We keep C. While control is up it costs one round of synced fences for each chan
   was already leaving is not needed by views from just before the newcomer, so its pledge bounds nothing. Forbidding all leaving
   members then broke progress with one replica. The rule that holds both ways needs `Member.Since`.
 - **A view confirmed by control can judge `future`.** After an outage the confirmed clock is minutes old, so live points were
-  refused for good. The simulator hit it in one seed of three. It shows in the table's runs too: under A, in four runs of six,
-  214 to 383 batches were never readable afterwards. Control now answers with what its members' clocks read at that moment.
+  refused for good. The simulator hit it in one seed of three. Under A, which predates the fix, 214 to 383 of the outage's
+  batches could not be read back in four runs of six; we put that down to the same fault but did not confirm it. Control now answers with what its members' clocks read at that moment.
 - **Letting the witness choose the threshold** would save a retry while pledges are in use. It is unsafe with self-lifting
   fences: a fence at a lower time lapses while the scheme can still commit. Control commits exactly the fenced threshold.
 - We expected to need floors that follow the stores' own clocks during an outage. They can just wait. The window grows by the
