@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
 )
 
 const (
@@ -32,13 +33,7 @@ type call struct {
 
 // dispatch makes the lane's next call.
 func (l *lane) dispatch() {
-	delay, bytes := l.delay()
-	for ; delay > 0; delay, bytes = l.delay() {
-		l.changed.Wait(delay)
-	}
-	if bytes < smallCall {
-		l.router.awaitTurn(l.turns)
-	}
+	l.awaitMoment()
 	c, late := l.take()
 	for _, p := range late {
 		p.request.answer(p, nil, stalled)
@@ -54,6 +49,21 @@ func (l *lane) dispatch() {
 	outcomes, err := l.send(c.deadline-c.start, segments)
 	l.learn(c, rpc.CodeOf(err))
 	l.deliver(c.parcels, outcomes, explain(outcomes, points, err))
+}
+
+// awaitMoment waits until the lane should call.
+func (l *lane) awaitMoment() {
+	rt := l.router.rt
+	delay, bytes := l.delay()
+	for ; delay > 0; delay, bytes = l.delay() {
+		l.changed.Wait(delay)
+	}
+	for limit := sched.After(rt, AnswerWithin); l.yielding(rt.Elapsed()) && limit.Left() > 0; {
+		sched.Sleep(rt, yieldAfter)
+	}
+	if bytes < smallCall {
+		l.router.awaitTurn(l.turns)
+	}
 }
 
 // explain returns why a call failed as a whole, or nil if it has an outcome for each point or accepted all.

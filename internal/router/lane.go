@@ -10,8 +10,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sched"
 )
 
-// When a lane calls. With no call in flight it calls at once. Each call in flight doubles what it takes to
-// start another, in bytes or in waiting, so the calls spread over a round trip of any length.
+// When a lane calls, unless the router keeps a beat. With no call in flight it calls at once. Each call in
+// flight doubles what it takes to start another, in bytes or in waiting, so the calls spread over a round trip
+// of any length.
 const (
 	liveCalls     = 8 // in flight at most
 	backfillCalls = 2
@@ -29,6 +30,8 @@ const (
 	// itself only after the longer refuseAfter, and then only the points for that group.
 	shedAfter   = 300 * time.Millisecond
 	refuseAfter = 900 * time.Millisecond
+	// Backfill is neither taken nor sent while live points wait for longer than any beat makes them.
+	yieldAfter = 2 * longestBeat
 	// A group that has not answered for this long is silent.
 	silence = 500 * time.Millisecond
 	// A group that says that it is overloaded counts as behind for this long.
@@ -98,9 +101,14 @@ func (l *lane) waitedLocked(now, limit time.Duration) bool {
 	return first > limit || first > limit/4 && last > 2*limit
 }
 
+// yielding reports whether l is for backfill and live points are waiting.
+func (l *lane) yielding(now time.Duration) bool {
+	return l == &l.backfill && l.live.behind(now, yieldAfter)
+}
+
 // offer queues the first parcel of a chain, or says why not.
 func (l *lane) offer(p *parcel, now time.Duration) *failure {
-	if l == &l.backfill && l.live.behind(now, shedAfter/4) {
+	if l.yielding(now) {
 		return laneYields
 	}
 	l.mu.Lock()
@@ -135,15 +143,19 @@ func (l *lane) pushLocked(p *parcel, now time.Duration) {
 
 // delayLocked returns how long the queue should wait, unless something changes.
 func (l *lane) delayLocked(now time.Duration) time.Duration {
+	first := l.queue[0]
+	nextBeat, beating := l.router.beat.after(first.queued)
 	switch {
 	case l.calls == l.maxCalls || l.flight >= l.window.bytes:
 		return sched.Forever
-	case l.queue[0].request.relayed && l.bytes < smallCall:
-		return l.queue[0].queued + relayLinger - now
+	case first.request.relayed && l.bytes < smallCall:
+		return first.queued + relayLinger - now
+	case beating && l.bytes < offbeatBytes:
+		return nextBeat - now
 	case l.calls == 0 || l.bytes >= eagerBytes<<l.calls:
 		return 0
 	}
-	return l.queue[0].queued + eagerWait<<l.calls - now
+	return first.queued + eagerWait<<l.calls - now
 }
 
 func (l *lane) delay() (delay time.Duration, bytes int) {
@@ -190,6 +202,7 @@ func (l *lane) learn(c call, code rpc.Code) {
 	case 0:
 		least := c.flight <= minWindow || c.flight == c.bytes && len(c.parcels) == 1
 		l.window.observe(c.flight, least, now-c.start)
+		l.router.beat.observe(now - c.start)
 	case rpc.Overloaded:
 		l.overloadedEnd = now + overloadMemory
 	case rpc.Unavailable:

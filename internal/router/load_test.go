@@ -64,6 +64,24 @@ func TestOneOverloadedGroupCostsTheOthersNothing(t *testing.T) {
 	})
 }
 
+func TestOnlyABusyRouterKeepsABeat(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const callTime = 12 * time.Millisecond
+		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+			r.Sleep(callTime)
+			return nil
+		}
+		body := func() string { return r.lines(30, "amx", 0) }
+		r.offer(1000, time.Second, body)
+		before := r.Stats().Calls
+		got := r.offer(1000, time.Second, body)
+		if calls := r.Stats().Calls - before; calls > 3*int64(time.Second/longestBeat+busyRequests) || got.slowest > callTime+longestBeat {
+			t.Errorf("%d calls, and %+v", calls, got)
+		}
+		r.expect(body(), "30", callTime)
+	})
+}
+
 func TestBackfillYieldsToLiveWrites(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		r.limit(30_000)

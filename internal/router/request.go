@@ -36,6 +36,7 @@ func (r *Router) newRequest(timeout time.Duration) *Request {
 func (r *Router) Start(body []byte, unit time.Duration) *Request {
 	q := r.newRequest(AnswerWithin)
 	q.unit = unit
+	r.beat.open.Add(1)
 	p := q.newPass()
 	lines, settings := &p.parser, &p.view.Settings
 	for lines.Reset(body, unit, settings.MeterTag, settings.Fields); lines.Next(); q.points++ {
@@ -111,6 +112,7 @@ func (q *Request) Wait() Result {
 		q.resolveUnsure()
 	}
 	result := q.collect()
+	q.router.beat.open.Add(-1)
 	q.router.accepted.Add(int64(result.Accepted))
 	for _, refusal := range result.Refused {
 		q.router.refused[refusal.Reason].Add(int64(len(refusal.Lines)))

@@ -43,6 +43,7 @@ type Router struct {
 	rt     sched.Runtime
 	agent  Agent
 	pacer  pacer
+	beat   beat
 	relays relays
 
 	layout     atomic.Pointer[layout]
