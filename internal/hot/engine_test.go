@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -29,12 +30,13 @@ type entry struct {
 
 // replica runs an engine as a store does, on a simulated machine.
 type replica struct {
-	world   *sim.World
-	machine *sim.Machine
-	process *sim.Process
-	engine  *Engine
-	applied int
-	writing bool
+	world    *sim.World
+	machine  *sim.Machine
+	process  *sim.Process
+	engine   *Engine
+	applied  int
+	writing  bool
+	lastWork time.Duration // of Maintain
 
 	// The last checkpoint that was committed.
 	state []byte
@@ -68,8 +70,12 @@ func (r *replica) boot() {
 	pause := r.world.Between(0, 100*time.Millisecond)
 	p.Go(func() {
 		for !e.closed.Load() {
-			if _, err := e.Maintain(); err != nil && !strings.Contains(err.Error(), "space") {
+			worked, err := e.Maintain()
+			if err != nil && !errors.Is(err, syscall.ENOSPC) {
 				panic(err)
+			}
+			if worked {
+				r.lastWork = p.Elapsed()
 			}
 			sched.Sleep(p, time.Millisecond+pause/time.Duration(1+random.IntN(20)))
 		}
@@ -113,9 +119,8 @@ func (r *replica) poll() {
 // settle waits until the background work is done.
 func (r *replica) settle() {
 	r.machine.Disk.Full = false
-	for range 600 {
+	for r.lastWork = r.process.Elapsed(); r.process.Elapsed() < r.lastWork+testWindow; r.poll() {
 		r.world.Sleep(50 * time.Millisecond)
-		r.poll()
 	}
 }
 
@@ -225,6 +230,7 @@ func TestEngineAgreesWithAMap(t *testing.T) {
 }
 
 func FuzzEngineAgreesWithAMap(f *testing.F) {
+	f.Add(uint64(37)) // merges in steps of very few rows
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		if err := sim.Run(seed, func(w *sim.World) { runModel(w, seed) }); err != nil {
 			t.Fatal(err)
