@@ -15,6 +15,8 @@ const (
 	lostFor = 3 * time.Second
 	// leastLoad is the cluster's load, in points a second, below which balance is not worth a scheme.
 	leastLoad = 50
+	// movesPerCut is how many partitions a merge may end for each cut that it saves.
+	movesPerCut = 6
 	// tidyAfter is how long the layout must have stood before a scheme is made only to save cuts.
 	tidyAfter = 5 * time.Minute
 	// A cluster that began as one partition is cut into this many for each group, or into maxSpread in all
@@ -74,7 +76,7 @@ func (l *layout) evacuate() string {
 func (l *layout) improve() string {
 	known := l.planner.secondsKnown()
 	switch {
-	case l.total < leastLoad || known < surgeSeconds || l.failing():
+	case l.total < leastLoad || known < surgeSeconds || l.unsettled():
 		return ""
 	case l.view.Timeline.Version() == 1 && len(l.pieces) == 1:
 		return l.spread()
@@ -98,10 +100,15 @@ func (l *layout) mergeBack() string {
 	if spent := l.spent(); len(spent) == 0 || l.merge(spent) == 0 {
 		return ""
 	}
-	if l.balance(); len(l.pieces) >= pieces || len(l.alarms()) > alarms {
+	if len(l.alarms()) > 0 {
+		l.balance()
+	}
+	// Moving many ranges to save a few cuts is not worth the memory.
+	saved := pieces - len(l.pieces)
+	if saved*movesPerCut < len(l.scheme("").Ends) || saved == 0 || len(l.alarms()) > alarms {
 		return ""
 	}
-	return fmt.Sprintf("the heat has passed, so %d of the cuts can go", pieces-len(l.pieces))
+	return fmt.Sprintf("the heat has passed, so %d of the cuts can go", saved)
 }
 
 func (l *layout) rebalance() string {
@@ -125,10 +132,11 @@ func (l *layout) tidy() string {
 	return ""
 }
 
-// failing reports whether a group with ranges has just lost its majority, and may yet regain it.
-func (l *layout) failing() bool {
-	return slices.ContainsFunc(l.pieces, func(p *piece) bool {
-		return !p.group.usable && !peek(l.planner.groups, p.group.id).lost.lasted(lostFor)
+// unsettled reports whether some group cannot take writes but soon may: it is starting, or has only just lost
+// its majority.
+func (l *layout) unsettled() bool {
+	return slices.ContainsFunc(l.groups[1:], func(g *group) bool {
+		return !g.usable && !peek(l.planner.groups, g.id).lost.lasted(lostFor)
 	})
 }
 

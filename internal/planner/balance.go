@@ -10,7 +10,7 @@ const (
 	maxSweeps = 40
 	// leastMove is the smallest move worth making, as a part of a group's fair share.
 	leastMove = 0.03
-	// maxMoves bounds the pieces that one scheme of the autopilot moves.
+	// maxMoves bounds the pieces that one pass moves.
 	maxMoves = 4096
 )
 
@@ -20,9 +20,16 @@ type flow struct {
 	rate  float64
 }
 
-// balance first works out how much load each group should give or take, as if load were a fluid, and then
-// finds the ranges to match. Netting the flows first means that no range moves only to make room for another.
+// balance brings every resource within its inner band, as far as it can. Ranges match the flows only roughly,
+// so a second pass takes up what the first left over.
 func (l *layout) balance() {
+	l.shift()
+	l.shift()
+}
+
+// shift first works out how much load each group should give or take, as if load were a fluid, and then
+// finds the ranges to match. Netting the flows first means that no range moves only to make room for another.
+func (l *layout) shift() {
 	var givers, takers []flow
 	for _, f := range l.flows() {
 		if f.rate > 0 {

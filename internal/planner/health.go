@@ -11,14 +11,14 @@ import (
 // leaderSilence is how long a leader's report vouches for its group.
 const leaderSilence = 3 * time.Second
 
-// watch notes which nodes are down and which groups have no majority.
+// watch notes which nodes are down and which groups cannot take writes.
 func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	p.now = now
 	for i := range view.Nodes {
 		entry(p.nodes, view.Nodes[i].Name).down.note(now, view.Nodes[i].Down)
 	}
 	for i := range view.Groups {
-		entry(p.groups, view.Groups[i].ID).lost.note(now, !p.hasMajority(view, &view.Groups[i]))
+		entry(p.groups, view.Groups[i].ID).lost.note(now, !view.Groups[i].Live || !p.hasMajority(view, &view.Groups[i]))
 	}
 }
 

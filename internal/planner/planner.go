@@ -30,7 +30,7 @@ type nodeState struct {
 type groupState struct {
 	term    uint64
 	led     spell // how long a leader has been reporting
-	lost    spell // how long the group has had no majority
+	lost    spell // how long the group has been unable to take writes
 	history history
 }
 

@@ -37,6 +37,7 @@ func BenchmarkHeatwave(b *testing.B) {
 	for name, h := range map[string]heatwave{
 		"OnePartition":    {stores: 12, partitions: 12, share: 0.08},
 		"TwoPartitions":   {stores: 12, partitions: 8, share: 0.25},
+		"AutopilotOff":    {stores: 12, partitions: 8, share: 0.25, off: true},
 		"DealtPartitions": {stores: 12, partitions: 48, share: 0.25},
 		"ScatteredIDs":    {stores: 12, partitions: 12, share: 0.25, scattered: true},
 	} {

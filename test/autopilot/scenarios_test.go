@@ -18,13 +18,13 @@ const (
 type heatwave struct {
 	stores, partitions int
 	share              float64
-	scattered          bool
+	scattered, off     bool
 }
 
 func (h heatwave) play(t testing.TB, meters int) *trial {
 	config := newFleet(meters, heatEnds+45*time.Second)
 	config.HeatShare, config.HeatAt, config.HeatFor, config.Scattered = h.share, eventAt, heatEnds-eventAt, h.scattered
-	trial := start(t, h.stores, h.partitions, config)
+	trial := start(t, h.stores, h.partitions, config, fmt.Sprint("--autopilot=", !h.off))
 	trial.run()
 	return trial
 }

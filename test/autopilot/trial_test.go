@@ -63,7 +63,7 @@ func newFleet(meters int, duration time.Duration) fleet.Config {
 }
 
 // start forms a cluster. With one partition it gets no sample of the fleet's ids.
-func start(t testing.TB, stores, partitions int, config fleet.Config) *trial {
+func start(t testing.TB, stores, partitions int, config fleet.Config, settings ...string) *trial {
 	if testing.Short() {
 		t.Skip("takes minutes")
 	}
@@ -71,7 +71,7 @@ func start(t testing.TB, stores, partitions int, config fleet.Config) *trial {
 	if partitions == 1 {
 		sampled = nil
 	}
-	settings := []string{fmt.Sprint("--partitions=", partitions)}
+	settings = append(settings, fmt.Sprint("--partitions=", partitions))
 	bed, err := testbed.Start(t.Context(), local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: stores, Settings: settings}, sampled)
 	if err != nil {
 		t.Fatal(err)
