@@ -59,6 +59,16 @@ type Config struct {
 	ClockOffset time.Duration
 	// Secure issues credentials to a new cluster, which then needs TLS and tokens everywhere.
 	Secure bool
+	// Advertise, if set, gives the address at which the other nodes reach a node, such as that of a
+	// proxy. It must give the same answer each time.
+	Advertise func(Spec) string
+}
+
+func (c *Config) advertised(spec Spec) string {
+	if c.Advertise == nil {
+		return spec.Listen
+	}
+	return c.Advertise(spec)
 }
 
 func (c *Config) sets(flag string) bool {
@@ -127,7 +137,7 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 			return fmt.Errorf("%s cannot have its address; is another cluster running? %w", spec.Name, err)
 		}
 		if spec.Has(cluster.Control) {
-			control = append(control, spec.Listen)
+			control = append(control, c.config.advertised(spec))
 		}
 	}
 	c.secure, c.control = c.plan.Secure, strings.Join(control, ",")

@@ -1,0 +1,116 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+// ledger is what the record tells of each point, by meter and then in order of time.
+type ledger struct {
+	meters []string
+	points map[string][]*point
+}
+
+type point struct {
+	meter    string
+	time     int64
+	attempts []attempt
+	// known has the values that an acknowledgment or a read has shown, and since has when each was first shown.
+	known record.Values
+	since [len(record.Fields)]int64
+}
+
+// attempt is one line that was sent for a point.
+type attempt struct {
+	*record.Call
+	values  record.Values
+	outcome string
+}
+
+func (a *attempt) mayBeStored() bool {
+	return a.outcome == record.Acknowledged || a.outcome == record.Unanswered || a.outcome == "unavailable"
+}
+
+func newLedger(writes []record.Write) ledger {
+	type key struct {
+		meter string
+		time  int64
+	}
+	index, l := map[key]*point{}, ledger{points: map[string][]*point{}}
+	for w := range writes {
+		for i, outcome := range writes[w].Outcomes() {
+			line := writes[w].Lines[i]
+			p := index[key{line.Meter, line.Time}]
+			if p == nil {
+				p = &point{meter: line.Meter, time: line.Time}
+				index[key{line.Meter, line.Time}] = p
+				l.points[p.meter] = append(l.points[p.meter], p)
+			}
+			p.attempts = append(p.attempts, attempt{&writes[w].Call, line.Values, outcome})
+		}
+	}
+	l.meters = slices.Sorted(maps.Keys(l.points))
+	for _, points := range l.points {
+		slices.SortFunc(points, func(a, b *point) int { return cmp.Compare(a.time, b.time) })
+	}
+	return l
+}
+
+// between returns a meter's points in [from, to).
+func (l *ledger) between(meter string, from, to int64) []*point {
+	points := l.points[meter]
+	index := func(t int64) int {
+		i, _ := slices.BinarySearchFunc(points, t, func(p *point, t int64) int { return cmp.Compare(p.time, t) })
+		return i
+	}
+	return points[index(from):index(max(from, to))]
+}
+
+// learn notes that a field had a value at some time, and reports whether that agrees with what was known.
+func (p *point) learn(field int, value float64, when int64) bool {
+	if p.known[field] == 0 || p.known[field] == value && when < p.since[field] {
+		p.known[field], p.since[field] = value, when
+	}
+	return p.known[field] == value
+}
+
+// mustShow reports whether a read that starts then has to show the field.
+func (p *point) mustShow(field int, start int64) bool {
+	return p.known[field] != 0 && p.since[field] < start
+}
+
+// mustExist reports whether a read that starts then has to show the point. Every line has the mark.
+func (p *point) mustExist(start int64) bool { return p.mustShow(record.MarkField, start) }
+
+// mayShow returns the values that the field may have in a read that ends then. A line that
+// disagrees with any known value was refused whole, and so gives none.
+func (p *point) mayShow(field int, end int64) (values []float64) {
+	for _, a := range p.attempts {
+		if a.mayBeStored() && a.Start < end && a.values[field] != 0 && !disagree(a.values, p.known) {
+			values = append(values, a.values[field])
+		}
+	}
+	return values
+}
+
+func disagree(a, b record.Values) bool {
+	for field := range a {
+		if a[field] != 0 && b[field] != 0 && a[field] != b[field] {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *point) String() string {
+	var attempts []string
+	for _, a := range p.attempts {
+		attempts = append(attempts, fmt.Sprintf("%v %s by %s", a.values, a.outcome, describe(*a.Call)))
+	}
+	return fmt.Sprintf("%s at %s (%s)", p.meter, clock(p.time), strings.Join(attempts, "; "))
+}

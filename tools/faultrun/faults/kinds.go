@@ -1,0 +1,166 @@
+package faults
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/tools/faultrun/load"
+)
+
+const (
+	// missed describes a fault that found nothing to strike.
+	missed = "(missed)"
+	// handoverWait is how long a fault waits for an upload to begin.
+	handoverWait = 5 * time.Second
+	// changeLength is about how long a change of scheme takes to be agreed.
+	changeLength = 10 * time.Millisecond
+)
+
+// kind is one kind of fault. inject says what it struck.
+type kind struct {
+	name   string
+	inject func() string
+	// joins lets it be the second fault of a round, and alone keeps a second from joining it.
+	joins, alone bool
+}
+
+func (b *breaker) kinds() []kind {
+	kinds := []kind{
+		{name: "kill", joins: true, inject: func() string { return b.kill(b.some(2)...) }},
+		{name: "pause", joins: true, inject: func() string { return b.pause(b.some(2)...) }},
+		{name: "cut both ways", joins: true, inject: func() string { return b.cut(true) }},
+		{name: "cut one way", joins: true, inject: func() string { return b.cut(false) }},
+		{name: "cut single links", joins: true, inject: b.cutLinks},
+		{name: "stop the cold store", joins: true, inject: func() string { return b.killOrPause(b.cluster.Process(local.ColdStore)) }},
+		{name: "stop all of control", joins: true, inject: func() string { return b.killOrPause(b.cluster.WithRole(cluster.Control)...) }},
+		{name: "kill everything", inject: func() string { return b.kill(b.cluster.Processes()...) }},
+		{name: "kill the control leader in mid-change", inject: b.killInMidChange},
+		{name: "stop the uploader in mid-handover", inject: b.stopUploader},
+		{name: "set clocks wrong", inject: b.skewClocks},
+		{name: "damage: wipe a disk", inject: b.wipe},
+		{name: "damage: restore an old copy", alone: true, inject: b.restore},
+		{name: "damage: flip bits on a running node", inject: func() string { return b.flipBits(false) }},
+		{name: "damage: flip bits on a stopped node", alone: true, inject: func() string { return b.flipBits(true) }},
+		{name: "damage: flip a bit in the cold store", inject: b.flipColdBit},
+	}
+	if b.SmallDisks {
+		kinds = append(kinds, kind{name: "fill disks", inject: b.fillDisks})
+	}
+	return kinds
+}
+
+// nodes returns all processes but the cold store, shuffled.
+func (b *breaker) nodes() []*local.Process {
+	nodes := slices.DeleteFunc(b.cluster.Processes(), func(p *local.Process) bool { return p.Name == local.ColdStore })
+	b.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+func (b *breaker) some(most int) []*local.Process { return b.nodes()[:1+b.random.IntN(most)] }
+
+func (b *breaker) killOrPause(processes ...*local.Process) string {
+	if b.random.IntN(2) == 0 {
+		return "by killing " + b.kill(processes...)
+	}
+	return "by pausing " + b.pause(processes...)
+}
+
+func (b *breaker) addCuts(links map[link]bool) {
+	maps.Copy(links, b.network.cuts())
+	b.network.setCuts(links)
+}
+
+func (b *breaker) cut(bothWays bool) string {
+	nodes, links := b.nodes(), map[link]bool{}
+	border := 1 + b.random.IntN(len(nodes)-1)
+	for _, from := range nodes[:border] {
+		for _, to := range nodes[border:] {
+			links[link{from.Name, to.Name}], links[link{to.Name, from.Name}] = true, bothWays
+		}
+	}
+	b.addCuts(links)
+	return fmt.Sprintf("from %s to %s", names(nodes[:border]), names(nodes[border:]))
+}
+
+// cutLinks leaves nodes that reach each other only by way of a third.
+func (b *breaker) cutLinks() (done string) {
+	links := map[link]bool{}
+	for range 2 * len(b.cluster.Processes()) {
+		pair := b.nodes()
+		links[link{pair[0].Name, pair[1].Name}] = true
+		done += pair[0].Name + ">" + pair[1].Name + " "
+	}
+	b.addCuts(links)
+	return done
+}
+
+// skewClocks restarts some nodes with wrong clocks, at most one of them a control member.
+func (b *breaker) skewClocks() (done string) {
+	controls := 0
+	for _, p := range b.some(3) {
+		if p.Has(cluster.Control) {
+			if controls++; controls > 1 {
+				continue
+			}
+		}
+		offset := load.Pick(b.random, []string{"20s", "-20s", "3s", "-3s", "24h", "-24h"})
+		b.kill(p)
+		b.start(p, "--clock-offset", offset)
+		b.undo = append(b.undo, func() { b.kill(p) })
+		done += fmt.Sprintf("[%s %s]", p.Name, offset)
+	}
+	return done
+}
+
+func (b *breaker) killInMidChange() string {
+	status, _ := b.clients.Status(b.clients.Routers[0])
+	for _, node := range status.Nodes {
+		if node.ControlLeader {
+			sending, sent := make(chan struct{}), make(chan struct{})
+			random := rand.New(rand.NewPCG(b.random.Uint64(), 1))
+			go func() {
+				defer close(sent)
+				b.clients.ChangeScheme(random, func() { close(sending) })
+			}()
+			b.undo = append(b.undo, func() { <-sent })
+			select {
+			case <-sending:
+			case <-sent:
+			}
+			time.Sleep(b.upTo(changeLength))
+			return b.kill(b.cluster.Process(node.Name))
+		}
+	}
+	return missed
+}
+
+// coldObjects lists the data objects in the cold store, whose folders are named for their groups.
+func (b *breaker) coldObjects() []string {
+	objects, _ := filepath.Glob(filepath.Join(b.cluster.Process(local.ColdStore).Dir(), "*/*/*/*.sum.*"))
+	return objects
+}
+
+// stopUploader strikes a group's leader when its object has arrived, before it can have read it back and committed it.
+func (b *breaker) stopUploader() string {
+	partitions, _ := b.clients.Partitions(b.clients.Routers[0], b.Load.Settings.ColdRetention)
+	leaders := map[string]*local.Process{}
+	for _, p := range partitions {
+		leaders[strconv.Itoa(p.Group)] = b.cluster.Process(p.Leader)
+	}
+	before := b.coldObjects()
+	for deadline := time.Now().Add(handoverWait); time.Now().Before(deadline); time.Sleep(coldDelay / 6) {
+		for _, object := range b.coldObjects() {
+			if leader := leaders[filepath.Base(filepath.Dir(object))]; leader != nil && !slices.Contains(before, object) {
+				return b.killOrPause(leader)
+			}
+		}
+	}
+	return missed
+}

@@ -1,0 +1,201 @@
+// Package faults runs a local cluster under load and breaks it in seeded ways. It stays within what is
+// promised: a majority of every group keeps its disk, and a majority of the control members keep right clocks.
+package faults
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/tools/faultrun/load"
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+const (
+	shortestFault = time.Second
+	longestRest   = 2 * time.Second
+	// coldDelay stretches each handover, so that a fault can land within it.
+	coldDelay = 30 * time.Millisecond
+)
+
+// Config describes a fault run.
+type Config struct {
+	Cluster           local.Config
+	Load              load.Config
+	Duration, Longest time.Duration
+	// SmallDisks puts each node on a tmpfs, so that it can be filled.
+	SmallDisks bool
+	// Only limits the faults to those whose names contain it.
+	Only string
+	// Log gets a line for each fault.
+	Log io.Writer
+}
+
+// breaker makes one round of faults at a time, and undoes it before the next.
+type breaker struct {
+	Config
+	cluster *local.Cluster
+	network *network
+	clients *load.Clients
+	random  *rand.Rand
+
+	// These describe the round under way.
+	killed map[*local.Process]bool
+	paused []*local.Process
+	undo   []func()
+
+	// Only damaged may lose or corrupt data until damageEnds, by when a flipped bit has been found or has aged out.
+	damaged    *local.Process
+	damageEnds time.Time
+}
+
+// Run forms a cluster, loads and breaks it, lets it heal, and returns what the clients saw.
+func Run(ctx context.Context, config Config) (*record.Record, error) {
+	b := &breaker{Config: config, network: newNetwork(), random: rand.New(rand.NewPCG(config.Load.Seed, 2)), killed: map[*local.Process]bool{}}
+	defer b.network.close()
+	kinds := slices.DeleteFunc(b.kinds(), func(k kind) bool { return !strings.Contains(k.name, config.Only) })
+	if len(kinds) == 0 {
+		return nil, fmt.Errorf("no fault has %q in its name", config.Only)
+	}
+	unmount, err := b.mountDisks()
+	defer unmount()
+	if err != nil {
+		return nil, err
+	}
+	if b.cluster, err = local.Start(ctx, b.clusterConfig()); err != nil {
+		return nil, err
+	}
+	defer b.cluster.Close()
+	b.network.cluster, config.Load.Routers = b.cluster, b.cluster.RouterURLs()
+	b.clients = load.New(config.Load)
+	b.clients.Note(func(r *record.Record) { r.Supervised = true })
+
+	loading, stopLoad := context.WithCancel(context.Background())
+	go func() {
+		defer stopLoad()
+		ctx, cancel := context.WithTimeout(ctx, config.Duration)
+		defer cancel()
+		b.breakUntilDone(ctx, kinds)
+	}()
+	r := b.clients.Run(loading)
+	b.noteExits()
+	return r, nil
+}
+
+func (b *breaker) clusterConfig() local.Config {
+	config, s := b.Cluster, b.Load.Settings
+	config.Advertise, config.ColdDelay = b.network.advertise, coldDelay
+	config.Settings = strings.Fields(fmt.Sprintf("--late-window %v --max-future %v --hot-retention %v --cold-bucket %v --cold-retention %v",
+		s.LateWindow, s.MaxFuture, s.HotRetention, s.ColdBucket, s.ColdRetention))
+	return config
+}
+
+// breakUntilDone deals the kinds of fault like cards, so that each comes up before any repeats.
+func (b *breaker) breakUntilDone(ctx context.Context, kinds []kind) {
+	for {
+		for _, i := range b.random.Perm(len(kinds)) {
+			if !load.Sleep(ctx, b.upTo(longestRest)) {
+				return
+			}
+			round := []kind{kinds[i]}
+			if second := load.Pick(b.random, kinds); !kinds[i].alone && second.joins && b.random.IntN(2) == 0 {
+				round = append(round, second)
+			}
+			b.play(ctx, round)
+		}
+	}
+}
+
+func (b *breaker) play(ctx context.Context, round []kind) {
+	fault := record.Fault{Start: time.Now().UnixNano()}
+	// Most faults are short, and a few last long enough for repair to begin.
+	length := shortestFault + b.upTo(b.upTo(b.Longest))
+	var done []string
+	for _, k := range round {
+		done = append(done, k.name+" "+k.inject())
+	}
+	fault.What = strings.Join(done, ", and ")
+	fmt.Fprintf(b.Log, "%s %s for %v\n", time.Now().UTC().Format("15:04:05.000"), fault.What, length.Round(time.Millisecond))
+	load.Sleep(ctx, length)
+	for _, p := range b.paused {
+		fault.Frozen = append(fault.Frozen, p.URL())
+	}
+	b.heal()
+	fault.End = time.Now().UnixNano()
+	b.clients.Note(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
+}
+
+func (b *breaker) heal() {
+	b.noteExits()
+	b.network.setCuts(nil)
+	for _, p := range b.paused {
+		p.Resume()
+	}
+	for _, undo := range b.undo {
+		undo()
+	}
+	for _, p := range b.cluster.Processes() {
+		if !p.Running() {
+			b.start(p)
+		}
+	}
+	b.paused, b.undo = nil, nil
+}
+
+func (b *breaker) noteExits() {
+	for _, p := range b.cluster.Processes() {
+		if !p.Running() && !b.killed[p] {
+			b.must(p.ExitError())
+		}
+	}
+}
+
+// must makes an error fail the run.
+func (b *breaker) must(err error) {
+	if err != nil {
+		b.clients.Note(func(r *record.Record) { r.Troubles = append(r.Troubles, err.Error()) })
+	}
+}
+
+func (b *breaker) upTo(d time.Duration) time.Duration {
+	return time.Duration(b.random.Int64N(int64(d) + 1))
+}
+
+func (b *breaker) start(p *local.Process, flags ...string) {
+	delete(b.killed, p)
+	b.must(p.Start(flags...))
+}
+
+func (b *breaker) kill(processes ...*local.Process) string {
+	b.noteExits()
+	for _, p := range processes {
+		// Freezing them all first makes them die at one moment.
+		p.Pause()
+	}
+	for _, p := range processes {
+		b.killed[p] = true
+		p.Kill()
+	}
+	return names(processes)
+}
+
+func (b *breaker) pause(processes ...*local.Process) string {
+	for _, p := range processes {
+		p.Pause()
+	}
+	b.paused = append(b.paused, processes...)
+	return names(processes)
+}
+
+func names(processes []*local.Process) string {
+	var all []string
+	for _, p := range processes {
+		all = append(all, p.Name)
+	}
+	return fmt.Sprint(all)
+}

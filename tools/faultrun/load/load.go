@@ -1,0 +1,173 @@
+// Package load plays a cluster's clients and records every exchange. It knows only the routers' URLs
+// and the public HTTP interface, and shares no code with the system.
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+const (
+	callTimeout  = 12 * time.Second
+	pollInterval = 200 * time.Millisecond
+	// patience is how long the cluster may take to heal once the faults have stopped.
+	patience = 2 * time.Minute
+)
+
+// Config describes the load.
+type Config struct {
+	Routers  []string
+	Settings record.Settings
+	Seed     uint64
+	// Feeders each have metersPerFeeder meters and one collector.
+	Feeders int
+}
+
+// Clients is the load on one cluster.
+type Clients struct {
+	Config
+	web   *http.Client
+	began time.Time
+
+	mu     sync.Mutex
+	record record.Record
+}
+
+// New prepares a load whose meters no earlier load has used.
+func New(config Config) *Clients {
+	began := time.Now()
+	return &Clients{
+		Config: config,
+		web:    &http.Client{Timeout: callTimeout, Transport: &http.Transport{MaxIdleConnsPerHost: 64}},
+		began:  began,
+		record: record.Record{Settings: config.Settings, Prefix: fmt.Sprintf("run%d/", began.UnixMilli())},
+	}
+}
+
+// Run makes load until the context ends and, since the faults are then over, lets the cluster
+// heal and reads everything back.
+func (c *Clients) Run(ctx context.Context) *record.Record {
+	var clients sync.WaitGroup
+	seeds := rand.New(rand.NewPCG(c.Seed, 1))
+	start := func(every time.Duration, step func(*rand.Rand)) {
+		random := rand.New(rand.NewPCG(seeds.Uint64(), 1))
+		clients.Go(func() {
+			for Sleep(ctx, every) {
+				step(random)
+			}
+		})
+	}
+	for feeder := range c.Feeders {
+		start(c.reportInterval(), (&collector{Clients: c, feeder: feeder, sending: &clients}).report)
+	}
+	for range c.Routers {
+		start(150*time.Millisecond, c.readSomething)
+		start(300*time.Millisecond, func(random *rand.Rand) { c.copySchemes(c.anyRouter(random)) })
+		start(time.Second, c.auditSomething)
+	}
+	start(1500*time.Millisecond, c.changeScheme)
+	clients.Wait()
+	c.finish()
+	return &c.record
+}
+
+// finish requires the cluster to settle, take a point from every meter, and answer for everything.
+func (c *Clients) finish() {
+	c.require("the cluster settles", c.Settled)
+	for _, router := range c.Routers {
+		c.require("every meter is written through "+router, func() error { return c.writeAllMeters(router) })
+	}
+	c.require("every replica is read", c.auditAll)
+	for _, router := range c.Routers {
+		c.require("everything is read through "+router, func() error {
+			everything := record.Question{Prefix: c.record.Prefix, From: c.began.Add(-time.Hour).UnixNano(), To: time.Now().Add(2 * time.Hour).UnixNano()}
+			return c.read(router, everything)
+		})
+		c.require("the schemes are read from "+router, func() error { return c.copySchemes(router) })
+	}
+}
+
+func (c *Clients) require(what string, attempt func() error) {
+	if err := Await(attempt); err != nil {
+		c.Note(func(r *record.Record) {
+			r.Troubles = append(r.Troubles, fmt.Sprintf("not within %v of the last fault: %s: %v", patience, what, err))
+		})
+	}
+}
+
+// Await repeats an attempt for as long as a cluster may take to heal, and returns its last error.
+func Await(attempt func() error) error {
+	for deadline := time.Now().Add(patience); ; time.Sleep(pollInterval) {
+		if err := attempt(); err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// Sleep reports whether the whole time passed before the context ended.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// Note adds to the record.
+func (c *Clients) Note(add func(*record.Record)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	add(&c.record)
+}
+
+// Pick draws one of the choices.
+func Pick[T any](random *rand.Rand, choices []T) T { return choices[random.IntN(len(choices))] }
+
+func (c *Clients) anyRouter(random *rand.Rand) string { return Pick(random, c.Routers) }
+
+// call makes a GET, or a POST if there is a body, and decodes any JSON answer. The error says why the call was no success.
+func (c *Clients) call(base, path, body string, answer any) (record.Call, error) {
+	call := record.Call{URL: base, Start: time.Now().UnixNano()}
+	status, text, err := c.exchange(base+path, body)
+	call.End = time.Now().UnixNano()
+	if err == nil && len(text) > 0 {
+		err = json.Unmarshal(text, answer)
+	}
+	if err == nil {
+		if call.Status = status; status >= http.StatusMultipleChoices {
+			err = fmt.Errorf("%d %.300s", status, text)
+		}
+	}
+	if err != nil {
+		call.Error = err.Error()
+	}
+	return call, err
+}
+
+func (c *Clients) exchange(url, body string) (status int, text []byte, err error) {
+	method := http.MethodGet
+	if body != "" {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequest(method, url, strings.NewReader(body))
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := c.web.Do(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	text, err = io.ReadAll(response.Body)
+	return response.StatusCode, text, err
+}

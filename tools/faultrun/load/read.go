@@ -1,0 +1,89 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+// readSomething asks about one feeder, one meter or the whole run, over a range that may reach
+// into the future, across the tiers or past the cold retention.
+func (c *Clients) readSomething(random *rand.Rand) {
+	s := c.Settings
+	reach := Pick(random, []time.Duration{time.Second, s.LateWindow, 2 * s.HotRetention, s.ColdRetention * 5 / 4})
+	from := time.Now().UnixNano() - random.Int64N(int64(reach))
+	q := record.Question{From: from, To: from + 1 + random.Int64N(int64(2*reach))}
+	feeder := random.IntN(c.Feeders)
+	q.Prefix = Pick(random, []string{c.feederPrefix(feeder), c.meterID(feeder, random.IntN(metersPerFeeder))})
+	if q.Aggregate = random.IntN(3) == 0; q.Aggregate {
+		q.ByMeter, q.Step = random.IntN(2) == 0, time.Duration(random.IntN(3))*s.ColdBucket
+	}
+	if (reach == time.Second || q.Aggregate && !q.ByMeter) && random.IntN(2) == 0 {
+		q.Prefix = c.record.Prefix
+	}
+	// A failed read is in the record, and is no fault while faults are under way.
+	_ = c.read(c.anyRouter(random), q)
+}
+
+func path(q record.Question) string {
+	if q.Partition != 0 {
+		return fmt.Sprintf("/v1/replicas/%d/readings?precision=ns", q.Partition)
+	}
+	parameters := fmt.Sprintf("?precision=ns&prefix=%s&from=%d&to=%d", q.Prefix, q.From, q.To)
+	if !q.Aggregate {
+		return "/v1/readings" + parameters
+	}
+	if q.Step != 0 {
+		parameters += "&step=" + q.Step.String()
+	}
+	if q.ByMeter {
+		parameters += "&by=meter"
+	}
+	return "/v1/aggregate" + parameters
+}
+
+func (c *Clients) read(base string, q record.Question) (err error) {
+	read := record.Read{Asked: q}
+	read.Call, err = c.call(base, path(q), "", &read.Answer)
+	c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
+	if err == nil && !read.Complete {
+		return errors.New("the answer is not complete")
+	}
+	return err
+}
+
+// auditSomething reads the replicas of a partition that may still hold hot points.
+func (c *Clients) auditSomething(random *rand.Rand) {
+	router := c.anyRouter(random)
+	if partitions, err := c.Partitions(router, 2*c.Settings.HotRetention); err == nil {
+		_ = c.audit(router, Pick(random, partitions))
+	}
+}
+
+func (c *Clients) auditAll() error {
+	partitions, err := c.Partitions(c.Routers[0], c.Settings.ColdRetention)
+	if err != nil {
+		return err
+	}
+	return c.audit(c.Routers[0], partitions...)
+}
+
+func (c *Clients) audit(router string, partitions ...record.Partition) error {
+	status, err := c.Status(router)
+	if err != nil {
+		return err
+	}
+	urls := map[string]string{}
+	for _, node := range status.Nodes {
+		urls[node.Name] = "http://" + node.HTTP
+	}
+	for _, partition := range partitions {
+		for _, replica := range partition.Replicas {
+			err = errors.Join(err, c.read(urls[replica], record.Question{Prefix: c.record.Prefix, Partition: partition.ID}))
+		}
+	}
+	return err
+}

@@ -1,0 +1,149 @@
+package load
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+const (
+	metersPerFeeder = 20
+	// reportsPerBucket is below record.MarkBits, so that the marks within a bucket differ.
+	reportsPerBucket = 16
+	retryPause       = 400 * time.Millisecond
+	maxAttempts      = 20
+)
+
+func (c *Clients) reportInterval() time.Duration { return c.Settings.ColdBucket / reportsPerBucket }
+
+func (c *Clients) feederPrefix(feeder int) string {
+	return fmt.Sprintf("%sf%03d/", c.record.Prefix, feeder)
+}
+
+func (c *Clients) meterID(feeder, meter int) string {
+	return fmt.Sprintf("%sm%02d", c.feederPrefix(feeder), meter)
+}
+
+// collector sends the points of one feeder, without waiting for earlier answers.
+type collector struct {
+	*Clients
+	feeder  int
+	sending *sync.WaitGroup
+	reports int
+	held    []heldLine
+}
+
+type heldLine struct {
+	record.Line
+	until time.Time
+}
+
+// report takes a reading from each meter, and sends the lines that are due in two batches through two routers.
+func (c *collector) report(random *rand.Rand) {
+	now := time.Now()
+	c.reports++
+	for meter := range metersPerFeeder {
+		line := record.Line{Meter: c.meterID(c.feeder, meter), Time: now.UnixNano() + int64(meter)}
+		line.Values = record.Values{220 + float64(random.IntN(200))/10, math.Ldexp(1, c.reports%record.MarkBits)}
+		c.plan(random, line, now)
+	}
+	var batches [2][]record.Line
+	c.held = slices.DeleteFunc(c.held, func(held heldLine) bool {
+		if held.until.After(now) {
+			return false
+		}
+		batch := &batches[random.IntN(len(batches))]
+		*batch = append(*batch, held.Line)
+		return true
+	})
+	for _, batch := range batches {
+		own := rand.New(rand.NewPCG(random.Uint64(), 1))
+		c.sending.Go(func() { c.deliver(own, batch) })
+	}
+}
+
+// plan decides when a reading is sent, and what else is sent for the same point.
+func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
+	hold := func(line record.Line, d time.Duration) { c.held = append(c.held, heldLine{line, now.Add(d)}) }
+	// Some delays pass the late window, so that points race the closing of their time.
+	delay := time.Duration(random.Int64N(int64(c.Settings.LateWindow * 5 / 4)))
+	other := line
+	other.Values[2] = 1 + random.Float64()
+	switch random.IntN(40) {
+	case 0, 1, 2, 3: // It is late.
+		hold(line, delay)
+		return
+	case 4, 5: // It is resent.
+		hold(line, delay)
+	case 6, 7: // A field is added.
+		other.Values[0] = 0
+		hold(other, delay/2)
+	case 8: // A rival value races it.
+		other.Values[0]++
+		hold(other, 0)
+	case 9: // A rival value follows it.
+		other.Values[0]++
+		hold(other, delay/2)
+	case 10: // The meter's clock is fast.
+		line.Time += random.Int64N(int64(c.Settings.MaxFuture / 4))
+	case 11: // The meter's clock is far out.
+		line.Time += int64(time.Hour)
+	}
+	hold(line, 0)
+}
+
+// deliver sends a batch until each line has a final outcome, at times whole and at times only what is left.
+func (c *Clients) deliver(random *rand.Rand, lines []record.Line) {
+	for attempt := 1; len(lines) > 0 && attempt <= maxAttempts; attempt++ {
+		write, _ := c.write(c.anyRouter(random), lines)
+		var left []record.Line
+		for i, outcome := range write.Outcomes() {
+			if !record.Final(outcome) {
+				left = append(left, lines[i])
+			}
+		}
+		// Giving up now and then leaves points whose fate only the reads can tell.
+		if len(left) == 0 || random.IntN(10) == 0 {
+			return
+		}
+		if random.IntN(2) == 0 {
+			lines = left
+		}
+		time.Sleep(retryPause)
+	}
+}
+
+func (c *Clients) writeAllMeters(router string) error {
+	var lines []record.Line
+	now := time.Now().UnixNano()
+	for i := range c.Feeders * metersPerFeeder {
+		lines = append(lines, record.Line{Meter: c.meterID(i/metersPerFeeder, i%metersPerFeeder), Time: now, Values: record.Values{230, 1}})
+	}
+	_, err := c.write(router, lines)
+	return err
+}
+
+func (c *Clients) write(router string, lines []record.Line) (write record.Write, err error) {
+	var body strings.Builder
+	for _, line := range lines {
+		var fields []string
+		for field, value := range line.Values {
+			if value != 0 {
+				fields = append(fields, record.Fields[field]+"="+strconv.FormatFloat(value, 'f', -1, 64))
+			}
+		}
+		fmt.Fprintf(&body, "reading,meter=%s %s %d\n", line.Meter, strings.Join(fields, ","), line.Time)
+	}
+	var answer record.Write
+	write.Call, err = c.call(router, "/api/v2/write", body.String(), &answer)
+	write.Lines, write.Accepted, write.Refused = lines, answer.Accepted, answer.Refused
+	c.Note(func(r *record.Record) { r.Writes = append(r.Writes, write) })
+	return write, err
+}

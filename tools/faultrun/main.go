@@ -1,0 +1,108 @@
+// Faultrun puts a cluster under load and faults, records what its clients sent and got back, and holds
+// that record against each promise. It exits with 1 if one was broken.
+//
+//	faultrun run   [flags]   start a local cluster, break it in seeded ways, record and check
+//	faultrun load  [flags]   record and check against a running cluster (-urls), which others may break
+//	faultrun check [flags]   check a record again
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/check"
+	"github.com/veltra-grid/wattshed/tools/faultrun/faults"
+	"github.com/veltra-grid/wattshed/tools/faultrun/load"
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+// shortSettings take a point through every tier within two minutes.
+var shortSettings = record.Settings{
+	LateWindow: 8 * time.Second, MaxFuture: 10 * time.Second, HotRetention: 12 * time.Second, ColdBucket: 4 * time.Second, ColdRetention: 100 * time.Second,
+}
+
+type options struct {
+	faults.Config
+	urls, file string
+}
+
+func main() {
+	if err := run(os.Args[1:]); err != nil {
+		fmt.Fprintln(os.Stderr, "faultrun:", err)
+		os.Exit(1)
+	}
+}
+
+func parse(args []string) (o options) {
+	flags, s := flag.NewFlagSet("faultrun", flag.ExitOnError), &o.Load.Settings
+	flags.StringVar(&o.file, "record", "faultrun.json.gz", "the record's file")
+	flags.StringVar(&o.urls, "urls", "", "load: the routers' URLs, with commas between them")
+	flags.DurationVar(&o.Duration, "for", 3*time.Minute, "how long the load runs")
+	flags.Uint64Var(&o.Load.Seed, "seed", 1, "seed of the load and the faults")
+	flags.IntVar(&o.Load.Feeders, "feeders", 10, "collectors, of 20 meters each")
+	flags.DurationVar(&s.LateWindow, "late-window", shortSettings.LateWindow, "the cluster's setting")
+	flags.DurationVar(&s.MaxFuture, "max-future", shortSettings.MaxFuture, "the cluster's setting")
+	flags.DurationVar(&s.HotRetention, "hot-retention", shortSettings.HotRetention, "the cluster's setting")
+	flags.DurationVar(&s.ColdBucket, "cold-bucket", shortSettings.ColdBucket, "the cluster's setting")
+	flags.DurationVar(&s.ColdRetention, "cold-retention", shortSettings.ColdRetention, "the cluster's setting")
+	flags.StringVar(&o.Cluster.Binary, "wattshed", "./wattshed", "run: the program to test")
+	flags.StringVar(&o.Cluster.Dir, "dir", "faultrun-data", "run: a new folder for the nodes' data and logs")
+	flags.IntVar(&o.Cluster.Stores, "stores", 5, "run: stores")
+	flags.IntVar(&o.Cluster.Routers, "routers", 3, "run: routers")
+	flags.IntVar(&o.Cluster.Controls, "controls", 3, "run: nodes that take only the control role; with 0, three stores take it")
+	flags.DurationVar(&o.Longest, "longest", 20*time.Second, "run: the longest that a fault lasts")
+	flags.BoolVar(&o.SmallDisks, "small-disks", false, "run: mount a tmpfs for each node, and fill it now and then; needs root")
+	flags.StringVar(&o.Only, "only", "", "run: draw only the faults whose names contain this")
+	_ = flags.Parse(args) // It exits on an error.
+	return o
+}
+
+func run(args []string) error {
+	if len(args) == 0 {
+		args = []string{""}
+	}
+	o := parse(args[1:])
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	var r *record.Record
+	var err error
+	switch args[0] {
+	case "run":
+		o.Log = os.Stderr
+		r, err = faults.Run(ctx, o.Config)
+	case "load":
+		ctx, cancel := context.WithTimeout(ctx, o.Duration)
+		defer cancel()
+		o.Load.Routers = strings.Split(o.urls, ",")
+		r = load.New(o.Load).Run(ctx)
+	case "check":
+		return checkFile(o.file)
+	default:
+		return errors.New("say run, load or check; -help after it lists the flags")
+	}
+	if err == nil {
+		err = r.Save(o.file)
+	}
+	if err != nil {
+		return err
+	}
+	return checkFile(o.file)
+}
+
+func checkFile(path string) error {
+	r, err := record.Open(path)
+	if err != nil {
+		return err
+	}
+	report := check.Check(r)
+	if report.Print(os.Stdout); len(report.Broken) > 0 {
+		return fmt.Errorf("%s shows broken promises", path)
+	}
+	return nil
+}

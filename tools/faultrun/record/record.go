@@ -1,0 +1,184 @@
+// Package record describes what the clients of a fault run sent and got back, and keeps it in a file.
+// All times are nanoseconds since the Unix epoch, by the clock of the machine that made the load.
+package record
+
+import "time"
+
+// Fields are the cluster's fields, in the order of Values.
+var Fields = [...]string{"voltage", "load", "temperature"}
+
+// MarkField is the field that holds a power of two. A meter's points take MarkBits powers in turn, so
+// the sum in a summary names the very points that went into it.
+const (
+	MarkField = 1
+	MarkBits  = 32
+)
+
+// Values has one number for each field. The load sends only positive numbers, and 0 stands for none.
+type Values [len(Fields)]float64
+
+// Settings are the cluster's settings that the promises refer to.
+type Settings struct {
+	LateWindow, MaxFuture, HotRetention, ColdBucket, ColdRetention time.Duration
+}
+
+// Record is a whole run.
+type Record struct {
+	Version  int
+	Settings Settings
+	// Supervised means that every fault is among Faults, so that an unanswered write needs an excuse there.
+	Supervised bool
+	// Prefix begins the id of every meter of this run.
+	Prefix   string
+	Writes   []Write
+	Reads    []Read
+	Schemes  []SchemeCopy
+	Listings [][]Partition
+	Changes  []Change
+	Faults   []Fault
+	// Troubles are failures seen during the run: a process that ended by itself, or a cluster that did not heal.
+	Troubles []string
+}
+
+// Call is one HTTP exchange. A Status of 0 means that no whole answer came.
+type Call struct {
+	URL        string
+	Start, End int64
+	Status     int
+	Error      string `json:",omitempty"`
+}
+
+// Line is one line of a write.
+type Line struct {
+	Meter  string
+	Time   int64
+	Values Values
+}
+
+// Write is a batch and its answer.
+type Write struct {
+	Call
+	Lines    []Line
+	Accepted int
+	Refused  []Refusal
+}
+
+// Refusal is one group of refused lines. Without Lines it covers the whole batch.
+type Refusal struct {
+	Reason    string
+	Retryable bool
+	Lines     []int
+}
+
+// Outcomes of a line, beside the reasons for refusing it.
+const (
+	Acknowledged = "acknowledged"
+	Unanswered   = "unanswered"
+)
+
+// Outcomes gives the outcome of each line.
+func (w *Write) Outcomes() []string {
+	outcomes := make([]string, len(w.Lines))
+	fill := func(outcome string) {
+		for i := range outcomes {
+			outcomes[i] = outcome
+		}
+	}
+	if fill(Acknowledged); w.Status != 204 && len(w.Refused) == 0 {
+		fill(Unanswered)
+	}
+	for _, refusal := range w.Refused {
+		if refusal.Lines == nil {
+			fill(refusal.Reason)
+		}
+		for _, number := range refusal.Lines {
+			if number >= 1 && number <= len(outcomes) {
+				outcomes[number-1] = refusal.Reason
+			}
+		}
+	}
+	return outcomes
+}
+
+// Final reports whether sending the line again cannot change its outcome.
+func Final(outcome string) bool {
+	return outcome == Acknowledged || outcome == "invalid" || outcome == "conflict" || outcome == "too_old" || outcome == "future"
+}
+
+// Question is what a read asked for.
+type Question struct {
+	Prefix   string
+	From, To int64
+	// Aggregate asks /v1/aggregate, with Step and ByMeter, in place of /v1/readings.
+	Aggregate, ByMeter bool
+	Step               time.Duration
+	// Partition, if set, asks one store for its replica of that partition.
+	Partition int
+}
+
+// Read is a question and its answer.
+type Read struct {
+	Call
+	Asked Question
+	Answer
+}
+
+// Answer is the body of a read.
+type Answer struct {
+	Rows         []Row
+	From, To     int64
+	RetainedFrom int64 `json:"retained_from,omitempty"`
+	Complete     bool
+}
+
+// Row is a point, or a summary if it has an End.
+type Row struct {
+	Meter                      string `json:",omitempty"`
+	Time                       int64
+	End                        int64 `json:",omitempty"`
+	Count                      int   `json:",omitempty"`
+	Voltage, Load, Temperature Cell  `json:",omitzero"`
+}
+
+// Cells returns the row's fields in the order of Fields.
+func (r *Row) Cells() [len(Fields)]Cell { return [...]Cell{r.Voltage, r.Load, r.Temperature} }
+
+// SchemeCopy is one router's answer to /v1/schemes.
+type SchemeCopy struct {
+	Call
+	Horizon int64
+	Schemes []Scheme
+}
+
+// Scheme is one step of the timeline.
+type Scheme struct {
+	Version      int
+	Effective    int64
+	Begins, Ends []int
+}
+
+// Partition is an entry of /v1/partitions. Until is 0 while it is open.
+type Partition struct {
+	ID          int
+	Start, End  string
+	From, Until int64
+	Group       int
+	Replicas    []string
+	Leader      string
+}
+
+// Change is one attempt to change the scheme, and its answer.
+type Change struct {
+	Call
+	RequestID string
+	Ends      []int
+	Version   int
+	Effective int64
+}
+
+// Fault is something that was done to the cluster. Frozen has the URLs of the processes that it paused.
+type Fault struct {
+	Start, End int64
+	What       string
+	Frozen     []string
+}
