@@ -68,3 +68,10 @@ No body was copied at first. But a caller that times out gets its buffer back wh
 checksum is computed only when the frame is written. Changed bytes would have gone out with a valid checksum. Questions are
 now copied into pooled buffers. Raft's messages and all replies, which are most of the bytes, are not, and the simulator
 fails any run in which one changes after it was sent.
+
+TLS broke the one-call rule, since it writes each record of 16 KiB by itself. A buffer beneath it, held for the length of a
+write, halved the system time of 8,000 calls of 100 kB, from 0.66 to 0.78 s down to 0.34 to 0.41 s. The extra copy took most of that
+back on loopback (1.83 s against 1.78 s in all, on a busy machine). It stays because a send through a real interface costs
+several times as much as one on loopback, but I have not measured it there.
+
+An idle connection takes 6.7 kB of heap and stack at each end, counted over 1,000 of them.

@@ -89,9 +89,8 @@ func (l *link) drain() {
 func (l *link) write(conn *connection, frames []frame) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
-	vectors := e.encode(frames)
 	l.network.messagesSent.Add(int64(len(frames)))
-	n, err := vectors.WriteTo(conn.Conn)
+	n, err := writeAll(conn.Conn, e.encode(frames))
 	l.network.bytesSent.Add(n)
 	for _, f := range frames {
 		f.recycle()

@@ -129,7 +129,7 @@ func (n *Network) link(r route) *link {
 
 func (n *Network) welcome(conn net.Conn) {
 	if n.tls != nil {
-		conn = tls.Server(conn, n.tls)
+		conn = tls.Server(&cork{Conn: conn}, n.tls)
 	}
 	if peer, err := greet(conn, hello{addr: n.addr}); err == nil {
 		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, from: peer.addr, since: time.Now()})
@@ -146,7 +146,7 @@ func (n *Network) dial(r route) (*connection, error) {
 		config := n.tls.Clone()
 		host, _, _ := net.SplitHostPort(r.peer)
 		config.ServerName = cmp.Or(config.ServerName, host)
-		conn = tls.Client(conn, config)
+		conn = tls.Client(&cork{Conn: conn}, config)
 	}
 	peer, err := greet(conn, hello{n.addr, r.bulk})
 	if err != nil {
