@@ -28,10 +28,12 @@ var (
 )
 
 const (
-	seedsPerShard = 4
+	// Each core gets about shardsPerCore processes in turn. Few waste less on warming up, and many share better.
+	shardsPerCore = 8
+	maxShardSeeds = 16
 	// stuckAfter ends a run whose one running task never yields, as on a mutex that a waiting task holds. A run
 	// takes about a second.
-	stuckAfter = time.Minute
+	stuckAfter = 2 * time.Minute
 )
 
 func TestMain(m *testing.M) {
@@ -56,7 +58,7 @@ func TestMain(m *testing.M) {
 // runShard runs seeds in a process of their own. Runs cannot share one, since each takes over crypto/rand.
 func runShard(program string, first uint64, count int) (results []outcome) {
 	command := exec.Command(program, "-shard", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count))
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GOTRACEBACK=all")
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "GOTRACEBACK=all")
 	var complaints bytes.Buffer
 	command.Stderr = &complaints
 	output, err := command.Output()
@@ -77,11 +79,13 @@ func runSeeds(program string, first uint64, count, enough int) (failed []outcome
 	var mu sync.Mutex
 	var stop atomic.Bool
 	totals = map[string]int{}
-	_ = sched.Parallel(sched.Real{}, (count+seedsPerShard-1)/seedsPerShard, runtime.GOMAXPROCS(0), func(i int) error {
+	cores := runtime.GOMAXPROCS(0)
+	perShard := min(1+count/(cores*shardsPerCore), maxShardSeeds, 4*enough)
+	_ = sched.Parallel(sched.Real{}, (count+perShard-1)/perShard, cores, func(i int) error {
 		if stop.Load() {
 			return nil
 		}
-		results := runShard(program, first+uint64(i*seedsPerShard), min(seedsPerShard, count-i*seedsPerShard))
+		results := runShard(program, first+uint64(i*perShard), min(perShard, count-i*perShard))
 		mu.Lock()
 		defer mu.Unlock()
 		for _, result := range results {
