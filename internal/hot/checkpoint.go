@@ -106,7 +106,7 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 // Commit declares that the state from Write is durable, and removes the files that nothing needs any more.
 func (c *Checkpoint) Commit() {
 	e := c.engine
-	if !e.enter() {
+	if c.state == nil || !e.enter() {
 		return
 	}
 	defer e.leave()

@@ -28,10 +28,7 @@ func WriteRoster(out io.Writer, next func() []byte) error {
 	for id := next(); id != nil && w.err == nil; page = page[:0] {
 		first, previous := id, id[:0]
 		for end := count + rosterPageIDs; id != nil && count < end; previous, id = id, next() {
-			shared := 0
-			for shared < min(len(id), len(previous)) && id[shared] == previous[shared] {
-				shared++
-			}
+			shared := sharedLength(id, previous)
 			page = append(append(page, byte(shared), byte(len(id)-shared)), id[shared:]...)
 			if count++; count <= maxFilteredIDs {
 				hashes = append(hashes, xxhash.Sum64(id))
@@ -93,15 +90,11 @@ func (c *rosterCursor) at(r *Roster, rank uint32) ([]byte, error) {
 		c.roster, c.rest, c.next, c.length = r, rest, page*rosterPageIDs, 0
 	}
 	for ; c.next <= rank; c.next++ {
-		if len(c.rest) < 2 {
-			return nil, r.corrupt(r.starts[page], "a page has too few ids")
-		}
-		shared, added := int(c.rest[0]), int(c.rest[1])
-		if shared > c.length || added == 0 || shared+added > len(c.id) || 2+added > len(c.rest) {
+		shared, suffix, rest := cutID(c.rest)
+		if suffix == nil || shared > c.length {
 			return nil, r.corrupt(r.starts[page], "an id makes no sense")
 		}
-		c.length = shared + copy(c.id[shared:], c.rest[2:2+added])
-		c.rest = c.rest[2+added:]
+		c.length, c.rest = shared+copy(c.id[shared:], suffix), rest
 	}
 	return c.id[:c.length], nil
 }
@@ -111,11 +104,44 @@ func (c *rosterCursor) seek(r *Roster, id []byte) (rank uint32, found bool, err 
 	after := sort.Search(r.pages(), func(page int) bool {
 		return string(r.firstIDs[r.firstEnds[page]:r.firstEnds[page+1]]) > string(id)
 	})
-	end := min(uint32(after)*rosterPageIDs, r.count)
-	for rank = uint32(max(after-1, 0)) * rosterPageIDs; rank < end; rank++ {
-		if there, err := c.at(r, rank); err != nil || string(there) >= string(id) {
-			return rank, string(there) == string(id), err
+	if after == 0 {
+		return 0, false, nil
+	}
+	c.roster = nil
+	rest, err := c.pages.read(&r.file, after-1)
+	if err != nil {
+		return 0, false, err
+	}
+	// The ids so far are below the given one, and the last agrees with it for matched bytes. So an id that
+	// shares more than that with the last is below it too, and one that shares less is above.
+	matched, end := 0, min(uint32(after)*rosterPageIDs, r.count)
+	for rank = uint32(after-1) * rosterPageIDs; rank < end; rank++ {
+		shared, suffix, following := cutID(rest)
+		switch rest = following; {
+		case suffix == nil:
+			return 0, false, r.corrupt(r.starts[after-1], "an id makes no sense")
+		case shared < matched:
+			return rank, false, nil
+		case shared == matched && string(suffix) >= string(id[matched:]):
+			return rank, string(suffix) == string(id[matched:]), nil
+		case shared == matched:
+			matched += sharedLength(suffix, id[matched:])
 		}
 	}
 	return rank, false, nil
+}
+
+// cutID takes one id from the rest of a page. The suffix is nil if there is none.
+func cutID(page []byte) (shared int, suffix, rest []byte) {
+	if len(page) < 2 || 2+int(page[1]) > len(page) || int(page[0])+int(page[1]) > point.MaxMeterLen {
+		return 0, nil, nil
+	}
+	return int(page[0]), page[2 : 2+int(page[1])], page[2+int(page[1]):]
+}
+
+func sharedLength(a, b []byte) (shared int) {
+	for shared < min(len(a), len(b)) && a[shared] == b[shared] {
+		shared++
+	}
+	return shared
 }
