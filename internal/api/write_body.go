@@ -19,15 +19,16 @@ const (
 	// maxBodyBytes bounds a write's body, before and after decompression.
 	maxBodyBytes = 32 << 20
 	// maxBodyMemory bounds the buffers of all the bodies that are being read or parsed. Those larger than
-	// usualBody may fill only three quarters of it, so that a few slow uploads cannot shut out the collectors.
+	// usualBody may fill only half of it, so that a few slow uploads cannot shut out the collectors.
 	maxBodyMemory = 512 << 20
 	usualBody     = 2 << 20
 	// transferTimeout bounds the time that a client may take to send a body, or to read a refusal.
 	transferTimeout = 30 * time.Second
 
-	// Buffers come in sizes that double from smallestBuffer to maxBodyBytes.
+	// Buffers come in sizes that double from smallestBuffer. Only those up to usualBody are pooled, since a
+	// pool keeps an idle buffer of each size for every processor.
 	smallestBuffer = 4 << 10
-	bufferSizes    = 14
+	pooledSizes    = 10
 )
 
 // A bodyError is a fault in a body that no retry will mend.
@@ -42,7 +43,7 @@ var (
 	errNoRoom   = errors.New("this router is reading as many requests as it has memory for")
 	errTooLarge = &bodyError{http.StatusRequestEntityTooLarge, fmt.Sprintf("a request may hold %d MB once decompressed; send smaller batches", maxBodyBytes>>20)}
 
-	bodyBuffers [bufferSizes]sync.Pool
+	bodyBuffers [pooledSizes]sync.Pool
 	gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 )
 
@@ -104,15 +105,18 @@ func (b *writeBody) gunzip() error {
 }
 
 // fill reads all of from into text. While memory is plentiful it starts with a buffer of the expected size,
-// and otherwise takes memory only for bytes that have arrived.
+// and otherwise grows one as bytes arrive. A sender that has filled usualBody is trusted with the rest.
 func (b *writeBody) fill(from io.Reader, expected int64) error {
 	size := smallestBuffer
-	if expected <= usualBody && b.budget.used.Load() < maxBodyMemory/8 {
-		size = max(size, int(expected))
+	if b.budget.used.Load() < maxBodyMemory/8 {
+		size = max(size, int(min(expected, usualBody)))
 	}
 	for ; ; size = 2 * cap(b.text) {
 		if size > maxBodyBytes {
 			return expectEnd(from)
+		}
+		if size > usualBody {
+			size = max(size, int(min(expected, maxBodyBytes)))
 		}
 		if err := b.grow(size); err != nil {
 			return err
@@ -142,13 +146,16 @@ func (b *writeBody) grow(size int) error {
 	size = smallestBuffer << class
 	limit := int64(maxBodyMemory)
 	if size > usualBody {
-		limit = maxBodyMemory * 3 / 4
+		limit = maxBodyMemory / 2
 	}
 	if b.budget.used.Add(int64(size)) > limit {
 		b.budget.used.Add(-int64(size))
 		return errNoRoom
 	}
-	buffer, _ := bodyBuffers[class].Get().(*[]byte)
+	var buffer *[]byte
+	if class < pooledSizes {
+		buffer, _ = bodyBuffers[class].Get().(*[]byte)
+	}
 	if buffer == nil {
 		buffer = new(make([]byte, 0, size))
 	}
@@ -164,7 +171,9 @@ func sizeClass(size int) int { return bits.Len(uint(size-1) / smallestBuffer) }
 func (b *writeBody) release() {
 	if b.buffer != nil {
 		b.budget.used.Add(-int64(cap(b.text)))
-		bodyBuffers[sizeClass(cap(b.text))].Put(b.buffer)
+		if class := sizeClass(cap(b.text)); class < pooledSizes {
+			bodyBuffers[class].Put(b.buffer)
+		}
 		b.buffer, b.text = nil, nil
 	}
 }

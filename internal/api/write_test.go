@@ -117,7 +117,7 @@ func TestARefusedBodyStoresNothing(t *testing.T) {
 
 func TestStalledUploadsLeaveRoomForCollectors(t *testing.T) {
 	r := newWriteRig(t)
-	stalled := int64(maxBodyMemory * 3 / 4)
+	stalled := int64(maxBodyMemory / 2)
 	r.bodies.used.Add(stalled)
 	r.post("", "", strings.NewReader(strings.Repeat("\n", 2*usualBody)), http.StatusServiceUnavailable, `"reason":"overloaded"`)
 	r.post("", "", strings.NewReader(strings.Repeat(r.line("a"), 20_000)), http.StatusNoContent, "")

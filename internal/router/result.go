@@ -74,6 +74,10 @@ func (r *refusals) record(reason point.Outcome, cause string, lines ...uint32) *
 		*r = make(refusals, point.Outcomes)
 	}
 	of := &(*r)[reason]
+	if len(of.lines) == cap(of.lines) {
+		// Doubling leaves less garbage than append's own growth, which matters for a body of millions of bad lines.
+		of.lines = slices.Grow(of.lines, len(of.lines))
+	}
 	of.lines = append(of.lines, lines...)
 	if len(of.notes) == maxNotes || slices.ContainsFunc(of.notes, func(n note) bool { return n.cause == cause }) {
 		return nil
