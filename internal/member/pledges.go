@@ -68,10 +68,11 @@ func (a *Agent) gather(view *cluster.View, groups []cluster.Group, timeout time.
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
+	wanted := a.NextHorizon()
 	deadline, answers := sched.After(a.Runtime, timeout), make([]cluster.Pledge, len(names))
 	_ = sched.Parallel(a.Runtime, len(names), pledgeWidth, func(i int) (err error) {
 		addr := view.Node(names[i]).Addr
-		answers[i], err = rpc.CallJSON[cluster.Pledge](a.Endpoint, addr, rpc.KindPledge, deadline.Left(), struct{}{})
+		answers[i], err = rpc.CallJSON[cluster.Pledge](a.Endpoint, addr, rpc.KindPledge, deadline.Left(), wanted)
 		if answers[i].Revision > a.View().Revision {
 			return a.Pull(addr, deadline.Left())
 		}

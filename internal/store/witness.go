@@ -62,10 +62,14 @@ func (w *witness) revise(change func(*cluster.Pledge) bool) (cluster.Pledge, err
 	return w.pledge(), nil
 }
 
-// servePledge raises the pledge at most once a pulse, however many nodes ask.
-func (w *witness) servePledge(string, struct{}) (cluster.Pledge, error) {
-	below, step := w.agent.NextHorizon(), int64(w.agent.View().Settings.Pulse())
-	if pledge := w.pledge(); below < pledge.Below+step {
+// servePledge raises the pledge at most once a pulse, however many nodes ask. A pledge cannot be taken back,
+// so it rises only as far as two nodes agree: one clock that is days ahead would keep the store from fencing
+// for as long.
+func (w *witness) servePledge(from string, wanted int64) (cluster.Pledge, error) {
+	settings := &w.agent.View().Settings
+	below, step := min(wanted, w.agent.NextHorizon()), int64(settings.Pulse())
+	unseconded := from == w.agent.Endpoint.Addr() && settings.Replicas > 1
+	if pledge := w.pledge(); unseconded || below < pledge.Below+step {
 		return pledge, nil
 	}
 	return w.revise(func(p *cluster.Pledge) bool {

@@ -191,13 +191,19 @@ func (t *trial) spoilNetwork(*host) {
 	t.Weather = sim.Fair
 }
 
-// jumpClock spares the control members whose clocks the cluster relies on, which are a majority.
+// jumpClock spares the control members whose clocks the cluster relies on, which are a majority. It puts
+// only one clock far ahead at a time, since two can agree on a pledge that delays scheme changes for as long.
 func (t *trial) jumpClock(h *host) {
 	if h.Has(cluster.Control) {
 		h = pick(t.World, t.fickle...)
 	}
-	size := pick(t.World, 2*time.Second, time.Minute, 48*time.Hour)
-	h.machine.ClockError = t.Between(-size, size)
+	const slightlyFast = 2 * time.Second
+	size := pick(t.World, slightlyFast, time.Minute, 48*time.Hour)
+	most := size
+	if slices.ContainsFunc(t.hosts, func(other *host) bool { return other.machine.ClockError > slightlyFast }) {
+		most = slightlyFast
+	}
+	h.machine.ClockError = t.Between(-size, most)
 	t.last()
 	h.machine.ClockError = 0
 }
