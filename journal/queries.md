@@ -73,4 +73,5 @@ A summary becomes one sample, which is wrong for `count_over_time` and `avg_over
 them to sums of counts and a quotient. The sum and the count come from one read: from two, a point that arrived between them would skew the mean. Samples that no
 evaluation can tell apart are folded while loading, so memory follows the chart and not the range. A test holds all this against the same engine on the plain points.
 
-Pushing these functions down to `/v1/aggregate` is not done. PromQL's windows are open on the left and steps on the right, and meters stamp exactly on those edges.
+At first I ruled out computing these functions on the stores: PromQL's windows are open on the left and steps on the right, and meters stamp exactly on those edges.
+But a step that begins one nanosecond after the edge is that window. It fits no cold bucket, so only hot ranges are summed there.

@@ -111,7 +111,7 @@ var overTime = []string{
 }
 
 func TestHotAnswersEqualPrometheusOwn(t *testing.T) {
-	requests := []Request{every(0, 0, 1234), every(47*time.Second, 13, 3600), every(7*time.Minute, 0, 3500)}
+	requests := []Request{every(0, 0, 1234), every(47*time.Second, 13, 3600), every(7*time.Minute, 0, 3500), every(2*time.Minute, 907, 3500)}
 	compare(t, reports(0), querytest.Tiers{}, requests, append([]string{
 		`voltage`, `timestamp(load offset 1m)`, `{meter="é"}`, `{__name__=~"load|voltage",job=""}`, `sum(deriv(load[3m]))`,
 		`voltage{meter=~"(a\\.b|007|north/A|north/a)"}`, `voltage{meter=~"north/[12]|s.*",meter!~".*2"}`, `voltage{meter=~"(?i)NORTH/a"}`,

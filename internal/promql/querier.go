@@ -17,10 +17,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/block"
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/query"
+	"github.com/veltra-grid/wattshed/internal/rpc"
 )
 
 const (
 	millisecond = int64(time.Millisecond)
+	// minSummedCell is the width, in milliseconds, from which a summary is likely to cost less than its points.
+	minSummedCell = 60_000
 	// seriesSamples is what a series' labels and bookkeeping cost, counted in samples.
 	seriesSamples = 20
 )
@@ -107,7 +110,7 @@ func (l *loader) load(ctx context.Context, hints *storage.SelectHints, c choice)
 	l.shapeCells(hints)
 	for _, place := range c.places {
 		place.From, place.To = after(hints.Start-1), after(hints.End)
-		answer, err := l.reader.Readings(ctx, query.Query{Selector: place})
+		answer, err := l.read(ctx, query.Query{Selector: place})
 		if err != nil {
 			return err
 		}
@@ -118,6 +121,17 @@ func (l *loader) load(ctx context.Context, hints *storage.SelectHints, c choice)
 	empty := func(s prom.Series) bool { return len(s.Floats) == 0 }
 	l.series, l.counts = slices.DeleteFunc(l.series, empty), slices.DeleteFunc(l.counts, empty)
 	return nil
+}
+
+// read lets the stores add up wide cells of hot data. Cells are open on the left, so they never fit cold buckets.
+func (l *loader) read(ctx context.Context, q query.Query) (*query.Answer, error) {
+	if l.statistic != query.Mean && l.cellWidth >= minSummedCell && q.From >= max(0, l.reader.HotFrom()) {
+		answer, err := l.reader.Aggregate(ctx, q, query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: q.From, ByMeter: true})
+		if rpc.CodeOf(err) != rpc.Invalid {
+			return answer, err
+		}
+	}
+	return l.reader.Readings(ctx, q)
 }
 
 func (l *loader) addAnswer(answer *query.Answer, c choice) error {
@@ -179,7 +193,7 @@ func (l *loader) sample(answer *query.Answer, rows *query.Rows, field, i int) (t
 	if !rows.Raw() {
 		// A summary counts in the window that holds its last millisecond.
 		summary := &rows.Fields[field]
-		return answer.End(rows.Times[i])/millisecond - 1, l.statistic.Of(summary, i), summary.Counts[i]
+		return (answer.End(rows.Times[i]) - 1) / millisecond, l.statistic.Of(summary, i), summary.Counts[i]
 	}
 	v := rows.Values[field][i]
 	if v == point.Missing {

@@ -51,13 +51,13 @@ func FuzzMessages(f *testing.F) {
 		page, err := cluster.CallGroup(1, rpc.KindQuery, 0, request)
 		f.Add(request)
 		f.Add(page)
-		f.Add(append([]byte{2}, request[1:]...))
+		f.Add(append([]byte{query.WireVersion + 1}, request[1:]...))
 		return page, err
 	}})
 	f.Fuzz(func(t *testing.T, message []byte) {
 		_, err := cluster.CallGroup(1, rpc.KindQuery, 0, message)
 		errs := askEverything(t.Context(), tapped{cluster, func([]byte) ([]byte, error) { return message, nil }})
-		if (len(message) == 0 || message[0] != 1) && (err == nil || slices.Contains(errs, nil)) {
+		if (len(message) == 0 || message[0] != query.WireVersion) && (err == nil || slices.Contains(errs, nil)) {
 			t.Fatal("a message of an unknown version was accepted")
 		}
 	})

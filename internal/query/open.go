@@ -106,7 +106,7 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 	case g.Period != 0:
 		return calendarSteps(g.Period, g.Zone, firstPoint, x.To)
 	case g.Step > 0:
-		return steps{width: int64(g.Step)}
+		return steps{width: int64(g.Step), offset: g.Origin % int64(g.Step)}
 	}
 	return steps{bounds: []int64{x.From, x.To}}
 }

@@ -70,6 +70,7 @@ type Query struct {
 // Grouping says which points an aggregate adds up into one row. With no Step or Period it is the whole range.
 type Grouping struct {
 	Step    time.Duration
+	Origin  int64 // a time, not negative, at which a Step begins
 	Period  Period
 	Zone    *time.Location // of the Period
 	ByMeter bool

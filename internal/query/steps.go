@@ -9,17 +9,20 @@ import (
 	"github.com/veltra-grid/wattshed/internal/block"
 )
 
-// steps cuts time into the spans of summary rows: multiples of width or, if that is 0, the gaps between bounds.
+// steps cuts time into the spans of summary rows: steps of width, one of which begins at offset, or, if width
+// is 0, the gaps between bounds.
 type steps struct {
-	width  int64
-	bounds []int64
+	width, offset int64
+	bounds        []int64
 }
 
-// span returns the step that holds t, which must not be negative or outside the bounds.
+// span returns the step that holds t, which they must cover.
 func (s *steps) span(t int64) (start, end int64) {
 	if s.width > 0 {
-		start = t - t%s.width
-		return start, start + min(s.width, math.MaxInt64-start)
+		if start = t - (t-s.offset)%s.width; start > t {
+			start -= s.width
+		}
+		return start, start + min(s.width, math.MaxInt64-max(0, start))
 	}
 	i, exact := slices.BinarySearch(s.bounds, t)
 	if !exact {
@@ -31,14 +34,14 @@ func (s *steps) span(t int64) (start, end int64) {
 // covers reports whether span is defined for every time from first to last.
 func (s *steps) covers(first, last int64) bool {
 	if s.width > 0 {
-		return first >= 0
+		return 0 <= s.offset && s.offset < s.width && first >= s.offset-s.width && last < math.MaxInt64
 	}
 	return len(s.bounds) > 1 && s.bounds[0] <= first && last < s.bounds[len(s.bounds)-1]
 }
 
 // fits reports whether no step ends inside a bucket between from and to.
 func (s *steps) fits(bucket, from, to int64) bool {
-	return s.width%bucket == 0 &&
+	return s.width%bucket == 0 && s.offset%bucket == 0 &&
 		!slices.ContainsFunc(s.bounds, func(t int64) bool { return from < t && t < to && t%bucket != 0 })
 }
 

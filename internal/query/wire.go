@@ -10,7 +10,7 @@ import (
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
-const wireVersion = 1
+const wireVersion = 2
 
 // operation says what a store makes of the points that it scans.
 type operation uint8
@@ -121,7 +121,7 @@ func (r *request) encode() []byte {
 	for _, meter := range r.sel.Meters {
 		out = appendText(out, meter)
 	}
-	return appendInts(appendInts(out, r.steps.width, int64(len(r.steps.bounds))), r.steps.bounds...)
+	return appendInts(appendInts(out, r.steps.width, r.steps.offset, int64(len(r.steps.bounds))), r.steps.bounds...)
 }
 
 func decodeRequest(message []byte) (*request, error) {
@@ -135,7 +135,7 @@ func decodeRequest(message []byte) (*request, error) {
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
 	}
-	r.steps.width = p.int()
+	r.steps.width, r.steps.offset = p.int(), p.int()
 	for range p.count() {
 		r.steps.bounds = append(r.steps.bounds, p.int())
 	}
