@@ -71,6 +71,7 @@ func BenchmarkEndpoints(b *testing.B) {
 		return fmt.Sprintf("&from=%s&to=%s&start=%[1]s&end=%[2]s&time=%[2]s", from, to)
 	}
 	for _, call := range [][2]string{
+		{"ready", "/ready"},
 		{"readings/30m", "/v1/readings?meter=feeder/m000500" + last(30*time.Minute)},
 		{"readings/week", "/v1/readings?meter=week/m000000" + last(7*day)},
 		{"readings/feeder", "/v1/readings?prefix=feeder/" + last(day)},
