@@ -7,15 +7,16 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 )
 
-// Parts that a merge has replaced go at once, so that the folder's size is that of the live data.
 const clickHouseTable = `CREATE TABLE readings
 (id String, ts UInt64, voltage Decimal(9,1), load Decimal(9,3), temperature Decimal(9,1))
-ENGINE = MergeTree PARTITION BY intDiv(ts, 86400000) ORDER BY (id, ts) SETTINGS old_parts_lifetime = 1`
+ENGINE = MergeTree PARTITION BY intDiv(ts, 86400000) ORDER BY (id, ts)`
 
 const clickHouseConfig = `<yandex>
 <logger><level>warning</level><console>1</console></logger>
@@ -77,4 +78,13 @@ func (c *clickHouse) read(ctx context.Context, meter string, from, to time.Time)
 		all = append(all, r)
 	}
 	return all, err
+}
+
+// diskBytes leaves out the parts that a merge has replaced, which stay on disk for some minutes.
+func (c *clickHouse) diskBytes(ctx context.Context) (float64, error) {
+	answer, err := c.query(ctx, "SELECT sum(bytes_on_disk) FROM system.parts WHERE active AND table = 'readings'", nil)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseFloat(strings.TrimSpace(string(answer)), 64)
 }

@@ -94,7 +94,7 @@ func (p *peer) call(ctx context.Context, method, path string, body []byte) ([]by
 
 func (p *peer) deferral() time.Duration { return 0 }
 
-func (p *peer) diskBytes() float64 { return folderBytes(p.dataDir) }
+func (p *peer) diskBytes(context.Context) (float64, error) { return folderBytes(p.dataDir), nil }
 
 // lineProtocol is the encoding of the systems that take text.
 type lineProtocol struct{}

@@ -48,7 +48,7 @@ type system interface {
 	deferral() time.Duration
 	read(ctx context.Context, meter string, from, to time.Time) ([]reading, error)
 	// diskBytes is the size of one copy of the data, without a write-ahead log.
-	diskBytes() float64
+	diskBytes(ctx context.Context) (float64, error)
 }
 
 type result struct {
@@ -90,8 +90,10 @@ func runTrial(ctx context.Context, s setup, under system) (r result, err error) 
 	}
 	r.writing, r.writeCPU = time.Since(began), cpuSeconds(pids)-before
 	settle(ctx, pids, began.Add(under.deferral()))
-	r.settledCPU, r.resident, r.disk = cpuSeconds(pids)-before, peakResident(pids), under.diskBytes()
-	r.meters = float64(s.fleet.Meters)
+	r.settledCPU, r.resident, r.meters = cpuSeconds(pids)-before, peakResident(pids), float64(s.fleet.Meters)
+	if r.disk, err = under.diskBytes(ctx); err != nil {
+		return r, err
+	}
 	r.reads, err = readBack(ctx, f, under)
 	return r, err
 }
