@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sched"
 	"github.com/veltra-grid/wattshed/internal/timeline"
@@ -56,11 +57,31 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	head = append(head, a.View().Cluster...)
 	request := append([][]byte{head}, body...)
 	var reply []byte
+	doubt := false
 	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
 		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
+		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	})
+	if doubt && kind == rpc.KindWrite {
+		return Doubted(reply, err)
+	}
 	return reply, err
+}
+
+// Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
+// stored the points, so no refusal may say that it did not. A conflict stands, since values never change.
+func Doubted(outcomes []byte, err error) ([]byte, error) {
+	if code := rpc.CodeOf(err); code == rpc.Overloaded || code == rpc.Unsure {
+		return nil, rpc.Errorf(rpc.Failed, "one attempt went unanswered, and the next was refused: %v", err)
+	}
+	outcomes = slices.Clone(outcomes)
+	for i, outcome := range outcomes {
+		if o := point.Outcome(outcome); o == point.TooOld || o == point.SchemeUnsure || o == point.Overloaded {
+			outcomes[i] = byte(point.Unavailable)
+		}
+	}
+	return outcomes, err
 }
 
 // OpenGroupCall returns the group and the body of a request that CallGroup sent.

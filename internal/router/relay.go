@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/batch"
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/member"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
@@ -107,14 +108,15 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 		via := &relay{}
 		via.destination = r.newDestination(relayTurns, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
-			if via.usable(start) {
-				body := append([][]byte{relayHeader(r.agent.View())}, segments...)
-				if outcomes, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...); err == nil {
-					return outcomes, nil
-				}
-				via.shunnedUntil.Store(int64(start + shunFor))
+			if !via.usable(start) {
+				return r.forward(bytes.Join(segments, nil), timeout)
 			}
-			return r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start))
+			body := append([][]byte{relayHeader(r.agent.View())}, segments...)
+			if outcomes, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...); err == nil {
+				return outcomes, nil
+			}
+			via.shunnedUntil.Store(int64(start + shunFor))
+			return member.Doubted(r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start)))
 		})
 		s.byAddr[addr] = via
 	}

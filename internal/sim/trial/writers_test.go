@@ -110,7 +110,11 @@ func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
 	case point.Future:
 		l.open[l.voltage]--
 		justified = l.time > sent
+	case point.SchemeUnsure, point.Overloaded:
+		l.open[l.voltage]--
+		justified = true
 	case point.TooOld:
+		l.open[l.voltage]--
 		justified = l.time < t.Now()-int64(t.settings.LateWindow)+int64(clockSlack)
 	default:
 		justified = outcome.Retryable()
