@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -72,6 +73,9 @@ func (f *clusterFlags) arguments() []string {
 	return args
 }
 
+// Without a sample, scheme 1 is cut evenly among the ids of three digits or small letters.
+const blindCuts = 36 * 36 * 36
+
 // request checks the settings and works out the cuts of scheme 1.
 func (f *clusterFlags) request(stores int) (cluster.InitRequest, error) {
 	request := cluster.InitRequest{Settings: f.settings, Stores: stores}
@@ -82,9 +86,12 @@ func (f *clusterFlags) request(stores int) (cluster.InitRequest, error) {
 		return request, usagef("%d replicas need at least as many --stores, not %d; add stores, or lower --replicas", f.settings.Replicas, stores)
 	case f.partitions < 0:
 		return request, usagef("--partitions must be positive")
-	case f.sampleFile == "" && f.partitions > 1:
-		return request, usagef("--partitions needs --sample-meters, a file of ids that says where to cut; without both, the cluster learns its cuts from traffic")
+	case f.sampleFile == "" && f.partitions > blindCuts:
+		return request, usagef("more than %d --partitions needs --sample-meters, a file of ids that says where to cut", blindCuts)
 	case f.sampleFile == "":
+		for i := 1; i < f.partitions; i++ {
+			request.Cuts = append(request.Cuts, fmt.Sprintf("%03s", strconv.FormatInt(int64(i*blindCuts/f.partitions), 36)))
+		}
 		return request, nil
 	}
 	ids, err := readSample(f.sampleFile)

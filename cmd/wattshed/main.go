@@ -1,3 +1,6 @@
+// A read names each of its meters in a parameter, and Go takes only 10,000 by default.
+//go:debug urlmaxqueryparams=200000
+
 // Command wattshed is the Wattshed database: its servers, its clients and its benchmark.
 package main
 

@@ -48,9 +48,20 @@ func (p precision) parseTime(name, text string) (int64, error) {
 		return 0, fmt.Errorf("%s=%.40q must be a 64-bit integer, because precision is set", name, text)
 	}
 	if count > math.MaxInt64/int64(p) || count < math.MinInt64/int64(p) {
-		return 0, fmt.Errorf("%s=%d is outside the years 1678 to 2262; is it in a finer unit than precision says?", name, count)
+		return widest(name, count > 0, fmt.Errorf("%s=%d is outside the years 1678 to 2262; is it in a finer unit than precision says?", name, count))
 	}
 	return count * int64(p), nil
+}
+
+// widest takes a bound beyond all timestamps to mean that the range is open on that side. Any other such time is a mistake.
+func widest(name string, late bool, mistake error) (int64, error) {
+	switch {
+	case name == "to" && late:
+		return math.MaxInt64, nil
+	case name == "from" && !late:
+		return 0, nil
+	}
+	return 0, mistake
 }
 
 func parseRFC3339(name, text string) (int64, error) {
@@ -60,7 +71,7 @@ func parseRFC3339(name, text string) (int64, error) {
 		return 0, fmt.Errorf("%s=%.40q is not an RFC 3339 time such as 2027-01-05T12:00:00Z; for integers, add precision=ns, us, ms or s", name, text)
 	}
 	if !time.Unix(0, t.UnixNano()).Equal(t) {
-		return 0, fmt.Errorf("%s=%.40q is outside the years 1678 to 2262", name, text)
+		return widest(name, t.Unix() > 0, fmt.Errorf("%s=%.40q is outside the years 1678 to 2262", name, text))
 	}
 	return t.UnixNano(), nil
 }
