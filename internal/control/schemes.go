@@ -6,10 +6,15 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
-const maxRequestID = 256
+const (
+	maxRequestID = 256
+	// A split that is to halve the load waits up to loadWait for the stores to report points that have just come.
+	loadWait, loadPoll = 1500 * time.Millisecond, 100 * time.Millisecond
+)
 
 var errNotFormed = rpc.Errorf(rpc.Failed, "the cluster is not formed yet; run `wattshed init`")
 
@@ -17,6 +22,9 @@ var errNotFormed = rpc.Errorf(rpc.Failed, "the cluster is not formed yet; run `w
 func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult, err error) {
 	if len(req.RequestID) > maxRequestID {
 		return result, rpc.Errorf(rpc.Invalid, "request_id is longer than %d bytes", maxRequestID)
+	}
+	for limit := sched.After(l.rt, loadWait); l.blind(req.Changes) && limit.Left() > 0; {
+		sched.Sleep(l.rt, loadPoll)
 	}
 	err = l.amend(func(d *draft) error {
 		if !d.view.Formed() {
@@ -42,6 +50,13 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 		return nil
 	})
 	return result, err
+}
+
+func (l *leader) blind(changes []cluster.Change) bool {
+	view := l.view()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return view.Formed() && l.planner.Blind(view, changes)
 }
 
 // steer commits the autopilot's next scheme.

@@ -55,6 +55,15 @@ func (p *Planner) Resolve(view *cluster.View, changes []cluster.Change) (timelin
 	return l.scheme("requested: " + strings.Join(reasons, ", ")), nil
 }
 
+// Blind reports whether one of the changes is to halve the load of a partition whose meters are not known.
+func (p *Planner) Blind(view *cluster.View, changes []cluster.Change) bool {
+	l := p.newLayout(view)
+	return slices.ContainsFunc(changes, func(c cluster.Change) bool {
+		piece, err := l.claim(c.Split)
+		return err == nil && len(c.At) == 0 && len(l.sampled(piece)) < 2
+	})
+}
+
 func (l *layout) apply(c cluster.Change) (reason string, err error) {
 	switch {
 	case oneIf(c.Split != 0)+oneIf(len(c.Merge) > 0)+oneIf(c.Move != 0) != 1:
