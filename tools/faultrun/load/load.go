@@ -71,7 +71,7 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	}
 	for range c.Routers {
 		start(150*time.Millisecond, c.readSomething)
-		start(300*time.Millisecond, func(random *rand.Rand) { c.copySchemes(c.anyRouter(random)) })
+		start(300*time.Millisecond, func(random *rand.Rand) { _ = c.copySchemes(c.anyRouter(random)) })
 		start(time.Second, c.auditSomething)
 	}
 	start(1500*time.Millisecond, c.changeScheme)

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/tools/faultrun/check"
+	"github.com/veltra-grid/wattshed/tools/faultrun/faults"
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
+	o := parse([]string{"-for", "50s", "-longest", "2s", "-feeders", "3", "-stores", "4", "-controls", "0", "-routers", "2", "-cold-retention", "40s"})
+	o.Cluster.Binary, o.Cluster.Dir, o.Log = localtest.Binary(t), t.TempDir(), t.Output()
+	r, err := faults.Run(t.Context(), o.Config)
+	localtest.Must(t, err)
+	file := filepath.Join(t.TempDir(), o.file)
+	localtest.Must(t, r.Save(file))
+	report := check.Check(r)
+	if report.Print(t.Output()); len(report.Broken) > 0 {
+		t.FailNow()
+	}
+	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered"} {
+		if report.Seen[evidence] == 0 {
+			t.Errorf("the run had no %s", evidence)
+		}
+	}
+	for _, plant := range plants {
+		t.Run(plant.name, func(t *testing.T) {
+			t.Parallel()
+			r, err := record.Open(file)
+			localtest.Must(t, err)
+			if plant.apply(r); check.Check(r).Broken[plant.breaks] == 0 {
+				t.Errorf("the checker did not find this broken: %s", plant.breaks)
+			}
+		})
+	}
+}
+
+// lastRow returns the last complete answer of a kind that has a wanted row, and that row's index.
+func lastRow(r *record.Record, replica bool, wanted func(record.Row) bool) (*record.Read, int) {
+	for i := range slices.Backward(r.Reads) {
+		read := &r.Reads[i]
+		if row := slices.IndexFunc(read.Rows, wanted); row >= 0 && read.Complete && !read.Asked.Aggregate && replica == (read.Asked.Partition != 0) {
+			return read, row
+		}
+	}
+	panic("the record has no such row")
+}
+
+func raw(row record.Row) bool  { return row.End == 0 }
+func cold(row record.Row) bool { return row.End != 0 && row.Count > 2 }
+
+func dropRow(wanted func(record.Row) bool) func(*record.Record) {
+	return func(r *record.Record) {
+		read, i := lastRow(r, false, wanted)
+		read.Rows = slices.Delete(read.Rows, i, i+1)
+	}
+}
+
+func editRow(replica bool, wanted func(record.Row) bool, edit func(*record.Row)) func(*record.Record) {
+	return func(r *record.Record) {
+		read, i := lastRow(r, replica, wanted)
+		edit(&read.Rows[i])
+	}
+}
+
+// lastWrite is a fresh point from every meter, which was acknowledged and then read.
+func lastWrite(r *record.Record) *record.Write { return &r.Writes[len(r.Writes)-1] }
+
+func refuseLast(reason string) func(*record.Record) {
+	return func(r *record.Record) {
+		lastWrite(r).Status, lastWrite(r).Refused = 422, []record.Refusal{{Reason: reason}}
+	}
+}
+
+// plants are faults put into a good record, each of which the checker must find.
+var plants = []struct {
+	name   string
+	breaks check.Promise
+	apply  func(*record.Record)
+}{
+	{"a lost point", check.Durable, dropRow(raw)},
+	{"a lost summary", check.Durable, dropRow(cold)},
+	{"a lost field", check.Durable, editRow(false, raw, func(row *record.Row) { row.Voltage.Value = 0 })},
+	{"an empty replica", check.Durable, func(r *record.Record) {
+		read, _ := lastRow(r, true, func(row record.Row) bool { return row.Time == lastWrite(r).Lines[0].Time })
+		read.Rows = nil
+	}},
+	{"a doubled point", check.Once, func(r *record.Record) {
+		read, i := lastRow(r, false, raw)
+		read.Rows = slices.Insert(read.Rows, i, read.Rows[i])
+	}},
+	{"a point in both tiers", check.Once, func(r *record.Record) {
+		read, i := lastRow(r, false, cold)
+		read.Rows = slices.Insert(read.Rows, i+1, record.Row{Meter: read.Rows[i].Meter, Time: read.Rows[i].End - 1})
+	}},
+	{"a summary that counts a point twice", check.Summaries, editRow(false, cold, func(row *record.Row) { row.Load.Sum += row.Load.Min })},
+	{"a changed value", check.FirstStands, editRow(false, raw, func(row *record.Row) { row.Voltage.Value += 0.5 })},
+	{"an invented point", check.OnlySent, editRow(false, raw, func(row *record.Row) { row.Time-- })},
+	{"a refused point that is stored", check.OnlySent, refuseLast("too_old")},
+	{"a refusal without cause", check.JustRefusals, refuseLast("future")},
+	{"a misplaced point", check.Placed, editRow(true, raw, func(row *record.Row) { row.Time = -1 })},
+	{"early expiry", check.Retention, func(r *record.Record) {
+		read, _ := lastRow(r, false, raw)
+		read.RetainedFrom = read.Start
+	}},
+	{"a slow answer", check.Prompt, func(r *record.Record) { lastWrite(r).End += int64(4 * time.Second) }},
+	{"a wrong status", check.WellFormed, func(r *record.Record) { lastWrite(r).Status = 500 }},
+	{"two timelines", check.OneTimeline, func(r *record.Record) { r.Schemes[len(r.Schemes)-1].Schemes[1].Effective -= 1e6 }},
+	{"a gap among the partitions", check.OneTimeline, func(r *record.Record) { r.Listings[0] = r.Listings[0][1:] }},
+	{"a scheme below a horizon", check.Horizon, func(r *record.Record) { r.Schemes[0].Horizon = lastWrite(r).End }},
+	{"a cluster that stays broken", check.Heals, func(r *record.Record) { r.Troubles = []string{"it is not settled"} }},
+}
