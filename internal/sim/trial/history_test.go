@@ -68,7 +68,7 @@ func (t *trial) observeViews() {
 	}
 }
 
-// checkPlacement holds the place of every point that a replica was seen to hold against the final timeline.
+// checkPlacement holds the place of every point that a replica was seen to hold against the timeline so far.
 func (t *trial) checkPlacement() {
 	t.observeViews()
 	for _, e := range t.ledger.all {

@@ -84,7 +84,7 @@ func (id identity) String() string {
 func (e *entry) learn(voltage int, now time.Duration) error {
 	switch {
 	case voltage == unknown && e.open[0]+e.open[1] == 0 || voltage != unknown && e.open[voltage] == 0:
-		return fmt.Errorf("invented: %v is stored, though every attempt was refused for good", e.identity)
+		return fmt.Errorf("invented: %v is stored, though every attempt was refused", e.identity)
 	case voltage != unknown && e.winner != unknown && e.winner != voltage:
 		return fmt.Errorf("changed: %v has had two voltages", e.identity)
 	case voltage != unknown:

@@ -79,6 +79,13 @@ var plantedBugs = map[string][]edit{
 	"serve a block that fails its checksum": {
 		{"block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
 	},
+	"ask a group once for each partition": {
+		{"query/open.go", "return slices.Compact(groups)", "return groups"},
+	},
+	"file a point under its neighbour's partition": {
+		{"store/machine.go", "m.extents.cover(&m.points)",
+			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.extents.cover(&m.points)"},
+	},
 	"follow the fastest clock": {
 		{"control/clock.go", "c.Time = max(c.Time, floorMilli(agreed))", "c.Time = max(c.Time, floorMilli(slices.Max(members.readings)))"},
 	},

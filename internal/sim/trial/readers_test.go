@@ -145,7 +145,7 @@ func (t *trial) auditReplica(h *host, id timeline.PartitionID) error {
 		}
 	}
 	t.counts["replicas audited"]++
-	t.observeViews()
+	t.checkPlacement()
 	p, hotFrom := t.history.partitions[id-1], t.ago(t.settings.HotRetention)
 	t.check(h.Name, tally.finish(func(*entry) bool { return true }, func(e *entry) bool { return e.time >= hotFrom && owns(p, e) }))
 	return nil

@@ -97,27 +97,27 @@ func (t *trial) write(h *host, lines []line) (refused error) {
 
 // judge holds a line's outcome against the true time and the other attempts at its point.
 func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
-	var justified bool
 	switch outcome {
+	case point.Unavailable:
+		return nil
 	case point.Stored:
 		if l.warm {
 			l.warmed = min(l.warmed, t.Elapsed())
 		}
 		return l.learn(l.voltage, t.Elapsed())
+	}
+	// Every other refusal says that this attempt stored nothing.
+	if l.open[l.voltage]--; l.winner == l.voltage && l.open[l.voltage] == 0 {
+		return fmt.Errorf("invented: %v is stored, though its only attempt was refused as %v", l.identity, outcome)
+	}
+	justified := outcome.Retryable()
+	switch outcome {
 	case point.Conflict:
-		l.open[l.voltage]--
 		return l.learn(1-l.voltage, t.Elapsed())
 	case point.Future:
-		l.open[l.voltage]--
 		justified = l.time > sent
-	case point.SchemeUnsure, point.Overloaded:
-		l.open[l.voltage]--
-		justified = true
 	case point.TooOld:
-		l.open[l.voltage]--
 		justified = l.time < t.Now()-int64(t.settings.LateWindow)+int64(clockSlack)
-	default:
-		justified = outcome.Retryable()
 	}
 	if !justified {
 		return fmt.Errorf("refused: %v, sent at %s, was refused for good as %v", l.identity, clock(sent), outcome)
