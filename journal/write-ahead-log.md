@@ -75,3 +75,7 @@ back on loopback (1.83 s against 1.78 s in all, on a busy machine). It stays bec
 several times as much as one on loopback, but I have not measured it there.
 
 An idle connection takes 6.7 kB of heap and stack at each end, counted over 1,000 of them.
+
+After an outage the kernel's back-off can keep a connection silent for as long again, so connections end after 3 s without an
+acknowledgment. With the interface of a private network namespace down for 1.5, 2.9, 4.2, 7 and 13.5 s, the first call succeeded
+1.67, 0.32, 0.12, 0.51 and 0.30 s after it came back. The shortest outage is the worst, because it ends inside the back-off.

@@ -1,0 +1,116 @@
+# Simulating the cluster
+
+## The problem
+
+The promises fail, if they fail, where several faults meet: a disk forgets while a peer lags and the leader is cut off.
+A run on real processes tries a few dozen faults a minute and cannot be repeated. We wanted the real code under hundreds of
+thousands of faults, with each failure replayable.
+
+## How tasks run
+
+I weighed three ways and built one.
+
+- **`testing/synctest`** gives a fake clock to ordinary goroutines, but not their order, so a seed would not replay.
+- **State machines with no tasks** replay perfectly. But the router, the queries and the cold keeper are natural as blocking
+  code, and a simulator that tests other code than ships proves little.
+- **Coroutines** (`iter.Pull`) behind `sched.Runtime` let blocking code run one task at a time. Switching is 1.5% of a trial's profile.
+
+The price is a discipline that no compiler checks: no channels, no mutex held across a wait, no map order. The replay test
+hashes every step and every frame, in two processes, and passed on its first run. Raft draws its election timeouts from
+`crypto/rand`, so a run replaces that reader, and seeds share out over processes instead of goroutines.
+
+A seed costs 0.9 s of a quiet core and about 1.6 s of a busy one. The profile is flat. The one thing that stood out was
+256 KiB of buffer for every sealed file written or read, which was 77% of all bytes allocated. The buffers are now smaller.
+
+## Checking a summary exactly
+
+Cold data comes back as count, minimum, maximum and sum, and some points may or may not have been stored. Bounds on the count would let
+one lost and one doubled point cancel. So the nth point of a meter's bucket carries the load 2ⁿ: the sum is then a bit set of
+the points present, and the count must equal its number of bits.
+
+## What it found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| 33 of the first 100 seeds | After an outage of control, a freshly confirmed view still held the old time, so routers refused live points for good as `future` | 0d29fe4: the confirmation carries a time that a majority of clocks have not passed |
+| 1 of those 100 | With two of its given control addresses silent, a node spent each report's time on those two, and stayed down for good | 1bea668: the search carries over between calls |
+| 5 of 400, once a node could forget twice in a row | A replacement was promoted before the dead voter was removed. If it was lost too, two intact replicas of three were stuck as two voters of four | 308359e: the dead voter leaves first |
+| 1 of 3,000 | A store whose clock was far ahead while control was silent pledged that far. Once it was the only member left to vouch for new ones, no scheme could change | 973eb45: a pledge rises only as far as two nodes agree |
+
+None lost a point. Three of the four were found by requiring progress, not by the checks on answers.
+
+It also missed one. After a retry inside the router, a stored point could come back as `too_old`. My record treated that refusal
+as "may be stored", because I had read the code and knew that it could be. The bug was found another way (badf857), and with the
+record made strict, 17 of 49 seeds show it. A checker should be written from the promise and not from the code.
+
+## Whether the checks can fail
+
+After the first two fixes, 2,400 seeds passed, which says as much about the trials as about the cluster. Planted bugs and
+coverage showed that the trials were too kind.
+
+- **"An old copy of a disk votes" survived 300 seeds.** The leader was nearly always still there to repair the node. The fault now
+  holds one peer back first, and lets the restored node reach only that peer.
+- **"Serve a block that fails its checksum" survived 300 seeds.** A few flips in small files were seldom read before the files
+  were merged away. A fault may now flip a hundred bits, and the cold store garbles reads.
+- **The autopilot made 6 schemes in 100 seeds,** because the load was below what it cares about. Some seeds now triple the load and
+  rest the operator, and it makes about 34.
+- **Coverage showed that no seed made a running node give up its disk.** The two faults that I added for that path found the third bug above.
+
+The first seed that catches each planted bug, at 973eb45 (the last two were added just after):
+
+| Planted bug | Seed | Caught as |
+|---|---|---|
+| Acknowledge before the sync | 1 | progress |
+| Acknowledge before the commit | 1 | changed |
+| Carry on after a failed sync | 10 | progress |
+| Checkpoint files are not synced | 1 | progress |
+| An emptied disk keeps its identity | 2 | lost |
+| An old copy of a disk votes | 51 | lost |
+| Threshold below the horizon | 1 | diverged |
+| Guess past the horizon | 1 | lost |
+| End a partition with no fence | 5 | diverged |
+| Trust the pledges of some members | 15 | lost |
+| Read from a stale timeline | 16 | lost |
+| Read from a deposed leader | 4 | lost |
+| Drop before the cold commit | 3 | lost |
+| Hand over time that is still open | 1 | lost |
+| Sweep an upload in progress | 3 | progress |
+| Store a resent point again | 26 | lost |
+| Serve a block that fails its checksum | 11 | changed |
+| Follow the fastest clock | 2 | refused |
+| Judge the future by a stale time | 18 | refused |
+| Ask a group once for each partition | 1 | doubled |
+| File a point under its neighbour's partition | 1 | misplaced |
+
+I expected the missing sync to show as lost points. It mostly shows as a cluster that will not come back: the marks notice that
+the disks forgot, and the nodes refuse to vote. Of 60 seeds with that bug, 23 failed on progress, 3 diverged and 2 lost a point.
+
+## One fault at a time
+
+The longest wait of a write over 30 seeds, with default settings, in simulated time with round trips of about a millisecond. No write was refused.
+
+| Fault | Longest wait |
+|---|---|
+| A store is killed, loses power or is wiped | 1.19 s |
+| A store is stopped in order | 12 ms |
+| A store's disk stalls or fills | 1.28 s |
+| A store is not heard | 1.16 s |
+| A store hears nothing | 2.94 s |
+| The control leader is killed, loses power or has its clock jump; all of control loses power | 5 ms |
+
+The store that hears nothing is the worst. Its heartbeats still go out, so its followers wait for it to notice and step down.
+
+## Costs as the cluster grows
+
+An idle cluster with default settings, two partitions a node and 6% routers. Each figure is the busiest node of its
+role. Messages are those sent and received in a second.
+
+| Nodes | Store | Its peers | Control member | Router | Store, control away | Router, control away |
+|---|---|---|---|---|---|---|
+| 40 | 106 | 8 | 190 | 6 | 152 | 128 |
+| 200 | 106 | 7 | 698 | 6 | 188 | 668 |
+| 1,000 | 106 | 6 | 2,790 | 6 | 326 | 3,187 |
+
+A store's idle cost is flat, at 9 kB and 71 wake-ups a second. The busiest control member handles 1.25 MB/s at 1,000 nodes. While control is
+away every router polls every store for pledges, so a store's cost then grows with the number of routers. Computing takes no simulated time,
+so these runs say nothing about how long a large cluster takes to form.
