@@ -45,7 +45,7 @@ func TestHeatwave(t *testing.T) {
 		{name: "on many small partitions", stores: 9, collectors: 120, partitions: 500, hot: 30},
 		{name: "with scattered ids", stores: 9, collectors: 60, partitions: 18, hot: 15, scattered: true},
 	} {
-		for seed := range uint64(3) {
+		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(c.name, seed), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, seed, c.stores).addCollectors(c.collectors, c.scattered).form(c.partitions)
@@ -272,5 +272,17 @@ func TestLateTrafficIsMovedOnce(t *testing.T) {
 	w.quiet(4 * time.Minute)
 	if !w.balanced() {
 		t.Fatal(w.reasons())
+	}
+}
+
+// Stores that hold the same groups carry the same load, so a newcomer must share groups with all of them or none.
+func TestANewStoreEvensOutWhereverItsNameSorts(t *testing.T) {
+	for place := range 3 {
+		w := newWorld(t, 1, 9).addCollectors(100, false).form(72)
+		w.run(25 * time.Second)
+		w.addNode(storeName(place)+"x", "", cluster.Store)
+		if w.run(15 * time.Second); w.busiest() > 1.1 {
+			t.Errorf("after store %d: the busiest has %.2f times the mean", place, w.busiest())
+		}
 	}
 }

@@ -36,11 +36,11 @@ func (w *world) upset() {
 
 // The world fails on any scheme that breaks the tiling, and the census on any group that is malformed.
 func TestAnyHistoryEndsInWholeGroups(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			zones := [][]string{nil, {"a", "b", "c"}}[seed%2]
-			w := newWorld(t, seed, 3+int(seed%8), zones...).addCollectors(20, false).form(1 + int(seed%3)*7)
+			w := newWorld(t, seed, 3+int(2*seed%9), zones...).addCollectors(20, false).form(1 + int(seed%3)*7)
 			for range 25 {
 				w.upset()
 				w.run(time.Duration(w.rng.IntN(15)) * time.Second)

@@ -99,6 +99,14 @@ func (p *Planner) newRoster(view *cluster.View) *roster {
 // wanted reports whether the node should hold data.
 func (h *host) wanted() bool { return h.Has(cluster.Store) && !h.Retiring }
 
+// lags reports whether a store that shares a running group with h has more groups. Load can be even only if
+// stores with the same groups get new ones together.
+func (h *host) lags() bool {
+	return slices.ContainsFunc(h.teams, func(t *team) bool {
+		return t.record != nil && slices.ContainsFunc(t.members, func(m *host) bool { return len(m.teams) > len(h.teams) })
+	})
+}
+
 func (t *team) seat(h *host) {
 	t.members, h.teams = append(t.members, h), append(h.teams, t)
 }
@@ -127,8 +135,8 @@ func (t *team) inZone(zone string, except *host) int {
 }
 
 // recruit returns the best store to join t in place of leaver, which may be nil, or nil if none can.
-// It takes the emptiest zone, then the fewest groups, then the next in turn. Taking turns lays new groups
-// out as a ring, in which a store has the same few peers however large the cluster is.
+// It takes the emptiest zone, then the fewest groups, then one that lags its peers, then the next in turn. Taking
+// turns lays new groups out as a ring, in which a store has the same few peers however large the cluster is.
 func (r *roster) recruit(t *team, leaver *host) *host {
 	var best *host
 	var bestAt, bestCrowd int
@@ -139,7 +147,11 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 			continue
 		}
 		crowd := t.inZone(h.Zone, leaver)
-		if best == nil || cmp.Or(crowd-bestCrowd, len(h.teams)-len(best.teams)) < 0 {
+		order := -1
+		if best != nil {
+			order = cmp.Or(crowd-bestCrowd, len(h.teams)-len(best.teams))
+		}
+		if order < 0 || order == 0 && h.lags() && !best.lags() {
 			best, bestAt, bestCrowd = h, at, crowd
 		}
 	}
