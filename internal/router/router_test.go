@@ -280,3 +280,28 @@ func TestEscapedIDsSurviveUntilTheyAreSent(t *testing.T) {
 		r.expect(body, "3000", 0)
 	})
 }
+
+// The simulator runs one task at a time, so this test is the one that gives the race detector something to see.
+func TestParallelWriters(t *testing.T) {
+	const writers, rounds = 16, 100
+	rt := sched.Real{}
+	c := routertest.New(rt, 3, "h", "p")
+	r, now := New(rt, c), rt.Now()
+	err := sched.Parallel(rt, writers, writers, func(writer int) error {
+		for round := range rounds {
+			id := fmt.Sprint(writer, "/", round)
+			body := line("a"+id, now, 1) + line("x"+id, now, 1) + line("a"+id, now, 2) + line("m"+id, now-int64(2*backfillAge), 1)
+			result := r.Write([]byte(body), time.Nanosecond)
+			for result.Retryable() {
+				result = r.Write([]byte(body), time.Nanosecond)
+			}
+			if result.Accepted != 3 || !slices.Equal(result.Refused[0].Lines, []uint32{3}) {
+				return fmt.Errorf("got %+v", result)
+			}
+		}
+		return nil
+	})
+	if err != nil || c.Stored() != 3*writers*rounds {
+		t.Errorf("%d points are stored; error %v", c.Stored(), err)
+	}
+}
