@@ -22,6 +22,8 @@ const (
 	// usualBody may fill only half of it, so that a few slow uploads cannot shut out the collectors.
 	maxBodyMemory = 512 << 20
 	usualBody     = 2 << 20
+	// discardBuffer skips a refused body in few system calls, which are most of what a refusal costs.
+	discardBuffer = 128 << 10
 	// transferTimeout bounds the time that a client may take to send a body, or to read a refusal.
 	transferTimeout = 30 * time.Second
 
@@ -182,5 +184,13 @@ func (b *writeBody) release() {
 // closes sees a reset instead of the answer, and must connect again.
 func (b *writeBody) discard() {
 	b.release()
-	_, _ = io.CopyN(io.Discard, b.req.Body, 2*maxBodyBytes)
+	from := io.LimitReader(b.req.Body, 2*maxBodyBytes)
+	if b.budget.used.Load() > maxBodyMemory/4 || b.grow(discardBuffer) != nil {
+		_, _ = io.Copy(io.Discard, from)
+		return
+	}
+	defer b.release()
+	for err := error(nil); err == nil; {
+		_, err = from.Read(b.text[:cap(b.text)])
+	}
 }

@@ -83,27 +83,51 @@ type lane struct {
 	failing       bool // a call has failed, and none has been answered since it began
 }
 
-// behind reports whether the group answers, but more slowly than points arrive. A silent group is not
-// behind: it is probably choosing a leader, and its points should wait for that.
-func (l *lane) behind(now, limit time.Duration) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return now < l.overloadedEnd || l.waitedLocked(now, limit)
+// behindLocked reports whether the group answers, but so slowly that points wait beyond limit. A silent group
+// is not behind: it is probably choosing a leader, and its points should wait for that.
+func (l *lane) behindLocked(now, limit time.Duration) bool {
+	return len(l.queue) > 0 && now-l.lastAnswer < silence &&
+		(now-max(l.queue[0].queued, l.resumed) > limit || l.floodedLocked(now, 2*limit))
 }
 
-// waitedLocked reports whether the first parcel has waited for limit, or the last will wait far longer. Under
-// a sudden flood the last shows it much sooner.
-func (l *lane) waitedLocked(now, limit time.Duration) bool {
-	if len(l.queue) == 0 || now-l.lastAnswer >= silence {
-		return false
+// floodedLocked reports whether the queue holds more than the group stores within limit, which shows a sudden
+// flood long before the waits do.
+func (l *lane) floodedLocked(now, limit time.Duration) bool {
+	return len(l.queue) > 0 && now-l.queue[0].queued > yieldAfter && l.window.timeFor(l.bytes) > limit
+}
+
+// shutLocked reports whether the group has stopped answering, and is not due another probe.
+func (l *lane) shutLocked(now time.Duration) bool {
+	return l.failing && l.calls > 0 && now-l.lastCall < probeGap
+}
+
+// prospect returns what a new point could expect: to be stored promptly, or a reason to refuse it. Silence is no
+// excuse for a flood here. When all groups seem silent, the likely cause is a router too busy to hear them.
+func (l *lane) prospect(now time.Duration) point.Outcome {
+	if l.yielding(now) {
+		return point.Overloaded
 	}
-	first, last := now-max(l.queue[0].queued, l.resumed), l.window.timeFor(l.bytes)
-	return first > limit || first > limit/4 && last > 2*limit
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.shutLocked(now):
+		return point.Unavailable
+	case l.failing:
+		return point.Stored // as a probe
+	case now < l.overloadedEnd || l.bytes > maxLaneBytes || l.behindLocked(now, shedAfter) || l.floodedLocked(now, 2*shedAfter):
+		return point.Overloaded
+	}
+	return point.Stored
 }
 
 // yielding reports whether l is for backfill and live points are waiting.
 func (l *lane) yielding(now time.Duration) bool {
-	return l == &l.backfill && l.live.behind(now, yieldAfter)
+	if l == &l.live {
+		return false
+	}
+	l.live.mu.Lock()
+	defer l.live.mu.Unlock()
+	return now < l.live.overloadedEnd || l.live.behindLocked(now, yieldAfter)
 }
 
 // offer queues the first parcel of a chain, or says why not.
@@ -114,9 +138,9 @@ func (l *lane) offer(p *parcel, now time.Duration) *failure {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
-	case l.failing && l.calls > 0 && now-l.lastCall < probeGap:
+	case l.shutLocked(now):
 		return laneFailing
-	case l.bytes > maxLaneBytes || l.waitedLocked(now, refuseAfter):
+	case l.bytes > maxLaneBytes || l.behindLocked(now, refuseAfter):
 		return laneFull
 	}
 	p.probe = l.failing

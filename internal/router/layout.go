@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
@@ -69,7 +70,15 @@ func (r *Router) newGroup(id timeline.GroupID) *destination {
 	})
 }
 
-// congested reports whether every group is behind, so that no request could be served promptly.
-func (l *layout) congested(now time.Duration) bool {
-	return !slices.ContainsFunc(l.serving, func(g *destination) bool { return !g.live.behind(now, shedAfter) })
+// prospect returns Stored if any group could store a new point promptly, and otherwise the reason why none can.
+func (l *layout) prospect(now time.Duration) point.Outcome {
+	reason := point.Unavailable
+	for _, g := range l.serving {
+		prospect := g.live.prospect(now)
+		if prospect == point.Stored {
+			return prospect
+		}
+		reason = max(reason, prospect)
+	}
+	return reason
 }

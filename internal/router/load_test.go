@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sched"
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
@@ -52,6 +53,30 @@ func TestGoodputStaysLevelUnderOverload(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFloodIsShedEvenIfNoGroupAnswers(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.cluster.Before = func(_ timeline.GroupID, _ int, timeout time.Duration) error {
+			r.Sleep(timeout)
+			return rpc.Errorf(rpc.Unavailable, "no answer")
+		}
+		const perSecond, seconds = 100, 10
+		if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(1000, "amx", 0) }); got.shed < perSecond*seconds*3/4 {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestRequestsForOverloadedGroupsAreShedWhole(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const capacity, seconds, points = 20, 5, 1000
+		r.limit(capacity * points / 2)
+		got := r.offer(3*capacity, seconds*time.Second, func() string { return r.lines(points, "am", 0) })
+		if got.whole < capacity*seconds || got.whole+got.shed != 3*capacity*seconds {
+			t.Errorf("got %+v", got)
+		}
+	})
 }
 
 func TestOneOverloadedGroupCostsTheOthersNothing(t *testing.T) {

@@ -70,7 +70,7 @@ func (p *pass) flush() {
 	for i := range stage {
 		stage[i].to = *found[i]
 	}
-	oldest, horizon, fields := max(view.Oldest(), 0), view.Horizon()-p.doubt, len(view.Settings.Fields)
+	oldest, horizon, fields := p.oldest(), view.Horizon()-p.doubt, len(view.Settings.Fields)
 	for i := range stage {
 		s := &stage[i]
 		if s.time < oldest {
@@ -78,7 +78,7 @@ func (p *pass) flush() {
 			continue
 		}
 		if s.time < s.to.from {
-			s.to = targetOf(view.Timeline.Rewind(view.Timeline.Partition(s.to.partition), s.meter, s.time))
+			s.to = p.rewind(s.to, s.meter, s.time)
 		}
 		if s.time < horizon || s.time < view.Sure(view.Timeline.Partition(s.to.partition))-p.doubt {
 			p.sorter.add(s.to, s.line, s.meter, s.time, s.values[:fields])
@@ -87,6 +87,15 @@ func (p *pass) flush() {
 		}
 	}
 	p.staged = 0
+}
+
+// oldest returns the bound below which a point is too old. No partition starts before the epoch.
+func (p *pass) oldest() int64 { return max(p.view.Oldest(), 0) }
+
+// rewind returns the target of a point, given that of its meter's newest points.
+func (p *pass) rewind(current target, meter []byte, time int64) target {
+	schemes := p.view.Timeline
+	return targetOf(schemes.Rewind(schemes.Partition(current.partition), meter, time))
 }
 
 // finish sends the pass's parcels, and ends the pass.
@@ -108,9 +117,13 @@ func (p *pass) finish() {
 }
 
 func (p *pass) send(to *destination, c chain, now time.Duration) {
-	if c.newest < p.view.Clock.Time-int64(backfillAge) {
-		p.request.send(&to.backfill, c.first, now)
-	} else {
-		p.request.send(&to.live, c.first, now)
+	p.request.send(p.lane(to, c.newest), c.first, now)
+}
+
+// lane returns the lane for points of which the newest has the given timestamp.
+func (p *pass) lane(to *destination, newest int64) *lane {
+	if newest < p.view.Clock.Time-int64(backfillAge) {
+		return &to.backfill
 	}
+	return &to.live
 }

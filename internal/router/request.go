@@ -10,6 +10,8 @@ import (
 
 // Request is a write whose points are on their way.
 type Request struct {
+	shed Result // if the request is refused whole; it then has nothing else
+
 	router   *Router
 	deadline time.Duration
 	unit     time.Duration
@@ -31,13 +33,21 @@ func (r *Router) newRequest(timeout time.Duration) *Request {
 	return &Request{router: r, deadline: r.rt.Elapsed() + timeout, settled: r.rt.NewSignal()}
 }
 
-// Start parses a body that Admit has let in, and sends the points that it can place. It does not block, and
-// keeps no reference to body. The caller must then call Wait.
+// Start parses a body and sends the points that it can place, unless it refuses the body whole. It does not
+// block, and keeps no reference to body. The caller must then call Wait.
 func (r *Router) Start(body []byte, unit time.Duration) *Request {
+	// Thousands of requests can pass their callers' Admit together, before any of their points is in a lane.
+	if result, admitted := r.Admit(); !admitted {
+		return &Request{shed: result}
+	}
 	q := r.newRequest(AnswerWithin)
 	q.unit = unit
-	r.beat.open.Add(1)
 	p := q.newPass()
+	defer p.finish()
+	if p.hopeless(body, unit) {
+		return &Request{shed: r.Shed(point.Overloaded, tooFast)}
+	}
+	r.beat.open.Add(1)
 	lines, settings := &p.parser, &p.view.Settings
 	for lines.Reset(body, unit, settings.MeterTag, settings.Fields); lines.Next(); q.points++ {
 		if lines.Fault != 0 {
@@ -46,7 +56,6 @@ func (r *Router) Start(body []byte, unit time.Duration) *Request {
 			p.add(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
 		}
 	}
-	p.finish()
 	return q
 }
 
@@ -108,6 +117,9 @@ func (q *Request) dropLocked(p *parcel, failed *failure) {
 
 // Wait returns the outcome of every line, at the latest AnswerWithin after Start.
 func (q *Request) Wait() Result {
+	if q.shed.Refused != nil {
+		return q.shed
+	}
 	if q.unsure.Len() > 0 {
 		q.resolveUnsure()
 	}

@@ -65,31 +65,7 @@ func New(rt sched.Runtime, agent Agent) *Router {
 
 // Write stores a body of line protocol whose timestamps count the given unit.
 func (r *Router) Write(body []byte, unit time.Duration) Result {
-	if refusal, ok := r.Admit(); !ok {
-		return refusal
-	}
 	return r.Start(body, unit).Wait()
-}
-
-// Admit reports whether a request is worth reading at all, and if not, returns its Result. Under overload
-// it is far better to refuse some requests whole than part of each, since most clients resend whole requests.
-func (r *Router) Admit() (Result, bool) {
-	view, layout := r.current()
-	switch {
-	case !view.Formed():
-		return r.Shed(point.SchemeUnsure, "this router has no scheme yet; the cluster may still need `wattshed init`"), false
-	case r.parcelBytes.Load() > maxParcelBytes:
-		return r.Shed(point.Overloaded, "this router holds as many unanswered points as it may"), false
-	case layout.congested(r.rt.Elapsed()):
-		return r.Shed(point.Overloaded, "points arrive faster than the cluster stores them"), false
-	}
-	return Result{}, true
-}
-
-// Shed counts a request that is refused unread, and returns its Result.
-func (r *Router) Shed(reason point.Outcome, detail string) Result {
-	r.shed.Add(1)
-	return Result{Refused: []Refusal{{Reason: reason, Detail: detail}}}
 }
 
 // Stats counts what a Router has done since it started, and what it holds now.
