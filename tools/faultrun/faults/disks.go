@@ -2,16 +2,13 @@ package faults
 
 import (
 	"bytes"
-	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -19,11 +16,8 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 )
 
-const (
-	smallDisk = "size=256m"
-	// copyAge is how long a node runs on between the copy of its disk and the restoring.
-	copyAge = 2 * time.Second
-)
+// copyAge is how long a node runs on between the copy of its disk and the restoring.
+const copyAge = 2 * time.Second
 
 func hasDisk(p *local.Process) bool { return p.Has(cluster.Store) || p.Has(cluster.Control) }
 
@@ -67,7 +61,7 @@ func (b *breaker) restore() string {
 	return p.Name
 }
 
-// flipBits harms one or two kinds of file, and sets how far it goes by the seed.
+// flipBits harms up to three files, and draws the kind of each first, so that rare kinds get their turn.
 func (b *breaker) flipBits(stopped bool) string {
 	p := b.victim()
 	if stopped {
@@ -129,46 +123,3 @@ func flip(path string, draw uint64) error {
 	return errors.Join(err, file.Close())
 }
 
-// mountDisks gives each store and control member a small disk of its own.
-func (b *breaker) mountDisks() (unmount func(), err error) {
-	var mounted []string
-	unmount = func() {
-		for _, dir := range mounted {
-			_ = syscall.Unmount(dir, syscall.MNT_DETACH)
-		}
-	}
-	for letter, count := range map[string]int{"s": b.Cluster.Stores, "c": b.Cluster.Controls} {
-		for i := 1; i <= count && b.SmallDisks; i++ {
-			dir := filepath.Join(b.Cluster.Dir, fmt.Sprint(letter, i))
-			if err := errors.Join(os.MkdirAll(dir, 0o700), syscall.Mount("tmpfs", dir, "tmpfs", 0, smallDisk)); err != nil {
-				return unmount, fmt.Errorf("mounting a tmpfs on %s: %w", dir, err)
-			}
-			mounted = append(mounted, dir)
-		}
-	}
-	return unmount, nil
-}
-
-// fillDisks keeps up to three disks full, taking whatever room their nodes free.
-func (b *breaker) fillDisks() string {
-	nodes := slices.DeleteFunc(b.nodes(), func(p *local.Process) bool { return !hasDisk(p) })[:1+b.random.IntN(3)]
-	for _, p := range nodes {
-		ballast, err := os.Create(filepath.Join(p.Dir(), ".ballast"))
-		if b.must(err); err != nil {
-			continue
-		}
-		ctx, stop := context.WithCancel(context.Background())
-		go func() {
-			for zeros := make([]byte, 1<<20); load.Sleep(ctx, stallPoll); {
-				for _, err := ballast.Write(zeros); err == nil; {
-					_, err = ballast.Write(zeros)
-				}
-			}
-		}()
-		b.undo = append(b.undo, func() {
-			stop()
-			b.must(errors.Join(ballast.Close(), os.Remove(ballast.Name())))
-		})
-	}
-	return names(nodes)
-}

@@ -51,7 +51,10 @@ func (b *breaker) kinds() []kind {
 		{name: "damage: flip a bit in the cold store", inject: b.flipColdBit},
 	}
 	if b.SmallDisks {
-		kinds = append(kinds, kind{name: "fill disks", inject: b.fillDisks})
+		kinds = append(kinds,
+			kind{name: "fill disks", inject: b.fillDisks},
+			kind{name: "cut the power of some", inject: func() string { return b.cutPower(b.some(3)...) }},
+			kind{name: "cut the power of all", inject: func() string { return b.cutPower(b.cluster.Processes()...) }})
 	}
 	return kinds
 }

@@ -28,7 +28,7 @@ type Config struct {
 	Cluster           local.Config
 	Load              load.Config
 	Duration, Longest time.Duration
-	// SmallDisks puts each node on a tmpfs, so that it can be filled.
+	// SmallDisks gives each process a file system of its own, which can be filled, or lose power.
 	SmallDisks bool
 	// Only limits the faults to those whose names contain it.
 	Only string
