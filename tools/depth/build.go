@@ -32,8 +32,8 @@ const (
 	ageEvery = 40 * day
 	// usualPartitions is the number that the random splits and merges hover around.
 	usualPartitions = 16
-	batchPoints     = 16_000
-	writers         = 8
+	batchPoints     = 8000
+	writers         = 16
 	patience        = 5 * time.Minute
 )
 
