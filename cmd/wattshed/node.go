@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"net"
+	"os"
 	"regexp"
 	"slices"
 
@@ -34,7 +35,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.Name, "name", "", "the node's name, unique in the cluster (required)")
 	flags.StringVar(&config.Zone, "zone", "", "the node's failure domain; replicas go to distinct zones where there are enough")
 	flags.StringVar(&config.Listen, "listen", "", "`HOST:PORT` for other nodes (required)")
-	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` at which other nodes reach this one (default: --listen)")
+	flags.StringVar(&config.Advertise, "advertise", "", "`HOST:PORT` at which other nodes reach this one (default: --listen, with the host name for a wildcard)")
 	flags.StringVar(&config.HTTP, "http", "", "`HOST:PORT` for clients, health checks and metrics (required)")
 	flags.StringSliceVar(&config.Control, "control", nil, "node-to-node addresses of the control members (required)")
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "shift this process's wall clock, for fault tests")
@@ -45,13 +46,23 @@ func newNodeCommand() *cobra.Command {
 		var rolesErr error
 		config.Options, err = options()
 		config.Roles, rolesErr = parseRoles(*roles)
-		config.Advertise = cmp.Or(config.Advertise, config.Listen)
+		config.Advertise = cmp.Or(config.Advertise, reachable(config.Listen))
 		if err = cmp.Or(err, rolesErr, checkNode(&config)); err != nil {
 			return err
 		}
 		return daemon.RunNode(cmd.Context(), config)
 	}
 	return cmd
+}
+
+// reachable puts the machine's name in place of a wildcard host. checkNode refuses what it cannot mend.
+func reachable(listen string) string {
+	host, port, err := net.SplitHostPort(listen)
+	if err != nil || !daemon.IsWildcard(host) {
+		return listen
+	}
+	host, _ = os.Hostname()
+	return net.JoinHostPort(host, port)
 }
 
 // parseRoles returns each named role once, in a fixed order.
