@@ -70,7 +70,7 @@ func TestTheDocumentedDefaultsAreAcceptedAsSettings(t *testing.T) {
 func TestListeningBeyondLoopbackNeedsCredentialsOrInsecure(t *testing.T) {
 	s := newSite(t)
 	own, open := s.address(), fmt.Sprint("0.0.0.0:", s.port)
-	const start = "node --name a --roles control --dir a --listen %s --advertise %s --http %s --control %[2]s"
+	const start = "node --name a --roles control --dir a --listen %s --control %s --http %s"
 	for _, line := range []string{fmt.Sprintf(start, open, own, s.address()), fmt.Sprintf(start, own, own, open), "cold-store --dir c --listen " + open} {
 		output, err := s.command("%s", line).CombinedOutput()
 		if err == nil || localtest.Contains(string(output), "--insecure") != nil {

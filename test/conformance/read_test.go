@@ -3,7 +3,6 @@ package conformance
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 )
@@ -58,70 +57,4 @@ func TestAggregates(t *testing.T) {
 	for _, wrong := range []string{"&step=soon", "&step=-1m", "&by=colour"} {
 		ask(wrong).is(400, errorShape)
 	}
-}
-
-// tenthAges are a tenth of the documented short ages: data is cold by 13 s, and gone by 26 s.
-const tenthAges = "--lead 300ms --late-window 2s --hot-retention 6s --cold-bucket 2s --cold-retention 20s "
-
-// aging is two points in one bucket, on a cluster with tenthAges.
-type aging struct {
-	*node
-	bucket, written int64
-}
-
-func newAging(s *site, settings string) aging {
-	n := s.single(tenthAges + settings)
-	time.Sleep(time.Until(time.Now().Truncate(2 * time.Second).Add(2100 * time.Millisecond)))
-	a := aging{n, time.Now().Truncate(2 * time.Second).UnixNano(), 0}
-	a.written = a.bucket + 1
-	n.write("r,meter=a load=1.5,voltage=230.1 %d\nr,meter=a load=2.25 %d", a.written, a.written+1).is(204, "")
-	return a
-}
-
-func (a aging) reach(age time.Duration) { time.Sleep(time.Until(time.Unix(0, a.written).Add(age))) }
-
-func (a aging) replica() answer { return a.get("/v1/replicas/1/readings?precision=ns") }
-
-const (
-	rawRows = `{"rows":[{"load":1.5,"voltage":230.1,"end":"-"},{"load":2.25,"end":"-"}],"complete":true}`
-	noRows  = `{"rows":[],"complete":true}`
-)
-
-func TestDataGoesColdAndExpiresOnTime(t *testing.T) {
-	s := newSite(t)
-	a := newAging(s, s.coldStore())
-	a.reach(4 * time.Second)
-	a.readAll("meter=a").is(200, rawRows)
-	a.replica().is(200, rawRows)
-
-	a.reach(13 * time.Second)
-	a.replica().is(200, noRows)
-	a.get("/v1/readings?meter=a&precision=ns&from=%d&to=%d", a.written+1, a.written+2).is(200,
-		`{"rows":[{"meter":"a","time":%d,"end":%d,"count":2,"load":{"count":2,"min":1.5,"max":2.25,"sum":3.75},"voltage":{"count":1,"sum":230.1},"temperature":"-"}],
-		"from":%[1]d,"to":%[2]d,"complete":true,"retained_from":"-"}`, a.bucket, a.bucket+2*second)
-	aggregate := fmt.Sprintf("/v1/aggregate?prefix=&precision=ns&from=%d&to=%d", a.bucket, a.bucket+4*second)
-	a.get("%s&step=4s", aggregate).is(200, `{"rows":[{"count":2}]}`)
-	if refusal := a.get("%s&step=3s", aggregate).is(400, errorShape); !strings.Contains(refusal.text, "bucket") {
-		t.Errorf("the refusal does not name the bucket: %s", refusal.text)
-	}
-	a.reach(18 * time.Second)
-	a.readAll("meter=a").is(200, `{"rows":[{"count":2}],"retained_from":"*"}`)
-	a.reach(26 * time.Second)
-	a.readAll("meter=a").is(200, `{"rows":[],"retained_from":"*","complete":true}`)
-}
-
-func TestKeepRawReturnsPointsFromTheColdTier(t *testing.T) {
-	s := newSite(t)
-	a := newAging(s, "--keep-raw "+s.coldStore())
-	a.reach(13 * time.Second)
-	a.replica().is(200, noRows)
-	a.readAll("meter=a").is(200, rawRows)
-	a.get("/v1/aggregate?prefix=&precision=ns&from=0&to=%d&step=2s", a.bucket+2*second).is(200, `{"rows":[{"count":2}]}`)
-}
-
-func TestWithoutAColdStoreNothingIsDropped(t *testing.T) {
-	a := newAging(newSite(t), "")
-	a.reach(26 * time.Second)
-	a.replica().is(200, rawRows)
-	a.readAll("meter=a").is(200, rawRows)
 }

@@ -82,27 +82,19 @@ func run(args []string) error {
 		o.Load.Routers = strings.Split(o.urls, ",")
 		r = load.New(o.Load).Run(ctx)
 	case "check":
-		return checkFile(o.file)
+		r, err = record.Open(o.file)
 	default:
 		return errors.New("say run, load or check; -help after it lists the flags")
 	}
-	if err == nil {
+	if err == nil && args[0] != "check" {
 		err = r.Save(o.file)
 	}
 	if err != nil {
 		return err
 	}
-	return checkFile(o.file)
-}
-
-func checkFile(path string) error {
-	r, err := record.Open(path)
-	if err != nil {
-		return err
-	}
 	report := check.Check(r)
 	if report.Print(os.Stdout); len(report.Broken) > 0 {
-		return fmt.Errorf("%s shows broken promises", path)
+		return fmt.Errorf("%s shows broken promises", o.file)
 	}
 	return nil
 }

@@ -122,4 +122,3 @@ func flip(path string, draw uint64) error {
 	_, err = file.WriteAt([]byte{content[offset] ^ 1<<(draw%8)}, int64(offset))
 	return errors.Join(err, file.Close())
 }
-
