@@ -146,7 +146,7 @@ func (s *servers) add(addresses []string, scraped []map[string]float64) {
 		s.resident += metrics["process_resident_memory_bytes"]
 		u.HotBytes += metrics["wattshed_hot_bytes"]
 		u.HotPoints += metrics["wattshed_hot_points"]
-		u.Backlog += metrics["wattshed_apply_backlog_entries"]
+		u.Backlog += metrics["wattshed_backlog_entries"]
 	}
 	// CPU time comes in coarse ticks, so a short gap says little about the rate.
 	if gap := time.Since(s.sampled); gap > sampleEvery/2 {
