@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/auth"
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -20,6 +21,7 @@ type Control interface {
 	Init(cluster.InitRequest) error
 	Change(cluster.ChangeRequest) (cluster.ChangeResult, error)
 	Plan() (*timeline.Scheme, error)
+	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	Retire(name string) error
 	Recover(cluster.RecoverRequest) ([]cluster.Loss, error)
 	Configure(cluster.Settings) error
@@ -87,7 +89,11 @@ func (l layout) schemes(r *http.Request) (any, error) {
 		return nil, err
 	}
 	view := l.control.View()
-	all, listed := view.Timeline.Schemes(), []schemeJSON{}
+	folded, err := l.control.History(view.Timeline, span.from, span.to)
+	if err != nil {
+		return nil, err
+	}
+	all, listed := slices.Concat(folded.Schemes, view.Timeline.Schemes()), []schemeJSON{}
 	for i, scheme := range all {
 		if scheme.Effective >= span.to || (i+1 < len(all) && all[i+1].Effective <= span.from) {
 			continue
@@ -130,7 +136,16 @@ func (l layout) partitions(r *http.Request) (any, error) {
 		span.from = max(span.from, view.Clock.Aged-int64(view.Settings.ColdRetention))
 	}
 	listed, meter := []partitionJSON{}, []byte(r.URL.Query().Get("meter"))
+	folded, err := l.control.History(view.Timeline, span.from, span.to)
+	if err != nil {
+		return nil, err
+	}
+	all := folded.Ended
 	for _, p := range view.Timeline.Partitions() {
+		all = append(all, p.Span())
+	}
+	slices.SortFunc(all, func(a, b timeline.Span) int { return cmp.Compare(a.ID, b.ID) })
+	for _, p := range all {
 		if !span.overlaps(p.From, p.Until) || (len(meter) > 0 && !p.Keys.Contains(meter)) {
 			continue
 		}

@@ -33,6 +33,19 @@ type ChangeResult struct {
 	Effective int64
 }
 
+// HistoryRequest asks control for a volume of the schemes up to Folded that touches a range of time.
+type HistoryRequest struct {
+	From, To int64
+	Folded   timeline.Version
+	Next     int // from the page before
+}
+
+// HistoryPage has no Volume after the last one.
+type HistoryPage struct {
+	Volume *timeline.Volume
+	Next   int
+}
+
 // TokenRequest adds a token or revokes the one of its name.
 type TokenRequest struct {
 	Token  Token

@@ -98,6 +98,9 @@ type Update struct {
 	Nodes    []Node            `json:",omitempty"`
 	Groups   []Group           `json:",omitempty"`
 	Schemes  []timeline.Scheme `json:",omitempty"`
+	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
+	Folded timeline.Version `json:",omitempty"`
+	Past   *timeline.Past   `json:",omitempty"`
 }
 
 // Confirmation is control's answer to a request for the current view.
@@ -108,12 +111,14 @@ type Confirmation struct {
 
 // Since returns the update that brings a holder of have up to v.
 func (v *View) Since(have Position) *Update {
-	u := &Update{Since: have, Cluster: v.Cluster, Revision: v.Revision, Clock: v.Clock}
+	u := &Update{Since: have, Cluster: v.Cluster, Revision: v.Revision, Clock: v.Clock, Folded: v.Timeline.Past().Version}
 	if have.Revision >= v.Revision {
 		return u
 	}
 	u.Settings, u.Tokens = &v.Settings, v.Tokens
-	u.Schemes = v.Timeline.Schemes()[min(have.Version, v.Timeline.Version()):]
+	if u.Schemes = v.Timeline.After(have.Version); have.Version < u.Folded {
+		u.Past = v.Timeline.Past()
+	}
 	for _, n := range v.Nodes {
 		if n.Revision > have.Revision {
 			u.Nodes = append(u.Nodes, n)
@@ -142,13 +147,9 @@ func (v *View) With(u *Update) (*View, error) {
 	case u.Since.Revision > v.Revision || u.Since.Version > v.Timeline.Version() || u.Settings == nil:
 		return nil, fmt.Errorf("an update from revision %d does not continue revision %d", u.Since.Revision, v.Revision)
 	}
-	known := min(int(v.Timeline.Version()-u.Since.Version), len(u.Schemes))
-	line, err := v.Timeline.Append(u.Schemes[known:]...)
+	line, err := u.continueTimeline(v.Timeline)
 	if err != nil {
 		return nil, err
-	}
-	if line.Version() != u.Clock.Version || line.Hash() != u.Clock.Hash {
-		return nil, fmt.Errorf("the timeline at version %d differs from this node's", u.Clock.Version)
 	}
 	next := &View{
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
@@ -172,6 +173,24 @@ func (v *View) With(u *Update) (*View, error) {
 		}
 	}
 	return next.WithClock(v.Clock), nil
+}
+
+func (u *Update) continueTimeline(line *timeline.Timeline) (*timeline.Timeline, error) {
+	if u.Past != nil && line.Version() < u.Past.Version {
+		line = timeline.Restore(u.Past)
+	}
+	known := 0
+	for known < len(u.Schemes) && u.Schemes[known].Version <= line.Version() {
+		known++
+	}
+	line, err := line.Append(u.Schemes[known:]...)
+	for err == nil && line.Past().Version < u.Folded && len(line.Schemes()) > timeline.FoldStep {
+		line, _, err = line.Fold()
+	}
+	if err == nil && (line.Version() != u.Clock.Version || line.Hash() != u.Clock.Hash) {
+		err = fmt.Errorf("the timeline at version %d differs from this node's", u.Clock.Version)
+	}
+	return line, err
 }
 
 // WithClock returns v with its clock advanced to c, or v itself if c is no newer or is not for v's schemes.

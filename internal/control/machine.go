@@ -4,27 +4,27 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/consensus"
+	"github.com/veltra-grid/wattshed/internal/disk"
 )
 
-// formatVersion starts each entry of the control log and each checkpoint. The rest is a cluster.Update in
-// JSON; a checkpoint's is the update from nothing.
+// formatVersion starts each entry of the control log, each checkpoint and each volume. The rest is JSON.
 const formatVersion = 1
 
-func encode(u *cluster.Update) ([]byte, error) {
-	text, err := json.Marshal(u)
+func encode(value any) ([]byte, error) {
+	text, err := json.Marshal(value)
 	return append([]byte{formatVersion}, text...), err
 }
 
-func decode(data []byte) (*cluster.Update, error) {
+func decode(data []byte, value any) error {
 	if data[0] != formatVersion {
-		return nil, fmt.Errorf("control data has version %d, which this program does not know", data[0])
+		return fmt.Errorf("control data has version %d, which this program does not know", data[0])
 	}
-	var u cluster.Update
-	return &u, json.Unmarshal(data[1:], &u)
+	return json.Unmarshal(data[1:], value)
 }
 
 // advance is the control state machine. The leader drafts each update against the view that it holds, so
@@ -49,24 +49,36 @@ func advance(view *cluster.View, u *cluster.Update) (*cluster.View, error) {
 	return view.With(u)
 }
 
-// machine is one member's copy of the committed view.
+// machine is one member's copy of the committed view, and of the archive of schemes folded out of it.
 type machine struct {
 	view    atomic.Pointer[cluster.View]
 	publish func(*cluster.View)
+	fs      disk.FS
+	dir     string
+
+	mu      sync.Mutex
+	archive []shelved
+}
+
+// state is a checkpoint of a machine: the update from nothing, and the archive.
+type state struct {
+	*cluster.Update
+	Archive []shelved `json:",omitempty"`
 }
 
 // OpenMachine opens the control group's state machine.
-func (s *Service) OpenMachine(state []byte) (consensus.Machine, error) {
-	m, view := &machine{publish: s.publish}, cluster.EmptyView()
-	if len(state) > 0 {
-		u, err := decode(state)
-		if err == nil {
-			view, err = view.With(u)
-		}
-		if err != nil {
+func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, error) {
+	saved := state{Update: &cluster.Update{}}
+	if len(encoded) > 0 {
+		if err := decode(encoded, &saved); err != nil {
 			return nil, err
 		}
 	}
+	view, err := cluster.EmptyView().With(saved.Update)
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{publish: s.publish, fs: s.host.FS, dir: dir, archive: saved.Archive}
 	m.view.Store(view)
 	m.publish(view)
 	return m, nil
@@ -74,30 +86,56 @@ func (s *Service) OpenMachine(state []byte) (consensus.Machine, error) {
 
 // Apply returns why the update was refused, or nothing.
 func (m *machine) Apply(entry []byte) ([]byte, error) {
-	u, err := decode(entry)
-	if err != nil {
+	var u cluster.Update
+	if err := decode(entry, &u); err != nil {
 		return nil, err
 	}
-	next, refusal := advance(m.view.Load(), u)
+	view := m.view.Load()
+	next, refusal := advance(view, &u)
 	if refusal != nil {
 		return []byte(refusal.Error()), nil
+	}
+	if view.Formed() && next.Timeline.Past().Version > view.Timeline.Past().Version {
+		if err := m.shelve(view.Timeline); err != nil {
+			return nil, err
+		}
 	}
 	m.view.Store(next)
 	m.publish(next)
 	return nil, nil
 }
 
-func (m *machine) WantsCheckpoint() bool { return false }
+func (m *machine) WantsCheckpoint() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.archive) > 0 && m.archive[len(m.archive)-1].volume != nil
+}
 
-func (m *machine) Freeze() consensus.Frozen { return frozen{m.view.Load()} }
+func (m *machine) Freeze() consensus.Frozen { return &frozen{m, m.view.Load(), m.volumes()} }
 
 func (m *machine) Close() {}
 
-type frozen struct{ view *cluster.View }
-
-func (f frozen) Write() (state []byte, files []string, err error) {
-	state, err = encode(f.view.Since(cluster.Position{}))
-	return state, nil, err
+type frozen struct {
+	machine *machine
+	view    *cluster.View
+	archive []shelved
 }
 
-func (frozen) Commit() {}
+func (f *frozen) Write() (encoded []byte, files []string, err error) {
+	for i := range f.archive {
+		if f.archive[i].volume != nil {
+			if err := f.machine.writeVolume(&f.archive[i]); err != nil {
+				return nil, nil, err
+			}
+		}
+		files = append(files, f.archive[i].File)
+	}
+	encoded, err = encode(state{f.view.Since(cluster.Position{}), f.archive})
+	return encoded, files, err
+}
+
+func (f *frozen) Commit() {
+	f.machine.mu.Lock()
+	defer f.machine.mu.Unlock()
+	copy(f.machine.archive, f.archive)
+}

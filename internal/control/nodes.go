@@ -50,7 +50,7 @@ func (l *leader) fresh(age time.Duration) map[string]*cluster.Report {
 }
 
 func (l *leader) chores() error {
-	return errors.Join(l.amend(l.recordNodes), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer())
+	return errors.Join(l.amend(l.recordNodes), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes))
 }
 
 // recordNodes brings the nodes' records in line with their reports, or their silence.

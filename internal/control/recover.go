@@ -65,6 +65,9 @@ func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
 	} else {
 		loss.Effect += "A later scheme known only to the missing nodes is lost, with the points written under it; such a node must come back on an empty disk."
 	}
+	if folded := view.Timeline.Past().Version; folded > 0 {
+		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
+	}
 	if loss.Recovered = apply; !apply {
 		return loss, nil
 	}

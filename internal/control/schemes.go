@@ -93,6 +93,5 @@ func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
 }
 
 func earliestThreshold(view *cluster.View) int64 {
-	schemes := view.Timeline.Schemes()
-	return max(view.Clock.Horizon, schemes[len(schemes)-1].Effective+int64(time.Millisecond))
+	return max(view.Clock.Horizon, view.Timeline.LastThreshold()+int64(time.Millisecond))
 }

@@ -52,6 +52,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindPlan, (*leader).plan)
 	handle(s, rpc.KindRetire, (*leader).retire)
 	handle(s, rpc.KindConfigure, (*leader).configure)
+	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindToken, (*leader).token)
 	s.rt.Go(s.standby)
 }

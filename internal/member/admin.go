@@ -67,6 +67,21 @@ func (a *Agent) Status() (*cluster.Status, error) {
 	return callControl[*cluster.Status](a, rpc.KindStatus, statusTimeout, struct{}{})
 }
 
+// History returns, in full, those of a timeline's folded schemes and partitions that may touch a range of time.
+// It asks control only if the range reaches back that far.
+func (a *Agent) History(line *timeline.Timeline, from, to int64) (all timeline.Volume, err error) {
+	req := cluster.HistoryRequest{From: from, To: to, Folded: line.Past().Version}
+	for req.Folded > 0 && from < line.Schemes()[0].Effective {
+		page, err := callControl[cluster.HistoryPage](a, rpc.KindHistory, statusTimeout, req)
+		if err != nil || page.Volume == nil || page.Volume.Schemes[0].Version > req.Folded {
+			return all, err
+		}
+		all.Schemes, all.Ended = append(all.Schemes, page.Volume.Schemes...), append(all.Ended, page.Volume.Ended...)
+		req.Next = page.Next
+	}
+	return all, nil
+}
+
 // Plan returns the scheme that the autopilot would make now, or nil.
 func (a *Agent) Plan() (*timeline.Scheme, error) {
 	return callControl[*timeline.Scheme](a, rpc.KindPlan, statusTimeout, struct{}{})

@@ -3,6 +3,7 @@ package member
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -27,7 +28,7 @@ func TestTheViewFileIsReadAsFarAsItIsWhole(t *testing.T) {
 		t.Fatal(err)
 	}
 	for offset, want := range map[int]uint64{len(whole): revisions, len(whole) - 1: revisions - 1, len(whole) / 2: revisions - 2, 5: 0} {
-		damaged := append(whole[:len(whole):len(whole)], 0)
+		damaged := slices.Concat(whole, []byte{0})
 		damaged[offset] ^= 0x40
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)

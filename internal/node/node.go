@@ -96,7 +96,7 @@ func (n *Node) startReplicas() (err error) {
 func (n *Node) openMachine(r *consensus.Replica, dir string, state []byte) (consensus.Machine, error) {
 	switch {
 	case r.Group == cluster.ControlGroup && n.control != nil:
-		return n.control.OpenMachine(state)
+		return n.control.OpenMachine(dir, state)
 	case r.Group != cluster.ControlGroup && n.Store != nil:
 		return n.Store.OpenMachine(r, dir, state)
 	}

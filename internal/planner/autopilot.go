@@ -142,8 +142,7 @@ func (l *layout) unsettled() bool {
 
 // sinceLastScheme is negative until the last scheme is in force.
 func (l *layout) sinceLastScheme() time.Duration {
-	schemes := l.view.Timeline.Schemes()
-	return time.Duration(l.view.Clock.Time - schemes[len(schemes)-1].Effective)
+	return time.Duration(l.view.Clock.Time - l.view.Timeline.LastThreshold())
 }
 
 // ebbing reports whether the load is still falling, so that its last period says little about its next.

@@ -44,7 +44,8 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 	l := &layout{planner: p, view: view}
 	current := view.Timeline.Current()
 	for _, part := range current {
-		byOperator := view.Timeline.Schemes()[schemeAt(view.Timeline, part.From)].RequestID != ""
+		began := view.Timeline.After(part.Version - 1)[0]
+		byOperator := began.Version == part.Version && began.RequestID != ""
 		l.pieces = append(l.pieces, &piece{
 			keys: part.Keys, origin: part, peak: p.peaks[part.ID], held: byOperator && l.age(part) < holdFor(view.Settings),
 		})
@@ -63,11 +64,6 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 		l.pieces[i].moveTo(l.groups[part.Group])
 	}
 	return l
-}
-
-func schemeAt(line *timeline.Timeline, threshold int64) int {
-	schemes := line.Schemes()
-	return sort.Search(len(schemes), func(i int) bool { return schemes[i].Effective >= threshold })
 }
 
 // age returns how long a partition has been in force.
@@ -188,7 +184,7 @@ func (l *layout) scheme(reason string) timeline.Scheme {
 	}
 	slices.SortFunc(s.Begins, func(a, b timeline.Partition) int { return strings.Compare(a.Keys.Start, b.Keys.Start) })
 	for i := range s.Begins {
-		s.Begins[i].ID = timeline.PartitionID(len(l.view.Timeline.Partitions()) + 1 + i)
+		s.Begins[i].ID = l.view.Timeline.NextID() + timeline.PartitionID(i)
 	}
 	for _, part := range l.view.Timeline.Current() {
 		if !kept[part.ID] {

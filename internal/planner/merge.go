@@ -19,7 +19,7 @@ const (
 // foundation returns the scheme that first dealt the ids across the groups. Its cuts stay for good, since they
 // spread a regional surge before anything reacts.
 func (l *layout) foundation() timeline.Scheme {
-	schemes := l.view.Timeline.Schemes()
+	schemes := l.view.Timeline.Founding()
 	if len(schemes) > 1 && len(schemes[0].Begins) == 1 && schemes[1].RequestID == "" {
 		return schemes[1]
 	}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,14 +83,12 @@ func (l *layout) apply(c cluster.Change) (reason string, err error) {
 
 // claim returns the piece of an open partition that no other change of the request has named.
 func (l *layout) claim(id timeline.PartitionID) (*piece, error) {
-	part := l.view.Timeline.Partition(id)
-	if part == nil {
-		return nil, rpc.Errorf(rpc.NotFound, "partition %d does not exist", id)
+	if err := l.view.Timeline.CheckOpen(id); errors.Is(err, timeline.ErrEnded) {
+		return nil, rpc.Errorf(rpc.Conflict, "%v", err)
+	} else if err != nil {
+		return nil, rpc.Errorf(rpc.NotFound, "%v", err)
 	}
-	if part.Until != timeline.Open {
-		return nil, rpc.Errorf(rpc.Conflict, "partition %d %v", id, timeline.ErrEnded)
-	}
-	p := l.pieces[l.index(part.Keys.Start)]
+	p := l.pieces[l.index(l.view.Timeline.Partition(id).Keys.Start)]
 	if p.renewed {
 		return nil, rpc.Errorf(rpc.Invalid, "the request names partition %d twice", id)
 	}

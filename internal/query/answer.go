@@ -39,7 +39,6 @@ type Answer struct {
 	// The answer holds reserved bytes of the router's memory, and needs used of them.
 	reserved, used int
 
-	timeline   *timeline.Timeline
 	partitions []*timeline.Partition
 	cost       cost
 }
@@ -76,7 +75,7 @@ func (a *Answer) freeMemory() {
 // Unbounded returns an answer that yields a store's own cursor, whatever its times, and closes it.
 func Unbounded(points point.Cursor[point.Series], fields []string) *Answer {
 	return &Answer{
-		Extent: Extent{To: math.MaxInt64}, Fields: fields, timeline: &timeline.Timeline{},
+		Extent: Extent{To: math.MaxInt64}, Fields: fields,
 		rows: adapt(points, (*Rows).setSeries), release: points.Close,
 	}
 }
@@ -130,13 +129,10 @@ func (a *Answer) Explain() Explanation {
 		Partitions: []timeline.PartitionID{}, Schemes: []timeline.Version{}, Groups: groupsOf(a.partitions), Tiers: []string{},
 		RowsScanned: a.cost.scanned, Pages: a.cost.pages, PageBytes: a.cost.bytes,
 	}
-	// Ids rise with versions, so one pass over the schemes serves all the partitions.
-	schemes := a.timeline.Schemes()
 	for _, p := range a.partitions {
-		for schemes[0].Effective < p.From {
-			schemes = schemes[1:]
+		if p.ID != 0 {
+			e.Partitions, e.Schemes = append(e.Partitions, p.ID), append(e.Schemes, p.Version)
 		}
-		e.Partitions, e.Schemes = append(e.Partitions, p.ID), append(e.Schemes, schemes[0].Version)
 	}
 	e.Schemes = slices.Compact(e.Schemes)
 	if a.cost.flags&flagHot != 0 {

@@ -117,7 +117,7 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
 	}
-	a.timeline, a.partitions = view.Timeline, view.Timeline.Touching(req.sel)
+	a.partitions = view.Timeline.Touching(req.sel)
 	groups := groupsOf(a.partitions)
 	if len(groups) == 0 {
 		return nil, nil

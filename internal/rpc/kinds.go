@@ -31,11 +31,12 @@ const (
 	KindRecover
 	KindToken
 	KindRelay // points for another router to pass on
+	KindHistory
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
 // their own, so that writes and heartbeats never queue behind them.
-func (k Kind) Bulk() bool { return k == KindFile || k == KindQuery }
+func (k Kind) Bulk() bool { return k == KindFile || k == KindQuery || k == KindHistory }
 
 // Code sorts the ways in which a call fails.
 type Code uint8

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
@@ -108,18 +110,9 @@ func readPage(r *consensus.Replica, request []byte) ([]byte, error) {
 // ReplicaScan returns the hot points that this node's replica holds under a partition, whether or not they
 // belong there.
 func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (point.Cursor[point.Series], error) {
-	p := s.agent.View().Timeline.Partition(id)
-	if p == nil {
-		view, err := s.agent.Fresh(timeout)
-		if p = view.Timeline.Partition(id); p == nil && err != nil {
-			return nil, err
-		} else if p == nil {
-			return nil, rpc.Errorf(rpc.NotFound, "partition %d does not exist", id)
-		}
-	}
-	r := s.host.Replica(p.Group)
-	if r == nil {
-		return nil, s.noReplica(p)
+	r, err := s.holder(id, timeout)
+	if err != nil {
+		return nil, err
 	}
 	m, snap, err := current(r, timeout)
 	if err != nil {
@@ -134,13 +127,32 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 	return &partitionCursor{snap.Scan(sel), snap, r, uint32(id)}, nil
 }
 
-func (s *Store) noReplica(p *timeline.Partition) error {
-	for _, m := range s.agent.View().Groups[p.Group].Members {
-		if m.Node == s.host.Name {
-			return rpc.Errorf(rpc.Unavailable, "this store's replica of partition %d is catching up", p.ID)
+// holder returns this node's replica of a partition.
+func (s *Store) holder(id timeline.PartitionID, timeout time.Duration) (*consensus.Replica, error) {
+	view, err := s.agent.View(), error(nil)
+	if id >= view.Timeline.NextID() {
+		view, err = s.agent.Fresh(timeout)
+	}
+	group, known := timeline.GroupID(0), id < view.Timeline.NextID()
+	if p := view.Timeline.Partition(id); p != nil {
+		group = p.Group
+	} else if known {
+		var folded timeline.Volume
+		folded, err = s.agent.History(view.Timeline, 0, timeline.Open)
+		if i := slices.IndexFunc(folded.Ended, func(p timeline.Span) bool { return p.ID == id }); i >= 0 {
+			group = folded.Ended[i].Group
 		}
 	}
-	return rpc.Errorf(rpc.NotFound, "this store holds no replica of partition %d", p.ID)
+	if group == 0 {
+		return nil, cmp.Or(err, rpc.Errorf(rpc.NotFound, "partition %d does not exist", id))
+	}
+	if r := s.host.Replica(group); r != nil {
+		return r, nil
+	}
+	if slices.ContainsFunc(view.Groups[group].Members, func(m cluster.Member) bool { return m.Node == s.host.Name }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "this store's replica of partition %d is catching up", id)
+	}
+	return nil, rpc.Errorf(rpc.NotFound, "this store holds no replica of partition %d", id)
 }
 
 // partitionCursor keeps the series that were stored under one partition.

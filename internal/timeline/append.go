@@ -3,6 +3,7 @@ package timeline
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,7 @@ func (t *Timeline) Append(schemes ...Scheme) (*Timeline, error) {
 	if len(schemes) == 0 {
 		return t, nil
 	}
-	next := &Timeline{slices.Clip(t.schemes), slices.Clone(t.partitions), t.open, t.hash}
+	next := &Timeline{t.past, slices.Clip(t.schemes), maps.Clone(t.elders), slices.Clone(t.partitions), t.open, t.hash}
 	for _, s := range schemes {
 		if err := next.add(s); err != nil {
 			return nil, fmt.Errorf("scheme %d: %w", s.Version, err)
@@ -62,10 +63,21 @@ func (t *Timeline) checkOrder(s Scheme) error {
 		return errors.New("its threshold is not a whole millisecond")
 	case s.Version == 1 && s.Effective != 0:
 		return errors.New("the first scheme starts at the Unix epoch")
-	case s.Version > 1 && s.Effective <= t.schemes[len(t.schemes)-1].Effective:
+	case s.Version > 1 && s.Effective <= t.LastThreshold():
 		return errors.New("its threshold is not above the last one")
 	case len(s.Begins) == 0:
 		return errors.New("begins no partition")
+	}
+	return nil
+}
+
+// CheckOpen returns an error unless the partition exists and has no end.
+func (t *Timeline) CheckOpen(id PartitionID) error {
+	if id == 0 || id >= t.NextID() {
+		return fmt.Errorf("partition %d does not exist", id)
+	}
+	if p := t.Partition(id); p == nil || p.Until != Open {
+		return fmt.Errorf("partition %d %w", id, ErrEnded)
 	}
 	return nil
 }
@@ -74,15 +86,15 @@ func (t *Timeline) checkOrder(s Scheme) error {
 func (t *Timeline) end(s Scheme) ([]*Partition, error) {
 	var ended []*Partition
 	for _, id := range s.Ends {
-		if t.Partition(id) == nil {
-			return nil, fmt.Errorf("partition %d does not exist", id)
+		if err := t.CheckOpen(id); err != nil {
+			return nil, err
 		}
 		p := *t.Partition(id)
-		if p.Until != Open {
-			return nil, fmt.Errorf("partition %d %w", id, ErrEnded)
+		if p.Until = s.Effective; id <= t.past.Begun {
+			t.elders[id] = &p
+		} else {
+			t.partitions[id-t.past.Begun-1] = &p
 		}
-		p.Until = s.Effective
-		t.partitions[id-1] = &p
 		ended = append(ended, &p)
 	}
 	slices.SortFunc(ended, byKey)
@@ -92,13 +104,13 @@ func (t *Timeline) end(s Scheme) ([]*Partition, error) {
 func (t *Timeline) begin(s Scheme, ended []*Partition) ([]*Partition, error) {
 	var begun []*Partition
 	for _, p := range s.Begins {
-		if int(p.ID) != len(t.partitions)+1 {
+		if p.ID != t.NextID() {
 			return nil, fmt.Errorf("partition %d does not take the next free id", p.ID)
 		}
 		if !utf8.ValidString(p.Keys.Start) || len(p.Keys.Start) > point.MaxMeterLen {
 			return nil, fmt.Errorf("a cut must be at most %d bytes of UTF-8", point.MaxMeterLen)
 		}
-		p.From, p.Until, p.parents = s.Effective, Open, nil
+		p.Version, p.From, p.Until, p.parents = s.Version, s.Effective, Open, nil
 		for _, parent := range overlapping(ended, p.Keys) {
 			p.parents = append(p.parents, parent.ID)
 		}

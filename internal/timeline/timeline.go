@@ -3,6 +3,8 @@
 package timeline
 
 import (
+	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -24,11 +26,12 @@ const Open = math.MaxInt64
 
 // Partition owns the points of the meters in Keys that are stamped in [From, Until).
 type Partition struct {
-	ID    PartitionID
-	Keys  point.KeyRange
-	Group GroupID
-	From  int64 `json:"-"`
-	Until int64 `json:"-"`
+	ID      PartitionID
+	Keys    point.KeyRange
+	Group   GroupID
+	Version Version `json:"-"` // of the scheme that began it
+	From    int64   `json:"-"`
+	Until   int64   `json:"-"`
 
 	parents []PartitionID // the partitions that owned its keys just before From, in key order
 }
@@ -43,40 +46,76 @@ type Scheme struct {
 	Reason    string
 }
 
-// Timeline is an immutable sequence of schemes. The zero Timeline has none.
+// Timeline is an immutable sequence of schemes, the oldest of which may be folded. The zero Timeline has none.
 type Timeline struct {
-	schemes    []Scheme
-	partitions []*Partition // partition n is at index n-1
-	open       []*Partition // in key order
+	past       Past
+	schemes    []Scheme                   // those after the past
+	elders     map[PartitionID]*Partition // the partitions that the past left open
+	partitions []*Partition               // those begun since, in order of id
+	open       []*Partition               // in key order
 	hash       uint64
 }
 
 // Version returns the version of the last scheme.
-func (t *Timeline) Version() Version { return Version(len(t.schemes)) }
+func (t *Timeline) Version() Version { return t.past.Version + Version(len(t.schemes)) }
 
 // Hash identifies the whole chain of schemes.
 func (t *Timeline) Hash() uint64 { return t.hash }
 
-// Schemes returns all schemes; version n is at index n-1. Like every slice and Partition that a Timeline
+// Schemes returns the schemes that are not folded, oldest first. Like every slice and Partition that a Timeline
 // hands out, it must not be changed.
 func (t *Timeline) Schemes() []Scheme { return t.schemes }
 
-// Partitions returns every partition that has ever begun, in order of id.
-func (t *Timeline) Partitions() []*Partition { return t.partitions }
+// After returns the schemes that follow a version, less those that are folded.
+func (t *Timeline) After(version Version) []Scheme {
+	return t.schemes[min(max(version, t.past.Version), t.Version())-t.past.Version:]
+}
+
+// Founding returns the first two schemes, or as many as there are.
+func (t *Timeline) Founding() []Scheme {
+	if t.past.Version > 0 {
+		return t.past.Founding
+	}
+	return t.schemes[:min(2, len(t.schemes))]
+}
+
+// LastThreshold returns when the last scheme takes effect.
+func (t *Timeline) LastThreshold() int64 {
+	if len(t.schemes) == 0 {
+		return t.past.Effective
+	}
+	return t.schemes[len(t.schemes)-1].Effective
+}
+
+// NextID returns the id that the next partition to begin takes.
+func (t *Timeline) NextID() PartitionID { return t.past.Begun + PartitionID(len(t.partitions)) + 1 }
+
+// Partitions returns every partition that no folded scheme has ended, in order of id.
+func (t *Timeline) Partitions() []*Partition {
+	if len(t.elders) == 0 {
+		return t.partitions
+	}
+	return append(slices.SortedFunc(maps.Values(t.elders), byID), t.partitions...)
+}
+
+func byID(a, b *Partition) int { return cmp.Compare(a.ID, b.ID) }
 
 // Current returns the partitions of the last scheme's layout, in key order.
 func (t *Timeline) Current() []*Partition { return t.open }
 
-// Partition returns the partition with the given id, or nil.
+// Partition returns the partition with the given id, or nil if it has not begun or a folded scheme ended it.
 func (t *Timeline) Partition(id PartitionID) *Partition {
-	if id == 0 || int(id) > len(t.partitions) {
-		return nil
+	if id <= t.past.Begun {
+		return t.elders[id]
 	}
-	return t.partitions[id-1]
+	if i := int(id - t.past.Begun - 1); i < len(t.partitions) {
+		return t.partitions[i]
+	}
+	return nil
 }
 
-// Place returns the partition that owns the point, or nil for a time before the first scheme. The answer is
-// final only for a time below a horizon of this timeline.
+// Place returns the partition that owns the point, or nil for a time that only folded schemes cover, or none.
+// The answer is final only for a time below a horizon of this timeline.
 func (t *Timeline) Place(meter []byte, time int64) *Partition {
 	if len(t.open) == 0 {
 		return nil
@@ -98,12 +137,20 @@ func (t *Timeline) Rewind(p *Partition, meter []byte, time int64) *Partition {
 	return p
 }
 
-// Touching returns the partitions that can hold a point of the selector, in order of id.
+// Touching returns the partitions that can hold a point of the selector, in order of id. Those that folded
+// schemes ended come first, joined into larger ones with the id 0.
 func (t *Timeline) Touching(sel point.Selector) []*Partition {
 	if sel.From >= sel.To {
 		return nil
 	}
 	var found []*Partition
+	if sel.From < t.past.Effective {
+		for _, s := range t.past.Coarse {
+			if s.From < sel.To && s.Until > sel.From && selects(sel, s.Keys) {
+				found = append(found, s.partition())
+			}
+		}
+	}
 	seen := map[PartitionID]bool{}
 	pending := slices.Clone(overlapping(t.open, keySpan(sel)))
 	for len(pending) > 0 {
@@ -122,7 +169,7 @@ func (t *Timeline) Touching(sel point.Selector) []*Partition {
 			}
 		}
 	}
-	slices.SortFunc(found, func(a, b *Partition) int { return int(a.ID) - int(b.ID) })
+	slices.SortStableFunc(found, byID)
 	return found
 }
 
