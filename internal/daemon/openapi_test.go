@@ -26,6 +26,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/member"
 	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sched"
 	"github.com/veltra-grid/wattshed/internal/store"
 )
@@ -117,7 +118,7 @@ func (o operation) check(t *testing.T, got answer, status int) {
 
 func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 	p := &process{Options: Options{Log: slog.Default()}, registry: prometheus.NewRegistry()}
-	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}}}, Store: new(store.Store)}
+	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}, Endpoint: new(rpc.Endpoint)}}, Store: new(store.Store)}
 	served := map[string]auth.Scope{}
 	for _, route := range p.nodeRoutes(idle, []cluster.Role{cluster.Control, cluster.Store, cluster.Router}) {
 		served[strings.TrimSuffix(route.Pattern, "{$}")] = route.Scope
