@@ -25,9 +25,8 @@ const (
 	// window would leave a third of the last day unsealed, where the default leaves a seventieth.
 	sealedAfter  = 8*time.Hour + 5*time.Minute
 	hotRetention = 7*day + sealedAfter
-	// rest lets each replica finish sealing and take its periodic checkpoint. A restart would otherwise replay
-	// months of points.
-	rest = 65 * time.Second
+	// rest lets each replica take its periodic checkpoint, after which it can seal its last points.
+	rest = 60 * time.Second
 	// ageEvery is how far retention may fall behind the clock.
 	ageEvery = 40 * day
 	// usualPartitions is the number that the random splits and merges hover around.
@@ -104,9 +103,18 @@ func (b *builder) replay(ctx context.Context, step time.Duration) error {
 		}
 	}
 	b.clock.set(b.End.Add(sealedAfter))
-	err := b.age(ctx, b.End.Add(sealedAfter))
+	if err := b.age(ctx, b.End.Add(sealedAfter)); err != nil {
+		return err
+	}
 	time.Sleep(rest)
-	return err
+	var before float64
+	return await("the last blocks to be sealed and merged", func() (bool, error) {
+		time.Sleep(2 * time.Second)
+		written, err := b.metric(ctx, "hot_written_bytes_total")
+		still := written == before
+		before = written
+		return still, err
+	})
 }
 
 // age lets retention catch up with the clock, which it does only as the monotonic clock moves, and then waits
