@@ -5,8 +5,8 @@ replica for everything: applying, flushing, sealing and merging. This entry list
 did not. [The open window](open-window.md) has the design and the figures from a quiet machine.
 
 Unless a line says otherwise, figures here are thread time from `BenchmarkLife` in `internal/hot`, on a 32-core virtual
-machine that other work kept at a load of 10 to 100. That about doubles them, and only runs that were made side by side
-can be compared closely.
+machine that other work kept at a load of 10 to 100. Only runs that were made side by side can be compared closely. I
+believed that the load doubled the figures, until a quiet machine of the same kind gave much the same ones.
 
 ## The first profile
 
@@ -71,7 +71,23 @@ times the data that differs between replicas, which cannot be mended by name or 
 an hour and a quarter would be sure to see a window close. Of all that is left, this is the largest saving. Sealing 15 minutes
 into chunks that merges copy should get most of it for less; that is not built.
 
+## What did not help
+
+Three builds took turns on one core, with 150,000 meters in a steady order for 31 minutes:
+
+| | Apply | Flush | Seal |
+|---|---|---|---|
+| As it is | 89 | 88 | 88 |
+| Fewer bounds and shift checks, packing without a branch, half the samples for a column's width | 91 | 85 | 88 |
+| The same, built with profile-guided optimisation | 86 | 86 | 85 |
+
+Neither was kept. The profile is flat: apart from the three stages that wait for memory, no function has more than 5%.
+
 ## What remains
+
+The budget is missed by a factor of two or more. A point is coded three times before it rests (run, sealed block, merged
+block), and the first two handle a meter for only 3 and 20 points. Larger units would be cheaper, and are paid for in memory
+and in disk.
 
 Applying a batch that is replayed after its points have reached the disk takes about 8 µs a point: a walk through the
 memtable, a roster page and a run page. Replays of 0.5% of the batches add about 35 ns a point if all are that old.
