@@ -140,8 +140,11 @@ func (r *Replica) processReady(afterAck bool) {
 			r.changeRole(ready.SoftState)
 		}
 		r.finishReads(ready.ReadStates)
+		var canvass []*pb.Message
 		for _, m := range ready.Messages {
 			switch {
+			case m.GetType() == pb.MsgVote:
+				canvass = append(canvass, m)
 			case m.GetType() == pb.MsgStorageAppend:
 				r.persist(m)
 			case m.GetType() == pb.MsgStorageApply:
@@ -151,7 +154,16 @@ func (r *Replica) processReady(afterAck bool) {
 				r.send(m)
 			}
 		}
+		if len(canvass) > 0 {
+			r.canvass(canvass)
+		}
 	}
+}
+
+// canvass asks for votes once the candidate's own term is durable. The library would ask at once, and could win
+// on the others' votes alone. After a crash it could then win the same term again, and give one index two entries.
+func (r *Replica) canvass(requests []*pb.Message) {
+	r.host.write(nil, nil, func() { r.deliver(requests) })
 }
 
 func (r *Replica) changeRole(soft *raft.SoftState) {

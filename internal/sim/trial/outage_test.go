@@ -2,6 +2,7 @@ package trial
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"time"
@@ -51,7 +52,7 @@ func TestOneFaultDelaysWritesOnlyBriefly(test *testing.T) {
 			var refusals int
 			for seed := *firstSeed; seed < *firstSeed+outageSeeds; seed++ {
 				err := sim.Run(seed, func(w *sim.World) {
-					t := plainTrial(w)
+					t := plainTrial(w, nil)
 					w.Go(func() { t.probe(&longest, &refusals) })
 					w.Sleep(w.Between(2*time.Second, 3*time.Second))
 					outage.strike(t, pick(w, t.with(cluster.Store)...), t.controlLeader())
@@ -69,8 +70,8 @@ func TestOneFaultDelaysWritesOnlyBriefly(test *testing.T) {
 }
 
 // plainTrial forms a cluster of three control members, four stores and a router, with the default settings.
-func plainTrial(w *sim.World) *trial {
-	t := &trial{site: newSite(w, nil), counts: map[string]int{}, settings: cluster.DefaultSettings()}
+func plainTrial(w *sim.World, log io.Writer) *trial {
+	t := &trial{site: newSite(w, log), counts: map[string]int{}, settings: cluster.DefaultSettings()}
 	for range 3 {
 		t.control = append(t.control, t.addHost("", cluster.Control).Name)
 	}

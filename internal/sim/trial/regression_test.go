@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -9,10 +10,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// Too few seeds meet this case for the usual run to guard it.
+// Too few seeds meet the cases of this file for the usual run to guard them.
+
 func TestOneFastClockCannotPledgeFarAhead(test *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
-		t := plainTrial(w)
+		t := plainTrial(w, nil)
 		store := t.with(cluster.Store)[0]
 		store.machine.ClockError = 48 * time.Hour
 		for _, h := range t.with(cluster.Control) {
@@ -22,6 +24,30 @@ func TestOneFastClockCannotPledgeFarAhead(test *testing.T) {
 		pledge, err := rpc.CallJSON[cluster.Pledge](rpc.NewEndpoint(w, w.Network()), store.Addr, rpc.KindPledge, time.Second, 0)
 		if ahead := time.Duration(pledge.Below - w.Now()); err != nil || ahead <= 0 || ahead > 2*t.settings.Lead {
 			test.Errorf("the store has pledged %v ahead: %v", ahead, err)
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestANodeThatCannotSyncIsNeverElected(test *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		var log strings.Builder
+		t := plainTrial(w, &log)
+		stalled := t.with(cluster.Store)[0]
+		stalled.machine.Disk.Stall(time.Hour)
+		log.Reset()
+		// The other stores hear only the stalled one, so each is free to vote for it.
+		t.cutWhere(func(from, to *host) bool {
+			return from.Has(cluster.Store) && to.Has(cluster.Store) && from != stalled && to != stalled
+		})
+		for _, h := range t.where(func(h *host) bool { return h.Has(cluster.Store) && h != stalled }) {
+			h.process.Kill()
+		}
+		w.Sleep(4 * time.Second)
+		if strings.Contains(log.String(), "msg=leading node="+stalled.Name) {
+			test.Errorf("it was elected:\n%s", &log)
 		}
 	})
 	if err != nil {
