@@ -30,6 +30,8 @@ const (
 	ticksPerChore = 10
 	// stallAfter is how long a sync may take before the node's leaders step aside.
 	stallAfter = time.Second
+	// stuckAfter is how long a sync may take before the node drops the messages that would queue behind it.
+	stuckAfter = 5 * time.Second
 
 	logDir    = "wal"
 	groupsDir = "groups"
@@ -57,6 +59,7 @@ type Host struct {
 	view     atomic.Pointer[cluster.View]
 	replicas atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
 	draining atomic.Bool
+	stuck    atomic.Bool
 	mending  atomic.Int64
 
 	// roster is held while replicas are started, added or removed. It guards the fields below.
@@ -145,6 +148,7 @@ func (h *Host) tickLoop() {
 	for n := 1; ; n++ {
 		sleep.Wait(tickInterval)
 		_, waiting := h.wal.Backlog()
+		h.stuck.Store(waiting > stuckAfter)
 		for _, r := range h.Replicas() {
 			r.tick(h.draining.Load() || waiting > stallAfter)
 		}

@@ -161,11 +161,11 @@ func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, 
 	return pb.ConfChangeUpdateNode, r.ID, conf.Revision < group.Revision
 }
 
-// deadVoter returns a leaving voter whose node is down or has lost its disk, or 0.
+// deadVoter returns a leaving voter whose disk is lost, or 0. One that is merely down may yet be needed.
 func (r *Replica) deadVoter(group *cluster.Group) uint64 {
 	view := r.host.view.Load()
 	for _, m := range group.Members {
-		if m.Leaving && m.Replica != r.ID && slices.Contains(r.conf().Voters, m.Replica) && (!view.Intact(m) || view.Node(m.Node).Down) {
+		if m.Leaving && m.Replica != r.ID && slices.Contains(r.conf().Voters, m.Replica) && !view.Intact(m) {
 			return m.Replica
 		}
 	}

@@ -111,6 +111,9 @@ func (r *Replica) drive(act func()) {
 
 // step takes a message from a peer.
 func (r *Replica) step(m *pb.Message, from string) {
+	if kind := m.GetType(); r.host.stuck.Load() && (kind == pb.MsgApp || kind == pb.MsgVote || kind == pb.MsgPreVote) {
+		return
+	}
 	r.drive(func() {
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
 			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log")
