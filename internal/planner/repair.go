@@ -157,7 +157,8 @@ func controlChange(view *cluster.View) GroupChange {
 	}
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
-		if !n.Has(cluster.Control) || n.Retiring || n.Down || g.On(n.Disk) != nil {
+		// A late report from a node's last disk can leave it with only a leaving member on its real one.
+		if m := g.On(n.Disk); !n.Has(cluster.Control) || n.Retiring || n.Down || m != nil && !m.Leaving {
 			continue
 		}
 		change := GroupChange{Add: []string{n.Name}, Reason: fmt.Sprintf("node %s has the control role", n.Name)}
