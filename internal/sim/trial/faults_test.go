@@ -23,6 +23,7 @@ var passingFaults = []fault{
 	{"power cut", func(t *trial, h *host) { t.crash(true, h) }},
 	{"power cut of many", func(t *trial, _ *host) { t.crash(true, t.some(pick(t.World, 0.5, 1))...) }},
 	{"power cut in a slow sync", (*trial).crashInSync},
+	{"power cut after a long stall", (*trial).crashStalled},
 	{"planned stop", (*trial).drain},
 	{"pause", (*trial).pause},
 	{"isolation", func(t *trial, h *host) { t.cut([]*host{h}) }},
@@ -129,6 +130,15 @@ func (t *trial) crashInSync(*host) {
 	}
 	t.Sleep(wait)
 	t.crash(true, hosts...)
+}
+
+// crashStalled lets a node go on for a while with nothing reaching its disk, and then cuts its power.
+func (t *trial) crashStalled(h *host) {
+	h.machine.Disk.Stall(time.Hour)
+	t.Sleep(t.Between(0, 3*time.Second))
+	t.takeDown(h, true)
+	h.machine.Disk.Stall(0)
+	h.keptDown--
 }
 
 func (t *trial) drain(h *host) {

@@ -175,9 +175,7 @@ func (t *trial) recover() {
 	t.await("becoming whole", recoveryLimit, t.whole)
 	t.quiet = true
 	routers := t.with(cluster.Router)
-	t.await("setting the retentions", recoveryLimit, func() error {
-		return t.ask(routers[0], func() error { return routers[0].node.Agent.Configure(t.settings) })
-	})
+	t.restoreRetentions()
 	t.await("changing the scheme", recoveryLimit, func() error {
 		return t.ask(routers[0], func() error { return t.change(routers[0], t.nextChange()) })
 	})
@@ -191,8 +189,18 @@ func (t *trial) recover() {
 	t.checkPlacement()
 	t.checkChanges()
 	if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) {
+		// A request that the operator made during the faults may have been retried until now.
+		t.Sleep(2 * witnessTime)
+		t.restoreRetentions()
 		t.await("giving back the space of expired data", 3*recoveryLimit, t.emptied)
 	}
+}
+
+func (t *trial) restoreRetentions() {
+	h := t.with(cluster.Router)[0]
+	t.await("setting the retentions", recoveryLimit, func() error {
+		return t.ask(h, func() error { return h.node.Agent.Configure(t.settings) })
+	})
 }
 
 // emptied returns nil once neither the bucket nor any store's groups hold points.
