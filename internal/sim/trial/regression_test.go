@@ -42,10 +42,7 @@ func TestANodeThatCannotSyncIsNeverElected(test *testing.T) {
 		t.cutWhere(func(from, to *host) bool {
 			return from.Has(cluster.Store) && to.Has(cluster.Store) && from != stalled && to != stalled
 		})
-		for _, h := range t.where(func(h *host) bool { return h.Has(cluster.Store) && h != stalled }) {
-			h.process.Kill()
-		}
-		w.Sleep(4 * time.Second)
+		w.Sleep(10 * time.Second)
 		if strings.Contains(log.String(), "msg=leading node="+stalled.Name) {
 			test.Errorf("it was elected:\n%s", &log)
 		}
