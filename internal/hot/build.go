@@ -2,6 +2,7 @@ package hot
 
 import (
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/block"
@@ -14,10 +15,12 @@ import (
 type build struct {
 	engine   *Engine
 	from, to int64
+	dropped  bool // the time went cold before it was sealed, so its points are only counted
 	sources  *version
 	file     *disk.SealedWriter // nil until the first step
 	writer   *block.Writer[point.Series]
 	feed     feed
+	rows     int64 // once it is finished
 }
 
 // feed moves points into a block's writer.
@@ -61,7 +64,8 @@ func (e *Engine) plan(level int) *build {
 		if slices.ContainsFunc(c.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
 			return nil // it is flushed soon, and a seal would keep it in memory for much longer
 		}
-		return &build{engine: e, from: from, to: to, sources: c.runsOf(from, to).hold()}
+		dead := block.AlignDown(c.droppedAndFlushed(), span)
+		return &build{engine: e, from: from, to: max(to, dead), dropped: dead >= to, sources: c.runsOf(from, max(to, dead)).hold()}
 	}
 	for rest := c.blocks; len(rest) > 0; {
 		from := block.AlignDown(rest[0].Info().From, span)
@@ -75,6 +79,11 @@ func (e *Engine) plan(level int) *build {
 		rest = rest[max(within, 1):]
 	}
 	return nil
+}
+
+// droppedAndFlushed returns a time below which every point has been dropped, and none is in a memtable.
+func (c contents) droppedAndFlushed() int64 {
+	return min(c.dropped, contents{memtables: c.memtables, sealed: c.sealed}.oldestUnsealed())
 }
 
 // fits reports whether a merge would leave the disk as much room as it takes. A merge can wait, and the log
@@ -93,10 +102,14 @@ func (b *build) fits() bool {
 
 func (b *build) start() (err error) {
 	cfg := &b.engine.cfg
-	if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, fmt.Sprintf("block-%d-%d", b.from, b.to)); err != nil {
-		return err
+	out := io.Discard
+	if !b.dropped {
+		if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, fmt.Sprintf("block-%d-%d", b.from, b.to)); err != nil {
+			return err
+		}
+		out = b.file
 	}
-	b.writer = block.NewWriter[point.Series](b.file, cfg.Fields)
+	b.writer = block.NewWriter[point.Series](out, cfg.Fields)
 	if len(b.sources.blocks) == 0 {
 		b.feed = cursorFeed{b.engine.scan(b.sources, point.Selector{From: b.from, To: b.to}), b.writer}
 		return nil
@@ -115,7 +128,7 @@ func (b *build) step() (done bool, err error) {
 		b.install(nil)
 		return true, nil
 	}
-	if b.file == nil {
+	if b.writer == nil {
 		if err := b.start(); err != nil {
 			return false, err
 		}
@@ -141,7 +154,7 @@ func (b *build) finish() error {
 	if err != nil {
 		return err
 	}
-	if info.Rows == 0 {
+	if b.rows = info.Rows; b.rows == 0 || b.dropped {
 		b.install(nil)
 		return nil
 	}
@@ -163,15 +176,15 @@ func (b *build) install(built *blockFile) {
 	e := b.engine
 	e.update(func(next *contents) {
 		next.sealed = max(next.sealed, b.to)
+		if len(b.sources.blocks) == 0 {
+			e.unsealedPoints -= b.rows
+		}
 		if built == nil {
 			return
 		}
 		blocks := keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.sources.blocks, old) })
 		at := len(keep(blocks, func(old *blockFile) bool { return old.Info().From < b.from }))
 		next.blocks = slices.Insert(blocks, at, built)
-		if len(b.sources.blocks) == 0 {
-			e.unsealedPoints -= built.Info().Rows
-		}
 		e.owned[built.name], e.filesChanged = true, true
 		e.written.Add(built.size)
 	})
