@@ -7,7 +7,6 @@ import (
 	"io"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,7 +21,10 @@ import (
 // content, so if one vanishes in mid-copy the replica asks for the newer checkpoint and copies only what it
 // has not got. That makes a copy resumable, from any peer.
 
-const copyTimeout = 5 * time.Second
+const (
+	copyTimeout  = 5 * time.Second
+	labelTimeout = time.Second
+)
 
 // offer is a leader's word that this replica is too far behind for its log.
 type offer struct {
@@ -164,7 +166,10 @@ func (r *Replica) copyFiles(addr string, cp checkpoint) error {
 	defer r.host.mending.Add(-1)
 	lacking, failure := r.lacking(cp)
 	for _, name := range lacking {
-		err := r.copyFile(addr, name)
+		err := r.copyFile(addr, name, func() bool { return r.stopped })
+		if err == nil {
+			r.verified = append(r.verified, name)
+		}
 		if failure = cmp.Or(failure, err); err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			break
 		}
@@ -175,14 +180,32 @@ func (r *Replica) copyFiles(addr string, cp checkpoint) error {
 	return failure
 }
 
-func (r *Replica) copyFile(addr, name string) error {
-	w, err := disk.CreateSealed(r.host.FS, r.dir, strings.TrimSuffix(name, path.Ext(name)))
+// Borrow copies the leader's sealed file with the label into the replica's folder, and returns its name. It
+// returns "" if there is no such file yet, or the machine closes first.
+func (r *Replica) Borrow(label string) string {
+	addr := rpc.LeaderOf(r.Redirect())
+	if addr == "" {
+		return ""
+	}
+	name, err := rpc.CallJSON[string](r.host.Endpoint, addr, rpc.KindLabel, labelTimeout, labelRequest{r.peerRequest(), label})
+	if err != nil || disk.LabelOf(name) != label || r.copyFile(addr, name, func() bool { return r.machine == nil }) != nil {
+		return ""
+	}
+	return name
+}
+
+// copyFile fetches one file, unless needless, which is called with the lock held, says to give up.
+func (r *Replica) copyFile(addr, name string, needless func() bool) error {
+	w, err := disk.CreateSealed(r.host.FS, r.dir, disk.LabelOf(name))
 	if err != nil {
 		return err
 	}
 	for offset := int64(0); ; offset += chunkBytes {
 		started := r.host.Runtime.Elapsed()
 		chunk, err := r.fetchChunk(addr, name, offset)
+		if err == nil && r.await(0, needless) {
+			err = errors.New("the file is no longer needed")
+		}
 		if err == nil {
 			_, err = w.Write(chunk)
 		}
@@ -200,9 +223,6 @@ func (r *Replica) copyFile(addr, name string) error {
 	if err == nil && got != name {
 		_ = r.host.FS.Remove(path.Join(r.dir, got))
 		return fmt.Errorf("the copy of %s at %s is damaged", name, addr)
-	}
-	if err == nil {
-		r.verified = append(r.verified, name)
 	}
 	return err
 }

@@ -35,6 +35,11 @@ type imageRequest struct {
 	MinIndex uint64
 }
 
+type labelRequest struct {
+	peerRequest
+	Label string
+}
+
 type chunkRequest struct {
 	peerRequest
 	Name   string
@@ -71,13 +76,21 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp checkpoint, err error)
 	return cp, nil
 }
 
+// serveLabel returns the name of the sealed file with a label, or "".
+func (h *Host) serveLabel(_ string, req labelRequest) (string, error) {
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return "", err
+	}
+	names, err := h.FS.List(r.dir)
+	if i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == req.Label }); i >= 0 {
+		return names[i], nil
+	}
+	return "", err
+}
+
 func (r *Replica) fetchChunk(addr, name string, offset int64) ([]byte, error) {
 	request, err := json.Marshal(chunkRequest{r.peerRequest(), name, offset})
-	r.locked(func() {
-		if r.stopped {
-			err = errors.New("the replica has stopped")
-		}
-	})
 	if err != nil {
 		return nil, err
 	}

@@ -78,6 +78,14 @@ func (w *SealedWriter) Abandon() {
 	_ = w.fs.Remove(w.stem + partialSuffix)
 }
 
+// LabelOf returns a sealed file's name without its hash, and "" for a file that is not sealed yet.
+func LabelOf(name string) string {
+	if strings.HasSuffix(name, partialSuffix) {
+		return ""
+	}
+	return strings.TrimSuffix(name, path.Ext(name))
+}
+
 func sealedName(stem string, hash *xxhash.Digest) string {
 	return fmt.Sprintf("%s.%016x", stem, hash.Sum64())
 }
@@ -106,7 +114,7 @@ func ReadSealed(fsys FS, file string, w io.Writer) error {
 	if _, err := io.CopyBuffer(io.MultiWriter(hash, w), io.NewSectionReader(f, 0, size), buffer); err != nil {
 		return err
 	}
-	if sealedName(strings.TrimSuffix(file, path.Ext(file)), hash) != file {
+	if sealedName(LabelOf(file), hash) != file {
 		return &CorruptError{Path: file, Reason: "its bytes do not match the hash in its name"}
 	}
 	return nil

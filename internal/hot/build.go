@@ -86,6 +86,23 @@ func (c contents) droppedAndFlushed() int64 {
 	return min(c.dropped, contents{memtables: c.memtables, sealed: c.sealed}.oldestUnsealed())
 }
 
+// label is the same on every replica.
+func (b *build) label() string { return fmt.Sprintf("block-%d-%d", b.from, b.to) }
+
+// borrow tries to take the block from a replica that has built it. Unless it settles the build, by that or by
+// leaving it for later, this replica has to build the block itself.
+func (b *build) borrow() (settled, borrowed bool, err error) {
+	e := b.engine
+	if e.cfg.Peers == nil || b.dropped || len(b.sources.blocks)+len(b.sources.runs) == 0 {
+		return false, false, nil
+	}
+	if name := e.cfg.Peers.Borrow(b.label()); name != "" {
+		return true, true, b.open(name)
+	}
+	patient := e.Floor()-b.to < (b.to-b.from)*3/4
+	return patient && !e.cfg.Peers.Leading(), false, nil
+}
+
 // fits reports whether a merge would leave the disk as much room as it takes. A merge can wait, and the log
 // cannot.
 func (b *build) fits() bool {
@@ -104,7 +121,7 @@ func (b *build) start() (err error) {
 	cfg := &b.engine.cfg
 	out := io.Discard
 	if !b.dropped {
-		if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, fmt.Sprintf("block-%d-%d", b.from, b.to)); err != nil {
+		if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, b.label()); err != nil {
 			return err
 		}
 		out = b.file
@@ -162,10 +179,15 @@ func (b *build) finish() error {
 	if b.file = nil; err != nil {
 		return err
 	}
+	return b.open(name)
+}
+
+func (b *build) open(name string) error {
 	files := opener{cfg: &b.engine.cfg}
 	defer files.release()
 	built, err := files.block(name)
 	if err == nil {
+		b.rows = built.Info().Rows
 		b.install(built)
 	}
 	return err

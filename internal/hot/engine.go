@@ -55,6 +55,15 @@ type Config struct {
 	HotRetention time.Duration
 	ColdBucket   time.Duration
 	Shared       *Shared
+	Peers        Peers // nil for an engine that builds all its blocks itself
+}
+
+// Peers are the group's other replicas. A block depends only on the points of its span, so the leader builds it,
+// and the others copy it if it comes in time.
+type Peers interface {
+	Leading() bool
+	// Borrow copies a peer's sealed file with the label into Dir, and returns its name, or "" if it cannot.
+	Borrow(label string) string
 }
 
 // Engine holds one replica's hot points.

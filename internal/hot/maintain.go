@@ -14,6 +14,8 @@ const (
 	maxRest = 100 * time.Millisecond
 	// A table is replaced once more than one in idleShare of its meters has no point in the open window.
 	idleShare = 8
+	// Merges above this level only copy their sources, which costs less than fetching the result from a peer.
+	lastCodedLevel = 1
 )
 
 // upkeep is the unfinished work of Maintain.
@@ -192,8 +194,14 @@ func (e *Engine) buildBlocks() (bool, error) {
 			if b = e.plan(level); b == nil {
 				continue
 			}
-			if !b.fits() {
-				b.close()
+			settled, borrowed, err := !b.fits(), false, error(nil)
+			if !settled && level <= lastCodedLevel {
+				settled, borrowed, err = b.borrow()
+			}
+			if settled {
+				if b.close(); borrowed {
+					return true, err
+				}
 				continue
 			}
 		}

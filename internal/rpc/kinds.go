@@ -32,6 +32,7 @@ const (
 	KindToken
 	KindRelay // points for another router to pass on
 	KindHistory
+	KindLabel // have you a sealed file with this label?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

@@ -79,7 +79,9 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 	return 0
 }
 
-// The methods below make a machine a cold.Group.
+// The methods below make a machine a hot.Peers and a cold.Group.
+
+func (m *machine) Borrow(label string) string { return m.replica.Borrow(label) }
 
 func (m *machine) Prefix() string {
 	return fmt.Sprintf("%s/%d", m.store.agent.View().Cluster, m.replica.Group)

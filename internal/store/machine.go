@@ -82,7 +82,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		return nil, err
 	}
 	m.engine, err = hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared,
+		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Peers: m,
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdBucket: settings.ColdBucket,
 	}, saved.Hot)
 	if err != nil {
