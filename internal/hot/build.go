@@ -193,7 +193,8 @@ func (b *build) open(name string) error {
 	return err
 }
 
-// install puts the built block, if there is one, in the place of its sources.
+// install puts the built block, if there is one, in the place of all that its span holds. That may be more
+// than its sources, if a smaller merge has finished meanwhile.
 func (b *build) install(built *blockFile) {
 	e := b.engine
 	e.update(func(next *contents) {
@@ -204,7 +205,7 @@ func (b *build) install(built *blockFile) {
 		if built == nil {
 			return
 		}
-		blocks := keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.sources.blocks, old) })
+		blocks := keep(next.blocks, func(old *blockFile) bool { return old.Info().To <= b.from || old.Info().From >= b.to })
 		at := len(keep(blocks, func(old *blockFile) bool { return old.Info().From < b.from }))
 		next.blocks = slices.Insert(blocks, at, built)
 		e.owned[built.name], e.filesChanged = true, true

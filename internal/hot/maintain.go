@@ -199,8 +199,9 @@ func (e *Engine) buildBlocks() (bool, error) {
 				settled, borrowed, err = b.borrow()
 			}
 			if settled {
-				if b.close(); borrowed {
-					return true, err
+				// A larger merge waits for a smaller one within it.
+				if b.close(); borrowed || level > 0 {
+					return borrowed, err
 				}
 				continue
 			}
