@@ -76,6 +76,9 @@ alters a point, raw and in summaries. One alteration is a float's last bit. Each
 The first version had two holes, found by reading it and not by a failure. It looked on the replicas only for points of listed partitions, so a gap
 in the layout would have hidden whatever fell into it. And it accepted true points from outside the range that an answer stated. It now checks both.
 
+A third hole was in a gate. For its first hour the bench read the backlog under a name that no store exported, took that for zero, and so could
+not fail on it. The gate's own test had set the figure directly. A metric that no server reports now fails the run.
+
 What it still cannot see:
 
 - the values in a summary that holds some, but not all, of the points whose acknowledgment is unknown;
@@ -84,6 +87,9 @@ What it still cannot see:
 
 ## Wrong guesses
 
+- **That waiting for deferred work is free.** Wattshed seals a point 15 to 20 minutes after its stamp. Waiting for that after a 13 s load took its
+  figure from 512,000 points a CPU-second to 113,000, nearly all of it the cost of idling. The side-by-side benchmark can now shrink the interval
+  and the late window together, which gave 582,000 and 391,000 on a quiet machine. [Both are published](../docs/benchmarks-peers.md).
 - **That the demo's heatwave would make the autopilot act.** With 24 partitions dealt across the groups, it made no change in 120 s: the layout had
   already spread the hot region. The demo now starts with six, and the first split comes 6 s into the heatwave.
 - **That bytes a point could be read from a short run.** It came out at 1.01 in an 11 s saturating run and at 6.18 in a 90 s one. Points still

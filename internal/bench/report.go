@@ -119,6 +119,7 @@ func (r *Report) judgeGates() {
 	miss(w.UnsentBatches > 0, "the load fell %s behind, and %d batches were not sent", giveUpAfter, w.UnsentBatches)
 	miss(r.Queries.Failed > 0, "%d queries failed, first %s", r.Queries.Failed, r.Queries.FirstFailure)
 	miss(r.Reshapes.Failed > 0, "%d changes failed, first: %s", r.Reshapes.Failed, r.Reshapes.FirstFailure)
+	miss(len(s.Unreported) > 0, "no server reported the metrics %s", s.Unreported)
 	if r.Config.Saturate {
 		return
 	}

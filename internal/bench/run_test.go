@@ -100,7 +100,7 @@ func TestTheAuditFindsEachPlantedFaultAndNoOther(t *testing.T) {
 			if read := report.Audit.Queries; c.want == nil && (read.RawPoints+read.SummarizedPoints != report.Writes.Points || report.Writes.Points < 1000) {
 				t.Errorf("%+v read of %d points", read, report.Writes.Points)
 			}
-			if report.Queries.Failed > 0 || (c.cluster.refuseLine > 0) != (len(report.Writes.Refused) > 0) || report.HotBytesPerPoint != 2 {
+			if report.Queries.Failed > 0 || (c.cluster.refuseLine > 0) != (len(report.Writes.Refused) > 0) || report.HotBytesPerPoint != 2 || len(report.Servers.Unreported) != 3 {
 				t.Errorf("%+v", report)
 			}
 		})
@@ -146,6 +146,7 @@ func TestGates(t *testing.T) {
 		"waiting to be applied":                   func(r *Report) { r.Servers.Backlog = 1e6 },
 		"over 4 GiB a core":                       func(r *Report) { r.Servers.PeakResident = 17 << 30 },
 		"no queries":                              func(r *Report) { r.Config.QueryRate = 0 },
+		"no server reported":                      func(r *Report) { r.Servers.Unreported = []string{backlogMetric} },
 		"not sent":                                func(r *Report) { r.Writes.UnsentBatches = 1 },
 		"did not finish":                          func(r *Report) { r.AuditError = "x" },
 	} {

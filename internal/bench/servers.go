@@ -22,6 +22,14 @@ const (
 	parallelScrapes = 64
 )
 
+const (
+	cpuMetric       = "process_cpu_seconds_total"
+	residentMetric  = "process_resident_memory_bytes"
+	hotBytesMetric  = "wattshed_hot_bytes"
+	hotPointsMetric = "wattshed_hot_points"
+	backlogMetric   = "wattshed_backlog_entries"
+)
+
 // Servers is what the servers' metrics showed, summed over all their processes.
 type Servers struct {
 	Processes  int     `json:"processes"`
@@ -35,6 +43,8 @@ type Servers struct {
 	// Backlog is the committed log entries that were waiting to be applied when the writes ended.
 	Backlog       float64 `json:"backlog_entries"`
 	FailedScrapes int     `json:"failed_scrapes"`
+	// Unreported lists the metrics that no process had, whose gates therefore could not fail.
+	Unreported []string `json:"unreported,omitempty"`
 	// CPUSecondsBy splits CPUSeconds by process.
 	CPUSecondsBy map[string]float64 `json:"cpu_seconds_by_process"`
 }
@@ -56,6 +66,9 @@ type servers struct {
 func newServers(r *run) *servers {
 	s := &servers{run: r, names: map[string]string{}, cpu: map[string]float64{}}
 	s.usage.CPUSecondsBy = map[string]float64{}
+	if r.Shard.Index == 0 {
+		s.usage.Unreported = []string{cpuMetric, residentMetric, hotBytesMetric, hotPointsMetric, backlogMetric}
+	}
 	maps.Copy(s.names, r.OtherProcesses)
 	return s
 }
@@ -133,7 +146,11 @@ func (s *servers) add(addresses []string, scraped []map[string]float64) {
 			u.FailedScrapes++
 			continue
 		}
-		total := metrics["process_cpu_seconds_total"]
+		u.Unreported = slices.DeleteFunc(u.Unreported, func(name string) bool {
+			_, reported := metrics[name]
+			return reported
+		})
+		total := metrics[cpuMetric]
 		used := total - s.cpu[addresses[i]]
 		if used < 0 {
 			// The process has restarted.
@@ -143,10 +160,10 @@ func (s *servers) add(addresses []string, scraped []map[string]float64) {
 			u.CPUSeconds += used
 			u.CPUSecondsBy[s.names[addresses[i]]] += used
 		}
-		s.resident += metrics["process_resident_memory_bytes"]
-		u.HotBytes += metrics["wattshed_hot_bytes"]
-		u.HotPoints += metrics["wattshed_hot_points"]
-		u.Backlog += metrics["wattshed_backlog_entries"]
+		s.resident += metrics[residentMetric]
+		u.HotBytes += metrics[hotBytesMetric]
+		u.HotPoints += metrics[hotPointsMetric]
+		u.Backlog += metrics[backlogMetric]
 	}
 	// CPU time comes in coarse ticks, so a short gap says little about the rate.
 	if gap := time.Since(s.sampled); gap > sampleEvery/2 {

@@ -94,7 +94,7 @@ func (p *peer) call(ctx context.Context, method, path string, body []byte) ([]by
 
 func (p *peer) deferral() time.Duration { return 0 }
 
-func (p *peer) diskBytes(context.Context) (float64, error) { return folderBytes(p.dataDir), nil }
+func (p *peer) diskBytes(context.Context) (float64, error) { return folderBytes(p.dataDir) }
 
 // lineProtocol is the encoding of the systems that take text.
 type lineProtocol struct{}
@@ -104,8 +104,11 @@ func (lineProtocol) encode(dst []byte, f *fleet.Fleet, batch fleet.BatchID) []by
 }
 
 // folderBytes passes over files that vanish while it counts, and over caches.
-func folderBytes(dir string) (total float64) {
-	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+func folderBytes(dir string) (total float64, err error) {
+	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if path == dir {
+			return err
+		}
 		if err != nil || strings.HasSuffix(path, "/cache") {
 			return fs.SkipDir
 		}
@@ -115,7 +118,7 @@ func folderBytes(dir string) (total float64) {
 		}
 		return nil
 	})
-	return total
+	return total, err
 }
 
 // sumOver leaves out a process that has ended, whose trial then fails at its next request.

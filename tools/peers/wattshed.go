@@ -67,5 +67,5 @@ func (w *wattshed) read(ctx context.Context, meter string, from, to time.Time) (
 
 // diskBytes is one store's, since each of the three holds a copy of everything.
 func (w *wattshed) diskBytes(context.Context) (float64, error) {
-	return folderBytes(filepath.Join(w.bed.WithRole(cluster.Store)[0].Dir(), "groups")), nil
+	return folderBytes(filepath.Join(w.bed.WithRole(cluster.Store)[0].Dir(), "groups"))
 }
