@@ -31,6 +31,17 @@ So the groups looked silent, a silent group is excused as being in an election, 
 (`a10d9a1`): silence no longer excuses a flood, and a large body is judged by 16 sampled lines, so one lane with room cannot hold the door
 open for all. The sample also lets a region's overload, or a backfill, be refused unparsed.
 
+After that, on the same two cores of a crowded machine, with `wattshed bench --scattered --partitions 2000`:
+
+| Fleet | `--saturate` | Open loop, `--connections 2000` | Points offered for each one stored |
+|---|---|---|---|
+| 12 M meters that report once in 4.5 s; one run | 605,000/s | 500,000/s | 11 |
+| 3.6 M meters that report every 0.9 s; three runs | 1.01 to 1.26 M/s | 416,000 to 486,000/s | 13 to 14 |
+
+The client retries after 10 ms to 1 s, so the load is far above three times capacity, and the goal of 10% at three times has not been measured on
+real processes. A refused point costs the router about 55 ns, mostly to receive it. In the second row the stores' CPU for a point also rose from about
+1,400 to 3,300 ns. Retries there deliver a meter's points many reports out of order, which is the likely cause; I did not confirm it.
+
 ## A dead group
 
 A silent group is usually choosing a leader, so its points wait: a refusal would cost the client more than the election. But a
@@ -92,6 +103,9 @@ counted as one turn of the pacer, and small requests drove routers to 9,440 exch
 A relay adds no way to lose a point. Each row names its partition, so a relayed batch is an ordinary batch. If the relay has not answered
 in 200 ms, the sender runs the relay's code itself and leaves it out for 10 s. That also stops one slow group from holding up its relay's
 other groups. Fewer leading nodes, the third option, was not built: it concentrates the leaders' work, and changes placement for all traffic.
+
+With 150 stores and 8 routers as real processes, at 100,000 points/s, the audit was clean with relays and without. The machine was too busy for
+its waits to mean anything, so the gain is shown only in simulation.
 
 ## Points that are not yet sure
 
