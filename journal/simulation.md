@@ -36,10 +36,35 @@ the points present, and the count must equal its number of bits.
 | 1 of those 100 | With two of its given control addresses silent, a node spent each report's time on those two, and stayed down for good | 1bea668: the search carries over between calls |
 | 5 of 400, once a node could forget twice in a row | A replacement was promoted before the dead voter was removed. If it was lost too, two intact replicas of three were stuck as two voters of four | 308359e: the dead voter leaves first |
 | 1 of 3,000 | A store whose clock was far ahead while control was silent pledged that far. Once it was the only member left to vouch for new ones, no scheme could change | 973eb45: a pledge rises only as far as two nodes agree |
+| 1 of 12,000 | **One node won the same Raft term twice,** and replicas held different entries at one index and term. See below | 5e48a95: votes are asked for only once the term is synced |
+| 3 of 12,000 | My fix of the third bug also removed voters that were merely down. One came back to a group that had dropped it and then lost another | c0a6523: only a lost disk leaves early |
+| 1 of 12,000 | A delayed report from a control member's last disk made control replace the new member, and never add it again | 2d1b2d7 |
+| 5 of 12,000, as a burst of messages | Behind a stalled or full disk, answers to appends queued without bound | c0a6523: appends are dropped once a sync has taken 5 s |
 
-None lost a point. Three of the four were found by requiring progress, not by the checks on answers.
+All but the first were found by requiring progress, not by the checks on answers.
 
-It also missed one. After a retry inside the router, a stored point could come back as `too_old`. My record treated that refusal
+### The term that was won twice
+
+Seed 14810 at 973eb45 failed the mildest check there is: two followers never gave back the space of expired data. I suspected the hot
+tier's file counting. In fact their cold catalogs had stopped following the leader's, and printing every applied entry showed why.
+Entry 29 of term 3 was a batch of points on one replica and a catalog change on the other two.
+
+With asynchronous writes, the Raft library holds back a candidate's vote for itself until its term is synced, but sends its
+requests for votes at once. A node with a full disk won on the other two votes, sent entries, and lost power with nothing on disk.
+It came back in the old term, stood again, and won the same term from a voter that had already chosen it. Raft takes two entries
+with one index and term to be the same, so nothing ever repaired the difference.
+
+A run of 3,000 seeds had passed over this. It needs a stall, an election and a power cut within a second or two on one node. There is now a fault
+that does just that, a check that no term is won twice, and a directed test. With the fix taken out, the first seed to fail is 562, which
+is too rare to be one of the planted bugs.
+
+### The checker's own mistakes
+
+Five of the 12,000 failed because a change of retention, retried late, overtook the one that the final check relied on. And the
+guard against messages that breed took a single burst for a storm, though a node that wakes from a pause rightly answers all that waited.
+It now needs two bursts in a row.
+
+It also missed a bug. After a retry inside the router, a stored point could come back as `too_old`. My record treated that refusal
 as "may be stored", because I had read the code and knew that it could be. The bug was found another way (badf857), and with the
 record made strict, 17 of 49 seeds show it. A checker should be written from the promise and not from the code.
 

@@ -173,7 +173,7 @@ func (r *Replica) changeRole(soft *raft.SoftState) {
 	was := r.leading
 	r.leader, r.leading = soft.Lead, soft.RaftState == raft.StateLeader
 	if r.leading && !was {
-		r.logger.Info("leading")
+		r.logger.Info("leading", "term", r.hard.Term)
 		r.termStart = 0
 	}
 	if was && !r.leading {

@@ -1,7 +1,6 @@
 package trial
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,23 +30,8 @@ type site struct {
 	log     *slog.Logger
 	// onEvent, if set, is called whenever a node logs.
 	onEvent func(*host)
-}
-
-// eventHandler passes a node's log on, and tells the site of each line.
-type eventHandler struct {
-	slog.Handler
-	event func()
-}
-
-func (eventHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
-
-func (e eventHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return eventHandler{e.Handler.WithAttrs(attrs), e.event}
-}
-
-func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
-	e.event()
-	return e.Handler.Handle(ctx, record)
+	// elected has the winner of each election, by group and term.
+	elected map[[2]string]string
 }
 
 // host is a machine whose supervisor keeps a node running on it.
@@ -66,7 +50,7 @@ type host struct {
 }
 
 func newSite(w *sim.World, log io.Writer) *site {
-	s := &site{World: w, cold: w.NewBucket(), log: slog.New(slog.DiscardHandler)}
+	s := &site{World: w, cold: w.NewBucket(), elected: map[[2]string]string{}, log: slog.New(slog.DiscardHandler)}
 	if log != nil {
 		s.log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -95,11 +79,7 @@ func (s *site) addHost(zone string, roles ...cluster.Role) *host {
 
 func (s *site) boot(h *host) {
 	p := h.machine.Boot()
-	log := slog.New(eventHandler{s.log.Handler(), func() {
-		if s.onEvent != nil && p.Alive() {
-			s.onEvent(h)
-		}
-	}}).With("node", h.Name)
+	log := slog.New(eventHandler{Handler: s.log.Handler(), site: s, host: h, process: p}).With("node", h.Name)
 	h.process, h.node = p, nil
 	exit := func(err error) {
 		log.Error("exits", "error", err)

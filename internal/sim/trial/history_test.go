@@ -153,16 +153,20 @@ func (t *trial) checkChanges() {
 	}
 }
 
-// keepObserving samples the nodes' views, and looks out for messages that breed.
+// keepObserving samples the nodes' views, and looks out for messages that breed. One burst is no sign of that,
+// since a node that wakes answers all that waited for it.
 func (t *trial) keepObserving() {
 	const pause, maxMessages = 100 * time.Millisecond, 5000
-	for sent := map[*sim.Process]int64{}; ; t.Sleep(pause) {
+	sent, bursting := map[*sim.Process]int64{}, map[*sim.Process]bool{}
+	for ; ; t.Sleep(pause) {
 		t.observeViews()
 		for _, h := range t.where((*host).up) {
-			before := sent[h.process]
-			if sent[h.process] = h.process.Network().Stats().MessagesSent; sent[h.process] > before+maxMessages {
-				t.check(h.Name, fmt.Errorf("progress: a node sent over %d messages in %v", maxMessages, pause))
+			total := h.process.Network().Stats().MessagesSent
+			burst := total > sent[h.process]+maxMessages
+			if burst && bursting[h.process] {
+				t.check(h.Name, fmt.Errorf("progress: a node keeps sending over %d messages in %v", maxMessages, pause))
 			}
+			sent[h.process], bursting[h.process] = total, burst
 		}
 	}
 }

@@ -132,6 +132,7 @@ func (t *trial) loseMajority(h *host) {
 	t.Go(func() { t.alter(other, (*sim.Disk).Wipe) })
 	t.alter(h, (*sim.Disk).Wipe)
 	t.resting = false
+	clear(t.elected) // A rebuilt control group counts its terms anew.
 	t.Sleep(witnessTime)
 	t.await("recovering", recoveryLimit, func() error {
 		via := pick(t.World, t.with(cluster.Router)...)

@@ -1,0 +1,51 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// eventHandler passes a node's log on, and tells the site of each line.
+type eventHandler struct {
+	slog.Handler
+	site    *site
+	host    *host
+	process *sim.Process
+	group   string
+}
+
+func (eventHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
+
+func (e eventHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
+	if e.Handler = e.Handler.WithAttrs(attrs); attrs[0].Key == "group" {
+		e.group = attrs[0].Value.String()
+	}
+	return e
+}
+
+func (e eventHandler) Handle(ctx context.Context, record slog.Record) error {
+	if !e.process.Alive() {
+		return nil
+	}
+	for attr := range record.Attrs {
+		if record.Message == "leading" && attr.Key == "term" {
+			e.site.noteElection(e.host, e.group, attr.Value.String())
+		}
+	}
+	if e.site.onEvent != nil {
+		e.site.onEvent(e.host)
+	}
+	return e.Handler.Handle(ctx, record)
+}
+
+// noteElection checks the rule that Raft rests on. Its breach seldom reaches a client, and then only much later.
+func (s *site) noteElection(winner *host, group, term string) {
+	key := [2]string{group, term}
+	if earlier, ok := s.elected[key]; ok {
+		s.Fail(fmt.Errorf("diverged: term %s of group %s was won by %s, and again by %s", term, group, earlier, winner.Name))
+	}
+	s.elected[key] = winner.Name
+}
