@@ -45,11 +45,11 @@ type ReplicaReport struct {
 	HotBytes            int64
 	// The rest is set by the group's leader alone, once it has committed an entry in its term.
 	Leads bool
-	Term  uint64   `json:",omitempty"`
-	Conf  []uint64 `json:",omitempty"` // voters and learners
+	Term  uint64
+	Conf  []uint64 // voters and learners
 	// ConfRevision is the revision of the group's record that Conf was last changed for.
-	ConfRevision uint64 `json:",omitempty"`
-	Load         *Load  `json:",omitempty"`
+	ConfRevision uint64
+	Load         *Load
 }
 
 // Load is the traffic that was offered to a group's leader in some period, refused points included.
@@ -60,5 +60,20 @@ type Load struct {
 	Samples []string
 }
 
-// MaxSamples bounds Load.Samples.
-const MaxSamples = 256
+const (
+	// MaxSamples bounds Load.Samples.
+	MaxSamples = 256
+	// sampleBudget is how many ids the groups send between them in one round of reports, unless that leaves each
+	// with fewer than minSamples.
+	sampleBudget = 32 << 10
+	minSamples   = 48
+)
+
+// Thin cuts the samples down to one group's share, in a cluster of so many groups.
+func (l *Load) Thin(groups int) {
+	kept := min(len(l.Samples), max(sampleBudget/max(groups, 1), minSamples))
+	for i := range kept {
+		l.Samples[i] = l.Samples[i*len(l.Samples)/kept]
+	}
+	l.Samples = l.Samples[:kept]
+}

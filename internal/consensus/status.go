@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/sched"
 )
 
 // quietLogger drops the library's chatter and keeps its panics.
@@ -38,6 +39,15 @@ func (r *Replica) Leads() (term uint64) {
 		return r.hard.Term
 	}
 	return 0
+}
+
+// AwaitLead blocks until Leads would return a term, or reports false once the replica has stopped.
+func (r *Replica) AwaitLead() (leads bool) {
+	r.await(sched.Forever, func() bool {
+		leads = r.established()
+		return leads || r.stopped
+	})
+	return leads
 }
 
 func (r *Replica) established() bool {

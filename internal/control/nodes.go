@@ -20,20 +20,32 @@ type heard struct {
 	at time.Duration
 }
 
-func (l *leader) takeReport(report *cluster.Report) (none, error) {
+func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
+	l, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	report, err := cluster.DecodeReport(req.Body)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	return nil, l.takeReport(report)
+}
+
+func (l *leader) takeReport(report *cluster.Report) error {
 	if id := report.Position.Cluster; id != "" && id != l.view().Cluster {
-		return none{}, rpc.Errorf(rpc.Conflict, "this node's folder belongs to another cluster; give it an empty one")
+		return rpc.Errorf(rpc.Conflict, "this node's folder belongs to another cluster; give it an empty one")
 	}
 	l.host.Witness(report.Mark)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Elapsed()
 	if old, ok := l.reports[report.Name]; ok && old.Addr != report.Addr && now-old.at < downAfter {
-		return none{}, rpc.Errorf(rpc.Conflict, "the name %s is in use by the node at %s", report.Name, old.Addr)
+		return rpc.Errorf(rpc.Conflict, "the name %s is in use by the node at %s", report.Name, old.Addr)
 	}
 	l.reports[report.Name] = heard{report, now}
 	l.planner.Observe(now, report)
-	return none{}, nil
+	return nil
 }
 
 // fresh returns the reports that are younger than age, by node.

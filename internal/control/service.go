@@ -16,7 +16,7 @@ import (
 
 const (
 	commitTimeout = 2 * time.Second
-	// standbyPause is how often a member looks whether it has come to lead.
+	// standbyPause is how often a member looks for its replica, while it has none or cannot take up the lead.
 	standbyPause = 25 * time.Millisecond
 )
 
@@ -46,7 +46,7 @@ func (s *Service) Start() {
 	rpc.HandleJSON(endpoint, rpc.KindInit, s.serveInit)
 	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
 	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
-	handle(s, rpc.KindReport, (*leader).takeReport)
+	endpoint.HandleBlocking(rpc.KindReport, s.serveReport)
 	handle(s, rpc.KindStatus, (*leader).status)
 	handle(s, rpc.KindChange, (*leader).change)
 	handle(s, rpc.KindPlan, (*leader).plan)
@@ -86,7 +86,7 @@ func (s *Service) leading() (*leader, error) {
 
 func (s *Service) standby() {
 	for sleep := s.rt.NewSignal(); ; sleep.Wait(standbyPause) {
-		if r := s.host.Replica(cluster.ControlGroup); r != nil {
+		if r := s.host.Replica(cluster.ControlGroup); r != nil && r.AwaitLead() {
 			if l := s.newLeader(r); l != nil {
 				s.leader.Store(l)
 				l.run()

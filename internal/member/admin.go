@@ -89,6 +89,9 @@ func (a *Agent) Plan() (*timeline.Scheme, error) {
 
 // Report tells the control leader how the node is.
 func (a *Agent) Report(report *cluster.Report) error {
-	_, err := callControl[struct{}](a, rpc.KindReport, statusTimeout, report)
-	return err
+	body := report.Encode()
+	return a.callLeader(cluster.ControlGroup, statusTimeout, func(addr string, timeout time.Duration) error {
+		_, err := a.Endpoint.Call(addr, rpc.KindReport, timeout, body)
+		return err
+	})
 }

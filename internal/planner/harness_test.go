@@ -200,6 +200,7 @@ func (w *world) report() {
 			i, _ := slices.BinarySearchFunc(o.batches, w.rng.IntN(o.total)+1, func(b offer, n int) int { return b.upTo - n })
 			load.Samples = append(load.Samples, o.batches[i].meter)
 		}
+		load.Thin(len(w.view.Groups))
 		living := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool { return !alive(w.view, m) })
 		if len(living) > len(g.Staying())/2 {
 			w.Observe(w.clock, &cluster.Report{

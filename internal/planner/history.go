@@ -13,13 +13,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
-// sampleBudget is how many ids are kept from one report of every group, unless that leaves a group with
-// fewer than minSamples.
-const (
-	sampleBudget = 32 << 10
-	minSamples   = 48
-)
-
 // history is a group's latest loads, oldest first.
 type history []record
 
@@ -36,19 +29,15 @@ type count struct {
 }
 
 // add appends a load that ended now, and reports whether it holds any point.
-func (h *history) add(now time.Duration, load *cluster.Load, keep int) bool {
+func (h *history) add(now time.Duration, load *cluster.Load) bool {
 	if load.Period <= 0 {
 		return false
 	}
-	r := record{from: now - load.Period, to: now}
+	r := record{from: now - load.Period, to: now, samples: load.Samples}
 	total := 0.0
 	for _, id := range slices.Sorted(maps.Keys(load.Points)) {
 		r.counts = append(r.counts, count{id, float64(load.Points[id])})
 		total += float64(load.Points[id])
-	}
-	r.samples = make([]string, min(len(load.Samples), max(keep, minSamples)))
-	for i := range r.samples {
-		r.samples[i] = load.Samples[i*len(load.Samples)/len(r.samples)]
 	}
 	r.weight = total / float64(max(len(r.samples), 1))
 	*h = append(slices.DeleteFunc(*h, func(old record) bool { return now-old.to > remembered }), r)

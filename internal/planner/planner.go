@@ -66,7 +66,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		}
 		g.term = replica.Term
 		g.led.note(now, true)
-		if replica.Load != nil && g.history.add(now, replica.Load, sampleBudget/len(p.groups)) {
+		if replica.Load != nil && g.history.add(now, replica.Load) {
 			if now-p.traffic.last > remembered {
 				p.traffic.on = false
 			}

@@ -7,9 +7,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sched"
 )
 
-// maxJSONTasks bounds the requests of one kind that run at once. It leaves room for every node of the largest
+// maxBlockingTasks bounds the requests of one kind that run at once. It leaves room for every node of the largest
 // cluster to wait on one node.
-const maxJSONTasks = 4096
+const maxBlockingTasks = 4096
 
 // CallJSON is Call with a request and a reply in JSON.
 func CallJSON[Reply any](e *Endpoint, addr string, kind Kind, timeout time.Duration, request any) (Reply, error) {
@@ -27,10 +27,9 @@ func CallJSON[Reply any](e *Endpoint, addr string, kind Kind, timeout time.Durat
 	return reply, nil
 }
 
-// HandleJSON serves a kind whose request and reply are JSON. Each request has a task of its own, so the handler
-// may block.
+// HandleJSON serves a kind whose request and reply are JSON, in the way of HandleBlocking.
 func HandleJSON[Req, Reply any](e *Endpoint, kind Kind, handler func(from string, req Req) (Reply, error)) {
-	serve := func(r *Request) ([]byte, error) {
+	e.HandleBlocking(kind, func(r *Request) ([]byte, error) {
 		var req Req
 		if err := json.Unmarshal(r.Body, &req); err != nil {
 			return nil, Errorf(Invalid, "cannot decode the request: %v", err)
@@ -40,8 +39,12 @@ func HandleJSON[Req, Reply any](e *Endpoint, kind Kind, handler func(from string
 			return nil, err
 		}
 		return json.Marshal(reply)
-	}
-	tasks := sched.NewSemaphore(e.rt, maxJSONTasks)
+	})
+}
+
+// HandleBlocking gives each request of a kind a task of its own, so serve may block.
+func (e *Endpoint) HandleBlocking(kind Kind, serve func(*Request) ([]byte, error)) {
+	tasks := sched.NewSemaphore(e.rt, maxBlockingTasks)
 	e.Handle(kind, func(r *Request) {
 		if !tasks.Acquire(1, 0) {
 			r.Reply(nil, Errorf(Overloaded, "%s has too many requests in progress", e.Addr()))

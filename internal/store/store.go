@@ -101,6 +101,7 @@ func (s *Store) Describe(report *cluster.Report) {
 			stats := m.engine.Stats()
 			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
+				load.Thin(len(s.agent.View().Groups))
 				r.Load = load
 			}
 		}

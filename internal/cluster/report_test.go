@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"math/rand"
+	"reflect"
+	"strconv"
+	"testing"
+	"testing/quick"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+)
+
+// randomReport fills every field, so a field that is added to a Report and not to its layout fails the test.
+func randomReport(seed int64) *Report {
+	value, _ := quick.Value(reflect.TypeFor[Report](), rand.New(rand.NewSource(seed)))
+	report := value.Interface().(Report)
+	report.Pledge.Fences = nil
+	return &report
+}
+
+func TestReportsSurviveEncodingAndNoPartOfOnePasses(t *testing.T) {
+	for seed := range int64(20) {
+		sent := randomReport(seed)
+		data := sent.Encode()
+		got, err := DecodeReport(data)
+		if diff := cmp.Diff(sent, got, cmpopts.EquateEmpty()); err != nil || diff != "" {
+			t.Fatalf("seed %d: %v\n%s", seed, err, diff)
+		}
+		for end := 0; end < len(data); end += 1 + end/8 {
+			if _, err := DecodeReport(data[:end]); err == nil {
+				t.Fatalf("seed %d: the first %d of %d bytes passed for a report", seed, end, len(data))
+			}
+		}
+		data[0]++
+		if _, err := DecodeReport(data); err == nil {
+			t.Fatal("an unknown version passed")
+		}
+	}
+}
+
+func TestLargeClustersSendFewerSamples(t *testing.T) {
+	for groups, want := range map[int]int{6: MaxSamples, 512: 64, 1000: minSamples} {
+		var load Load
+		for i := range MaxSamples {
+			load.Samples = append(load.Samples, strconv.Itoa(i))
+		}
+		if load.Thin(groups); len(load.Samples) != want || load.Samples[want/2] != strconv.Itoa(MaxSamples/2) {
+			t.Errorf("%d groups: want %d evenly spread samples, got %v", groups, want, load.Samples)
+		}
+	}
+}
+
+func FuzzDecodeReport(f *testing.F) {
+	f.Add((&Report{Replicas: []ReplicaReport{{Load: &Load{Samples: []string{"m"}}}}}).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if report, err := DecodeReport(data); err == nil {
+			if _, err := DecodeReport(report.Encode()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
