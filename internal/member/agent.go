@@ -93,6 +93,9 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
 			a.renewed, a.horizonOffset = now, max(a.horizonOffset, next.Clock.Horizon-int64(now))
 		}
+		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
+			a.Log.Info("learned a scheme", "version", version)
+		}
 		a.install(next)
 	}
 	return err
@@ -140,9 +143,11 @@ func (a *Agent) serveView(from string, req viewRequest) (*cluster.Update, error)
 }
 
 // followLoop polls one control member for as long as it has news, and then the next. Nodes start at random
-// members, so the leader does not send every update to every node.
+// members. The leader has the reports to read, so a node leaves it once, and stays only if it comes back for
+// want of news elsewhere.
 func (a *Agent) followLoop() {
 	var complained bool
+	var spared string
 	for turn := a.Runtime.Rand() >> 1; ; {
 		before := a.View()
 		sources := slices.DeleteFunc(a.controlAddrs(before), func(addr string) bool { return addr == a.Endpoint.Addr() })
@@ -157,6 +162,9 @@ func (a *Agent) followLoop() {
 		}
 		err := a.poll(addr, wait, timeout)
 		if after := a.View(); after.Revision == before.Revision && after.Clock == before.Clock {
+			turn++
+		} else if addr != spared && addr == a.leaders.get(cluster.ControlGroup) {
+			spared = addr
 			turn++
 		}
 		if err != nil {
