@@ -32,7 +32,9 @@ func (r *Replica) tick(unfit bool) {
 		r.node.Tick()
 		r.processReady(false)
 		r.retryReads()
-		r.wake.Notify()
+		if r.ticks%ticksPerChore == 0 {
+			r.wake.Notify() // a checkpoint can fall due with nothing to apply
+		}
 		group := r.host.group(r.Group)
 		if r.leading {
 			r.lead(group, unfit || r.machine == nil || len(r.damaged) > 0)

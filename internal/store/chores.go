@@ -49,7 +49,9 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 		}
 		m.replica.Damage(err)
 		if failing = err != nil; failing || !more {
-			m.closing.Await(m.store.rt, pause(), m.closed.Load)
+			// All the chores of a store wake at the same moments, since waking costs more than an idle step.
+			period := pause()
+			m.closing.Await(m.store.rt, period-m.store.rt.Elapsed()%period, m.closed.Load)
 		}
 	}
 }
