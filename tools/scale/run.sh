@@ -1,0 +1,127 @@
+#!/usr/bin/env bash
+# Runs one host's part of a benchmark on many machines. Start it on every host, with the same arguments but SELF.
+#
+#   run.sh PLAN HOSTS SELF DIR LOGS
+#
+# PLAN is a file of settings, such as full.plan. HOSTS lists one host a line. In that order they become the control
+# members, stores, routers and load generators, and then the cold store; the zones are a, b and c in turn. A host that
+# is listed several times plays several parts. DIR takes the data and must be empty, and LOGS takes the logs and reports.
+#
+# The hosts share no start time: each counts from the threshold of scheme 2. The script returns when this
+# host's generators have finished, and leaves the servers running; `kill $(cat DIR/*.pid)` ends them. The servers let
+# anyone in, so use a private network.
+set -euo pipefail
+
+if [ $# -ne 5 ]; then
+  echo "usage: $0 PLAN HOSTS SELF DIR LOGS" >&2
+  exit 2
+fi
+self=$3 dir=$4 logs=$5
+mapfile -t hosts <"$2"
+
+# The settings that a plan may give.
+controls=0 # hosts for control alone; with none, the first three stores are its members
+stores=3 routers=1 generators=1
+cold_stores=0 # or 1
+port=7000     # line n of HOSTS uses this plus 2n, and the next
+settings=()   # flags of `wattshed init`
+fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
+load=()       # the other flags of `wattshed bench`; with none, the cluster stays idle
+faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION NAME_PATTERN", where the action is one of the fault_ functions
+pause=5       # seconds from that threshold to the start of the load
+# shellcheck source=/dev/null
+source "$1"
+
+first_router=$((controls + stores))
+first_generator=$((first_router + routers))
+cold_line=$((first_generator + generators))
+if [ ${#hosts[@]} -lt $((cold_line + cold_stores)) ]; then
+  echo "the plan needs $((cold_line + cold_stores)) hosts, and $2 lists ${#hosts[@]}" >&2
+  exit 2
+fi
+
+peer_address() { printf '%s:%d' "${hosts[$1]}" $((port + 2 * $1)); }
+http_url() { printf 'http://%s:%d' "${hosts[$1]}" $((port + 2 * $1 + 1)); }
+router_urls() { for ((r = first_router; r < first_generator; r++)); do http_url $r && echo; done | paste -sd,; }
+
+# load_start waits until the node on a line knows scheme 2, and prints when the load begins, in Unix seconds.
+load_start() {
+  local threshold
+  until threshold=$(curl -sf -m 5 "$(http_url "$1")/v1/schemes" | jq -er '.schemes[1].effective'); do sleep 1; done
+  echo $(($(date -d "$threshold" +%s) + pause))
+}
+
+fault_kill() { kill -KILL "$2"; }
+fault_pause() { kill -STOP "$2"; }
+fault_resume() { kill -CONT "$2"; }
+fault_kill_if_control_leader() {
+  if wattshed status --url "$(http_url "$1")" --json | jq -e --arg name "$3" '.nodes[] | select(.control_leader).name == $name' >/dev/null; then
+    kill -KILL "$2"
+  fi
+}
+
+# inflict carries out the faults that name a node.
+inflict() {
+  local line=$1 pid=$2 name=$3 start at action pattern
+  for fault in "${faults[@]}"; do
+    read -r at action pattern <<<"$fault"
+    [[ $name =~ ^($pattern)$ ]] || continue
+    start=${start:-$(load_start "$line")}
+    sleep $((start + at > EPOCHSECONDS ? start + at - EPOCHSECONDS : 0))
+    echo "$(date -u +%FT%T.%3NZ) $action $name"
+    "fault_$action" "$line" "$pid" "$name"
+  done
+}
+
+start_node() {
+  local line=$1 name=$2 roles=$3 zones=(a b c)
+  wattshed node --name "$name" --roles "$roles" --zone "${zones[line % 3]}" --dir "$dir/$name" --insecure \
+    --listen "$(peer_address "$line")" --http "$(http_url "$line" | cut -d/ -f3)" \
+    --control "$(peer_address 0),$(peer_address 1),$(peer_address 2)" >"$logs/$name.log" 2>&1 &
+  echo $! >"$dir/$name.pid"
+  inflict "$line" $! "$name" >>"$logs/faults.log" 2>&1 &
+}
+
+start_cold_store() {
+  wattshed cold-store --dir "$dir/cold" --insecure --listen "$(http_url $cold_line | cut -d/ -f3)" >"$logs/cold.log" 2>&1 &
+  echo $! >"$dir/cold.pid"
+}
+
+form() {
+  wattshed bench ids "${fleet[@]}" >"$dir/sample.txt"
+  ((cold_stores == 0)) || settings+=(--cold-url "$(http_url $cold_line)/wattshed")
+  wattshed init --url "$(http_url 0)" --stores $stores --sample-meters "$dir/sample.txt" "${settings[@]}"
+  echo "The cluster formed $SECONDS s after this host began."
+  wattshed move 1 --url "$(http_url 0)"
+}
+
+generate() {
+  local shard=$1 start
+  ((shard > 0)) || form
+  ((${#load[@]} > 0)) || return 0
+  start=$(load_start $((first_router + shard % routers)))
+  wattshed bench "${fleet[@]}" "${load[@]}" --url "$(router_urls)" --cores $first_generator --shard "$shard/$generators" \
+    --start "$(date -u -d "@$start" +%FT%TZ)" --report "$logs/shard-$shard.json"
+}
+
+mkdir -p "$dir" "$logs"
+running=()
+for line in "${!hosts[@]}"; do
+  if [ "${hosts[line]}" != "$self" ]; then
+    continue
+  elif ((line < controls)); then
+    start_node "$line" "c$line" control
+  elif ((line < 3)); then
+    start_node "$line" "s$((line - controls))" control,store
+  elif ((line < first_router)); then
+    start_node "$line" "s$((line - controls))" store
+  elif ((line < first_generator)); then
+    start_node "$line" "r$((line - first_router))" router
+  elif ((line < cold_line)); then
+    generate $((line - first_generator)) >"$logs/shard-$((line - first_generator)).log" 2>&1 &
+    running+=($!)
+  elif ((line < cold_line + cold_stores)); then
+    start_cold_store
+  fi
+done
+for pid in "${running[@]}"; do wait "$pid"; done
