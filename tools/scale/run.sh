@@ -41,7 +41,8 @@ if [ ${#hosts[@]} -lt $((cold_line + cold_stores)) ]; then
 fi
 
 peer_address() { printf '%s:%d' "${hosts[$1]}" $((port + 2 * $1)); }
-http_url() { printf 'http://%s:%d' "${hosts[$1]}" $((port + 2 * $1 + 1)); }
+http_address() { printf '%s:%d' "${hosts[$1]}" $((port + 2 * $1 + 1)); }
+http_url() { printf 'http://%s' "$(http_address "$1")"; }
 router_urls() { for ((r = first_router; r < first_generator; r++)); do http_url $r && echo; done | paste -sd,; }
 
 # load_start waits until the node on a line knows scheme 2, and prints when the load begins, in Unix seconds.
@@ -51,39 +52,46 @@ load_start() {
   echo $(($(date -d "$threshold" +%s) + pause))
 }
 
-fault_kill() { kill -KILL "$2"; }
-fault_pause() { kill -STOP "$2"; }
-fault_resume() { kill -CONT "$2"; }
-fault_kill_if_control_leader() {
-  if wattshed status --url "$(http_url "$1")" --json | jq -e --arg name "$3" '.nodes[] | select(.control_leader).name == $name' >/dev/null; then
-    kill -KILL "$2"
-  fi
+# The functions from here to start_node act on the node that its variables line, name and roles describe.
+launch() {
+  local zones=(a b c)
+  wattshed node --name "$name" --roles "$roles" --zone "${zones[line % 3]}" --dir "$dir/$name" --insecure \
+    --listen "$(peer_address "$line")" --http "$(http_address "$line")" \
+    --control "$(peer_address 0),$(peer_address 1),$(peer_address 2)" >>"$logs/$name.log" 2>&1 &
+  echo $! >"$dir/$name.pid"
 }
 
-# inflict carries out the faults that name a node.
+fault_pause() { kill -STOP "$(<"$dir/$name.pid")"; }
+fault_resume() { kill -CONT "$(<"$dir/$name.pid")"; }
+fault_kill() { kill -KILL "$(<"$dir/$name.pid")" && rm "$dir/$name.pid"; }
+fault_revive() { [ -e "$dir/$name.pid" ] || launch; }
+fault_kill_if_control_leader() {
+  local leader
+  leader=$(wattshed status --url "$(http_url "$line")" --json | jq -r '.nodes[] | select(.control_leader).name')
+  # The wait lets the other members ask before there is a new leader.
+  [ "$leader" != "$name" ] || { sleep 1 && fault_kill; }
+}
+
 inflict() {
-  local line=$1 pid=$2 name=$3 start at action pattern
+  local start at action pattern
   for fault in "${faults[@]}"; do
     read -r at action pattern <<<"$fault"
     [[ $name =~ ^($pattern)$ ]] || continue
     start=${start:-$(load_start "$line")}
     sleep $((start + at > EPOCHSECONDS ? start + at - EPOCHSECONDS : 0))
     echo "$(date -u +%FT%T.%3NZ) $action $name"
-    "fault_$action" "$line" "$pid" "$name"
+    "fault_$action"
   done
 }
 
 start_node() {
-  local line=$1 name=$2 roles=$3 zones=(a b c)
-  wattshed node --name "$name" --roles "$roles" --zone "${zones[line % 3]}" --dir "$dir/$name" --insecure \
-    --listen "$(peer_address "$line")" --http "$(http_url "$line" | cut -d/ -f3)" \
-    --control "$(peer_address 0),$(peer_address 1),$(peer_address 2)" >"$logs/$name.log" 2>&1 &
-  echo $! >"$dir/$name.pid"
-  inflict "$line" $! "$name" >>"$logs/faults.log" 2>&1 &
+  local line=$1 name=$2 roles=$3
+  launch
+  inflict >>"$logs/$name.faults" 2>&1 &
 }
 
 start_cold_store() {
-  wattshed cold-store --dir "$dir/cold" --insecure --listen "$(http_url $cold_line | cut -d/ -f3)" >"$logs/cold.log" 2>&1 &
+  wattshed cold-store --dir "$dir/cold" --insecure --listen "$(http_address $cold_line)" >"$logs/cold.log" 2>&1 &
   echo $! >"$dir/cold.pid"
 }
 
@@ -100,6 +108,7 @@ generate() {
   ((shard > 0)) || form
   ((${#load[@]} > 0)) || return 0
   start=$(load_start $((first_router + shard % routers)))
+  echo "The load starts at $(date -u -d "@$start" +%T)."
   wattshed bench "${fleet[@]}" "${load[@]}" --url "$(router_urls)" --cores $first_generator --shard "$shard/$generators" \
     --start "$(date -u -d "@$start" +%FT%TZ)" --report "$logs/shard-$shard.json"
 }
