@@ -39,7 +39,6 @@ the points present, and the count must equal its number of bits.
 | 1 of 12,000 | **One node won the same Raft term twice,** and replicas held different entries at one index and term. See below | 5e48a95: votes are asked for only once the term is synced |
 | 3 of 12,000 | My fix of the third bug also removed voters that were merely down. One came back to a group that had dropped it and then lost another | c0a6523: only a lost disk leaves early |
 | 1 of 12,000 | A delayed report from a control member's last disk made control replace the new member, and never add it again | 2d1b2d7 |
-| 5 of 12,000, as a burst of messages | Behind a stalled or full disk, answers to appends queued without bound | c0a6523: appends are dropped once a sync has taken 5 s |
 
 All but the first were found by requiring progress, not by the checks on answers.
 
@@ -60,9 +59,13 @@ is too rare to be one of the planted bugs.
 
 ### The checker's own mistakes
 
-Five of the 12,000 failed because a change of retention, retried late, overtook the one that the final check relied on. And the
-guard against messages that breed took a single burst for a storm, though a node that wakes from a pause rightly answers all that waited.
-It now needs two bursts in a row.
+Five of the 12,000 seeds failed to empty the bucket. In the three that I replayed, a change of retention, retried late, had overtaken
+the one that the check relied on. Five more tripped the guard against messages that breed. One was a node answering all that had waited
+out its pause. The other four counted, as one burst, all that a node had sent while its start waited for a stalled disk. The guard now
+needs two bursts in a row.
+
+I first blamed those four on answers piling up behind the stalled disk, and bounded that queue (c0a6523) before checking. The diagnosis was
+wrong, but the queue was real: a stall of two minutes ended in 9,147 messages without the bound, and 389 with it.
 
 It also missed a bug. After a retry inside the router, a stored point could come back as `too_old`. My record treated that refusal
 as "may be stored", because I had read the code and knew that it could be. The bug was found another way (badf857), and with the
