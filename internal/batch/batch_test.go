@@ -17,7 +17,7 @@ func randomValue(rng *rand.Rand) point.Value {
 	case 0:
 		return point.FromFloat(rng.NormFloat64() * math.Pow(10, float64(rng.IntN(600)-300)))
 	case 1:
-		edge := []int64{0, shortLimit, mediumLimit, -mediumLimit}[rng.IntN(4)]
+		edge := []int64{0, 1 << 12, point.MantissaLimit - 2, 2 - point.MantissaLimit}[rng.IntN(4)]
 		return point.FromDecimal(edge+rng.Int64N(3)-1, rng.IntN(point.MaxScale+1))
 	default:
 		return point.FromDecimal(int64(rng.Uint64())>>(18+rng.IntN(46)), rng.IntN(point.MaxScale+1))
@@ -165,6 +165,15 @@ func BenchmarkCodec(b *testing.B) {
 		b.Run("encode/"+ids, func(b *testing.B) {
 			for b.Loop() {
 				data = p.Encode(data[:0])
+			}
+			report(b)
+		})
+		b.Run("redecode/"+ids, func(b *testing.B) {
+			var into Points
+			for b.Loop() {
+				if err := into.Redecode(data, 3); err != nil {
+					b.Fatal(err)
+				}
 			}
 			report(b)
 		})

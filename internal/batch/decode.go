@@ -1,19 +1,17 @@
 package batch
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
 var (
-	errTruncated = errors.New("batch: a segment is cut short")
-	errRow       = errors.New("batch: a row has an impossible length")
+	errTruncated = errors.New("batch: a segment is malformed or cut short")
+	errLength    = errors.New("batch: a meter id has an impossible length")
 	errMeter     = errors.New("batch: a meter id is not UTF-8")
 	errValues    = errors.New("batch: a point has no value, or one that is not finite or not in its canonical form")
 )
@@ -22,18 +20,52 @@ var (
 // It accepts only valid points with the given number of fields, and keeps no reference to data. After an
 // error p is empty.
 func (p *Points) Decode(data []byte, fields int) error {
-	p.Reset(fields)
-	var err error
-	for len(data) > 0 && err == nil {
-		data, err = p.decodeSegment(data)
-	}
-	if err == nil && !utf8.Valid(p.IDs) {
-		err = errMeter
+	err := p.Redecode(data, fields)
+	if err == nil {
+		err = p.validate()
 	}
 	if err != nil {
 		p.Reset(fields)
 	}
 	return err
+}
+
+// Redecode is Decode for bytes that Decode has accepted before, such as an entry of a group's log. It checks
+// their layout, but not that the ids and values are valid.
+func (p *Points) Redecode(data []byte, fields int) (err error) {
+	for p.Reset(fields); len(data) > 0 && err == nil; {
+		data, err = p.decodeSegment(data)
+	}
+	return err
+}
+
+func (p *Points) validate() error {
+	for i := range p.Len() {
+		// With every id starting a character, one check of all the ids together covers each of them.
+		if !utf8.RuneStart(p.Meter(i)[0]) {
+			return errMeter
+		}
+		present := false
+		for _, v := range p.ValuesOf(i) {
+			if mantissa, scale, ok := v.Decimal(); ok && uint64(mantissa) < 1<<32 && scale <= point.MaxScale {
+				if bit(uint32(mantissa)%10 == 0)&bit(scale > 0) == 1 {
+					return errValues
+				}
+			} else if v == point.Missing {
+				continue
+			} else if !canonical(v) {
+				return errValues
+			}
+			present = true
+		}
+		if !present {
+			return errValues
+		}
+	}
+	if !utf8.Valid(p.IDs) {
+		return errMeter
+	}
+	return nil
 }
 
 // decodeSegment appends the points of the first segment, and returns what follows it.
@@ -46,113 +78,72 @@ func (p *Points) decodeSegment(data []byte) ([]byte, error) {
 	case int(data[1]) != p.Fields || p.Fields > point.MaxFields:
 		return nil, fmt.Errorf("batch: a segment has %d fields, not %d", data[1], p.Fields)
 	}
-	rows := int(binary.LittleEndian.Uint16(data[2:]))
-	if rows*(2+p.Fields) > len(data) {
+	var buffer [maxSegmentPoints]int64
+	numbers, prefixLen := buffer[:int(data[2])+1], int(data[3])
+	first := p.Len()
+	p.Partitions, p.Times = extend(p.Partitions, len(numbers)), extend(p.Times, len(numbers))
+	p.Values = extend(p.Values, len(numbers)*p.Fields)
+
+	data, _ = readColumn(data[headerLen:], numbers)
+	for i, partition := range numbers {
+		p.Partitions[first+i] = uint32(partition)
+	}
+	data, millis := readColumn(data, p.Times[first:])
+	if millis {
+		for i := first; i < len(p.Times); i++ {
+			p.Times[i] *= millisecond
+		}
+	}
+	for field := range p.Fields {
+		data = readValues(data, p.Values[first*p.Fields+field:], p.Fields, numbers)
+	}
+	if data, _ = readColumn(data, numbers); data == nil {
 		return nil, errTruncated
 	}
-	first := p.Len()
-	p.Partitions, p.Times = extend(p.Partitions, rows), extend(p.Times, rows)
-	p.IDEnds, p.Values = extend(p.IDEnds, rows), extend(p.Values, rows*p.Fields)
-	return p.decodeRows(data[headerLen:], first)
+	return p.decodeMeters(data, prefixLen, numbers)
 }
 
-func extend[T any](s []T, n int) []T { return slices.Grow(s, n)[:len(s)+n] }
-
-// decodeRows fills in the points from first on.
-func (p *Points) decodeRows(data []byte, first int) ([]byte, error) {
-	var (
-		partition    uint32
-		time         int64
-		meterLen, at int
-		tail         [2 * rowWindow]byte
-	)
-	padded, base := data, 0 // padded holds data[base:], and a whole window at each row
-	for i := first; i < len(p.Times); i++ {
-		if at-base+rowWindow > len(padded) {
-			copy(tail[:], data[at:])
-			padded, base = tail[:], at
+// readValues reads a column into every stride-th value.
+func readValues(data []byte, values []point.Value, stride int, numbers []int64) []byte {
+	data, decimals := readColumn(data, numbers)
+	for i, n := range numbers {
+		v := point.Value(n)
+		if decimals {
+			if v = point.FromReduced(n>>scaleBits, int(n&missingScale)); n == missingScale {
+				v = point.Missing
+			}
 		}
-		row := (*[rowWindow]byte)(padded[at-base:])
-		tag := int(binary.LittleEndian.Uint16(row[:]))
-		shared, newLength := tag&sharedMask, tag>>newLengthShift&1
-		partitionLen, timeLen := tag>>partitionShift&7, tag>>timeShift&15
-		lastLen := meterLen
-		meterLen += (int(row[2]) - meterLen) & -newLength
-		if shared > min(lastLen, meterLen) || uint(meterLen-1) >= point.MaxMeterLen || partitionLen > 4 || timeLen > 8 {
-			return nil, errRow
-		}
-		n := 2 + newLength
-
-		partition &= uint32(-bit(partitionLen == 0))
-		partition |= binary.LittleEndian.Uint32(row[n:]) & uint32(lowBytes[partitionLen])
-		n += partitionLen
-
-		zigzag := binary.LittleEndian.Uint64(row[n:]) & lowBytes[timeLen]
-		time += (int64(zigzag>>1) ^ -int64(zigzag&1)) * int64(1+tag>>millisShift*(millisecond-1))
-		n += timeLen
-
-		// With every id starting a character, one check of all the ids together covers each of them.
-		if !utf8.RuneStart(p.appendMeter(lastLen, shared, meterLen, row[n:])) {
-			return nil, errMeter
-		}
-		n, ok := getValues(row, n+meterLen-shared, p.ValuesOf(i))
-		if at += n; at > len(data) {
-			return nil, errTruncated
-		}
-		if !ok {
-			return nil, errValues
-		}
-		p.Partitions[i], p.Times[i], p.IDEnds[i] = partition, time, uint32(len(p.IDs))
+		values[i*stride] = v
 	}
-	return data[at:], nil
+	return data
 }
 
-// appendMeter appends an id made of the start of the last one and of suffix, and returns its first byte.
-// It copies in fixed steps, since a copy of the exact length costs a call and a mispredicted branch.
-func (p *Points) appendMeter(lastLen, shared, length int, suffix []byte) byte {
-	const step, room = 16, 2 * point.MaxMeterLen
-	start := len(p.IDs)
-	if cap(p.IDs)-start < room {
-		p.IDs = slices.Grow(p.IDs, room)
-	}
-	last, id := p.IDs[start-lastLen:start+room], p.IDs[start:start+room]
-	for n := 0; n < length; n += step {
-		*(*[step]byte)(id[n:]) = [step]byte(last[n:])
-	}
-	for n := 0; n < length; n += step {
-		*(*[step]byte)(id[shared+n:]) = [step]byte(suffix[n:])
-	}
-	p.IDs = p.IDs[:start+length]
-	return id[0]
-}
-
-// getValues reads values from row[n:]. It returns where they end, and whether they make a valid point.
-func getValues(row *[rowWindow]byte, n int, values []point.Value) (int, bool) {
-	missing, bad := 0, 0
-	for i := range values {
-		word := binary.LittleEndian.Uint32(row[n:])
-		mantissa, scale := int32(uint16(word)>>3), int(word>>1&3)
-		switch {
-		case word&1 == 0:
-			n += 2
-		case word&3 == mediumTag:
-			mantissa, scale = int32(word)>>5, int(word>>2&7)
-			n += 4
-		case byte(word) == missingTag:
-			values[i] = point.Missing
-			missing++
-			n++
-			continue
-		default:
-			values[i] = point.Value(binary.LittleEndian.Uint64(row[n+1:]))
-			bad |= bit(byte(word) != wideTag || !canonical(values[i]))
-			n += 9
-			continue
+// decodeMeters appends the ids of the given lengths, and returns what follows the segment.
+func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64) ([]byte, error) {
+	first, start := len(p.IDEnds), len(p.IDs)
+	p.IDEnds = extend(p.IDEnds, len(lengths))
+	end := start
+	for i, length := range lengths {
+		if length < int64(max(1, prefixLen)) || length > point.MaxMeterLen {
+			return nil, errLength
 		}
-		bad |= bit(mantissa%10 == 0) & bit(scale > 0)
-		values[i] = point.FromReduced(int64(mantissa), scale)
+		end += int(length)
+		p.IDEnds[first+i] = uint32(end)
 	}
-	return n, bad == 0 && missing < len(values)
+	size := end - start - (len(lengths)-1)*prefixLen
+	if len(data) < size+padLen {
+		return nil, errTruncated
+	}
+	if prefixLen == 0 {
+		p.IDs = append(p.IDs, data[:size]...)
+	} else {
+		prefix, suffixes := data[:prefixLen], data[prefixLen:]
+		for _, length := range lengths {
+			n := int(length) - prefixLen
+			p.IDs, suffixes = append(append(p.IDs, prefix...), suffixes[:n]...), suffixes[n:]
+		}
+	}
+	return data[size+padLen:], nil
 }
 
 // canonical reports whether v is finite, and the one Value that stands for its float.

@@ -3,7 +3,6 @@ package batch
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/point"
 )
@@ -11,92 +10,97 @@ import (
 // Encoder turns points into segments. What it returns depends on no other bytes, so the output of
 // several Encoders can be joined end to end. The zero Encoder is ready for use.
 type Encoder struct {
-	data   []byte
-	header int // where the open segment starts
-	rows   int // how many rows it has; 0 if none is open
-
-	// The last row, which the next is told as a difference from.
-	partition uint32
-	time      int64
-	meterLen  int
-	meter     [point.MaxMeterLen]byte
+	data []byte
+	open Points // the rows of the next segment
 }
 
 // Reset empties e and keeps its memory.
-func (e *Encoder) Reset() { e.data, e.rows = e.data[:0], 0 }
+func (e *Encoder) Reset() {
+	e.data = e.data[:0]
+	e.open.Reset(0)
+}
 
-// Bytes returns the points added so far. The slice is valid until the next Add or Reset.
-func (e *Encoder) Bytes() []byte { return e.data }
+// Size returns the length of the finished segments, which lags by less than one.
+func (e *Encoder) Size() int { return len(e.data) }
+
+// Bytes ends the open segment, and returns the points added so far. The slice is valid until e next changes.
+func (e *Encoder) Bytes() []byte {
+	if e.open.Len() > 0 {
+		e.data = appendSegment(e.data, &e.open)
+		e.open.Reset(0)
+	}
+	return e.data
+}
 
 // Join appends whole segments.
-func (e *Encoder) Join(segments []byte) { e.data, e.rows = append(e.data, segments...), 0 }
+func (e *Encoder) Join(segments []byte) { e.data = append(e.Bytes(), segments...) }
 
 // Add appends one point, which must be valid: Decode refuses the whole batch otherwise. All points must
 // have the same number of values.
 func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point.Value) {
-	if e.rows == 0 || e.rows == maxSegmentPoints {
-		e.header, e.rows, e.partition, e.time, e.meterLen = len(e.data), 0, 0, 0, 0
-		e.data = append(e.data, version, byte(len(values)), 0, 0)
+	e.open.Fields = len(values)
+	if e.open.Add(partition, meter, time, values); e.open.Len() == maxSegmentPoints {
+		e.Bytes()
 	}
-	start := len(e.data)
-	if cap(e.data)-start < rowWindow {
-		e.data = slices.Grow(e.data, start+rowWindow)
-	}
-	row := (*[rowWindow]byte)(e.data[start : start+rowWindow])
-
-	shared := min(sharedPrefix(e.meter[:e.meterLen], meter), sharedMask)
-	newLength := bit(len(meter) != e.meterLen)
-	row[2] = byte(len(meter))
-	n := 2 + newLength
-
-	partitionLen := byteLen(uint64(partition|1)) * bit(partition != e.partition)
-	binary.LittleEndian.PutUint32(row[n:], partition)
-	n += partitionLen
-
-	step, millis := time-e.time, 0
-	if whole := step / millisecond; whole*millisecond == step {
-		step, millis = whole, 1
-	}
-	zigzag := uint64(step<<1 ^ step>>63)
-	timeLen := byteLen(zigzag)
-	binary.LittleEndian.PutUint64(row[n:], zigzag)
-	n += timeLen
-
-	tag := shared | newLength<<newLengthShift | partitionLen<<partitionShift | timeLen<<timeShift | millis<<millisShift
-	binary.LittleEndian.PutUint16(row[:], uint16(tag))
-	n += copy(row[n:], meter[shared:])
-	n = putValues(row, n, values)
-
-	e.partition, e.time, e.meterLen = partition, time, copy(e.meter[:], meter)
-	e.data = e.data[:start+n]
-	e.rows++
-	binary.LittleEndian.PutUint16(e.data[e.header+2:], uint16(e.rows))
 }
 
-// putValues writes values at row[n:], and returns where they end.
-func putValues(row *[rowWindow]byte, n int, values []point.Value) int {
-	for _, v := range values {
-		mantissa, scale, decimal := v.Decimal()
-		switch {
-		case decimal && uint64(mantissa) < shortLimit && scale < 4:
-			binary.LittleEndian.PutUint16(row[n:], uint16(mantissa<<3)|uint16(scale<<1))
-			n += 2
-		case decimal && uint64(mantissa+mediumLimit) < 2*mediumLimit && scale < 8:
-			binary.LittleEndian.PutUint32(row[n:], uint32(mantissa<<5)|uint32(scale<<2)|mediumTag)
-			n += 4
-		case v == point.Missing:
-			row[n] = missingTag
-			n++
-		default:
-			row[n] = wideTag
-			binary.LittleEndian.PutUint64(row[n+1:], uint64(v))
-			n += 9
+func appendSegment(dst []byte, p *Points) []byte {
+	var buffer [maxSegmentPoints]int64
+	numbers, prefix := buffer[:p.Len()], p.Meter(0)
+	for i := 1; i < len(numbers) && len(prefix) > 0; i++ {
+		prefix = prefix[:sharedPrefix(prefix, p.Meter(i))]
+	}
+	dst = append(dst, version, byte(p.Fields), byte(len(numbers)-1), byte(len(prefix)))
+
+	for i, partition := range p.Partitions {
+		numbers[i] = int64(partition)
+	}
+	dst = appendTimes(appendColumn(dst, numbers, false), p.Times, numbers)
+	for field := range p.Fields {
+		dst = appendValues(dst, p.Values[field:], p.Fields, numbers)
+	}
+	start := uint32(0)
+	for i, end := range p.IDEnds {
+		numbers[i], start = int64(end-start), end
+	}
+	dst = append(appendColumn(dst, numbers, false), prefix...)
+	if len(prefix) == 0 {
+		dst = append(dst, p.IDs...)
+	} else {
+		for i := range numbers {
+			dst = append(dst, p.Meter(i)[len(prefix):]...)
 		}
 	}
-	return n
+	return append(dst, make([]byte, padLen)...)
 }
 
-func byteLen(x uint64) int { return (bits.Len64(x) + 7) >> 3 }
+func appendTimes(dst []byte, times, numbers []int64) []byte {
+	for i, time := range times {
+		if numbers[i] = time / millisecond; numbers[i]*millisecond != time {
+			return appendColumn(dst, times, false)
+		}
+	}
+	return appendColumn(dst, numbers, true)
+}
+
+// appendValues appends the column of every stride-th value.
+func appendValues(dst []byte, values []point.Value, stride int, numbers []int64) []byte {
+	for i := range numbers {
+		mantissa, scale, decimal := values[i*stride].Decimal()
+		switch {
+		case decimal && scale < missingScale:
+			numbers[i] = mantissa<<scaleBits | int64(scale)
+		case values[i*stride] == point.Missing:
+			numbers[i] = missingScale
+		default:
+			for i := range numbers {
+				numbers[i] = int64(values[i*stride])
+			}
+			return appendColumn(dst, numbers, false)
+		}
+	}
+	return appendColumn(dst, numbers, true)
+}
 
 // sharedPrefix returns how many leading bytes a and b have in common.
 func sharedPrefix(a, b []byte) int {
@@ -122,5 +126,5 @@ func (p *Points) Encode(dst []byte) []byte {
 	for i, time := range p.Times {
 		e.Add(p.Partitions[i], p.Meter(i), time, p.ValuesOf(i))
 	}
-	return e.data
+	return e.Bytes()
 }

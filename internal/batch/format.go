@@ -1,36 +1,75 @@
 package batch
 
-import "github.com/veltra-grid/wattshed/internal/point"
-
-// The layout of a segment, which docs/formats/batch.md draws.
-const (
-	version          = 1
-	headerLen        = 4 // version, fields, and a 16-bit count of rows
-	maxSegmentPoints = 1<<16 - 1
-
-	// A row starts with 16 bits that say how it differs from the row before.
-	sharedMask     = 1<<7 - 1 // bytes that the id shares with the last one
-	newLengthShift = 7        // set if a byte with the id's length follows
-	partitionShift = 8        // 3 bits: bytes of the partition id, or 0 if it is the same
-	timeShift      = 11       // 4 bits: bytes of the zigzag difference in time
-	millisShift    = 15       // set if that difference counts milliseconds
-
-	// The low bits of a value say which form it has. A short value has a 0 there.
-	shortLimit  = 1 << 13 // 2 bytes: scale 0 to 3, and a mantissa from 0 up to this
-	mediumTag   = 0b01
-	mediumLimit = 1 << 26 // 4 bytes: scale 0 to 7, and a signed mantissa of a magnitude below this
-	missingTag  = 0b011
-	wideTag     = 0b111 // the 8 bytes of a point.Value follow
-
-	millisecond = 1_000_000
-
-	// rowWindow covers the longest row that any tag can describe, and the whole words that are read or
-	// written past its end.
-	rowWindow = 3 + 7 + 15 + 255 + 9*point.MaxFields + 32
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
 )
 
-// lowBytes keeps the lowest n bytes of a word, for every n that a tag can hold.
-var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
+// The layout of a segment, which docs/formats/batch.md draws. Every column has one width, so no row depends on
+// the one before it and decoding does not branch on the data.
+const (
+	version = 2
+	// maxSegmentPoints keeps a segment's columns in the processor's first cache.
+	maxSegmentPoints = 256
+	headerLen        = 4 // version, fields, rows less one, and the length of the ids' common prefix
+	// padLen bytes end a segment, so that a whole word can be read at any number in it.
+	padLen = 7
+
+	// A column of values holds decimals as mantissa<<scaleBits | scale, or else the bits of each point.Value.
+	scaleBits    = 4
+	missingScale = 1<<scaleBits - 1
+
+	millisecond = 1_000_000
+)
+
+// appendColumn appends numbers as their lowest, and each one's distance from it in as few bytes as the greatest
+// needs. The flag is one bit for the caller.
+func appendColumn(dst []byte, numbers []int64, flag bool) []byte {
+	lowest, highest := numbers[0], numbers[0]
+	for _, n := range numbers {
+		lowest, highest = min(lowest, n), max(highest, n)
+	}
+	width := (bits.Len64(uint64(highest-lowest)) + 7) >> 3
+	dst = binary.AppendVarint(append(dst, byte(width<<1|bit(flag))), lowest)
+	if width == 0 {
+		return dst
+	}
+	at := len(dst)
+	dst = extend(dst, len(numbers)*width+padLen)
+	for _, n := range numbers {
+		binary.LittleEndian.PutUint64(dst[at:], uint64(n-lowest))
+		at += width
+	}
+	return dst[:at]
+}
+
+// readColumn fills numbers from the column that data starts with. It returns nil if that is malformed, or is not
+// followed by at least the padding.
+func readColumn(data []byte, numbers []int64) (rest []byte, flag bool) {
+	if len(data) == 0 {
+		return nil, false
+	}
+	width, flag := int(data[0]>>1), data[0]&1 == 1
+	lowest, n := binary.Varint(data[1:])
+	if n <= 0 || width > 8 || len(data) < 1+n+len(numbers)*width+padLen {
+		return nil, false
+	}
+	data = data[1+n:]
+	if width == 0 {
+		for i := range numbers {
+			numbers[i] = lowest
+		}
+		return data, flag
+	}
+	mask := ^uint64(0) >> (64 - 8*width)
+	for i := range numbers {
+		numbers[i] = lowest + int64(binary.LittleEndian.Uint64(data[i*width:])&mask)
+	}
+	return data[len(numbers)*width:], flag
+}
+
+func extend[T any](s []T, n int) []T { return slices.Grow(s, n)[:len(s)+n] }
 
 // bit turns a condition into a number without a branch.
 func bit(condition bool) int {

@@ -30,7 +30,7 @@ var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
 // size is the memory that the parcel counts for.
 func (p *parcel) size() int64 {
-	const overhead = 768 // the parcel itself, and its encoder's room for one more row
+	const overhead = 768 // the parcel itself, and its encoder's columns
 	return int64(len(p.points.Bytes()) + 4*len(p.lines) + overhead)
 }
 
@@ -75,7 +75,7 @@ func (s *sorter) add(to target, line uint32, meter []byte, time int64, values []
 		s.begin(to.group)
 	}
 	c := &s.chains[s.places[to.group]-1]
-	if len(c.last.points.Bytes()) >= parcelLimit {
+	if c.last.points.Size() >= parcelLimit {
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}

@@ -108,7 +108,7 @@ func (m *machine) Apply(entry []byte) ([]byte, error) {
 }
 
 func (m *machine) applyPoints(segments []byte) ([]byte, error) {
-	if err := m.points.Decode(segments, m.fields); err != nil {
+	if err := m.points.Redecode(segments, m.fields); err != nil {
 		return nil, err
 	}
 	m.mu.Lock()
