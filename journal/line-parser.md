@@ -65,13 +65,22 @@ changes followed:
 
 ## The batch format
 
-The design called for columns. Rows were built instead, and columns were not measured. A router scatters each request over 6 to 900
-groups, and with a few points for a group, a set of columns for each would be mostly headers and separate buffers. A row needs one
-buffer and a 4-byte header, and rows from different requests join with no work. Sorting ids first would shorten regional ones, and was
-not tried: it costs about as much as all the encoding. `go test ./internal/batch -bench Codec`, with 16-byte ids and stamps spread
-over a second:
+The design called for columns. Rows were built first (last in `203a05f`): a router scatters each request over 6 to 900 groups, and with
+a few points for a group, a set of columns for each would be mostly headers. Each row was a difference from the one before. Alone on a
+quiet machine that took 21 to 26 ns to encode and 23 to decode.
 
-| | Bytes a point | Encode, ns | Decode and validate, ns |
-|---|---|---|---|
-| One collector, shuffled | 14.2 | 26 | 23 |
-| Scattered | 27.6 | 21 | 23 |
+A point is encoded once but decoded four times, and in real stores `perf` put 12.4% of all the servers' samples in this package. Each row's
+position depended on the last row's tag, and each id was rebuilt from the last. So columns of one width were built too, in segments of at
+most 256 points. `go test ./internal/batch -bench Codec`, on a machine busy enough to double every figure:
+
+| | Bytes a point, regional / scattered | Encode, ns | Decode and validate, ns | Decode alone, ns |
+|---|---|---|---|---|
+| Rows | 14.2 / 27.6 | 36 to 53 | 32 to 45 | the same |
+| Columns | 13.2 / 26.1 | 56 to 71 | 27 to 46 | 22 to 24 |
+
+Columns alone gained next to nothing, against my guess of three quarters: most of the time was checking that each value is canonical, not finding it.
+They made it easy to split that check off, and only the leader now makes it. In a profile of real stores the package then had 4.9% of the samples,
+though that profile caught more flushing than the first. Columns stay. They cost about 25 more bytes for a segment of one point.
+
+The change also exposed a flaw in the router. Its window counted only bytes, so points that coded to almost nothing overfilled it, and goodput at ten
+times capacity fell by a fifth in the simulated test. A point now counts for 4 bytes beside its own.

@@ -157,7 +157,7 @@ func (l *lane) push(p *parcel) {
 
 func (l *lane) pushLocked(p *parcel, now time.Duration) {
 	p.queued, l.queue = now, append(l.queue, p)
-	l.bytes += len(p.points.Bytes())
+	l.bytes += p.weight()
 	if len(l.queue) == 1 {
 		l.router.rt.Go(l.dispatch)
 	} else if l.delayLocked(now) <= 0 {
@@ -197,11 +197,11 @@ func (l *lane) take() (c call, late []*parcel) {
 	c.parcels = make([]*parcel, 0, len(l.queue))
 	for ; taken < len(l.queue) && c.bytes < room; taken++ {
 		p := l.queue[taken]
-		if l.bytes -= len(p.points.Bytes()); p.request.deadline-c.start < lastChance {
+		if l.bytes -= p.weight(); p.request.deadline-c.start < lastChance {
 			late = append(late, p)
 			continue
 		}
-		c.parcels, c.bytes = append(c.parcels, p), c.bytes+len(p.points.Bytes())
+		c.parcels, c.bytes = append(c.parcels, p), c.bytes+p.weight()
 		c.deadline = max(c.deadline, p.request.deadline-callMargin)
 	}
 	if l.queue = slices.Delete(l.queue, 0, taken); len(l.queue) > 0 {

@@ -28,10 +28,17 @@ type parcel struct {
 
 var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
+// pointWeight is what a point counts for beside its bytes. A group's work follows points too, and points that
+// are much alike take hardly any bytes.
+const pointWeight = 4
+
+// weight is the bytes that the parcel counts for in a lane.
+func (p *parcel) weight() int { return len(p.points.Bytes()) + pointWeight*len(p.lines) }
+
 // size is the memory that the parcel counts for.
 func (p *parcel) size() int64 {
 	const overhead = 768 // the parcel itself, and its encoder's columns
-	return int64(len(p.points.Bytes()) + 4*len(p.lines) + overhead)
+	return int64(p.weight() + overhead)
 }
 
 // release ends the life of a parcel that was sent, and returns the one that follows it.
@@ -75,7 +82,7 @@ func (s *sorter) add(to target, line uint32, meter []byte, time int64, values []
 		s.begin(to.group)
 	}
 	c := &s.chains[s.places[to.group]-1]
-	if c.last.points.Size() >= parcelLimit {
+	if c.last.points.Size()+pointWeight*len(c.last.lines) >= parcelLimit {
 		c.last.next = parcels.Get().(*parcel)
 		c.last = c.last.next
 	}
