@@ -82,34 +82,31 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 
 // finish requires the cluster to settle, take a point from every meter, and answer for everything.
 func (c *Clients) finish() {
-	c.require("the cluster settles", c.Settled)
+	deadline := time.Now().Add(patience)
+	c.require(deadline, "the cluster settles", c.Settled)
 	for _, router := range c.Routers {
-		c.require("every meter is written through "+router, func() error { return c.writeAllMeters(router) })
+		c.require(deadline, "every meter is written through "+router, func() error { return c.writeAllMeters(router) })
 	}
-	c.require("every replica is read", c.auditAll)
+	c.require(deadline, "every replica is read", c.auditAll)
 	for _, router := range c.Routers {
-		c.require("everything is read through "+router, func() error {
+		c.require(deadline, "everything is read through "+router, func() error {
 			everything := record.Question{Prefix: c.record.Prefix, From: c.began.Add(-time.Hour).UnixNano(), To: time.Now().Add(2 * time.Hour).UnixNano()}
 			return c.read(router, everything)
 		})
-		c.require("the schemes are read from "+router, func() error { return c.copySchemes(router) })
+		c.require(deadline, "the schemes are read from "+router, func() error { return c.copySchemes(router) })
 	}
 }
 
-func (c *Clients) require(what string, attempt func() error) {
-	if err := Await(attempt); err != nil {
+// require makes an attempt, and repeats it until the deadline.
+func (c *Clients) require(deadline time.Time, what string, attempt func() error) {
+	err := attempt()
+	for ; err != nil && time.Now().Before(deadline); err = attempt() {
+		time.Sleep(pollInterval)
+	}
+	if err != nil {
 		c.Note(func(r *record.Record) {
 			r.Troubles = append(r.Troubles, fmt.Sprintf("not within %v of the last fault: %s: %v", patience, what, err))
 		})
-	}
-}
-
-// Await repeats an attempt for as long as a cluster may take to heal, and returns its last error.
-func Await(attempt func() error) error {
-	for deadline := time.Now().Add(patience); ; time.Sleep(pollInterval) {
-		if err := attempt(); err == nil || time.Now().After(deadline) {
-			return err
-		}
 	}
 }
 

@@ -1,0 +1,77 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator runs the real logic, but not HTTP, TCP, the kernel's file systems or the command line. Its checks were also written with the
+design in mind, and so can share its blind spots. This check was written from the public interface before reading any server code. It sees only
+what clients send and get back.
+
+## Choices
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| Check during the run, or afterwards? | Afterwards, from a file | A check during the run cannot use later knowledge, such as which of two rival values won. A file can also be edited, to show that the checker can fail |
+| How to check a summary? | Each point has a power of two in one field, so the sum names its points | Bounds on count and sum alone would let one lost and one doubled point cancel. They remain for rows over several meters |
+| How fresh must a read be? | It must hold all that was acknowledged, or read by anyone, before it began | The 5 s that the requirement allows would hide a stale leader |
+| How to cut one direction between two local processes? | One proxy before each node, which finds the caller by its socket in `/proc` | A node advertises one address, so a proxy for each pair does not fit. Firewall rules need root and affect the whole machine |
+| How to hit a handover? | Watch the cold store's folder, and strike the group's leader as its object appears | A hook in the server would put test code in the product |
+| How to fill a disk? | First a tmpfs, then ext4 on a loop device | A tmpfs cannot lose unsynced data. Shutting ext4 down without a flush gives a power cut on one machine too |
+
+## What it found
+
+**A stored point was refused as `too_old`.** The very first run, 25 s long, showed it 102 times, counted by field and read. A leader committed a write while its answer
+was cut off. The router tried again by itself, by when the point's time had closed, and passed that refusal on. The interface warns that an
+earlier attempt may have been stored, but this client had made only one. The same path could give `overloaded` or `scheme_unsure` for a stored
+point, and so could a relay that was given up on. After an unanswered attempt, all three now become `unavailable`.
+
+The simulator had been producing this all along, but its ledger allowed any `too_old` line to be stored. With the ledger made strict and
+the fix taken out, seeds 2, 5, 12 and 17 to 22 fail, among others. The gap was in the check, not in the faults.
+
+**Five surprises for a program written only against the interface.** The conformance test found the first four, and reading the flags the last.
+
+| Request | What happened | Now |
+|---|---|---|
+| A split without `at`, right after the first points | No load was reported yet, so `m000` to `m999` were cut at `U` | Control waits up to 1.5 s for a report |
+| `to=9999-12-31T23:59:59Z`, or a huge integer | 400 | That side of the range is open |
+| 50,000 `meter=` in a form | 400, by Go's default limit of 10,000 | The limit is 200,000 |
+| `--partitions` without a sample | Refused | Even cuts |
+| `--listen 0.0.0.0:…` without `--advertise` | Refused | The host name is advertised |
+
+## Runs after the fix
+
+On one busy 32-core machine, with 3 to 7 stores, shared or separate control members, and faults of up to 30 s. No promise was broken.
+
+| Seed | Seconds | Faults | Rounds | Lines acknowledged |
+|---|---|---|---|---|
+| 2 | 150 | All but power | 38 | 124,100 |
+| 3 | 150 | All but power | 20 | 104,855 |
+| 4 | 150 | Damage only | 42 | 124,739 |
+| 5 | 240 | All but power | 25 | 189,536 |
+| 6 | 240 | All but power | 86 | 203,447 |
+| 7 | 240 | All but power, at four times the load | 67 | 815,503 |
+| 8 | 240 | All but power, five control members | 50 | 190,916 |
+| 9 | 100 | Power only | 40 | 75,540 |
+| 10 | 100 | Full disks only | 17 | 71,539 |
+| 12 | 300 | All | 37 | 241,682 |
+| 13 | 300 | All | 96 | 252,283 |
+| 14 | 300 | All, with 6 s hot and 20 s cold | 85 | 237,066 |
+| 15 | 180 | All | 53 | 149,666 |
+| 16 | 180 | All, with 10 s hot and 20 s cold | 44 | 145,162 |
+
+On four 2-core machines, each a store and a router and three of them in control, with the clients on a fifth:
+
+| Seconds | Faults | Lines acknowledged | Broken |
+|---|---|---|---|
+| 200 | Power lost on all four at once, 4 times, and on one, 3 times. 5 partitions, one of them one-way | 156,407 | None |
+| 125 | 20 ms round trips with 2% loss. Power lost on all 3 times, and on one once. A wiped disk, a slow disk, a clock an hour ahead, a one-way partition | 256,175 | None |
+
+## Can it fail?
+
+The test plants 19 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,
+a build whose file sync does nothing went through it. That run failed, though not as I had guessed, with lost points. Nodes found that peers had
+seen their disks further along, would not trust them, and the cluster stayed down.
+
+## What it does not show
+
+The load is small, a few thousand points a second at most, so nothing here tests overload, relays among routers, or large files. Only one node's disk is
+harmed at a time. While faults last, any read or write may fail without counting against the system: availability is required only afterwards.
