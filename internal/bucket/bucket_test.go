@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -168,6 +169,26 @@ func TestAServiceThatIgnoresRangesGivesNoWrongBytes(t *testing.T) {
 	defer server.Close()
 	if err := openS3(t, server.URL).ReadAt("a", make([]byte, 5), 4); err == nil {
 		t.Error("the start of the object was taken for its middle")
+	}
+}
+
+func TestABrokenConnectionIsNotAShortObject(t *testing.T) {
+	var cut atomic.Bool
+	b := coldStoreBehind(t, func(store http.Handler, w http.ResponseWriter, r *http.Request) {
+		if !cut.Load() {
+			store.ServeHTTP(w, r)
+			return
+		}
+		whole := httptest.NewRecorder()
+		store.ServeHTTP(whole, r)
+		maps.Copy(w.Header(), whole.Header())
+		w.WriteHeader(whole.Code)
+		_, _ = w.Write(whole.Body.Bytes()[:3])
+	})
+	must(t, b.Put("a", strings.NewReader("content"), 7))
+	cut.Store(true)
+	if err := b.ReadAt("a", make([]byte, 7), 0); err == nil || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		t.Errorf("an answer that broke off gave %v", err)
 	}
 }
 

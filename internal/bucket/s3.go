@@ -29,6 +29,8 @@ const (
 	slowestRate = 1 << 20 // bytes a second
 )
 
+var errShort = fmt.Errorf("the object ends too soon: %w", io.ErrUnexpectedEOF)
+
 // S3 is a bucket of a cold-store or of any service that speaks Amazon's S3 protocol.
 type S3 struct {
 	core   *minio.Core
@@ -122,9 +124,9 @@ func (s *S3) readRange(name string, p []byte, off int64) error {
 	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
 		return err
 	}
-	body, _, header, err := s.core.GetObject(ctx, s.bucket, name, options)
+	body, info, header, err := s.core.GetObject(ctx, s.bucket, name, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return io.ErrUnexpectedEOF
+		return errShort
 	}
 	if err != nil {
 		return err
@@ -133,9 +135,10 @@ func (s *S3) readRange(name string, p []byte, off int64) error {
 	if off > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
 		return errors.New("the service ignored the range that was asked for")
 	}
-	if _, err = io.ReadFull(body, p); errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
+	if info.Size >= 0 && info.Size < int64(len(p)) {
+		return errShort
 	}
+	_, err = io.ReadFull(body, p)
 	return err
 }
 
@@ -171,8 +174,13 @@ func (s *S3) describe(action, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	switch {
+	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
 		err = ErrNotFound
+	case errors.Is(err, errShort):
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		// The HTTP client reports a broken connection so, and callers would take it for a damaged object.
+		err = errors.New("the connection broke off")
 	}
 	return fmt.Errorf("%s %s/%s/%s: %w", action, s.core.EndpointURL(), s.bucket, name, err)
 }
