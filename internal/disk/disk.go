@@ -123,6 +123,13 @@ func (o OS) Space() (free, total int64, err error) {
 
 type osFile struct{ *os.File }
 
-func (f osFile) Sync() error { return syscall.Fdatasync(int(f.Fd())) }
+// Sync goes on after a signal, as the os package's calls do. The runtime sends its own threads signals.
+func (f osFile) Sync() error {
+	for {
+		if err := syscall.Fdatasync(int(f.Fd())); !errors.Is(err, syscall.EINTR) {
+			return err
+		}
+	}
+}
 
 func (f osFile) Size() (int64, error) { return f.Seek(0, io.SeekEnd) }
