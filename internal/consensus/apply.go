@@ -18,6 +18,8 @@ type Machine interface {
 	// closed, opened again from its last checkpoint and given the entries since.
 	Apply(entry []byte) (result []byte, err error)
 	WantsCheckpoint() bool
+	// Crowded reports whether further entries must wait for the checkpoint that is being written.
+	Crowded() bool
 	// Freeze captures the state so far. The next call comes only after the result's Commit.
 	Freeze() Frozen
 	// Close returns once the machine no longer creates or removes files.
@@ -83,11 +85,14 @@ func (r *Replica) Damage(err error) bool {
 func (r *Replica) applyUntilTrouble() error {
 	var batch []slot
 	for {
+		crowded := r.machine.Crowded()
 		r.mu.Lock()
 		// A lone replica has no one to mend from, so it goes on with what is undamaged.
 		leave := r.stopped || r.offer != nil || len(r.damaged) > 0 && len(r.conf().all()) > 1
 		batch = batch[:0]
-		for index := r.applied + 1; index <= r.committed && len(batch) < applyBatch; index++ {
+		// While entries wait here, a leader's proposals reach their bound and it refuses more.
+		paused := crowded && r.saving
+		for index := r.applied + 1; !paused && index <= r.committed && len(batch) < applyBatch; index++ {
 			batch = append(batch, *r.log.at(index))
 		}
 		r.mu.Unlock()

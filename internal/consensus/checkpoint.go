@@ -52,6 +52,7 @@ func (r *Replica) maybeCheckpoint() {
 	r.host.Runtime.Go(func() {
 		r.save(cp, frozen)
 		r.locked(func() { r.saving = false })
+		r.wake.Notify()
 		r.changed.Changed()
 	})
 }

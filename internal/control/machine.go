@@ -111,6 +111,8 @@ func (m *machine) WantsCheckpoint() bool {
 	return len(m.archive) > 0 && m.archive[len(m.archive)-1].volume != nil
 }
 
+func (m *machine) Crowded() bool { return false }
+
 func (m *machine) Freeze() consensus.Frozen { return &frozen{m, m.view.Load(), m.volumes()} }
 
 func (m *machine) Close() {}

@@ -16,6 +16,8 @@ const (
 	sharedMemtableBytes   = 256 << 20
 	memtableBytesPerMeter = 96
 	minMemtableBytes      = 4 << 20
+	// At crowding times those sizes, checkpoints are not keeping up with the points.
+	crowding = 4
 )
 
 // WantsCheckpoint reports whether it is time for a checkpoint.
@@ -31,10 +33,27 @@ func (e *Engine) WantsCheckpoint() bool {
 	if e.flushDue == 0 {
 		return e.filesChanged || e.tableStale
 	}
-	m := e.current.live()
-	overAllowance := m.size > minMemtableBytes+memtableBytesPerMeter*m.table.Len()
-	return e.cfg.Runtime.Elapsed() >= e.flushDue || m.size > maxMemtableBytes/2 ||
-		overAllowance && e.cfg.Shared.unflushed.Load() > sharedMemtableBytes
+	return e.cfg.Runtime.Elapsed() >= e.flushDue || e.current.live().outgrown(1)
+}
+
+// Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.
+func (e *Engine) Crowded() bool {
+	// Nearly every call ends here, and takes no lock.
+	if e.cfg.Shared.unflushed.Load() <= crowding*sharedMemtableBytes || !e.enter() {
+		return false
+	}
+	defer e.leave()
+	e.window.RLock()
+	defer e.window.RUnlock()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.current.live().outgrown(crowding)
+}
+
+// outgrown reports whether m has passed a multiple of the size at which it is flushed early, or half its limit.
+func (m *memtable) outgrown(times int) bool {
+	overAllowance := m.size > times*(minMemtableBytes+memtableBytesPerMeter*m.table.Len())
+	return m.size > maxMemtableBytes/2 || overAllowance && m.shared.unflushed.Load() > int64(times)*sharedMemtableBytes
 }
 
 // Checkpoint is an engine's state at one place in the log, on its way to the disk.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxMemtableBytes is what a link can reach. A checkpoint is wanted at half of it.
+	// maxMemtableBytes is what a link can reach. At half of it, the engine is crowded.
 	maxMemtableBytes = math.MaxUint32
 	pageBytes        = 4 << 10
 	// maxChainSteps is how far a search follows a meter's chain before it indexes the chain instead.

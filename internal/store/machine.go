@@ -152,6 +152,8 @@ func (m *machine) applyCold(op []byte) error {
 
 func (m *machine) WantsCheckpoint() bool { return m.engine.WantsCheckpoint() }
 
+func (m *machine) Crowded() bool { return m.engine.Crowded() }
+
 func (m *machine) Freeze() consensus.Frozen {
 	return &frozen{m.engine.Freeze(), m.catalog, m.extents.list()}
 }
