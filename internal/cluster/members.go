@@ -36,6 +36,7 @@ type Node struct {
 	Identity
 	Revision uint64 // when this record last changed
 	Down     bool   // control has not heard from it for a few seconds
+	Full     bool   // its disk has only its reserve left
 	Retiring bool   // it is to hold no replica; once it holds none it is retired
 }
 

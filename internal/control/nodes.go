@@ -70,14 +70,18 @@ func (l *leader) recordNodes(d *draft) error {
 	reports := l.fresh(downAfter)
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		id, old := reports[name].Identity, d.view.Node(name)
+		full := isFull(reports[name].Usage, old != nil && old.Full)
 		switch {
 		case old == nil:
 			l.log.Info("a node joined", "name", name)
-			d.setNode(cluster.Node{Identity: id})
+			d.setNode(cluster.Node{Identity: id, Full: full})
 		case old.Down || !reflect.DeepEqual(old.Identity, id):
 			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == id.Disk)
 			// A new disk under a retired node's name is a new node.
-			d.setNode(cluster.Node{Identity: id, Retiring: old.Retiring && (old.Disk == id.Disk || holdsReplica(d.view, name))})
+			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring && (old.Disk == id.Disk || holdsReplica(d.view, name))})
+		case old.Full != full:
+			l.log.Warn("the room on a node's disk changed", "name", name, "full", full)
+			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring})
 		}
 	}
 	if l.rt.Elapsed()-l.since < downAfter {
@@ -91,6 +95,19 @@ func (l *leader) recordNodes(d *draft) error {
 		}
 	}
 	return nil
+}
+
+// Points may not use a disk's reserve, since freeing space takes some: old data is dropped only after an entry in
+// the log and a checkpoint. The reserve is a twentieth of the disk within these bounds, and never over a quarter.
+const minReserveBytes, maxReserveBytes = 64 << 20, 2 << 30
+
+// isFull reports whether a disk is down to its reserve. One that was stays so until it has half as much again.
+func isFull(usage cluster.Usage, was bool) bool {
+	reserve := min(max(usage.DiskTotal/20, minReserveBytes), maxReserveBytes, usage.DiskTotal/4)
+	if was {
+		reserve += reserve / 2
+	}
+	return usage.DiskFree < reserve
 }
 
 func holdsReplica(view *cluster.View, name string) bool {

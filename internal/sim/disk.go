@@ -20,6 +20,8 @@ type Disk struct {
 	MinSync, MaxSync time.Duration
 	// Full makes every write fail that would grow a file.
 	Full bool
+	// Capacity, if it is set, is how many bytes the files may take together.
+	Capacity int
 	// FailSync makes the next sync of a file fail, and lose some of what it should have kept.
 	FailSync bool
 
@@ -141,6 +143,25 @@ func (d *Disk) Files() map[string]int {
 		}
 	})
 	return sizes
+}
+
+// room returns how many bytes the files may grow by.
+func (d *Disk) room() int {
+	switch {
+	case d.Full:
+		return 0
+	case d.Capacity == 0:
+		return diskBytes / 2
+	}
+	return max(0, d.Capacity-d.root.bytes())
+}
+
+func (n *inode) bytes() int {
+	total := len(n.data)
+	for _, child := range n.children {
+		total += child.bytes()
+	}
+	return total
 }
 
 // FlipBit damages one bit of the byte at an offset of a file.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -154,10 +155,7 @@ func (f fileSystem) awaitSync() error {
 }
 
 func (f fileSystem) Space() (free, total int64, err error) {
-	if f.Full {
-		return 0, diskBytes, nil
-	}
-	return diskBytes / 2, diskBytes, nil
+	return int64(f.room()), int64(cmp.Or(f.Capacity, diskBytes)), nil
 }
 
 type file struct {
@@ -191,7 +189,7 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	}
 	n, at := f.node, int(offset)
 	size := len(n.data)
-	if f.Full && at+len(p) > size {
+	if at+len(p) > size+f.room() {
 		p, err = p[:max(0, size-at)], syscall.ENOSPC
 	}
 	if len(p) == 0 {

@@ -61,8 +61,29 @@ func (s *Store) write(r *consensus.Replica, c *checker, segments []byte, req *rp
 	if err := s.confirmPlacement(&c.points, r.Group, req.From); err != nil {
 		return err
 	}
+	if !hasRoom(s.agent.View(), r.Group) {
+		return errNoRoom
+	}
 	c.entry = append(append(c.entry[:0], entryPoints), segments...)
 	return r.Propose(c.entry, req.Reply)
+}
+
+var errNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
+
+// hasRoom reports whether a group can take points without a majority that has to use a disk's reserve.
+func hasRoom(view *cluster.View, group timeline.GroupID) bool {
+	var members, roomy, full int
+	for _, m := range view.Groups[group].Members {
+		if m.Leaving {
+			continue
+		}
+		if members++; view.Node(m.Node).Full {
+			full++
+		} else if !view.Node(m.Node).Down {
+			roomy++
+		}
+	}
+	return full == 0 || 2*roomy > members
 }
 
 // confirmPlacement holds every point against this node's own view. The router's word counts for nothing,
