@@ -29,6 +29,7 @@ const (
 
 // identity is the durable history of this disk: a mark for where each boot ended, and one for this boot.
 type identity struct {
+	Name  string // of the node
 	Boots []cluster.Mark
 }
 
@@ -41,9 +42,7 @@ type marks struct {
 	leaving uint64 // the disk that is being given up
 }
 
-func (m *marks) load(n *notes, synced uint64) {
-	var self identity
-	n.read(selfKey, &self)
+func (m *marks) load(n *notes, self identity, synced uint64) {
 	if m.earlier = self.Boots; len(m.earlier) > 0 {
 		m.earlier[len(m.earlier)-1].Synced = synced
 	}
@@ -146,7 +145,7 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 		return waiting == 0 || behind != ""
 	})
 	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
-	h.writeAndWait(jsonNote(selfKey, identity{slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
+	h.writeAndWait(jsonNote(selfKey, identity{h.Name, slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
 	mu.Lock()
 	reason := behind
 	if cleared = true; reason == "" {
@@ -219,7 +218,7 @@ func (h *Host) forget(id uint64, reason string) {
 	for _, r := range h.stored {
 		r.finished = true // it never ran
 	}
-	h.drop(slices.Concat(h.stored, h.Replicas()), jsonNote(selfKey, identity{[]cluster.Mark{boot}}))
+	h.drop(slices.Concat(h.stored, h.Replicas()), jsonNote(selfKey, identity{h.Name, []cluster.Mark{boot}}))
 	h.stored = nil
 	h.marks.begin(boot)
 }

@@ -120,7 +120,14 @@ func (h *Host) recoverLog() (err error) {
 	}
 	n := &notes{values: h.wal.Notes()}
 	n.read(rosterKey, &h.revision)
-	h.marks.load(n, h.wal.Synced())
+	var self identity
+	n.read(selfKey, &self)
+	// Groups name their members' nodes, so under another name the replicas would count as left behind.
+	if self.Name != "" && self.Name != h.Name && len(n.keys(replicaKey)) > 0 {
+		h.wal.Close()
+		return fmt.Errorf("this folder holds the replicas of node %s; start it with that --name, or give %s an empty --dir", self.Name, h.Name)
+	}
+	h.marks.load(n, self, h.wal.Synced())
 	h.stored = nil
 	for _, key := range n.keys(replicaKey) {
 		var stored replicaNote

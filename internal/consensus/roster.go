@@ -101,7 +101,7 @@ func (h *Host) removeFolders(view *cluster.View) {
 	names, err := h.FS.List(groupsDir)
 	for _, name := range names {
 		id, notGroup := strconv.Atoi(name)
-		if notGroup == nil && id >= 0 && id < len(view.Groups) &&
+		if notGroup == nil && id >= 0 && id < len(view.Groups) && h.Replica(timeline.GroupID(id)) == nil &&
 			!slices.ContainsFunc(view.Groups[id].Members, func(m cluster.Member) bool { return m.Node == h.Name }) {
 			err = cmp.Or(h.FS.RemoveAll(groupsDir+"/"+name), err)
 		}
