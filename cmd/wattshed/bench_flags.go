@@ -72,7 +72,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	set.DurationVar(&r.Warmup, "warmup", 0, "leave this much of the start out of the waits")
 	set.DurationVar(&r.Settle, "settle", 0, "count the servers' CPU time for this long after the writes")
 	set.Float64Var(&r.QueryRate, "queries", 50, "checked queries a second, over all shards")
-	set.DurationVar(&r.ReshapeEvery, "reshape-every", 0, "ask for a split, a move or a merge this often")
+	set.DurationVar(&r.ReshapeEvery, "reshape-every", 0, "ask for a split, a move, a merge or a move of 200 partitions this often")
 	set.Float64Var(&r.AuditShare, "audit-share", 1, "share of the meters and partitions that are read back")
 	set.Float64Var(&r.Cores, "cores", 0, "cores that the servers have, for the figure a core (default as many as --server-cpus)")
 	f.connection = addConnectionFlags(cmd)

@@ -98,8 +98,11 @@ func (t *Testbed) Outage(at, length time.Duration, progress io.Writer) func(cont
 		store.Kill()
 		fmt.Fprintf(progress, "%5.0f s  %s is killed\n", at.Seconds(), store.Name)
 		bench.Sleep(ctx, length)
+		restarted := time.Now()
 		if err := store.Start(); err != nil {
 			fmt.Fprintln(progress, err)
+		} else if store.WaitReady(ctx) == nil {
+			fmt.Fprintf(progress, "%s is ready %.1f s after its restart\n", store.Name, time.Since(restarted).Seconds())
 		}
 	}
 }
