@@ -66,6 +66,20 @@ band on stores would be sound for extremes only, and would return summaries that
 A feeder's 1,000 meters usually lie in one group, so a day's 5.76 million points were scanned by one task: 146 ms in one process, at 25 ns a point, against a goal
 of 100 ms. Most of it is decoding. Cutting the range into fixed parts fails for "from 1970", where all points fall in one part, and makes a scan of many short series find each meter
 four times. So the first page reports the span and the meters that it saw, and the router forks the rest by time only if each part gets about 1,024 rows of each meter.
+In one process the same query then took 89 ms, and on real processes 81 ms, both on a heavily loaded machine.
+
+## The latest reading
+
+Cursors run forward only, so finding a meter's last point meant decoding its whole week. A hint on the selector lets a block skip all but each meter's last chunk.
+That still decoded one chunk in every block: 193 ms for a feeder's day. `block.Newest` compares ids first, and decodes only from the newest block that has the meter.
+The figure then fell only to 156 ms, and the fault was the benchmark's. It had loaded a whole day at once, together with points that were still in the open window, which
+I believe kept the day's unsealed copy alive for every read to walk. With the sealed data ending earlier, the query takes 12 ms. I have no clean figure for how much of that `block.Newest` earns.
+
+## The short read is hops
+
+One meter's last 30 minutes costs 33 µs in one process, from parsing the request to printing the answer. Over real processes the best of 5,603 requests took 0.2 ms and the
+median 1.1 ms, on a loaded machine where an empty request took 0.29 ms. The goal of 0.45 ms is not met. The router's profile is mostly system calls and wake-ups: a read crosses six process
+boundaries, two of them for the leader to confirm that it leads. A lease would remove those two, but would make reads depend on clocks.
 
 ## PromQL over summaries
 
