@@ -22,13 +22,16 @@ func (l *leader) status(none) (*cluster.Status, error) {
 	holding, behind := map[string]bool{}, map[string]bool{}
 	for _, g := range view.Groups {
 		status.Leaders[g.ID] = leaders[g.ID].node
-		whole := leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
+		control := g.ID == cluster.ControlGroup
+		whole := control || leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true
 			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp
-			whole = whole && !m.Leaving && replicaOf(current[m.Node], m).CaughtUp
+			// A control member that is away holds no partition, but one that is rejoining is worth waiting for.
+			away := control && reports[m.Node] == nil
+			whole = whole && (away || !m.Leaving && replicaOf(current[m.Node], m).CaughtUp)
 		}
-		status.Settled = status.Settled && (whole || g.ID == cluster.ControlGroup)
+		status.Settled = status.Settled && whole
 	}
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{
