@@ -120,8 +120,11 @@ func (r *replica) poll() {
 // settle waits until the background work is done.
 func (r *replica) settle() {
 	r.machine.Disk.Full = false
+	deadline := sched.After(r.process, 100*testWindow)
 	for r.lastWork = r.process.Elapsed(); r.process.Elapsed() < r.lastWork+testWindow; r.poll() {
-		r.world.Sleep(50 * time.Millisecond)
+		if r.world.Sleep(50 * time.Millisecond); deadline.Left() <= 0 {
+			panic("the background work never ends")
+		}
 	}
 }
 
