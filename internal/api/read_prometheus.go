@@ -137,6 +137,10 @@ func (p *promAPI) overRange(w http.ResponseWriter, _ *http.Request, f *readForm)
 
 func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request) error {
 	limit := f.promLimit(math.MaxInt)
+	// As in Prometheus, 0 stands for the default.
+	if text := f.text("lookback_delta"); text != "" && text != "0" && text != "0s" {
+		r.Lookback = f.promDuration("lookback_delta", 0)
+	}
 	if r.Expr = f.text("query"); f.err != nil {
 		return f.err
 	}

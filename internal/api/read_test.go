@@ -220,7 +220,8 @@ func TestPrometheusAnswersHaveItsShape(t *testing.T) {
 		"query?query=1%2B1&time=4": `{"resultType":"scalar","result":[4,"2"]}`,
 		"query?query=temperature&time=700.5&limit=1": `{"resultType":"vector","result":[` +
 			`{"metric":{"__name__":"temperature","meter":"007"},"value":[700.5,"21.5"]}]}` + cut,
-		"query?query=voltage&time=5": `{"resultType":"vector","result":[]}`,
+		"query?query=temperature&time=700.5&lookback_delta=1ms": `{"resultType":"vector","result":[]}`,
+		"query?query=voltage&time=5":                            `{"resultType":"vector","result":[]}`,
 		`query_range?query=voltage{meter="c"}/0&start=600&end=660&step=30s`: `{"resultType":"matrix","result":[` +
 			`{"metric":{"meter":"c"},"values":[[630,"+Inf"],[660,"+Inf"]]}]}`,
 		"labels":                                    `["__name__","meter"]`,

@@ -3,6 +3,7 @@
 package promql
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -54,6 +55,7 @@ type Request struct {
 	Expr       string
 	Start, End time.Time
 	Step       time.Duration
+	Lookback   time.Duration // 0 for the default
 }
 
 // ExecutionError is a fault of the query that showed only when it ran.
@@ -65,7 +67,7 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(*prom.Result)
 	defer cancel()
 	source := &querier{
 		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
-		lookback: max(lookback, e.reader.View().Settings.ColdBucket),
+		lookback: cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket)),
 	}
 	q, err := e.prepare(ctx, r, source, source.lookback)
 	if err != nil {
