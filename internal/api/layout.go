@@ -24,7 +24,7 @@ type Control interface {
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	Retire(name string) error
 	Recover(cluster.RecoverRequest) ([]cluster.Loss, error)
-	Configure(cluster.Settings) error
+	Configure(from, to cluster.Settings) error
 	Token(cluster.TokenRequest) error
 }
 

@@ -128,5 +128,5 @@ func (m manager) configure(r *http.Request) (any, error) {
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
-	return next, m.control.Configure(next)
+	return next, m.control.Configure(view.Settings, next)
 }

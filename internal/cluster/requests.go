@@ -84,3 +84,6 @@ const (
 	Retiring   State = "retiring"
 	Retired    State = "retired"
 )
+
+// ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.
+type ConfigureRequest struct{ From, To Settings }

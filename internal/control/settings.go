@@ -11,12 +11,20 @@ import (
 // maxTokens bounds a list that travels with every change of the view.
 const maxTokens = 1000
 
-func (l *leader) configure(settings cluster.Settings) (none, error) {
+func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
+	settings := req.To
 	if err := settings.Validate(); err != nil {
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	return none{}, l.amend(func(d *draft) error {
 		allowed := d.view.Settings
+		if reflect.DeepEqual(allowed, settings) {
+			return nil
+		}
+		// Writing back an outdated retention could shorten it, which no one has agreed to.
+		if !reflect.DeepEqual(allowed, req.From) {
+			return rpc.Errorf(rpc.Conflict, "another request has just changed the settings; look at them, and ask again")
+		}
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
 		if !reflect.DeepEqual(allowed, settings) {
 			return rpc.Errorf(rpc.Invalid, "only hot-retention, cold-retention and autopilot can change on a running cluster")

@@ -102,7 +102,7 @@ func (t *trial) reconfigure() {
 	settings, h := t.settings, pick(t.World, t.with(cluster.Router)...)
 	settings.HotRetention *= pick[time.Duration](t.World, 1, 1, 2)
 	settings.ColdRetention *= pick[time.Duration](t.World, 2, 100)
-	h.spawn(func() { _ = h.node.Agent.Configure(settings) })
+	h.spawn(func() { _ = h.node.Agent.Configure(h.node.Agent.View().Settings, settings) })
 }
 
 func (t *trial) nextChange() cluster.ChangeRequest {

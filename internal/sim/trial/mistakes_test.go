@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -43,6 +44,25 @@ func TestStoresStartedUnderOtherNamesLoseNothing(test *testing.T) {
 		t.await("reading everything", recoveryLimit, func() error {
 			return t.ask(t.hosts[0], func() error { return t.read(t.hosts[0], everything(), false) })
 		})
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestAChangeOfSettingsCannotUndoOneThatItHasNotSeen(test *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		t := threeStores(w, 0)
+		h, longer, manual := t.hosts[0], t.settings, t.settings
+		longer.ColdRetention, manual.Autopilot = 2*longer.ColdRetention, false
+		configure := func(to cluster.Settings) error {
+			return t.ask(h, func() error { return h.node.Agent.Configure(t.settings, to) })
+		}
+		first, repeat, second := configure(longer), configure(longer), configure(manual)
+		kept := h.node.Agent.View().Settings.ColdRetention
+		if first != nil || repeat != nil || rpc.CodeOf(second) != rpc.Conflict || kept != longer.ColdRetention {
+			test.Errorf("the changes got %v, %v and %v, and the cold retention is %v", first, repeat, second, kept)
+		}
 	})
 	if err != nil {
 		test.Fatal(err)

@@ -199,7 +199,7 @@ func (t *trial) recover() {
 func (t *trial) restoreRetentions() {
 	h := t.with(cluster.Router)[0]
 	t.await("setting the retentions", recoveryLimit, func() error {
-		return t.ask(h, func() error { return h.node.Agent.Configure(t.settings) })
+		return t.ask(h, func() error { return h.node.Agent.Configure(h.node.Agent.View().Settings, t.settings) })
 	})
 }
 
