@@ -10,7 +10,7 @@ set -u
 shape="--meters 10000000 --duration 75s --warmup 15s --heat-at 30s --heat-for 30s"
 peak="--meters 40000000 --duration 100s --warmup 20s --heat-at 30s --heat-for 70s --scattered"
 # These rows are for servers on two CPUs. A refused batch comes again, so the connections set the offered load.
-flood="--meters 6000000 --interval 5s --duration 30s --heat-for 0s --scattered"
+flood="--meters 18000000 --interval 5s --duration 15s --heat-for 0s --scattered"
 brief="--interval 1500ms --meters 1000000 --late-window 30s --scattered"
 
 declare -A rows=(
@@ -33,8 +33,8 @@ declare -A rows=(
   [sealing]="$shape $brief"
   [cold]="$shape $brief --hot-retention 35s --cold-bucket 10s"
   [saturate]="$flood --saturate"
-  [overload]="$flood --meters 9000000 --connections 400"
-  [storm]="$flood --meters 9000000 --connections 2000"
+  [overload]="$flood --connections 400"
+  [storm]="$flood --connections 2000"
   [peak]="$peak"
   [half]="$peak --meters 20000000"
   [kill]="$peak --kill-at 50s"

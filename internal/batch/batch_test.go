@@ -171,8 +171,12 @@ func BenchmarkCodec(b *testing.B) {
 		b.Run("redecode/"+ids, func(b *testing.B) {
 			var into Points
 			for b.Loop() {
-				if err := into.Redecode(data, 3); err != nil {
-					b.Fatal(err)
+				var err error
+				into.Reset(3)
+				for rest := data; len(rest) > 0; {
+					if rest, err = into.AddSegment(rest); err != nil {
+						b.Fatal(err)
+					}
 				}
 			}
 			report(b)

@@ -19,22 +19,15 @@ var (
 // Decode replaces the contents of p with the points of data, which is any number of segments end to end.
 // It accepts only valid points with the given number of fields, and keeps no reference to data. After an
 // error p is empty.
-func (p *Points) Decode(data []byte, fields int) error {
-	err := p.Redecode(data, fields)
+func (p *Points) Decode(data []byte, fields int) (err error) {
+	for p.Reset(fields); len(data) > 0 && err == nil; {
+		data, err = p.AddSegment(data)
+	}
 	if err == nil {
 		err = p.validate()
 	}
 	if err != nil {
 		p.Reset(fields)
-	}
-	return err
-}
-
-// Redecode is Decode for bytes that Decode has accepted before, such as an entry of a group's log. It checks
-// their layout, but not that the ids and values are valid.
-func (p *Points) Redecode(data []byte, fields int) (err error) {
-	for p.Reset(fields); len(data) > 0 && err == nil; {
-		data, err = p.decodeSegment(data)
 	}
 	return err
 }
@@ -68,8 +61,9 @@ func (p *Points) validate() error {
 	return nil
 }
 
-// decodeSegment appends the points of the first segment, and returns what follows it.
-func (p *Points) decodeSegment(data []byte) ([]byte, error) {
+// AddSegment appends the points of data's first segment, and returns what follows it. It checks the layout, but
+// not that the ids and values are valid, so it is for bytes that Decode has accepted, such as an entry of a log.
+func (p *Points) AddSegment(data []byte) ([]byte, error) {
 	switch {
 	case len(data) < headerLen:
 		return nil, errTruncated

@@ -30,7 +30,8 @@ func (p *Points) ValuesOf(i int) []point.Value { return p.Values[i*p.Fields : (i
 
 // Reset empties p for points of the given number of fields.
 func (p *Points) Reset(fields int) {
-	*p = Points{fields, p.Partitions[:0], p.Times[:0], p.Values[:0], p.IDs[:0], p.IDEnds[:0]}
+	p.Fields = fields
+	p.Truncate(0)
 }
 
 // Add appends one point.
@@ -40,4 +41,13 @@ func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.
 	p.Values = append(p.Values, values...)
 	p.IDs = append(p.IDs, meter...)
 	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))
+}
+
+// Truncate keeps only the first n points.
+func (p *Points) Truncate(n int) {
+	idBytes := uint32(0)
+	if n > 0 {
+		idBytes = p.IDEnds[n-1]
+	}
+	*p = Points{p.Fields, p.Partitions[:n], p.Times[:n], p.Values[:n*p.Fields], p.IDs[:idBytes], p.IDEnds[:n]}
 }

@@ -53,6 +53,7 @@ type machine struct {
 
 	points   batch.Points
 	outcomes []point.Outcome
+	replays  replays
 }
 
 // OpenMachine opens a data replica's state, and starts its background tasks.
@@ -108,7 +109,7 @@ func (m *machine) Apply(entry []byte) ([]byte, error) {
 }
 
 func (m *machine) applyPoints(segments []byte) ([]byte, error) {
-	if err := m.points.Redecode(segments, m.fields); err != nil {
+	if err := m.replays.decode(&m.points, segments, m.fields, m.engine.Floor()); err != nil {
 		return nil, err
 	}
 	m.mu.Lock()
@@ -126,13 +127,10 @@ func (m *machine) applyPoints(segments []byte) ([]byte, error) {
 	}
 	m.store.applied.Add(int64(stored))
 	if worst.Accepted() {
+		m.replays.remember()
 		return nil, nil
 	}
-	result := make([]byte, len(m.outcomes))
-	for i, outcome := range m.outcomes {
-		result[i] = byte(outcome)
-	}
-	return result, nil
+	return m.replays.spread(m.outcomes), nil
 }
 
 func (m *machine) applyCold(op []byte) error {
