@@ -12,10 +12,12 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/bench/audit"
 	"github.com/veltra-grid/wattshed/internal/bench/fleet"
 )
 
@@ -28,12 +30,18 @@ type stored struct {
 
 // fake is a correct one-node cluster with two partitions, into which a test plants a fault.
 type fake struct {
-	// tamper changes the points behind each answer. The path tells the endpoints apart.
+	// tamper changes the points behind each answer to the final audit. The path tells the endpoints apart.
+	// The queries beside the load are spared, since they would rightly report the same change as another fault.
 	tamper func(path string, points []stored) []stored
+	// lagging hides a new point from the probes that wait for it.
+	lagging bool
 	// cold makes /v1/readings answer in summaries.
 	cold bool
 	// refuseLine, unless it is zero, is refused in every batch.
 	refuseLine int
+
+	// auditing is set by the first read of a replica, with which the final audit begins.
+	auditing atomic.Bool
 
 	mu     sync.Mutex
 	meters map[string]map[int64]stored
@@ -116,12 +124,16 @@ func (f *fake) read(w http.ResponseWriter, r *http.Request) {
 	cold := f.cold && r.URL.Path == "/v1/readings"
 	if r.PathValue("id") != "" {
 		to = math.MaxInt64
+		f.auditing.Store(true)
 	} else if cold {
 		from, to = from/bucket*bucket, (to+bucket-1)/bucket*bucket
 	}
 	points := f.choose(r, from, to)
-	if f.tamper != nil {
+	if f.tamper != nil && f.auditing.Load() {
 		points = f.tamper(r.URL.Path, points)
+	}
+	if f.lagging && len(points) == 1 && r.URL.Path == "/v1/readings" && time.Since(points[0].arrived) < 2*audit.FreshWithin {
+		points = nil
 	}
 	var rows []map[string]any
 	for _, p := range points {

@@ -62,13 +62,6 @@ func invent(p stored) []stored {
 
 func stray(p stored) []stored { return []stored{p, {meter: "r09/other", stamp: p.stamp}} }
 
-func delay(path string, points []stored) []stored {
-	if len(points) == 1 && path == "/v1/readings" && time.Since(points[0].arrived) < 2*audit.FreshWithin {
-		return nil
-	}
-	return points
-}
-
 func TestTheAuditFindsEachPlantedFaultAndNoOther(t *testing.T) {
 	const readings, replica = "/v1/readings", "/v1/replicas/1/readings"
 	for name, c := range map[string]struct {
@@ -88,7 +81,7 @@ func TestTheAuditFindsEachPlantedFaultAndNoOther(t *testing.T) {
 		"last bit wrong":       {&fake{tamper: plant(readings, nudge)}, []audit.Fault{audit.WrongValue}},
 		"wrong when cold":      {&fake{tamper: plant(readings, alter), cold: true}, []audit.Fault{audit.WrongValue}},
 		"invented":             {&fake{tamper: plant(readings, invent)}, []audit.Fault{audit.Invented}},
-		"stale":                {&fake{tamper: delay}, []audit.Fault{audit.Stale}},
+		"stale":                {&fake{lagging: true}, []audit.Fault{audit.Stale}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
