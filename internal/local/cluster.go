@@ -45,8 +45,6 @@ type Config struct {
 	// Controls is how many nodes, c1 and so on, take the control role alone. With none, the first
 	// three stores take it.
 	Controls int
-	// Zones, if set, deals the nodes of each role over the zones z1 and so on.
-	Zones int
 	// RouterAddress is the HTTP address of r1. The default is a free port.
 	RouterAddress string
 	// Settings are flags for `wattshed init`. With --cold-url among them, no cold store is started.
@@ -249,7 +247,7 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 // AddStore starts one more store, and waits until it is ready.
 func (c *Cluster) AddStore(ctx context.Context) (*Process, error) {
 	c.mu.Lock()
-	err := c.plan.add(c.config.Zones, cluster.Store)
+	err := c.plan.add(cluster.Store)
 	name := c.plan.Processes[len(c.plan.Processes)-1].Name
 	c.mu.Unlock()
 	if err == nil {

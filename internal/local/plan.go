@@ -33,7 +33,6 @@ const (
 type Spec struct {
 	Name   string
 	Roles  []cluster.Role
-	Zone   string `json:",omitempty"`
 	Listen string `json:",omitempty"`
 	HTTP   string
 }
@@ -94,16 +93,13 @@ func (p *plan) count(role cluster.Role) int {
 }
 
 // add names a process after its first role (s1, r2, c3) and gives it free ports.
-func (p *plan) add(zones int, roles ...cluster.Role) error {
+func (p *plan) add(roles ...cluster.Role) error {
 	number := p.count(roles[0])
 	p.Processes = append(p.Processes, Spec{Name: string(roles[0][:1]) + strconv.Itoa(number+1), Roles: roles})
 	spec := &p.Processes[len(p.Processes)-1]
 	if roles[0] == coldRole {
 		spec.Name = ColdStore
 		return p.drawAddress(&spec.HTTP)
-	}
-	if zones > 0 {
-		spec.Zone = "z" + strconv.Itoa(number%zones+1)
 	}
 	return errors.Join(p.drawAddress(&spec.Listen), p.drawAddress(&spec.HTTP))
 }
@@ -164,7 +160,7 @@ func (p *plan) extend(config Config) error {
 		slices.Repeat([][]cluster.Role{{cluster.Store}}, max(0, config.Stores-sharedControls-p.count(cluster.Store))),
 		slices.Repeat([][]cluster.Role{{cluster.Router}}, max(0, config.Routers-p.count(cluster.Router))))
 	for _, roles := range wanted {
-		if err := p.add(config.Zones, roles...); err != nil {
+		if err := p.add(roles...); err != nil {
 			return err
 		}
 	}

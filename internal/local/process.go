@@ -80,7 +80,7 @@ func (p *Process) latest() *run {
 func (p *Process) arguments() []string {
 	args := []string{"cold-store", "--listen", p.HTTP, "--delay", p.cluster.config.ColdDelay.String()}
 	if !p.Has(coldRole) {
-		args = []string{"node", "--name", p.Name, "--zone", p.Zone, "--listen", p.Listen, "--http", p.HTTP, "--control", p.cluster.control}
+		args = []string{"node", "--name", p.Name, "--listen", p.Listen, "--http", p.HTTP, "--control", p.cluster.control}
 		args = append(args, "--advertise", p.cluster.config.advertised(p.Spec), "--clock-offset", p.cluster.config.ClockOffset.String())
 		for _, role := range p.Roles {
 			args = append(args, "--roles", string(role))
