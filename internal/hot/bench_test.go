@@ -149,7 +149,7 @@ func BenchmarkLife(b *testing.B) {
 				shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
 				late: map[int64][]report{}, replays: map[int64][][]report{},
 			}}
-			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, 5 * time.Minute, NewShared(&l.clock), nil}
+			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(&l.clock), nil}
 			open := func() {
 				var err error
 				l.engine, err = Open(cfg, l.state)

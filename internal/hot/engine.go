@@ -53,7 +53,6 @@ type Config struct {
 	Fields       int
 	LateWindow   time.Duration
 	HotRetention time.Duration
-	ColdBucket   time.Duration
 	Shared       *Shared
 	Peers        Peers // nil for an engine that builds all its blocks itself
 }

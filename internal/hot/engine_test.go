@@ -62,7 +62,7 @@ func (r *replica) boot() {
 			check(fsys.Remove(path.Join(testDir, name)))
 		}
 	}
-	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, time.Second, NewShared(p), r.peers}, r.state)
+	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(p), r.peers}, r.state)
 	check(err)
 	random := r.world.Random
 	e.limits.smallTable, e.limits.smallFlush, e.limits.stepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // An entry is one point in a memtable: a link, then its time and values as numbers. A number
@@ -19,9 +20,6 @@ const (
 	// entryReach is how far past its start the loads of a usual entry go.
 	entryReach = 20
 )
-
-func zigzag(n int64) uint64   { return uint64(n<<1 ^ n>>63) }
-func unzigzag(n uint64) int64 { return int64(n>>1) ^ -int64(n&1) }
 
 // putNumber may overwrite up to 7 bytes beyond the place that it returns.
 func putNumber(entries []byte, at int, number uint64) int {
@@ -48,9 +46,9 @@ func getNumber(entries []byte, at int) (number uint64, raw bool, next int) {
 // putTime writes a time as its distance from the memtable's first, in milliseconds if it can.
 func putTime(entries []byte, at int, distance int64) int {
 	if distance%millisecond == 0 {
-		return putNumber(entries, at, zigzag(distance/millisecond)<<1)
+		return putNumber(entries, at, varint.Zigzag(distance/millisecond)<<1)
 	}
-	if number := zigzag(distance); number < numberLimit/2 {
+	if number := varint.Zigzag(distance); number < numberLimit/2 {
 		return putNumber(entries, at, number<<1|1)
 	}
 	return putRaw(entries, at, uint64(distance))
@@ -61,7 +59,7 @@ func getTime(entries []byte, at int) (distance int64, next int) {
 	if raw {
 		return int64(number), next
 	}
-	if distance = unzigzag(number >> 1); number&1 == 0 {
+	if distance = varint.Unzigzag(number >> 1); number&1 == 0 {
 		distance *= millisecond
 	}
 	return distance, next
@@ -71,7 +69,7 @@ func putValues(entries []byte, at int, values []point.Value) int {
 	for _, value := range values {
 		switch mantissa, scale, ok := value.Decimal(); {
 		case ok:
-			at = putNumber(entries, at, zigzag(mantissa)<<4|uint64(scale))
+			at = putNumber(entries, at, varint.Zigzag(mantissa)<<4|uint64(scale))
 		case value == point.Missing:
 			at = putNumber(entries, at, missingNumber)
 		default:
@@ -90,7 +88,7 @@ func getValues(entries []byte, at int, values []point.Value) {
 		case number == missingNumber:
 			values[field] = point.Missing
 		default:
-			values[field] = point.FromReduced(unzigzag(number>>4), int(number&15))
+			values[field] = point.FromReduced(varint.Unzigzag(number>>4), int(number&15))
 		}
 	}
 }

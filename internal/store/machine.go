@@ -84,7 +84,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	}
 	m.engine, err = hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Peers: m,
-		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdBucket: settings.ColdBucket,
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
 	}, saved.Hot)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 const (
@@ -101,8 +103,8 @@ type packed struct {
 	width uint
 }
 
-func (p *packed) parse(d *decoder, count, width int) {
-	if p.bytes, p.width = d.take((count*width+7)/8), uint(width); !d.bad {
+func (p *packed) parse(d *varint.Reader, count, width int) {
+	if p.bytes, p.width = d.Take((count*width+7)/8), uint(width); !d.Bad {
 		p.bytes = p.bytes[:len(p.bytes)+slack]
 	}
 }
@@ -119,11 +121,11 @@ type column struct {
 	patches             int
 }
 
-func (c *column) parse(d *decoder, count int) {
-	c.least = unzigzag(d.number())
-	c.lows.parse(d, count, d.below(65))
-	if c.patches = d.below(count + 1); c.patches > 0 {
-		c.highs.parse(d, c.patches, d.below(65))
+func (c *column) parse(d *varint.Reader, count int) {
+	c.least = uint64(d.Int())
+	c.lows.parse(d, count, d.Below(65))
+	if c.patches = d.Below(count + 1); c.patches > 0 {
+		c.highs.parse(d, c.patches, d.Below(65))
 		c.places.parse(d, c.patches, placeBits)
 	}
 }
@@ -143,6 +145,3 @@ func (c *column) unpack(numbers []uint64, first int) []uint64 {
 	}
 	return numbers
 }
-
-func zigzag(n uint64) uint64   { return n<<1 ^ uint64(int64(n)>>63) }
-func unzigzag(n uint64) uint64 { return n>>1 ^ -(n & 1) }

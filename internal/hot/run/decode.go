@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // commonValues holds the Values of small mantissas by scale. Working one out takes a branch on whether it ends
@@ -50,22 +51,22 @@ type scratch struct {
 
 // parse reports whether data, which must have slack after it, is a page with the given number of fields.
 func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
-	d := decoder{rest: data}
-	p.pieces = d.below(pageRows) + 1
-	steps := d.below(pageRows - p.pieces + 1)
+	d := varint.Reader{Rest: data}
+	p.pieces = d.Below(pageRows) + 1
+	steps := d.Below(pageRows - p.pieces + 1)
 	var gaps, lengths column
 	gaps.parse(&d, p.pieces)
 	lengths.parse(&d, p.pieces)
 	p.partitions.parse(&d, p.pieces)
-	p.timeBase, p.firstUnit = d.number(), d.number()
+	p.timeBase, p.firstUnit = d.Uint(), d.Uint()
 	p.times.firsts.parse(&d, p.pieces)
-	p.stepUnit = d.number()
+	p.stepUnit = d.Uint()
 	p.times.steps.parse(&d, steps)
 	p.values = slices.Grow(p.values[:0], fields)[:fields]
 	for field := range p.values {
 		p.values[field].parse(&d, p.pieces, steps)
 	}
-	if d.bad || len(d.rest) > 0 {
+	if d.Bad || len(d.Rest) > 0 {
 		return false
 	}
 	for piece, gap := range gaps.unpack(s.numbers[:p.pieces], 0) {
@@ -83,11 +84,11 @@ func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
 	return rows == uint64(p.pieces+steps)
 }
 
-func (c *valueColumns) parse(d *decoder, pieces, steps int) {
-	c.scale, c.exceptions = d.below(point.MaxScale+1), nil
-	if count := d.below(pageRows + 1); count > 0 {
-		c.firstException = unzigzag(d.number())
-		c.exceptions = d.take(8 * count)
+func (c *valueColumns) parse(d *varint.Reader, pieces, steps int) {
+	c.scale, c.exceptions = d.Below(point.MaxScale+1), nil
+	if count := d.Below(pageRows + 1); count > 0 {
+		c.firstException = uint64(d.Int())
+		c.exceptions = d.Take(8 * count)
 	}
 	c.firsts.parse(d, pieces)
 	c.steps.parse(d, steps)
@@ -116,7 +117,7 @@ func (p *page) decode(dst *Rows, from, to int, s *scratch) {
 		c := &p.values[field]
 		c.firsts.unpack(firsts, from)
 		for i, step := range c.steps.unpack(steps, firstStep) {
-			steps[i] = unzigzag(step)
+			steps[i] = uint64(varint.Unzigzag(step))
 		}
 		s.join(cells[valueCells+field:], width)
 		c.convert(cells[valueCells+field:], width)

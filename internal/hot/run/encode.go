@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // pageRows is the most rows in a page. The rows of one meter and partition in a page are a piece. Times and
@@ -134,7 +135,7 @@ func (e *pageEncoder) appendValues(page []byte, field int) []byte {
 	}
 	firsts, steps := e.split(codes)
 	for i, step := range steps {
-		steps[i] = zigzag(step)
+		steps[i] = varint.Zigzag(int64(step))
 	}
 	return e.columns.append(e.columns.append(page, firsts), steps)
 }

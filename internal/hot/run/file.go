@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/disk"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 const (
@@ -128,22 +129,22 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 }
 
 // open reads the index. It calls key to read each page's key, and figures to read and check what follows.
-func (f *file) open(size int64, magic string, key func(*decoder), figures func(*decoder) bool) error {
+func (f *file) open(size int64, magic string, key func(*varint.Reader), figures func(*varint.Reader) bool) error {
 	index, start, err := f.readIndex(size, magic)
 	if err != nil {
 		return err
 	}
-	d := decoder{rest: index}
-	f.keys = make(filter, d.below(len(d.rest)/8+1))
-	for i, words := 0, d.take(8*len(f.keys)); i < len(words); i += 8 {
+	d := varint.Reader{Rest: index}
+	f.keys = make(filter, d.Below(len(d.Rest)/8+1))
+	for i, words := 0, d.Take(8*len(f.keys)); i < len(words); i += 8 {
 		f.keys[i/8] = binary.LittleEndian.Uint64(words[i:])
 	}
-	f.starts = make([]int64, 1+d.below(len(d.rest)))
+	f.starts = make([]int64, 1+d.Below(len(d.Rest)))
 	for page := range f.pages() {
-		f.starts[page+1] = f.starts[page] + int64(d.below(maxPageBytes))
+		f.starts[page+1] = f.starts[page] + int64(d.Below(maxPageBytes))
 		key(&d)
 	}
-	if !figures(&d) || d.bad || f.starts[f.pages()] != start {
+	if !figures(&d) || d.Bad || f.starts[f.pages()] != start {
 		return f.corrupt(start, "the index makes no sense")
 	}
 	return nil
@@ -174,38 +175,4 @@ func (r *pageReader) read(f *file, page int) ([]byte, error) {
 		r.file = f
 	}
 	return f.verify(from, r.buffer[from-r.start:to-r.start])
-}
-
-// decoder reads untrusted bytes. After a failure bad is set, and the results are harmless.
-type decoder struct {
-	rest []byte
-	bad  bool
-}
-
-func (d *decoder) number() uint64 {
-	value, n := binary.Uvarint(d.rest)
-	if n <= 0 {
-		d.bad = true
-		return 0
-	}
-	d.rest = d.rest[n:]
-	return value
-}
-
-func (d *decoder) below(limit int) int {
-	value := d.number()
-	if value >= uint64(limit) {
-		d.bad = true
-		return 0
-	}
-	return int(value)
-}
-
-func (d *decoder) take(n int) (taken []byte) {
-	if n > len(d.rest) {
-		d.bad = true
-		return nil
-	}
-	taken, d.rest = d.rest[:n], d.rest[n:]
-	return taken
 }

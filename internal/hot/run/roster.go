@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 const (
@@ -54,13 +55,13 @@ type Roster struct {
 // OpenRoster reads the index of a roster. The name is for errors.
 func OpenRoster(source io.ReaderAt, size int64, name string) (*Roster, error) {
 	r := &Roster{file: file{source: source, name: name}, firstEnds: []uint32{0}}
-	return r, r.open(size, rosterMagic, func(d *decoder) {
-		if length := d.take(1); length != nil {
-			r.firstIDs = append(r.firstIDs, d.take(int(length[0]))...)
+	return r, r.open(size, rosterMagic, func(d *varint.Reader) {
+		if length := d.Take(1); length != nil {
+			r.firstIDs = append(r.firstIDs, d.Take(int(length[0]))...)
 		}
 		r.firstEnds = append(r.firstEnds, uint32(len(r.firstIDs)))
-	}, func(d *decoder) bool {
-		r.count = uint32(d.below(End))
+	}, func(d *varint.Reader) bool {
+		r.count = uint32(d.Below(End))
 		return (int(r.count)+rosterPageIDs-1)/rosterPageIDs == r.pages()
 	})
 }

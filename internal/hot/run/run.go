@@ -5,6 +5,8 @@ import (
 	"io"
 	"math"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 const (
@@ -83,12 +85,12 @@ type Run struct {
 func Open(source io.ReaderAt, size int64, name string, roster *Roster, fields int) (*Run, error) {
 	r := &Run{file: file{source: source, name: name}, Roster: roster, fields: fields}
 	rank := 0
-	return r, r.open(size, runMagic, func(d *decoder) {
-		rank += d.below(int(roster.count) - rank)
+	return r, r.open(size, runMagic, func(d *varint.Reader) {
+		rank += d.Below(int(roster.count) - rank)
 		r.firstRanks = append(slices.Grow(r.firstRanks, r.pages()-len(r.firstRanks)), uint32(rank))
-	}, func(d *decoder) bool {
-		written := d.number()
-		r.First, r.Last = int64(d.number()), int64(d.number())
+	}, func(d *varint.Reader) bool {
+		written := d.Uint()
+		r.First, r.Last = int64(d.Uint()), int64(d.Uint())
 		return written == uint64(fields) && r.pages() > 0
 	})
 }
