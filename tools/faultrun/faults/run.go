@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/local"
@@ -177,10 +178,13 @@ func (b *breaker) kill(processes ...*local.Process) string {
 		// Freezing them all first makes them die at one moment.
 		p.Pause()
 	}
+	// A process in a slow sync takes long to die, and the others must not stay frozen meanwhile.
+	var dying sync.WaitGroup
 	for _, p := range processes {
 		b.killed[p] = true
-		p.Kill()
+		dying.Go(p.Kill)
 	}
+	dying.Wait()
 	return names(processes)
 }
 
