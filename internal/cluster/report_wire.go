@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/timeline"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // Reports are binary because the control leader decodes one from every node each second. Their layout is in
@@ -29,8 +30,8 @@ func DecodeReport(data []byte) (*Report, error) {
 	if len(data) == 0 || data[0] != reportVersion {
 		return nil, errBadReport
 	}
-	r, c := new(Report), coder{decoding: true, data: data[1:]}
-	if r.code(&c); c.bad || len(c.data) > 0 {
+	r, c := new(Report), coder{decoding: true, in: varint.Reader{Rest: data[1:]}}
+	if r.code(&c); c.in.Bad || len(c.in.Rest) > 0 {
 		return nil, errBadReport
 	}
 	return r, nil
@@ -76,38 +77,39 @@ func (l *Load) code(c *coder) {
 	list(c, &l.Samples, func(id *string) { texts(c, id) })
 }
 
-// A coder either appends the values that it is shown to data, or fills them from data, so that one list of
-// fields serves both ways. After malformed bytes it yields zeros, and bad is set.
+// A coder either appends the values that it is shown to data, or fills them from in, so that one list of
+// fields serves both ways.
 type coder struct {
-	decoding, bad bool
-	data          []byte
+	decoding bool
+	data     []byte
+	in       varint.Reader
 }
 
 func numbers[N ~uint32 | ~uint64 | ~int64](c *coder, values ...*N) {
 	for _, value := range values {
 		if !c.decoding {
 			c.data = binary.AppendUvarint(c.data, uint64(*value))
-		} else if v, size := binary.Uvarint(c.data); size > 0 && uint64(N(v)) == v {
-			*value, c.data = N(v), c.data[size:]
+		} else if v := c.in.Uint(); uint64(N(v)) == v {
+			*value = N(v)
 		} else {
-			c.bad, c.data = true, nil
+			c.in.Fail()
 		}
 	}
 }
 
 // length codes the size of something that takes at least a byte for each element.
 func (c *coder) length(n int) int {
-	size := uint64(n)
-	if numbers(c, &size); c.decoding && size > uint64(len(c.data)) {
-		c.bad, c.data, size = true, nil, 0
+	if c.decoding {
+		return c.in.Below(len(c.in.Rest))
 	}
-	return int(size)
+	c.data = binary.AppendUvarint(c.data, uint64(n))
+	return n
 }
 
 func texts[T ~string](c *coder, values ...*T) {
 	for _, value := range values {
 		if n := c.length(len(*value)); c.decoding {
-			*value, c.data = T(c.data[:n]), c.data[n:]
+			*value = T(c.in.Take(n))
 		} else {
 			c.data = append(c.data, *value...)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/timeline"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // A frame holds the Raft messages of all the groups that two nodes share. It is written by hand so that
@@ -79,62 +80,37 @@ func (f *frame) finish(mark cluster.Mark) [][]byte {
 	return slices.Concat([][]byte{head.tail}, f.parts, [][]byte{f.tail})
 }
 
-// frameReader reads a frame. After a malformed number it yields zeros, and bad is set.
-type frameReader struct {
-	rest []byte
-	bad  bool
-}
-
-func (r *frameReader) number() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
-		r.rest, r.bad = nil, true
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return v
-}
-
-func (r *frameReader) bytes() (data []byte) {
-	if n := r.number(); n > uint64(len(r.rest)) {
-		r.rest, r.bad = nil, true
-	} else if n > 0 {
-		data, r.rest = r.rest[:n:n], r.rest[n:]
-	}
-	return data
-}
-
-func (r *frameReader) message() (timeline.GroupID, *pb.Message) {
+func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message) {
 	n := new([11]uint64)
 	for i := range n {
-		n[i] = r.number()
+		n[i] = r.Uint()
 	}
 	m := &pb.Message{
 		Type: pb.MessageType(n[1]).Enum(), To: &n[2], From: &n[3], Term: &n[4], LogTerm: &n[5], Index: &n[6],
 		Commit: &n[7], Reject: new(n[8] == 1), RejectHint: &n[9],
 	}
-	for i := uint64(0); i < n[10] && !r.bad; i++ {
+	for i := uint64(0); i < n[10] && !r.Bad; i++ {
 		m.Entries = append(m.Entries, &pb.Entry{
-			Index: new(r.number()), Term: new(r.number()), Type: pb.EntryType(r.number()).Enum(), Data: r.bytes(),
+			Index: new(r.Uint()), Term: new(r.Uint()), Type: pb.EntryType(r.Uint()).Enum(), Data: r.Bytes(),
 		})
 	}
-	m.Context = r.bytes()
-	r.bad = r.bad || !slices.Contains(peerMessages, m.GetType())
+	m.Context = r.Bytes()
+	r.Bad = r.Bad || !slices.Contains(peerMessages, m.GetType())
 	return timeline.GroupID(n[0]), m
 }
 
 // readFrame passes on the sender's mark, and then each of its messages.
 func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message)) error {
-	r := frameReader{rest: data}
-	version := r.number()
-	mark := cluster.Mark{Disk: r.number(), Boot: r.number(), Nonce: r.number(), Synced: r.number()}
-	if r.bad || version != frameVersion {
+	r := varint.Reader{Rest: data}
+	version := r.Uint()
+	mark := cluster.Mark{Disk: r.Uint(), Boot: r.Uint(), Nonce: r.Uint(), Synced: r.Uint()}
+	if r.Bad || version != frameVersion {
 		return errBadFrame
 	}
 	witness(mark)
-	for len(r.rest) > 0 {
-		group, m := r.message()
-		if r.bad {
+	for len(r.Rest) > 0 {
+		group, m := readMessage(&r)
+		if r.Bad {
 			return errBadFrame
 		}
 		take(group, m)

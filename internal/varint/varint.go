@@ -15,13 +15,14 @@ type Reader struct {
 	Bad  bool
 }
 
-func (r *Reader) fail() { r.Rest, r.Bad = nil, true }
+// Fail ends the reading, as for a value that makes no sense to the caller.
+func (r *Reader) Fail() { r.Rest, r.Bad = nil, true }
 
 // Uint reads what binary.AppendUvarint wrote.
 func (r *Reader) Uint() uint64 {
 	value, size := binary.Uvarint(r.Rest)
 	if size <= 0 {
-		r.fail()
+		r.Fail()
 		return 0
 	}
 	r.Rest = r.Rest[size:]
@@ -35,7 +36,7 @@ func (r *Reader) Int() int64 { return Unzigzag(r.Uint()) }
 func (r *Reader) Below(limit int) int {
 	value := r.Uint()
 	if value >= uint64(max(limit, 0)) {
-		r.fail()
+		r.Fail()
 		return 0
 	}
 	return int(value)
@@ -44,7 +45,7 @@ func (r *Reader) Below(limit int) int {
 // Take returns the next n bytes without copying them, or nil if there are fewer.
 func (r *Reader) Take(n int) (taken []byte) {
 	if uint(n) > uint(len(r.Rest)) {
-		r.fail()
+		r.Fail()
 		return nil
 	}
 	taken, r.Rest = r.Rest[:n], r.Rest[n:]
