@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/column"
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
@@ -70,11 +71,8 @@ func appendText[T string | []byte](dst []byte, text T) []byte {
 	return append(appendInts(dst, int64(len(text))), text...)
 }
 
-// parser reads what appendInts and appendText wrote. After a fault it yields zeros and stays broken.
-type parser struct {
-	rest   []byte
-	broken bool
-}
+// parser reads what appendInts and appendText wrote.
+type parser struct{ varint.Reader }
 
 func newParser(message []byte) (parser, error) {
 	if len(message) == 0 {
@@ -83,35 +81,20 @@ func newParser(message []byte) (parser, error) {
 	if message[0] != wireVersion {
 		return parser{}, rpc.Errorf(rpc.Unavailable, "a query message has version %d, but this node knows only %d", message[0], wireVersion)
 	}
-	return parser{rest: message[1:]}, nil
-}
-
-func (p *parser) int() int64 {
-	n, size := binary.Varint(p.rest)
-	if size <= 0 {
-		p.rest, p.broken = nil, true
-		return 0
-	}
-	p.rest = p.rest[size:]
-	return n
+	return parser{varint.Reader{Rest: message[1:]}}, nil
 }
 
 // count reads the length of a list whose items take at least a byte each.
 func (p *parser) count() int {
-	n := p.int()
-	if n < 0 || n > int64(len(p.rest)) {
-		p.rest, p.broken = nil, true
+	n := p.Int()
+	if n < 0 || n > int64(len(p.Rest)) {
+		p.Fail()
 		return 0
 	}
 	return int(n)
 }
 
-func (p *parser) text() []byte {
-	n := p.count()
-	text := p.rest[:n]
-	p.rest = p.rest[n:]
-	return text
-}
+func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
 	out := append(make([]byte, 0, 256), wireVersion)
@@ -129,17 +112,17 @@ func decodeRequest(message []byte) (*request, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &request{op: operation(p.int()), pageBytes: int(min(p.int(), maxPageBytes))}
-	r.sel.From, r.sel.To, r.resume.time = p.int(), p.int(), p.int()
+	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
+	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
 	}
-	r.steps.width, r.steps.offset = p.int(), p.int()
+	r.steps.width, r.steps.offset = p.Int(), p.Int()
 	for range p.count() {
-		r.steps.bounds = append(r.steps.bounds, p.int())
+		r.steps.bounds = append(r.steps.bounds, p.Int())
 	}
-	if p.broken || len(p.rest) > 0 || !r.valid() {
+	if p.Bad || len(p.Rest) > 0 || !r.valid() {
 		return nil, errMalformed
 	}
 	r.sel.Newest = r.op == opNewest
@@ -164,10 +147,10 @@ func decodePage(message []byte) (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	g := page{flags: p.int(), coldBelow: p.int(), retainedFrom: p.int(), scanned: p.int(), meters: p.int()}
-	g.earliest, g.latest, g.next.time = p.int(), p.int(), p.int()
+	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), scanned: p.Int(), meters: p.Int()}
+	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
 	g.next.meter = string(p.text())
-	if g.body = p.rest; p.broken {
+	if g.body = p.Rest; p.Bad {
 		return page{}, errMalformed
 	}
 	return g, nil
@@ -198,12 +181,12 @@ func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
 
 // decodeRows fills r with the first run of the body, and returns the rest.
 func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
-	p := parser{rest: body}
-	kind, first := p.int(), p.int()
+	p := parser{varint.Reader{Rest: body}}
+	kind, first := p.Int(), p.Int()
 	r.reset(p.text(), fields)
 	err, chunk := errMalformed, p.text()
 	switch {
-	case p.broken:
+	case p.Bad:
 	case kind == runOfPoints:
 		series := point.Series{Times: r.Times, Values: resized(r.Values, fields)}
 		err = c.DecodeSeries(&series, chunk, first)
@@ -211,5 +194,5 @@ func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) 
 	case kind == runOfSummaries:
 		err = c.DecodeSummaries(&r.Summaries, chunk, first)
 	}
-	return p.rest, err
+	return p.Rest, err
 }
