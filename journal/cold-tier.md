@@ -9,7 +9,7 @@ memory may grow with retention.
 
 ## One fence instead of several
 
-The plan had intents, aborts, commits, retired lists and a "forget" step, each with its own rule for a stale proposer. The catalog
+The first design had intents, aborts, commits, retired lists and a "forget" step, each with its own rule for a stale proposer. The catalog
 has one rule instead: an op names the revision that it follows, and does nothing at any other. A commit follows its own intent, so
 anything in between, such as a new leader's intent, is the abort. A duplicate proposal is harmless for the same reason.
 

@@ -12,7 +12,7 @@ what clients send and get back.
 |---|---|---|
 | Check during the run, or afterwards? | Afterwards, from a file | A check during the run cannot use later knowledge, such as which of two rival values won. A file can also be edited, to show that the checker can fail |
 | How to check a summary? | Each point has a power of two in one field, so the sum names its points | Bounds on count and sum alone would let one lost and one doubled point cancel. They remain for rows over several meters |
-| How fresh must a read be? | It must hold all that was acknowledged, or read by anyone, before it began | The 5 s that the requirement allows would hide a stale leader |
+| How fresh must a read be? | It must hold all that was acknowledged, or read by anyone, before it began | Allowing 5 s, as the benchmark does, would hide a stale leader |
 | How to cut one direction between two local processes? | One proxy before each node, which finds the caller by its socket in `/proc` | A node advertises one address, so a proxy for each pair does not fit. Firewall rules need root and affect the whole machine |
 | How to hit a handover? | Watch the cold store's folder, and strike the group's leader as its object appears | A hook in the server would put test code in the product |
 | How to fill a disk? | First a tmpfs, then ext4 on a loop device | A tmpfs cannot lose unsynced data. Shutting ext4 down without a flush gives a power cut on one machine too |
@@ -20,14 +20,14 @@ what clients send and get back.
 ## What it found
 
 **A stored point was refused as `too_old`.** The very first run, 25 s long, showed it 102 times, counted by field and read. A leader committed a write while its answer
-was cut off. The router tried again by itself, by when the point's time had closed, and passed that refusal on. The interface warns that an
+was cut off. The router tried again by itself, by when the point's time had closed, and passed that refusal on. The write API warns that an
 earlier attempt may have been stored, but this client had made only one. The same path could give `overloaded` or `scheme_unsure` for a stored
 point, and so could a relay that was given up on. After an unanswered attempt, all three now become `unavailable`.
 
 The simulator had been producing this all along, but its ledger allowed any `too_old` line to be stored. With the ledger made strict and
 the fix taken out, seeds 2, 5, 12 and 17 to 22 fail, among others. The gap was in the check, not in the faults.
 
-**Five surprises for a program written only against the interface.** The conformance test found the first four, and reading the flags the last.
+**Five surprises for a program written only against the public API.** The conformance test found the first four, and reading the flags the last.
 
 | Request | What happened | Now |
 |---|---|---|
@@ -70,6 +70,12 @@ On four 2-core machines, each a store and a router and three of them in control,
 The test plants 19 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,
 a build whose file sync does nothing went through it. That run failed, though not as I had guessed, with lost points. Nodes found that peers had
 seen their disks further along, would not trust them, and the cluster stayed down.
+
+## A false alarm
+
+On a machine with a load of 100, one run blamed a router for 21 writes that went unanswered for 4.2 to 4.9 s. All ended at one moment, in the fault that
+kills everything. That fault froze every process and then killed and reaped them in turn, routers last. By the log's times it took over 1.3 s, during which
+the router was frozen with requests in hand, and not recorded as paused. The processes are now killed side by side. The 4 s limit is unchanged.
 
 ## What it does not show
 

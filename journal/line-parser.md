@@ -65,7 +65,7 @@ changes followed:
 
 ## The batch format
 
-The design called for columns. Rows were built first (last in `203a05f`): a router scatters each request over 6 to 900 groups, and with
+The first design had columns. Rows were built first (last in `203a05f`): a router scatters each request over 6 to 900 groups, and with
 a few points for a group, a set of columns for each would be mostly headers. Each row was a difference from the one before. Alone on a
 quiet machine that took 21 to 26 ns to encode and 23 to decode.
 

@@ -1,0 +1,45 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are those of their
+day, and a command that comes with a commit belongs to that commit. [The manual](../docs/architecture.md) describes the present.
+
+## Changing the partitions
+
+| Entry | Question |
+|---|---|
+| [threshold-research](threshold-research.md) | How do other systems choose, agree and publish a threshold, and what did we take from them? |
+| [horizon-rule](horizon-rule.md) | A lead alone, or pledges that keep writes going without control? |
+| [old-schemes](old-schemes.md) | How do three years of schemes stay out of every node's memory? |
+| [autopilot](autopilot.md) | How is a heatwave told from noise, and how much should move? |
+| [group-placement](group-placement.md) | A few long-lived Raft groups or one for each partition, and on which stores? |
+
+## The path of a point
+
+| Entry | Question |
+|---|---|
+| [line-parser](line-parser.md) | A library's parser or our own, and rows or columns in a batch? |
+| [router-batching](router-batching.md) | When does a router call, wait or refuse? |
+| [replica-host](replica-host.md) | How does a node host its Raft groups, and survive an empty, old or damaged disk? |
+| [write-ahead-log](write-ahead-log.md) | Which of four ways to write a log costs least, and how is a torn tail told from damage? |
+| [open-window](open-window.md) | Are the last 15 minutes kept in memory, or in sorted runs on disk? |
+| [hot-path](hot-path.md) | Where do a point's nanoseconds go in the hot tier? |
+| [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |
+| [cold-tier](cold-tier.md) | How does data go cold exactly once while leaders change? |
+| [queries](queries.md) | How does a query return each point once while groups change under it? |
+
+## Measuring and checking
+
+| Entry | Question |
+|---|---|
+| [target](target.md) | What is the one number, and how is a fleet generated and audited without state? |
+| [simulation](simulation.md) | How does the real code run under a seed, and which bugs did that find? |
+| [fault-run](fault-run.md) | What do clients see while real processes fail? |
+| [local-cluster](local-cluster.md) | How are a local cluster's processes started, and sure to end? |
+
+## Using it
+
+| Entry | Question |
+|---|---|
+| [credentials](credentials.md) | Where do tokens live, and what may a stale router say of one? |
+| [csv-import](csv-import.md) | How is a CSV file read without guessing? |
+| [console](console.md) | How is the timeline drawn? |
