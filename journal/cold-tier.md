@@ -66,8 +66,17 @@ The simulator fires every timer, and three years are 200 million pulses of the h
 `tools/depth` runs real processes for all of them, and only the single control member runs on a clock that leaps. It needed no hook in the product. Retention may advance only
 twice as fast as the monotonic clock, so that clock leaps too, every 40 days, which the cluster takes for a pause.
 
-Two things went wrong.
+Four things went wrong.
 
 - The first full-size check failed with points missing and doubled, and replicas disagreed. I had built the folder with one binary and served it with a newer one, and the layout of the hot tier's runs
   had changed in between under the same version number. With one binary, a two-day backlog of sealing and repeated `kill -9`, the check is clean. A format's version must rise even before a release.
 - The build needs a late window of 6 hours. That left a third of the last day unsealed, and reading the open window was about 60% of the profile of a 24-hour query. The history now ends 8 hours before the present.
+- A later build ended with four times the hot points that it should have had. Sealing had fallen a year behind the leaping clock, and the hot tier was still sealing, one span at a time, data that had long gone cold. A
+  replica now only counts such points (eceb82c). A store's folder then shrank from 670 MB to 170 MB in 48 s.
+- I guessed that an idle machine would build the full size in 5 minutes. It reached day 762 in 6.5, and the run timed out, so the full-size latencies come from a busy machine. A build with 20 meters was no faster,
+  so the cost seems to lie in the 5,000 steps and their seals, not in the points.
+
+## Do the tests bite?
+
+I removed seven guards, one at a time: the fence, three conditions of the sweep, adoption, the floor's bound on a handover, and the read-back. Five removals failed a test. The sweep's exemption of the standing intent
+and the read-back did not, and each now has a test that does fail.
