@@ -183,8 +183,9 @@ func TestAFailedReadNeverLooksWhole(t *testing.T) {
 	for i := range points {
 		points[i] = report("a", int64(700+i), rng.Float64(), rng.Float64(), rng.Float64())
 	}
-	rig := newReadRig(t, points)
 	failAfter := func(pages int, target string) (int, string, error) {
+		// A failed query may leave calls under way, so the next one needs a cluster of its own.
+		rig := newReadRig(t, points)
 		rig.BeforePage = func(timeline.GroupID, *querytest.Tiers) error {
 			if pages--; pages < 0 {
 				return errors.New("no leader")
