@@ -57,6 +57,11 @@ func (c *NodeConfig) identity() cluster.Identity {
 // until the process exits, which the caller must see to.
 func RunNode(ctx context.Context, config NodeConfig) error {
 	config.Log = config.Log.With("node", config.Name)
+	// With one thread, Go reads the network only every 10 ms while a flush or a sync runs, and a write pays that
+	// at each of its steps. With two, the kernel lets the reader in at once.
+	if runtime.NumCPU() == 1 && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(2)
+	}
 	p, err := openProcess(config.Options, config.Listen, config.HTTP)
 	if err != nil {
 		return err

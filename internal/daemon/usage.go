@@ -27,7 +27,7 @@ func (m *usageMeter) read() cluster.Usage {
 	var self syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &self) == nil {
 		now, cpu := time.Now(), time.Duration(self.Utime.Nano()+self.Stime.Nano())
-		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(runtime.GOMAXPROCS(0)))
+		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
 		m.lastAt, m.lastCPU = now, cpu
 	}
 	var machine syscall.Sysinfo_t
