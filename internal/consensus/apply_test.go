@@ -60,6 +60,31 @@ func leadAlone(w *sim.World, m Machine) *Replica {
 	return h.Replica(0)
 }
 
+// plodder takes half a second for each entry.
+type plodder struct{ hoarder }
+
+func (m *plodder) Apply([]byte) ([]byte, error) {
+	sched.Sleep(m.rt, 500*time.Millisecond)
+	return nil, nil
+}
+
+func TestALeaderThatAppliesSlowlyTakesOnlyWhatItCanAnswerSoon(t *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		r, answered, longest := leadAlone(w, &plodder{hoarder{rt: w}}), 0, time.Duration(0)
+		for range 240 {
+			sent := w.Elapsed()
+			_ = r.Propose([]byte("small"), func([]byte, error) { answered, longest = answered+1, max(longest, w.Elapsed()-sent) })
+			w.Sleep(250 * time.Millisecond)
+		}
+		if answered < 110 || longest > 3*time.Second {
+			t.Errorf("in a minute %d proposals were answered, one after %v", answered, longest)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestACrowdedMachineWaitsForItsCheckpointAndTheLeaderRefuses(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		m := &hoarder{rt: w, stalled: true}

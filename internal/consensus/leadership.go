@@ -32,6 +32,7 @@ func (r *Replica) tick(unfit bool) {
 		r.node.Tick()
 		r.processReady(false)
 		r.retryReads()
+		r.ageProposals()
 		if r.ticks%ticksPerChore == 0 {
 			r.wake.Notify() // a checkpoint can fall due with nothing to apply
 		}

@@ -7,8 +7,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/rpc"
 )
 
-// maxPendingBytes bounds what a leader has proposed and not yet applied.
-const maxPendingBytes = 16 << 20
+const (
+	// maxPendingBytes bounds what a leader has proposed and not yet applied.
+	maxPendingBytes = 16 << 20
+	// A leader takes no proposal while one that is committed has waited behindTicks to be applied. Its caller
+	// would give up and send it again, and the work for both would be in vain.
+	behindTicks = 10
+)
 
 var (
 	errBusy      = rpc.Errorf(rpc.Overloaded, "the group's log is not keeping up")
@@ -19,6 +24,7 @@ var (
 type proposal struct {
 	index, term uint64
 	size        int64
+	waited      int // ticks since it was committed
 	done        func(result []byte, err error)
 }
 
@@ -38,11 +44,11 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 		case !r.leading:
 			err = r.notLeader()
 		case r.machine == nil:
-		case r.pendingBytes > 0 && r.pendingBytes+size > maxPendingBytes:
+		case len(r.pending) > 0 && (r.pendingBytes+size > maxPendingBytes || r.pending[0].waited >= behindTicks):
 			err = errBusy
 		case r.node.Propose(data) == nil: // it fails while leadership is being handed over
 			// Every earlier entry is in r.log, since each drive ends by queueing the library's writes.
-			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, done})
+			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, 0, done})
 			r.pendingBytes += size
 			err = nil
 		}
@@ -67,6 +73,12 @@ func (r *Replica) Commit(data []byte, timeout time.Duration) ([]byte, error) {
 		return nil, errTimeout
 	}
 	return result, failure
+}
+
+func (r *Replica) ageProposals() {
+	for i := 0; i < len(r.pending) && r.pending[i].index <= r.committed; i++ {
+		r.pending[i].waited++
+	}
 }
 
 // failProposals answers the proposals above an index, whose fate this replica may never learn.
