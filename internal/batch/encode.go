@@ -1,9 +1,6 @@
 package batch
 
 import (
-	"encoding/binary"
-	"math/bits"
-
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
@@ -48,7 +45,7 @@ func appendSegment(dst []byte, p *Points) []byte {
 	var buffer [maxSegmentPoints]int64
 	numbers, prefix := buffer[:p.Len()], p.Meter(0)
 	for i := 1; i < len(numbers) && len(prefix) > 0; i++ {
-		prefix = prefix[:sharedPrefix(prefix, p.Meter(i))]
+		prefix = prefix[:point.SharedPrefix(prefix, p.Meter(i))]
 	}
 	dst = append(dst, version, byte(p.Fields), byte(len(numbers)-1), byte(len(prefix)))
 
@@ -100,24 +97,6 @@ func appendValues(dst []byte, values []point.Value, stride int, numbers []int64)
 		}
 	}
 	return appendColumn(dst, numbers, true)
-}
-
-// sharedPrefix returns how many leading bytes a and b have in common.
-func sharedPrefix(a, b []byte) int {
-	limit := min(len(a), len(b))
-	if limit < 8 {
-		n := 0
-		for n < limit && a[n] == b[n] {
-			n++
-		}
-		return n
-	}
-	for n := 0; ; n = min(n+8, limit-8) {
-		difference := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:])
-		if difference != 0 || n == limit-8 {
-			return n + bits.TrailingZeros64(difference)>>3
-		}
-	}
 }
 
 // Encode appends the encoding of all of p to dst.

@@ -152,7 +152,7 @@ func BenchmarkCompact(b *testing.B) {
 		whole := fileOf(b, &sliceCursor[point.Series]{fleetSeries(b, traffic[0].alter, 50_000/reports, 12*reports)})
 		var parts []*Reader[point.Series]
 		width := int64(reports) * int64(reportEvery)
-		for from := AlignDown(whole.Info().From, width); from < whole.Info().To; from += width {
+		for from := point.AlignDown(whole.Info().From, width); from < whole.Info().To; from += width {
 			parts = append(parts, fileOf(b, whole.Scan(point.Selector{From: from, To: from + width})))
 		}
 		info, _ := Compact(io.Discard, parts)

@@ -259,7 +259,7 @@ func TestACompactionWritesWhatAWriterWould(t *testing.T) {
 		}
 		var readers []*Reader[point.Series]
 		for from := -5e5 * stretch; from < 4e6*stretch; {
-			to := AlignDown(from, hour) + hour*(1+rng.Int64N(3)) + rng.Int64N(hour)*(rng.Int64N(5)/4)
+			to := point.AlignDown(from, hour) + hour*(1+rng.Int64N(3)) + rng.Int64N(hour)*(rng.Int64N(5)/4)
 			r, _ := mustOpen(t, encodeRows(t, selected(rows, point.Selector{From: from, To: to}), rng))
 			readers, from = append(readers, r), to
 		}

@@ -35,7 +35,7 @@ func NewCompaction[T Piece](w *Writer[T], files []*Reader[T]) *Compaction[T] {
 		}
 		if n := len(c.inputs); n > 0 {
 			end := c.inputs[n-1].chunks.file.info.To
-			c.inputs[n-1].endsChunks = end <= AlignDown(r.info.From, grain)
+			c.inputs[n-1].endsChunks = end <= point.AlignDown(r.info.From, grain)
 			if end > r.info.From {
 				w.err = errors.New("the blocks to join overlap in time")
 			}

@@ -3,6 +3,7 @@ package block
 import (
 	"math"
 
+	"github.com/veltra-grid/wattshed/internal/column"
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
@@ -86,7 +87,7 @@ func (p *pageFetcher) fetch(f *file) error {
 		size, p.end = read.at+read.size, page.end()
 		p.pages = append(p.pages, placed{page, size - page.size})
 	}
-	p.buffer, p.ahead.First = resized(p.buffer, int(size)), min(2*p.ahead.First, p.ahead.Most)
+	p.buffer, p.ahead.First = column.Resized(p.buffer, int(size)), min(2*p.ahead.First, p.ahead.Most)
 	return p.ahead.Run(len(p.reads), func(i int) error {
 		read := p.reads[i]
 		return f.read(p.buffer[read.at:][:read.size], read.offset)

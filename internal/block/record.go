@@ -39,10 +39,7 @@ func (p *pageBuilder) add(r record) {
 		p.last.set(key{})
 		p.partition = 0
 	}
-	meter, shared := r.key.meter, 0
-	for shared < min(len(meter), len(p.last.meter)) && meter[shared] == p.last.meter[shared] {
-		shared++
-	}
+	meter, shared := r.key.meter, point.SharedPrefix(r.key.meter, p.last.meter)
 	out, at, suffix := p.bytes, len(p.bytes), len(meter)-shared
 	if len(meter) == len(p.last.meter) && suffix <= suffixMask {
 		out = append(out, byte(suffix))

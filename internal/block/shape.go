@@ -1,7 +1,6 @@
 package block
 
 import (
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/column"
@@ -46,8 +45,6 @@ func shapeOf[T Piece]() shape[T] {
 	return any(summariesShape{}).(shape[T])
 }
 
-func resized[E any](s []E, n int) []E { return slices.Grow(s[:0], n)[:n] }
-
 type seriesShape struct{}
 
 func (seriesShape) kind() uint8 { return 1 }
@@ -63,7 +60,7 @@ func (seriesShape) header(s *point.Series) header {
 
 func (seriesShape) reset(s *point.Series, meter []byte, partition uint32, fields int) {
 	s.Meter, s.Partition, s.Times = append(s.Meter[:0], meter...), partition, s.Times[:0]
-	s.Values = resized(s.Values, fields)
+	s.Values = column.Resized(s.Values, fields)
 	for f := range s.Values {
 		s.Values[f] = s.Values[f][:0]
 	}
@@ -71,7 +68,7 @@ func (seriesShape) reset(s *point.Series, meter []byte, partition uint32, fields
 
 func (seriesShape) view(dst, src *point.Series, from, to int) {
 	dst.Meter, dst.Partition, dst.Times = src.Meter, src.Partition, src.Times[from:to]
-	dst.Values = resized(dst.Values, len(src.Values))
+	dst.Values = column.Resized(dst.Values, len(src.Values))
 	for f, values := range src.Values {
 		dst.Values[f] = values[from:to]
 	}
@@ -108,7 +105,7 @@ func (summariesShape) header(s *point.Summaries) header {
 
 func (summariesShape) reset(s *point.Summaries, meter []byte, _ uint32, fields int) {
 	s.Meter, s.Times, s.Counts = append(s.Meter[:0], meter...), s.Times[:0], s.Counts[:0]
-	s.Fields = resized(s.Fields, fields)
+	s.Fields = column.Resized(s.Fields, fields)
 	for i := range s.Fields {
 		f := &s.Fields[i]
 		f.Counts, f.Min, f.Max, f.Sum = f.Counts[:0], f.Min[:0], f.Max[:0], f.Sum[:0]
@@ -117,7 +114,7 @@ func (summariesShape) reset(s *point.Summaries, meter []byte, _ uint32, fields i
 
 func (summariesShape) view(dst, src *point.Summaries, from, to int) {
 	dst.Meter, dst.Times, dst.Counts = src.Meter, src.Times[from:to], src.Counts[from:to]
-	dst.Fields = resized(dst.Fields, len(src.Fields))
+	dst.Fields = column.Resized(dst.Fields, len(src.Fields))
 	for i := range src.Fields {
 		d, f := &dst.Fields[i], &src.Fields[i]
 		d.Counts, d.Min, d.Max, d.Sum = f.Counts[from:to], f.Min[from:to], f.Max[from:to], f.Sum[from:to]

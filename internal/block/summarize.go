@@ -7,9 +7,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
-// AlignDown returns the start of the epoch-aligned step that holds t.
-func AlignDown(t, step int64) int64 { return t - (t%step+step)%step }
-
 // Summarize turns raw points into one summary for each meter and epoch-aligned bucket that has any.
 // Closing the result closes the source.
 func Summarize(source point.Cursor[point.Series], bucket int64) point.Cursor[point.Summaries] {
@@ -32,7 +29,7 @@ func (s *summarizer) Next() (*point.Summaries, error) {
 		return nil, err
 	}
 	summariesShape{}.reset(&s.out, s.piece.Meter, 0, len(s.piece.Values))
-	s.totals = resized(s.totals, len(s.piece.Values))
+	s.totals = column.Resized(s.totals, len(s.piece.Values))
 	for s.sameMeter() && len(s.out.Times) < column.MaxRows {
 		if err := s.addBucket(); err != nil {
 			return nil, err
@@ -55,7 +52,7 @@ func (s *summarizer) fill() (err error) {
 
 // addBucket consumes the points of one bucket, which may span pieces.
 func (s *summarizer) addBucket() error {
-	start, count := AlignDown(s.piece.Times[s.taken], s.bucket), 0
+	start, count := point.AlignDown(s.piece.Times[s.taken], s.bucket), 0
 	clear(s.totals)
 	for s.sameMeter() && s.piece.Times[s.taken]-start < s.bucket {
 		times, to := s.piece.Times, s.taken

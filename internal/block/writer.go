@@ -76,7 +76,7 @@ func (w *Writer[T]) room(held, coming []int64) int {
 		reached = held[len(held)-1]
 	}
 	grain := w.shape.grain()
-	return sort.Search(len(coming), func(i int) bool { return AlignDown(coming[i], grain) > reached })
+	return sort.Search(len(coming), func(i int) bool { return point.AlignDown(coming[i], grain) > reached })
 }
 
 // AddAll adds all that the cursor yields, and closes the cursor.

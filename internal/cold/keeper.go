@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/block"
 	"github.com/veltra-grid/wattshed/internal/cluster"
 	"github.com/veltra-grid/wattshed/internal/point"
 )
@@ -123,7 +122,7 @@ func (k *Keeper) propose(o op) error {
 // that a query planned on a slightly older time finds its data in the tier that it expects.
 func (k *Keeper) ripe(retention time.Duration, limit int64) int64 {
 	lag := min(k.ages.grace, retention/8)
-	return block.AlignDown(min(k.group.Aged()-int64(retention+lag), limit), k.ages.widths[0])
+	return point.AlignDown(min(k.group.Aged()-int64(retention+lag), limit), k.ages.widths[0])
 }
 
 func (k *Keeper) expire() (bool, error) {

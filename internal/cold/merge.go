@@ -48,7 +48,7 @@ func (k *Keeper) mergeable() []segment {
 	segments := k.catalog.state.Segments
 	for _, width := range k.ages.widths[1:] {
 		for first := range segments {
-			start := block.AlignDown(segments[first].From, width)
+			start := point.AlignDown(segments[first].From, width)
 			if start < k.catalog.RetainedFrom() || start+width > k.catalog.Below() {
 				continue
 			}

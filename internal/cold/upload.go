@@ -28,7 +28,7 @@ func (k *Keeper) handOver() (bool, error) {
 		case hot.Oldest >= bound:
 			return true, k.commit(op{Below: bound})
 		}
-		start := block.AlignDown(max(hot.Oldest, below), width)
+		start := point.AlignDown(max(hot.Oldest, below), width)
 		return true, k.addSegment(segment{From: max(start, below), To: start + width}, func(s *segment) error {
 			return k.uploadHot(s, hot)
 		})

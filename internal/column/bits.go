@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 const (
@@ -14,9 +16,6 @@ const (
 	// escapeBits holds a count of up to 64 that is too large for its own few bits.
 	escapeBits = 7
 )
-
-func zigzag(n int64) uint64   { return uint64(n<<1 ^ n>>63) }
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
 
 func mask(width uint) uint64 { return 1<<width - 1 }
 
@@ -78,9 +77,9 @@ func (w *bitWriter) count(n, width uint) {
 
 // number writes any integer, in fewer bits the nearer it is to zero.
 func (w *bitWriter) number(n int64) {
-	length := uint(bits.Len64(zigzag(n)))
+	length := uint(bits.Len64(varint.Zigzag(n)))
 	w.count(length, 4)
-	w.bits(zigzag(n), max(length, 1)-1)
+	w.bits(varint.Zigzag(n), max(length, 1)-1)
 }
 
 // round writes an integer that may end in many decimal zeros.
@@ -141,7 +140,7 @@ func (r *bitReader) number() int64 {
 	if length == 0 {
 		return 0
 	}
-	return unzigzag(r.bits(length-1) | 1<<(length-1))
+	return varint.Unzigzag(r.bits(length-1) | 1<<(length-1))
 }
 
 func (r *bitReader) round() int64 {

@@ -48,7 +48,7 @@ func (c *Codec) AppendSeries(dst []byte, s *point.Series) []byte {
 func (c *Codec) DecodeSeries(s *point.Series, chunk []byte, firstTime int64) error {
 	s.Times = c.readTimes(s.Times, chunk, firstTime)
 	for f := range s.Values {
-		s.Values[f] = resized(s.Values[f], len(s.Times))
+		s.Values[f] = Resized(s.Values[f], len(s.Times))
 		c.readValues(s.Values[f])
 	}
 	return c.verdict()
@@ -68,7 +68,7 @@ func (c *Codec) writeTimes(dst []byte, times []int64) {
 // readTimes begins to decode a chunk.
 func (c *Codec) readTimes(times []int64, chunk []byte, first int64) []int64 {
 	c.reader.begin(chunk)
-	times = resized(times, int(c.reader.bits(rowBits))+1)
+	times = Resized(times, int(c.reader.bits(rowBits))+1)
 	times[0] = first
 	c.readLevel(times[1:])
 	accumulate(times)
@@ -83,4 +83,5 @@ func (c *Codec) verdict() error {
 	return nil
 }
 
-func resized[E any](s []E, n int) []E { return slices.Grow(s[:0], n)[:n] }
+// Resized returns a column of n elements with any content, in the memory of s if that has room.
+func Resized[E any](s []E, n int) []E { return slices.Grow(s[:0], n)[:n] }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // awkwardIntegers mixes the shapes that take different paths: constant, sparse, factored, tiny and extreme.
@@ -20,7 +21,7 @@ func awkwardIntegers(rng *rand.Rand, n int) []int64 {
 		if rng.IntN(rarity) == 0 {
 			width = rare
 		}
-		list[i] = base + unzigzag(rng.Uint64()&mask(uint(width)))*factor
+		list[i] = base + varint.Unzigzag(rng.Uint64()&mask(uint(width)))*factor
 	}
 	return list
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/varint"
 )
 
 // A list is written as sparse if at most one member in sparseShare is not zero, and it is long enough to repay
@@ -18,7 +20,7 @@ func (c *Codec) writeResiduals(list []int64) {
 	w, codes := &c.writer, c.codes[:len(list)]
 	nonzero, least := uint64(0), uint64(math.MaxUint64)
 	for i, n := range list {
-		code := zigzag(n)
+		code := varint.Zigzag(n)
 		codes[i], nonzero, least = code, nonzero+(code|-code)>>63, min(least, code-1)
 	}
 	if !w.flag(nonzero > 0) {
@@ -26,7 +28,7 @@ func (c *Codec) writeResiduals(list []int64) {
 	}
 	// Most lists have a member of 1 or -1, which spares the search for a factor.
 	factor := uint64(1)
-	if least >= zigzag(1) {
+	if least >= varint.Zigzag(1) {
 		factor = commonFactor(list)
 	}
 	if w.flag(factor != 1) {
@@ -34,7 +36,7 @@ func (c *Codec) writeResiduals(list []int64) {
 		// Dividing exactly is shifting, then multiplying by the inverse of the odd part.
 		shift, inverse := exactDivisor(factor)
 		for i, n := range list {
-			codes[i] = zigzag(n >> (shift & 63) * int64(inverse))
+			codes[i] = varint.Zigzag(n >> (shift & 63) * int64(inverse))
 		}
 	}
 	if len(list) < sparseFrom || !w.flag(int(nonzero)*sparseShare <= len(list)) {
@@ -71,7 +73,7 @@ func (c *Codec) readResiduals(list []int64, base int64) {
 		codes := c.codes[:len(list)]
 		c.readRice(codes)
 		for i, code := range codes {
-			list[i] = base + unzigzag(code)*factor
+			list[i] = base + varint.Unzigzag(code)*factor
 		}
 		return
 	}
@@ -85,7 +87,7 @@ func (c *Codec) readResiduals(list []int64, base int64) {
 			r.bad = true
 			return
 		}
-		list[at] += unzigzag(c.codes[i]+1) * factor
+		list[at] += varint.Unzigzag(c.codes[i]+1) * factor
 		at++
 	}
 }

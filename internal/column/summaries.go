@@ -21,11 +21,11 @@ func (c *Codec) AppendSummaries(dst []byte, s *point.Summaries) []byte {
 func (c *Codec) DecodeSummaries(s *point.Summaries, chunk []byte, firstTime int64) error {
 	s.Times = c.readTimes(s.Times, chunk, firstTime)
 	rows := len(s.Times)
-	s.Counts = resized(s.Counts, rows)
+	s.Counts = Resized(s.Counts, rows)
 	c.readLevel(s.Counts)
 	for i := range s.Fields {
 		f := &s.Fields[i]
-		f.Counts, f.Min, f.Max, f.Sum = resized(f.Counts, rows), resized(f.Min, rows), resized(f.Max, rows), resized(f.Sum, rows)
+		f.Counts, f.Min, f.Max, f.Sum = Resized(f.Counts, rows), Resized(f.Min, rows), Resized(f.Max, rows), Resized(f.Sum, rows)
 		c.readLevel(f.Counts)
 		for row, count := range s.Counts {
 			f.Counts[row] = count - f.Counts[row]

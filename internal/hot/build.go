@@ -54,21 +54,21 @@ func (e *Engine) plan(level int) *build {
 	defer e.mu.Unlock()
 	c := e.current.contents
 	if level == 0 {
-		closed := block.AlignDown(floor, span)
+		closed := point.AlignDown(floor, span)
 		if closed <= c.sealed {
 			return nil
 		}
 		// Without points, all the closed time is sealed at once.
-		start := min(block.AlignDown(c.oldestUnsealed(), span), closed-span)
+		start := min(point.AlignDown(c.oldestUnsealed(), span), closed-span)
 		from, to := max(start, c.sealed), start+span
 		if slices.ContainsFunc(c.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
 			return nil // it is flushed soon, and a seal would keep it in memory for much longer
 		}
-		dead := block.AlignDown(c.droppedAndFlushed(), span)
+		dead := point.AlignDown(c.droppedAndFlushed(), span)
 		return &build{engine: e, from: from, to: max(to, dead), dropped: dead >= to, sources: c.runsOf(from, max(to, dead)).hold()}
 	}
 	for rest := c.blocks; len(rest) > 0; {
-		from := block.AlignDown(rest[0].Info().From, span)
+		from := point.AlignDown(rest[0].Info().From, span)
 		within := 0
 		for within < len(rest) && rest[within].Info().To <= from+span {
 			within++

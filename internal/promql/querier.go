@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/veltra-grid/wattshed/internal/block"
 	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/query"
 	"github.com/veltra-grid/wattshed/internal/rpc"
@@ -100,7 +99,7 @@ func (l *loader) shapeCells(hints *storage.SelectHints) {
 
 // cellEnd returns the last millisecond of the cell that holds t.
 func (l *loader) cellEnd(t int64) int64 {
-	return l.cellEdge + block.AlignDown(t-1-l.cellEdge, l.cellWidth) + l.cellWidth
+	return l.cellEdge + point.AlignDown(t-1-l.cellEdge, l.cellWidth) + l.cellWidth
 }
 
 // after returns the first nanosecond whose sample is stamped later than the millisecond.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/block"
+	"github.com/veltra-grid/wattshed/internal/column"
 	"github.com/veltra-grid/wattshed/internal/point"
 )
 
@@ -28,17 +29,15 @@ func (r *Rows) setSeries(s *point.Series) {
 	*r = Rows{Summaries: point.Summaries{Meter: s.Meter, Times: s.Times}, Values: s.Values}
 }
 
-func resized[E any](s []E, n int) []E { return slices.Grow(s[:0], n)[:n] }
-
 // view makes r share the rows of src from index from up to to, and returns it.
 func (r *Rows) view(src *Rows, from, to int) *Rows {
 	r.Meter, r.Times, r.mixed = src.Meter, src.Times[from:to], src.mixed
-	r.Values = resized(r.Values, len(src.Values))
+	r.Values = column.Resized(r.Values, len(src.Values))
 	for f, values := range src.Values {
 		r.Values[f] = values[from:to]
 	}
 	if !src.Raw() {
-		r.Counts, r.Fields = src.Counts[from:to], resized(r.Fields, len(src.Fields))
+		r.Counts, r.Fields = src.Counts[from:to], column.Resized(r.Fields, len(src.Fields))
 		for f := range src.Fields {
 			d, s := &r.Fields[f], &src.Fields[f]
 			d.Counts, d.Min, d.Max, d.Sum = s.Counts[from:to], s.Min[from:to], s.Max[from:to], s.Sum[from:to]
@@ -50,7 +49,7 @@ func (r *Rows) view(src *Rows, from, to int) *Rows {
 // reset makes r an empty run of summaries, keeping its memory.
 func (r *Rows) reset(meter []byte, fields int) {
 	r.Meter, r.Times, r.Counts = append(r.Meter[:0], meter...), r.Times[:0], r.Counts[:0]
-	r.Values, r.Fields, r.mixed = r.Values[:0], resized(r.Fields, fields), false
+	r.Values, r.Fields, r.mixed = r.Values[:0], column.Resized(r.Fields, fields), false
 	for i := range r.Fields {
 		f := &r.Fields[i]
 		f.Counts, f.Min, f.Max, f.Sum = f.Counts[:0], f.Min[:0], f.Max[:0], f.Sum[:0]
@@ -60,7 +59,7 @@ func (r *Rows) reset(meter []byte, fields int) {
 // copyRow makes r a copy of row i of src.
 func (r *Rows) copyRow(src *Rows, i int) {
 	r.reset(src.Meter, len(src.Fields))
-	r.Times, r.Values, r.mixed = append(r.Times, src.Times[i]), resized(r.Values, len(src.Values)), src.mixed
+	r.Times, r.Values, r.mixed = append(r.Times, src.Times[i]), column.Resized(r.Values, len(src.Values)), src.mixed
 	for f, values := range src.Values {
 		r.Values[f] = append(r.Values[f][:0], values[i])
 	}

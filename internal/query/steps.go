@@ -6,7 +6,7 @@ import (
 	"time"
 	_ "time/tzdata" // A host may have no zone database of its own.
 
-	"github.com/veltra-grid/wattshed/internal/block"
+	"github.com/veltra-grid/wattshed/internal/point"
 )
 
 // steps cuts time into the spans of summary rows: steps of width, one of which begins at offset, or, if width
@@ -46,13 +46,13 @@ func (s *steps) fits(bucket, from, to int64) bool {
 }
 
 // roundDown and roundUp move t to a multiple of step, unless an int64 cannot hold that.
-func roundDown(t, step int64) int64 { return min(t, block.AlignDown(t, step)) }
+func roundDown(t, step int64) int64 { return min(t, point.AlignDown(t, step)) }
 
 func roundUp(t, step int64) int64 {
 	if t%step == 0 {
 		return t
 	}
-	return max(t, block.AlignDown(t, step)+step)
+	return max(t, point.AlignDown(t, step)+step)
 }
 
 // Period is a step of the local calendar.

@@ -188,7 +188,7 @@ func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) 
 	switch {
 	case p.Bad:
 	case kind == runOfPoints:
-		series := point.Series{Times: r.Times, Values: resized(r.Values, fields)}
+		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
 		err = c.DecodeSeries(&series, chunk, first)
 		r.Times, r.Values = series.Times, series.Values
 	case kind == runOfSummaries:

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/bench"
 	"github.com/veltra-grid/wattshed/internal/cluster"
 )
 
@@ -95,9 +96,8 @@ func (s *served) time(ctx context.Context, t *trial, meter int, times *[]time.Du
 }
 
 func quantiles(times []time.Duration) string {
-	slices.Sort(times)
-	at := func(percent int) float64 { return times[(len(times)*percent+99)/100-1].Seconds() * 1000 }
-	return fmt.Sprintf("%.0f ms, %.0f ms", at(50), at(99))
+	p := bench.PercentilesOf(times)
+	return fmt.Sprintf("%.0f ms, %.0f ms", p.P50, p.P99)
 }
 
 // restartStores empties every cache, and returns how long the stores then take to answer for all their groups.

@@ -29,7 +29,7 @@ func WriteRoster(out io.Writer, next func() []byte) error {
 	for id := next(); id != nil && w.err == nil; page = page[:0] {
 		first, previous := id, id[:0]
 		for end := count + rosterPageIDs; id != nil && count < end; previous, id = id, next() {
-			shared := sharedLength(id, previous)
+			shared := point.SharedPrefix(id, previous)
 			page = append(append(page, byte(shared), byte(len(id)-shared)), id[shared:]...)
 			if count++; count <= maxFilteredIDs {
 				hashes = append(hashes, xxhash.Sum64(id))
@@ -126,7 +126,7 @@ func (c *rosterCursor) seek(r *Roster, id []byte) (rank uint32, found bool, err 
 		case shared == matched && string(suffix) >= string(id[matched:]):
 			return rank, string(suffix) == string(id[matched:]), nil
 		case shared == matched:
-			matched += sharedLength(suffix, id[matched:])
+			matched += point.SharedPrefix(suffix, id[matched:])
 		}
 	}
 	return rank, false, nil
@@ -138,11 +138,4 @@ func cutID(page []byte) (shared int, suffix, rest []byte) {
 		return 0, nil, nil
 	}
 	return int(page[0]), page[2 : 2+int(page[1])], page[2+int(page[1]):]
-}
-
-func sharedLength(a, b []byte) (shared int) {
-	for shared < min(len(a), len(b)) && a[shared] == b[shared] {
-		shared++
-	}
-	return shared
 }
