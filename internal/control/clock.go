@@ -12,7 +12,12 @@ import (
 type clocks struct {
 	readings []int64
 	members  int
+	// passed is a time that a majority had reached earlier in this term, plus the time since.
+	passed int64
 }
+
+// driftShare is the share of elapsed time by which the monotonic clock may run fast: one part in this many.
+const driftShare = 100
 
 // majority returns the highest time that a majority of all members have reached.
 func (c clocks) majority() (int64, bool) {
@@ -23,13 +28,14 @@ func (c clocks) majority() (int64, bool) {
 	return slices.Sorted(slices.Values(c.readings))[len(c.readings)-needed], true
 }
 
-// present returns the lowest time that a majority of all members are known not to have passed.
+// present returns the lowest time that a majority of all members are known not to have passed. The
+// readings alone could put it too early, since reports that waited out a pause of the leader look fresh.
 func (c clocks) present() int64 {
 	needed := c.members/2 + 1
 	if len(c.readings) < needed {
 		return math.MaxInt64 / 2
 	}
-	return slices.Sorted(slices.Values(c.readings))[needed-1]
+	return max(c.passed, slices.Sorted(slices.Values(c.readings))[needed-1])
 }
 
 func (l *leader) memberClocks(view *cluster.View) clocks {
@@ -47,6 +53,11 @@ func (l *leader) memberClocks(view *cluster.View) clocks {
 			c.readings = append(c.readings, h.Clock+int64(now-h.at))
 		}
 	}
+	steady := int64(now - now/driftShare)
+	if agreed, ok := c.majority(); ok {
+		l.agreedOffset = max(l.agreedOffset, agreed-steady)
+	}
+	c.passed = l.agreedOffset + steady
 	return c
 }
 

@@ -61,12 +61,12 @@ func TestOneWrongClockMovesNeitherTimeNorHorizon(t *testing.T) {
 		"a lone fast member":     {[]int64{now + hour}, start.Time, start.Horizon},
 	} {
 		keeper := timekeeper{pace: now - second}
-		if got := keeper.advance(start, lead, clocks{c.readings, 3}, time.Second); got.Time != c.time || got.Horizon != c.horizon {
+		if got := keeper.advance(start, lead, clocks{readings: c.readings, members: 3}, time.Second); got.Time != c.time || got.Horizon != c.horizon {
 			t.Errorf("%s: the clock is %+v", name, got)
 		}
 	}
 	keeper := timekeeper{pace: now - second}
-	if got := keeper.advance(start, lead, clocks{[]int64{now + hour, now + hour}, 3}, time.Second); got.Aged != start.Aged+2*second {
+	if got := keeper.advance(start, lead, clocks{readings: []int64{now + hour, now + hour}, members: 3}, time.Second); got.Aged != start.Aged+2*second {
 		t.Errorf("when a majority jumped an hour, ages moved by %v", time.Duration(got.Aged-start.Aged))
 	}
 }

@@ -35,7 +35,9 @@ type leader struct {
 	mu      sync.Mutex
 	reports map[string]heard
 	planner *planner.Planner
-	forming bool // an init request has seen enough stores
+	// agreedOffset is the most that a majority's time has been ahead of the monotonic clock.
+	agreedOffset int64
+	forming      bool // an init request has seen enough stores
 }
 
 // newLeader returns nil unless the replica leads and the log holds the view that founded the cluster.
