@@ -22,6 +22,17 @@ const plantedSeeds = 1000
 // edit replaces the one occurrence of a text in a file under internal.
 type edit struct{ file, old, replacement string }
 
+func (e edit) path() string { return filepath.Join("../..", e.file) }
+
+// apply returns the edited source.
+func (e edit) apply(t *testing.T) []byte {
+	source, err := os.ReadFile(e.path())
+	if n := bytes.Count(source, []byte(e.old)); n != 1 {
+		t.Fatalf("%s has %q %d times, so the planted bug needs an update (%v)", e.file, e.old, n, err)
+	}
+	return bytes.Replace(source, []byte(e.old), []byte(e.replacement), 1)
+}
+
 // plantedBugs show that the trials can fail. Each is built into a copy of the sources that only the compiler
 // sees, so the product has no hooks for them.
 var plantedBugs = map[string][]edit{
@@ -94,6 +105,14 @@ var plantedBugs = map[string][]edit{
 	},
 }
 
+func TestPlantedBugsStillFitTheSources(t *testing.T) {
+	for _, edits := range plantedBugs {
+		for _, e := range edits {
+			e.apply(t)
+		}
+	}
+}
+
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("it builds the tests once for each bug; ask for it with -planted")
@@ -120,12 +139,7 @@ func buildWith(t *testing.T, edits []edit) string {
 		return filepath.Join(dir, name)
 	}
 	for i, e := range edits {
-		original := filepath.Join("../..", e.file)
-		source, err := os.ReadFile(original)
-		if n := bytes.Count(source, []byte(e.old)); n != 1 {
-			t.Fatalf("%s has %q %d times, so the planted bug needs an update (%v)", e.file, e.old, n, err)
-		}
-		replace[original] = write(fmt.Sprint(i, ".go"), bytes.Replace(source, []byte(e.old), []byte(e.replacement), 1))
+		replace[e.path()] = write(fmt.Sprint(i, ".go"), e.apply(t))
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
 	program := filepath.Join(dir, "trial.test")
