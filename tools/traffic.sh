@@ -10,7 +10,7 @@ set -u
 shape="--meters 10000000 --duration 75s --warmup 15s --heat-at 30s --heat-for 30s"
 peak="--meters 40000000 --duration 100s --warmup 20s --heat-at 30s --heat-for 70s --scattered"
 # These rows are for servers on two CPUs. A refused batch comes again, so the connections set the offered load.
-flood="--meters 18000000 --interval 5s --duration 15s --heat-for 0s --scattered"
+flood="--meters 21000000 --interval 6s --duration 18s --heat-for 0s --scattered"
 brief="--interval 1500ms --meters 1000000 --late-window 30s --scattered"
 
 declare -A rows=(
@@ -62,5 +62,5 @@ for row in "${chosen[@]}"; do
   read -ra flags <<<"${rows[$row]}"
   taskset -c "${GENERATOR:-4-7}" "${WATTSHED:-./wattshed}" bench --server-cpus "${SERVERS:-0-3}" --partitions 2000 \
     --audit-share 0.01 --report "$out/$row.json" "${flags[@]}" "$@" >"$out/$row.log" 2>&1
-  echo "$row: $(jq -r "$summary" "$out/$row.json" || tail -n 2 "$out/$row.log")"
+  echo "$row: $(jq -r "$summary" "$out/$row.json" || head -n 3 "$out/$row.log")"
 done
