@@ -39,8 +39,9 @@ the points present, and the count must equal its number of bits.
 | 1 of 12,000 | **One node won the same Raft term twice,** and replicas held different entries at one index and term. See below | 5e48a95: votes are asked for only once the term is synced |
 | 3 of 12,000 | My fix of the third bug also removed voters that were merely down. One came back to a group that had dropped it and then lost another | c0a6523: only a lost disk leaves early |
 | 1 of 12,000 | A delayed report from a control member's last disk made control replace the new member, and never add it again | 2d1b2d7 |
+| 1 of 20,000 | A control leader woke from a pause of 17 s still leading. The reports that had waited for it looked fresh, so a live point was again refused as `future` | b0f041a: the present also follows the leader's monotonic clock |
 
-All but the first were found by requiring progress, not by the checks on answers.
+All but the first and the last were found by requiring progress, not by the checks on answers.
 
 ### The term that was won twice
 
@@ -70,6 +71,24 @@ wrong, but the queue was real: a stall of two minutes ended in 9,147 messages wi
 It also missed a bug. After a retry inside the router, a stored point could come back as `too_old`. My record treated that refusal
 as "may be stored", because I had read the code and knew that it could be. The bug was found another way (badf857), and with the
 record made strict, 17 of 49 seeds show it. A checker should be written from the promise and not from the code.
+
+## The long run
+
+The first long run was stopped after 12,000 seeds, to fix what it had found. The second ran seeds 100001 to 120000 at 3279168, in 29 minutes on 12 busy cores.
+
+| | |
+|---|---|
+| Simulated time | 13 days |
+| Faults | 622,188, of which 23,883 were lasting |
+| Points acknowledged, repeats included | 43.4 M |
+| Answers checked, and audits of a replica | 2.5 M, and 2.9 M |
+| Schemes on request, and by the autopilot | 314,057, and 7,225 |
+| Runs that took writes within 2 s of the last fault's end | 19,268. All but one of the rest did within 8 s |
+| Points lost, doubled, changed or misplaced | 0 |
+| Seeds that failed | 11 |
+
+Ten of the eleven tripped the old guard against bursts, and pass when replayed with the new one. The other is the last bug in the table, and passes with its fix.
+Followers have since come to copy the leader's blocks, and batches and reports have new formats. That code has had 1,500 seeds, at 34a5104, with no failure.
 
 ## Whether the checks can fail
 
