@@ -197,6 +197,33 @@ func TestNewcomersDoNotRewriteTheMainRoster(t *testing.T) {
 	}
 }
 
+func TestTimeThatWentColdBeforeItWasSealedGetsNoBlock(t *testing.T) {
+	const spans, meters = 6, 100
+	b := newOnDisk(t)
+	b.limits.spans = []int64{10e9}
+	var hot []row
+	for span := range spans {
+		hot = round(10*span, meters)
+		check(b.apply(hot, point.Stored))
+		b.checkpoint()
+	}
+	b.RaiseFloor(spans * 10e9)
+	b.DropBelow((spans - 1) * 10e9)
+	b.checkpoint()
+	before := b.written.Load()
+	check(b.maintain())
+	written := b.written.Load() - before
+	b.checkpoint()
+
+	if c := b.current; len(c.blocks) != 1 || written != c.blocks[0].size || len(c.runs) != 0 || b.unsealedPoints != 0 {
+		t.Errorf("sealing wrote %d bytes, and left %v with %d points unsealed", written, b.files, b.unsealedPoints)
+	}
+	got, err := b.read(everything)
+	if err := errors.Join(err, difference(got, hot)); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSpansKeepTheNumberOfBlocksBounded(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, c := range []struct {

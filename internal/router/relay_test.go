@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/point"
 	"github.com/veltra-grid/wattshed/internal/rpc"
 	"github.com/veltra-grid/wattshed/internal/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -133,6 +134,40 @@ func TestALostRelayCostsOneShortWait(t *testing.T) {
 				t.Errorf("%s: a later request waited %v", name, slices.Max(waits))
 			}
 			c.processes[7].Resume()
+		})
+	}
+}
+
+func TestAPointThatALostRelayStoredIsNeverCalledUnstored(t *testing.T) {
+	failWith := func(code rpc.Code) func(*rig) {
+		return func(r *rig) {
+			r.cluster.Before = func(timeline.GroupID, int, time.Duration) error { return rpc.Errorf(code, "refused") }
+		}
+	}
+	for name, refuse := range map[string]func(*rig){
+		"too_old":       func(r *rig) { r.cluster.Floor = r.Now() },
+		"overloaded":    failWith(rpc.Overloaded),
+		"scheme_unsure": failWith(rpc.Unsure),
+	} {
+		simulate(t, 1, func(r *rig) {
+			const groups, routers = 200, 8
+			c := r.newCrowd(routers, groups, true)
+			r.Router = c.routers[0]
+			var body string
+			for i := range groups {
+				body += line(fmt.Sprintf("%03d", i), r.Now(), 1)
+			}
+			// One relay stores its share, but its answer is lost. The groups refuse the sender's own attempt.
+			r.Cut("r07", "r00")
+			r.Go(func() {
+				r.Sleep(relayPatience / 2)
+				refuse(r)
+			})
+			result, _ := r.write(body)
+			if stored := r.cluster.Stored(); stored != groups || result.Accepted != groups-groups/routers ||
+				len(result.Refused) != 1 || result.Refused[0].Reason != point.Unavailable {
+				t.Errorf("%s: %d points are stored, and the answer is %+v", name, stored, result)
+			}
 		})
 	}
 }

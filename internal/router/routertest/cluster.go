@@ -22,6 +22,8 @@ type Cluster struct {
 	Before func(group timeline.GroupID, points int, timeout time.Duration) error
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
+	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
+	Floor int64
 
 	rt           sched.Runtime
 	truth, known atomic.Pointer[cluster.View]
@@ -150,6 +152,9 @@ func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Dur
 }
 
 func (c *Cluster) store(k key, values []point.Value) point.Outcome {
+	if k.time < c.Floor {
+		return point.TooOld
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if old := c.points[k]; old != nil && !slices.Equal(old, values) {
