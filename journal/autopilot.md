@@ -7,7 +7,7 @@ into force, which leaves 16 s to see the surge. Meters report every 15 s. So the
 tell a heatwave from the ordinary lumpiness of the traffic, and a wrong guess costs memory: a range that moves is held
 by two groups for a late window.
 
-The planner is a pure function of the reports, so it was developed against a closed-loop model (`internal/planner/harness_test.go`) in which
+The planner is a pure function of the reports, so it was developed against a closed-loop model (`internal/role/planner/harness_test.go`) in which
 collectors send 5,000 points at once, and then run on real processes (`test/autopilot`).
 
 ## Deciding how much to move

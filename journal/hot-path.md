@@ -4,7 +4,7 @@ Every point passes through three replicas, so a nanosecond here counts three tim
 replica for everything: applying, flushing, sealing and merging. This entry lists what moved that figure, and what
 did not. [The open window](open-window.md) has the design and the figures from a quiet machine.
 
-Unless a line says otherwise, figures here are thread time from `BenchmarkLife` in `internal/hot`, on a 32-core virtual
+Unless a line says otherwise, figures here are thread time from `BenchmarkLife` in `internal/storage/hot`, on a 32-core virtual
 machine that other work kept at a load of 10 to 100. Only runs that were made side by side can be compared closely. I
 believed that the load doubled the figures, until a quiet machine of the same kind gave much the same ones.
 

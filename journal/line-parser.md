@@ -8,7 +8,7 @@ alternately, and the fastest of 11 runs is quoted where it says so.
 
 ## The library or our own
 
-`go test ./internal/lineproto -bench Parse` times both on the same job: find the meter tag, and turn each field into a `point.Value`.
+`go test ./internal/data/lineproto -bench Parse` times both on the same job: find the meter tag, and turn each field into a `point.Value`.
 
 | ns a line | influxdata/line-protocol v2 | First specialised parser (`1e71a25`) |
 |---|---|---|
@@ -71,7 +71,7 @@ quiet machine that took 21 to 26 ns to encode and 23 to decode.
 
 A point is encoded once but decoded four times, and in real stores `perf` put 12.4% of all the servers' samples in this package. Each row's
 position depended on the last row's tag, and each id was rebuilt from the last. So columns of one width were built too, in segments of at
-most 256 points. `go test ./internal/batch -bench Codec`, on a machine busy enough to double every figure:
+most 256 points. `go test ./internal/data/batch -bench Codec`, on a machine busy enough to double every figure:
 
 | | Bytes a point, regional / scattered | Encode, ns | Decode and validate, ns | Decode alone, ns |
 |---|---|---|---|---|

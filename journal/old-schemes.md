@@ -16,7 +16,7 @@ schemes. Each node would read them at its start, a new node would be sent them, 
 We fold. The full schemes go to sealed files in the control group's checkpoint, which gives them replication, scrubbing and mending for
 nothing. Losing those files would lose a listing, and never a point.
 
-`go test ./internal/timeline -run '^$' -bench FoldedSize`, five groups, a scheme every 4.5 hours:
+`go test ./internal/data/timeline -run '^$' -bench FoldedSize`, five groups, a scheme every 4.5 hours:
 
 | Schemes | Days | Whole, as JSON | Folded |
 |---|---|---|---|

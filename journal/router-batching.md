@@ -2,7 +2,7 @@
 
 A router must turn any mix of requests into few, large calls, add no delay when idle, answer within 4 s whatever a group does, and
 keep its goodput under overload. Each group has a **lane**: a queue, and the rules below. Figures marked *simulated* come from the real
-router on a fake clock, with groups that only take time (`go test ./internal/router -v`).
+router on a fake clock, with groups that only take time (`go test ./internal/role/router -v`).
 
 ## Overload: the backlog hid in flight
 
@@ -85,7 +85,7 @@ and each touches nearly every group: 12,000 calls.
 - **Linger.** A router-wide pacer gives the lanes 5,000 small calls a second, in turn. A lane gathers points while it waits.
 - **Relay.** The routers share out the groups. Each sends one message to each other router, which gathers for 10 ms and calls its groups.
 
-`go test ./internal/router -bench FanOut -benchtime 1x`, simulated, 4 M points/s, groups that answer in 4 ms, no CPU time:
+`go test ./internal/role/router -bench FanOut -benchtime 1x`, simulated, 4 M points/s, groups that answer in 4 ms, no CPU time:
 
 | Routers, groups, points a request | Option | Exchanges a router and second | Calls a group and second | p99 wait |
 |---|---|---|---|---|
@@ -140,7 +140,7 @@ whole router process's, kernel and start-up included.
 | … 100 a request, at 1 M points/s | 1,962, 1,952 |
 | … 1 a request, at 20,000 points/s | 123,000, 117,000 |
 
-The goal was 120 ns, and it is missed. Parsing, placing and encoding alone take 141 to 167 ns on that machine (`go test ./internal/router -bench Write`).
+The goal was 120 ns, and it is missed. Parsing, placing and encoding alone take 141 to 167 ns on that machine (`go test ./internal/role/router -bench Write`).
 The rest is system calls, waking threads, and caches that are cold for each request: `perf` put 37% of the router's samples in the kernel. With one
 point a request, the write handler is under a fifth of the profile, and the rest is `net/http`, the scheduler and the kernel. Only another HTTP server
 would change that row much.

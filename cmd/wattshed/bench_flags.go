@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/veltra-grid/wattshed/internal/bench"
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
-	"github.com/veltra-grid/wattshed/internal/bench/testbed"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 type benchFlags struct {

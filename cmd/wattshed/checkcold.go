@@ -7,10 +7,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/internal/auth"
-	"github.com/veltra-grid/wattshed/internal/bucket"
-	"github.com/veltra-grid/wattshed/internal/cold"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 func newCheckColdCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 func TestCheckColdFindsADamagedObject(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/internal/daemon"
+	"github.com/veltra-grid/wattshed/internal/server/daemon"
 )
 
 func newColdStoreCommand() *cobra.Command {

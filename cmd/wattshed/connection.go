@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/auth"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 const (

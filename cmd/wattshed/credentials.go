@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/internal/auth"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 func newCredentialsCommand() *cobra.Command {

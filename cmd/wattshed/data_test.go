@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 func TestWriteThenQuery(t *testing.T) {

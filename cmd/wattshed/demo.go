@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/bench"
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
-	"github.com/veltra-grid/wattshed/internal/bench/testbed"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 const (

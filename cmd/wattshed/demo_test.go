@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bench/testbed"
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 // screen takes the output of several tasks at once, as a terminal does.

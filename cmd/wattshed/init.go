@@ -19,8 +19,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 const (

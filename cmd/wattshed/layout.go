@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/api"
+	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
 func newSchemesCommand() *cobra.Command {

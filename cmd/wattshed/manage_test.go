@@ -10,10 +10,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/veltra-grid/wattshed/internal/auth"
-	"github.com/veltra-grid/wattshed/internal/dirlock"
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/dirlock"
 )
 
 func TestAnOperatorManagesASecureCluster(t *testing.T) {

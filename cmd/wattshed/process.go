@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/internal/daemon"
+	"github.com/veltra-grid/wattshed/internal/server/daemon"
 )
 
 // addProcessFlags adds the flags that every server has. The function that it returns reads them.

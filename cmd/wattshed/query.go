@@ -18,8 +18,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/export"
+	"github.com/veltra-grid/wattshed/internal/command/export"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // A question is a reading endpoint. Its parameters become flags, and the router checks them.

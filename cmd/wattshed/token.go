@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/api"
-	"github.com/veltra-grid/wattshed/internal/auth"
+	"github.com/veltra-grid/wattshed/internal/server/api"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 func newTokenCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/internal/auth"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 func newUpCommand() *cobra.Command {

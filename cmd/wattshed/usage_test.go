@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/csvimport"
+	"github.com/veltra-grid/wattshed/internal/command/csvimport"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // csvFlags are the flags of `wattshed write` that apply only to CSV.

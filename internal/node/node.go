@@ -8,15 +8,15 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bucket"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/consensus"
-	"github.com/veltra-grid/wattshed/internal/control"
-	"github.com/veltra-grid/wattshed/internal/disk"
-	"github.com/veltra-grid/wattshed/internal/member"
-	"github.com/veltra-grid/wattshed/internal/rpc"
-	"github.com/veltra-grid/wattshed/internal/sched"
-	"github.com/veltra-grid/wattshed/internal/store"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/role/control"
+	"github.com/veltra-grid/wattshed/internal/role/store"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"io"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bucket"
-	"github.com/veltra-grid/wattshed/internal/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (

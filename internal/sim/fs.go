@@ -11,8 +11,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/veltra-grid/wattshed/internal/disk"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 var errDead = errors.New("the process is dead")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 const (

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/rpc"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Machine is an address, a clock and a disk, which outlive the processes that run on it.

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/disk"
-	"github.com/veltra-grid/wattshed/internal/rpc"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 

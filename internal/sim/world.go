@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // maxStepsAtOnce is how many steps may pass without time moving before the run counts as a livelock.

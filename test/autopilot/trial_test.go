@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/bench"
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
-	"github.com/veltra-grid/wattshed/internal/bench/testbed"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 // open returns the partitions that have no end, by their first id.

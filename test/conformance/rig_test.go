@@ -18,7 +18,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

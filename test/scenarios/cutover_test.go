@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 // reshape returns a split, a move and a merge, to be made in turn.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 func (r *rig) wipe(names ...string) {

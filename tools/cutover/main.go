@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/bench"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 const (

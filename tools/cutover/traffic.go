@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/bench"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
 )
 
 const (

@@ -7,13 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/disk"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
-	"github.com/veltra-grid/wattshed/internal/rpc"
-	"github.com/veltra-grid/wattshed/internal/rpc/tcp"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc/tcp"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // clock is a Runtime whose clocks can be put forward. Stores and routers follow cluster time alone, so giving

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bucket"
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/cold"
-	"github.com/veltra-grid/wattshed/internal/local"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 // metric adds up a metric, named by the end of its name, over the stores.

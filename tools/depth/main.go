@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 const day = 24 * time.Hour

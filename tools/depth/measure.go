@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/bench"
-	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // trial is one kind of query and its timings.

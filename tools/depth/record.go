@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/tools/faultrun/check"
 	"github.com/veltra-grid/wattshed/tools/faultrun/faults"
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
 
 const clickHouseTable = `CREATE TABLE readings

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
-	"github.com/veltra-grid/wattshed/internal/bench/testbed"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
 )
 
 // These count intervals. At 15 s they are 10, 3 and 15 minutes.

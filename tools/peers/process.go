@@ -17,8 +17,8 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/veltra-grid/wattshed/internal/bench"
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
 
 const startTimeout = 30 * time.Second

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
 
 // victoriaMetrics keeps a point as three samples of three series.

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/bucket"
-	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
-	"github.com/veltra-grid/wattshed/internal/query"
-	"github.com/veltra-grid/wattshed/internal/router"
-	"github.com/veltra-grid/wattshed/internal/rpc"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/sim"
-	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
 // history is the one timeline that all nodes must agree on, put together from whatever any of them has held.

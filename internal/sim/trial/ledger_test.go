@@ -6,9 +6,9 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/point"
-	"github.com/veltra-grid/wattshed/internal/query"
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // The fields of a point, in the order of the default settings.

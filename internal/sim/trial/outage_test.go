@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 

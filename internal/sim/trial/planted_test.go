@@ -37,71 +37,71 @@ func (e edit) apply(t *testing.T) []byte {
 // sees, so the product has no hooks for them.
 var plantedBugs = map[string][]edit{
 	"acknowledge before the sync": {
-		{"wal/writer.go", "if !written || !w.survive(file.Sync()) {", "if w.cfg.Runtime.Go(func() { _ = file.Sync() }); !written {"},
+		{"storage/wal/writer.go", "if !written || !w.survive(file.Sync()) {", "if w.cfg.Runtime.Go(func() { _ = file.Sync() }); !written {"},
 	},
 	"carry on after a failed sync": {
-		{"wal/writer.go", "if syncErr != nil {", "if syncErr = nil; syncErr != nil {"},
+		{"storage/wal/writer.go", "if syncErr != nil {", "if syncErr = nil; syncErr != nil {"},
 	},
 	"checkpoint files are not synced": {
-		{"disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
+		{"seam/disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
 	},
 	"threshold below the horizon": {
-		{"control/schemes.go", "max(view.Clock.Horizon,", "max(view.Clock.Time,"},
-		{"control/machine.go", "scheme.Effective < view.Clock.Horizon", "false"},
+		{"role/control/schemes.go", "max(view.Clock.Horizon,", "max(view.Clock.Time,"},
+		{"role/control/machine.go", "scheme.Effective < view.Clock.Horizon", "false"},
 	},
 	"guess past the horizon": {
-		{"cluster/pledge.go", "int64 {\n\tif v.extension == nil {\n\t\treturn v.Clock.Horizon\n\t}\n\tbound",
+		{"data/cluster/pledge.go", "int64 {\n\tif v.extension == nil {\n\t\treturn v.Clock.Horizon\n\t}\n\tbound",
 			"int64 {\n\tif v.extension == nil {\n\t\treturn math.MaxInt64\n\t}\n\tbound"},
 	},
 	"end a partition with no fence": {
-		{"control/fence.go", "if needed == earliest {", "if needed >= earliest {"},
+		{"role/control/fence.go", "if needed == earliest {", "if needed >= earliest {"},
 	},
 	"trust the pledges of some members": {
-		{"cluster/pledge.go", "pledge.Revision > v.Revision {\n\t\t\treturn", "pledge.Revision > v.Revision {\n\t\t\tcontinue"},
+		{"data/cluster/pledge.go", "pledge.Revision > v.Revision {\n\t\t\treturn", "pledge.Revision > v.Revision {\n\t\t\tcontinue"},
 	},
 	"read from a stale timeline": {
-		{"member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
+		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
 	},
 	"read from a deposed leader": {
-		{"consensus/read.go", "if index != 0 && r.applied >= index {", "if r.leading || index != 0 && r.applied >= index {"},
+		{"replication/consensus/read.go", "if index != 0 && r.applied >= index {", "if r.leading || index != 0 && r.applied >= index {"},
 	},
 	"acknowledge before the commit": {
-		{"store/write.go", "return r.Propose(c.entry, req.Reply)",
+		{"role/store/write.go", "return r.Propose(c.entry, req.Reply)",
 			"err := r.Propose(c.entry, func([]byte, error) {})\nif err == nil {\nreq.Reply(nil, nil)\n}\nreturn err"},
 	},
 	"an old copy of a disk votes": {
-		{"consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
+		{"replication/consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
 	},
 	"an emptied disk keeps its identity": {
-		{"consensus/marks.go", "Disk: h.Runtime.Rand() | 1,", "Disk: uint64(h.Name[len(h.Name)-1]) | uint64(len(h.Name))<<8,"},
+		{"replication/consensus/marks.go", "Disk: h.Runtime.Rand() | 1,", "Disk: uint64(h.Name[len(h.Name)-1]) | uint64(len(h.Name))<<8,"},
 	},
 	"drop before the cold commit": {
-		{"cold/upload.go", "op{Intent: s.Name}", "op{Intent: s.Name, Below: s.To}"},
+		{"storage/cold/upload.go", "op{Intent: s.Name}", "op{Intent: s.Name, Below: s.To}"},
 	},
 	"hand over time that is still open": {
-		{"cold/upload.go", "k.ripe(k.settings.HotRetention, hot.Floor)", "k.ripe(k.settings.HotRetention/2, math.MaxInt64)"},
+		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, hot.Floor)", "k.ripe(k.settings.HotRetention/2, math.MaxInt64)"},
 	},
 	"sweep an upload in progress": {
-		{"cold/sweep.go", "revision <= c.state.Revision && owner != c.state.Intent && ", ""},
+		{"storage/cold/sweep.go", "revision <= c.state.Revision && owner != c.state.Intent && ", ""},
 	},
 	"store a resent point again": {
-		{"hot/apply.go", " || stamp < e.warmFrom {", " {"},
+		{"storage/hot/apply.go", " || stamp < e.warmFrom {", " {"},
 	},
 	"serve a block that fails its checksum": {
-		{"block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
+		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
 	},
 	"ask a group once for each partition": {
-		{"query/open.go", "return slices.Compact(groups)", "return groups"},
+		{"role/query/open.go", "return slices.Compact(groups)", "return groups"},
 	},
 	"file a point under its neighbour's partition": {
-		{"store/machine.go", "m.extents.cover(&m.points)",
+		{"role/store/machine.go", "m.extents.cover(&m.points)",
 			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.extents.cover(&m.points)"},
 	},
 	"follow the fastest clock": {
-		{"control/clock.go", "c.Time = max(c.Time, floorMilli(agreed))", "c.Time = max(c.Time, floorMilli(slices.Max(members.readings)))"},
+		{"role/control/clock.go", "c.Time = max(c.Time, floorMilli(agreed))", "c.Time = max(c.Time, floorMilli(slices.Max(members.readings)))"},
 	},
 	"judge the future by a stale time": {
-		{"cluster/view.go", "max(v.Present, ", "max("},
+		{"data/cluster/view.go", "max(v.Present, ", "max("},
 	},
 }
 

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/point"
-	"github.com/veltra-grid/wattshed/internal/query"
-	"github.com/veltra-grid/wattshed/internal/rpc"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
-	"github.com/veltra-grid/wattshed/internal/timeline"
 )
 
 const readTimeout = 10 * time.Second

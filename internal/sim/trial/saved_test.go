@@ -21,9 +21,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/point"
-	"github.com/veltra-grid/wattshed/internal/query"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 

@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/sched"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 var (

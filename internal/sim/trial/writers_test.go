@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/point"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // heatwaveLength is how long the same few meters send most of the points.

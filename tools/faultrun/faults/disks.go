@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/cluster"
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 )
 

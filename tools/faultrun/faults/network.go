@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 )
 
 const stallPoll = 10 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/local"
+	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )

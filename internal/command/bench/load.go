@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+)
+
+// giveUpAfter ends a run that has fallen hopelessly behind. A batch that was
+// never acknowledged counts as having waited this long.
+const giveUpAfter = time.Minute
+
+// load sends the fleet's batches when they are due, whether or not earlier ones have been answered.
+type load struct {
+	run      *run
+	schedule []fleet.Batch
+	// outcomes has an entry for each batch of the schedule.
+	outcomes   []outcome
+	collectors []*client.Client
+	begin, end time.Time
+
+	accepted atomic.Int64
+	longest  atomic.Int64
+	// reached is the Due of the newest batch sent.
+	reached atomic.Int64
+
+	mu     sync.Mutex
+	writes Writes
+}
+
+type outcome struct {
+	wait time.Duration
+	// points counts those that the batch was first to have acknowledged.
+	points int32
+	sent   bool
+}
+
+// newLoad gives each connection a client of its own, which stays with one router as a collector does.
+func newLoad(r *run) (*load, error) {
+	l := &load{run: r, schedule: r.fleet.Schedule(r.Shard)}
+	l.outcomes = make([]outcome, len(l.schedule))
+	l.writes = Writes{Retried: map[client.Reason]int64{}, Refused: map[client.Reason]int64{}}
+	for i := range r.Connections {
+		config := r.Client
+		first := (i + r.Shard.Index*r.Connections) % len(config.URLs)
+		config.URLs, config.InOrder = slices.Concat(config.URLs[first:], config.URLs[:first]), true
+		collector, err := client.New(config)
+		if err != nil {
+			return nil, err
+		}
+		l.collectors = append(l.collectors, collector)
+	}
+	return l, nil
+}
+
+func (l *load) send(ctx context.Context) {
+	due := make(chan int)
+	var senders sync.WaitGroup
+	for _, collector := range l.collectors {
+		senders.Go(func() {
+			defer collector.Close()
+			for i := range due {
+				l.sendBatch(ctx, collector, i)
+			}
+		})
+	}
+	for i, batch := range l.schedule {
+		wait := time.Until(l.run.Fleet.Start.Add(batch.Due))
+		if !Sleep(ctx, wait) || !l.run.Saturate && -wait > giveUpAfter {
+			break
+		}
+		due <- i
+		l.reached.Store(int64(batch.Due))
+	}
+	close(due)
+	senders.Wait()
+	l.end = time.Now()
+}
+
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
+func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
+	batch, body := l.schedule[i], bodies.Get().(*[]byte)
+	*body = l.run.fleet.AppendLines((*body)[:0], batch.ID)
+	since := l.run.Fleet.Start.Add(batch.Due)
+	if l.run.Saturate {
+		since = time.Now()
+	}
+	l.run.ledger.Sending(batch.ID)
+	result, err := collector.WriteLines(ctx, *body, client.Nanoseconds)
+	now, size := time.Now(), len(*body)
+	if err == nil && len(result.Retried) == 0 {
+		bodies.Put(body)
+	}
+
+	l.outcomes[i] = outcome{wait: now.Sub(since), sent: true}
+	if err != nil {
+		l.outcomes[i].wait = giveUpAfter
+	}
+	if !batch.Replay && result.Accepted > 0 {
+		var refused []int
+		for _, refusal := range result.Refused {
+			refused = append(refused, refusal.Lines...)
+		}
+		l.run.ledger.Acknowledged(batch.ID, now, refused)
+		l.outcomes[i].points = int32(result.Accepted)
+		l.accepted.Add(int64(result.Accepted))
+		if len(refused) == 0 {
+			l.run.queries.offer(acknowledgment{batch.ID, now})
+		}
+	}
+	l.count(batch, result, size, l.outcomes[i].wait)
+}
+
+func (l *load) count(batch fleet.Batch, result client.Result, size int, wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.longest.Store(max(l.longest.Load(), int64(wait)))
+	l.writes.Bytes += int64(size)
+	if batch.Replay {
+		l.writes.Replayed += int64(result.Accepted)
+	}
+	for reason, n := range result.Retried {
+		l.writes.Retried[reason] += int64(n)
+	}
+	for _, refusal := range result.Refused {
+		l.writes.Refused[refusal.Reason] += int64(len(refusal.Lines))
+		if l.writes.FirstRefusal == "" {
+			l.writes.FirstRefusal = refusal.String()
+		}
+	}
+}

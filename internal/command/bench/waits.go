@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+)
+
+// Window is the stretch of time over which each p99 is judged.
+const Window = 10 * time.Second
+
+// Percentiles describes a set of waits exactly, in milliseconds.
+type Percentiles struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+// PercentilesOf sorts the waits, and describes them by nearest rank.
+func PercentilesOf(waits []time.Duration) Percentiles {
+	if len(waits) == 0 {
+		return Percentiles{}
+	}
+	slices.Sort(waits)
+	at := func(q float64) float64 { return milliseconds(waits[int(math.Ceil(q*float64(len(waits))))-1]) }
+	return Percentiles{Count: len(waits), P50: at(0.5), P99: at(0.99), Max: at(1)}
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+// Writes describes the load and how it was taken.
+type Writes struct {
+	Seconds float64 `json:"seconds"`
+	// Points counts distinct acknowledged points, and Replayed those acknowledged again.
+	Points   int64 `json:"points"`
+	Replayed int64 `json:"replayed"`
+	// Bytes is the size of the line protocol before any compression.
+	Bytes int64 `json:"bytes"`
+	// HeatRate is the points a second acknowledged of those due in the heatwave.
+	HeatRate float64 `json:"heat_rate"`
+	// Retried counts resendings of a point, and Refused the points that were never acknowledged.
+	Retried       map[client.Reason]int64 `json:"retried"`
+	Refused       map[client.Reason]int64 `json:"refused"`
+	FirstRefusal  string                  `json:"first_refusal,omitempty"`
+	UnsentBatches int                     `json:"unsent_batches"`
+
+	// Waits run from when a batch was due to its last acknowledgment. Windows start after the warm-up.
+	Waits   Percentiles   `json:"waits"`
+	Windows []Percentiles `json:"windows"`
+
+	GeneratorCores float64 `json:"generator_cores"`
+}
+
+// Cutover describes the waits of the batches that held meters of a scheme's
+// ended partitions, and were due within half a Window of its threshold.
+type Cutover struct {
+	Version uint64      `json:"version"`
+	At      float64     `json:"at_seconds"`
+	Ends    int         `json:"ends"`
+	Begins  int         `json:"begins"`
+	Waits   Percentiles `json:"waits"`
+}
+
+// dueFrom is the index of the first batch that is due at or after an offset.
+func (l *load) dueFrom(offset time.Duration) int {
+	return sort.Search(len(l.schedule), func(i int) bool { return l.schedule[i].Due >= offset })
+}
+
+// waits describes the chosen batches of those due in [from, to).
+func (l *load) waits(from, to time.Duration, chosen func(fleet.BatchID) bool) Percentiles {
+	var waits []time.Duration
+	for i, end := l.dueFrom(max(from, l.run.Warmup)), l.dueFrom(to); i < end; i++ {
+		if !chosen(l.schedule[i].ID) {
+			continue
+		}
+		if l.outcomes[i].sent {
+			waits = append(waits, l.outcomes[i].wait)
+		} else {
+			waits = append(waits, giveUpAfter)
+		}
+	}
+	return PercentilesOf(waits)
+}
+
+func (l *load) summarize() Writes {
+	w, config := l.writes, l.run.Fleet
+	w.Points, w.Seconds = l.accepted.Load(), l.end.Sub(l.begin).Seconds()
+	all := func(fleet.BatchID) bool { return true }
+	w.Waits = l.waits(0, config.Duration, all)
+	for _, o := range l.outcomes {
+		if !o.sent {
+			w.UnsentBatches++
+		}
+	}
+	if l.run.Saturate {
+		return w
+	}
+	w.Seconds = max(w.Seconds, config.Duration.Seconds())
+	for from := l.run.Warmup; from < config.Duration; from += Window {
+		w.Windows = append(w.Windows, l.waits(from, from+Window, all))
+	}
+	for _, o := range l.outcomes[l.dueFrom(config.HeatAt):l.dueFrom(config.HeatAt+config.HeatFor)] {
+		w.HeatRate += float64(o.points) / config.HeatFor.Seconds()
+	}
+	return w
+}
+
+func (l *load) cutovers(ctx context.Context) ([]Cutover, error) {
+	start := l.run.Fleet.Start
+	timeline, err := l.run.client.Schemes(ctx, start, start.Add(l.run.Fleet.Duration))
+	if err != nil {
+		return nil, err
+	}
+	partitions, err := l.run.client.Partitions(ctx, start, time.Time{})
+	if err != nil {
+		return nil, err
+	}
+	var cutovers []Cutover
+	for _, scheme := range timeline.Schemes {
+		if scheme.Effective.Before(start) {
+			continue
+		}
+		ended := slices.DeleteFunc(slices.Clone(partitions), func(p client.Partition) bool { return !slices.Contains(scheme.Ends, p.ID) })
+		at := scheme.Effective.Sub(start)
+		waits := l.waits(at-Window/2, at+Window/2, func(batch fleet.BatchID) bool {
+			return slices.ContainsFunc(ended, func(p client.Partition) bool { return l.run.fleet.MayHold(batch, p.Start, p.End) })
+		})
+		cutovers = append(cutovers, Cutover{scheme.Version, at.Seconds(), len(scheme.Ends), len(scheme.Begins), waits})
+	}
+	return cutovers, nil
+}

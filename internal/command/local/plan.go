@@ -1,0 +1,171 @@
+package local
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+const (
+	planFile    = "cluster.json"
+	planVersion = 1
+	loopback    = "127.0.0.1"
+	// Ports come from below the range that the kernel gives to outgoing connections, so that none
+	// is taken while its process is down.
+	firstPort, lastPort = 10000, 32767
+	maxPortDraws        = 1000
+	// coldRole stands among a Spec's roles for the cold store, which is no node.
+	coldRole cluster.Role = "cold-store"
+)
+
+// Spec is what stays the same about a process from one start to the next.
+type Spec struct {
+	Name   string
+	Roles  []cluster.Role
+	Listen string `json:",omitempty"`
+	HTTP   string
+}
+
+// Has reports whether the process takes the role.
+func (s *Spec) Has(role cluster.Role) bool { return slices.Contains(s.Roles, role) }
+
+// plan is what a cluster's folder remembers, so that the cluster can resume.
+type plan struct {
+	Version   int
+	Formed    bool
+	Secure    bool
+	Settings  []string
+	Processes []Spec
+}
+
+// loadPlan returns an empty plan for a folder that holds no cluster.
+func loadPlan(dir string) (*plan, error) {
+	path := filepath.Join(dir, planFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &plan{Version: planVersion}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := new(plan)
+	if err := json.Unmarshal(text, p); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if p.Version != planVersion {
+		return nil, fmt.Errorf("%s has version %d, and this program reads version %d", path, p.Version, planVersion)
+	}
+	return p, nil
+}
+
+func (p *plan) save(dir string) error {
+	text, err := json.MarshalIndent(p, "", "  ")
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, planFile)
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// count returns how many processes have the role as their first.
+func (p *plan) count(role cluster.Role) int {
+	n := 0
+	for _, spec := range p.Processes {
+		if spec.Roles[0] == role {
+			n++
+		}
+	}
+	return n
+}
+
+// add names a process after its first role (s1, r2, c3) and gives it free ports.
+func (p *plan) add(roles ...cluster.Role) error {
+	number := p.count(roles[0])
+	p.Processes = append(p.Processes, Spec{Name: string(roles[0][:1]) + strconv.Itoa(number+1), Roles: roles})
+	spec := &p.Processes[len(p.Processes)-1]
+	if roles[0] == coldRole {
+		spec.Name = ColdStore
+		return p.drawAddress(&spec.HTTP)
+	}
+	return errors.Join(p.drawAddress(&spec.Listen), p.drawAddress(&spec.HTTP))
+}
+
+func (p *plan) drawAddress(into *string) error {
+	for range maxPortDraws {
+		address := net.JoinHostPort(loopback, strconv.Itoa(firstPort+rand.IntN(lastPort-firstPort)))
+		planned := func(s Spec) bool { return s.Listen == address || s.HTTP == address }
+		if !slices.ContainsFunc(p.Processes, planned) && reserve(address) && checkFree(address) == nil {
+			*into = address
+			return nil
+		}
+	}
+	return fmt.Errorf("found no free port on %s", loopback)
+}
+
+// reserved keeps the reservations from being collected.
+var reserved sync.Map
+
+// reserve holds the UDP port of the same number until this program ends. Every local cluster does so, which
+// keeps one from drawing a port whose process in another has not started yet, or is down.
+func reserve(address string) bool {
+	socket, err := net.ListenPacket("udp", address)
+	if err == nil {
+		reserved.Store(address, socket)
+	}
+	return err == nil
+}
+
+func checkFree(address string) error {
+	// A child forked meanwhile would hold the socket until it runs its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
+}
+
+// extend adds the processes that the configuration asks for and the plan lacks. The control members
+// and the cold store are chosen once, with the first plan.
+func (p *plan) extend(config Config) error {
+	var wanted [][]cluster.Role
+	sharedControls := 0
+	if len(p.Processes) == 0 {
+		p.Secure = config.Secure
+		if !config.sets("--cold-url") {
+			wanted = append(wanted, []cluster.Role{coldRole})
+		}
+		wanted = append(wanted, slices.Repeat([][]cluster.Role{{cluster.Control}}, config.Controls)...)
+		if config.Controls == 0 {
+			sharedControls = min(config.Stores, 3)
+		}
+	}
+	wanted = slices.Concat(wanted,
+		slices.Repeat([][]cluster.Role{{cluster.Store, cluster.Control}}, sharedControls),
+		slices.Repeat([][]cluster.Role{{cluster.Store}}, max(0, config.Stores-sharedControls-p.count(cluster.Store))),
+		slices.Repeat([][]cluster.Role{{cluster.Router}}, max(0, config.Routers-p.count(cluster.Router))))
+	for _, roles := range wanted {
+		if err := p.add(roles...); err != nil {
+			return err
+		}
+	}
+	if config.RouterAddress != "" {
+		p.Processes[slices.IndexFunc(p.Processes, func(s Spec) bool { return s.Has(cluster.Router) })].HTTP = config.RouterAddress
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+// Package batch is the encoding of points between a router and a replica group. A router encodes a point
+// once, and the same bytes pass through the group's log to every replica.
+package batch
+
+import "github.com/veltra-grid/wattshed/internal/data/point"
+
+// Points is a decoded batch. Its slices are reused from one batch to the next.
+type Points struct {
+	Fields     int // values per point
+	Partitions []uint32
+	Times      []int64
+	Values     []point.Value // point i has Values[i*Fields : (i+1)*Fields]
+	IDs        []byte        // the meter ids, end to end
+	IDEnds     []uint32      // where each point's id ends in IDs
+}
+
+// Len returns the number of points.
+func (p *Points) Len() int { return len(p.Times) }
+
+// Meter returns the id of point i.
+func (p *Points) Meter(i int) []byte {
+	if i == 0 {
+		return p.IDs[:p.IDEnds[0]]
+	}
+	return p.IDs[p.IDEnds[i-1]:p.IDEnds[i]]
+}
+
+// ValuesOf returns the values of point i.
+func (p *Points) ValuesOf(i int) []point.Value { return p.Values[i*p.Fields : (i+1)*p.Fields] }
+
+// Reset empties p for points of the given number of fields.
+func (p *Points) Reset(fields int) {
+	p.Fields = fields
+	p.Truncate(0)
+}
+
+// Add appends one point.
+func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.Value) {
+	p.Partitions = append(p.Partitions, partition)
+	p.Times = append(p.Times, time)
+	p.Values = append(p.Values, values...)
+	p.IDs = append(p.IDs, meter...)
+	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))
+}
+
+// Truncate keeps only the first n points.
+func (p *Points) Truncate(n int) {
+	idBytes := uint32(0)
+	if n > 0 {
+		idBytes = p.IDEnds[n-1]
+	}
+	*p = Points{p.Fields, p.Partitions[:n], p.Times[:n], p.Values[:n*p.Fields], p.IDs[:idBytes], p.IDEnds[:n]}
+}

@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Role is one of the jobs that a node can take.
+type Role string
+
+// The roles.
+const (
+	Control Role = "control"
+	Store   Role = "store"
+	Router  Role = "router"
+)
+
+// Identity is what a node says of itself.
+type Identity struct {
+	Name  string
+	Roles []Role
+	Zone  string
+	Addr  string // where other nodes reach it
+	HTTP  string
+	// Disk is drawn at random when a node starts on an empty disk, or finds that its disk has forgotten
+	// something. Replicas are bound to it.
+	Disk uint64
+}
+
+// Has reports whether the node takes the role.
+func (id *Identity) Has(role Role) bool { return slices.Contains(id.Roles, role) }
+
+// Node is control's record of a node.
+type Node struct {
+	Identity
+	Revision uint64 // when this record last changed
+	Down     bool   // control has not heard from it for a few seconds
+	Full     bool   // its disk has only its reserve left
+	Retiring bool   // it is to hold no replica; once it holds none it is retired
+}
+
+// ControlGroup is the group of the control members. It carries no partition.
+const ControlGroup timeline.GroupID = 0
+
+// Group is the membership that control wants for a Raft group. The group's leader brings it about.
+type Group struct {
+	ID       timeline.GroupID
+	Revision uint64 // when this record last changed
+	Members  []Member
+	Founders []uint64 // the replicas that the group started with
+	Leader   string   // the node that should lead when it can
+	Live     bool     // the group has committed an entry, so a scheme may name it
+}
+
+// Member is one replica of a group.
+type Member struct {
+	Replica uint64 // its Raft id, never used again
+	Node    string
+	Disk    uint64
+	Leaving bool   // it is to be removed once its replacement votes
+	Since   uint64 // the revision at which it joined or, if it is leaving, began to
+	// Inherits is set by an operator's recovery: the replica on the same disk whose log this one takes over.
+	Inherits uint64 `json:",omitempty"`
+	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
+	// until control knows a bound on all that the earlier members pledged.
+	WitnessFrom int64
+}
+
+// Staying returns the members that are not leaving.
+func (g *Group) Staying() []Member {
+	return slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool { return m.Leaving })
+}
+
+// On returns the newest member that lives on the given disk, or nil.
+func (g *Group) On(disk uint64) *Member {
+	for i := range slices.Backward(g.Members) {
+		if g.Members[i].Disk == disk {
+			return &g.Members[i]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,121 @@
+package cluster
+
+import (
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Pledges keep writes going while control is away. Control may end a partition only with a fence from ANY ONE
+// staying member of its group, and a store never fences below what it has pledged. So whoever holds pledges
+// from ALL those members knows that the group's partitions do not end below the lowest of them.
+
+// Fence is a store's consent that some partitions may end at a threshold. It lapses when the horizon passes
+// the threshold, since control has then either committed the scheme or lost the right to.
+type Fence struct {
+	Threshold  int64
+	Partitions []timeline.PartitionID
+}
+
+// Pledge is a store's word: beyond the schemes in the view at Revision and the Fences listed, it has let no
+// partition end below Below, and never will.
+type Pledge struct {
+	Disk     uint64
+	Below    int64
+	Revision uint64
+	Fences   []Fence `json:",omitempty"`
+}
+
+// FenceRequest asks the store on a disk for a fence. The reply is its Pledge, which lists the fence if it
+// was given.
+type FenceRequest struct {
+	Disk  uint64
+	Fence Fence
+}
+
+// Lists reports whether the pledge holds a fence.
+func (p *Pledge) Lists(fence Fence) bool {
+	return slices.ContainsFunc(p.Fences, func(f Fence) bool {
+		return f.Threshold == fence.Threshold && slices.Equal(f.Partitions, fence.Partitions)
+	})
+}
+
+// extension is how far pledges carry a view beyond its horizon.
+type extension struct {
+	groups []int64 // by group; 0 where a member's pledge is lacking
+	fenced map[timeline.PartitionID]int64
+	all    int64 // the lowest bound of any open partition
+}
+
+// WithPledges returns v with the bounds that follow from the stores' pledges, by name, in place of any others.
+func (v *View) WithPledges(pledges map[string]Pledge) *View {
+	next := *v
+	if next.extension = nil; len(pledges) == 0 {
+		return &next
+	}
+	next.extension = &extension{groups: make([]int64, len(v.Groups)), fenced: map[timeline.PartitionID]int64{}}
+	for i := range v.Groups {
+		next.extension.add(v, &v.Groups[i], pledges)
+	}
+	lowest := int64(math.MaxInt64)
+	for _, p := range v.Timeline.Current() {
+		lowest = min(lowest, next.Sure(p))
+	}
+	if v.Formed() {
+		next.extension.all = lowest
+	}
+	return &next
+}
+
+func (e *extension) add(v *View, g *Group, pledges map[string]Pledge) {
+	bound := int64(math.MaxInt64)
+	for _, m := range g.Staying() {
+		pledge := pledges[m.Node]
+		if pledge.Disk != m.Disk || pledge.Revision > v.Revision {
+			return
+		}
+		bound = min(bound, pledge.Below)
+		for _, fence := range pledge.Fences {
+			for _, id := range fence.Partitions {
+				if old, ok := e.fenced[id]; !ok || fence.Threshold < old {
+					e.fenced[id] = fence.Threshold
+				}
+			}
+		}
+	}
+	if bound != math.MaxInt64 {
+		e.groups[g.ID] = bound
+	}
+}
+
+// Sure returns the bound below which this view is certain of p's extent. A point that Timeline.Place puts in
+// p belongs there for good if it is stamped below the bound; any other may not be written.
+func (v *View) Sure(p *timeline.Partition) int64 {
+	if v.extension == nil {
+		return v.Clock.Horizon
+	}
+	bound := v.extension.groups[p.Group]
+	if threshold, ok := v.extension.fenced[p.ID]; ok {
+		bound = min(bound, threshold)
+	}
+	return max(v.Clock.Horizon, bound)
+}
+
+// Unended reports whether the pledges in v show that p, which is open in v, had no end below a time at the
+// moment when the first of them was given.
+func (v *View) Unended(p *timeline.Partition, below int64) bool {
+	if v.extension == nil || v.extension.groups[p.Group] == 0 {
+		return false
+	}
+	threshold, fenced := v.extension.fenced[p.ID]
+	return !fenced || threshold >= below
+}
+
+// Horizon returns the bound below which this view is sure for every meter.
+func (v *View) Horizon() int64 {
+	if v.extension == nil {
+		return v.Clock.Horizon
+	}
+	return max(v.Clock.Horizon, v.extension.all)
+}

@@ -1,0 +1,79 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Report is what each node tells the control leader, about once a second. Control keeps it only in memory.
+type Report struct {
+	Identity
+	Position      Position
+	Mark          Mark
+	Clock         int64 // its wall clock
+	Usage         Usage
+	Ready         bool   // it can do the job of each of its roles
+	Pledge        Pledge // a store's standing pledge, without its fences
+	PointsApplied int64
+	Replicas      []ReplicaReport
+}
+
+// Mark says how far a disk has come. Others remember it, so that an old copy of the disk can be told from it.
+type Mark struct {
+	Disk   uint64
+	Boot   uint64 // how often a node has started on the disk
+	Nonce  uint64 // drawn at random for each boot
+	Synced uint64 // the position of its write-ahead log
+}
+
+// Usage is how much of its machine a node takes.
+type Usage struct {
+	CPU                      float64 // the share of its cores that it used since the last report
+	MemoryBytes, MemoryLimit int64
+	DiskFree, DiskTotal      int64
+}
+
+// ReplicaReport describes one replica on the reporting node.
+type ReplicaReport struct {
+	Group               timeline.GroupID
+	Replica             uint64
+	CaughtUp            bool   // it votes, knows its leader, and has applied nearly all that is committed
+	LastTerm, LastIndex uint64 // the end of its log
+	Floor               int64  // it holds every point that its group ever accepts below this
+	Meters              int64
+	HotBytes            int64
+	// The rest is set by the group's leader alone, once it has committed an entry in its term.
+	Leads bool
+	Term  uint64
+	Conf  []uint64 // voters and learners
+	// ConfRevision is the revision of the group's record that Conf was last changed for.
+	ConfRevision uint64
+	Load         *Load
+}
+
+// Load is the traffic that was offered to a group's leader in some period, refused points included.
+type Load struct {
+	Period time.Duration
+	Points map[timeline.PartitionID]int64
+	// Samples are the ids of up to MaxSamples of those points, each point as likely as any other.
+	Samples []string
+}
+
+const (
+	// MaxSamples bounds Load.Samples.
+	MaxSamples = 256
+	// sampleBudget is how many ids the groups send between them in one round of reports, unless that leaves each
+	// with fewer than minSamples.
+	sampleBudget = 32 << 10
+	minSamples   = 48
+)
+
+// Thin cuts the samples down to one group's share, in a cluster of so many groups.
+func (l *Load) Thin(groups int) {
+	kept := min(len(l.Samples), max(sampleBudget/max(groups, 1), minSamples))
+	for i := range kept {
+		l.Samples[i] = l.Samples[i*len(l.Samples)/kept]
+	}
+	l.Samples = l.Samples[:kept]
+}

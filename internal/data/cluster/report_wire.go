@@ -1,0 +1,141 @@
+package cluster
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// Reports are binary because the control leader decodes one from every node each second. Their layout is in
+// docs/formats/consensus.md.
+
+const reportVersion = 1
+
+var errBadReport = errors.New("a report is malformed, or of a version that this program does not know")
+
+// Encode returns the report as it is sent.
+func (r *Report) Encode() []byte {
+	c := coder{data: append(make([]byte, 0, 1024), reportVersion)}
+	r.code(&c)
+	return c.data
+}
+
+// DecodeReport reverses Encode.
+func DecodeReport(data []byte) (*Report, error) {
+	if len(data) == 0 || data[0] != reportVersion {
+		return nil, errBadReport
+	}
+	r, c := new(Report), coder{decoding: true, in: varint.Reader{Rest: data[1:]}}
+	if r.code(&c); c.in.Bad || len(c.in.Rest) > 0 {
+		return nil, errBadReport
+	}
+	return r, nil
+}
+
+func (r *Report) code(c *coder) {
+	texts(c, &r.Name, &r.Zone, &r.Addr, &r.HTTP, &r.Position.Cluster)
+	list(c, &r.Roles, func(role *Role) { texts(c, role) })
+	numbers(c, &r.Disk, &r.Position.Revision, &r.Mark.Disk, &r.Mark.Boot, &r.Mark.Nonce, &r.Mark.Synced, &r.Pledge.Disk, &r.Pledge.Revision)
+	numbers(c, &r.Position.Version)
+	numbers(c, &r.Clock, &r.Pledge.Below, &r.PointsApplied, &r.Usage.MemoryBytes, &r.Usage.MemoryLimit, &r.Usage.DiskFree, &r.Usage.DiskTotal)
+	c.float(&r.Usage.CPU)
+	c.flag(&r.Ready)
+	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })
+}
+
+func (r *ReplicaReport) code(c *coder) {
+	numbers(c, &r.Group)
+	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Term, &r.ConfRevision)
+	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
+	c.flag(&r.CaughtUp)
+	c.flag(&r.Leads)
+	list(c, &r.Conf, func(id *uint64) { numbers(c, id) })
+	loaded := r.Load != nil
+	if c.flag(&loaded); loaded {
+		if c.decoding {
+			r.Load = &Load{Points: map[timeline.PartitionID]int64{}}
+		}
+		r.Load.code(c)
+	}
+}
+
+func (l *Load) code(c *coder) {
+	numbers(c, &l.Period)
+	partitions := slices.Sorted(maps.Keys(l.Points))
+	list(c, &partitions, func(id *timeline.PartitionID) {
+		points := l.Points[*id]
+		numbers(c, id)
+		if numbers(c, &points); c.decoding {
+			l.Points[*id] = points
+		}
+	})
+	list(c, &l.Samples, func(id *string) { texts(c, id) })
+}
+
+// A coder either appends the values that it is shown to data, or fills them from in, so that one list of
+// fields serves both ways.
+type coder struct {
+	decoding bool
+	data     []byte
+	in       varint.Reader
+}
+
+func numbers[N ~uint32 | ~uint64 | ~int64](c *coder, values ...*N) {
+	for _, value := range values {
+		if !c.decoding {
+			c.data = binary.AppendUvarint(c.data, uint64(*value))
+		} else if v := c.in.Uint(); uint64(N(v)) == v {
+			*value = N(v)
+		} else {
+			c.in.Fail()
+		}
+	}
+}
+
+// length codes the size of something that takes at least a byte for each element.
+func (c *coder) length(n int) int {
+	if c.decoding {
+		return c.in.Below(len(c.in.Rest))
+	}
+	c.data = binary.AppendUvarint(c.data, uint64(n))
+	return n
+}
+
+func texts[T ~string](c *coder, values ...*T) {
+	for _, value := range values {
+		if n := c.length(len(*value)); c.decoding {
+			*value = T(c.in.Take(n))
+		} else {
+			c.data = append(c.data, *value...)
+		}
+	}
+}
+
+func list[T any](c *coder, items *[]T, code func(*T)) {
+	if n := c.length(len(*items)); c.decoding && n > 0 {
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		code(&(*items)[i])
+	}
+}
+
+func (c *coder) flag(value *bool) {
+	var n uint64
+	if *value {
+		n = 1
+	}
+	numbers(c, &n)
+	*value = n != 0
+}
+
+func (c *coder) float(value *float64) {
+	bits := math.Float64bits(*value)
+	numbers(c, &bits)
+	*value = math.Float64frombits(bits)
+}

@@ -1,0 +1,89 @@
+package cluster
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// InitRequest forms the cluster. Repeating it does no harm.
+type InitRequest struct {
+	Settings Settings `json:"settings"`
+	Stores   int      `json:"stores"` // how many stores to wait for
+	// Cuts are the ids at which scheme 1 is cut, sorted and distinct.
+	Cuts []string `json:"cuts"`
+}
+
+// ChangeRequest asks for one scheme.
+type ChangeRequest struct {
+	RequestID string   `json:"request_id"`
+	Changes   []Change `json:"changes"`
+}
+
+// Change is one of a split, a merge or a move.
+type Change struct {
+	Split timeline.PartitionID   `json:"split,omitempty"`
+	At    []string               `json:"at,omitempty"`
+	Merge []timeline.PartitionID `json:"merge,omitempty"`
+	Move  timeline.PartitionID   `json:"move,omitempty"`
+	To    string                 `json:"to,omitempty"`
+}
+
+// ChangeResult names the scheme that a request made.
+type ChangeResult struct {
+	Version   timeline.Version
+	Effective int64
+}
+
+// HistoryRequest asks control for a volume of the schemes up to Folded that touches a range of time.
+type HistoryRequest struct {
+	From, To int64
+	Folded   timeline.Version
+	Next     int // from the page before
+}
+
+// HistoryPage has no Volume after the last one.
+type HistoryPage struct {
+	Volume *timeline.Volume
+	Next   int
+}
+
+// TokenRequest adds a token or revokes the one of its name.
+type TokenRequest struct {
+	Token  Token
+	Revoke bool
+}
+
+// Status is the control leader's picture of the cluster's health.
+type Status struct {
+	Settled bool         `json:"settled"`
+	Nodes   []NodeStatus `json:"nodes"`
+	// Leaders names the node that leads each group, by group id; it is empty where none does.
+	Leaders []string `json:"leaders"`
+	// Rates holds the points a second that each partition is offered.
+	Rates map[timeline.PartitionID]float64 `json:"rates"`
+}
+
+// NodeStatus is one node's part of a Status.
+type NodeStatus struct {
+	Name          string `json:"name"`
+	Roles         []Role `json:"roles"`
+	Zone          string `json:"zone,omitempty"`
+	HTTP          string `json:"http"`
+	State         State  `json:"state"`
+	ControlLeader bool   `json:"control_leader"`
+	PointsApplied int64  `json:"points_applied"`
+}
+
+// State is a node's condition.
+type State string
+
+// The states of a node.
+const (
+	Up         State = "up"
+	Down       State = "down"
+	CatchingUp State = "catching_up"
+	Retiring   State = "retiring"
+	Retired    State = "retired"
+)
+
+// ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.
+type ConfigureRequest struct{ From, To Settings }

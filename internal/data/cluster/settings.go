@@ -1,0 +1,102 @@
+package cluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Settings hold for a whole cluster. The retentions and Autopilot can change while it runs.
+type Settings struct {
+	Replicas      int           `json:"replicas"`
+	Lead          time.Duration `json:"lead"`
+	LateWindow    time.Duration `json:"late_window"`
+	MaxFuture     time.Duration `json:"max_future"` // 0 stands for the default, which FutureLimit gives
+	HotRetention  time.Duration `json:"hot_retention"`
+	ColdBucket    time.Duration `json:"cold_bucket"`
+	ColdRetention time.Duration `json:"cold_retention"`
+	KeepRaw       bool          `json:"keep_raw"`
+	ColdURL       string        `json:"cold_url"`
+	Fields        []string      `json:"fields"`
+	MeterTag      string        `json:"meter_tag"`
+	Autopilot     bool          `json:"autopilot"`
+}
+
+const (
+	day         = 24 * time.Hour
+	maxReplicas = 7
+	minLead     = 100 * time.Millisecond
+	maxAge      = 100 * 365 * day
+)
+
+// DefaultSettings returns the settings of a cluster that is given none.
+func DefaultSettings() Settings {
+	return Settings{
+		Replicas: 3, Lead: 4 * time.Second, LateWindow: 15 * time.Minute,
+		HotRetention: 7 * day, ColdBucket: 5 * time.Minute, ColdRetention: 1096 * day,
+		Fields: []string{"voltage", "load", "temperature"}, MeterTag: "meter", Autopilot: true,
+	}
+}
+
+// FutureLimit is how far ahead of cluster time a point may be stamped.
+func (s *Settings) FutureLimit() time.Duration {
+	return cmp.Or(s.MaxFuture, max(10*time.Second, s.Lead/2))
+}
+
+// Pulse is how often control renews the horizon.
+func (s *Settings) Pulse() time.Duration { return min(s.Lead/8, time.Second) }
+
+var (
+	namePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]{0,63}$`)
+	// rowKeys are the keys that an answer's rows use beside the fields.
+	rowKeys = []string{"meter", "time", "end", "count"}
+)
+
+// Validate names the first setting that a cluster cannot run with.
+func (s *Settings) Validate() error {
+	switch {
+	case s.Replicas < 1 || s.Replicas > maxReplicas:
+		return fmt.Errorf("replicas must be from 1 to %d", maxReplicas)
+	case s.Lead < minLead:
+		return fmt.Errorf("lead must be at least %v", minLead)
+	case s.LateWindow < time.Second:
+		return errors.New("late-window must be at least 1s")
+	case s.MaxFuture < 0:
+		return errors.New("max-future must not be negative")
+	case s.HotRetention < s.LateWindow:
+		return errors.New("hot-retention must be at least the late-window, since only closed time goes cold")
+	case s.ColdBucket <= 0 || s.ColdBucket%time.Millisecond != 0:
+		return errors.New("cold-bucket must be a positive, whole number of milliseconds")
+	case s.ColdRetention < s.HotRetention:
+		return errors.New("cold-retention must be at least the hot-retention")
+	case max(s.Lead, s.MaxFuture, s.ColdBucket, s.ColdRetention) > maxAge:
+		return errors.New("no duration may pass 100 years")
+	case s.KeepRaw && s.ColdURL == "":
+		return errors.New("keep-raw needs a cold-url")
+	case s.MeterTag == "":
+		return errors.New("meter-tag must not be empty")
+	}
+	return validateFields(s.Fields)
+}
+
+func validateFields(fields []string) error {
+	if len(fields) < 1 || len(fields) > point.MaxFields {
+		return fmt.Errorf("fields must list from 1 to %d names", point.MaxFields)
+	}
+	for i, name := range fields {
+		switch {
+		case !namePattern.MatchString(name):
+			return fmt.Errorf("field %q must be up to 64 letters, digits and underscores, and not start with a digit", name)
+		case slices.Contains(rowKeys, name):
+			return fmt.Errorf("field %q would clash with a column of every answer; choose another name", name)
+		case slices.Contains(fields[:i], name):
+			return fmt.Errorf("field %q is listed twice", name)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,209 @@
+// Package cluster defines what control publishes and what nodes tell it: the view, with its settings,
+// members, timeline and horizon, and the reports and requests. It has no clock and does no I/O.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// View is an immutable copy of control's state. An old one is incomplete, but never wrong.
+type View struct {
+	Cluster  string // drawn at random when the cluster forms; empty until this node has heard of it
+	Revision uint64 // rises with every change but the Clock's
+	Settings Settings
+	Tokens   []Token
+	Nodes    []Node  // in order of name
+	Groups   []Group // group n is at index n
+	Timeline *timeline.Timeline
+	Clock    Clock
+	// Present is set in a view that control has just confirmed: a time that a majority of its members' clocks had
+	// not passed. The Clock cannot tell that, since it stands still through an outage.
+	Present int64
+
+	extension *extension // this node's own, and nil unless control has fallen silent
+}
+
+// Token is a client's credential. Only the hash of its secret is kept.
+type Token struct {
+	Name, Scope string
+	Hash        [32]byte
+}
+
+// Clock is the part of a view that moves by itself. Each of its times only rises.
+type Clock struct {
+	// The timeline that ends at Version, with this Hash, is final for all timestamps below Horizon.
+	Version timeline.Version
+	Hash    uint64
+	Horizon int64
+	// Time is cluster time: a majority of the control members have seen their clocks reach it.
+	Time int64
+	// Aged follows Time, at no more than twice the speed of elapsed time. Retention is judged by it.
+	Aged int64
+}
+
+// EmptyView returns the view of a node that has heard nothing yet.
+func EmptyView() *View { return &View{Settings: DefaultSettings(), Timeline: &timeline.Timeline{}} }
+
+// Formed reports whether the cluster has its first scheme.
+func (v *View) Formed() bool { return v.Timeline.Version() > 0 }
+
+// Node returns the record of the named node, or nil.
+func (v *View) Node(name string) *Node {
+	if i, found := searchNodes(v.Nodes, name); found {
+		return &v.Nodes[i]
+	}
+	return nil
+}
+
+func searchNodes(nodes []Node, name string) (int, bool) {
+	return slices.BinarySearchFunc(nodes, name, func(n Node, name string) int { return strings.Compare(n.Name, name) })
+}
+
+// Intact reports whether the member's node still has the disk that the member lives on.
+func (v *View) Intact(m Member) bool { return v.Node(m.Node).Disk == m.Disk }
+
+// Oldest returns the bound below which a point is too old. Any view, however stale, may refuse by it.
+func (v *View) Oldest() int64 { return v.Clock.Time - int64(v.Settings.LateWindow) }
+
+// Newest returns the bound above which a point is from the future. Only a view that control confirmed after
+// the point arrived may refuse by it.
+func (v *View) Newest() int64 {
+	now := max(v.Present, v.Clock.Time, v.Clock.Horizon-int64(v.Settings.Lead))
+	return now + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
+}
+
+// Position says how much of the view a node holds.
+type Position struct {
+	Cluster  string
+	Revision uint64
+	Version  timeline.Version
+}
+
+// Position returns how much v holds.
+func (v *View) Position() Position { return Position{v.Cluster, v.Revision, v.Timeline.Version()} }
+
+// Update carries what a view has beyond some Position.
+type Update struct {
+	Since    Position
+	Cluster  string
+	Revision uint64
+	Clock    Clock
+	Settings *Settings         `json:",omitempty"`
+	Tokens   []Token           `json:",omitempty"`
+	Nodes    []Node            `json:",omitempty"`
+	Groups   []Group           `json:",omitempty"`
+	Schemes  []timeline.Scheme `json:",omitempty"`
+	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
+	Folded timeline.Version `json:",omitempty"`
+	Past   *timeline.Past   `json:",omitempty"`
+}
+
+// Confirmation is control's answer to a request for the current view.
+type Confirmation struct {
+	*Update
+	Present int64
+}
+
+// Since returns the update that brings a holder of have up to v.
+func (v *View) Since(have Position) *Update {
+	u := &Update{Since: have, Cluster: v.Cluster, Revision: v.Revision, Clock: v.Clock, Folded: v.Timeline.Past().Version}
+	if have.Revision >= v.Revision {
+		return u
+	}
+	u.Settings, u.Tokens = &v.Settings, v.Tokens
+	if u.Schemes = v.Timeline.After(have.Version); have.Version < u.Folded {
+		u.Past = v.Timeline.Past()
+	}
+	for _, n := range v.Nodes {
+		if n.Revision > have.Revision {
+			u.Nodes = append(u.Nodes, n)
+		}
+	}
+	for _, g := range v.Groups {
+		if g.Revision > have.Revision {
+			u.Groups = append(u.Groups, g)
+		}
+	}
+	return u
+}
+
+// ErrForeign marks a message from a node of another cluster.
+var ErrForeign = errors.New("the nodes belong to different clusters")
+
+// With returns v brought up to date by u, or v itself if u has nothing new.
+func (v *View) With(u *Update) (*View, error) {
+	switch {
+	case v.Cluster != "" && u.Cluster != "" && u.Cluster != v.Cluster:
+		return nil, ErrForeign
+	case u.Revision < v.Revision:
+		return v, nil
+	case u.Revision == v.Revision:
+		return v.WithClock(u.Clock), nil
+	case u.Since.Revision > v.Revision || u.Since.Version > v.Timeline.Version() || u.Settings == nil:
+		return nil, fmt.Errorf("an update from revision %d does not continue revision %d", u.Since.Revision, v.Revision)
+	}
+	line, err := u.continueTimeline(v.Timeline)
+	if err != nil {
+		return nil, err
+	}
+	next := &View{
+		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
+		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups),
+	}
+	for _, n := range u.Nodes {
+		if i, found := searchNodes(next.Nodes, n.Name); found {
+			next.Nodes[i] = n
+		} else {
+			next.Nodes = slices.Insert(next.Nodes, i, n)
+		}
+	}
+	for _, g := range u.Groups {
+		switch id := int(g.ID); {
+		case id < len(next.Groups):
+			next.Groups[id] = g
+		case id == len(next.Groups):
+			next.Groups = append(next.Groups, g)
+		default:
+			return nil, fmt.Errorf("group %d does not take the next free id", id)
+		}
+	}
+	return next.WithClock(v.Clock), nil
+}
+
+func (u *Update) continueTimeline(line *timeline.Timeline) (*timeline.Timeline, error) {
+	if u.Past != nil && line.Version() < u.Past.Version {
+		line = timeline.Restore(u.Past)
+	}
+	known := 0
+	for known < len(u.Schemes) && u.Schemes[known].Version <= line.Version() {
+		known++
+	}
+	line, err := line.Append(u.Schemes[known:]...)
+	for err == nil && line.Past().Version < u.Folded && len(line.Schemes()) > timeline.FoldStep {
+		line, _, err = line.Fold()
+	}
+	if err == nil && (line.Version() != u.Clock.Version || line.Hash() != u.Clock.Hash) {
+		err = fmt.Errorf("the timeline at version %d differs from this node's", u.Clock.Version)
+	}
+	return line, err
+}
+
+// WithClock returns v with its clock advanced to c, or v itself if c is no newer or is not for v's schemes.
+func (v *View) WithClock(c Clock) *View {
+	old := v.Clock
+	if c.Version != old.Version || c.Hash != old.Hash {
+		return v
+	}
+	c.Horizon, c.Time, c.Aged = max(c.Horizon, old.Horizon), max(c.Time, old.Time), max(c.Aged, old.Aged)
+	if c == old {
+		return v
+	}
+	next := *v
+	next.Clock = c
+	return &next
+}

@@ -1,0 +1,194 @@
+// Package lineproto parses InfluxDB line protocol into meter readings. It keeps only what Wattshed stores:
+// one tag, numeric fields with known names, and the timestamp. Each line stands alone, so a bad one never
+// costs its neighbours. Parsing allocates nothing per line.
+package lineproto
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// MaxLineLen is the most bytes that a line with a point may have.
+const MaxLineLen = 64 << 10
+
+// padding is how far past a line's newline the parser may read, so that it can load whole words.
+const padding = len(tail{})
+
+const byteOrderMark = "\ufeff"
+
+var noValues = [point.MaxFields]point.Value(slices.Repeat([]point.Value{point.Missing}, point.MaxFields))
+
+// Parser reads the lines of one body after another. It remembers how the last line was spelled, since the
+// next is nearly always spelled alike. The zero Parser is ready for Reset.
+type Parser struct {
+	// Line counts from 1, and includes blank lines and comments.
+	Line int
+	// Fault is why the line is invalid, or 0. Culprit is then the text at fault, if there is any.
+	Fault   Fault
+	Culprit []byte
+	// The line's point, if it has no Fault. Values is valid until the next call of Next, and Meter until Reset.
+	Meter  []byte
+	Time   int64
+	Values []point.Value
+
+	rest     []byte
+	meterTag string
+	fields   []string
+	unit     int64
+	maxCount int64 // the largest timestamp that fits in nanoseconds
+
+	head   literal                // the last line up to its meter id
+	keys   []literal              // each field's name with its equals sign
+	order  [point.MaxFields]uint8 // which field the last line had at each position
+	shapes [1 << shapeBits]*shape
+
+	values [point.MaxFields]point.Value
+	copies []byte // of the lines that have no padding after them in the body, and of ids without their escapes
+}
+
+// Reset starts on a new body, whose timestamps count the given unit. The meter id is the value of meterTag,
+// and Values follow the order of fields.
+func (p *Parser) Reset(body []byte, unit time.Duration, meterTag string, fields []string) {
+	p.rest, p.Line, p.Meter, p.Culprit = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil
+	p.copies = p.copies[:0]
+	p.unit, p.maxCount = int64(unit), math.MaxInt64/int64(unit)
+	if meterTag == p.meterTag && slices.Equal(fields, p.fields) {
+		return
+	}
+	p.meterTag, p.fields, p.Values = meterTag, fields, p.values[:len(fields)]
+	p.head, p.keys, p.order = literal{}, make([]literal, len(fields)), [point.MaxFields]uint8{}
+	clear(p.shapes[:])
+	for i, name := range fields {
+		p.keys[i].set([]byte(name + "="))
+	}
+}
+
+// Next moves to the next line that is neither blank nor a comment, and reports whether there is one.
+func (p *Parser) Next() bool {
+	for len(p.rest) > 0 {
+		p.Line++
+		line := p.rest
+		end := bytes.IndexByte(line, '\n')
+		if end < 0 {
+			end = len(line)
+		}
+		p.rest = line[min(end+1, len(line)):]
+		start := 0
+		for start < end && isBlank(line[start]) {
+			start++
+		}
+		switch {
+		case start == end || line[start] == '#':
+			continue
+		case end > MaxLineLen:
+			p.Fault, p.Culprit = LongLine, nil
+			return true
+		case len(p.rest) < padding:
+			line = append(append(p.room(end+1+padding), line[:end]...), '\n')[:end+1+padding]
+		}
+		p.Fault = p.parse(line, start, end)
+		return true
+	}
+	return false
+}
+
+// parse reads the line at s[i:]. Here and below, the line ends at a newline that is followed by padding.
+func (p *Parser) parse(s []byte, i, end int) Fault {
+	i, fault := p.parseSeries(s, i)
+	if fault != 0 {
+		return fault
+	}
+	if i = skipSpaces(s, i); end-i >= maxTail {
+		return p.parseTail(s, i)
+	}
+	t := (*tail)(s[i:])
+	known := &p.shapes[t.slot(end-i)]
+	if *known != nil && (*known).matches(t) {
+		p.values = noValues
+		if count, ok := (*known).read(t, &p.values); ok && count <= uint64(p.maxCount) {
+			p.Time = int64(count) * p.unit
+			return 0
+		}
+		return p.parseTail(s, i)
+	}
+	if fault = p.parseTail(s, i); fault == 0 {
+		if *known == nil {
+			*known = new(shape)
+		}
+		(*known).learn(s[i:end+1], p.order[:])
+	}
+	return fault
+}
+
+// parseTail reads the fields and the timestamp, whatever their shape.
+func (p *Parser) parseTail(s []byte, i int) Fault {
+	p.values = noValues
+	i, fault := p.parseFields(s, i)
+	if fault != 0 {
+		return fault
+	}
+	return p.parseTime(s, skipSpaces(s, i))
+}
+
+// room returns an empty slice with space for n bytes, which stay untouched until Reset.
+func (p *Parser) room(n int) []byte {
+	if cap(p.copies)-len(p.copies) < n {
+		p.copies = make([]byte, 0, max(n, 16<<10))
+	}
+	start := len(p.copies)
+	p.copies = p.copies[:start+n]
+	return p.copies[start : start : start+n]
+}
+
+func (p *Parser) blame(fault Fault, culprit []byte) Fault {
+	p.Culprit = culprit
+	return fault
+}
+
+func isBlank(c byte) bool { return c <= ' ' && (c == ' ' || c == '\t' || c == '\r') }
+
+func skipSpaces(s []byte, i int) int {
+	for s[i] == ' ' {
+		i++
+	}
+	return i
+}
+
+// atEnd reports whether the line has nothing but blanks from i on.
+func atEnd(s []byte, i int) bool {
+	for isBlank(s[i]) {
+		i++
+	}
+	return s[i] == '\n'
+}
+
+func word(s []byte, i int) uint64 { return binary.LittleEndian.Uint64(s[i : i+8]) }
+
+// A literal is text that a line is expected to have, with no newline in it. Its first 16 bytes are
+// compared as two words.
+type literal struct {
+	text         []byte
+	words, masks [2]uint64
+}
+
+func (l *literal) set(text []byte) {
+	var first [16]byte
+	n := copy(first[:], text)
+	l.text = append(l.text[:0], text...)
+	l.words = [2]uint64{word(first[:], 0), word(first[:], 8)}
+	l.masks = [2]uint64{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
+}
+
+// starts reports whether s[i:] starts with the literal.
+func (l *literal) starts(s []byte, i int) bool {
+	if len(l.text) > 16 {
+		return bytes.HasPrefix(s[i:], l.text)
+	}
+	first := (*[16]byte)(s[i:])
+	return word(first[:], 0)&l.masks[0] == l.words[0] && word(first[:], 8)&l.masks[1] == l.words[1]
+}

@@ -1,0 +1,147 @@
+package lineproto
+
+import (
+	"bytes"
+	"math/bits"
+	"unicode/utf8"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	eachByte = 0x0101010101010101
+	highBits = 0x80 * eachByte
+)
+
+// parseSeries reads the measurement and the tags, and returns where they end.
+func (p *Parser) parseSeries(s []byte, i int) (int, Fault) {
+	if len(p.head.text) > 0 && p.head.starts(s, i) {
+		i += len(p.head.text)
+	} else {
+		start, fault := i, Fault(0)
+		if i, fault = p.findMeter(s, i); fault != 0 {
+			return 0, fault
+		}
+		p.head.set(s[start:i])
+	}
+	end := plainEnd(s, i)
+	p.Meter = s[i:end]
+	if s[end] != ' ' && s[end] != ',' || end == i {
+		if end = nameEnd(s, i); end == i || s[end] == '=' {
+			return 0, p.blame(BadTag, s[i:tokenEnd(s, i)])
+		}
+		if p.Meter = p.unescape(s[i:end]); !utf8.Valid(p.Meter) {
+			return 0, p.blame(MeterNotUTF8, p.Meter)
+		}
+	}
+	if len(p.Meter) > point.MaxMeterLen {
+		return 0, p.blame(LongMeter, p.Meter)
+	}
+	if s[end] != ',' {
+		return end, 0
+	}
+	end, found, fault := p.skipTags(s, end)
+	if found {
+		return 0, p.blame(TwoMeters, nil)
+	}
+	return end, fault
+}
+
+// findMeter reads from the start of the line, and returns where the meter id starts.
+func (p *Parser) findMeter(s []byte, i int) (int, Fault) {
+	end := nameEnd(s, i)
+	for s[end] == '=' {
+		end = nameEnd(s, end+1)
+	}
+	if end == i {
+		return 0, p.blame(NoMeasurement, nil)
+	}
+	end, found, fault := p.skipTags(s, end)
+	if !found && fault == 0 {
+		return 0, p.blame(NoMeter, nil)
+	}
+	return end, fault
+}
+
+// skipTags passes over the tags at s[i:]. It stops after the last, or at the value of the meter tag.
+func (p *Parser) skipTags(s []byte, i int) (end int, atMeter bool, fault Fault) {
+	for s[i] == ',' {
+		key := i + 1
+		equals := nameEnd(s, key)
+		if equals == key || s[equals] != '=' {
+			return 0, false, p.blame(BadTag, s[key:tokenEnd(s, key)])
+		}
+		if equals-key >= len(p.meterTag) && p.isMeterTag(s[key:equals]) {
+			return equals + 1, true, 0
+		}
+		if i = nameEnd(s, equals+1); i == equals+1 || s[i] == '=' {
+			return 0, false, p.blame(BadTag, s[key:tokenEnd(s, key)])
+		}
+	}
+	return i, false, 0
+}
+
+func (p *Parser) isMeterTag(key []byte) bool {
+	tag := p.meterTag
+	for i := range key {
+		if isEscape(key, i) {
+			continue
+		}
+		if tag == "" || tag[0] != key[i] {
+			return false
+		}
+		tag = tag[1:]
+	}
+	return tag == ""
+}
+
+// plainEnd returns where the run of ASCII at s[i:] ends that has no separator, backslash or control byte.
+// It may also stop early at a rare punctuation mark.
+func plainEnd(s []byte, i int) int {
+	for ; ; i += 8 {
+		// A byte that is too small borrows, and so may flag later bytes, but never an earlier one.
+		w := word(s, i)
+		stops := (w | (w - (','+1)*eachByte) | ((w ^ '='*eachByte) - eachByte) | ((w ^ '\\'*eachByte) - eachByte)) & highBits
+		if stops != 0 {
+			return i + bits.TrailingZeros64(stops)>>3
+		}
+	}
+}
+
+// nameEnd returns the first comma, space or equals sign in s[i:] that is not escaped, or the line's end.
+func nameEnd(s []byte, i int) int {
+	for {
+		if i = plainEnd(s, i); isSeparator(s[i]) || s[i] == '\n' {
+			return i
+		}
+		if isEscape(s, i) {
+			i++
+		}
+		i++
+	}
+}
+
+// tokenEnd returns the first comma or blank in s[i:], or the line's end.
+func tokenEnd(s []byte, i int) int {
+	for s[i] != ',' && s[i] != '\n' && !isBlank(s[i]) {
+		i++
+	}
+	return i
+}
+
+func isSeparator(c byte) bool { return c == ',' || c == ' ' || c == '=' }
+
+func isEscape(s []byte, i int) bool { return s[i] == '\\' && i+1 < len(s) && isSeparator(s[i+1]) }
+
+func (p *Parser) unescape(name []byte) []byte {
+	if bytes.IndexByte(name, '\\') < 0 {
+		return name
+	}
+	plain := p.room(len(name))
+	for i, c := range name {
+		if !isEscape(name, i) {
+			plain = append(plain, c)
+		}
+	}
+	return plain
+}

@@ -1,0 +1,176 @@
+package consensus
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Machine is the state that a group replicates. Its methods are called from one task.
+type Machine interface {
+	// Apply carries out a committed entry, which it must not change or keep. After an error the machine is
+	// closed, opened again from its last checkpoint and given the entries since.
+	Apply(entry []byte) (result []byte, err error)
+	WantsCheckpoint() bool
+	// Crowded reports whether further entries must wait for the checkpoint that is being written.
+	Crowded() bool
+	// Freeze captures the state so far. The next call comes only after the result's Commit.
+	Freeze() Frozen
+	// Close returns once the machine no longer creates or removes files.
+	Close()
+}
+
+// Frozen is a machine's state on its way to becoming a checkpoint.
+type Frozen interface {
+	// Write returns the state, and the sealed files in the machine's folder that it needs. It runs beside
+	// Apply, and is called again after an error.
+	Write() (state []byte, files []string, err error)
+	// Commit tells the machine that the checkpoint is durable, so that it may remove older files.
+	Commit()
+}
+
+const (
+	applyBatch = 64
+	retryPause = 200 * time.Millisecond
+)
+
+type applier struct {
+	machine     Machine // nil while it is closed
+	applied     uint64
+	appliedTerm uint64
+	damaged     []string // files that failed a check
+	finished    bool     // the applying task has ended
+	checkpointer
+	copier
+}
+
+// run is the replica's own task.
+func (r *Replica) run() {
+	for r.revive() {
+		err := r.applyUntilTrouble()
+		r.closeMachine()
+		if err != nil {
+			r.Damage(err)
+			r.logger.Error("the replica reopens its state", "error", err)
+			sched.Sleep(r.host.Runtime, retryPause)
+		}
+	}
+	r.locked(func() { r.finished = true })
+	r.changed.Changed()
+}
+
+// Damage has the file that err blames mended from another replica, and reports whether err blames one.
+func (r *Replica) Damage(err error) bool {
+	corrupt, ok := errors.AsType[*disk.CorruptError](err)
+	if !ok || path.Dir(corrupt.Path) != r.dir {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if name := path.Base(corrupt.Path); !slices.Contains(r.damaged, name) {
+		r.logger.Warn("found damage", "error", err)
+		r.damaged = append(r.damaged, name)
+		r.wake.Notify()
+	}
+	return true
+}
+
+// applyUntilTrouble applies committed entries until the machine fails or has to be replaced.
+func (r *Replica) applyUntilTrouble() error {
+	var batch []slot
+	for {
+		crowded := r.machine.Crowded()
+		r.mu.Lock()
+		// A lone replica has no one to mend from, so it goes on with what is undamaged.
+		leave := r.stopped || r.offer != nil || len(r.damaged) > 0 && len(r.conf().all()) > 1
+		batch = batch[:0]
+		// While entries wait here, a leader's proposals reach their bound and it refuses more.
+		paused := crowded && r.saving
+		for index := r.applied + 1; !paused && index <= r.committed && len(batch) < applyBatch; index++ {
+			batch = append(batch, *r.log.at(index))
+		}
+		r.mu.Unlock()
+		if leave {
+			return nil
+		}
+		for _, entry := range batch {
+			if err := r.apply(entry); err != nil {
+				return err
+			}
+		}
+		clear(batch)
+		r.maybeCheckpoint()
+		if len(batch) < applyBatch {
+			r.wake.Wait(sched.Forever)
+		}
+	}
+}
+
+func (r *Replica) apply(entry slot) (err error) {
+	var result []byte
+	if pb.EntryType(entry.kind) == pb.EntryNormal && entry.size > 0 {
+		data, ok := r.host.load(entry)
+		if !ok {
+			return errLogUnreadable
+		}
+		if result, err = r.machine.Apply(data); err != nil {
+			return err
+		}
+	}
+	r.mu.Lock()
+	r.applied, r.appliedTerm = r.applied+1, entry.term
+	r.unsavedBytes += int64(entry.size) + slotBytes
+	r.answerProposal(r.applied, entry.term, result)
+	r.mu.Unlock()
+	r.changed.Changed()
+	return nil
+}
+
+func (r *Replica) closeMachine() {
+	machine := r.machine
+	r.locked(func() {
+		r.machine = nil
+		r.failProposals(0)
+	})
+	r.await(sched.Forever, func() bool { return !r.saving })
+	machine.Close()
+	r.locked(func() { r.applied = r.note.Checkpoint.Index })
+}
+
+// revive opens the machine, after copying whatever it lacks. It returns false if the replica has stopped.
+func (r *Replica) revive() bool {
+	for attempt := 0; ; attempt++ {
+		r.mu.Lock()
+		stopped, offer, cp := r.stopped, r.offer, r.note.Checkpoint
+		r.mu.Unlock()
+		if stopped {
+			return false
+		}
+		err := r.host.FS.MakeDir(r.dir)
+		switch {
+		case err != nil:
+		case offer != nil:
+			err = r.followOffer(offer)
+		case cp.Index == 0:
+			r.wake.Wait(sched.Forever)
+		default:
+			if err = r.mend(cp, attempt); err == nil {
+				if err = r.openMachine(); err == nil {
+					return true
+				}
+			}
+		}
+		if err != nil {
+			if !r.Damage(err) && attempt%50 == 10 {
+				r.logger.Warn("the replica cannot open its state yet", "error", err)
+			}
+			sched.Sleep(r.host.Runtime, retryPause)
+		}
+	}
+}

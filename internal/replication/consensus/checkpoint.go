@@ -1,0 +1,159 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"path"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// A checkpoint is taken at the latest after this many ticks, so that a quiet group does not pin the shared
+	// log, or after this many bytes of entries.
+	checkpointTicks = 600
+	checkpointBytes = 1 << 30
+	// checkpointsHeld is how many checkpoints back a leader keeps its log for a follower that lags.
+	checkpointsHeld = 3
+
+	stateLabel = "state"
+)
+
+type checkpointer struct {
+	saving       bool
+	savedAt      uint64 // in ticks
+	unsavedBytes int64
+	wantedIndex  uint64   // a peer waits for a checkpoint at or above this index
+	earlier      []uint64 // the indexes of the last few checkpoints, oldest first
+}
+
+func (r *Replica) wantCheckpoint(index uint64) {
+	r.wantedIndex = max(r.wantedIndex, index)
+	r.wake.Notify()
+}
+
+func (r *Replica) maybeCheckpoint() {
+	r.mu.Lock()
+	saved, saving := r.note.Checkpoint.Index, r.saving
+	due := r.applied > saved && (r.ticks-r.savedAt >= checkpointTicks || r.unsavedBytes >= checkpointBytes ||
+		saved < r.wantedIndex && r.applied >= r.wantedIndex)
+	r.mu.Unlock()
+	if saving || !due && !r.machine.WantsCheckpoint() {
+		return
+	}
+	frozen := r.machine.Freeze()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Conf: r.confs[r.confIndexAt(r.applied)].conf}
+	r.saving, r.savedAt, r.unsavedBytes = true, r.ticks, 0
+	r.host.Runtime.Go(func() {
+		r.save(cp, frozen)
+		r.locked(func() { r.saving = false })
+		r.wake.Notify()
+		r.changed.Changed()
+	})
+}
+
+// confIndexAt returns where in r.confs the membership as of a log index stands.
+func (r *Replica) confIndexAt(index uint64) int {
+	i := len(r.confs) - 1
+	for r.confs[i].index > index {
+		i--
+	}
+	return i
+}
+
+// save makes a frozen state the replica's checkpoint, unless the machine is closed first.
+func (r *Replica) save(cp checkpoint, frozen Frozen) {
+	for attempt := 0; ; attempt++ {
+		state, files, err := frozen.Write()
+		if err == nil {
+			cp.State, err = r.writeState(state)
+		}
+		if err == nil {
+			cp.Files = append([]string{cp.State}, files...)
+			break
+		}
+		if !r.Damage(err) && attempt%50 == 0 {
+			r.logger.Error("cannot write a checkpoint", "error", err)
+		}
+		if sched.Sleep(r.host.Runtime, retryPause); r.Machine() == nil {
+			return
+		}
+	}
+	previous := r.adopt(cp)
+	frozen.Commit()
+	if previous.State != "" && previous.State != cp.State {
+		_ = r.host.FS.Remove(path.Join(r.dir, previous.State)) // else the next opening removes it
+	}
+}
+
+func (r *Replica) writeState(state []byte) (name string, err error) {
+	w, err := disk.CreateSealed(r.host.FS, r.dir, stateLabel)
+	if err != nil {
+		return "", err
+	}
+	_, _ = w.Write(state) // Seal reports the error
+	return w.Seal()
+}
+
+// adopt durably makes cp, whose index is committed in this replica's log, the checkpoint. It returns the
+// one before.
+func (r *Replica) adopt(cp checkpoint) (previous checkpoint) {
+	var note replicaNote
+	r.locked(func() { note = r.note })
+	previous, note.Checkpoint = note.Checkpoint, cp
+	r.host.writeAndWait(note.note())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.note, r.applied = note, max(r.applied, cp.Index)
+	r.confs = r.confs[r.confIndexAt(cp.Index):]
+	r.earlier = append(r.earlier[max(0, len(r.earlier)+1-checkpointsHeld):], previous.Index)
+	return previous
+}
+
+// compactLog forgets the entries that the checkpoint covers and no follower is likely to need, and returns
+// the first segment of the shared log that holds one of the rest.
+func (r *Replica) compactLog() (segment uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	upTo := r.note.Checkpoint.Index
+	if r.leading && len(r.earlier) > 0 {
+		for _, p := range r.followers() {
+			upTo = min(upTo, max(p.Match, r.earlier[0]))
+		}
+	}
+	if r.log.compact(upTo); len(r.log.slots) == 0 {
+		return math.MaxUint64
+	}
+	return r.log.slots[0].pos.Segment
+}
+
+// openMachine removes the files that the checkpoint does not name, and opens the machine from the rest.
+func (r *Replica) openMachine() error {
+	var cp checkpoint
+	r.locked(func() { cp = r.note.Checkpoint })
+	names, err := r.host.FS.List(r.dir)
+	for _, name := range names {
+		if !slices.Contains(cp.Files, name) {
+			err = errors.Join(err, r.host.FS.RemoveAll(path.Join(r.dir, name)))
+		}
+	}
+	var state bytes.Buffer
+	if err == nil && cp.State != "" {
+		err = disk.ReadSealed(r.host.FS, path.Join(r.dir, cp.State), &state)
+	}
+	if err != nil {
+		return err
+	}
+	machine, err := r.host.OpenMachine(r, r.dir, state.Bytes())
+	if err != nil {
+		return err
+	}
+	r.locked(func() { r.machine, r.applied, r.appliedTerm, r.verified = machine, cp.Index, cp.Term, nil })
+	r.changed.Changed()
+	return nil
+}

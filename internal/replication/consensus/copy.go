@@ -1,0 +1,228 @@
+package consensus
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// A replica that lacks files pulls them, outside Raft. The source pins nothing: files are named by their
+// content, so if one vanishes in mid-copy the replica asks for the newer checkpoint and copies only what it
+// has not got. That makes a copy resumable, from any peer.
+
+const (
+	copyTimeout  = 5 * time.Second
+	labelTimeout = time.Second
+)
+
+// offer is a leader's word that this replica is too far behind for its log.
+type offer struct {
+	message *pb.Message
+	addr    string
+}
+
+type copier struct {
+	offer      *offer
+	installing checkpoint // the copy that the library is being asked to restore
+	verified   []string   // files outside the checkpoint that are known to be whole
+}
+
+// takeOffer keeps a snapshot message until its checkpoint has been copied. It returns false for one that the
+// library will answer from the log.
+func (r *Replica) takeOffer(m *pb.Message, addr string) bool {
+	if term, err := r.log.term(m.GetIndex()); m.GetIndex() <= r.hard.Commit || err == nil && term == m.GetLogTerm() {
+		m.Snapshot = checkpoint{Index: m.GetIndex(), Term: m.GetLogTerm(), Conf: r.conf()}.snapshot()
+		return false
+	}
+	if m.GetTerm() >= r.hard.Term {
+		r.offer, r.leaderCommit = &offer{m, addr}, max(r.leaderCommit, m.GetIndex())
+		r.wake.Notify()
+	}
+	return true
+}
+
+// followOffer copies the leader's checkpoint, and restarts the log from it.
+func (r *Replica) followOffer(o *offer) error {
+	cp, err := r.copyCheckpoint(o.addr, o.message.GetIndex())
+	r.drive(func() {
+		// The leader repeats its offer for as long as it stands.
+		m := r.offer.message
+		if r.offer = nil; err == nil && slices.Contains(cp.Conf.all(), r.ID) {
+			r.installing, m.Snapshot = cp, cp.snapshot()
+			_ = r.node.Step(m)
+		}
+	})
+	r.host.flush()
+	r.host.writeAndWait()
+	if err != nil {
+		// Opening the old checkpoint would remove the files copied so far.
+		r.await(2*offerTicks*tickInterval, func() bool { return r.stopped })
+	}
+	return err
+}
+
+// resetLog makes the installed copy the checkpoint of an empty log, and returns the note that records it.
+func (r *Replica) resetLog() wal.Note {
+	cp := r.installing
+	r.logger.Info("installed a copy of the leader's checkpoint", "index", cp.Index, "files", len(cp.Files))
+	r.note.Stream, r.note.Checkpoint = r.host.Runtime.Rand(), cp
+	r.log = &raftLog{base: cp.Index, baseTerm: cp.Term}
+	r.confs, r.earlier = []confAt{{cp.Index, cp.Conf}}, nil
+	r.committed, r.applied = cp.Index, cp.Index
+	return r.note.note()
+}
+
+// mend replaces the checkpoint's damaged or missing files with a peer's, or if no peer has the same files,
+// the whole checkpoint with one of theirs.
+func (r *Replica) mend(cp checkpoint, attempt int) error {
+	lacking, err := r.lacking(cp)
+	peers := r.peers()
+	if err != nil || len(lacking) == 0 || len(peers) == 0 {
+		return err
+	}
+	for _, addr := range peers {
+		if r.copyFiles(addr, cp) == nil {
+			r.logger.Info("mended files from a peer", "files", len(lacking))
+			return nil
+		}
+	}
+	theirs, err := r.copyCheckpoint(peers[attempt%len(peers)], cp.Index)
+	if err != nil {
+		return err
+	}
+	logged := false
+	r.await(copyTimeout, func() bool {
+		logged = r.committed >= theirs.Index
+		return logged || r.stopped || r.offer != nil
+	})
+	if !logged {
+		return errors.New("the log has not reached the peer's checkpoint")
+	}
+	r.adopt(theirs)
+	r.logger.Info("mended the state with a peer's checkpoint", "index", theirs.Index)
+	_, err = r.lacking(theirs)
+	return err
+}
+
+func (r *Replica) peers() (addrs []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range r.conf().all() {
+		if addr := r.host.addressOf(r.Group, id); addr != "" && addr != r.host.Endpoint.Addr() {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// lacking returns the files of cp that are not here whole. It trusts those of the replica's own checkpoint
+// unless they were reported damaged, and reads the others through. Damage outside both no longer counts.
+func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
+	present, err := r.host.FS.List(r.dir)
+	r.mu.Lock()
+	own, damaged := r.note.Checkpoint.Files, slices.Clone(r.damaged)
+	r.mu.Unlock()
+	for _, name := range cp.Files {
+		trusted := slices.Contains(r.verified, name) || slices.Contains(own, name) && !slices.Contains(damaged, name)
+		switch {
+		case trusted && slices.Contains(present, name):
+		case disk.ReadSealed(r.host.FS, path.Join(r.dir, name), io.Discard) == nil:
+			r.verified = append(r.verified, name)
+		default:
+			lacking = append(lacking, name)
+		}
+	}
+	r.locked(func() {
+		r.damaged = slices.DeleteFunc(r.damaged, func(name string) bool {
+			return slices.Contains(r.verified, name) || !slices.Contains(own, name)
+		})
+	})
+	return lacking, err
+}
+
+// copyCheckpoint copies the files of a peer's checkpoint at or above an index.
+func (r *Replica) copyCheckpoint(addr string, index uint64) (checkpoint, error) {
+	cp, err := rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, imageRequest{r.peerRequest(), index})
+	if err != nil {
+		return cp, err
+	}
+	return cp, r.copyFiles(addr, cp)
+}
+
+// copyFiles copies what is lacking of cp, and goes on past a file that the peer no longer has.
+func (r *Replica) copyFiles(addr string, cp checkpoint) error {
+	r.host.mending.Add(1)
+	defer r.host.mending.Add(-1)
+	lacking, failure := r.lacking(cp)
+	for _, name := range lacking {
+		err := r.copyFile(addr, name, func() bool { return r.stopped })
+		if err == nil {
+			r.verified = append(r.verified, name)
+		}
+		if failure = cmp.Or(failure, err); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+			break
+		}
+	}
+	if failure == nil {
+		_, failure = r.lacking(cp)
+	}
+	return failure
+}
+
+// Borrow copies the leader's sealed file with the label into the replica's folder, and returns its name. It
+// returns "" if there is no such file yet, or the machine closes first.
+func (r *Replica) Borrow(label string) string {
+	addr := rpc.LeaderOf(r.Redirect())
+	if addr == "" {
+		return ""
+	}
+	name, err := rpc.CallJSON[string](r.host.Endpoint, addr, rpc.KindLabel, labelTimeout, labelRequest{r.peerRequest(), label})
+	if err != nil || disk.LabelOf(name) != label || r.copyFile(addr, name, func() bool { return r.machine == nil }) != nil {
+		return ""
+	}
+	return name
+}
+
+// copyFile fetches one file, unless needless, which is called with the lock held, says to give up.
+func (r *Replica) copyFile(addr, name string, needless func() bool) error {
+	w, err := disk.CreateSealed(r.host.FS, r.dir, disk.LabelOf(name))
+	if err != nil {
+		return err
+	}
+	for offset := int64(0); ; offset += chunkBytes {
+		started := r.host.Runtime.Elapsed()
+		chunk, err := r.fetchChunk(addr, name, offset)
+		if err == nil && r.await(0, needless) {
+			err = errors.New("the file is no longer needed")
+		}
+		if err == nil {
+			_, err = w.Write(chunk)
+		}
+		if err != nil {
+			w.Abandon()
+			return err
+		}
+		if len(chunk) < chunkBytes {
+			break
+		}
+		// Resting as long as the chunk took leaves live writes at least half of a busy disk and link.
+		sched.Sleep(r.host.Runtime, r.host.Runtime.Elapsed()-started)
+	}
+	got, err := w.Seal()
+	if err == nil && got != name {
+		_ = r.host.FS.Remove(path.Join(r.dir, got))
+		return fmt.Errorf("the copy of %s at %s is damaged", name, addr)
+	}
+	return err
+}

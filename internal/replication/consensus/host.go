@@ -1,0 +1,189 @@
+// Package consensus runs a node's Raft replicas over one write-ahead log and one endpoint. It follows the
+// membership that control publishes, checkpoints each replica's state machine, copies and mends its files,
+// and keeps a disk that has forgotten something from voting.
+//
+// The write-ahead log is the root of everything durable: it holds the entries, and as notes each replica's
+// hard state and checkpoint. A checkpoint names sealed files in the group's folder.
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// electionTicks puts an election 0.6 to 1.2 s after a leader falls silent.
+	electionTicks = 6
+	ticksPerChore = 10
+	// stallAfter is how long a sync may take before the node's leaders step aside.
+	stallAfter = time.Second
+	// stuckAfter is how long a sync may take before the node drops the messages that would queue behind it.
+	stuckAfter = 5 * time.Second
+
+	logDir    = "wal"
+	groupsDir = "groups"
+)
+
+// Config is what a Host runs on.
+type Config struct {
+	Name     string
+	Runtime  sched.Runtime
+	FS       disk.FS
+	Endpoint *rpc.Endpoint
+	Log      *slog.Logger
+	Fatal    func(error)
+	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
+	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
+}
+
+// Host is all the Raft replicas of one node.
+type Host struct {
+	Config
+	wal    *wal.Log
+	outbox outbox
+	marks  marks
+
+	view     atomic.Pointer[cluster.View]
+	replicas atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
+	draining atomic.Bool
+	stuck    atomic.Bool
+	mending  atomic.Int64
+
+	// roster is held while replicas are started, added or removed. It guards the fields below.
+	roster   *sched.Semaphore
+	stored   []*Replica // read from the log, and waiting for the disk to be cleared
+	revision uint64     // the newest view that the roster has followed
+
+	learnedMu sync.Mutex
+	learned   map[uint64]string // addresses of replicas that the view does not name
+}
+
+// Open reads the node's log. No replica runs until Start has cleared the disk.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{Config: cfg, roster: sched.NewSemaphore(cfg.Runtime, 1), learned: map[uint64]string{}}
+	h.view.Store(cluster.EmptyView())
+	h.replicas.Store(new([]*Replica))
+	if err := errors.Join(cfg.FS.MakeDir(groupsDir), cfg.FS.MakeDir(logDir)); err != nil {
+		return nil, err
+	}
+	err := h.recoverLog()
+	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged {
+		h.Log.Warn("the log is damaged; this node rejoins with a new identity", "error", err)
+		if err = h.discardLog(); err == nil {
+			err = h.recoverLog()
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the write-ahead log: %w", err)
+	}
+	h.Endpoint.Handle(rpc.KindRaft, h.receive)
+	h.Endpoint.Handle(rpc.KindFile, h.serveFile)
+	rpc.HandleJSON(h.Endpoint, rpc.KindImage, h.serveImage)
+	rpc.HandleJSON(h.Endpoint, rpc.KindLabel, h.serveLabel)
+	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
+	return h, nil
+}
+
+// discardLog removes the log in one step, since a part of it could pass for a whole one.
+func (h *Host) discardLog() error {
+	const aside = logDir + ".damaged"
+	return errors.Join(h.FS.RemoveAll(aside), h.FS.Rename(logDir, aside), h.FS.SyncDir("."),
+		h.FS.RemoveAll(aside), h.FS.MakeDir(logDir))
+}
+
+// Start blocks until the disk is cleared, and then runs its replicas. view is the node's stored copy, and
+// control the addresses of the control members.
+func (h *Host) Start(view *cluster.View, control []string) {
+	h.view.Store(view)
+	h.clearDisk(view, control)
+	h.roster.Acquire(1, sched.Forever)
+	defer h.roster.Release(1)
+	h.launch(h.stored...)
+	h.stored = nil
+	h.Runtime.Go(h.tickLoop)
+	h.Runtime.Go(h.scrubLoop)
+}
+
+// Replicas returns the running replicas in order of group.
+func (h *Host) Replicas() []*Replica { return *h.replicas.Load() }
+
+// Replica returns the node's replica of a group, or nil.
+func (h *Host) Replica(group timeline.GroupID) *Replica {
+	replicas := h.Replicas()
+	if i := slices.IndexFunc(replicas, func(r *Replica) bool { return r.Group == group }); i >= 0 {
+		return replicas[i]
+	}
+	return nil
+}
+
+// LogBytes returns the size of the write-ahead log.
+func (h *Host) LogBytes() int64 { return h.wal.Bytes() }
+
+// Mending returns how many replicas are copying files from their peers.
+func (h *Host) Mending() int64 { return h.mending.Load() }
+
+// Drain hands over the leadership of every group, and asks for none back.
+func (h *Host) Drain(timeout time.Duration) {
+	h.draining.Store(true)
+	deadline := sched.After(h.Runtime, timeout)
+	for deadline.Left() > 0 && slices.ContainsFunc(h.Replicas(), (*Replica).hasHeir) {
+		sched.Sleep(h.Runtime, tickInterval/10)
+	}
+}
+
+func (h *Host) tickLoop() {
+	sleep := h.Runtime.NewSignal()
+	for n := 1; ; n++ {
+		sleep.Wait(tickInterval)
+		_, waiting := h.wal.Backlog()
+		h.stuck.Store(waiting > stuckAfter)
+		for _, r := range h.Replicas() {
+			r.tick(h.draining.Load() || waiting > stallAfter)
+		}
+		h.flush()
+		if n%ticksPerChore == 0 {
+			h.saveMarks()
+			h.releaseLog()
+		}
+	}
+}
+
+// releaseLog lets go of the segments that no replica needs.
+func (h *Host) releaseLog() {
+	needed := h.wal.Segment()
+	for _, r := range h.Replicas() {
+		needed = min(needed, r.compactLog())
+	}
+	h.wal.Release(needed)
+}
+
+// write appends to the log, and calls done once the write is durable and covered by the node's mark.
+func (h *Host) write(entries []wal.Entry, notes []wal.Note, done func()) []wal.Position {
+	if len(entries)+len(notes) == 0 {
+		return h.wal.Write(nil, nil, done)
+	}
+	return h.wal.Write(entries, notes, func() {
+		h.marks.advance(h.wal.Synced())
+		done()
+	})
+}
+
+// writeAndWait returns once the notes, and everything written before them, are durable.
+func (h *Host) writeAndWait(notes ...wal.Note) {
+	synced := h.Runtime.NewSignal()
+	h.write(nil, notes, synced.Notify)
+	synced.Wait(sched.Forever)
+}

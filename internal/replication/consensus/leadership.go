@@ -1,0 +1,191 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+const (
+	// claimTicks is how long the preferred leader must have been fit before it asks to lead.
+	claimTicks = 15
+	// offerTicks is how often a follower that needs a copy of the checkpoint is told so.
+	offerTicks = 5
+)
+
+type leadership struct {
+	fitTicks     int
+	leaderCommit uint64 // the highest commit index in a leader's append
+	confProposed uint64 // the index of the last change of membership proposed here
+}
+
+// tick advances the replica's clock. An unfit node is draining, or its disk has stalled.
+func (r *Replica) tick(unfit bool) {
+	r.drive(func() {
+		r.ticks++
+		r.node.Tick()
+		r.processReady(false)
+		r.retryReads()
+		r.ageProposals()
+		if r.ticks%ticksPerChore == 0 {
+			r.wake.Notify() // a checkpoint can fall due with nothing to apply
+		}
+		group := r.host.group(r.Group)
+		if r.leading {
+			r.lead(group, unfit || r.machine == nil || len(r.damaged) > 0)
+		} else {
+			r.claim(group, unfit)
+		}
+	})
+}
+
+// claim asks for the leadership if control prefers this node. The follower asks, and the leader never
+// offers, because only the follower knows how far its machine has come.
+func (r *Replica) claim(group *cluster.Group, unfit bool) {
+	preferred := group != nil && group.Leader == r.host.Name
+	if voters := r.conf().Voters; r.leader == 0 && (len(voters) == 1 || preferred && r.hard.Term == 1) {
+		_ = r.node.Campaign() // a new or lone group need not wait for a timeout
+	}
+	r.fitTicks++
+	if unfit || !preferred || !r.caughtUp() || !staying(group, r.ID) {
+		r.fitTicks = 0
+	}
+	if r.fitTicks >= claimTicks {
+		r.fitTicks = 0
+		r.node.TransferLeader(r.ID)
+	}
+}
+
+func (r *Replica) lead(group *cluster.Group, unfit bool) {
+	if r.ticks%offerTicks == 0 {
+		for id, progress := range r.followers() {
+			if progress.State == tracker.StateSnapshot {
+				r.node.ReportSnapshot(id, raft.SnapshotFailure)
+			}
+		}
+	}
+	current := group != nil && group.Revision >= r.conf().Revision
+	if unfit || current && !staying(group, r.ID) {
+		if heir := r.heir(group); heir != 0 {
+			r.node.TransferLeader(heir)
+			return
+		}
+	}
+	if current && r.termStart != 0 && r.committed >= max(r.termStart, r.confProposed) {
+		r.reconcile(group)
+	}
+}
+
+// followers yields the progress of the other members, in order of id.
+func (r *Replica) followers() func(yield func(uint64, tracker.Progress) bool) {
+	progress := map[uint64]tracker.Progress{}
+	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { progress[id] = p })
+	return func(yield func(uint64, tracker.Progress) bool) {
+		for _, id := range r.conf().all() {
+			if id != r.ID && !yield(id, progress[id]) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Replica) keepsUp(p tracker.Progress) bool {
+	return p.State == tracker.StateReplicate && p.RecentActive && p.Match+caughtUpEntries >= r.hard.Commit
+}
+
+// heir returns the staying voter that is furthest along, or 0 if none keeps up.
+func (r *Replica) heir(group *cluster.Group) (heir uint64) {
+	var best uint64
+	for id, p := range r.followers() {
+		if !p.IsLearner && r.keepsUp(p) && p.Match > best && (group == nil || staying(group, id)) {
+			heir, best = id, p.Match
+		}
+	}
+	return heir
+}
+
+// hasHeir reports whether the replica leads a group that another member could lead.
+func (r *Replica) hasHeir() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.leading && len(r.conf().Voters) > 1 || len(r.pending) > 0
+}
+
+func staying(group *cluster.Group, replica uint64) bool {
+	return slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Replica == replica && !m.Leaving })
+}
+
+// reconcile proposes the next step toward the membership that control wants.
+func (r *Replica) reconcile(group *cluster.Group) {
+	kind, id, ok := r.nextConfChange(group)
+	if !ok {
+		return
+	}
+	change := &pb.ConfChange{Type: kind.Enum(), NodeId: new(id), Context: binary.LittleEndian.AppendUint64(nil, group.Revision)}
+	if r.node.ProposeConfChange(change) == nil {
+		r.confProposed = r.log.last() + 1
+	}
+}
+
+// nextConfChange adds a member as a learner, promotes it once it keeps up, and only then removes a voter.
+// A dead voter goes just before the promotion instead: counting it in a larger majority would leave the group
+// stuck for good if the newcomer were lost too.
+func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, id uint64, ok bool) {
+	conf, allVote := r.conf(), true
+	for _, m := range group.Members {
+		if !m.Leaving && !slices.Contains(conf.Voters, m.Replica) {
+			allVote = false
+			if !slices.Contains(conf.Learners, m.Replica) {
+				return pb.ConfChangeAddLearnerNode, m.Replica, true
+			}
+		}
+	}
+	if allVote && len(conf.Voters)+len(conf.Learners) == len(group.Members) && len(group.Staying()) == len(group.Members) {
+		return 0, 0, false
+	}
+	for id, p := range r.followers() {
+		switch wanted := staying(group, id); {
+		case wanted && p.IsLearner && r.keepsUp(p):
+			if dead := r.deadVoter(group); dead != 0 {
+				return pb.ConfChangeRemoveNode, dead, true
+			}
+			return pb.ConfChangeAddNode, id, true
+		case !wanted && (p.IsLearner || allVote):
+			return pb.ConfChangeRemoveNode, id, true
+		}
+	}
+	// Control forgets a leaving member only when no leader could add it again, which takes the new revision.
+	return pb.ConfChangeUpdateNode, r.ID, conf.Revision < group.Revision
+}
+
+// deadVoter returns a leaving voter whose disk is lost, or 0. One that is merely down may yet be needed.
+func (r *Replica) deadVoter(group *cluster.Group) uint64 {
+	view := r.host.view.Load()
+	for _, m := range group.Members {
+		if m.Leaving && m.Replica != r.ID && slices.Contains(r.conf().Voters, m.Replica) && !view.Intact(m) {
+			return m.Replica
+		}
+	}
+	return 0
+}
+
+func (r *Replica) changeConf(e *pb.Entry) {
+	change := &pb.ConfChange{}
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		panic(err) // the entry is checksummed, and reconcile made it
+	}
+	revision := binary.LittleEndian.Uint64(change.Context)
+	if revision < r.conf().Revision {
+		return // it is from before the group was rebuilt
+	}
+	state := r.node.ApplyConfChange(change)
+	next := conf{state.Voters, state.Learners, revision}
+	r.confs = append(r.confs, confAt{e.GetIndex(), next})
+	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners))
+}

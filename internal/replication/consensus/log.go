@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+const (
+	// cacheBytes is how much of a replica's newest committed entries stays in memory. Older ones are read
+	// back from the write-ahead log, for a follower or a state machine that lags.
+	cacheBytes = 8 << 20
+	// slotBytes is what an entry counts for beside its data.
+	slotBytes = 64
+)
+
+type slot struct {
+	term uint64
+	kind uint8
+	size uint32
+	pos  wal.Position
+	data []byte // nil if it is not cached
+}
+
+// raftLog is the index of one replica's entries in the shared log. It holds an entry from the moment when
+// the write is queued.
+type raftLog struct {
+	base, baseTerm uint64 // the entry before slots[0]
+	slots          []slot
+	evicted        uint64 // no entry up to this index is cached
+	cached         int64
+}
+
+func (l *raftLog) last() uint64 { return l.base + uint64(len(l.slots)) }
+
+func (l *raftLog) at(index uint64) *slot { return &l.slots[index-l.base-1] }
+
+// put stores an entry in place of all those from its index on. One that does not touch the entries held
+// starts the log anew, which happens only in replay, after segments were released.
+func (l *raftLog) put(index uint64, s slot) {
+	if index <= l.base || index > l.last()+1 {
+		*l = raftLog{base: index - 1}
+	}
+	for _, replaced := range l.slots[index-l.base-1:] {
+		l.cached -= int64(len(replaced.data))
+	}
+	l.slots = append(l.slots[:index-l.base-1], s)
+	l.cached += int64(len(s.data))
+}
+
+// evict shrinks the cache, from among the entries up to a durable index.
+func (l *raftLog) evict(durable uint64, limit int64) {
+	for l.evicted = max(l.evicted, l.base); l.cached > limit && l.evicted < durable; {
+		l.evicted++
+		s := l.at(l.evicted)
+		l.cached -= int64(len(s.data))
+		s.data = nil
+	}
+}
+
+// compact forgets the entries up to index.
+func (l *raftLog) compact(index uint64) {
+	if index > l.base {
+		l.evict(index, 0)
+		l.base, l.baseTerm, l.slots = index, l.at(index).term, slices.Clone(l.slots[index-l.base:])
+	}
+}
+
+func (l *raftLog) term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base:
+		return 0, raft.ErrCompacted
+	case index > l.last():
+		return 0, raft.ErrUnavailable
+	case index == l.base:
+		return l.baseTerm, nil
+	}
+	return l.at(index).term, nil
+}
+
+// load returns a slot's data. Failing to read the log back means that this disk has lost what it promised.
+func (h *Host) load(s slot) ([]byte, bool) {
+	if s.data != nil || s.size == 0 {
+		return s.data, true
+	}
+	data, err := h.wal.Read(s.pos)
+	if err != nil {
+		h.forgetSoon(err.Error())
+	}
+	return data, err == nil
+}
+
+// storage is a Replica as the Raft library reads it, always with the Replica's lock held.
+type storage struct{ *Replica }
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return &pb.HardState{Term: new(s.hard.Term), Vote: new(s.hard.Vote), Commit: new(s.hard.Commit)},
+		s.note.Checkpoint.snapshot().Metadata.ConfState, nil
+}
+
+func (s storage) FirstIndex() (uint64, error) { return s.log.base + 1, nil }
+
+func (s storage) LastIndex() (uint64, error) { return s.log.last(), nil }
+
+func (s storage) Term(index uint64) (uint64, error) { return s.log.term(index) }
+
+// Entries leaves out the data of ordinary entries unless they are for a follower. The library's other
+// readers look only for changes of membership, and the state machine reads the log at its own pace.
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	if lo <= s.log.base {
+		return nil, raft.ErrCompacted
+	}
+	var entries []*pb.Entry
+	for index, size := lo, uint64(0); index < hi && (index == lo || size < maxSize); index++ {
+		held := *s.log.at(index)
+		e := &pb.Entry{Index: new(index), Term: new(held.term), Type: pb.EntryType(held.kind).Enum()}
+		if e.GetType() != pb.EntryNormal || s.leading && !s.collecting {
+			var ok bool
+			if e.Data, ok = s.host.load(held); !ok {
+				panic(errLogUnreadable)
+			}
+		}
+		size += uint64(len(e.Data)) + slotBytes
+		entries = append(entries, e)
+	}
+	return entries, nil
+}
+
+// Snapshot only tells a follower to come and copy the checkpoint.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	// A follower refuses a snapshot from before it was added.
+	if added := s.confs[len(s.confs)-1].index; s.note.Checkpoint.Index < added {
+		s.wantCheckpoint(added)
+		return nil, raft.ErrSnapshotTemporarilyUnavailable
+	}
+	return s.note.Checkpoint.snapshot(), nil
+}
+
+func (c checkpoint) snapshot() *pb.Snapshot {
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
+		Index: new(c.Index), Term: new(c.Term),
+		ConfState: &pb.ConfState{Voters: slices.Clone(c.Conf.Voters), Learners: slices.Clone(c.Conf.Learners)},
+	}}
+}

@@ -1,0 +1,224 @@
+package consensus
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// An old copy of a disk has the right identity but has forgotten votes and entries, and a voter that forgets
+// can erase committed data. So every message carries its sender's mark, peers remember the highest, and a
+// node that starts asks them before it votes or answers.
+
+const (
+	// clearTimeout is how long a starting node waits for witnesses that do not answer.
+	clearTimeout   = 4 * time.Second
+	markAskTimeout = time.Second
+	markAskPause   = 100 * time.Millisecond
+	// lateWitnessPause is the pause between questions once the node runs without a witness's answer.
+	lateWitnessPause = time.Second
+	bootsKept        = 256
+)
+
+// identity is the durable history of this disk: a mark for where each boot ended, and one for this boot.
+type identity struct {
+	Name  string // of the node
+	Boots []cluster.Mark
+}
+
+type marks struct {
+	mu      sync.Mutex
+	earlier []cluster.Mark // where this disk's earlier boots ended
+	own     cluster.Mark   // zero until the disk is cleared
+	seen    map[uint64]cluster.Mark
+	unsaved map[uint64]bool
+	leaving uint64 // the disk that is being given up
+}
+
+func (m *marks) load(n *notes, self identity, synced uint64) {
+	if m.earlier = self.Boots; len(m.earlier) > 0 {
+		m.earlier[len(m.earlier)-1].Synced = synced
+	}
+	m.seen, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]bool{}
+	for _, key := range n.keys(markKey) {
+		var mark cluster.Mark
+		n.read(key, &mark)
+		m.seen[mark.Disk] = mark
+	}
+}
+
+func (m *marks) advance(synced uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.own.Synced = max(m.own.Synced, synced)
+}
+
+// Mark returns how far this disk has come. Its Disk is 0 until the disk is cleared.
+func (h *Host) Mark() cluster.Mark {
+	h.marks.mu.Lock()
+	defer h.marks.mu.Unlock()
+	return h.marks.own
+}
+
+// Disk returns the identity of this disk, or 0 until it is cleared.
+func (h *Host) Disk() uint64 { return h.Mark().Disk }
+
+// Witness remembers how far another node's disk has come.
+func (h *Host) Witness(mark cluster.Mark) {
+	m := &h.marks
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// Two boots with one number are two copies of one disk. The first seen stays, to expose the other.
+	old := m.seen[mark.Disk]
+	if mark.Disk != 0 && (mark.Boot > old.Boot || mark.Nonce == old.Nonce && mark.Synced > old.Synced) {
+		m.seen[mark.Disk], m.unsaved[mark.Disk] = mark, true
+	}
+}
+
+func (h *Host) saveMarks() {
+	m := &h.marks
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var notes []wal.Note
+	for _, id := range slices.Sorted(maps.Keys(m.unsaved)) {
+		notes = append(notes, jsonNote(fmt.Sprint(markKey, id), m.seen[id]))
+	}
+	if len(notes) > 0 {
+		h.wal.Write(nil, notes, nil)
+		clear(m.unsaved)
+	}
+}
+
+func (h *Host) serveMark(_ string, id uint64) (cluster.Mark, error) {
+	h.marks.mu.Lock()
+	defer h.marks.mu.Unlock()
+	return h.marks.seen[id], nil
+}
+
+// remembers reports whether the disk holds all that it held when a witness saw it at the mark.
+func (m *marks) remembers(seen cluster.Mark) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if seen.Boot < m.earlier[0].Boot || seen.Nonce == m.own.Nonce {
+		return true
+	}
+	return slices.ContainsFunc(m.earlier, func(end cluster.Mark) bool { return end.Nonce == seen.Nonce && end.Synced >= seen.Synced })
+}
+
+// clearDisk compares the disk with its witnesses' marks, and then starts a new boot: of the same disk if it
+// has forgotten nothing, and otherwise of a new one.
+func (h *Host) clearDisk(view *cluster.View, control []string) {
+	earlier := h.marks.earlier
+	if len(earlier) == 0 {
+		h.forget(0, "")
+		return
+	}
+	last := earlier[len(earlier)-1]
+	var mu sync.Mutex
+	var answered sched.Watch
+	witnesses := h.witnesses(view, control)
+	waiting, behind, cleared := len(witnesses), "", false
+	for _, addr := range witnesses {
+		h.Runtime.Go(func() {
+			seen := h.askMark(addr, last.Disk)
+			mu.Lock()
+			defer mu.Unlock()
+			if waiting--; !h.marks.remembers(seen) {
+				behind = addr + " has seen this disk further along, so it is an old copy"
+				if cleared && h.Disk() == last.Disk {
+					h.forgetSoon(behind)
+				}
+			}
+			answered.Changed()
+		})
+	}
+	answered.Await(h.Runtime, clearTimeout, func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return waiting == 0 || behind != ""
+	})
+	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
+	h.writeAndWait(jsonNote(selfKey, identity{h.Name, slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
+	mu.Lock()
+	reason := behind
+	if cleared = true; reason == "" {
+		h.marks.begin(boot)
+	}
+	mu.Unlock()
+	if reason != "" {
+		h.forget(0, reason)
+	}
+}
+
+func (m *marks) begin(boot cluster.Mark) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.own = boot
+}
+
+// witnesses returns the addresses of the control members, and of the nodes that share a group with this one.
+func (h *Host) witnesses(view *cluster.View, control []string) []string {
+	addrs := slices.Clone(control)
+	for _, group := range view.Groups {
+		if slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Node == h.Name }) {
+			for _, m := range group.Members {
+				addrs = append(addrs, view.Node(m.Node).Addr)
+			}
+		}
+	}
+	slices.Sort(addrs)
+	return slices.DeleteFunc(slices.Compact(addrs), func(addr string) bool { return addr == h.Endpoint.Addr() })
+}
+
+// askMark asks one witness until it answers or leaves the cluster's service.
+func (h *Host) askMark(addr string, id uint64) cluster.Mark {
+	for pause := markAskPause; ; sched.Sleep(h.Runtime, pause) {
+		seen, err := rpc.CallJSON[cluster.Mark](h.Endpoint, addr, rpc.KindMark, markAskTimeout, id)
+		if err == nil {
+			return seen
+		}
+		if h.Disk() != 0 {
+			pause = lateWitnessPause
+			if !slices.Contains(h.witnesses(h.view.Load(), nil), addr) {
+				return cluster.Mark{}
+			}
+		}
+	}
+}
+
+// forgetSoon gives up the running disk from a caller that cannot wait.
+func (h *Host) forgetSoon(reason string) {
+	m := &h.marks
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if id := m.own.Disk; id != m.leaving {
+		m.leaving = id
+		h.Runtime.Go(func() { h.forget(id, reason) })
+	}
+}
+
+// forget drops every replica and takes a new identity. Control then adds the node to its groups anew.
+func (h *Host) forget(id uint64, reason string) {
+	h.roster.Acquire(1, sched.Forever)
+	defer h.roster.Release(1)
+	if h.Disk() != id {
+		return
+	}
+	if reason != "" {
+		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
+	}
+	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
+	for _, r := range h.stored {
+		r.finished = true // it never ran
+	}
+	h.drop(slices.Concat(h.stored, h.Replicas()), jsonNote(selfKey, identity{h.Name, []cluster.Mark{boot}}))
+	h.stored = nil
+	h.marks.begin(boot)
+}

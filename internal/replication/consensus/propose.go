@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	// maxPendingBytes bounds what a leader has proposed and not yet applied.
+	maxPendingBytes = 16 << 20
+	// A leader takes no proposal while one that is committed has waited behindTicks to be applied. Its caller
+	// would give up and send it again, and the work for both would be in vain.
+	behindTicks = 10
+)
+
+var (
+	errBusy      = rpc.Errorf(rpc.Overloaded, "the group's log is not keeping up")
+	errUncertain = rpc.Errorf(rpc.Unavailable, "the leader changed before the write's outcome was known")
+	errTimeout   = rpc.Errorf(rpc.Unavailable, "the group did not answer in time")
+)
+
+type proposal struct {
+	index, term uint64
+	size        int64
+	waited      int // ticks since it was committed
+	done        func(result []byte, err error)
+}
+
+type proposals struct {
+	pending      []proposal // in order of index
+	pendingBytes int64
+}
+
+// Propose copies data into the log. Unless it returns an error, done is called once: with the machine's
+// result, or with an error that leaves open whether the entry is committed. done must neither block nor call
+// the replica.
+func (r *Replica) Propose(data []byte, done func(result []byte, err error)) error {
+	err := error(&rpc.Error{Code: rpc.NotLeader})
+	r.drive(func() {
+		size := int64(len(data)) + slotBytes
+		switch {
+		case !r.leading:
+			err = r.notLeader()
+		case r.machine == nil:
+		case len(r.pending) > 0 && (r.pendingBytes+size > maxPendingBytes || r.pending[0].waited >= behindTicks):
+			err = errBusy
+		case r.node.Propose(data) == nil: // it fails while leadership is being handed over
+			// Every earlier entry is in r.log, since each drive ends by queueing the library's writes.
+			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, 0, done})
+			r.pendingBytes += size
+			err = nil
+		}
+	})
+	r.host.flush()
+	return err
+}
+
+// Commit proposes data and waits for the machine's result.
+func (r *Replica) Commit(data []byte, timeout time.Duration) ([]byte, error) {
+	var result []byte
+	var failure error
+	applied := r.host.Runtime.NewSignal()
+	err := r.Propose(data, func(value []byte, err error) {
+		result, failure = value, err
+		applied.Notify()
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !applied.Wait(timeout) {
+		return nil, errTimeout
+	}
+	return result, failure
+}
+
+func (r *Replica) ageProposals() {
+	for i := 0; i < len(r.pending) && r.pending[i].index <= r.committed; i++ {
+		r.pending[i].waited++
+	}
+}
+
+// failProposals answers the proposals above an index, whose fate this replica may never learn.
+func (r *Replica) failProposals(above uint64) {
+	r.pending = slices.DeleteFunc(r.pending, func(p proposal) bool {
+		if p.index > above {
+			r.pendingBytes -= p.size
+			p.done(nil, errUncertain)
+		}
+		return p.index > above
+	})
+}
+
+// answerProposal passes the result of an applied entry to whoever proposed it here.
+func (r *Replica) answerProposal(index, term uint64, result []byte) {
+	for len(r.pending) > 0 && r.pending[0].index <= index {
+		p := r.pending[0]
+		r.pending[0], r.pending = proposal{}, r.pending[1:]
+		r.pendingBytes -= p.size
+		if p.index == index && p.term == term {
+			p.done(result, nil)
+		} else {
+			p.done(nil, errUncertain)
+		}
+	}
+}

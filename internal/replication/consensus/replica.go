@@ -1,0 +1,268 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+const (
+	maxMessageBytes  = 1 << 20
+	maxInflightBytes = 16 << 20
+	maxInflight      = 1024
+)
+
+var errLogUnreadable = errors.New("the log cannot be read back")
+
+// Replica is one member of one group. It has no task for Raft: whoever brings a message, a proposal, a tick
+// or a finished sync takes the lock and steps it. Its own task applies what is committed.
+type Replica struct {
+	Group timeline.GroupID
+	ID    uint64
+
+	host    *Host
+	logger  *slog.Logger
+	dir     string
+	hardKey string
+	wake    sched.Signal // wakes the applying task
+	changed sched.Watch  // the machine applied entries, opened or closed, or a read or checkpoint finished
+
+	mu         sync.Mutex
+	node       *raft.RawNode
+	log        *raftLog
+	hard       hardState
+	note       replicaNote
+	confs      []confAt // the membership at the checkpoint, and each change since
+	leader     uint64
+	leading    bool
+	termStart  uint64 // while leading, the index of this term's first entry
+	collecting bool   // the library is collecting committed entries
+	committed  uint64 // committed, and durable here
+	stopped    bool
+	ticks      uint64
+
+	proposals
+	reads
+	applier
+	leadership
+}
+
+type confAt struct {
+	index uint64
+	conf
+}
+
+func (h *Host) newReplica(note replicaNote, hard hardState, log *raftLog) (*Replica, error) {
+	cp := note.Checkpoint
+	if log == nil || log.last() <= cp.Index {
+		log = &raftLog{base: cp.Index}
+	}
+	if log.base > cp.Index || hard.Commit > log.last() {
+		return nil, &disk.CorruptError{Path: logDir, Reason: fmt.Sprintf("entries of group %d are missing", note.Group)}
+	}
+	log.compact(cp.Index)
+	log.baseTerm = cp.Term
+	hard.Commit, hard.Term = max(hard.Commit, cp.Index), max(hard.Term, cp.Term)
+	r := &Replica{
+		Group: note.Group, ID: note.ID, host: h, logger: h.Log.With("group", note.Group),
+		dir: fmt.Sprint(groupsDir, "/", note.Group), hardKey: fmt.Sprint(hardKey, note.Group), wake: h.Runtime.NewSignal(),
+		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index,
+	}
+	r.applied = cp.Index
+	var err error
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{r}, Applied: cp.Index,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		DisableProposalForwarding: true, Logger: quietLogger,
+	})
+	return r, err
+}
+
+// drive runs act with the lock held, and then carries out what the library asks for. The caller flushes the
+// host's outbox.
+func (r *Replica) drive(act func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.stopped {
+		return
+	}
+	defer func() {
+		// The library has no way to take a read error. The host is already giving up this disk.
+		if cause := recover(); cause == any(errLogUnreadable) {
+			r.stopLocked()
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	act()
+	r.processReady(false)
+}
+
+// step takes a message from a peer.
+func (r *Replica) step(m *pb.Message, from string) {
+	if kind := m.GetType(); r.host.stuck.Load() && (kind == pb.MsgApp || kind == pb.MsgVote || kind == pb.MsgPreVote) {
+		return
+	}
+	r.drive(func() {
+		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
+			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log")
+			r.stopLocked()
+			return
+		}
+		if m.GetType() == pb.MsgApp {
+			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
+		}
+		if m.GetType() == pb.MsgSnap && r.takeOffer(m, from) {
+			return
+		}
+		_ = r.node.Step(m) // it refuses only messages from strangers
+		r.processReady(m.GetType() == pb.MsgAppResp && !m.GetReject())
+	})
+}
+
+// processReady sends, writes and commits what the library has ready. After an acknowledgment, an empty append
+// only announces the commit index. A data group's followers can wait for the next append or heartbeat to
+// bring it, which saves half of all messages.
+func (r *Replica) processReady(afterAck bool) {
+	for !r.stopped && r.node.HasReady() {
+		r.collecting = true
+		ready := r.node.Ready()
+		r.collecting = false
+		if ready.SoftState != nil {
+			r.changeRole(ready.SoftState)
+		}
+		r.finishReads(ready.ReadStates)
+		var canvass []*pb.Message
+		for _, m := range ready.Messages {
+			switch {
+			case m.GetType() == pb.MsgVote:
+				canvass = append(canvass, m)
+			case m.GetType() == pb.MsgStorageAppend:
+				r.persist(m)
+			case m.GetType() == pb.MsgStorageApply:
+				r.commit(m)
+			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
+			default:
+				r.send(m)
+			}
+		}
+		if len(canvass) > 0 {
+			r.canvass(canvass)
+		}
+	}
+}
+
+// canvass asks for votes once the candidate's own term is durable. The library would ask at once, and could win
+// on the others' votes alone. After a crash it could then win the same term again, and give one index two entries.
+func (r *Replica) canvass(requests []*pb.Message) {
+	r.host.write(nil, nil, func() { r.deliver(requests) })
+}
+
+func (r *Replica) changeRole(soft *raft.SoftState) {
+	was := r.leading
+	r.leader, r.leading = soft.Lead, soft.RaftState == raft.StateLeader
+	if r.leading && !was {
+		r.logger.Info("leading", "term", r.hard.Term)
+		r.termStart = 0
+	}
+	if was && !r.leading {
+		r.logger.Info("no longer leading")
+		r.failProposals(r.hard.Commit)
+	}
+	r.changed.Changed()
+}
+
+// persist queues a write, and delivers its responses once it is durable.
+func (r *Replica) persist(m *pb.Message) {
+	before := r.hard
+	if m.Term != nil {
+		r.hard = hardState{m.GetTerm(), m.GetVote(), m.GetCommit()}
+	}
+	var notes []wal.Note
+	if m.Snapshot != nil {
+		notes = append(notes, r.resetLog())
+	}
+	// A new commit index alone is not worth a sync. It goes with the next entries, which is soon enough to
+	// keep the log from holding two changes of membership that both look uncommitted.
+	if len(notes)+len(m.Entries) > 0 || r.hard.Term != before.Term || r.hard.Vote != before.Vote {
+		notes = append(notes, r.hard.note(r.hardKey))
+	} else if len(m.Responses) == 0 {
+		return
+	}
+	entries := make([]wal.Entry, len(m.Entries))
+	for i, e := range m.Entries {
+		entries[i] = wal.Entry{Stream: r.note.Stream, Index: e.GetIndex(), Term: e.GetTerm(), Type: uint8(e.GetType()), Data: e.Data}
+	}
+	responses := m.Responses
+	for i, pos := range r.host.write(entries, notes, func() { r.deliver(responses) }) {
+		e := entries[i]
+		r.log.put(e.Index, slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos, data: e.Data})
+		if r.leading && r.termStart == 0 && e.Term == r.hard.Term {
+			r.termStart = e.Index
+		}
+	}
+}
+
+func (r *Replica) deliver(responses []*pb.Message) {
+	r.drive(func() {
+		onlyAcks := true
+		for _, m := range responses {
+			if m.GetTo() != r.ID {
+				r.send(m)
+				continue
+			}
+			onlyAcks = onlyAcks && (m.GetType() == pb.MsgAppResp || m.GetType() == pb.MsgStorageAppendResp)
+			_ = r.node.Step(m)
+		}
+		r.processReady(onlyAcks)
+	})
+	r.host.flush()
+}
+
+// commit makes changes of membership take effect at once, and leaves the other entries to the applying task.
+func (r *Replica) commit(m *pb.Message) {
+	for _, e := range m.Entries {
+		if e.GetType() == pb.EntryConfChange {
+			r.changeConf(e)
+		}
+		r.committed = e.GetIndex()
+	}
+	for _, response := range m.Responses {
+		_ = r.node.Step(response)
+	}
+	r.log.evict(r.committed, cacheBytes)
+	r.wake.Notify()
+	if r.machine == nil {
+		r.changed.Changed()
+	}
+}
+
+func (r *Replica) stopLocked() {
+	r.stopped, r.leading = true, false
+	r.failProposals(0)
+	r.wake.Notify()
+	r.changed.Changed()
+}
+
+// stop returns once the replica no longer touches its files.
+func (r *Replica) stop() {
+	r.locked(r.stopLocked)
+	r.await(sched.Forever, func() bool { return r.finished })
+}
+
+func (r *Replica) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}

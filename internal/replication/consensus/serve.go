@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// This file serves a replica's checkpoint to its peers, and scrubs it so that what is served is whole.
+
+const (
+	chunkBytes = 1 << 20
+	// scrubBytesPerSecond reads a terabyte in three days.
+	scrubBytesPerSecond = 4 << 20
+	scrubPause          = 10 * time.Second
+)
+
+// peerRequest names a group and the member that asks, which keeps the groups of two clusters apart.
+type peerRequest struct {
+	Group timeline.GroupID
+	From  uint64
+}
+
+type imageRequest struct {
+	peerRequest
+	MinIndex uint64
+}
+
+type labelRequest struct {
+	peerRequest
+	Label string
+}
+
+type chunkRequest struct {
+	peerRequest
+	Name   string
+	Offset int64
+}
+
+func (r *Replica) peerRequest() peerRequest { return peerRequest{r.Group, r.ID} }
+
+func (h *Host) replicaFor(req peerRequest) (*Replica, error) {
+	known, r := false, h.Replica(req.Group)
+	if r != nil {
+		r.locked(func() { known = slices.Contains(r.conf().all(), req.From) })
+	}
+	if !known {
+		return nil, rpc.Errorf(rpc.Unavailable, "%s does not share group %d with the caller", h.Name, req.Group)
+	}
+	return r, nil
+}
+
+func (h *Host) serveImage(_ string, req imageRequest) (cp checkpoint, err error) {
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return cp, err
+	}
+	ready := r.await(copyTimeout/2, func() bool {
+		if cp = r.note.Checkpoint; cp.Index < req.MinIndex && r.wantedIndex < req.MinIndex {
+			r.wantCheckpoint(req.MinIndex)
+		}
+		return cp.Index >= req.MinIndex
+	})
+	if !ready {
+		return cp, rpc.Errorf(rpc.Unavailable, "%s has no checkpoint at index %d yet", h.Name, req.MinIndex)
+	}
+	return cp, nil
+}
+
+// serveLabel returns the name of the sealed file with a label, or "".
+func (h *Host) serveLabel(_ string, req labelRequest) (string, error) {
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return "", err
+	}
+	names, err := h.FS.List(r.dir)
+	if i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == req.Label }); i >= 0 {
+		return names[i], nil
+	}
+	return "", err
+}
+
+func (r *Replica) fetchChunk(addr, name string, offset int64) ([]byte, error) {
+	request, err := json.Marshal(chunkRequest{r.peerRequest(), name, offset})
+	if err != nil {
+		return nil, err
+	}
+	return r.host.Endpoint.Call(addr, rpc.KindFile, copyTimeout, request)
+}
+
+func (h *Host) serveFile(req *rpc.Request) {
+	h.Runtime.Go(func() { req.Reply(h.readChunk(req.Body)) })
+}
+
+func (h *Host) readChunk(request []byte) ([]byte, error) {
+	var req chunkRequest
+	if err := json.Unmarshal(request, &req); err != nil || req.Name != path.Base(req.Name) {
+		return nil, rpc.Errorf(rpc.Invalid, "a request for a file is malformed")
+	}
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return nil, err
+	}
+	file, err := h.FS.Open(path.Join(r.dir, req.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, rpc.Errorf(rpc.NotFound, "%s has no file %s", h.Name, req.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	chunk := make([]byte, max(0, min(chunkBytes, size-req.Offset)))
+	if _, err := file.ReadAt(chunk, req.Offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return chunk, nil
+}
+
+// pacer is a writer that takes its time.
+type pacer struct{ rt sched.Runtime }
+
+func (p pacer) Write(data []byte) (int, error) {
+	sched.Sleep(p.rt, time.Duration(len(data))*time.Second/scrubBytesPerSecond)
+	return len(data), nil
+}
+
+// scrubLoop reads every checkpoint's files over and over, to find damage in data that no one reads.
+func (h *Host) scrubLoop() {
+	for {
+		sched.Sleep(h.Runtime, scrubPause)
+		for _, r := range h.Replicas() {
+			for _, name := range r.files() {
+				err := disk.ReadSealed(h.FS, path.Join(r.dir, name), pacer{h.Runtime})
+				if err != nil && slices.Contains(r.files(), name) {
+					r.Damage(&disk.CorruptError{Path: path.Join(r.dir, name), Reason: err.Error()})
+				}
+			}
+		}
+	}
+}
+
+func (r *Replica) files() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.note.Checkpoint.Files
+}

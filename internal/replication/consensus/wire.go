@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A frame holds the Raft messages of all the groups that two nodes share. It is written by hand so that
+// entries are sent from, and kept in, the buffers that they came in. docs/formats/consensus.md draws it.
+
+const (
+	frameVersion = 1
+	// inlineBytes is the size up to which copying an entry costs less than a part of its own.
+	inlineBytes = 1024
+	// frameBytes is the size at which a frame is sent without waiting for the flush.
+	frameBytes = 4 << 20
+)
+
+var errBadFrame = errors.New("a Raft frame is malformed")
+
+// peerMessages are the kinds that one member sends to another.
+var peerMessages = []pb.MessageType{
+	pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote,
+	pb.MsgVoteResp, pb.MsgSnap, pb.MsgTransferLeader, pb.MsgTimeoutNow, pb.MsgReadIndex, pb.MsgReadIndexResp,
+}
+
+// frame collects the messages for one node.
+type frame struct {
+	addr  string
+	parts [][]byte
+	tail  []byte
+	size  int
+}
+
+func (f *frame) numbers(values ...uint64) {
+	for _, v := range values {
+		f.tail = binary.AppendUvarint(f.tail, v)
+	}
+}
+
+func (f *frame) bytes(data []byte) {
+	f.numbers(uint64(len(data)))
+	f.size += len(data)
+	if len(data) <= inlineBytes {
+		f.tail = append(f.tail, data...)
+	} else {
+		f.parts, f.tail = append(f.parts, f.tail, data), f.tail[len(f.tail):]
+	}
+}
+
+func (f *frame) add(group timeline.GroupID, m *pb.Message) {
+	index, logTerm, reject := m.GetIndex(), m.GetLogTerm(), uint64(0)
+	if m.GetType() == pb.MsgSnap {
+		index, logTerm = m.GetSnapshot().GetMetadata().GetIndex(), m.GetSnapshot().GetMetadata().GetTerm()
+	}
+	if m.GetReject() {
+		reject = 1
+	}
+	f.numbers(uint64(group), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(), logTerm, index,
+		m.GetCommit(), reject, m.GetRejectHint(), uint64(len(m.Entries)))
+	for _, e := range m.Entries {
+		f.numbers(e.GetIndex(), e.GetTerm(), uint64(e.GetType()))
+		f.bytes(e.Data)
+	}
+	f.bytes(m.Context)
+}
+
+func (f *frame) finish(mark cluster.Mark) [][]byte {
+	head := frame{tail: make([]byte, 0, 41)}
+	head.numbers(frameVersion, mark.Disk, mark.Boot, mark.Nonce, mark.Synced)
+	return slices.Concat([][]byte{head.tail}, f.parts, [][]byte{f.tail})
+}
+
+func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message) {
+	n := new([11]uint64)
+	for i := range n {
+		n[i] = r.Uint()
+	}
+	m := &pb.Message{
+		Type: pb.MessageType(n[1]).Enum(), To: &n[2], From: &n[3], Term: &n[4], LogTerm: &n[5], Index: &n[6],
+		Commit: &n[7], Reject: new(n[8] == 1), RejectHint: &n[9],
+	}
+	for i := uint64(0); i < n[10] && !r.Bad; i++ {
+		m.Entries = append(m.Entries, &pb.Entry{
+			Index: new(r.Uint()), Term: new(r.Uint()), Type: pb.EntryType(r.Uint()).Enum(), Data: r.Bytes(),
+		})
+	}
+	m.Context = r.Bytes()
+	r.Bad = r.Bad || !slices.Contains(peerMessages, m.GetType())
+	return timeline.GroupID(n[0]), m
+}
+
+// readFrame passes on the sender's mark, and then each of its messages.
+func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message)) error {
+	r := varint.Reader{Rest: data}
+	version := r.Uint()
+	mark := cluster.Mark{Disk: r.Uint(), Boot: r.Uint(), Nonce: r.Uint(), Synced: r.Uint()}
+	if r.Bad || version != frameVersion {
+		return errBadFrame
+	}
+	witness(mark)
+	for len(r.Rest) > 0 {
+		group, m := readMessage(&r)
+		if r.Bad {
+			return errBadFrame
+		}
+		take(group, m)
+	}
+	return nil
+}
+
+// outbox keeps messages in the order in which they were made, until the task that made them flushes.
+type outbox struct {
+	mu     sync.Mutex
+	frames []frame
+}
+
+func (r *Replica) send(m *pb.Message) {
+	h := r.host
+	addr := h.addressOf(r.Group, m.GetTo())
+	if addr == "" || addr == h.Endpoint.Addr() {
+		return
+	}
+	h.outbox.mu.Lock()
+	i := slices.IndexFunc(h.outbox.frames, func(f frame) bool { return f.addr == addr })
+	if i < 0 {
+		i = len(h.outbox.frames)
+		h.outbox.frames = append(h.outbox.frames, frame{addr: addr, tail: make([]byte, 0, 128)})
+	}
+	h.outbox.frames[i].add(r.Group, m)
+	full := h.outbox.frames[i].size >= frameBytes
+	h.outbox.mu.Unlock()
+	if full {
+		h.flush()
+	}
+}
+
+func (h *Host) flush() {
+	h.outbox.mu.Lock()
+	defer h.outbox.mu.Unlock()
+	for i := range h.outbox.frames {
+		f := &h.outbox.frames[i]
+		h.Endpoint.Send(f.addr, rpc.KindRaft, f.finish(h.Mark())...)
+	}
+	clear(h.outbox.frames)
+	h.outbox.frames = h.outbox.frames[:0]
+}
+
+func (h *Host) receive(req *rpc.Request) {
+	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message) {
+		if r := h.Replica(group); r != nil && r.ID == m.GetTo() {
+			h.learnAddress(group, m.GetFrom(), req.From)
+			r.step(m, req.From)
+		}
+	})
+	if err != nil {
+		h.Log.Warn("dropped a frame", "from", req.From, "error", err)
+	}
+	h.flush()
+}

@@ -1,0 +1,64 @@
+package consensus
+
+import (
+	"bytes"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+func appendMessage(sizes ...int) *pb.Message {
+	m := &pb.Message{
+		Type: pb.MsgApp.Enum(), To: new(uint64(1) << 62), From: new(uint64(2)), Term: new(uint64(3)), LogTerm: new(uint64(4)),
+		Index: new(uint64(5)), Commit: new(uint64(6)), Reject: new(true), RejectHint: new(uint64(7)), Context: []byte("read"),
+	}
+	for i, size := range sizes {
+		m.Entries = append(m.Entries, &pb.Entry{
+			Index: new(uint64(i)), Term: new(uint64(3)), Type: pb.EntryNormal.Enum(), Data: bytes.Repeat([]byte{byte(i + 1)}, size),
+		})
+	}
+	return m
+}
+
+func encodeFrame(mark cluster.Mark, messages ...*pb.Message) []byte {
+	f := frame{tail: make([]byte, 0, 4096)}
+	for i, m := range messages {
+		f.add(timeline.GroupID(i), m)
+	}
+	return bytes.Join(f.finish(mark), nil)
+}
+
+func TestAFrameCarriesItsMarkAndMessages(t *testing.T) {
+	mark := cluster.Mark{Disk: 1 << 63, Boot: 2, Nonce: 3, Synced: 4}
+	sent := []*pb.Message{appendMessage(), appendMessage(1, inlineBytes, inlineBytes+1, 5, 1<<20), appendMessage(9)}
+	var seen cluster.Mark
+	var got []*pb.Message
+	err := readFrame(encodeFrame(mark, sent...), func(m cluster.Mark) { seen = m }, func(group timeline.GroupID, m *pb.Message) {
+		if int(group) != len(got) || !proto.Equal(m, sent[group]) {
+			t.Errorf("message %d came changed, for group %d", len(got), group)
+		}
+		got = append(got, m)
+	})
+	if err != nil || seen != mark || len(got) != len(sent) {
+		t.Errorf("got %d messages and the mark %+v: %v", len(got), seen, err)
+	}
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(encodeFrame(cluster.Mark{Disk: 9}, appendMessage(3, 0, 40), appendMessage()))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		carried := 0
+		_ = readFrame(data, func(cluster.Mark) {}, func(_ timeline.GroupID, m *pb.Message) {
+			for _, e := range m.Entries {
+				carried += 1 + len(e.Data)
+			}
+		})
+		if carried > len(data) {
+			t.Fatalf("%d bytes became %d", len(data), carried)
+		}
+	})
+}

@@ -1,0 +1,190 @@
+// Package member is every node's link to its cluster. It keeps the node's copy of the view fresh, passes it
+// on to whoever asks, and finds the leaders of control and of the data groups.
+package member
+
+import (
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// pollSlack is how much longer than the agreed wait a poll may take.
+	pollSlack = 500 * time.Millisecond
+	// pullTimeout allows for a whole view with a long timeline.
+	pullTimeout  = 10 * time.Second
+	failurePause = 100 * time.Millisecond
+)
+
+// Config is what an Agent runs on.
+type Config struct {
+	Identity cluster.Identity
+	Runtime  sched.Runtime
+	FS       disk.FS
+	Endpoint *rpc.Endpoint
+	Log      *slog.Logger
+	Control  []string // the addresses of the control members, as given to the node
+}
+
+// Agent holds one node's copy of the view.
+type Agent struct {
+	Config
+	view    atomic.Pointer[cluster.View]
+	changed sched.Watch
+
+	// adoptMu is held while the view is replaced, and guards the fields below. Moments are Elapsed times.
+	adoptMu       sync.Mutex
+	renewed       time.Duration // when control's horizon last rose
+	extended      time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
+	horizonOffset int64         // the most that a horizon has been ahead of Elapsed
+	pledges       map[string]cluster.Pledge
+
+	pulling atomic.Bool
+	leaders leaders
+	fresh   rounds
+	present atomic.Int64 // from the last round
+}
+
+// viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.
+type viewRequest struct {
+	Have    cluster.Position
+	Horizon int64
+	Wait    time.Duration
+}
+
+// Start loads the node's stored copy of the view, and keeps it fresh from then on.
+func Start(cfg Config) (*Agent, error) {
+	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed()}
+	view, err := loadView(cfg.FS)
+	if err != nil {
+		return nil, err
+	}
+	a.view.Store(view)
+	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
+	cfg.Runtime.Go(a.followLoop)
+	cfg.Runtime.Go(a.saveLoop)
+	cfg.Runtime.Go(a.pledgeLoop)
+	return a, nil
+}
+
+// View returns the newest copy.
+func (a *Agent) View() *cluster.View { return a.view.Load() }
+
+// Await waits until the view meets a condition or the timeout passes, and returns the newest view either way.
+func (a *Agent) Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View {
+	a.changed.Await(a.Runtime, timeout, func() bool { return done(a.View()) })
+	return a.View()
+}
+
+// Adopt takes whatever is new in an update, from any source.
+func (a *Agent) Adopt(u *cluster.Update) error {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	old := a.View()
+	next, err := old.With(u)
+	if err == nil && next != old {
+		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
+			a.renewed, a.horizonOffset = now, max(a.horizonOffset, next.Clock.Horizon-int64(now))
+		}
+		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
+			a.Log.Info("learned a scheme", "version", version)
+		}
+		a.install(next)
+	}
+	return err
+}
+
+// install publishes a view, extended by the pledges held.
+func (a *Agent) install(view *cluster.View) {
+	view = view.WithPledges(a.pledges)
+	if view.Horizon() > a.View().Horizon() {
+		a.extended = max(1, a.Runtime.Elapsed())
+	}
+	a.view.Store(view)
+	a.changed.Changed()
+}
+
+// Live reports whether the horizon has risen within the last lead, so that live points can be placed.
+func (a *Agent) Live() bool {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	return a.extended != 0 && a.Runtime.Elapsed()-a.extended < a.View().Settings.Lead
+}
+
+// Pull brings the view up to that of another node.
+func (a *Agent) Pull(addr string, timeout time.Duration) error { return a.poll(addr, 0, timeout) }
+
+func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
+	view := a.View()
+	u, err := rpc.CallJSON[*cluster.Update](a.Endpoint, addr, rpc.KindView, timeout, viewRequest{view.Position(), view.Clock.Horizon, wait})
+	if err != nil {
+		return err
+	}
+	return a.Adopt(u)
+}
+
+// serveView lets a node that has lost its disk learn from those who poll it, in case no control member knows better.
+func (a *Agent) serveView(from string, req viewRequest) (*cluster.Update, error) {
+	if req.Have.Cluster != "" && a.View().Cluster == "" && a.pulling.CompareAndSwap(false, true) {
+		_ = a.Pull(from, pullTimeout) // the next poll tries again
+		a.pulling.Store(false)
+	}
+	view := a.Await(req.Wait, func(v *cluster.View) bool {
+		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
+	})
+	return view.Since(req.Have), nil
+}
+
+// followLoop polls one control member for as long as it has news, and then the next. Nodes start at random
+// members. The leader has the reports to read, so a node leaves it once, and stays only if it comes back for
+// want of news elsewhere.
+func (a *Agent) followLoop() {
+	var complained bool
+	var spared string
+	for turn := a.Runtime.Rand() >> 1; ; {
+		before := a.View()
+		sources := slices.DeleteFunc(a.controlAddrs(before), func(addr string) bool { return addr == a.Endpoint.Addr() })
+		wait := 2 * before.Settings.Pulse()
+		if len(sources) == 0 {
+			sched.Sleep(a.Runtime, wait)
+			continue
+		}
+		addr, timeout := sources[turn%uint64(len(sources))], wait+pollSlack
+		if before.Revision == 0 {
+			timeout = pullTimeout
+		}
+		err := a.poll(addr, wait, timeout)
+		if after := a.View(); after.Revision == before.Revision && after.Clock == before.Clock {
+			turn++
+		} else if addr != spared && addr == a.leaders.get(cluster.ControlGroup) {
+			spared = addr
+			turn++
+		}
+		if err != nil {
+			if _, unreachable := err.(*rpc.Error); !unreachable && !complained { //nolint:errorlint // calls do not wrap
+				a.Log.Error("cannot follow a control member", "member", addr, "error", err)
+				complained = true
+			}
+			sched.Sleep(a.Runtime, min(wait, failurePause))
+		}
+	}
+}
+
+// controlAddrs returns the addresses of the control members, both given and learned.
+func (a *Agent) controlAddrs(view *cluster.View) []string {
+	addrs := slices.Clone(a.Control)
+	if len(view.Groups) > 0 {
+		for _, m := range view.Groups[cluster.ControlGroup].Members {
+			addrs = append(addrs, view.Node(m.Node).Addr)
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}

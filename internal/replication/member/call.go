@@ -1,0 +1,171 @@
+package member
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// An attempt gets a third of a call's time, but no less than minAttempt, so that a leader which has
+	// fallen silent does not use it all.
+	minAttempt = time.Second
+	// shunFor is how long after a silent attempt a redirect to the same node is ignored.
+	shunFor            = 400 * time.Millisecond
+	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
+
+	groupCallVersion = 1
+)
+
+var errNoLeader = errors.New("it has no leader")
+
+// leaders remembers which node to try first for each group.
+type leaders struct {
+	mu    sync.Mutex
+	addrs map[timeline.GroupID]string
+}
+
+func (l *leaders) get(group timeline.GroupID) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.addrs[group]
+}
+
+func (l *leaders) set(group timeline.GroupID, addr string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.addrs == nil {
+		l.addrs = map[timeline.GroupID]string{}
+	}
+	l.addrs[group] = addr
+}
+
+// CallGroup sends a request to the leader of a data group, and retries across changes of leader until the
+// timeout. The request may take effect more than once. The body is the caller's again afterwards.
+func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	head := binary.LittleEndian.AppendUint32(append(make([]byte, 0, 32), groupCallVersion), uint32(group))
+	head = append(head, a.View().Cluster...)
+	request := append([][]byte{head}, body...)
+	var reply []byte
+	doubt := false
+	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
+		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
+		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
+		return err
+	})
+	if doubt && kind == rpc.KindWrite {
+		return Doubted(reply, err)
+	}
+	return reply, err
+}
+
+// Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
+// stored the points, so no refusal may say that it did not. A conflict stands, since values never change.
+func Doubted(outcomes []byte, err error) ([]byte, error) {
+	if code := rpc.CodeOf(err); code == rpc.Overloaded || code == rpc.Unsure {
+		return nil, rpc.Errorf(rpc.Failed, "one attempt went unanswered, and the next was refused: %v", err)
+	}
+	outcomes = slices.Clone(outcomes)
+	for i, outcome := range outcomes {
+		if o := point.Outcome(outcome); o == point.TooOld || o == point.SchemeUnsure || o == point.Overloaded {
+			outcomes[i] = byte(point.Unavailable)
+		}
+	}
+	return outcomes, err
+}
+
+// OpenGroupCall returns the group and the body of a request that CallGroup sent.
+func (a *Agent) OpenGroupCall(request []byte) (timeline.GroupID, []byte, error) {
+	id := a.View().Cluster
+	if end := 5 + len(id); id != "" && len(request) >= end && request[0] == groupCallVersion && string(request[5:end]) == id {
+		return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), request[end:], nil
+	}
+	return 0, nil, rpc.Errorf(rpc.Unavailable, "the store has not joined the caller's cluster, or runs another version")
+}
+
+func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
+	err = a.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+		reply, err = rpc.CallJSON[Reply](a.Endpoint, addr, kind, timeout, request)
+		return err
+	})
+	return reply, err
+}
+
+// callLeader tries the group's members, and follows their redirects, until one gives an answer that another
+// could not better.
+func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attempt func(addr string, timeout time.Duration) error) error {
+	deadline, attemptTime := sched.After(a.Runtime, timeout), max(minAttempt, timeout/3)
+	addr, silent, shunned := a.leaders.get(group), "", deadline
+	failure := errNoLeader
+	if addr == "" {
+		addr = a.candidateAfter(group, "")
+	}
+	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
+		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
+		err := attempt(addr, allowed.Left())
+		switch code := rpc.CodeOf(err); {
+		case code != rpc.Unavailable && code != rpc.NotLeader:
+			a.leaders.set(group, addr)
+			return err
+		case code == rpc.Unavailable:
+			failure = err
+			if allowed.Left() <= 0 {
+				silent, shunned = addr, sched.After(a.Runtime, shunFor)
+			}
+		}
+		redirect := rpc.LeaderOf(err)
+		next := cmp.Or(redirect, a.candidateAfter(group, addr))
+		if next == silent && shunned.Left() > 0 {
+			next = a.candidateAfter(group, silent)
+		}
+		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
+		if a.leaders.get(group) == addr || a.leaders.get(group) == "" {
+			a.leaders.set(group, next)
+		}
+		if redirect == "" || tries > 2 {
+			sched.Sleep(a.Runtime, min(pause, deadline.Left()))
+			pause = min(2*pause, maxRetry)
+		}
+		addr = next
+	}
+	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
+}
+
+// candidateAfter returns the address of the member to try after addr, or of the first if addr is none of them.
+func (a *Agent) candidateAfter(group timeline.GroupID, addr string) string {
+	addrs := a.candidates(group)
+	return addrs[(slices.Index(addrs, addr)+1)%len(addrs)]
+}
+
+// candidates returns the addresses of a group's members, starting with the preferred leader.
+func (a *Agent) candidates(group timeline.GroupID) (addrs []string) {
+	view := a.View()
+	if group == cluster.ControlGroup {
+		return a.controlAddrs(view)
+	}
+	for _, m := range view.Groups[group].Members {
+		if node := view.Node(m.Node); m.Node == view.Groups[group].Leader && !node.Down {
+			addrs = slices.Insert(addrs, 0, node.Addr)
+		} else if !slices.Contains(addrs, node.Addr) {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	return slices.Compact(addrs)
+}
+
+func groupName(group timeline.GroupID) string {
+	if group == cluster.ControlGroup {
+		return "the control group"
+	}
+	return "replica group " + strconv.Itoa(int(group))
+}

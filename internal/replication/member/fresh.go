@@ -1,0 +1,120 @@
+package member
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// freshTimeout outlasts an election of the control leader.
+	freshTimeout = 3 * time.Second
+	// controlPatience is how long a read waits for control before it turns to pledges.
+	controlPatience = 200 * time.Millisecond
+	pledgePatience  = time.Second
+)
+
+// rounds lets many callers share one call: each is served by the first round that starts after it came.
+type rounds struct {
+	mu                    sync.Mutex
+	wanted, started, done uint64
+	err                   error // of round done
+	finished              sched.Watch
+}
+
+func (r *rounds) join(rt sched.Runtime, timeout time.Duration, call func() error) error {
+	r.mu.Lock()
+	round, idle := r.started+1, r.wanted == r.done
+	r.wanted = round
+	r.mu.Unlock()
+	if idle {
+		rt.Go(func() { r.run(call) })
+	}
+	err := rpc.Errorf(rpc.Unavailable, "the control group did not confirm the timeline in time")
+	r.finished.Await(rt, timeout, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.done >= round {
+			err = r.err
+		}
+		return r.done >= round
+	})
+	return err
+}
+
+func (r *rounds) run(call func() error) {
+	for more := true; more; r.finished.Changed() {
+		r.mu.Lock()
+		r.started++
+		r.mu.Unlock()
+		err := call()
+		r.mu.Lock()
+		r.done, r.err, more = r.started, err, r.wanted > r.started
+		r.mu.Unlock()
+	}
+}
+
+// Fresh returns a view that has all that control had committed when the call began.
+func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
+	err := a.fresh.join(a.Runtime, timeout, func() error {
+		confirmed, err := callControl[cluster.Confirmation](a, rpc.KindFreshView, freshTimeout, a.View().Position())
+		if err != nil {
+			return err
+		}
+		a.present.Store(confirmed.Present)
+		return a.Adopt(confirmed.Update)
+	})
+	view := *a.View()
+	view.Present = a.present.Load()
+	return &view, err
+}
+
+// Covering returns a view whose timeline names every partition that holds an acknowledged point of sel. For
+// a range that reaches past the horizon it asks control or, if control is silent, the groups themselves.
+func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error) {
+	view, deadline := a.View(), sched.After(a.Runtime, timeout)
+	if view.Formed() && sel.To <= view.Horizon() {
+		return view, nil
+	}
+	if !a.overdue() {
+		if view, err := a.Fresh(min(controlPatience, timeout)); err == nil && view.Formed() {
+			return view, nil
+		}
+	}
+	if view := a.coveringByPledges(sel, min(pledgePatience, deadline.Left())); view != nil {
+		return view, nil
+	}
+	view, err := a.Fresh(deadline.Left())
+	if !view.Formed() {
+		err = ErrNotFormed
+	}
+	return view, err
+}
+
+// coveringByPledges returns nil unless every open partition that sel touches is shown to have no end that
+// matters. Only pledges given after the read began can show that.
+func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cluster.View {
+	doubtful := func(view *cluster.View) (partitions []*timeline.Partition, groups []cluster.Group) {
+		for _, p := range view.Timeline.Touching(sel) {
+			if p.Until == timeline.Open && view.Sure(p) < sel.To {
+				partitions, groups = append(partitions, p), append(groups, view.Groups[p.Group])
+			}
+		}
+		return partitions, groups
+	}
+	_, groups := doubtful(a.View())
+	pledges := a.gather(a.View(), groups, timeout)
+	view := a.View()
+	partitions, _ := doubtful(view)
+	pledged := view.WithPledges(pledges)
+	if !view.Formed() || slices.ContainsFunc(partitions, func(p *timeline.Partition) bool { return !pledged.Unended(p, sel.To) }) {
+		return nil
+	}
+	return view
+}

@@ -1,0 +1,95 @@
+package control
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// Schemes that are folded out of the view stay in full on the control members' disks, one sealed file for each
+// fold. Only the listings read them.
+
+// keptSchemes is how many of the newest schemes stay in the view however old they are.
+const keptSchemes = 1024
+
+// shelved is one volume of the archive.
+type shelved struct {
+	File        string
+	From, Until int64 // the times that its schemes and partitions cover
+
+	volume *timeline.Volume // until File is written
+}
+
+// foldSchemes drafts a fold once the oldest schemes have outlived the hot retention.
+func foldSchemes(d *draft) error {
+	schemes := d.view.Timeline.Schemes()
+	if len(schemes) >= keptSchemes+timeline.FoldStep &&
+		schemes[timeline.FoldStep].Effective < d.view.Clock.Aged-int64(d.view.Settings.HotRetention) {
+		d.revise()
+		d.Folded += timeline.FoldStep
+	}
+	return nil
+}
+
+// shelve keeps the volume that the next fold takes from a timeline.
+func (m *machine) shelve(line *timeline.Timeline) error {
+	next, volume, err := line.Fold()
+	if err != nil {
+		return err
+	}
+	entry := shelved{From: volume.Schemes[0].Effective, Until: next.Schemes()[0].Effective, volume: volume}
+	for _, span := range volume.Ended {
+		entry.From = min(entry.From, span.From)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.archive = append(m.archive, entry)
+	return nil
+}
+
+func (m *machine) volumes() []shelved {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.archive)
+}
+
+func (m *machine) writeVolume(entry *shelved) error {
+	w, err := disk.CreateSealed(m.fs, m.dir, fmt.Sprint("schemes-", entry.volume.Schemes[0].Version))
+	if err != nil {
+		return err
+	}
+	_ = w.WriteByte(formatVersion) // Seal reports the error
+	_ = json.NewEncoder(w).Encode(entry.volume)
+	if entry.File, err = w.Seal(); err == nil {
+		entry.volume = nil
+	}
+	return err
+}
+
+// history returns the first volume from an index on that touches the range.
+func (l *leader) history(req cluster.HistoryRequest) (page cluster.HistoryPage, err error) {
+	if l.view().Timeline.Past().Version < req.Folded {
+		return page, rpc.Errorf(rpc.Unavailable, "this control member is behind")
+	}
+	for i, entry := range l.machine.volumes() {
+		if i < req.Next || entry.From >= req.To || entry.Until <= req.From {
+			continue
+		}
+		if page = (cluster.HistoryPage{Volume: entry.volume, Next: i + 1}); page.Volume == nil {
+			var data bytes.Buffer
+			if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {
+				err = decode(data.Bytes(), &page.Volume)
+			}
+			l.replica.Damage(err)
+		}
+		break
+	}
+	return page, err
+}

@@ -1,0 +1,94 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+const second = int64(time.Second)
+
+func TestAThresholdIsCheckedWhenItCommits(t *testing.T) {
+	view := cluster.EmptyView()
+	view.Cluster, view.Groups = "x", []cluster.Group{{}, {ID: 1, Live: true}, {ID: 2}}
+	move := func(view *cluster.View, group timeline.GroupID, threshold int64) *cluster.Update {
+		next := timeline.PartitionID(len(view.Timeline.Partitions()) + 1)
+		scheme := timeline.Scheme{Effective: threshold, Begins: []timeline.Partition{{ID: next, Group: group}}}
+		if next > 1 {
+			scheme.Ends = []timeline.PartitionID{next - 1}
+		}
+		d := &draft{view.Since(view.Position()), view}
+		if err := d.addScheme(scheme); err != nil {
+			t.Fatal(err)
+		}
+		d.Clock.Horizon = 10 * second
+		return d.Update
+	}
+	view, err := advance(view, move(view, 1, 0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	drafted := move(view, 1, 10*second)
+	moved, err := advance(view, drafted)
+	if err != nil {
+		t.Fatalf("a threshold at the horizon: %v", err)
+	}
+	later := view.Clock
+	later.Horizon++
+	if _, err := advance(view.WithClock(later), drafted); err == nil {
+		t.Error("a threshold that the horizon had passed was committed")
+	}
+	if _, err := advance(moved, drafted); err == nil {
+		t.Error("an update was committed twice")
+	}
+	if _, err := advance(view, move(view, 2, 10*second)); err == nil {
+		t.Error("a scheme named a group that has committed nothing")
+	}
+}
+
+func TestOneWrongClockMovesNeitherTimeNorHorizon(t *testing.T) {
+	const now, hour, lead = 1000 * second, 3600 * second, 4 * time.Second
+	start := cluster.Clock{Horizon: now + 3*second, Time: now - second, Aged: now - second}
+	for name, c := range map[string]struct {
+		readings      []int64
+		time, horizon int64
+	}{
+		"one fast":               {[]int64{now, now + hour, now}, now, now + 4*second},
+		"one fast, another down": {[]int64{now + hour, now}, now, now + 4*second},
+		"one slow, another down": {[]int64{now, now - 20*second}, start.Time, now + 4*second},
+		"a lone fast member":     {[]int64{now + hour}, start.Time, start.Horizon},
+	} {
+		keeper := timekeeper{pace: now - second}
+		if got := keeper.advance(start, lead, clocks{readings: c.readings, members: 3}, time.Second); got.Time != c.time || got.Horizon != c.horizon {
+			t.Errorf("%s: the clock is %+v", name, got)
+		}
+	}
+	keeper := timekeeper{pace: now - second}
+	if got := keeper.advance(start, lead, clocks{readings: []int64{now + hour, now + hour}, members: 3}, time.Second); got.Aged != start.Aged+2*second {
+		t.Errorf("when a majority jumped an hour, ages moved by %v", time.Duration(got.Aged-start.Aged))
+	}
+}
+
+func TestWhoMayVouchForANewMember(t *testing.T) {
+	for name, c := range map[string]struct {
+		old    cluster.Member
+		pledge cluster.Pledge
+		want   int64
+	}{
+		"a staying member":          {cluster.Member{}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 70},
+		"one that came late itself": {cluster.Member{WitnessFrom: 90}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 90},
+		"the one that it replaces":  {cluster.Member{Leaving: true, Since: 5}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 70},
+		"one that left before":      {cluster.Member{Leaving: true, Since: 4}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, timeline.Open},
+		"one that has not heard":    {cluster.Member{}, cluster.Pledge{Disk: 1, Below: 70, Revision: 4}, timeline.Open},
+		"one on a new disk":         {cluster.Member{}, cluster.Pledge{Disk: 2, Below: 70, Revision: 5}, timeline.Open},
+	} {
+		c.old.Node, c.old.Disk = "a", 1
+		g := cluster.Group{Members: []cluster.Member{c.old, {Node: "b", Disk: 3, Since: 5, WitnessFrom: timeline.Open}}}
+		waiting := vouch(&g, map[string]*cluster.Report{"a": {Pledge: c.pledge}})
+		if got := g.Members[1].WitnessFrom; got != c.want || waiting != (got == timeline.Open) {
+			t.Errorf("%s: the new member may fence from %d", name, got)
+		}
+	}
+}

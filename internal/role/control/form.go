@@ -1,0 +1,135 @@
+package control
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/planner"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A cluster forms in three steps, each driven by a repeated init request. One control member makes the first
+// view, which spreads like any other and starts the control group. Its leader then creates the data groups,
+// and once they are alive commits scheme 1.
+
+const founderTimeout = 500 * time.Millisecond
+
+// founder is a control member's account of itself before the cluster exists.
+type founder struct {
+	cluster.Identity
+	Cluster string
+}
+
+func waitingFor(format string, args ...any) error {
+	return rpc.Errorf(rpc.Failed, "waiting for "+format, args...)
+}
+
+func (s *Service) serveFounder(string, none) (founder, error) {
+	return founder{s.identity(), s.agent.View().Cluster}, nil
+}
+
+func (s *Service) serveInit(_ string, req cluster.InitRequest) (none, error) {
+	if err := req.Settings.Validate(); err != nil {
+		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	if req.Stores < req.Settings.Replicas {
+		return none{}, rpc.Errorf(rpc.Invalid, "%d replicas need at least as many stores; add stores or lower --replicas", req.Settings.Replicas)
+	}
+	if err := s.found(req.Settings); err != nil {
+		return none{}, err
+	}
+	l, err := s.leading()
+	if err != nil {
+		return none{}, err
+	}
+	return none{}, l.amend(func(d *draft) error { return l.form(d, req) })
+}
+
+// founders returns the control members that answer, in order of name, and the addresses of the rest.
+func (s *Service) founders() (founders []founder, silent []string) {
+	for _, addr := range s.agent.Control {
+		if f, err := rpc.CallJSON[founder](s.agent.Endpoint, addr, rpc.KindFound, founderTimeout, none{}); err == nil && f.Disk != 0 {
+			founders = append(founders, f)
+		} else {
+			silent = append(silent, addr)
+		}
+	}
+	slices.SortFunc(founders, func(a, b founder) int { return strings.Compare(a.Name, b.Name) })
+	return founders, silent
+}
+
+// found makes the first view, unless there is one. Only the member with the lowest name does, and only when
+// no member has heard of a cluster, so there is never a second.
+func (s *Service) found(settings cluster.Settings) error {
+	s.founding.Acquire(1, sched.Forever)
+	defer s.founding.Release(1)
+	if s.agent.View().Cluster != "" {
+		return nil
+	}
+	founders, silent := s.founders()
+	if len(silent) > 0 {
+		return waitingFor("the control member at %s", silent[0])
+	}
+	var nodes []cluster.Node
+	for _, f := range founders {
+		if f.Cluster != "" {
+			return waitingFor("word of the cluster that %s belongs to", f.Name)
+		}
+		nodes = append(nodes, cluster.Node{Identity: f.Identity, Revision: 1})
+	}
+	change := planner.GroupChange{New: true, Leader: nodes[0].Name}
+	for _, n := range nodes {
+		if slices.Contains(change.Add, n.Name) {
+			return rpc.Errorf(rpc.Invalid, "two addresses in --control lead to nodes named %s", n.Name)
+		}
+		change.Add = append(change.Add, n.Name)
+	}
+	if nodes[0].Name != s.host.Name {
+		return &rpc.Error{Code: rpc.NotLeader, Detail: nodes[0].Addr}
+	}
+	group := s.changed(&cluster.View{Nodes: nodes}, cluster.Group{ID: cluster.ControlGroup, Revision: 1}, change)
+	return s.agent.Adopt(&cluster.Update{
+		Cluster: fmt.Sprintf("%016x", s.rt.Rand()), Revision: 1, Settings: &settings, Nodes: nodes, Groups: []cluster.Group{group},
+	})
+}
+
+// form drafts scheme 1 once the stores and their groups are there.
+func (l *leader) form(d *draft, req cluster.InitRequest) error {
+	view := d.view
+	if !reflect.DeepEqual(view.Settings, req.Settings) {
+		if len(view.Groups) > 1 {
+			return rpc.Errorf(rpc.Conflict, "the cluster was already formed, with other settings")
+		}
+		d.revise()
+		d.Settings = &req.Settings
+		if err := l.commit(d.Update); err != nil {
+			return err
+		}
+		return waitingFor("the new settings")
+	}
+	if view.Formed() {
+		return nil
+	}
+	stores := 0
+	for _, n := range view.Nodes {
+		if n.Has(cluster.Store) && !n.Down {
+			stores++
+		}
+	}
+	if stores < req.Stores {
+		return waitingFor("stores: %d of %d have joined", stores, req.Stores)
+	}
+	_, timed := l.memberClocks(view).majority()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.forming = true
+	if !timed || len(view.Groups) == 1 || slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return !g.Live }) {
+		return waitingFor("the replica groups to start")
+	}
+	return d.addScheme(l.planner.First(view, req.Cuts))
+}

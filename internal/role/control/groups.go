@@ -1,0 +1,94 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/planner"
+)
+
+// groupLeader is a leader's account of its group.
+type groupLeader struct {
+	node string
+	cluster.ReplicaReport
+}
+
+// leadersOf returns each group's leader of the highest term.
+func leadersOf(reports map[string]*cluster.Report) map[timeline.GroupID]groupLeader {
+	leaders := map[timeline.GroupID]groupLeader{}
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		for _, r := range reports[name].Replicas {
+			if r.Leads && r.Term > leaders[r.Group].Term {
+				leaders[r.Group] = groupLeader{name, r}
+			}
+		}
+	}
+	return leaders
+}
+
+// recordGroups notes which groups have come alive and which new members may fence, and forgets the members
+// that have left for good.
+func (l *leader) recordGroups(d *draft) error {
+	reports := l.fresh(downAfter)
+	leaders := leadersOf(reports)
+	for _, old := range d.view.Groups {
+		g, leader := old, leaders[old.ID]
+		g.Live, g.Members = g.Live || leader.Leads, slices.Clone(g.Members)
+		// A leaving member may be the only one that can vouch.
+		if waiting := vouch(&g, reports); !waiting && leader.ConfRevision >= g.Revision {
+			g.Members = slices.DeleteFunc(g.Members, func(m cluster.Member) bool {
+				return m.Leaving && !slices.Contains(leader.Conf, m.Replica)
+			})
+		}
+		if g.Live != old.Live || !slices.Equal(g.Members, old.Members) {
+			d.setGroup(g)
+		}
+	}
+	return nil
+}
+
+// planGroups commits the planner's new groups and changes of membership.
+func (l *leader) planGroups(d *draft) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.forming && len(d.view.Groups) == 1 {
+		return nil
+	}
+	next := timeline.GroupID(len(d.view.Groups))
+	for _, change := range l.planner.Groups(d.view, l.rt.Elapsed()) {
+		g := cluster.Group{ID: next}
+		if change.New {
+			next++
+		} else {
+			g = d.view.Groups[change.Group]
+		}
+		l.log.Info("changing a group", "group", g.ID, "add", change.Add, "leader", change.Leader, "reason", change.Reason)
+		d.setGroup(l.changed(d.view, g, change))
+	}
+	return nil
+}
+
+func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.GroupChange) cluster.Group {
+	g.Members = slices.Clone(g.Members)
+	for i, m := range g.Members {
+		if !m.Leaving && slices.Contains(change.Remove, m.Replica) {
+			g.Members[i].Leaving, g.Members[i].Since = true, view.Revision+1
+		}
+	}
+	for _, name := range change.Add {
+		// A random id is never used twice, not even by a control group that was rebuilt from a copy.
+		m := cluster.Member{Replica: s.rt.Rand()>>1 | 1, Node: name, Disk: view.Node(name).Disk, Since: view.Revision + 1}
+		if change.New {
+			g.Founders = append(g.Founders, m.Replica)
+		} else if g.ID != cluster.ControlGroup {
+			m.WitnessFrom = timeline.Open
+		}
+		g.Members = append(g.Members, m)
+	}
+	if change.Leader != "" {
+		g.Leader = change.Leader
+	}
+	return g
+}

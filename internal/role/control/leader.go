@@ -1,0 +1,177 @@
+package control
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/planner"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	chorePause = 500 * time.Millisecond
+	// hurryPause replaces the pauses while the cluster is forming, or the leader cannot yet tell the time.
+	hurryPause = 20 * time.Millisecond
+)
+
+// leader is one term of leadership. All that it knows beyond the view is soft, and comes again with the
+// nodes' next reports.
+type leader struct {
+	*Service
+	replica *consensus.Replica
+	machine *machine
+	term    uint64
+	since   time.Duration
+
+	// turn is held from reading the view until the update drafted against it is applied.
+	turn  *sched.Semaphore
+	clock timekeeper // guarded by turn
+
+	mu      sync.Mutex
+	reports map[string]heard
+	planner *planner.Planner
+	// agreedOffset is the most that a majority's time has been ahead of the monotonic clock.
+	agreedOffset int64
+	forming      bool // an init request has seen enough stores
+}
+
+// newLeader returns nil unless the replica leads and the log holds the view that founded the cluster.
+func (s *Service) newLeader(r *consensus.Replica) *leader {
+	term := r.Leads()
+	m, _ := r.Machine().(*machine)
+	if term == 0 || m == nil {
+		return nil
+	}
+	l := &leader{
+		Service: s, replica: r, machine: m, term: term, since: s.rt.Elapsed(),
+		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(),
+	}
+	if l.view().Cluster == "" {
+		_ = l.commit(s.agent.View().Since(cluster.Position{}))
+		return nil
+	}
+	l.clock = newTimekeeper(l.view(), l.since)
+	return l
+}
+
+func (l *leader) view() *cluster.View { return l.machine.view.Load() }
+
+func (l *leader) leads() bool {
+	return l.replica.Leads() == l.term && l.replica.Machine() == consensus.Machine(l.machine)
+}
+
+// run renews the horizon until the term ends.
+func (l *leader) run() {
+	l.rt.Go(l.choreLoop)
+	for l.leads() {
+		view := l.view()
+		next := sched.After(l.rt, view.Settings.Pulse())
+		if err := l.edit(func(*draft) error { return nil }); err != nil || l.view().Clock == view.Clock {
+			next = sched.After(l.rt, hurryPause)
+		}
+		sched.Sleep(l.rt, next.Left())
+	}
+}
+
+func (l *leader) choreLoop() {
+	for l.leads() {
+		if err := l.chores(); err != nil && l.leads() {
+			l.log.Warn("control could not make a change", "error", err)
+		}
+		if l.view().Formed() {
+			sched.Sleep(l.rt, chorePause)
+		} else {
+			sched.Sleep(l.rt, hurryPause)
+		}
+	}
+}
+
+// draft is the next update to a view.
+type draft struct {
+	*cluster.Update
+	view *cluster.View
+}
+
+// revise makes the update one that changes more than the clock.
+func (d *draft) revise() {
+	if d.Settings == nil {
+		d.Revision, d.Settings, d.Tokens = d.view.Revision+1, new(d.view.Settings), d.view.Tokens
+	}
+}
+
+func (d *draft) setNode(n cluster.Node) {
+	d.revise()
+	n.Revision = d.Revision
+	d.Nodes = append(d.Nodes, n)
+}
+
+func (d *draft) setGroup(g cluster.Group) {
+	d.revise()
+	g.Revision = d.Revision
+	d.Groups = append(d.Groups, g)
+}
+
+func (d *draft) addScheme(scheme timeline.Scheme) error {
+	scheme.Version = d.view.Timeline.Version() + 1
+	next, err := d.view.Timeline.Append(scheme)
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	d.revise()
+	d.Schemes, d.Clock.Version, d.Clock.Hash = append(d.Schemes, scheme), next.Version(), next.Hash()
+	return nil
+}
+
+// edit commits what fill drafts. Every commit also advances the clock, so a queue of changes cannot hold the
+// horizon back.
+func (l *leader) edit(fill func(*draft) error) error {
+	if !l.turn.Acquire(1, commitTimeout) {
+		return rpc.Errorf(rpc.Unavailable, "the control leader is busy")
+	}
+	defer l.turn.Release(1)
+	view := l.view()
+	d := &draft{view.Since(view.Position()), view}
+	if err := fill(d); err != nil {
+		return err
+	}
+	if d.Clock.Version > 0 {
+		d.Clock = l.clock.advance(d.Clock, view.Settings.Lead, l.memberClocks(view), l.rt.Elapsed())
+	}
+	if d.Revision == view.Revision && d.Clock == view.Clock {
+		return nil
+	}
+	return l.commit(d.Update)
+}
+
+// amend is edit for a change that often turns out to be none, and then commits nothing.
+func (l *leader) amend(fill func(*draft) error) error {
+	err := l.edit(func(d *draft) error {
+		if err := fill(d); err != nil || d.Revision > d.view.Revision {
+			return err
+		}
+		return errNoChange
+	})
+	if errors.Is(err, errNoChange) {
+		return nil
+	}
+	return err
+}
+
+var errNoChange = errors.New("nothing to commit")
+
+func (l *leader) commit(u *cluster.Update) error {
+	entry, err := encode(u)
+	if err != nil {
+		return err
+	}
+	refusal, err := l.replica.Commit(entry, commitTimeout)
+	if len(refusal) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "%s", refusal)
+	}
+	return err
+}

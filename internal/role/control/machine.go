@@ -1,0 +1,143 @@
+package control
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+// formatVersion starts each entry of the control log, each checkpoint and each volume. The rest is JSON.
+const formatVersion = 1
+
+func encode(value any) ([]byte, error) {
+	text, err := json.Marshal(value)
+	return append([]byte{formatVersion}, text...), err
+}
+
+func decode(data []byte, value any) error {
+	if data[0] != formatVersion {
+		return fmt.Errorf("control data has version %d, which this program does not know", data[0])
+	}
+	return json.Unmarshal(data[1:], value)
+}
+
+// advance is the control state machine. The leader drafts each update against the view that it holds, so
+// the rules that safety rests on are checked here, against the view that the log has really reached.
+func advance(view *cluster.View, u *cluster.Update) (*cluster.View, error) {
+	if u.Since != view.Position() {
+		return nil, errors.New("the view changed while the update was drafted")
+	}
+	if view.Cluster == "" {
+		return view.With(u) // the view that founded, or rebuilt, the control group
+	}
+	for _, scheme := range u.Schemes {
+		if scheme.Effective < view.Clock.Horizon {
+			return nil, errors.New("the threshold lies below the horizon")
+		}
+		for _, p := range scheme.Begins {
+			if p.Group == cluster.ControlGroup || int(p.Group) >= len(view.Groups) || !view.Groups[p.Group].Live {
+				return nil, fmt.Errorf("group %d cannot carry partitions", p.Group)
+			}
+		}
+	}
+	return view.With(u)
+}
+
+// machine is one member's copy of the committed view, and of the archive of schemes folded out of it.
+type machine struct {
+	view    atomic.Pointer[cluster.View]
+	publish func(*cluster.View)
+	fs      disk.FS
+	dir     string
+
+	mu      sync.Mutex
+	archive []shelved
+}
+
+// state is a checkpoint of a machine: the update from nothing, and the archive.
+type state struct {
+	*cluster.Update
+	Archive []shelved `json:",omitempty"`
+}
+
+// OpenMachine opens the control group's state machine.
+func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, error) {
+	saved := state{Update: &cluster.Update{}}
+	if len(encoded) > 0 {
+		if err := decode(encoded, &saved); err != nil {
+			return nil, err
+		}
+	}
+	view, err := cluster.EmptyView().With(saved.Update)
+	if err != nil {
+		return nil, err
+	}
+	m := &machine{publish: s.publish, fs: s.host.FS, dir: dir, archive: saved.Archive}
+	m.view.Store(view)
+	m.publish(view)
+	return m, nil
+}
+
+// Apply returns why the update was refused, or nothing.
+func (m *machine) Apply(entry []byte) ([]byte, error) {
+	var u cluster.Update
+	if err := decode(entry, &u); err != nil {
+		return nil, err
+	}
+	view := m.view.Load()
+	next, refusal := advance(view, &u)
+	if refusal != nil {
+		return []byte(refusal.Error()), nil
+	}
+	if view.Formed() && next.Timeline.Past().Version > view.Timeline.Past().Version {
+		if err := m.shelve(view.Timeline); err != nil {
+			return nil, err
+		}
+	}
+	m.view.Store(next)
+	m.publish(next)
+	return nil, nil
+}
+
+func (m *machine) WantsCheckpoint() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.archive) > 0 && m.archive[len(m.archive)-1].volume != nil
+}
+
+func (m *machine) Crowded() bool { return false }
+
+func (m *machine) Freeze() consensus.Frozen { return &frozen{m, m.view.Load(), m.volumes()} }
+
+func (m *machine) Close() {}
+
+type frozen struct {
+	machine *machine
+	view    *cluster.View
+	archive []shelved
+}
+
+func (f *frozen) Write() (encoded []byte, files []string, err error) {
+	for i := range f.archive {
+		if f.archive[i].volume != nil {
+			if err := f.machine.writeVolume(&f.archive[i]); err != nil {
+				return nil, nil, err
+			}
+		}
+		files = append(files, f.archive[i].File)
+	}
+	encoded, err = encode(state{f.view.Since(cluster.Position{}), f.archive})
+	return encoded, files, err
+}
+
+func (f *frozen) Commit() {
+	f.machine.mu.Lock()
+	defer f.machine.mu.Unlock()
+	copy(f.machine.archive, f.archive)
+}

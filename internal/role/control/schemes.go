@@ -1,0 +1,97 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	maxRequestID = 256
+	// A split that is to halve the load waits up to loadWait for the stores to report points that have just come.
+	loadWait, loadPoll = 1500 * time.Millisecond, 100 * time.Millisecond
+)
+
+var errNotFormed = rpc.Errorf(rpc.Failed, "the cluster is not formed yet; run `wattshed init`")
+
+// change makes one scheme of an operator's request, or finds the one that the request made before.
+func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult, err error) {
+	if len(req.RequestID) > maxRequestID {
+		return result, rpc.Errorf(rpc.Invalid, "request_id is longer than %d bytes", maxRequestID)
+	}
+	for limit := sched.After(l.rt, loadWait); l.blind(req.Changes) && limit.Left() > 0; {
+		sched.Sleep(l.rt, loadPoll)
+	}
+	err = l.amend(func(d *draft) error {
+		if !d.view.Formed() {
+			return errNotFormed
+		}
+		for _, scheme := range slices.Backward(d.view.Timeline.Schemes()) {
+			if scheme.RequestID == req.RequestID {
+				result = cluster.ChangeResult{Version: scheme.Version, Effective: scheme.Effective}
+				return nil
+			}
+		}
+		l.mu.Lock()
+		scheme, err := l.planner.Resolve(d.view, req.Changes)
+		l.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		scheme.RequestID = req.RequestID
+		if err := l.cutOver(d, scheme); err != nil {
+			return err
+		}
+		result = cluster.ChangeResult{Version: d.Schemes[0].Version, Effective: d.Schemes[0].Effective}
+		return nil
+	})
+	return result, err
+}
+
+func (l *leader) blind(changes []cluster.Change) bool {
+	view := l.view()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return view.Formed() && l.planner.Blind(view, changes)
+}
+
+// steer commits the autopilot's next scheme.
+func (l *leader) steer() error {
+	return l.amend(func(d *draft) error {
+		if !d.view.Settings.Autopilot {
+			return nil
+		}
+		if scheme := l.nextScheme(d.view); scheme != nil {
+			return l.cutOver(d, *scheme)
+		}
+		return nil
+	})
+}
+
+func (l *leader) plan(none) (*timeline.Scheme, error) { return l.nextScheme(l.view()), nil }
+
+func (l *leader) nextScheme(view *cluster.View) *timeline.Scheme {
+	if !view.Formed() {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.planner.Next(view, l.rt.Elapsed())
+}
+
+// cutOver gives the scheme the earliest threshold that no one can have written past, and drafts it.
+func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
+	if scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view)); err != nil {
+		return err
+	}
+	l.log.Info("changing the scheme", "version", d.view.Timeline.Version()+1, "ends", len(scheme.Ends), "begins", len(scheme.Begins), "reason", scheme.Reason)
+	return d.addScheme(scheme)
+}
+
+func earliestThreshold(view *cluster.View) int64 {
+	return max(view.Clock.Horizon, view.Timeline.LastThreshold()+int64(time.Millisecond))
+}

@@ -1,0 +1,117 @@
+// Package control is the control group: a Raft group whose state is the cluster's view. Its leader renews
+// the horizon, keeps cluster time, commits schemes, and keeps the groups' membership whole.
+package control
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	commitTimeout = 2 * time.Second
+	// standbyPause is how often a member looks for its replica, while it has none or cannot take up the lead.
+	standbyPause = 25 * time.Millisecond
+)
+
+// Service is a node's part in the control group.
+type Service struct {
+	rt       sched.Runtime
+	log      *slog.Logger
+	agent    *member.Agent
+	host     *consensus.Host
+	identity func() cluster.Identity
+	founding *sched.Semaphore
+	leader   atomic.Pointer[leader] // nil unless this member leads
+}
+
+// New returns the service. It answers requests from Start on.
+func New(agent *member.Agent, host *consensus.Host, identity func() cluster.Identity) *Service {
+	return &Service{
+		rt: agent.Runtime, log: agent.Log, agent: agent, host: host, identity: identity,
+		founding: sched.NewSemaphore(agent.Runtime, 1),
+	}
+}
+
+// Start serves requests, and leads whenever this member is elected.
+func (s *Service) Start() {
+	endpoint := s.agent.Endpoint
+	rpc.HandleJSON(endpoint, rpc.KindFound, s.serveFounder)
+	rpc.HandleJSON(endpoint, rpc.KindInit, s.serveInit)
+	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
+	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
+	endpoint.HandleBlocking(rpc.KindReport, s.serveReport)
+	handle(s, rpc.KindStatus, (*leader).status)
+	handle(s, rpc.KindChange, (*leader).change)
+	handle(s, rpc.KindPlan, (*leader).plan)
+	handle(s, rpc.KindRetire, (*leader).retire)
+	handle(s, rpc.KindConfigure, (*leader).configure)
+	handle(s, rpc.KindHistory, (*leader).history)
+	handle(s, rpc.KindToken, (*leader).token)
+	s.rt.Go(s.standby)
+}
+
+// none is the request or the reply of a call that has none.
+type none = struct{}
+
+// handle serves a kind of request that only the leader can answer.
+func handle[Request, Reply any](s *Service, kind rpc.Kind, serve func(*leader, Request) (Reply, error)) {
+	rpc.HandleJSON(s.agent.Endpoint, kind, func(_ string, req Request) (reply Reply, err error) {
+		l, err := s.leading()
+		if err != nil {
+			return reply, err
+		}
+		return serve(l, req)
+	})
+}
+
+// leading returns this member's leader, or the error that redirects the caller.
+func (s *Service) leading() (*leader, error) {
+	if l := s.leader.Load(); l != nil && l.leads() {
+		return l, nil
+	}
+	if r := s.host.Replica(cluster.ControlGroup); r != nil {
+		if err := r.Redirect(); err != nil {
+			return nil, err
+		}
+	}
+	return nil, &rpc.Error{Code: rpc.NotLeader}
+}
+
+func (s *Service) standby() {
+	for sleep := s.rt.NewSignal(); ; sleep.Wait(standbyPause) {
+		if r := s.host.Replica(cluster.ControlGroup); r != nil && r.AwaitLead() {
+			if l := s.newLeader(r); l != nil {
+				s.leader.Store(l)
+				l.run()
+				s.leader.Store(nil)
+			}
+		}
+	}
+}
+
+// publish makes a committed view this node's own.
+func (s *Service) publish(view *cluster.View) {
+	if err := s.agent.Adopt(view.Since(s.agent.View().Position())); err != nil {
+		s.log.Error("the committed view does not continue this node's copy", "error", err)
+	}
+}
+
+func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Confirmation, error) {
+	l, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	m, err := l.replica.Read(commitTimeout)
+	if err != nil {
+		return nil, err
+	}
+	view := m.(*machine).view.Load()
+	return &cluster.Confirmation{Update: view.Since(have), Present: l.memberClocks(view).present()}, nil
+}

@@ -1,0 +1,74 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// currentFor is how long a report vouches for its replicas: a little over the time between two.
+const currentFor = 1500 * time.Millisecond
+
+func (l *leader) status(none) (*cluster.Status, error) {
+	view, reports, current := l.view(), l.fresh(downAfter), l.fresh(currentFor)
+	if l.rt.Elapsed()-l.since < currentFor &&
+		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Down && reports[n.Name] == nil }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+	}
+	status := &cluster.Status{Settled: view.Formed(), Leaders: make([]string, len(view.Groups))}
+	leaders := leadersOf(reports)
+	holding, behind := map[string]bool{}, map[string]bool{}
+	for _, g := range view.Groups {
+		status.Leaders[g.ID] = leaders[g.ID].node
+		control := g.ID == cluster.ControlGroup
+		whole := control || leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
+		for _, m := range g.Members {
+			holding[m.Node] = true
+			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp
+			// A control member that is away holds no partition, but one that is rejoining is worth waiting for.
+			away := control && reports[m.Node] == nil
+			whole = whole && (away || !m.Leaving && replicaOf(current[m.Node], m).CaughtUp)
+		}
+		status.Settled = status.Settled && whole
+	}
+	for _, n := range view.Nodes {
+		node := cluster.NodeStatus{
+			Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, ControlLeader: n.Name == l.host.Name,
+			State: stateOf(n, reports[n.Name], holding[n.Name], behind[n.Name]),
+		}
+		if report := reports[n.Name]; report != nil {
+			node.PointsApplied = report.PointsApplied
+		}
+		status.Nodes = append(status.Nodes, node)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	status.Rates = l.planner.Rates()
+	return status, nil
+}
+
+// replicaOf returns what a report, which may be nil, says of a member.
+func replicaOf(report *cluster.Report, m cluster.Member) cluster.ReplicaReport {
+	if report != nil {
+		if i := slices.IndexFunc(report.Replicas, func(r cluster.ReplicaReport) bool { return r.Replica == m.Replica }); i >= 0 {
+			return report.Replicas[i]
+		}
+	}
+	return cluster.ReplicaReport{}
+}
+
+func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {
+	switch {
+	case n.Retiring && holding:
+		return cluster.Retiring
+	case n.Retiring:
+		return cluster.Retired
+	case report == nil:
+		return cluster.Down
+	case behind || !report.Ready:
+		return cluster.CatchingUp
+	}
+	return cluster.Up
+}

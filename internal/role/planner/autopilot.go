@@ -1,0 +1,212 @@
+package planner
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+const (
+	// lostFor is how long a group must have been without a majority before its ranges leave.
+	lostFor = 3 * time.Second
+	// leastLoad is the cluster's load, in points a second, below which balance is not worth a scheme.
+	leastLoad = 50
+	// movesPerCut is how many partitions a merge may end for each cut that it saves.
+	movesPerCut = 6
+	// tidyAfter is how long the layout must have stood before a scheme is made only to save cuts.
+	tidyAfter = 5 * time.Minute
+	// A cluster that began as one partition is cut into this many for each group, or into maxSpread in all
+	// if that gives each group at least one.
+	spreadPerGroup = 8
+	maxSpread      = 2048
+)
+
+// holdFor returns how long the autopilot leaves an operator's partition alone.
+func holdFor(s cluster.Settings) time.Duration { return max(time.Minute, s.LateWindow*2/3) }
+
+// Next returns the autopilot's next scheme, without its version and threshold, or nil if the layout should
+// stay. It changes nothing, so it serves as the dry run too. It does not look at Settings.Autopilot.
+func (p *Planner) Next(view *cluster.View, now time.Duration) *timeline.Scheme {
+	if !view.Formed() {
+		return nil
+	}
+	present := *p
+	present.now = now
+	l := present.newLayout(view)
+	if len(l.usable) == 0 {
+		return nil
+	}
+	reason := l.evacuate()
+	if reason == "" && l.sinceLastScheme() >= 0 {
+		reason = l.improve()
+	}
+	if reason == "" {
+		return nil
+	}
+	return new(l.scheme(reason))
+}
+
+// evacuate moves every range off the groups that have lost their majority. Like the other steps, it returns
+// its reason, or "" if the draft is not to be used.
+func (l *layout) evacuate() string {
+	var lost []timeline.GroupID
+	for _, record := range dataGroups(l.view) {
+		g := l.groups[record.ID]
+		if g.usable || len(g.pieces) == 0 || !peek(l.planner.groups, g.id).lost.lasted(lostFor) || !witnessed(l.view, &record) {
+			continue
+		}
+		lost = append(lost, g.id)
+		for len(g.pieces) > 0 {
+			g.pieces[0].moveTo(l.roomiest(anyGroup))
+		}
+	}
+	switch len(lost) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf("group %d lost its majority", lost[0])
+	}
+	return fmt.Sprintf("group %d and %d more lost their majority", lost[0], len(lost)-1)
+}
+
+func (l *layout) improve() string {
+	known := l.planner.secondsKnown()
+	switch {
+	case l.total < leastLoad || known < surgeSeconds || l.unsettled():
+		return ""
+	case l.view.Timeline.Version() == 1 && len(l.pieces) == 1:
+		return l.spread()
+	case known < periodSeconds || l.ebbing():
+		return ""
+	}
+	for _, step := range []func(*layout) string{(*layout).mergeBack, (*layout).rebalance, (*layout).tidy} {
+		if reason := step(l); reason != "" {
+			return reason
+		}
+		if slices.ContainsFunc(l.pieces, (*piece).changed) {
+			*l = *l.planner.newLayout(l.view)
+		}
+	}
+	return ""
+}
+
+// mergeBack undoes the cuts that a heatwave called for, and then makes those that today's load needs.
+func (l *layout) mergeBack() string {
+	pieces, alarms := len(l.pieces), len(l.alarms())
+	if spent := l.spent(); len(spent) == 0 || l.merge(spent) == 0 {
+		return ""
+	}
+	if len(l.alarms()) > 0 {
+		l.balance()
+	}
+	// Moving many ranges to save a few cuts is not worth the memory.
+	saved := pieces - len(l.pieces)
+	if saved*movesPerCut < len(l.scheme("").Ends) || saved == 0 || len(l.alarms()) > alarms {
+		return ""
+	}
+	return fmt.Sprintf("the heat has passed, so %d of the cuts can go", saved)
+}
+
+func (l *layout) rebalance() string {
+	alarms := l.alarms()
+	if len(alarms) == 0 {
+		return ""
+	}
+	if l.merge(nil); len(l.alarms()) > 0 {
+		l.balance()
+	}
+	return l.relief(alarms)
+}
+
+func (l *layout) tidy() string {
+	if l.sinceLastScheme() < tidyAfter {
+		return ""
+	}
+	if merged := l.merge(nil); merged > 0 {
+		return fmt.Sprintf("the load no longer needs %d of the cuts", merged)
+	}
+	return ""
+}
+
+// unsettled reports whether some group cannot take writes but soon may: it is starting, or has only just lost
+// its majority.
+func (l *layout) unsettled() bool {
+	return slices.ContainsFunc(l.groups[1:], func(g *group) bool {
+		return !g.usable && !peek(l.planner.groups, g.id).lost.lasted(lostFor)
+	})
+}
+
+// sinceLastScheme is negative until the last scheme is in force.
+func (l *layout) sinceLastScheme() time.Duration {
+	return time.Duration(l.view.Clock.Time - l.view.Timeline.LastThreshold())
+}
+
+// ebbing reports whether the load is still falling, so that its last period says little about its next.
+func (l *layout) ebbing() bool {
+	const stillFalling = 0.97
+	return l.recent.mean(0, periodSeconds) < stillFalling*l.recent.mean(2*stagger, periodSeconds) &&
+		!slices.ContainsFunc(l.pieces, (*piece).surging)
+}
+
+// spread cuts the only partition at the quantiles of its traffic, and deals the pieces across the groups.
+func (l *layout) spread() string {
+	p := l.pieces[0]
+	if len(l.usable) == 1 || !p.group.usable {
+		return ""
+	}
+	rounds := max(1, min(spreadPerGroup, maxSpread/len(l.usable)))
+	for left := rounds * len(l.usable); left > 1 && len(l.sampled(p)) > 1; left-- {
+		count, _ := take(l.sampled(p), p.rate/float64(left), false)
+		p = l.cutAt(p, max(count, 1))
+	}
+	if len(l.pieces) == 1 {
+		return ""
+	}
+	for i, p := range l.pieces {
+		p.moveTo(l.usable[i%len(l.usable)])
+	}
+	return fmt.Sprintf("one partition took all %.0f points/s, so it is cut where the traffic divides evenly", l.total)
+}
+
+// An alarm is a resource that was outside its outer band, with the ratio that it had then.
+type alarm struct {
+	*resource
+	was float64
+}
+
+func (l *layout) alarms() []alarm {
+	var alarms []alarm
+	for _, r := range l.resources {
+		if r.alarming() {
+			alarms = append(alarms, alarm{r, r.ratio()})
+		}
+	}
+	return alarms
+}
+
+// relief describes the alarm that the draft does most for, or returns "" if it does too little for any.
+func (l *layout) relief(alarms []alarm) string {
+	var best *alarm
+	most := 0.0
+	for i, a := range alarms {
+		relief := math.Abs(a.was-1) - math.Abs(a.ratio()-1)
+		if relief >= (a.tooHigh-a.high)/2 && relief*a.importance > most {
+			best, most = &alarms[i], relief*a.importance
+		}
+	}
+	if best == nil {
+		return ""
+	}
+	name := "store " + best.store
+	if best.store == "" {
+		name = fmt.Sprintf("group %d", best.groups[0].id)
+	} else if node := peek(l.planner.nodes, best.store); node.shed > 0 {
+		name += ", short of " + node.short + ","
+	}
+	return fmt.Sprintf("%s had %.2f times its share of the load (%.0f points/s); this brings it to %.2f",
+		name, best.was, best.was*best.fair, best.ratio())
+}

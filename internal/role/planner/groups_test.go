@@ -1,0 +1,250 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// census describes the placement of the members that are to stay.
+type census struct {
+	groups, leads map[string]int
+	peers         map[string]map[string]bool
+	sharedZones   int // groups with two members in one zone
+}
+
+func (w *world) census() census {
+	w.Helper()
+	c := census{groups: map[string]int{}, leads: map[string]int{}, peers: map[string]map[string]bool{}}
+	for _, g := range dataGroups(w.view) {
+		nodes, zones := map[string]bool{}, map[string]bool{}
+		for _, m := range g.Staying() {
+			nodes[m.Node], zones[w.view.Node(m.Node).Zone] = true, true
+		}
+		if len(nodes) != w.view.Settings.Replicas || len(g.Staying()) != len(nodes) || !nodes[g.Leader] {
+			w.Fatalf("group %+v", g)
+		}
+		c.leads[g.Leader]++
+		c.sharedZones += oneIf(len(zones) < len(nodes))
+		for node := range nodes {
+			if c.groups[node]++; c.peers[node] == nil {
+				c.peers[node] = map[string]bool{}
+			}
+			for peer := range nodes {
+				c.peers[node][peer] = true
+			}
+		}
+	}
+	return c
+}
+
+// spread returns the least and the most that a store which holds replicas has.
+func (c census) spread(count func(node string) int) (least, most int) {
+	least = 1 << 30
+	for node := range c.groups {
+		least, most = min(least, count(node)), max(most, count(node))
+	}
+	return least, most
+}
+
+func (w *world) settle() {
+	w.Helper()
+	w.until(10*time.Minute, "the groups settle", func() bool {
+		changes := len(w.changes)
+		w.run(gatherFor + copyTime)
+		return len(w.changes) == changes
+	})
+}
+
+func TestPlacementDoesNotGrowWithTheCluster(t *testing.T) {
+	for _, zones := range [][]string{nil, {"a", "b", "c"}, {"a", "b", "c", "d"}} {
+		for _, stores := range []int{3, 4, 5, 6, 7, 12, 50, 200, 1000} {
+			w := newWorld(t, 1, stores, zones...).form(1)
+			made := len(w.changes)
+			if w.run(3 * time.Second); len(w.changes) != made || made < max(minGroups, stores) || made > max(2*minGroups, stores+3) {
+				t.Fatalf("%d stores in %v: %d groups, then %d changes", stores, zones, made, len(w.changes)-made)
+			}
+			c := w.census()
+			_, groups := c.spread(func(n string) int { return c.groups[n] })
+			_, peers := c.spread(func(n string) int { return len(c.peers[n]) - 1 })
+			least, most := c.spread(func(n string) int { return c.leads[n] })
+			if len(c.groups) != stores || stores > 7 && groups > 4 || peers > 6 || most > least+1 || zones != nil && c.sharedZones > 0 {
+				t.Errorf("%d stores in %v: up to %d groups and %d peers, %d to %d leaders, %d groups share a zone",
+					stores, zones, groups, peers, least, most, c.sharedZones)
+			}
+		}
+	}
+}
+
+func TestEveryNumberOfReplicas(t *testing.T) {
+	for replicas := 1; replicas <= 7; replicas++ {
+		for _, stores := range []int{replicas, replicas + 1, 20} {
+			w := newWorld(t, 1, stores)
+			w.view.Settings.Replicas = replicas
+			if c := w.form(1).census(); len(c.groups) != stores {
+				t.Fatalf("%d replicas on %d stores: %v", replicas, stores, c.groups)
+			}
+		}
+	}
+	if w := newWorld(t, 1, 2); len(w.Groups(w.view, 0)) > 0 {
+		t.Fatal("three replicas were placed on two stores")
+	}
+}
+
+func TestAWipedStoreIsRebuiltInPlaceAtAPace(t *testing.T) {
+	w := newWorld(t, 1, 3).form(1)
+	w.view.Node("s0001").Disk++
+	changes := w.Groups(w.view, w.clock)
+	if len(changes) != maxCopies || !slices.Equal(changes[0].Add, []string{"s0001"}) || len(changes[0].Remove) != 1 {
+		t.Fatalf("%+v", changes)
+	}
+	w.settle()
+	for _, g := range dataGroups(w.view) {
+		if !whole(w.view, &g) {
+			t.Fatalf("%+v", g)
+		}
+	}
+}
+
+func TestAStoreThatStaysAwayIsReplaced(t *testing.T) {
+	w := newWorld(t, 1, 9, "a", "b", "c").form(1)
+	made := len(w.changes)
+	w.view.Node("s0004").Down = true
+	if w.run(59 * time.Second); len(w.changes) > made {
+		t.Fatalf("too soon: %+v", w.changes[made:])
+	}
+	w.settle()
+	if c := w.census(); c.groups["s0004"] > 0 || c.sharedZones > 0 {
+		t.Fatalf("%+v", c)
+	}
+	w.view.Node("s0004").Down = false
+	if w.settle(); w.census().groups["s0004"] < 3 {
+		t.Fatal("the store got no groups when it came back")
+	}
+}
+
+func TestRepairWaits(t *testing.T) {
+	for name, c := range map[string]struct {
+		stores int
+		down   []int
+		wait   time.Duration
+	}{
+		"with no spare store":    {3, []int{0}, time.Hour},
+		"while a zone is absent": {12, []int{0, 3, 6, 9}, 9 * time.Minute},
+	} {
+		w := newWorld(t, 1, c.stores, "a", "b", "c").form(1)
+		made := len(w.changes)
+		for _, i := range c.down {
+			w.view.Node(storeName(i)).Down = true
+		}
+		w.planGroups()
+		w.clock += c.wait
+		if w.planGroups(); slices.ContainsFunc(w.changes[made:], func(c GroupChange) bool { return len(c.Add) > 0 }) {
+			t.Errorf("%s: %+v", name, w.changes[made:])
+		}
+	}
+}
+
+func TestAGroupWithNoMajorityIsLeftAlone(t *testing.T) {
+	w := newWorld(t, 1, 6).form(1)
+	made := len(w.changes)
+	w.view.Node("s0000").Down = true
+	w.view.Node("s0001").Disk++
+	w.run(5 * time.Minute)
+	if slices.ContainsFunc(w.changes[made:], func(c GroupChange) bool { return len(c.Add) > 0 }) {
+		t.Fatalf("%+v", w.changes[made:])
+	}
+}
+
+func TestAReplacementThatDiesIsReplacedToo(t *testing.T) {
+	w := newWorld(t, 1, 5).form(1)
+	w.view.Node("s0000").Disk++
+	w.planGroups()
+	w.view.Node("s0000").Disk++
+	w.settle()
+	for _, g := range dataGroups(w.view) {
+		if !whole(w.view, &g) {
+			t.Fatalf("%+v", g)
+		}
+	}
+}
+
+func TestReplicasMoveIntoANewZone(t *testing.T) {
+	w := newWorld(t, 1, 6, "a", "b").form(1)
+	for i := range 3 {
+		w.addNode(storeName(6+i), "c", cluster.Store)
+	}
+	if w.settle(); w.census().sharedZones > 0 {
+		t.Fatalf("%+v", w.view.Groups)
+	}
+}
+
+func TestChurnLeavesFewGroups(t *testing.T) {
+	const stores = 6
+	w := newWorld(t, 1, stores).form(1)
+	for i := range 4 * stores {
+		w.addNode(storeName(stores+i), "", cluster.Store)
+		w.settle()
+		w.view.Node(storeName(i)).Retiring = true
+		w.settle()
+		c := w.census()
+		least, most := c.spread(func(n string) int { return c.leads[n] })
+		if len(c.groups) != stores || len(w.view.Groups)-1 > maxGroupsPerStore*(stores+1) || most > least+1 {
+			t.Fatalf("after %d swaps: %d groups, %+v", i+1, len(w.view.Groups)-1, c)
+		}
+	}
+}
+
+func TestTheControlGroupFollowsTheRole(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	for i := range 3 {
+		name := fmt.Sprint("c", i)
+		w.addNode(name, "", cluster.Control)
+		w.view.Groups[0].Members = append(w.view.Groups[0].Members, cluster.Member{Replica: uint64(i + 1), Node: name, Disk: w.view.Node(name).Disk})
+	}
+	w.form(1)
+	expect := func(want ...string) {
+		t.Helper()
+		w.settle()
+		var names []string
+		for _, m := range w.view.Groups[0].Members {
+			if w.view.Intact(m) {
+				names = append(names, m.Node)
+			}
+		}
+		if slices.Sort(names); !slices.Equal(names, want) || len(w.view.Groups[0].Members) != len(want) {
+			t.Fatalf("members %+v, want %v", w.view.Groups[0].Members, want)
+		}
+	}
+	w.view.Node("c1").Disk++
+	expect("c0", "c1", "c2")
+	w.view.Node("c2").Down, w.view.Node("c0").Retiring = true, true
+	expect("c0", "c1", "c2") // without c0 there would be no majority
+	w.addNode("c3", "", cluster.Control)
+	expect("c1", "c2", "c3")
+}
+
+func TestAStoreThatIsLeavingAGroupIsNotPickedToJoinIt(t *testing.T) {
+	w := newWorld(t, 1, 5).form(1)
+	g := &w.view.Groups[1]
+	spare := storeName(slices.IndexFunc(w.view.Nodes, func(n cluster.Node) bool { return g.On(n.Disk) == nil }))
+	leaver := g.Members[0].Node
+	g.Members[0].Leaving = true
+	g.Members = append(g.Members, cluster.Member{Replica: 1, Node: spare, Disk: w.view.Node(spare).Disk})
+	w.view.Node(spare).Down, w.view.Node(spare).Retiring = true, true
+	changes := w.Groups(w.view, 0)
+	if c := changes[0]; c.Group != 1 || len(c.Add) != 1 || c.Add[0] == leaver {
+		t.Fatalf("%+v", changes)
+	}
+}
+
+func TestARecoveredGroupIsFilled(t *testing.T) {
+	w := newWorld(t, 1, 6, "a", "b", "c").form(1)
+	w.view.Groups[2].Members = w.view.Groups[2].Members[:1]
+	if w.planGroups(); w.census().sharedZones > 0 {
+		t.Fatalf("%+v", w.view.Groups[2])
+	}
+}

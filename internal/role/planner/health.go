@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// leaderSilence is how long a leader's report vouches for its group.
+const leaderSilence = 3 * time.Second
+
+// watch notes which nodes are down and which groups cannot take writes.
+func (p *Planner) watch(view *cluster.View, now time.Duration) {
+	p.now = now
+	for i := range view.Nodes {
+		entry(p.nodes, view.Nodes[i].Name).down.note(now, view.Nodes[i].Down)
+	}
+	for i := range view.Groups {
+		entry(p.groups, view.Groups[i].ID).lost.note(now, !view.Groups[i].Live || !p.hasMajority(view, &view.Groups[i]))
+	}
+}
+
+func alive(view *cluster.View, m cluster.Member) bool {
+	return view.Intact(m) && !view.Node(m.Node).Down
+}
+
+func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
+	living, staying := 0, 0
+	for _, m := range g.Members {
+		if alive(view, m) {
+			living++
+		}
+		if !m.Leaving {
+			staying++
+		}
+	}
+	// While a member is being replaced the view does not say who votes, but a leader proves a majority.
+	led := peek(p.groups, g.ID).led
+	return living > len(g.Members)/2 || living > staying/2 && led.on && p.now-led.last < leaderSilence
+}
+
+// whole reports whether every member that is to stay is alive.
+func whole(view *cluster.View, g *cluster.Group) bool {
+	return !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !m.Leaving && !alive(view, m) })
+}
+
+// witnessed reports whether some member could agree to the end of one of the group's partitions.
+func witnessed(view *cluster.View, g *cluster.Group) bool {
+	return slices.ContainsFunc(g.Members, func(m cluster.Member) bool {
+		return !m.Leaving && m.WitnessFrom != timeline.Open && alive(view, m)
+	})
+}
+
+func dataGroups(view *cluster.View) []cluster.Group { return view.Groups[min(1, len(view.Groups)):] }
+
+// A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
+// share of the load holds still, which keeps load from swinging back once it has been shed.
+const (
+	cpuHigh, cpuLow       = 0.90, 0.60
+	memoryHigh, memoryLow = 0.90, 0.75
+	diskHigh, diskLow     = 0.95, 0.90
+
+	strainDelay    = 10 * time.Second
+	shedPerSecond  = 0.02
+	easePerSecond  = 0.001
+	maxShed        = 0.75
+	maxStrainSteps = 2 * time.Second // a node that was silent for longer is not judged for that time
+)
+
+// strain lowers the share of the load that a node is given while it is short of CPU, memory or disk.
+type strain struct {
+	pressed spell
+	shed    float64 // the part of an equal share that the node is spared
+	short   string  // the resource that it was last short of
+}
+
+func (s *strain) observe(now time.Duration, u cluster.Usage) {
+	elapsed := min(now-s.pressed.last, maxStrainSteps).Seconds()
+	memory, disk := fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)
+	short := ""
+	switch {
+	case disk > diskHigh:
+		short = "disk"
+	case memory > memoryHigh:
+		short = "memory"
+	case u.CPU > cpuHigh:
+		short = "CPU"
+	case u.CPU < cpuLow && memory < memoryLow && disk < diskLow:
+		s.shed = max(0, s.shed-easePerSecond*elapsed)
+	}
+	if s.pressed.note(now, short != ""); s.pressed.lasted(strainDelay) {
+		s.shed, s.short = min(maxShed, s.shed+shedPerSecond*elapsed), short
+	}
+}
+
+func fraction(part, total int64) float64 {
+	if total <= 0 {
+		return 0
+	}
+	return float64(part) / float64(total)
+}

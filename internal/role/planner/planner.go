@@ -1,0 +1,113 @@
+// Package planner decides where replicas, leaders and ranges of meters go. It has no clock and does no I/O,
+// and the same calls always give the same answers. Control commits what it decides.
+package planner
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Planner holds what the nodes have lately reported. All of it can be learnt again, so a new control leader
+// starts with a new one. It is not safe for concurrent use. Every now is read from one monotonic clock.
+type Planner struct {
+	now      time.Duration
+	nodes    map[string]*nodeState
+	groups   map[timeline.GroupID]*groupState
+	traffic  spell // how long points have been arriving
+	newcomer spell // how long some store has been waiting for groups
+	surveyed time.Duration
+	unrest   unrest
+	peaks    map[timeline.PartitionID]float64 // the highest steady rate of each current partition
+}
+
+type nodeState struct {
+	down spell
+	strain
+}
+
+type groupState struct {
+	term    uint64
+	led     spell // how long a leader has been reporting
+	lost    spell // how long the group has been unable to take writes
+	history history
+}
+
+// A spell is a stretch of time during which something held.
+type spell struct {
+	on          bool
+	first, last time.Duration
+}
+
+func (s *spell) note(now time.Duration, holds bool) {
+	if holds && !s.on {
+		s.first = now
+	}
+	s.on, s.last = holds, now
+}
+
+// lasted reports whether the spell is on and has been for at least d.
+func (s *spell) lasted(d time.Duration) bool { return s.on && s.last-s.first >= d }
+
+// New returns a Planner that has heard nothing.
+func New() *Planner {
+	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}}
+}
+
+// Observe takes in one node's report.
+func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
+	p.now = now
+	entry(p.nodes, r.Name).observe(now, r.Usage)
+	for _, replica := range r.Replicas {
+		g := entry(p.groups, replica.Group)
+		if !replica.Leads || replica.Term < g.term {
+			continue
+		}
+		g.term = replica.Term
+		g.led.note(now, true)
+		if replica.Load != nil && g.history.add(now, replica.Load) {
+			if now-p.traffic.last > remembered {
+				p.traffic.on = false
+			}
+			p.traffic.note(now, true)
+		}
+	}
+}
+
+// Rates returns the points a second that each partition was offered over the last reporting period.
+func (p *Planner) Rates() map[timeline.PartitionID]float64 {
+	rates := map[timeline.PartitionID]float64{}
+	for _, g := range p.groups {
+		// A partition has one group, so no sum depends on the order of the groups.
+		for _, t := range g.history.tallies(p.now) {
+			if rate := t.points.mean(0, min(periodSeconds, max(p.secondsKnown(), 1))); rate > 0 {
+				rates[t.partition] = rate
+			}
+		}
+	}
+	return rates
+}
+
+// secondsKnown returns how many of the remembered seconds came after points began to arrive.
+func (p *Planner) secondsKnown() int {
+	if !p.traffic.on {
+		return 0
+	}
+	return min(int((p.now-p.traffic.first)/time.Second), keptSeconds)
+}
+
+func entry[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}
+
+// peek is entry for callers that must leave no trace.
+func peek[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		return new(V)
+	}
+	return m[key]
+}

@@ -1,0 +1,178 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+const (
+	// maxCopies bounds the replicas under construction in the groups of one node.
+	maxCopies = 3
+	// When many stores are away at once, a network or a zone has more likely failed than their disks, and
+	// copying it all would load the rest when they can least afford it. Repair then waits longer.
+	outageStores   = 3
+	outageShare    = 0.25
+	outagePatience = 10
+)
+
+// patience returns how long a node may be down before its replicas are rebuilt elsewhere.
+func (r *roster) patience() time.Duration {
+	wait := min(max(r.view.Settings.LateWindow/15, 15*time.Second), 5*time.Minute)
+	down := 0
+	for _, h := range r.hosts {
+		down += oneIf(h.Down && len(h.teams) > 0)
+	}
+	if down >= outageStores && float64(down) > outageShare*float64(down+len(r.ready)) {
+		return wait * outagePatience
+	}
+	return wait
+}
+
+// repair replaces at most one member of each group that has a majority. Missing members come first, so
+// that planned moves cannot use up the allowance of copies.
+func (r *roster) repair() {
+	able := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return !r.planner.hasMajority(r.view, t.record) })
+	for _, t := range able {
+		for _, m := range t.members {
+			m.copies += oneIf(t.changing())
+		}
+	}
+	patience := r.patience()
+	for _, t := range able {
+		if !r.fill(t) {
+			r.replaceMissing(t, patience)
+		}
+	}
+	for _, t := range able {
+		if t.change.Reason == "" && !t.changing() && t.allWitness() {
+			r.replaceMisplaced(t)
+		}
+	}
+}
+
+// fill gives a group that was recovered from one copy its other members at once, and reports whether it did.
+func (r *roster) fill(t *team) bool {
+	for len(t.members) < r.view.Settings.Replicas {
+		h := r.recruit(t, nil)
+		if h == nil {
+			break
+		}
+		t.seat(h)
+		t.change.Add, t.change.Reason = append(t.change.Add, h.Name), "the group is short of replicas"
+	}
+	return t.change.Reason != ""
+}
+
+func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }
+
+// allWitness reports whether every member has been vouched for. Until then the older ones must stay to do it.
+func (t *team) allWitness() bool {
+	return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.WitnessFrom == timeline.Open })
+}
+
+// steady reports whether the group can spare a member for a move that is not urgent.
+func (r *roster) steady(t *team) bool {
+	return t.record.Live && !t.changing() && whole(r.view, t.record) && t.allWitness()
+}
+
+func (r *roster) replaceMissing(t *team, patience time.Duration) {
+	for _, m := range t.record.Members {
+		h := r.hosts[m.Node]
+		if m.Leaving || alive(r.view, m) {
+			continue
+		}
+		var done bool
+		switch {
+		case !h.Down && h.wanted():
+			done = t.replace(h, h, fmt.Sprintf("store %s lost its disk", h.Name))
+		case !h.wanted():
+			done = t.replace(h, r.recruit(t, h), fmt.Sprintf("store %s is retiring", h.Name))
+		case r.planner.nodes[h.Name].down.lasted(patience):
+			done = t.replace(h, r.recruit(t, h), fmt.Sprintf("store %s has been down for %v", h.Name, patience))
+		}
+		if done {
+			return
+		}
+	}
+}
+
+func (r *roster) replaceMisplaced(t *team) {
+	for _, h := range t.members {
+		if !h.wanted() {
+			t.replace(h, r.recruit(t, h), fmt.Sprintf("store %s is retiring", h.Name))
+			return
+		}
+	}
+	var leaver *host
+	for _, h := range t.members {
+		emptier := func(zone string) bool { return t.inZone(zone, h) < t.inZone(h.Zone, h) }
+		if slices.ContainsFunc(r.zones, emptier) && (leaver == nil || len(h.teams) > len(leaver.teams)) {
+			leaver = h
+		}
+	}
+	if leaver == nil || !r.steady(t) {
+		return
+	}
+	if h := r.recruit(t, leaver); h != nil && t.inZone(h.Zone, leaver) < t.inZone(leaver.Zone, leaver) {
+		t.replace(leaver, h, fmt.Sprintf("store %s shares zone %q with another replica", leaver.Name, leaver.Zone))
+	}
+}
+
+// replace swaps leaver for joiner, which may be the same node on a new disk. It reports false if there is no
+// joiner, or if a node is busy with too many copies.
+func (t *team) replace(leaver, joiner *host, reason string) bool {
+	busy := func(h *host) bool { return h.copies >= maxCopies }
+	// A group that is already changing is counted among its members' copies.
+	if joiner == nil || joiner != leaver && busy(joiner) || !t.changing() && slices.ContainsFunc(t.members, busy) {
+		return false
+	}
+	for _, m := range t.record.Members {
+		if !m.Leaving && m.Node == leaver.Name {
+			t.change.Remove = []uint64{m.Replica}
+		}
+	}
+	if joiner != leaver {
+		t.unseat(leaver)
+		t.seat(joiner)
+	}
+	t.change.Add, t.change.Reason = []string{joiner.Name}, reason
+	for _, m := range t.members {
+		m.copies++
+	}
+	return true
+}
+
+// controlChange returns the next step toward a control group of all the nodes that have the role and are not
+// retiring. Its Reason is empty if there is none.
+func controlChange(view *cluster.View) GroupChange {
+	g := &view.Groups[cluster.ControlGroup]
+	staying := g.Staying()
+	living := 0
+	for _, m := range staying {
+		living += oneIf(alive(view, m))
+	}
+	for i := range view.Nodes {
+		n := &view.Nodes[i]
+		// A late report from a node's last disk can leave it with only a leaving member on its real one.
+		if m := g.On(n.Disk); !n.Has(cluster.Control) || n.Retiring || n.Down || m != nil && !m.Leaving {
+			continue
+		}
+		change := GroupChange{Add: []string{n.Name}, Reason: fmt.Sprintf("node %s has the control role", n.Name)}
+		if old := slices.IndexFunc(staying, func(m cluster.Member) bool { return m.Node == n.Name }); old >= 0 {
+			change.Remove, change.Reason = []uint64{staying[old].Replica}, fmt.Sprintf("control member %s lost its disk", n.Name)
+		}
+		return change
+	}
+	for _, m := range staying {
+		n := view.Node(m.Node)
+		keepsMajority := living-oneIf(alive(view, m)) > (len(staying)-1)/2
+		if (n.Retiring || !n.Has(cluster.Control)) && keepsMajority && len(staying) == len(g.Members) {
+			return GroupChange{Remove: []uint64{m.Replica}, Reason: fmt.Sprintf("control member %s is retiring", n.Name)}
+		}
+	}
+	return GroupChange{}
+}

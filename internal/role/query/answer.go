@@ -1,0 +1,145 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Extent is the range for which an answer is exact.
+type Extent struct {
+	// From and To are the query's, rounded outward to whole buckets where they are old.
+	From, To int64
+	// RetainedFrom is set if the range reaches past the cold retention. The answer has every point from then
+	// on, and none before.
+	RetainedFrom int64
+}
+
+// Answer is a stream of rows. It is whole only if Next ends without an error. It must be closed.
+type Answer struct {
+	Extent
+	// Fields names the columns of the rows.
+	Fields []string
+	// More is set once Limit has held rows back.
+	More bool
+
+	rows     cursor
+	release  func()
+	steps    steps
+	reader   *Reader
+	ctx      context.Context
+	deadline sched.Deadline
+	codec    *rowCodec
+	// The answer holds reserved bytes of the router's memory, and needs used of them.
+	reserved, used int
+
+	partitions []*timeline.Partition
+	cost       cost
+}
+
+var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}
+
+// Next returns the next run of rows, or nil at the end. It is valid until the next call.
+func (a *Answer) Next() (*Rows, error) {
+	rows, err := a.rows()
+	if err != nil {
+		a.rows = func() (*Rows, error) { return nil, err }
+		return nil, err
+	}
+	return rows, nil
+}
+
+// End returns where the summary that begins at start ends.
+func (a *Answer) End(start int64) int64 {
+	_, end := a.steps.span(start)
+	return end
+}
+
+// Close gives the answer's memory back. No rows may be read after it.
+func (a *Answer) Close() {
+	a.release()
+	a.release = func() {}
+}
+
+func (a *Answer) freeMemory() {
+	a.reader.memory.Release(int64(a.reserved))
+	rowCodecs.Put(a.codec)
+}
+
+// Unbounded returns an answer that yields a store's own cursor, whatever its times, and closes it.
+func Unbounded(points point.Cursor[point.Series], fields []string) *Answer {
+	return &Answer{
+		Extent: Extent{To: math.MaxInt64}, Fields: fields,
+		rows: adapt(points, (*Rows).setSeries), release: points.Close,
+	}
+}
+
+// Reserve takes bytes from the query's memory budget until the answer is closed.
+func (a *Answer) Reserve(bytes int) error {
+	const grant = 1 << 20
+	if a.used += bytes; a.used <= a.reserved {
+		return nil
+	}
+	if a.used > queryMemory {
+		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", queryMemory>>20)
+	}
+	more := max(a.used-a.reserved, grant)
+	if !a.reader.memory.Acquire(int64(more), min(admissionTimeout, a.deadline.Left())) {
+		return rpc.Errorf(rpc.Overloaded, "this router is running as many queries as its memory allows; ask again")
+	}
+	a.reserved += more
+	return nil
+}
+
+func (a *Answer) interrupted() error {
+	if a.deadline.Left() <= 0 {
+		return rpc.Errorf(rpc.Unavailable, "the query ran past its timeout; raise timeout or ask for less")
+	}
+	return a.ctx.Err()
+}
+
+// cost counts what the stores did for an answer.
+type cost struct{ flags, pages, bytes, scanned int64 }
+
+func (c *cost) add(p *page) {
+	c.flags, c.pages, c.bytes, c.scanned = c.flags|p.flags, c.pages+1, c.bytes+int64(len(p.body)), c.scanned+p.scanned
+}
+
+// Explanation says what an answer has read so far.
+type Explanation struct {
+	Partitions []timeline.PartitionID `json:"partitions"`
+	// Schemes are the versions that began those partitions.
+	Schemes     []timeline.Version `json:"schemes"`
+	Groups      []timeline.GroupID `json:"groups"`
+	Tiers       []string           `json:"tiers"`
+	RowsScanned int64              `json:"rows_scanned"`
+	Pages       int64              `json:"pages"`
+	PageBytes   int64              `json:"page_bytes"`
+}
+
+// Explain returns what the answer has read so far.
+func (a *Answer) Explain() Explanation {
+	e := Explanation{
+		Partitions: []timeline.PartitionID{}, Schemes: []timeline.Version{}, Groups: groupsOf(a.partitions), Tiers: []string{},
+		RowsScanned: a.cost.scanned, Pages: a.cost.pages, PageBytes: a.cost.bytes,
+	}
+	for _, p := range a.partitions {
+		if p.ID != 0 {
+			e.Partitions, e.Schemes = append(e.Partitions, p.ID), append(e.Schemes, p.Version)
+		}
+	}
+	e.Schemes = slices.Compact(e.Schemes)
+	if a.cost.flags&flagHot != 0 {
+		e.Tiers = append(e.Tiers, "hot")
+	}
+	if a.cost.flags&flagCold != 0 {
+		e.Tiers = append(e.Tiers, "cold")
+	}
+	return e
+}

@@ -1,0 +1,64 @@
+package query_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// tapped is a cluster whose calls go through a function.
+type tapped struct {
+	*querytest.Cluster
+	call func(request []byte) ([]byte, error)
+}
+
+func (c tapped) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
+	return c.call(slices.Concat(body...))
+}
+
+func askEverything(ctx context.Context, agent query.Agent) (errs []error) {
+	reader, q := query.NewReader(sched.Real{}, agent), everything
+	q.Timeout = 20 * time.Millisecond
+	for _, ask := range []func() (*query.Answer, error){
+		func() (*query.Answer, error) { return reader.Readings(ctx, q) },
+		func() (*query.Answer, error) { return reader.Latest(ctx, q) },
+		func() (*query.Answer, error) { return reader.Aggregate(ctx, q, query.Grouping{ByMeter: true}) },
+		func() (*query.Answer, error) { return reader.Aggregate(ctx, q, query.Grouping{Step: time.Minute}) },
+	} {
+		answer, err := ask()
+		if err == nil {
+			_, err = drain(answer)
+		}
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+// FuzzMessages gives any bytes to a store as a request, and to a router as a page.
+func FuzzMessages(f *testing.F) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	cluster := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1, ids), querytest.Points(rng, ids[:2], begin, end, time.Minute))
+	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
+	askEverything(f.Context(), tapped{cluster, func(request []byte) ([]byte, error) {
+		page, err := cluster.CallGroup(1, rpc.KindQuery, 0, request)
+		f.Add(request)
+		f.Add(page)
+		f.Add(append([]byte{query.WireVersion + 1}, request[1:]...))
+		return page, err
+	}})
+	f.Fuzz(func(t *testing.T, message []byte) {
+		_, err := cluster.CallGroup(1, rpc.KindQuery, 0, message)
+		errs := askEverything(t.Context(), tapped{cluster, func([]byte) ([]byte, error) { return message, nil }})
+		if (len(message) == 0 || message[0] != query.WireVersion) && (err == nil || slices.Contains(errs, nil)) {
+			t.Fatal("a message of an unknown version was accepted")
+		}
+	})
+}

@@ -1,0 +1,208 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+const (
+	// maxAttempts bounds how often a query starts over because a group's tiers are not where it thought.
+	maxAttempts = 4
+	// coveringTimeout is how long a query waits for a timeline that covers its range.
+	coveringTimeout = 3 * time.Second
+	// The groups of one query share sharedPageBytes, but each may send minPageBytes.
+	sharedPageBytes = 8 << 20
+	minPageBytes    = 16 << 10
+	// An aggregate forks each group's stream at most maxForks times, and into maxForkedStreams in all. Each
+	// fork must have about forkRows of each meter, since it finds every meter anew.
+	maxForks         = 3
+	maxForkedStreams = 12
+	forkRows         = 1024
+	// wantedRowBytes is a guess at what a page takes for a meter's only row.
+	wantedRowBytes = 64
+)
+
+var errMoving = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
+
+// edges are the times below which some group may hold only summaries, or nothing.
+type edges struct{ cold, retained int64 }
+
+// edgesOf returns the edges that cluster time implies. A group knows better if the view is old or a
+// retention was lengthened.
+func edgesOf(view *cluster.View) edges {
+	s := &view.Settings
+	if s.ColdURL == "" {
+		return edges{}
+	}
+	retained := roundDown(view.Clock.Aged-int64(s.ColdRetention), int64(s.ColdBucket))
+	return edges{cold: view.Clock.Time - int64(s.HotRetention), retained: max(0, retained)}
+}
+
+// extent returns the range for which all groups can answer exactly.
+func (e edges) extent(from, to, grain int64) Extent {
+	x := Extent{From: from, To: to}
+	if from < to && from < e.cold {
+		x.From = roundDown(from, grain)
+	}
+	if from < to && to < e.cold {
+		x.To = roundUp(to, grain)
+	}
+	if x.From < e.retained {
+		x.RetainedFrom = e.retained
+	}
+	return x
+}
+
+// open returns an answer once every group has sent a first page that fits the answer's extent.
+func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*Answer, error) {
+	view := r.agent.View()
+	switch {
+	case q.From > q.To:
+		return nil, rpc.Errorf(rpc.Invalid, "from must not be after to")
+	case !view.Formed():
+		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
+	}
+	known, deadline := edgesOf(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
+	grain := coldGrain(op, &view.Settings)
+	for range maxAttempts {
+		a := &Answer{
+			Extent: known.extent(q.From, q.To, grain), Fields: view.Settings.Fields,
+			reader: r, ctx: ctx, deadline: deadline, codec: rowCodecs.Get().(*rowCodec),
+		}
+		a.release = a.freeMemory
+		req := request{op: op, sel: q.Selector}
+		req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
+		if a.steps.width = int64(view.Settings.ColdBucket); op.sums() {
+			a.steps = g.steps(a.Extent, req.sel.From)
+			req.steps = a.steps
+		}
+		streams, err := a.start(req, q.Wanted)
+		if err == nil && a.cost.flags&flagShifted == 0 {
+			if err = a.combine(op, streams, grain); err == nil {
+				return a, nil
+			}
+		}
+		if a.Close(); err != nil {
+			return nil, err
+		}
+		for _, s := range streams {
+			known = edges{max(known.cold, s.page.coldBelow), max(known.retained, s.page.retainedFrom)}
+		}
+	}
+	return nil, errMoving
+}
+
+func (g Grouping) steps(x Extent, firstPoint int64) steps {
+	switch {
+	case g.Period != 0:
+		return calendarSteps(g.Period, g.Zone, firstPoint, x.To)
+	case g.Step > 0:
+		return steps{width: int64(g.Step), offset: g.Origin % int64(g.Step)}
+	}
+	return steps{bounds: []int64{x.From, x.To}}
+}
+
+// start asks each group that the request touches for its first page, and waits for them all.
+func (a *Answer) start(req request, wanted int) ([]*stream, error) {
+	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
+	}
+	a.partitions = view.Timeline.Touching(req.sel)
+	groups := groupsOf(a.partitions)
+	if len(groups) == 0 {
+		return nil, nil
+	}
+	req.pageBytes = min(a.reader.pageBytes, max(minPageBytes, sharedPageBytes/len(groups)))
+	if wanted > 0 {
+		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
+	}
+	if err := a.reserveStreams(len(groups), req.pageBytes); err != nil {
+		return nil, err
+	}
+	streams := make([]*stream, len(groups))
+	for i, group := range groups {
+		s := newStream(a, group, req)
+		if streams[i] = s; len(req.sel.Meters) > 1 && len(groups) > 1 {
+			s.req.sel.Meters = metersOf(group, a.partitions, req.sel)
+		}
+		// The caller's own task makes the last call, so a read of one group hands nothing over.
+		if call := s.prepare(); i < len(groups)-1 {
+			a.reader.rt.Go(call)
+		} else {
+			call()
+		}
+	}
+	for _, s := range streams {
+		if err := s.receive(); err != nil {
+			return nil, err
+		}
+	}
+	return streams, nil
+}
+
+// reserveStreams takes the memory for two pages and one decoded run of each stream.
+func (a *Answer) reserveStreams(n, pageBytes int) error {
+	return a.Reserve(min(queryMemory/2, n*(2*pageBytes+column.MaxRows*8*(2+4*len(a.Fields)))))
+}
+
+// combine makes the answer's rows out of streams that each hold a first page.
+func (a *Answer) combine(op operation, streams []*stream, grain int64) error {
+	// Only sums leave the stores with more work than the router.
+	if groups := len(streams); op.sums() {
+		for _, s := range streams[:groups] {
+			forks := s.fork(min(maxForks, maxForkedStreams/groups-1), grain)
+			if err := a.reserveStreams(len(forks), s.req.pageBytes); err != nil {
+				return err
+			}
+			streams = append(streams, forks...)
+		}
+	}
+	for _, s := range streams {
+		s.readAhead()
+	}
+	fields := len(a.Fields)
+	if op == opSumOverall {
+		a.rows = sumOverall(inTurn(streams), &a.steps, fields, func() error { return a.Reserve(stepBytes(fields)) })
+	} else {
+		a.rows = merge(streams, &a.steps, fields)
+	}
+	return nil
+}
+
+func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {
+	groups := make([]timeline.GroupID, len(partitions))
+	for i, p := range partitions {
+		groups[i] = p.Group
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// metersOf returns the selector's meters that lie in one of the group's partitions.
+func metersOf(group timeline.GroupID, partitions []*timeline.Partition, sel point.Selector) (meters []string) {
+	owned := make([]bool, len(sel.Meters))
+	for _, p := range partitions {
+		if p.Group == group {
+			i, _ := slices.BinarySearch(sel.Meters, p.Keys.Start)
+			for ; i < len(owned) && (p.Keys.End == "" || sel.Meters[i] < p.Keys.End); i++ {
+				owned[i] = true
+			}
+		}
+	}
+	for i, meter := range sel.Meters {
+		if owned[i] {
+			meters = append(meters, meter)
+		}
+	}
+	return meters
+}

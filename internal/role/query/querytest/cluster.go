@@ -1,0 +1,148 @@
+// Package querytest is a cluster in memory, for tests of the read path. Its groups hold real blocks and
+// serve real pages, and a test moves their tiers at will.
+package querytest
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// Point is one report of one meter.
+type Point struct {
+	Meter  string
+	Time   int64
+	Values []point.Value
+}
+
+// Tiers says where a group's tiers meet.
+type Tiers struct{ ColdBelow, RetainedFrom int64 }
+
+// Cluster implements query.Agent.
+type Cluster struct {
+	// Current is the router's view. A test may change its clock between queries.
+	Current *cluster.View
+	// BeforePage, if set, runs before each page, for one page at a time. It may move the group's tiers, or fail
+	// the call.
+	BeforePage func(timeline.GroupID, *Tiers) error
+
+	mu     sync.Mutex
+	groups map[timeline.GroupID]*group
+}
+
+type group struct {
+	Tiers
+	settings *cluster.Settings
+	points   *block.Reader[point.Series]
+}
+
+// New returns a cluster in which each point lies hot in the group that the timeline names.
+func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cluster {
+	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, groups: map[timeline.GroupID]*group{}}
+	owned := map[timeline.GroupID][]Point{}
+	for _, p := range points {
+		id := line.Place([]byte(p.Meter), p.Time).Group
+		owned[id] = append(owned[id], p)
+	}
+	for _, p := range line.Partitions() {
+		if c.groups[p.Group] == nil {
+			c.groups[p.Group] = &group{settings: &c.Current.Settings, points: Block(owned[p.Group], len(settings.Fields))}
+		}
+	}
+	return c
+}
+
+// Sort puts points in order of meter, then time.
+func Sort(points []Point) {
+	slices.SortFunc(points, func(a, b Point) int { return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Time, b.Time)) })
+}
+
+// Block sorts the points and returns a block that holds them.
+func Block(points []Point, fields int) *block.Reader[point.Series] {
+	Sort(points)
+	var file bytes.Buffer
+	writer := block.NewWriter[point.Series](&file, fields)
+	for _, p := range points {
+		series := point.Series{Meter: []byte(p.Meter), Times: []int64{p.Time}}
+		for f := range fields {
+			series.Values = append(series.Values, p.Values[f:f+1])
+		}
+		must(0, writer.Add(&series))
+	}
+	must(writer.Close())
+	return must(block.Open[point.Series](bytes.NewReader(file.Bytes()), int64(file.Len()), "test", block.NewCache(1<<20)))
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// SetTiers gives every group the same tiers.
+func (c *Cluster) SetTiers(tiers Tiers) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, g := range c.groups {
+		g.Tiers = tiers
+	}
+}
+
+// View implements query.Agent.
+func (c *Cluster) View() *cluster.View { return c.Current }
+
+// Covering implements query.Agent.
+func (c *Cluster) Covering(point.Selector, time.Duration) (*cluster.View, error) {
+	return c.Current, nil
+}
+
+// CallGroup implements query.Agent.
+func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
+	c.mu.Lock()
+	if c.BeforePage != nil {
+		err = c.BeforePage(id, &c.groups[id].Tiers)
+	}
+	snapshot := *c.groups[id]
+	c.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	return query.Serve(&snapshot, slices.Concat(body...))
+}
+
+func (g *group) Settings() *cluster.Settings { return g.settings }
+func (g *group) ColdBelow() int64            { return g.Tiers.ColdBelow }
+func (g *group) RetainedFrom() int64         { return g.Tiers.RetainedFrom }
+
+// scan reads a tier, and panics if a real store could not.
+func (g *group) scan(sel point.Selector, allowed bool) point.Cursor[point.Series] {
+	if !allowed || sel.From < g.RetainedFrom() {
+		panic(fmt.Sprintf("a group with tiers %+v cannot read %+v", g.Tiers, sel))
+	}
+	return g.points.Scan(sel)
+}
+
+func (g *group) Hot(sel point.Selector) point.Cursor[point.Series] {
+	return g.scan(sel, sel.From >= g.ColdBelow())
+}
+
+func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
+	return g.scan(sel, sel.To <= g.ColdBelow() && g.settings.KeepRaw)
+}
+
+func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
+	bucket := int64(g.settings.ColdBucket)
+	sel.Newest = false
+	return block.Summarize(g.scan(sel, sel.To <= g.ColdBelow() && sel.From%bucket == 0 && sel.To%bucket == 0), bucket)
+}

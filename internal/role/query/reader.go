@@ -1,0 +1,142 @@
+// Package query is the read path. A group holds only the points that its partitions own, so the groups that
+// a range touches hold each of its points exactly once. Stores scan and aggregate in bounded pages (Serve),
+// and a router merges the pages into an answer (Reader).
+package query
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// DefaultTimeout bounds a query that names no timeout.
+const DefaultTimeout = 10 * time.Minute
+
+const (
+	// routerMemory is shared by all the queries of a router, and so bounds how many run at once.
+	routerMemory = 512 << 20
+	// queryMemory is the most of it that one query may take.
+	queryMemory = 128 << 20
+	// admissionTimeout is how long a query waits for memory before it is refused.
+	admissionTimeout = 2 * time.Second
+)
+
+// Agent is what a Reader needs from its node's link to the cluster.
+type Agent interface {
+	View() *cluster.View
+	Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error)
+	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+}
+
+// Reader answers queries on a router. An error with the code rpc.Invalid blames the query; any other may
+// pass if the query is asked again.
+type Reader struct {
+	rt     sched.Runtime
+	agent  Agent
+	memory *sched.Semaphore
+	// These start as the constants, and tests lower them.
+	pageBytes, forkRows int
+}
+
+// NewReader returns a Reader that reaches the stores through the agent.
+func NewReader(rt sched.Runtime, agent Agent) *Reader {
+	return &Reader{rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), pageBytes: maxPageBytes, forkRows: forkRows}
+}
+
+// View returns the router's newest view.
+func (r *Reader) View() *cluster.View { return r.agent.View() }
+
+// HotFrom returns the start of the bucket in which the hot retention begins.
+func (r *Reader) HotFrom() int64 {
+	view := r.agent.View()
+	return roundDown(view.Clock.Time-int64(view.Settings.HotRetention), int64(view.Settings.ColdBucket))
+}
+
+// Query chooses the points of an answer.
+type Query struct {
+	point.Selector
+	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
+	Timeout time.Duration
+	// Wanted, if set, is about how many rows the caller will read, so that stores send little more.
+	Wanted int
+}
+
+// Grouping says which points an aggregate adds up into one row. With no Step or Period it is the whole range.
+type Grouping struct {
+	Step    time.Duration
+	Origin  int64 // a time, not negative, at which a Step begins
+	Period  Period
+	Zone    *time.Location // of the Period
+	ByMeter bool
+}
+
+// Readings returns each chosen point, as a raw row or counted in one cold summary.
+func (r *Reader) Readings(ctx context.Context, q Query) (*Answer, error) {
+	return r.open(ctx, q, opReadings, Grouping{})
+}
+
+// Aggregate returns a summary for each step that has a point.
+func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, error) {
+	if !g.ByMeter && len(q.Meters) != 1 {
+		return r.open(ctx, q, opSumOverall, g)
+	}
+	// One meter's steps come in order, so they can stream.
+	a, err := r.open(ctx, q, opSumByMeter, g)
+	if err == nil && !g.ByMeter {
+		a.rows = unnamed(a.rows)
+	}
+	return a, err
+}
+
+func unnamed(source cursor) cursor {
+	var out Rows
+	return func() (*Rows, error) {
+		rows, err := source()
+		if rows == nil {
+			return nil, err
+		}
+		out = *rows
+		out.Meter = nil
+		return &out, err
+	}
+}
+
+// Latest returns the last row that Readings would give for each meter.
+func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
+	a, err := r.open(ctx, q, opNewest, Grouping{})
+	if err != nil {
+		return nil, err
+	}
+	last := newest(a.rows)
+	a.rows = func() (*Rows, error) {
+		row, err := last()
+		if err == nil && row != nil && row.mixed {
+			// A group in which the bucket is still hot sent only its last point, so the sum is short.
+			err = r.reread(a, row)
+		}
+		return row, err
+	}
+	return a, nil
+}
+
+// reread replaces the row with the last of its bucket's readings.
+func (r *Reader) reread(a *Answer, row *Rows) error {
+	sel := point.Selector{Meters: []string{string(row.Meter)}, From: row.Times[0], To: a.End(row.Times[0])}
+	bucket, err := r.Readings(a.ctx, Query{Selector: sel, Timeout: max(1, a.deadline.Left())})
+	if err != nil {
+		return err
+	}
+	defer bucket.Close()
+	last, err := newest(bucket.Next)()
+	if last == nil {
+		return cmp.Or(err, errMoving)
+	}
+	row.copyRow(last, 0)
+	return err
+}

@@ -1,0 +1,114 @@
+package query
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// Rows is a run of one meter's rows in rising order of time: raw points if it has Values, and otherwise
+// summaries. Meter is empty in an aggregate over several meters.
+type Rows struct {
+	point.Summaries
+	Values [][]point.Value
+
+	// mixed marks a summary into which the router folded raw points.
+	mixed bool
+}
+
+// cursor yields rows in order of meter, then time, and nil from the end on. They are valid until the next call.
+type cursor func() (*Rows, error)
+
+// Raw reports whether the rows are points rather than summaries.
+func (r *Rows) Raw() bool { return len(r.Values) > 0 }
+
+// setSeries makes r share the points of s.
+func (r *Rows) setSeries(s *point.Series) {
+	*r = Rows{Summaries: point.Summaries{Meter: s.Meter, Times: s.Times}, Values: s.Values}
+}
+
+// view makes r share the rows of src from index from up to to, and returns it.
+func (r *Rows) view(src *Rows, from, to int) *Rows {
+	r.Meter, r.Times, r.mixed = src.Meter, src.Times[from:to], src.mixed
+	r.Values = column.Resized(r.Values, len(src.Values))
+	for f, values := range src.Values {
+		r.Values[f] = values[from:to]
+	}
+	if !src.Raw() {
+		r.Counts, r.Fields = src.Counts[from:to], column.Resized(r.Fields, len(src.Fields))
+		for f := range src.Fields {
+			d, s := &r.Fields[f], &src.Fields[f]
+			d.Counts, d.Min, d.Max, d.Sum = s.Counts[from:to], s.Min[from:to], s.Max[from:to], s.Sum[from:to]
+		}
+	}
+	return r
+}
+
+// reset makes r an empty run of summaries, keeping its memory.
+func (r *Rows) reset(meter []byte, fields int) {
+	r.Meter, r.Times, r.Counts = append(r.Meter[:0], meter...), r.Times[:0], r.Counts[:0]
+	r.Values, r.Fields, r.mixed = r.Values[:0], column.Resized(r.Fields, fields), false
+	for i := range r.Fields {
+		f := &r.Fields[i]
+		f.Counts, f.Min, f.Max, f.Sum = f.Counts[:0], f.Min[:0], f.Max[:0], f.Sum[:0]
+	}
+}
+
+// copyRow makes r a copy of row i of src.
+func (r *Rows) copyRow(src *Rows, i int) {
+	r.reset(src.Meter, len(src.Fields))
+	r.Times, r.Values, r.mixed = append(r.Times, src.Times[i]), column.Resized(r.Values, len(src.Values)), src.mixed
+	for f, values := range src.Values {
+		r.Values[f] = append(r.Values[f][:0], values[i])
+	}
+	if !src.Raw() {
+		r.Counts = append(r.Counts, src.Counts[i])
+		for f := range src.Fields {
+			d, s := &r.Fields[f], &src.Fields[f]
+			d.Counts, d.Sum = append(d.Counts, s.Counts[i]), append(d.Sum, s.Sum[i])
+			d.Min, d.Max = append(d.Min, s.Min[i]), append(d.Max, s.Max[i])
+		}
+	}
+}
+
+// reach returns the index of the first row from index from on that starts at or after t.
+func (r *Rows) reach(from int, t int64) int {
+	n, _ := slices.BinarySearch(r.Times[from:], t)
+	return from + n
+}
+
+// tally adds up rows of either kind into one summary.
+type tally struct {
+	count  int64
+	fields []block.Total
+}
+
+func newTally(fields int) *tally { return &tally{fields: make([]block.Total, fields)} }
+
+func (t *tally) add(r *Rows, from, to int) {
+	if r.Raw() {
+		t.count += int64(to - from)
+		for f := range t.fields {
+			t.fields[f].Add(r.Values[f][from:to])
+		}
+		return
+	}
+	for _, count := range r.Counts[from:to] {
+		t.count += count
+	}
+	for f := range t.fields {
+		t.fields[f].AddSummaries(&r.Fields[f], from, to)
+	}
+}
+
+// moveTo appends the summary to r as a row that begins at start, and empties the tally.
+func (t *tally) moveTo(r *Rows, start int64) {
+	r.Times, r.Counts = append(r.Times, start), append(r.Counts, t.count)
+	for f := range t.fields {
+		t.fields[f].AppendTo(&r.Fields[f])
+	}
+	t.count = 0
+	clear(t.fields)
+}

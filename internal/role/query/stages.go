@@ -1,0 +1,121 @@
+package query
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// The stages in this file turn one cursor into another. A store applies one to its own points, and the
+// router applies it again to what the groups send.
+
+// lookahead holds the rows of a cursor that a stage has seen but not yet used.
+type lookahead struct {
+	source cursor
+	rows   *Rows // nil at the end
+	at     int
+	err    error
+}
+
+// more reports whether there is an unused row.
+func (l *lookahead) more() bool {
+	if l.err == nil && (l.rows == nil || l.at == len(l.rows.Times)) {
+		l.rows, l.err = l.source()
+		l.at = 0
+	}
+	return l.err == nil && l.rows != nil
+}
+
+// moreOf reports whether there is an unused row and it belongs to the meter.
+func (l *lookahead) moreOf(meter []byte) bool { return l.more() && bytes.Equal(l.rows.Meter, meter) }
+
+// time returns the start of the first unused row.
+func (l *lookahead) time() int64 { return l.rows.Times[l.at] }
+
+// addBefore moves the current run's rows that start before end to the tally.
+func (l *lookahead) addBefore(end int64, t *tally) {
+	to := l.rows.reach(l.at, end)
+	t.add(l.rows, l.at, to)
+	l.at = to
+}
+
+// sumByMeter yields one summary for each meter and step.
+func sumByMeter(source cursor, s *steps, fields int) cursor {
+	in, sum, out := lookahead{source: source}, newTally(fields), new(Rows)
+	return func() (*Rows, error) {
+		if !in.more() {
+			return nil, in.err
+		}
+		for out.reset(in.rows.Meter, fields); len(out.Times) < column.MaxRows && in.moreOf(out.Meter); {
+			start, end := s.span(in.time())
+			for in.moreOf(out.Meter) && in.time() < end {
+				in.addBefore(end, sum)
+			}
+			sum.moveTo(out, start)
+		}
+		return out, in.err
+	}
+}
+
+// stepBytes is about the memory that sumOverall needs for each step that has a point.
+func stepBytes(fields int) int { return fields*int(unsafe.Sizeof(block.Total{})) + 80 }
+
+// sumOverall yields one summary for each step, over all meters. The source may come in any order. Each new
+// step is announced to grow, which may end the sum with an error.
+func sumOverall(source cursor, s *steps, fields int, grow func() error) cursor {
+	in, sums, out := lookahead{source: source}, map[int64]*tally{}, new(Rows)
+	var starts []int64
+	return func() (*Rows, error) {
+		for in.more() {
+			start, end := s.span(in.time())
+			sum := sums[start]
+			if sum == nil {
+				sum, in.err = newTally(fields), grow()
+				sums[start] = sum
+			}
+			in.addBefore(end, sum)
+		}
+		if starts == nil {
+			starts = slices.Sorted(maps.Keys(sums))
+		}
+		if in.err != nil || len(starts) == 0 {
+			return nil, in.err
+		}
+		for out.reset(nil, fields); len(starts) > 0 && len(out.Times) < column.MaxRows; starts = starts[1:] {
+			sums[starts[0]].moveTo(out, starts[0])
+		}
+		return out, nil
+	}
+}
+
+// newest yields the last row of each meter.
+func newest(source cursor) cursor {
+	in, out := lookahead{source: source}, new(Rows)
+	return func() (*Rows, error) {
+		if !in.more() {
+			return nil, in.err
+		}
+		for same := true; same; same = in.moreOf(out.Meter) {
+			in.at = len(in.rows.Times)
+			out.copyRow(in.rows, in.at-1)
+		}
+		return out, in.err
+	}
+}
+
+// filter yields the rows that keep accepts.
+func filter(source cursor, keep func(r *Rows, i int) bool) cursor {
+	in, out := lookahead{source: source}, new(Rows)
+	return func() (*Rows, error) {
+		for in.more() {
+			if in.at++; keep(in.rows, in.at-1) {
+				return out.view(in.rows, in.at-1, in.at), nil
+			}
+		}
+		return nil, in.err
+	}
+}

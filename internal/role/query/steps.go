@@ -1,0 +1,106 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"time"
+	_ "time/tzdata" // A host may have no zone database of its own.
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// steps cuts time into the spans of summary rows: steps of width, one of which begins at offset, or, if width
+// is 0, the gaps between bounds.
+type steps struct {
+	width, offset int64
+	bounds        []int64
+}
+
+// span returns the step that holds t, which they must cover.
+func (s *steps) span(t int64) (start, end int64) {
+	if s.width > 0 {
+		if start = t - (t-s.offset)%s.width; start > t {
+			start -= s.width
+		}
+		return start, start + min(s.width, math.MaxInt64-max(0, start))
+	}
+	i, exact := slices.BinarySearch(s.bounds, t)
+	if !exact {
+		i--
+	}
+	return s.bounds[i], s.bounds[i+1]
+}
+
+// covers reports whether span is defined for every time from first to last.
+func (s *steps) covers(first, last int64) bool {
+	if s.width > 0 {
+		return 0 <= s.offset && s.offset < s.width && first >= s.offset-s.width && last < math.MaxInt64
+	}
+	return len(s.bounds) > 1 && s.bounds[0] <= first && last < s.bounds[len(s.bounds)-1]
+}
+
+// fits reports whether no step ends inside a bucket between from and to.
+func (s *steps) fits(bucket, from, to int64) bool {
+	return s.width%bucket == 0 && s.offset%bucket == 0 &&
+		!slices.ContainsFunc(s.bounds, func(t int64) bool { return from < t && t < to && t%bucket != 0 })
+}
+
+// roundDown and roundUp move t to a multiple of step, unless an int64 cannot hold that.
+func roundDown(t, step int64) int64 { return min(t, point.AlignDown(t, step)) }
+
+func roundUp(t, step int64) int64 {
+	if t%step == 0 {
+		return t
+	}
+	return max(t, point.AlignDown(t, step)+step)
+}
+
+// Period is a step of the local calendar.
+type Period uint8
+
+// The periods. The zero Period is none.
+const (
+	Day Period = iota + 1
+	Month
+)
+
+// calendarSteps returns the local days or months that cover [from, to).
+func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
+	year, month, day := time.Unix(0, from).In(zone).Date()
+	if period == Month {
+		day = 1
+	}
+	var bounds []int64
+	for end := time.Unix(0, math.MaxInt64); len(bounds) < 2 || bounds[len(bounds)-1] < to; {
+		start := dayStart(year, month, day, zone)
+		if start.After(end) {
+			return steps{bounds: append(bounds, math.MaxInt64)}
+		}
+		if period == Month {
+			month++
+		} else {
+			day++
+		}
+		bounds = append(bounds, start.UnixNano())
+	}
+	// A zone that crossed the date line skipped a day.
+	return steps{bounds: slices.Compact(bounds)}
+}
+
+// dayStart returns the first moment at which the zone's clocks show that date or a later one. Where clocks
+// change at midnight, that hour is missing or repeated, and time.Date may pick either side.
+func dayStart(year int, month time.Month, day int, zone *time.Location) time.Time {
+	midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
+	for t := midnight.Add(-24 * time.Hour).In(zone); ; {
+		_, offset := t.Zone()
+		start := midnight.Add(-time.Duration(offset) * time.Second)
+		if start.Before(t) {
+			return t
+		}
+		_, change := t.ZoneBounds()
+		if !change.After(t) || start.Before(change) {
+			return start
+		}
+		t = change
+	}
+}

@@ -1,0 +1,139 @@
+package query
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// pageTimeout leaves room for an election and a slow cold store.
+	pageTimeout = 8 * time.Second
+	// pollInterval is how soon a waiting query notices that its client has left.
+	pollInterval = 50 * time.Millisecond
+)
+
+// stream is one group's part of an answer. It fetches a page ahead of the one being read.
+type stream struct {
+	lookahead
+	answer  *Answer
+	group   timeline.GroupID
+	req     request
+	page    page
+	ahead   *fetch // nil after the last page
+	decoded Rows
+}
+
+func newStream(a *Answer, group timeline.GroupID, req request) *stream {
+	s := &stream{answer: a, group: group, req: req}
+	s.source = s.nextRows
+	return s
+}
+
+// fetch is one call for a page. Its results may be read once done has been notified.
+type fetch struct {
+	done  sched.Signal
+	reply []byte
+	err   error
+}
+
+// prepare returns the task that fetches the stream's next page.
+func (s *stream) prepare() func() {
+	reader, group, message := s.answer.reader, s.group, s.req.encode()
+	f, timeout := &fetch{done: reader.rt.NewSignal()}, min(pageTimeout, s.answer.deadline.Left())
+	s.ahead = f
+	return func() {
+		f.reply, f.err = reader.agent.CallGroup(group, rpc.KindQuery, timeout, message)
+		f.done.Notify()
+	}
+}
+
+// receive waits for the page that is being fetched.
+func (s *stream) receive() (err error) {
+	for arrived := false; !arrived; {
+		arrived = s.ahead.done.Wait(pollInterval)
+		if err := s.answer.interrupted(); err != nil {
+			return err
+		}
+	}
+	if err = s.ahead.err; err == nil {
+		s.page, err = decodePage(s.ahead.reply)
+	}
+	if rpc.CodeOf(err) == rpc.Invalid {
+		return err
+	} else if err != nil {
+		return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", s.group, err)
+	}
+	s.answer.cost.add(&s.page)
+	s.ahead, s.req.resume = nil, s.page.next
+	return nil
+}
+
+// readAhead starts to fetch the page after the one that was received, if there is one.
+func (s *stream) readAhead() {
+	if s.req.resume.meter != "" {
+		s.answer.reader.rt.Go(s.prepare())
+	}
+}
+
+// fork hands parts of the stream's remaining time to at most n new streams, so that its store scans them side
+// by side. The first page shows where the points lie, and whether each meter has enough to share out.
+func (s *stream) fork(n int, grain int64) (forks []*stream) {
+	p := &s.page
+	if p.next.meter == "" || p.meters < 2 {
+		return nil
+	}
+	parts := min(int64(n)+1, p.scanned/p.meters/int64(s.answer.reader.forkRows))
+	for part := parts - 1; part > 0; part-- {
+		if cut := roundDown(p.earliest+(p.latest-p.earliest)/parts*part, grain); s.req.sel.From < cut && cut < s.req.sel.To {
+			later := newStream(s.answer, s.group, s.req)
+			later.req.sel.From, s.req.sel.To, forks = cut, cut, append(forks, later)
+		}
+	}
+	return forks
+}
+
+// nextRows is the stream's cursor.
+func (s *stream) nextRows() (*Rows, error) {
+	for len(s.page.body) == 0 {
+		if s.ahead == nil {
+			return nil, nil
+		}
+		if err := s.receive(); err != nil {
+			return nil, err
+		}
+		if s.page.flags&flagShifted != 0 {
+			return nil, rpc.Errorf(rpc.Unavailable, "the start of the range went cold or expired while it was being read; ask again")
+		}
+		s.readAhead()
+	}
+	a, rows := s.answer, &s.decoded
+	rest, err := a.codec.decodeRows(rows, s.page.body, len(a.Fields))
+	if err != nil || !slices.IsSorted(rows.Times) || !a.steps.covers(rows.Times[0], rows.Times[len(rows.Times)-1]) {
+		return nil, errMalformed
+	}
+	s.page.body = rest
+	return rows, nil
+}
+
+// inTurn yields the streams' rows a page from each at a time, so that all the groups keep working.
+func inTurn(streams []*stream) cursor {
+	return func() (*Rows, error) {
+		for len(streams) > 0 {
+			s := streams[0]
+			rows, err := s.nextRows()
+			if rows == nil && err == nil {
+				streams = streams[1:]
+				continue
+			}
+			if len(s.page.body) == 0 {
+				streams = append(streams[1:], s)
+			}
+			return rows, err
+		}
+		return nil, nil
+	}
+}

@@ -1,0 +1,101 @@
+package query
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+var errShifted = errors.New("the tiers have moved past a bound of the range")
+
+// tiers reads one selector from both tiers of a group. A meter's cold rows come before its hot ones.
+type tiers struct {
+	hot, cold lookahead
+	closers   []func()
+}
+
+// coldGrain returns the width of the cold rows that the operation reads, or 1 if it reads every point.
+func coldGrain(op operation, s *cluster.Settings) int64 {
+	if s.ColdURL == "" || s.KeepRaw && !op.sums() {
+		return 1
+	}
+	return int64(s.ColdBucket)
+}
+
+// open fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
+// bound cuts.
+func (t *tiers) open(src Source, req *request, sel point.Selector) error {
+	hot, cold, grain := sel, sel, coldGrain(req.op, src.Settings())
+	hot.From, cold.To = max(sel.From, src.ColdBelow()), min(sel.To, src.ColdBelow())
+	t.hot, t.cold = lookahead{source: noRows}, lookahead{source: noRows}
+	switch {
+	case sel.From < src.RetainedFrom():
+		return errShifted
+	case cold.From >= cold.To:
+	case grain == 1:
+		t.cold.source = t.points(src.ColdRaw(cold))
+	case cold.From%grain != 0 || cold.To%grain != 0:
+		return errShifted
+	default:
+		t.cold.source = t.summaries(src.ColdSummaries(cold))
+		if req.op.sums() && !req.steps.fits(grain, cold.From, cold.To) && t.cold.more() {
+			return rpc.Errorf(rpc.Invalid, "the range holds cold data, so each step must begin and end at a multiple of the cold bucket, %v", time.Duration(grain))
+		}
+	}
+	if hot.From < hot.To {
+		t.hot.source = t.points(src.Hot(hot))
+	}
+	return nil
+}
+
+func noRows() (*Rows, error) { return nil, nil }
+
+func (t *tiers) points(source point.Cursor[point.Series]) cursor {
+	t.closers = append(t.closers, source.Close)
+	return adapt(source, (*Rows).setSeries)
+}
+
+func (t *tiers) summaries(source point.Cursor[point.Summaries]) cursor {
+	t.closers = append(t.closers, source.Close)
+	return adapt(source, func(r *Rows, s *point.Summaries) { r.Summaries = *s })
+}
+
+func adapt[T any](source point.Cursor[T], set func(*Rows, *T)) cursor {
+	rows, ended := new(Rows), false
+	return func() (*Rows, error) {
+		if ended {
+			return nil, nil
+		}
+		piece, err := source.Next()
+		if ended = piece == nil || err != nil; ended {
+			return nil, err
+		}
+		set(rows, piece)
+		return rows, nil
+	}
+}
+
+// first returns the tier that holds the next row, or nil at the end.
+func (t *tiers) first() (*lookahead, error) {
+	cold, hot := t.cold.more(), t.hot.more()
+	switch err := errors.Join(t.cold.err, t.hot.err); {
+	case err != nil:
+		return nil, err
+	case cold && (!hot || bytes.Compare(t.cold.rows.Meter, t.hot.rows.Meter) <= 0):
+		return &t.cold, nil
+	case hot:
+		return &t.hot, nil
+	}
+	return nil, nil
+}
+
+func (t *tiers) close() {
+	for _, closeCursor := range t.closers {
+		closeCursor()
+	}
+	t.closers = nil
+}

@@ -1,0 +1,198 @@
+package query
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// wireVersion begins every request and page. docs/formats/query.md draws both.
+const wireVersion = 2
+
+// operation says what a store makes of the points that it scans.
+type operation uint8
+
+const (
+	opReadings operation = iota
+	opNewest
+	opSumByMeter
+	opSumOverall
+	operations
+)
+
+func (op operation) sums() bool { return op == opSumByMeter || op == opSumOverall }
+
+// position is a place in the order of rows. The zero position is the beginning.
+type position struct {
+	meter string
+	time  int64
+}
+
+// request asks for the page that starts at resume.
+type request struct {
+	op        operation
+	sel       point.Selector
+	steps     steps
+	resume    position
+	pageBytes int
+}
+
+// The flags of a page.
+const (
+	flagHot = 1 << iota // it read the hot tier
+	flagCold
+	flagShifted // the group's tiers no longer allow an exact answer for the range, and the page has no rows
+)
+
+// page is a store's answer to a request.
+type page struct {
+	flags                   int64
+	coldBelow, retainedFrom int64
+	scanned, meters         int64    // rows read from the tiers, and of how many meters
+	earliest, latest        int64    // among the times of those rows
+	next                    position // zero after the last page
+	body                    []byte   // runs of rows, as appendRows writes them
+}
+
+var errMalformed = rpc.Errorf(rpc.Failed, "a query message between nodes is malformed")
+
+func appendInts(dst []byte, numbers ...int64) []byte {
+	for _, n := range numbers {
+		dst = binary.AppendVarint(dst, n)
+	}
+	return dst
+}
+
+func appendText[T string | []byte](dst []byte, text T) []byte {
+	return append(appendInts(dst, int64(len(text))), text...)
+}
+
+// parser reads what appendInts and appendText wrote.
+type parser struct{ varint.Reader }
+
+func newParser(message []byte) (parser, error) {
+	if len(message) == 0 {
+		return parser{}, errMalformed
+	}
+	if message[0] != wireVersion {
+		return parser{}, rpc.Errorf(rpc.Unavailable, "a query message has version %d, but this node knows only %d", message[0], wireVersion)
+	}
+	return parser{varint.Reader{Rest: message[1:]}}, nil
+}
+
+// count reads the length of a list whose items take at least a byte each.
+func (p *parser) count() int {
+	n := p.Int()
+	if n < 0 || n > int64(len(p.Rest)) {
+		p.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+func (p *parser) text() []byte { return p.Take(p.count()) }
+
+func (r *request) encode() []byte {
+	out := append(make([]byte, 0, 256), wireVersion)
+	out = appendInts(out, int64(r.op), int64(r.pageBytes), r.sel.From, r.sel.To, r.resume.time)
+	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
+	out = appendInts(out, int64(len(r.sel.Meters)))
+	for _, meter := range r.sel.Meters {
+		out = appendText(out, meter)
+	}
+	return appendInts(appendInts(out, r.steps.width, r.steps.offset, int64(len(r.steps.bounds))), r.steps.bounds...)
+}
+
+func decodeRequest(message []byte) (*request, error) {
+	p, err := newParser(message)
+	if err != nil {
+		return nil, err
+	}
+	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
+	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
+	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
+	for range p.count() {
+		r.sel.Meters = append(r.sel.Meters, string(p.text()))
+	}
+	r.steps.width, r.steps.offset = p.Int(), p.Int()
+	for range p.count() {
+		r.steps.bounds = append(r.steps.bounds, p.Int())
+	}
+	if p.Bad || len(p.Rest) > 0 || !r.valid() {
+		return nil, errMalformed
+	}
+	r.sel.Newest = r.op == opNewest
+	return r, nil
+}
+
+func (r *request) valid() bool {
+	return r.op < operations && r.pageBytes > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To &&
+		slices.IsSorted(r.sel.Meters) && slices.IsSorted(r.steps.bounds) &&
+		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) &&
+		(!r.op.sums() || r.steps.covers(r.sel.From, r.sel.To-1))
+}
+
+func (g *page) encode() []byte {
+	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+96), wireVersion)
+	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
+	return append(appendText(out, g.next.meter), g.body...)
+}
+
+func decodePage(message []byte) (page, error) {
+	p, err := newParser(message)
+	if err != nil {
+		return page{}, err
+	}
+	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), scanned: p.Int(), meters: p.Int()}
+	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
+	g.next.meter = string(p.text())
+	if g.body = p.Rest; p.Bad {
+		return page{}, errMalformed
+	}
+	return g, nil
+}
+
+// The kinds of run in a page's body.
+const (
+	runOfPoints = iota
+	runOfSummaries
+)
+
+// rowCodec writes and reads the runs in a page's body.
+type rowCodec struct {
+	column.Codec
+	chunk []byte
+}
+
+// appendRows appends a run of at most column.MaxRows rows.
+func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
+	kind := int64(runOfSummaries)
+	if r.Raw() {
+		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
+	} else {
+		c.chunk = c.AppendSummaries(c.chunk[:0], &r.Summaries)
+	}
+	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
+}
+
+// decodeRows fills r with the first run of the body, and returns the rest.
+func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
+	p := parser{varint.Reader{Rest: body}}
+	kind, first := p.Int(), p.Int()
+	r.reset(p.text(), fields)
+	err, chunk := errMalformed, p.text()
+	switch {
+	case p.Bad:
+	case kind == runOfPoints:
+		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
+		err = c.DecodeSeries(&series, chunk, first)
+		r.Times, r.Values = series.Times, series.Values
+	case kind == runOfSummaries:
+		err = c.DecodeSummaries(&r.Summaries, chunk, first)
+	}
+	return p.Rest, err
+}

@@ -1,0 +1,84 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// layout is what the router derives from one timeline. It never changes.
+type layout struct {
+	timeline *timeline.Timeline
+	index    *index[target] // of the current partitions
+	groups   []*destination // by id; a group passes from one layout to the next
+	serving  []*destination // those that have a current partition
+}
+
+// A target is as much of a partition as nearly every point needs.
+type target struct {
+	from      int64
+	partition timeline.PartitionID
+	group     timeline.GroupID
+}
+
+func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group} }
+
+// current returns the newest view and its layout.
+func (r *Router) current() (*cluster.View, *layout) {
+	if view, l := r.agent.View(), r.layout.Load(); l.timeline == view.Timeline {
+		return view, l
+	}
+	r.rebuilding.Lock()
+	defer r.rebuilding.Unlock()
+	view, l := r.agent.View(), r.layout.Load()
+	if l.timeline != view.Timeline {
+		l = r.newLayout(view.Timeline, slices.Clip(l.groups))
+		r.layout.Store(l)
+	}
+	return view, l
+}
+
+func (r *Router) newLayout(line *timeline.Timeline, groups []*destination) *layout {
+	for _, p := range line.Partitions() {
+		for int(p.Group) >= len(groups) {
+			groups = append(groups, r.newGroup(timeline.GroupID(len(groups))))
+		}
+	}
+	l := &layout{timeline: line, groups: groups}
+	var starts []string
+	var targets []target
+	seen := make([]bool, len(groups))
+	for _, p := range line.Current() {
+		starts, targets = append(starts, p.Keys.Start), append(targets, targetOf(p))
+		if !seen[p.Group] {
+			seen[p.Group], l.serving = true, append(l.serving, groups[p.Group])
+		}
+	}
+	if len(starts) > 0 {
+		l.index = newIndex(starts, targets)
+	}
+	return l
+}
+
+func (r *Router) newGroup(id timeline.GroupID) *destination {
+	return r.newDestination(1, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		return r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
+	})
+}
+
+// prospect returns Stored if any group could store a new point promptly, and otherwise the reason why none can.
+func (l *layout) prospect(now time.Duration) point.Outcome {
+	reason := point.Unavailable
+	for _, g := range l.serving {
+		prospect := g.live.prospect(now)
+		if prospect == point.Stored {
+			return prospect
+		}
+		reason = max(reason, prospect)
+	}
+	return reason
+}

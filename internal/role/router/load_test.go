@@ -1,0 +1,124 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// limit makes each group store points one call at a time, at the given rate.
+func (r *rig) limit(pointsPerSecond int) {
+	busyUntil := map[timeline.GroupID]time.Duration{}
+	r.cluster.Before = func(g timeline.GroupID, points int, _ time.Duration) error {
+		busyUntil[g] = max(busyUntil[g], r.Elapsed()) + time.Second*time.Duration(points)/time.Duration(pointsPerSecond)
+		r.Sleep(busyUntil[g] - r.Elapsed())
+		return nil
+	}
+}
+
+// tally is what became of a stream of requests.
+type tally struct {
+	whole, shed int
+	slowest     time.Duration // among the whole ones
+}
+
+// offer sends requests at a steady rate, whatever their answers, and waits for all.
+func (r *rig) offer(perSecond int, length time.Duration, body func() string) (t tally) {
+	requests := perSecond * int(length/time.Second)
+	_ = sched.Parallel(r.World, requests, requests, func(i int) error {
+		r.Sleep(time.Second * time.Duration(i) / time.Duration(perSecond))
+		switch result, took := r.write(body()); {
+		case len(result.Refused) == 0:
+			t.whole, t.slowest = t.whole+1, max(t.slowest, took)
+		case result.Refused[0].Lines == nil:
+			t.shed++
+		}
+		return nil
+	})
+	return t
+}
+
+func TestGoodputStaysLevelUnderOverload(t *testing.T) {
+	const capacity, seconds, points = 50, 10, 300 // requests a second
+	for _, times := range []int{1, 3, 10} {
+		simulate(t, 1, func(r *rig) {
+			r.limit(capacity * points / 3)
+			got := r.offer(times*capacity, seconds*time.Second, func() string { return r.lines(points, "amx", 0) })
+			t.Logf("%d times capacity: %+v", times, got)
+			if partly := times*capacity*seconds - got.whole - got.shed; got.whole < capacity*seconds*9/10 || partly > got.whole/20 {
+				t.Errorf("at %d times capacity: %+v, and %d refused in part", times, got, partly)
+			}
+		})
+	}
+}
+
+func TestAFloodIsShedEvenIfNoGroupAnswers(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.cluster.Before = func(_ timeline.GroupID, _ int, timeout time.Duration) error {
+			r.Sleep(timeout)
+			return rpc.Errorf(rpc.Unavailable, "no answer")
+		}
+		const perSecond, seconds = 100, 10
+		if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(1000, "amx", 0) }); got.shed < perSecond*seconds*3/4 {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestRequestsForOverloadedGroupsAreShedWhole(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const capacity, seconds, points = 20, 5, 1000
+		r.limit(capacity * points / 2)
+		got := r.offer(3*capacity, seconds*time.Second, func() string { return r.lines(points, "am", 0) })
+		if got.whole < capacity*seconds || got.whole+got.shed != 3*capacity*seconds {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestOneOverloadedGroupCostsTheOthersNothing(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.limit(5000)
+		r.Go(func() { r.offer(150, 5*time.Second, func() string { return r.lines(100, "a", 0) }) })
+		if got := r.offer(20, 5*time.Second, func() string { return r.lines(100, "mx", 0) }); got.whole != 100 || got.slowest > 20*time.Millisecond {
+			t.Errorf("got %+v", got)
+		}
+	})
+}
+
+func TestOnlyABusyRouterKeepsABeat(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const callTime = 12 * time.Millisecond
+		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+			r.Sleep(callTime)
+			return nil
+		}
+		body := func() string { return r.lines(30, "amx", 0) }
+		r.offer(1000, time.Second, body)
+		before := r.Stats().Calls
+		got := r.offer(1000, time.Second, body)
+		if calls := r.Stats().Calls - before; calls > 3*int64(time.Second/longestBeat+busyRequests) || got.slowest > callTime+longestBeat {
+			t.Errorf("%d calls, and %+v", calls, got)
+		}
+		r.expect(body(), "30", callTime)
+	})
+}
+
+func TestBackfillYieldsToLiveWrites(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.limit(30_000)
+		var backfill tally
+		r.Go(func() {
+			backfill = r.offer(90, 5*time.Second, func() string { return r.lines(1000, "a", 10*time.Minute) })
+		})
+		live := r.offer(100, 5*time.Second, func() string { return r.lines(150, "a", 0) })
+		r.Sleep(AnswerWithin)
+		t.Logf("live %+v, backfill %+v", live, backfill)
+		if live.whole != 500 || live.slowest > 250*time.Millisecond || backfill.whole < 50 {
+			t.Errorf("live %+v, backfill %+v", live, backfill)
+		}
+	})
+}

@@ -1,0 +1,199 @@
+package router
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// With scattered ids and hundreds of groups, a request has only a few points for each group. The routers then
+// share out the groups among themselves. Each sends its points for a group to that group's relay, in one message
+// with those for the relay's other groups, and the relay joins what all routers have for a group into one call.
+//
+// A relay is only a shortcut. It holds nothing that its sender does not, and if it is slow the sender makes
+// the calls itself, since a point that arrives twice is stored once.
+
+const (
+	// A router relays while it calls at least this many groups at once, and for crowdedFor afterwards.
+	crowdedGroups = 128
+	crowdedFor    = 5 * time.Second
+	// groupsPerRelay is the fewest groups that a relay serves, however many routers there are.
+	groupsPerRelay = 8
+	// relayLinger is how long a relay gathers the routers' points for a group.
+	relayLinger = 10 * time.Millisecond
+	// A relay that has not answered within relayPatience is left out for shunFor.
+	relayPatience = 200 * time.Millisecond
+	shunFor       = 10 * time.Second
+
+	// relayTurns counts a call to a relay twice, since a router gets about as many such calls as it makes.
+	relayTurns = 2
+
+	relayVersion = 1
+)
+
+// A relay is another router, as a destination for points.
+type relay struct {
+	*destination
+	shunnedUntil atomic.Int64
+}
+
+// relays is what a router knows of the others.
+type relays struct {
+	endpoint     *rpc.Endpoint
+	crowdedUntil atomic.Int64
+
+	mu       sync.Mutex
+	revision uint64
+	list     []*relay // the same on every router, with nil for this one and for those that are down
+	byAddr   map[string]*relay
+}
+
+// JoinRelays lets the router pass points through the cluster's other routers, and pass on theirs. It must be
+// called before the first write.
+func (r *Router) JoinRelays(endpoint *rpc.Endpoint) {
+	r.relays.endpoint, r.relays.byAddr = endpoint, map[string]*relay{}
+	endpoint.Handle(rpc.KindRelay, func(req *rpc.Request) {
+		r.rt.Go(func() {
+			segments, ok := bytes.CutPrefix(req.Body, relayHeader(r.agent.View()))
+			if ok {
+				req.Reply(r.forward(segments, AnswerWithin))
+			} else {
+				req.Reply(nil, rpc.Errorf(rpc.Unavailable, "the relay is in another cluster, or runs another version"))
+			}
+		})
+	})
+}
+
+func relayHeader(view *cluster.View) []byte { return append([]byte{relayVersion}, view.Cluster...) }
+
+// noteCrowd records that the router is about to call the given number of groups.
+func (s *relays) noteCrowd(groups int, now time.Duration) {
+	if groups >= crowdedGroups {
+		s.crowdedUntil.Store(int64(now + crowdedFor))
+	}
+}
+
+// usableRelays returns the relays among which the groups are dealt, or nil if calls should go straight to the groups.
+func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration) []*relay {
+	s := &r.relays
+	if s.endpoint == nil || int64(now) >= s.crowdedUntil.Load() {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if view.Revision > s.revision {
+		s.revision, s.list = view.Revision, nil
+		for i := range view.Nodes {
+			if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
+				s.list = append(s.list, r.relayOnLocked(node))
+			}
+		}
+	}
+	return s.list[:min(len(s.list), groups/groupsPerRelay)]
+}
+
+func (r *Router) relayOnLocked(node *cluster.Node) *relay {
+	s, addr := &r.relays, node.Addr
+	if node.Down || addr == s.endpoint.Addr() {
+		return nil
+	}
+	if s.byAddr[addr] == nil {
+		via := &relay{}
+		via.destination = r.newDestination(relayTurns, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+			start := r.rt.Elapsed()
+			if !via.usable(start) {
+				return r.forward(bytes.Join(segments, nil), timeout)
+			}
+			body := append([][]byte{relayHeader(r.agent.View())}, segments...)
+			if outcomes, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...); err == nil {
+				return outcomes, nil
+			}
+			via.shunnedUntil.Store(int64(start + shunFor))
+			return member.Doubted(r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start)))
+		})
+		s.byAddr[addr] = via
+	}
+	return s.byAddr[addr]
+}
+
+func (via *relay) usable(now time.Duration) bool {
+	return via != nil && int64(now) >= via.shunnedUntil.Load()
+}
+
+// bundle joins the small chains whose groups have the same relay, and sends them there. It returns the others.
+func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chain {
+	direct, bundles := chains[:0], make([]chain, len(relays))
+	for _, c := range chains {
+		i := int(c.group) % len(relays)
+		switch into := &bundles[i]; {
+		case !relays[i].usable(now) || len(c.first.points.Bytes()) >= smallCall:
+			direct = append(direct, c)
+		case into.first == nil:
+			*into = c
+		case len(into.first.points.Bytes()) >= parcelLimit:
+			direct = append(direct, c)
+		default:
+			into.first.absorb(c.first)
+			into.newest = max(into.newest, c.newest)
+		}
+	}
+	for i, c := range bundles {
+		if c.first != nil {
+			p.send(relays[i].destination, c, now)
+		}
+	}
+	return direct
+}
+
+var decoded = sync.Pool{New: func() any { return new(batch.Points) }}
+
+// forward sends points that are already placed to their groups, and answers as a group does.
+func (r *Router) forward(segments []byte, timeout time.Duration) ([]byte, error) {
+	q := r.newRequest(timeout)
+	q.relayed = true
+	if err := q.sendPlaced(segments); err != nil {
+		return nil, err
+	}
+	result := q.collect()
+	if len(result.Refused) == 0 {
+		return nil, nil
+	}
+	outcomes := make([]byte, q.points)
+	for _, refusal := range result.Refused {
+		for _, i := range refusal.Lines {
+			outcomes[i] = byte(refusal.Reason)
+		}
+	}
+	return outcomes, nil
+}
+
+// sendPlaced sends the points of segments, with their indexes for line numbers.
+func (q *Request) sendPlaced(segments []byte) error {
+	if q.router.parcelBytes.Load() > maxParcelBytes {
+		return rpc.Errorf(rpc.Overloaded, "the relay holds as many points as it may")
+	}
+	points, p := decoded.Get().(*batch.Points), q.newPass()
+	defer decoded.Put(points)
+	defer p.finish()
+	if err := points.Decode(segments, len(p.view.Settings.Fields)); err != nil {
+		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
+	}
+	for _, id := range points.Partitions {
+		if p.view.Timeline.Partition(timeline.PartitionID(id)) == nil {
+			return rpc.Errorf(rpc.Unsure, "the relay does not know partition %d yet", id)
+		}
+	}
+	for i, id := range points.Partitions {
+		to := targetOf(p.view.Timeline.Partition(timeline.PartitionID(id)))
+		p.sorter.add(to, uint32(i), points.Meter(i), points.Times[i], points.ValuesOf(i))
+	}
+	q.points = points.Len()
+	return nil
+}

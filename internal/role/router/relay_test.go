@@ -1,0 +1,213 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// commitTime is how long a group takes to answer: two round trips and a sync on small machines.
+const commitTime = 4 * time.Millisecond
+
+// crowd is many routers in front of many groups, each of which has the meters that start with its number.
+type crowd struct {
+	*rig
+	groups     int
+	routers    []*Router
+	processes  []*sim.Process
+	groupCalls int
+}
+
+func (r *rig) newCrowd(routers, groups int, relaying bool) *crowd {
+	c := &crowd{rig: r, groups: groups}
+	var cuts, addrs []string
+	for i := 1; i < groups; i++ {
+		cuts = append(cuts, fmt.Sprintf("%03d", i))
+	}
+	for i := range routers {
+		addrs = append(addrs, fmt.Sprintf("r%02d", i))
+		p := r.NewMachine(addrs[i]).Boot()
+		c.processes, c.routers = append(c.processes, p), append(c.routers, New(p, r.cluster))
+		if relaying {
+			c.routers[i].JoinRelays(rpc.NewEndpoint(p, p.Network()))
+		}
+	}
+	r.cluster.SetRouters(addrs...)
+	r.cluster.Recut(groups, cuts...)
+	r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+		c.groupCalls++
+		r.Sleep(commitTime)
+		return nil
+	}
+	r.Sleep(10 * time.Second)
+	return c
+}
+
+func (c *crowd) scattered(points int) (body []byte) {
+	for range points {
+		c.serial++
+		body = fmt.Appendf(body, "r,meter=%03d/%d load=1 %d\n", c.Random.IntN(c.groups), c.serial, c.Now())
+	}
+	return body
+}
+
+// run sends requests to each of the first few routers at random moments, and returns their waits in order.
+func (c *crowd) run(routers, perSecond, points int, length time.Duration) []time.Duration {
+	waits := make([]time.Duration, routers*perSecond*int(length/time.Second))
+	_ = sched.Parallel(c.World, len(waits), len(waits), func(i int) error {
+		c.Sleep(c.Between(0, length))
+		start := c.Elapsed()
+		if result := c.routers[i%routers].Write(c.scattered(points), time.Nanosecond); result.Accepted != points {
+			c.t.Errorf("got %.300v", fmt.Sprint(result))
+		}
+		waits[i] = c.Elapsed() - start
+		return nil
+	})
+	if stored := c.cluster.Stored(); stored != c.serial {
+		c.t.Errorf("%d of %d points are stored", stored, c.serial)
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+func TestALoneRouterPacesItsCalls(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(1, 400, true)
+		waits := c.run(1, 50, 1000, 2*time.Second)
+		if slices.Max(waits) > 2*400*smallCallGap || c.groupCalls > int(2500*time.Millisecond/smallCallGap) {
+			t.Errorf("%d calls, and waits up to %v", c.groupCalls, slices.Max(waits))
+		}
+	})
+}
+
+func TestRelaysCutCallsAndWaits(t *testing.T) {
+	// Wide requests turn the relays on at once, and narrow ones when the calls queue up.
+	for _, points := range []int{1000, 40} {
+		simulate(t, 1, func(r *rig) {
+			c := r.newCrowd(8, 200, true)
+			c.run(8, 15_000/points, points, time.Second)
+			c.groupCalls = 0
+			if waits := c.run(8, 15_000/points, points, time.Second); slices.Max(waits) > 3*relayLinger || c.groupCalls > 200*105 {
+				t.Errorf("%d points a request: %d calls, and waits up to %v", points, c.groupCalls, slices.Max(waits))
+			}
+		})
+	}
+}
+
+func TestRelayedLinesKeepTheirOutcomes(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(8, 200, true)
+		r.Router = c.routers[0]
+		var first, second string
+		var conflicts []int
+		for i := range 600 {
+			meter := fmt.Sprintf("%03d/%d", i%200, i)
+			first, second = first+line(meter, r.Now(), 0), second+line(meter, r.Now(), i%7/6)
+			if i%7 == 6 {
+				conflicts = append(conflicts, 600+i+1)
+			}
+		}
+		r.expect(first+second, fmt.Sprintf("%d conflict%v", 1200-len(conflicts), conflicts), 3*relayLinger)
+		if calls := r.Stats().Calls; calls != 200/8+7 {
+			t.Errorf("the router made %d calls", calls)
+		}
+	})
+}
+
+func TestALostRelayCostsOneShortWait(t *testing.T) {
+	for name, fail := range map[string]func(*sim.Process){"killed": (*sim.Process).Kill, "paused": (*sim.Process).Pause} {
+		simulate(t, 1, func(r *rig) {
+			c := r.newCrowd(8, 200, true)
+			c.run(4, 5, 1000, time.Second)
+			fail(c.processes[7])
+			if waits := c.run(4, 5, 1000, time.Second); slices.Max(waits) > relayPatience+3*relayLinger {
+				t.Errorf("%s: a request waited %v", name, slices.Max(waits))
+			}
+			if waits := c.run(4, 5, 1000, time.Second); slices.Max(waits) > 3*relayLinger {
+				t.Errorf("%s: a later request waited %v", name, slices.Max(waits))
+			}
+			c.processes[7].Resume()
+		})
+	}
+}
+
+func TestAPointThatALostRelayStoredIsNeverCalledUnstored(t *testing.T) {
+	failWith := func(code rpc.Code) func(*rig) {
+		return func(r *rig) {
+			r.cluster.Before = func(timeline.GroupID, int, time.Duration) error { return rpc.Errorf(code, "refused") }
+		}
+	}
+	for name, refuse := range map[string]func(*rig){
+		"too_old":       func(r *rig) { r.cluster.Floor = r.Now() },
+		"overloaded":    failWith(rpc.Overloaded),
+		"scheme_unsure": failWith(rpc.Unsure),
+	} {
+		simulate(t, 1, func(r *rig) {
+			const groups, routers = 200, 8
+			c := r.newCrowd(routers, groups, true)
+			r.Router = c.routers[0]
+			var body string
+			for i := range groups {
+				body += line(fmt.Sprintf("%03d", i), r.Now(), 1)
+			}
+			// One relay stores its share, but its answer is lost. The groups refuse the sender's own attempt.
+			r.Cut("r07", "r00")
+			r.Go(func() {
+				r.Sleep(relayPatience / 2)
+				refuse(r)
+			})
+			result, _ := r.write(body)
+			if stored := r.cluster.Stored(); stored != groups || result.Accepted != groups-groups/routers ||
+				len(result.Refused) != 1 || result.Refused[0].Reason != point.Unavailable {
+				t.Errorf("%s: %d points are stored, and the answer is %+v", name, stored, result)
+			}
+		})
+	}
+}
+
+func TestADeadGroupDoesNotTakeItsRelaysOthers(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(8, 200, true)
+		r.Router = c.routers[0]
+		r.silence(r.cluster.View().Timeline.Current()[2].Group)
+		for _, within := range []time.Duration{AnswerWithin, probePatience} {
+			var body string
+			for i := range 200 {
+				body += line(fmt.Sprintf("%03d", i), r.Now(), 1)
+			}
+			r.expect(body, "199 unavailable[3]", within)
+		}
+	})
+}
+
+// BenchmarkFanOut reports simulated waits and messages for the whole fleet's heatwave with scattered ids.
+// Processors are infinitely fast in the simulation, so judge the messages by what a machine can carry.
+func BenchmarkFanOut(b *testing.B) {
+	const pointsPerSecond, seconds = 4_000_000, 1
+	for _, size := range []struct{ routers, groups, points int }{{12, 180, 5000}, {60, 900, 5000}, {60, 900, 100}} {
+		for _, relaying := range []bool{false, true} {
+			b.Run(fmt.Sprintf("%+v/relay=%v", size, relaying), func(b *testing.B) {
+				simulate(b, 1, func(r *rig) {
+					c := r.newCrowd(size.routers, size.groups, relaying)
+					waits := c.run(size.routers, pointsPerSecond/size.points/size.routers, size.points, seconds*time.Second)
+					var calls int64
+					for _, router := range c.routers {
+						calls += router.Stats().Calls
+					}
+					// A call to a relay is an exchange for both routers.
+					b.ReportMetric(float64(2*calls-int64(c.groupCalls))/float64(size.routers*seconds), "exchanges/router/s")
+					b.ReportMetric(float64(c.groupCalls)/float64(size.groups*seconds), "calls/group/s")
+					b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
+					b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
+				})
+			})
+		}
+	}
+}

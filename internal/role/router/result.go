@@ -1,0 +1,166 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Result is the outcome of every line of a request. A point that Refused does not cover is durable.
+type Result struct {
+	Accepted int       // repeats included
+	Refused  []Refusal // one for each reason
+}
+
+// Refusal is the lines that were refused for one reason.
+type Refusal struct {
+	Reason point.Outcome
+	Lines  []uint32 // rising, and counted from 1; nil if the request was refused whole
+	// Detail names each cause with the first line that had it. It quotes the request only if no line needs a
+	// retry, since some clients drop a batch when they find certain phrases in a retryable answer.
+	Detail string
+}
+
+// Retryable reports whether some line needs a retry.
+func (r Result) Retryable() bool {
+	return slices.ContainsFunc(r.Refused, func(refusal Refusal) bool { return refusal.Reason.Retryable() })
+}
+
+// A failure is a cause for which lines are refused.
+type failure struct {
+	reason point.Outcome
+	text   string
+}
+
+var (
+	noAnswer = &failure{point.Unavailable, "the replicas did not answer in time; the point may or may not be stored"}
+
+	// groupFailures explains each outcome that a group can give a point.
+	groupFailures = [point.Outcomes]*failure{
+		point.Invalid:      {point.Invalid, "the replicas cannot store the point"},
+		point.Conflict:     {point.Conflict, "the meter already has another value at that timestamp, and the first value stands"},
+		point.TooOld:       {point.TooOld, "the replicas have closed that time; an earlier attempt may have been stored"},
+		point.Future:       {point.Future, "the replicas take the timestamp to be in the future"},
+		point.SchemeUnsure: {point.SchemeUnsure, "the replicas are not yet sure of the scheme at that timestamp"},
+		point.Unavailable:  {point.Unavailable, "the replicas cannot store the point now; it may or may not be stored"},
+		point.Overloaded:   {point.Overloaded, "the replicas have more to do than they can"},
+	}
+)
+
+// maxNotes bounds how many causes one reason's Detail names.
+const maxNotes = 8
+
+// refusals gathers refused lines by reason. It is nil until there is one.
+type refusals []struct {
+	lines []uint32
+	notes []note
+}
+
+// A note is the first line that was refused for some cause.
+type note struct {
+	line        uint32
+	cause, more string
+	quote       string // from the request
+}
+
+// record refuses lines. If the cause is new it returns the note, for the caller to add to.
+func (r *refusals) record(reason point.Outcome, cause string, lines ...uint32) *note {
+	if *r == nil {
+		*r = make(refusals, point.Outcomes)
+	}
+	of := &(*r)[reason]
+	if len(of.lines) == cap(of.lines) {
+		// Doubling leaves less garbage than append's own growth, which matters for a body of millions of bad lines.
+		of.lines = slices.Grow(of.lines, len(of.lines))
+	}
+	of.lines = append(of.lines, lines...)
+	if len(of.notes) == maxNotes || slices.ContainsFunc(of.notes, func(n note) bool { return n.cause == cause }) {
+		return nil
+	}
+	of.notes = append(of.notes, note{line: lines[0], cause: cause})
+	return &of.notes[len(of.notes)-1]
+}
+
+func (r *refusals) add(f *failure, lines []uint32) {
+	if len(lines) > 0 {
+		r.record(f.reason, f.text, lines...)
+	}
+}
+
+func (r refusals) result(points int) Result {
+	result := Result{Accepted: points}
+	for reason, of := range r {
+		if len(of.lines) > 0 {
+			slices.Sort(of.lines)
+			result.Accepted -= len(of.lines)
+			result.Refused = append(result.Refused, Refusal{Reason: point.Outcome(reason), Lines: of.lines})
+		}
+	}
+	for i, refusal := range result.Refused {
+		result.Refused[i].Detail = describe(r[refusal.Reason].notes, !result.Retryable())
+	}
+	return result
+}
+
+func describe(notes []note, quoting bool) string {
+	texts := make([]string, len(notes))
+	for i, n := range notes {
+		if texts[i] = fmt.Sprintf("line %d: %s%s", n.line, n.cause, n.more); quoting && n.quote != "" {
+			texts[i] = fmt.Sprintf("line %d, at %s: %s%s", n.line, n.quote, n.cause, n.more)
+		}
+	}
+	return strings.Join(texts, ". ")
+}
+
+func (q *Request) refuse(f *failure, lines []uint32) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.refusals.add(f, lines)
+}
+
+func (q *Request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settings) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	n := q.refusals.record(point.Invalid, line.Fault.String(), uint32(line.Line))
+	if n == nil {
+		return
+	}
+	if len(line.Culprit) > 0 {
+		n.quote = fmt.Sprintf("%.48q", line.Culprit)
+	}
+	switch line.Fault {
+	case lineproto.NoMeter:
+		n.more = fmt.Sprintf(", as in reading,%s=ID", settings.MeterTag)
+	case lineproto.UnknownField:
+		n.more = "; it has " + strings.Join(settings.Fields, ", ")
+	}
+}
+
+// refuseTime refuses a line as too old or from the future.
+func (q *Request) refuseTime(reason point.Outcome, line uint32, stamp int64, view *cluster.View) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	cause, limit := "the timestamp is behind cluster time by more than ", view.Settings.LateWindow
+	if reason == point.Future {
+		cause, limit = "the timestamp is ahead of cluster time by more than ", view.Settings.FutureLimit()
+	}
+	if n := q.refusals.record(reason, cause, line); n != nil {
+		n.quote = time.Unix(0, stamp).UTC().Format(time.RFC3339Nano)
+		n.more = limit.String() + unitHint(stamp/int64(q.unit), q.unit, view.Clock.Time)
+	}
+}
+
+// unitHint suggests the precision under which a timestamp's count would be near the present.
+func unitHint(count int64, given time.Duration, now int64) string {
+	for i, unit := 0, time.Nanosecond; unit <= time.Second; i, unit = i+1, unit*1000 {
+		if present := now / int64(unit); unit != given && count > present/2 && count/2 < present {
+			return fmt.Sprintf("; it seems to be in another unit, so try precision=%s", []string{"ns", "us", "ms", "s"}[i])
+		}
+	}
+	return ""
+}

@@ -1,0 +1,90 @@
+// Package router is the write path between a collector and the replica groups. It parses a request, places
+// each point by its own timestamp, joins the points that concurrent requests have for one group into few
+// calls, and gives every line an outcome in time.
+//
+// A request's points for one group make a parcel. Parcels wait in that group's lane, which alone decides
+// when to call and when to refuse, so that one group's trouble stays its own.
+package router
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// AnswerWithin bounds the time from Start to a Result. It leaves a margin to the 4 s that clients are promised.
+	AnswerWithin = 3500 * time.Millisecond
+	// maxParcelBytes bounds the encoded points that all requests together have on their way to the groups.
+	maxParcelBytes = 256 << 20
+)
+
+// Agent is a node's link to the cluster.
+type Agent interface {
+	// View returns the newest view, never an older one than it or another method has returned before.
+	View() *cluster.View
+	// Await waits until a view satisfies done or the timeout passes.
+	Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View
+	// Fresh returns a view that control confirmed after the call began.
+	Fresh(timeout time.Duration) (*cluster.View, error)
+	// CallGroup calls the group's leader, and retries across changes of leader until the timeout. It keeps
+	// no reference to the body.
+	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+}
+
+// Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
+type Router struct {
+	rt     sched.Runtime
+	agent  Agent
+	pacer  pacer
+	beat   beat
+	relays relays
+
+	layout     atomic.Pointer[layout]
+	rebuilding sync.Mutex
+
+	silentAt atomic.Int64 // the cluster time at which control last failed to confirm a view
+
+	parcelBytes, unsureBytes atomic.Int64
+	accepted, shed, calls    atomic.Int64
+	refused                  [point.Outcomes]atomic.Int64
+}
+
+// New returns a Router that reaches the cluster through agent.
+func New(rt sched.Runtime, agent Agent) *Router {
+	r := &Router{rt: rt, agent: agent}
+	r.layout.Store(&layout{})
+	return r
+}
+
+// Write stores a body of line protocol whose timestamps count the given unit.
+func (r *Router) Write(body []byte, unit time.Duration) Result {
+	return r.Start(body, unit).Wait()
+}
+
+// Stats counts what a Router has done since it started, and what it holds now.
+type Stats struct {
+	Accepted     int64                 // points, repeats included
+	Refused      [point.Outcomes]int64 // lines, by reason
+	ShedRequests int64                 // requests refused whole, whose lines were not counted
+	Calls        int64                 // to groups and relays
+	HeldBytes    int64                 // of points that have no outcome yet
+}
+
+// Stats returns the current counts.
+func (r *Router) Stats() Stats {
+	s := Stats{
+		Accepted: r.accepted.Load(), ShedRequests: r.shed.Load(), Calls: r.calls.Load(),
+		HeldBytes: r.parcelBytes.Load() + r.unsureBytes.Load(),
+	}
+	for reason := range s.Refused {
+		s.Refused[reason] = r.refused[reason].Load()
+	}
+	return s
+}

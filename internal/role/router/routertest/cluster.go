@@ -1,0 +1,172 @@
+// Package routertest is a stand-in for the cluster behind a router, for tests of the write path.
+package routertest
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Cluster implements router.Agent. Its groups keep points in a map, and refuse any that is misplaced.
+type Cluster struct {
+	// Before, if set, runs at the start of each call to a group. It may wait, and its error is the call's.
+	Before func(group timeline.GroupID, points int, timeout time.Duration) error
+	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
+	CutOff, ControlDown bool
+	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
+	Floor int64
+
+	rt           sched.Runtime
+	truth, known atomic.Pointer[cluster.View]
+	changed      sched.Watch
+
+	mu     sync.Mutex
+	points map[key][]point.Value
+}
+
+type key struct {
+	meter string
+	time  int64
+}
+
+// New returns a cluster whose first scheme has the given cuts, and deals its partitions to groups 1 and up.
+func New(rt sched.Runtime, groups int, cuts ...string) *Cluster {
+	c := &Cluster{rt: rt, points: map[key][]point.Value{}}
+	c.truth.Store(cluster.EmptyView())
+	c.Recut(groups, cuts...)
+	return c
+}
+
+// Recut replaces all partitions from the horizon on, and returns that threshold.
+func (c *Cluster) Recut(groups int, cuts ...string) int64 {
+	view := *c.truth.Load()
+	line := view.Timeline
+	scheme := timeline.Scheme{Version: line.Version() + 1, Effective: (view.Clock.Horizon + 999_999) / 1e6 * 1e6}
+	for _, p := range line.Current() {
+		scheme.Ends = append(scheme.Ends, p.ID)
+	}
+	bounds := slices.Concat([]string{""}, cuts, []string{""})
+	for i := range len(cuts) + 1 {
+		id := len(line.Partitions()) + 1 + i
+		scheme.Begins = append(scheme.Begins, timeline.Partition{
+			ID: timeline.PartitionID(id), Group: timeline.GroupID(1 + (id-1)%groups), Keys: point.KeyRange{Start: bounds[i], End: bounds[i+1]},
+		})
+	}
+	var err error
+	if view.Timeline, err = line.Append(scheme); err != nil {
+		panic(err)
+	}
+	c.truth.Store(&view)
+	c.Pulse()
+	return scheme.Effective
+}
+
+// Pulse advances cluster time and the horizon to the present.
+func (c *Cluster) Pulse() {
+	view := *c.truth.Load()
+	view.Clock.Time = c.rt.Now()
+	view.Clock.Horizon = view.Clock.Time + int64(view.Settings.Lead)
+	if c.truth.Store(&view); !c.CutOff {
+		c.known.Store(&view)
+		c.changed.Changed()
+	}
+}
+
+// Settings returns the settings, for the caller to change before the next Pulse.
+func (c *Cluster) Settings() *cluster.Settings { return &c.truth.Load().Settings }
+
+// SetRouters names the cluster's routers by their addresses.
+func (c *Cluster) SetRouters(addrs ...string) {
+	view := *c.truth.Load()
+	view.Revision, view.Nodes = view.Revision+1, nil
+	for _, addr := range addrs {
+		view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: addr, Addr: addr, Roles: []cluster.Role{cluster.Router}}})
+	}
+	c.truth.Store(&view)
+	c.Pulse()
+}
+
+// Pledge extends the router's view by one lead from now, for the given groups alone.
+func (c *Cluster) Pledge(groups ...timeline.GroupID) {
+	view, pledges := *c.View(), map[string]cluster.Pledge{}
+	view.Groups = make([]cluster.Group, len(view.Timeline.Partitions())+1)
+	for _, id := range groups {
+		store := fmt.Sprint("s", id)
+		view.Groups[id] = cluster.Group{ID: id, Members: []cluster.Member{{Node: store}}}
+		pledges[store] = cluster.Pledge{Below: c.rt.Now() + int64(view.Settings.Lead)}
+	}
+	c.known.Store(view.WithPledges(pledges))
+}
+
+// View implements router.Agent.
+func (c *Cluster) View() *cluster.View { return c.known.Load() }
+
+// Await implements router.Agent.
+func (c *Cluster) Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View {
+	c.changed.Await(c.rt, timeout, func() bool { return done(c.View()) })
+	return c.View()
+}
+
+// Fresh implements router.Agent.
+func (c *Cluster) Fresh(timeout time.Duration) (*cluster.View, error) {
+	if c.ControlDown {
+		sched.Sleep(c.rt, timeout)
+		return c.View(), rpc.Errorf(rpc.Unavailable, "control is down")
+	}
+	c.known.Store(c.truth.Load())
+	return c.View(), nil
+}
+
+// CallGroup implements router.Agent.
+func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	var points batch.Points
+	if err := points.Decode(slices.Concat(body...), len(c.View().Settings.Fields)); err != nil {
+		panic(err)
+	}
+	if c.Before != nil {
+		if err := c.Before(group, points.Len(), timeout); err != nil {
+			return nil, err
+		}
+	}
+	view, outcomes := c.truth.Load(), make([]byte, points.Len())
+	for i, time := range points.Times {
+		p := view.Timeline.Place(points.Meter(i), time)
+		if uint32(p.ID) != points.Partitions[i] || p.Group != group || time >= view.Sure(p) {
+			panic(fmt.Sprintf("meter %q at %d is misplaced", points.Meter(i), time))
+		}
+		outcomes[i] = byte(c.store(key{string(points.Meter(i)), time}, points.ValuesOf(i)))
+	}
+	if point.Outcome(slices.Max(outcomes)).Accepted() {
+		return nil, nil
+	}
+	return outcomes, nil
+}
+
+func (c *Cluster) store(k key, values []point.Value) point.Outcome {
+	if k.time < c.Floor {
+		return point.TooOld
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old := c.points[k]; old != nil && !slices.Equal(old, values) {
+		return point.Conflict
+	}
+	c.points[k] = values
+	return point.Stored
+}
+
+// Stored returns how many distinct points the groups hold.
+func (c *Cluster) Stored() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.points)
+}

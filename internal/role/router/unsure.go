@@ -1,0 +1,105 @@
+package router
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	// storeAllowance is the part of a request's time that is kept for the groups, however long it waits for a view.
+	storeAllowance = time.Second
+	// A request waits freshPatience for control. Once one has waited in vain the others wait only silentPatience,
+	// until cluster time moves again.
+	freshPatience, silentPatience = time.Second, 10 * time.Millisecond
+	// maxUnsureBytes bounds the points that all requests together hold for a newer view. It has room for what
+	// piles up during a long pause, and is apart from maxParcelBytes so that fast clocks cannot crowd out other meters.
+	maxUnsureBytes = 128 << 20
+)
+
+var (
+	unsureView = &failure{point.SchemeUnsure, "this router is not yet sure of the scheme at that timestamp"}
+	tooUnsure  = &failure{point.Overloaded, "this router holds as many points as it may while it waits to learn their scheme"}
+)
+
+// heldPoints is points with their line numbers.
+type heldPoints struct {
+	batch.Points
+	lines []uint32
+}
+
+func (h *heldPoints) add(line uint32, meter []byte, time int64, values []point.Value) {
+	h.Fields, h.lines = len(values), append(h.lines, line)
+	h.Add(0, meter, time, values)
+}
+
+// resolveUnsure sends or refuses the points that Start could not place. It waits for newer views while they
+// can be expected to cover one of the points in time.
+func (q *Request) resolveUnsure() {
+	r, held := q.router, &q.unsure
+	size := int64(len(held.IDs) + held.Len()*(20+8*held.Fields))
+	defer r.unsureBytes.Add(-size)
+	if others := r.unsureBytes.Add(size) - size; others > maxUnsureBytes {
+		q.refuse(tooUnsure, held.lines)
+		return
+	}
+	fresh := q.renewView()
+	for view := q.retry(fresh); held.Len() > 0 && slices.Min(held.Times) < q.reach(view); view = q.retry(fresh) {
+		r.agent.Await(q.viewTime(), func(newer *cluster.View) bool { return newer != view })
+	}
+	q.refuse(unsureView, held.lines)
+}
+
+// viewTime is how much longer the request may wait for a view.
+func (q *Request) viewTime() time.Duration {
+	return q.deadline - storeAllowance - q.router.rt.Elapsed()
+}
+
+// reach returns the timestamp up to which a current view will have become sure when the wait must end.
+func (q *Request) reach(view *cluster.View) int64 {
+	left := q.viewTime()
+	if left <= 0 {
+		return math.MinInt64
+	}
+	return view.Horizon() + int64(left)
+}
+
+// renewView asks control for its view if some held point is so far ahead that either this router's view is
+// stale or the point is from the future. It returns nil if there is no need, or no answer.
+func (q *Request) renewView() *cluster.View {
+	r := q.router
+	view, patience := r.agent.View(), freshPatience
+	if latest := slices.Max(q.unsure.Times); latest <= view.Newest() && latest < q.reach(view) {
+		return nil
+	}
+	if r.silentAt.Load() == view.Clock.Time {
+		patience = silentPatience
+	}
+	fresh, err := r.agent.Fresh(min(patience, q.viewTime()))
+	if err != nil {
+		r.silentAt.Store(view.Clock.Time)
+		return nil
+	}
+	return fresh
+}
+
+// retry makes another pass over the held points, and returns the view that it used. Only fresh, if there is
+// one, can show that a point is from the future.
+func (q *Request) retry(fresh *cluster.View) *cluster.View {
+	held, p := q.unsure, q.newPass()
+	view := p.view
+	q.unsure, p.doubt = heldPoints{}, 0
+	for i, time := range held.Times {
+		if fresh != nil && time > fresh.Newest() {
+			q.refuseTime(point.Future, held.lines[i], time, fresh)
+		} else {
+			p.add(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
+		}
+	}
+	p.finish()
+	return view
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+)
+
+const (
+	// floorSteps is how many times the floor rises in one late window.
+	floorSteps    = 30
+	commitTimeout = 2 * time.Second
+	maxChorePause = time.Second
+)
+
+// startChores starts the tasks that work beside Apply until the machine is closed.
+func (m *machine) startChores() {
+	rt := m.store.rt
+	step := m.Settings().LateWindow / floorSteps
+	pause := min(step, maxChorePause)
+	rt.Go(func() {
+		m.repeat("maintain the hot tier", m.engine.Maintain, func() time.Duration { return pause })
+		m.maintained.Notify()
+	})
+	rt.Go(func() {
+		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
+	})
+	if m.tier != nil {
+		keeper := m.tier.NewKeeper(m)
+		rt.Go(func() {
+			m.repeat("keep the cold tier", func() (bool, error) {
+				if !m.Leading() {
+					return false, nil
+				}
+				return keeper.Step()
+			}, keeper.Pause)
+		})
+	}
+}
+
+func (m *machine) repeat(what string, step func() (more bool, err error), pause func() time.Duration) {
+	for failing := false; !m.closed.Load(); {
+		more, err := step()
+		if err != nil && !failing && !m.closed.Load() {
+			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
+		}
+		m.replica.Damage(err)
+		if failing = err != nil; failing || !more {
+			// All the chores of a store wake at the same moments, since waking costs more than an idle step.
+			period := pause()
+			m.closing.Await(m.store.rt, period-m.store.rt.Elapsed()%period, m.closed.Load)
+		}
+	}
+}
+
+// raiseFloor closes the time that has left the late window. It follows cluster time alone, so the floor
+// waits while control is away, and no store's own clock can make a point too old.
+func (m *machine) raiseFloor(step time.Duration) error {
+	floor := m.store.agent.View().Oldest()
+	floor -= floor % int64(step)
+	if floor <= max(0, m.engine.Floor()) || !m.Leading() {
+		return nil
+	}
+	_, err := m.replica.Commit(binary.LittleEndian.AppendUint64([]byte{entryFloor}, uint64(floor)), commitTimeout)
+	return err
+}
+
+func (m *machine) tieringLag(view *cluster.View) time.Duration {
+	snap, err := m.snapshot()
+	if err != nil {
+		return 0
+	}
+	defer snap.Release()
+	due := view.Clock.Aged - int64(view.Settings.HotRetention)
+	if oldest := max(snap.oldest(), snap.ColdBelow()); m.tier != nil && oldest < due {
+		return time.Duration(due - oldest)
+	}
+	return 0
+}
+
+// The methods below make a machine a hot.Peers and a cold.Group.
+
+func (m *machine) Borrow(label string) string { return m.replica.Borrow(label) }
+
+func (m *machine) Prefix() string {
+	return fmt.Sprintf("%s/%d", m.store.agent.View().Cluster, m.replica.Group)
+}
+
+func (m *machine) Settings() *cluster.Settings { return &m.store.agent.View().Settings }
+
+func (m *machine) Aged() int64 { return m.store.agent.View().Clock.Aged }
+
+func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() != 0 }
+
+func (m *machine) Catalog() *cold.Catalog {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.catalog
+}
+
+func (m *machine) Snapshot() (cold.Snapshot, error) {
+	snap, err := m.snapshot()
+	if err != nil {
+		return cold.Snapshot{}, err
+	}
+	return cold.Snapshot{Catalog: snap.catalog, Floor: snap.floor, Oldest: snap.oldest(), Scan: snap.Scan, Release: snap.Release}, nil
+}
+
+func (m *machine) Commit(op []byte) error {
+	_, err := m.replica.Commit(append([]byte{entryCold}, op...), commitTimeout)
+	return err
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+// The first byte of an entry in a data group's log says what follows. A new layout takes a new number.
+const (
+	entryPoints = iota + 1 // batch segments
+	entryFloor             // a timestamp
+	entryCold              // an op for the cold catalog
+)
+
+const stateVersion = 1
+
+// state is a checkpoint of a machine.
+type state struct {
+	Version   int
+	Hot, Cold []byte
+	Extents   []extent
+}
+
+// machine is the state machine of one data replica. What it holds depends on the log alone.
+type machine struct {
+	store   *Store
+	replica *consensus.Replica
+	fields  int
+	engine  *hot.Engine
+	tier    *cold.Tier // nil if the cluster has no cold tier
+	load    loadMeter
+
+	// mu makes the tiers' boundary move in one step for readers.
+	mu      sync.Mutex
+	catalog *cold.Catalog
+	extents extents
+
+	closed     atomic.Bool
+	closing    sched.Watch
+	maintained sched.Signal // the maintenance task has ended
+
+	points   batch.Points
+	outcomes []point.Outcome
+	replays  replays
+}
+
+// OpenMachine opens a data replica's state, and starts its background tasks.
+func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (consensus.Machine, error) {
+	view := s.agent.View()
+	if int(r.Group) >= len(view.Groups) {
+		return nil, errors.New("the node does not know the cluster's settings yet")
+	}
+	saved := state{Version: stateVersion}
+	if len(encoded) > 0 {
+		if err := json.Unmarshal(encoded, &saved); err != nil {
+			return nil, err
+		}
+	}
+	if saved.Version != stateVersion {
+		return nil, fmt.Errorf("the checkpoint has version %d, which this program does not know", saved.Version)
+	}
+	settings := &view.Settings
+	m := &machine{store: s, replica: r, fields: len(settings.Fields), maintained: s.rt.NewSignal()}
+	m.load.since = s.rt.Elapsed()
+	m.extents.restore(saved.Extents)
+	var err error
+	if m.tier, err = s.coldTier(settings); err != nil {
+		return nil, err
+	}
+	if m.catalog, err = cold.Decode(saved.Cold); err != nil {
+		return nil, err
+	}
+	m.engine, err = hot.Open(hot.Config{
+		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Peers: m,
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
+	}, saved.Hot)
+	if err != nil {
+		return nil, err
+	}
+	m.startChores()
+	return m, nil
+}
+
+// Apply returns, for points, nothing if all were accepted and otherwise each one's outcome.
+func (m *machine) Apply(entry []byte) ([]byte, error) {
+	switch kind, body := entry[0], entry[1:]; {
+	case kind == entryPoints:
+		return m.applyPoints(body)
+	case kind == entryFloor && len(body) == 8:
+		m.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(body)))
+		return nil, nil
+	case kind == entryCold:
+		return nil, m.applyCold(body)
+	default:
+		return nil, fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind)
+	}
+}
+
+func (m *machine) applyPoints(segments []byte) ([]byte, error) {
+	if err := m.replays.decode(&m.points, segments, m.fields, m.engine.Floor()); err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	m.extents.cover(&m.points)
+	m.mu.Unlock()
+	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
+	if err := m.engine.Apply(&m.points, m.outcomes); err != nil {
+		return nil, err
+	}
+	stored, worst := 0, point.Stored
+	for _, outcome := range m.outcomes {
+		if worst = max(worst, outcome); outcome == point.Stored {
+			stored++
+		}
+	}
+	m.store.applied.Add(int64(stored))
+	if worst.Accepted() {
+		m.replays.remember()
+		return nil, nil
+	}
+	return m.replays.spread(m.outcomes), nil
+}
+
+func (m *machine) applyCold(op []byte) error {
+	next, err := m.catalog.Apply(op)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if next.Below() > m.catalog.Below() {
+		m.engine.DropBelow(next.Below())
+		m.extents.dropBelow(next.Below())
+	}
+	m.catalog = next
+	return nil
+}
+
+func (m *machine) WantsCheckpoint() bool { return m.engine.WantsCheckpoint() }
+
+func (m *machine) Crowded() bool { return m.engine.Crowded() }
+
+func (m *machine) Freeze() consensus.Frozen {
+	return &frozen{m.engine.Freeze(), m.catalog, m.extents.list()}
+}
+
+func (m *machine) Close() {
+	m.mu.Lock()
+	m.closed.Store(true)
+	m.mu.Unlock()
+	m.closing.Changed()
+	m.engine.Close()
+	m.maintained.Wait(sched.Forever)
+}
+
+type frozen struct {
+	*hot.Checkpoint
+	catalog *cold.Catalog
+	extents []extent
+}
+
+func (f *frozen) Write() (encoded []byte, files []string, err error) {
+	hotState, files, err := f.Checkpoint.Write()
+	if err != nil {
+		return nil, nil, err
+	}
+	encoded, err = json.Marshal(state{stateVersion, hotState, f.catalog.Encode(), f.extents})
+	return encoded, files, err
+}

@@ -1,0 +1,178 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+const (
+	maxPages    = 256
+	readTimeout = time.Second
+)
+
+var errClosed = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state")
+
+// snapshot is both tiers of a replica at one position in its log. It is a query.Source.
+type snapshot struct {
+	*hot.Snapshot
+	catalog  *cold.Catalog
+	floor    int64
+	tier     *cold.Tier
+	settings *cluster.Settings
+}
+
+func (m *machine) snapshot() (*snapshot, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed.Load() {
+		return nil, errClosed
+	}
+	// The floor comes first, so that the snapshot holds every point below it.
+	floor := m.engine.Floor()
+	return &snapshot{m.engine.Snapshot(), m.catalog, floor, m.tier, &m.store.agent.View().Settings}, nil
+}
+
+func (s *snapshot) Settings() *cluster.Settings { return s.settings }
+
+func (s *snapshot) ColdBelow() int64 { return s.catalog.Below() }
+
+func (s *snapshot) RetainedFrom() int64 { return s.catalog.RetainedFrom() }
+
+func (s *snapshot) Hot(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
+
+func (s *snapshot) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
+	return s.tier.Summaries(s.catalog, sel)
+}
+
+func (s *snapshot) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
+	return s.tier.Raw(s.catalog, sel)
+}
+
+func (s *snapshot) oldest() int64 {
+	if oldest, ok := s.Oldest(); ok {
+		return oldest
+	}
+	return math.MaxInt64
+}
+
+// current returns a snapshot that holds all that the group had acknowledged when the call began.
+func current(r *consensus.Replica, timeout time.Duration) (*machine, *snapshot, error) {
+	applied, err := r.Read(timeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	m := applied.(*machine)
+	snap, err := m.snapshot()
+	return m, snap, err
+}
+
+func (s *Store) serveQuery(req *rpc.Request) {
+	r, request, err := s.leaderFor(req)
+	if err == nil && !s.reading.Acquire(1, 0) {
+		err = rpc.Errorf(rpc.Overloaded, "the store has too many reads in progress")
+	}
+	if err != nil {
+		req.Reply(nil, err)
+		return
+	}
+	s.rt.Go(func() {
+		defer s.reading.Release(1)
+		req.Reply(readPage(r, request))
+	})
+}
+
+// readPage fails as Unavailable only where another replica could do better.
+func readPage(r *consensus.Replica, request []byte) ([]byte, error) {
+	m, snap, err := current(r, readTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Release()
+	page, err := query.Serve(snap, request)
+	if _, coded := errors.AsType[*rpc.Error](err); err == nil || coded || r.Damage(err) || m.closed.Load() {
+		return page, err
+	}
+	return nil, rpc.Errorf(rpc.Failed, "%v", err)
+}
+
+// ReplicaScan returns the hot points that this node's replica holds under a partition, whether or not they
+// belong there.
+func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (point.Cursor[point.Series], error) {
+	r, err := s.holder(id, timeout)
+	if err != nil {
+		return nil, err
+	}
+	m, snap, err := current(r, timeout)
+	if err != nil {
+		return nil, err
+	}
+	var sel point.Selector
+	m.mu.Lock()
+	if e := m.extents.get(uint32(id)); e != nil {
+		sel = e.selector()
+	}
+	m.mu.Unlock()
+	return &partitionCursor{snap.Scan(sel), snap, r, uint32(id)}, nil
+}
+
+// holder returns this node's replica of a partition.
+func (s *Store) holder(id timeline.PartitionID, timeout time.Duration) (*consensus.Replica, error) {
+	view, err := s.agent.View(), error(nil)
+	if id >= view.Timeline.NextID() {
+		view, err = s.agent.Fresh(timeout)
+	}
+	group, known := timeline.GroupID(0), id < view.Timeline.NextID()
+	if p := view.Timeline.Partition(id); p != nil {
+		group = p.Group
+	} else if known {
+		var folded timeline.Volume
+		folded, err = s.agent.History(view.Timeline, 0, timeline.Open)
+		if i := slices.IndexFunc(folded.Ended, func(p timeline.Span) bool { return p.ID == id }); i >= 0 {
+			group = folded.Ended[i].Group
+		}
+	}
+	if group == 0 {
+		return nil, cmp.Or(err, rpc.Errorf(rpc.NotFound, "partition %d does not exist", id))
+	}
+	if r := s.host.Replica(group); r != nil {
+		return r, nil
+	}
+	if slices.ContainsFunc(view.Groups[group].Members, func(m cluster.Member) bool { return m.Node == s.host.Name }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "this store's replica of partition %d is catching up", id)
+	}
+	return nil, rpc.Errorf(rpc.NotFound, "this store holds no replica of partition %d", id)
+}
+
+// partitionCursor keeps the series that were stored under one partition.
+type partitionCursor struct {
+	all       point.Cursor[point.Series]
+	snap      *snapshot
+	replica   *consensus.Replica
+	partition uint32
+}
+
+func (c *partitionCursor) Next() (*point.Series, error) {
+	for {
+		series, err := c.all.Next()
+		if c.replica.Damage(err); series == nil || series.Partition == c.partition {
+			return series, err
+		}
+	}
+}
+
+func (c *partitionCursor) Close() {
+	c.all.Close()
+	c.snap.Release()
+}

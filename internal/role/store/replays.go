@@ -1,0 +1,87 @@
+package store
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	// Segments of fewer than minReplayPoints are not worth remembering.
+	minReplayPoints = 16
+	// A replica remembers at least its last maxDigests segments, and at most twice as many.
+	maxDigests = 100_000
+)
+
+// digestSeeds never leave the process, so no writer can make two segments collide on purpose.
+var digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// A digest is 128 bits that stand for a segment's bytes.
+type digest [2]uint64
+
+// replays recognises the segments of a batch that was sent again, which spares a look-up on disk for each of
+// their points. A segment whose points were all accepted is all repeats from then on, until the floor passes one
+// of them. So outcomes are the same whatever a replica remembers.
+type replays struct {
+	newer, older map[digest]struct{}
+	// These describe the entry that was decoded last.
+	fresh   []digest
+	skipped []skip
+}
+
+// A skip is a number of points that were left out, and how many of the kept ones came before them.
+type skip struct{ after, points int }
+
+// decode sets points to those of a log entry, less the segments that are known to be all repeats.
+func (r *replays) decode(points *batch.Points, data []byte, fields int, floor int64) error {
+	r.fresh, r.skipped = r.fresh[:0], r.skipped[:0]
+	for points.Reset(fields); len(data) > 0; {
+		first := points.Len()
+		rest, err := points.AddSegment(data)
+		if err != nil {
+			return err
+		}
+		segment, times := data[:len(data)-len(rest)], points.Times[first:]
+		if data = rest; len(times) < minReplayPoints {
+			continue
+		}
+		d := digest{maphash.Bytes(digestSeeds[0], segment), maphash.Bytes(digestSeeds[1], segment)}
+		if r.knows(d) && slices.Min(times) >= floor {
+			r.skipped = append(r.skipped, skip{first, len(times)})
+			points.Truncate(first)
+		} else {
+			r.fresh = append(r.fresh, d)
+		}
+	}
+	return nil
+}
+
+func (r *replays) knows(d digest) bool {
+	_, newer := r.newer[d]
+	_, older := r.older[d]
+	return newer || older
+}
+
+// remember is told that all the points of the entry were accepted.
+func (r *replays) remember() {
+	for _, d := range r.fresh {
+		if r.newer == nil || len(r.newer) == maxDigests {
+			r.newer, r.older = map[digest]struct{}{}, r.newer
+		}
+		r.newer[d] = struct{}{}
+	}
+}
+
+// spread returns an outcome for each point of the entry, given those of the points that were kept.
+func (r *replays) spread(kept []point.Outcome) []byte {
+	all := make([]byte, len(kept))
+	for i, outcome := range kept {
+		all[i] = byte(outcome)
+	}
+	for _, s := range slices.Backward(r.skipped) {
+		all = slices.Insert(all, s.after, slices.Repeat([]byte{byte(point.Repeat)}, s.points)...)
+	}
+	return all
+}

@@ -1,0 +1,143 @@
+// Package store is the store role: the replicas of data groups. A group's leader checks where each point
+// belongs and proposes it; every replica applies the log to its hot tier and its cold catalog; and reads are
+// served from one snapshot of both.
+package store
+
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+const coldCacheBytes = 128 << 20
+
+// Store is one node's data replicas.
+type Store struct {
+	rt         sched.Runtime
+	log        *slog.Logger
+	agent      *member.Agent
+	host       *consensus.Host
+	witness    *witness
+	shared     *hot.Shared
+	openBucket func(url string) (bucket.Bucket, error)
+
+	checking *sched.Semaphore // bytes of writes that are not yet proposed
+	reading  *sched.Semaphore // pages being read
+	applied  atomic.Int64
+
+	tierMu sync.Mutex
+	tier   *cold.Tier
+}
+
+// New returns a Store, which serves requests as soon as the host runs its replicas.
+func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) (bucket.Bucket, error)) (*Store, error) {
+	w, err := startWitness(agent, host)
+	if err != nil {
+		return nil, err
+	}
+	rt := agent.Runtime
+	s := &Store{
+		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(rt), openBucket: openBucket,
+		checking: sched.NewSemaphore(rt, maxCheckingBytes), reading: sched.NewSemaphore(rt, maxPages),
+	}
+	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
+	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
+	return s, nil
+}
+
+// coldTier returns the cluster's cold tier, or nil if it has none.
+func (s *Store) coldTier(settings *cluster.Settings) (*cold.Tier, error) {
+	s.tierMu.Lock()
+	defer s.tierMu.Unlock()
+	if s.tier == nil && settings.ColdURL != "" {
+		b, err := s.openBucket(settings.ColdURL)
+		if err != nil {
+			return nil, err
+		}
+		s.tier = cold.NewTier(s.rt, b, coldCacheBytes)
+	}
+	return s.tier, nil
+}
+
+// leaderFor returns the replica that a group call is for, if it leads, and the call's body.
+func (s *Store) leaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) {
+	group, body, err := s.agent.OpenGroupCall(req.Body)
+	if err != nil {
+		return nil, nil, err
+	}
+	r := s.host.Replica(group)
+	if r == nil || group == cluster.ControlGroup {
+		return nil, nil, &rpc.Error{Code: rpc.NotLeader}
+	}
+	return r, body, r.Redirect()
+}
+
+func (s *Store) machine(group timeline.GroupID) *machine {
+	if r := s.host.Replica(group); r != nil {
+		m, _ := r.Machine().(*machine)
+		return m
+	}
+	return nil
+}
+
+// Describe adds what the store knows to a report. It starts a new period of counting load.
+func (s *Store) Describe(report *cluster.Report) {
+	report.PointsApplied, report.Pledge = s.applied.Load(), s.witness.pledge()
+	report.Pledge.Fences = nil
+	for i := range report.Replicas {
+		r := &report.Replicas[i]
+		if m := s.machine(r.Group); m != nil {
+			stats := m.engine.Stats()
+			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
+			if load := m.load.take(s.rt.Elapsed()); r.Leads {
+				load.Thin(len(s.agent.View().Groups))
+				r.Load = load
+			}
+		}
+	}
+}
+
+// Stats sums up a node's data replicas.
+type Stats struct {
+	PointsApplied, HotPoints, HotBytes, HotBytesWritten, MemoryBytes, Meters int64
+	BacklogEntries, LogBytes, Replicas, Leading, Mending                     int64
+	// TieringLag is how far the oldest hot point has outlived the hot retention.
+	TieringLag time.Duration
+}
+
+// Stats returns the current figures.
+func (s *Store) Stats() Stats {
+	total := Stats{PointsApplied: s.applied.Load(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending()}
+	view := s.agent.View()
+	for _, r := range s.host.Replicas() {
+		if r.Group == cluster.ControlGroup {
+			continue
+		}
+		total.Replicas++
+		total.BacklogEntries += r.Backlog()
+		if r.Leads() != 0 {
+			total.Leading++
+		}
+		if m := s.machine(r.Group); m != nil {
+			stats := m.engine.Stats()
+			total.HotPoints += stats.Points
+			total.HotBytes += stats.DiskBytes
+			total.HotBytesWritten += stats.BytesWritten
+			total.MemoryBytes += stats.MemoryBytes
+			total.Meters += stats.Meters
+			total.TieringLag = max(total.TieringLag, m.tieringLag(view))
+		}
+	}
+	return total
+}

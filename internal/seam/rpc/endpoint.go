@@ -1,0 +1,162 @@
+package rpc
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Endpoint is a node's end of the network. It has no tasks of its own, and any task may use it.
+type Endpoint struct {
+	rt       sched.Runtime
+	net      Network
+	handlers [1 << 8]atomic.Pointer[func(*Request)]
+
+	mu       sync.Mutex
+	lastCall uint64
+	pending  map[uint64]*call
+}
+
+// call is a Question that waits for its Answer. Whoever takes it out of pending sets its outcome.
+type call struct {
+	peer     string
+	bulk     bool
+	answered sched.Signal
+	body     []byte
+	err      error
+}
+
+// NewEndpoint attaches an Endpoint to net.
+func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
+	// Call numbers start at random, so that a late answer to this node's last life matches no call of this one.
+	e := &Endpoint{rt: rt, net: net, lastCall: rt.Rand(), pending: map[uint64]*call{}}
+	net.Attach((*receiver)(e))
+	return e
+}
+
+// Addr is the address at which other nodes reach this one.
+func (e *Endpoint) Addr() string { return e.net.Addr() }
+
+// Stats counts the traffic with other nodes.
+func (e *Endpoint) Stats() Stats { return e.net.Stats() }
+
+// Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
+// the node calls itself, and must not block. Calls of a kind that has no handler fail as Unavailable.
+func (e *Endpoint) Handle(kind Kind, handler func(*Request)) { e.handlers[kind].Store(&handler) }
+
+// Send sends a one-way message. It never blocks, and drops the message if the peer's queue is full. The parts
+// of the body must never change afterwards.
+func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
+	_ = e.send(addr, Header{Kind: kind, Role: Message}, body)
+}
+
+// Call sends a request and waits for the reply. Every error is an *Error. The body is the caller's again once
+// Call has returned.
+func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	c := &call{peer: addr, bulk: kind.Bulk(), answered: e.rt.NewSignal()}
+	e.mu.Lock()
+	e.lastCall++
+	id := e.lastCall
+	e.pending[id] = c
+	e.mu.Unlock()
+
+	if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
+		e.finish(id, nil, &Error{CodeOf(err), err.Error()})
+	}
+	if !c.answered.Wait(timeout) {
+		e.finish(id, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
+	}
+	return c.body, c.err
+}
+
+func (e *Endpoint) send(addr string, header Header, body [][]byte) error {
+	if size := BodySize(body); size > MaxBodyBytes {
+		return Errorf(Invalid, "a message of %d bytes is over the limit of %d", size, MaxBodyBytes)
+	}
+	if addr != e.net.Addr() {
+		return e.net.Send(addr, header, body)
+	}
+	(*receiver)(e).Receive(addr, header, bytes.Join(body, nil))
+	return nil
+}
+
+// finish ends a call, unless it has ended already.
+func (e *Endpoint) finish(id uint64, body []byte, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if c := e.pending[id]; c != nil {
+		delete(e.pending, id)
+		c.body, c.err = body, err
+		c.answered.Notify()
+	}
+}
+
+// receiver keeps the methods that only the Network calls out of the Endpoint's own.
+type receiver Endpoint
+
+func (r *receiver) Receive(from string, header Header, body []byte) {
+	e := (*Endpoint)(r)
+	switch {
+	case header.Role != Answer:
+		request := &Request{From: from, Body: body, endpoint: e, header: header}
+		if handler := e.handlers[header.Kind].Load(); handler != nil {
+			(*handler)(request)
+		} else {
+			request.Reply(nil, Errorf(Unavailable, "%s is not ready for this request", e.Addr()))
+		}
+	case header.Code != 0:
+		e.finish(header.Call, nil, &Error{header.Code, string(body)})
+	default:
+		e.finish(header.Call, body, nil)
+	}
+}
+
+func (r *receiver) Broken(peer string, bulk bool, cause error) {
+	e := (*Endpoint)(r)
+	var lost []uint64
+	e.mu.Lock()
+	for id, c := range e.pending {
+		if c.peer == peer && c.bulk == bulk {
+			lost = append(lost, id)
+		}
+	}
+	e.mu.Unlock()
+	slices.Sort(lost)
+	for _, id := range lost {
+		e.finish(id, nil, Errorf(Unavailable, "no connection to %s: %v", peer, cause))
+	}
+}
+
+// Request is a call or a one-way message that has arrived.
+type Request struct {
+	From string
+	// Body is the handler's to keep.
+	Body []byte
+
+	endpoint *Endpoint
+	header   Header
+}
+
+// Reply answers the request with body, which must never change afterwards, or with err if that is not nil. Any
+// task may call it, once at most. It never blocks, and does nothing for a one-way message.
+func (r *Request) Reply(body []byte, err error) {
+	if r.header.Role != Question {
+		return
+	}
+	header := Header{Kind: r.header.Kind, Role: Answer, Code: CodeOf(err), Call: r.header.Call}
+	if e, ok := errors.AsType[*Error](err); ok && e.Code == NotLeader {
+		body = []byte(e.Detail)
+	} else if err != nil {
+		body = []byte(err.Error())
+	}
+	if dropped := r.endpoint.send(r.From, header, [][]byte{body}); dropped != nil && err == nil {
+		// A reply that is too large for the queue becomes a short error, which spares the caller its timeout.
+		// The request took effect, so the code must not say that it was refused.
+		r.Reply(nil, Errorf(Unavailable, "the reply was dropped: %v", dropped))
+	}
+}

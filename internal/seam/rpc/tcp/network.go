@@ -1,0 +1,169 @@
+// Package tcp is the rpc.Network of real nodes. Two nodes share one connection for each lane, which either may
+// dial and both write to.
+package tcp
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	// dialTimeout allows for one repeat of a lost SYN. A fresh dial then beats the kernel's longer back-off.
+	dialTimeout      = 2 * time.Second
+	handshakeTimeout = 5 * time.Second
+	// silenceTimeout ends a connection whose bytes go unacknowledged. Without it, the kernel's back-off would
+	// keep a connection silent for about as long again as a network cut had lasted.
+	silenceTimeout = 3 * time.Second
+	keepAlive      = time.Minute
+	// retryPause follows a failed dial or accept.
+	retryPause = 50 * time.Millisecond
+)
+
+// Network is a listener and the connections to other nodes.
+type Network struct {
+	addr     string
+	listener net.Listener
+	tls      *tls.Config
+	receiver rpc.Receiver
+	life     context.Context
+	end      context.CancelFunc
+
+	mu    sync.RWMutex
+	links map[route]*link
+
+	messagesSent, messagesReceived, bytesSent, bytesReceived, connections atomic.Int64
+}
+
+// route names one lane to one peer.
+type route struct {
+	peer string
+	bulk bool
+}
+
+// Listen binds listen. Other nodes know this one as advertise, or by the bound address if that is empty. A
+// tlsConfig serves for both dialling and accepting, and nil means plain TCP.
+func Listen(listen, advertise string, tlsConfig *tls.Config) (*Network, error) {
+	config := net.ListenConfig{KeepAlive: keepAlive, Control: limitSilence}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(context.Background(), "tcp", listen)
+	if err != nil {
+		return nil, err
+	}
+	n := &Network{addr: cmp.Or(advertise, listener.Addr().String()), listener: listener, tls: tlsConfig}
+	n.links = map[route]*link{}
+	n.life, n.end = context.WithCancel(context.Background())
+	return n, nil
+}
+
+// limitSilence sets silenceTimeout on a socket. Accepted sockets inherit it from the listener.
+func limitSilence(_, _ string, socket syscall.RawConn) error {
+	var err error
+	controlErr := socket.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silenceTimeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
+}
+
+// Addr implements rpc.Network.
+func (n *Network) Addr() string { return n.addr }
+
+// Attach implements rpc.Network.
+func (n *Network) Attach(receiver rpc.Receiver) {
+	n.receiver = receiver
+	go func() {
+		for n.life.Err() == nil {
+			if conn, err := n.listener.Accept(); err == nil {
+				go n.welcome(conn)
+			} else {
+				time.Sleep(retryPause)
+			}
+		}
+	}()
+}
+
+// Send implements rpc.Network.
+func (n *Network) Send(to string, header rpc.Header, body [][]byte) error {
+	return n.link(route{to, header.Kind.Bulk()}).send(header, body)
+}
+
+// Stats implements rpc.Network.
+func (n *Network) Stats() rpc.Stats {
+	return rpc.Stats{
+		MessagesSent: n.messagesSent.Load(), MessagesReceived: n.messagesReceived.Load(),
+		BytesSent: n.bytesSent.Load(), BytesReceived: n.bytesReceived.Load(),
+		Connections: n.connections.Load(),
+	}
+}
+
+// Close stops listening and ends every connection.
+func (n *Network) Close() error {
+	n.end()
+	return n.listener.Close()
+}
+
+func (n *Network) link(r route) *link {
+	n.mu.RLock()
+	l := n.links[r]
+	n.mu.RUnlock()
+	if l != nil {
+		return l
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.links[r] == nil {
+		n.links[r] = &link{network: n, route: r}
+	}
+	return n.links[r]
+}
+
+func (n *Network) welcome(conn net.Conn) {
+	if n.tls != nil {
+		conn = tls.Server(&cork{Conn: conn}, n.tls)
+	}
+	if peer, err := greet(conn, hello{addr: n.addr}); err == nil {
+		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, from: peer.addr, since: time.Now()})
+	}
+}
+
+func (n *Network) dial(r route) (*connection, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive, Control: limitSilence}
+	conn, err := dialer.DialContext(n.life, "tcp", r.peer)
+	if err != nil {
+		return nil, err
+	}
+	if n.tls != nil {
+		config := n.tls.Clone()
+		host, _, _ := net.SplitHostPort(r.peer)
+		config.ServerName = cmp.Or(config.ServerName, host)
+		conn = tls.Client(&cork{Conn: conn}, config)
+	}
+	peer, err := greet(conn, hello{n.addr, r.bulk})
+	if err != nil {
+		return nil, err
+	}
+	return &connection{Conn: conn, from: peer.addr, dialled: true, since: time.Now()}, nil
+}
+
+// greet exchanges hellos, and closes the connection if that fails.
+func greet(conn net.Conn, own hello) (peer hello, err error) {
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	if _, err = conn.Write(own.encode()); err == nil {
+		peer, err = readHello(conn)
+	}
+	if err != nil {
+		_ = conn.Close()
+		return hello{}, err
+	}
+	return peer, conn.SetDeadline(time.Time{})
+}

@@ -1,0 +1,66 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	// maxJSONBytes is room for a request that cuts the key space at 30,000 of the longest ids.
+	maxJSONBytes = 4 << 20
+	// jsonTimeout bounds how long a client may take to send its request and read the answer.
+	jsonTimeout = time.Minute
+)
+
+var statusOfCode = map[rpc.Code]int{
+	rpc.Invalid:  http.StatusBadRequest,
+	rpc.NotFound: http.StatusNotFound,
+	rpc.Conflict: http.StatusConflict,
+}
+
+// answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,
+// and one with no final code asks for a retry.
+func answerJSON(success int, call func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		// Setting a deadline fails only on a connection that is already closed.
+		connection, deadline := http.NewResponseController(w), time.Now().Add(jsonTimeout)
+		_, _ = connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline)
+		r.Body = http.MaxBytesReader(w, r.Body, maxJSONBytes)
+		answer, err := call(r)
+		if err != nil {
+			writeError(w, cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable), err.Error())
+			return
+		}
+		writeJSON(w, success, answer)
+	}
+}
+
+// invalid marks an error as the request's own fault. It keeps nil as nil.
+func invalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return rpc.Errorf(rpc.Invalid, "%v", err)
+}
+
+// readJSON refuses unknown keys, so that a misspelt one cannot change what a request means.
+func readJSON(r *http.Request, into any) error {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(into)
+	if err == nil {
+		if _, end := decoder.Token(); !errors.Is(end, io.EOF) {
+			err = errors.New("more follows the first value")
+		}
+	}
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "the body must be one JSON object of at most %d MB: %.200v", maxJSONBytes>>20, err)
+	}
+	return nil
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+// latencyBuckets are in seconds. One edge is the 250 ms within which writes should be acknowledged.
+var latencyBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 30}
+
+// NewHandler serves the routes behind the guard, and counts and times their requests. Requests that
+// match no route go to the route with the pattern "/", if there is one.
+func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registerer) http.Handler {
+	requests := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "wattshed_http_requests_total", Help: "HTTP requests by route and status.",
+	}, []string{"route", "code"})
+	latency := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name: "wattshed_http_request_duration_seconds", Help: "Time from an HTTP request's headers to the end of its answer.",
+		Buckets: latencyBuckets,
+	}, []string{"route"})
+	mux := http.NewServeMux()
+	catchesAll := false
+	for _, route := range routes {
+		labels := prometheus.Labels{"route": route.Pattern}
+		mux.Handle(route.Pattern, promhttp.InstrumentHandlerCounter(requests.MustCurryWith(labels),
+			promhttp.InstrumentHandlerDuration(latency.MustCurryWith(labels), guarded(guard, route))))
+		catchesAll = catchesAll || route.Pattern == "/"
+	}
+	if !catchesAll {
+		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { explainNoRoute(mux, w, r) })
+	}
+	return mux
+}
+
+func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		refusal := guard.Check(r, route.Scope)
+		if refusal == nil {
+			route.Handler(w, r)
+			return
+		}
+		if refusal.Status == http.StatusUnauthorized {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+		}
+		writeError(w, refusal.Status, refusal.Message)
+	}
+}
+
+// explainNoRoute answers in JSON, because Telegraf retries a plain-text refusal for ever.
+func explainNoRoute(mux *http.ServeMux, w http.ResponseWriter, r *http.Request) {
+	var allowed []string
+	for _, method := range []string{http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete} {
+		if _, pattern := mux.Handler(&http.Request{Method: method, URL: r.URL, Host: r.Host}); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	if len(allowed) == 0 {
+		writeError(w, http.StatusNotFound, fmt.Sprintf(
+			"this process has no %.100q; writes and queries go to a node with the router role, and /openapi.yaml lists the endpoints", r.URL.Path))
+		return
+	}
+	w.Header().Set("Allow", strings.Join(allowed, ", "))
+	writeError(w, http.StatusMethodNotAllowed, fmt.Sprintf("%.100q takes %s", r.URL.Path, strings.Join(allowed, " or ")))
+}

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+type manager struct {
+	control      Control
+	createBucket func(url string) error
+}
+
+// ManageRoutes form the cluster, report its health, and change its settings and members.
+func ManageRoutes(control Control, createBucket func(url string) error) []Route {
+	m := manager{control, createBucket}
+	return []Route{
+		{"POST /v1/init", auth.Admin, answerJSON(http.StatusOK, m.form)},
+		{"GET /v1/status", auth.Read, answerJSON(http.StatusOK, m.status)},
+		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, m.retire)},
+		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
+		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},
+		{"PATCH /v1/settings", auth.Admin, answerJSON(http.StatusOK, m.configure)},
+	}
+}
+
+// form makes the bucket first, so that no cluster is ever formed with a cold store that it cannot use.
+func (m manager) form(r *http.Request) (any, error) {
+	request := cluster.InitRequest{Settings: cluster.DefaultSettings()}
+	if err := cmp.Or(readJSON(r, &request), invalid(request.Settings.Validate())); err != nil {
+		return nil, err
+	}
+	if request.Settings.ColdURL != "" && !m.control.View().Formed() {
+		if err := m.createBucket(request.Settings.ColdURL); err != nil {
+			return nil, err
+		}
+	}
+	return request.Settings, m.control.Init(request)
+}
+
+func (m manager) status(*http.Request) (any, error) {
+	status, err := m.control.Status()
+	if err != nil {
+		return nil, err
+	}
+	return map[string]any{"settled": status.Settled, "nodes": status.Nodes}, nil
+}
+
+func (m manager) retire(r *http.Request) (any, error) {
+	name := r.PathValue("name")
+	return map[string]any{"name": name, "state": cluster.Retiring}, m.control.Retire(name)
+}
+
+func (m manager) recover(r *http.Request) (any, error) {
+	var request cluster.RecoverRequest
+	if err := readJSON(r, &request); err != nil {
+		return nil, err
+	}
+	losses, err := m.control.Recover(request)
+	return map[string]any{"losses": append([]cluster.Loss{}, losses...)}, err
+}
+
+func (m manager) formedView() (*cluster.View, error) {
+	view := m.control.View()
+	if !view.Formed() {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node has not heard of a formed cluster; `wattshed init` forms one")
+	}
+	return view, nil
+}
+
+func (m manager) settings(*http.Request) (any, error) {
+	view, err := m.formedView()
+	if err != nil {
+		return nil, err
+	}
+	return view.Settings, nil
+}
+
+// SettingsChange holds the settings that can change on a running cluster. Nil leaves one as it is.
+type SettingsChange struct {
+	HotRetention  *time.Duration `json:"hot_retention,omitempty"`
+	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
+	Autopilot     *bool          `json:"autopilot,omitempty"`
+	// AllowLoss must be set for a change that has Losses.
+	AllowLoss bool `json:"allow_loss,omitempty"`
+}
+
+// Apply returns the settings with the change made.
+func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
+	s.HotRetention = *cmp.Or(c.HotRetention, &s.HotRetention)
+	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
+	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
+	return s
+}
+
+// Losses says, a sentence each, what making the change at this time would destroy.
+func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
+	next := c.Apply(old)
+	stamped := func(from, to time.Duration) string {
+		return fmt.Sprintf("stamped from %s to %s", now.Add(-from).UTC().Format(time.RFC3339), now.Add(-to).UTC().Format(time.RFC3339))
+	}
+	var losses []string
+	if old.ColdURL != "" && !old.KeepRaw && next.HotRetention < old.HotRetention {
+		losses = append(losses, fmt.Sprintf("Readings %s will lose their full resolution, and only their summaries will stay.", stamped(old.HotRetention, next.HotRetention)))
+	}
+	if old.ColdURL != "" && next.ColdRetention < old.ColdRetention {
+		losses = append(losses, fmt.Sprintf("All history %s will be deleted.", stamped(old.ColdRetention, next.ColdRetention)))
+	}
+	return losses
+}
+
+func (m manager) configure(r *http.Request) (any, error) {
+	var change SettingsChange
+	view, err := m.formedView()
+	if err = cmp.Or(readJSON(r, &change), err); err != nil {
+		return nil, err
+	}
+	next := change.Apply(view.Settings)
+	if err := next.Validate(); err != nil {
+		return nil, invalid(err)
+	}
+	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
+		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
+	}
+	return next, m.control.Configure(view.Settings, next)
+}

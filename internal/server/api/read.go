@@ -1,0 +1,175 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+const (
+	defaultMeterPage = 1000
+	maxMeterPage     = 1_000_000
+	defaultTop       = 10
+	maxTop           = 10_000
+	// replicaTimeout is how long a replica may take to catch up with its leader before it is read.
+	replicaTimeout = 10 * time.Second
+)
+
+// question reads its parameters from the form and opens the answer.
+type question func(*query.Reader, *readForm) (*query.Answer, error)
+
+// ReadRoutes returns a router's endpoints for reading.
+func ReadRoutes(reader *query.Reader) []Route {
+	routes := prometheusRoutes(reader)
+	for path, ask := range map[string]question{
+		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
+		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop,
+	} {
+		routes = append(routes, getOrPost(path, func(w http.ResponseWriter, r *http.Request) {
+			form := newReadForm(w, r, reader.View().Settings.Fields)
+			answer, err := ask(reader, form)
+			if err != nil {
+				writeReadError(w, err)
+				return
+			}
+			defer answer.Close()
+			form.send(w, answer)
+		})...)
+	}
+	return routes
+}
+
+func getOrPost(path string, handler http.HandlerFunc) []Route {
+	return []Route{{"GET " + path, auth.Read, handler}, {"POST " + path, auth.Read, handler}}
+}
+
+func readStatus(err error) int {
+	return cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable)
+}
+
+func writeReadError(w http.ResponseWriter, err error) { writeError(w, readStatus(err), err.Error()) }
+
+func askReadings(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	q := f.query(f.time("from"), f.time("to"))
+	if f.err != nil {
+		return nil, f.err
+	}
+	return reader.Readings(f.ctx, q)
+}
+
+func askAggregate(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	return aggregate(reader, f, f.choice("by", "", "meter") == "meter")
+}
+
+func aggregate(reader *query.Reader, f *readForm, byMeter bool) (*query.Answer, error) {
+	q, grouping := f.query(f.time("from"), f.time("to")), f.grouping()
+	if grouping.ByMeter = byMeter; f.err != nil {
+		return nil, f.err
+	}
+	return reader.Aggregate(f.ctx, q, grouping)
+}
+
+func askBand(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	field, low, high := f.field(), f.number("min", math.Inf(-1)), f.number("max", math.Inf(1))
+	if low > high || math.IsInf(low, 0) && math.IsInf(high, 0) {
+		f.fail("the band needs min, max or both, and min must not be above max")
+	}
+	answer, err := aggregate(reader, f, true)
+	if err == nil {
+		answer.KeepOutside(field, low, high)
+	}
+	return answer, err
+}
+
+func askTop(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	n, ranking := f.count("n", defaultTop, maxTop), query.Ranking{
+		Field: f.field(), By: query.Statistics[f.choice("rank", "mean", "min", "max", "sum", "count")],
+		Ascending: f.choice("order", "desc", "asc") == "asc",
+	}
+	answer, err := aggregate(reader, f, true)
+	if err != nil {
+		return nil, err
+	}
+	if err := answer.KeepTop(n, ranking); err != nil {
+		answer.Close()
+		return nil, err
+	}
+	return answer, nil
+}
+
+func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	return latest(reader, f, math.MaxInt, func(*query.Answer) {})
+}
+
+func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	f.idsOnly = true
+	return latest(reader, f, defaultMeterPage, func(*query.Answer) {})
+}
+
+func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
+	since := f.time("since")
+	if !f.values.Has("from") && since <= reader.HotFrom() {
+		f.fail("since is older than the hot retention, so give from too: how far back to look for meters")
+	}
+	return latest(reader, f, math.MaxInt, func(a *query.Answer) { a.KeepSilent(since) })
+}
+
+// latest answers with the last row of each meter, narrowed and then paged.
+func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Answer)) (*query.Answer, error) {
+	q := f.query(f.timeOr("from", reader.HotFrom()), f.timeOr("to", math.MaxInt64))
+	if limit = f.count("limit", limit, maxMeterPage); f.err != nil {
+		return nil, f.err
+	}
+	if after := f.text("after"); after != "" {
+		if rest, some := query.StartingAt(q.Selector, after+"\x00"); some {
+			q.Selector = rest
+		} else {
+			q.To = q.From
+		}
+	}
+	if f.idsOnly {
+		q.Wanted = limit + 1
+	}
+	answer, err := reader.Latest(f.ctx, q)
+	if err == nil {
+		narrow(answer)
+		answer.Limit(limit)
+	}
+	return answer, err
+}
+
+// ReplicaRoutes returns a store's endpoint for auditing placement. Scan yields all the points that the store
+// holds under a partition.
+func ReplicaRoutes(
+	scan func(timeline.PartitionID, time.Duration) (point.Cursor[point.Series], error), view func() *cluster.View,
+) []Route {
+	return getOrPost("/v1/replicas/{partition}/readings", func(w http.ResponseWriter, r *http.Request) {
+		form := newReadForm(w, r, nil)
+		id, err := strconv.ParseUint(r.PathValue("partition"), 10, 32)
+		if err != nil {
+			form.fail(fmt.Sprintf("partition %.20q is not a number", r.PathValue("partition")))
+		}
+		if form.err != nil {
+			writeReadError(w, form.err)
+			return
+		}
+		points, err := scan(timeline.PartitionID(id), replicaTimeout)
+		if err != nil {
+			writeReadError(w, err)
+			return
+		}
+		answer := query.Unbounded(points, view().Settings.Fields)
+		defer answer.Close()
+		form.send(w, answer)
+	})
+}

@@ -1,0 +1,113 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"regexp"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// csvFormat spells an answer as a table whose columns do not depend on the tier: meter, time, end, count,
+// each field's value or mean, and then each field's count, min, max and sum.
+type csvFormat struct {
+	form   *readForm
+	answer *query.Answer
+	times  timePrinter
+	head   []byte
+}
+
+func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
+	c.times.precision = c.form.precision
+	header.Set("Content-Type", "text/csv; charset=utf-8")
+	header.Set("Wattshed-From", string(c.times.append(nil, c.answer.From)))
+	header.Set("Wattshed-To", string(c.times.append(nil, c.answer.To)))
+	if c.answer.RetainedFrom != 0 {
+		header.Set("Wattshed-Retained-From", string(c.times.append(nil, c.answer.RetainedFrom)))
+	}
+	if c.form.idsOnly {
+		return append(dst, "meter\n"...)
+	}
+	dst = append(dst, "meter,time,end,count"...)
+	for _, name := range c.answer.Fields {
+		dst = append(dst, ","+name...)
+	}
+	for _, name := range c.answer.Fields {
+		dst = append(dst, ","+name+".count,"+name+".min,"+name+".max,"+name+".sum"...)
+	}
+	return append(dst, '\n')
+}
+
+// notText matches the ids that a spreadsheet could take for a formula, a number, a date or a truth value.
+var notText = regexp.MustCompile(`^(?i:[^\pL]|(true|false)\s*$|` +
+	`(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[ ./-]*\d[\d ,./-]*$)`)
+
+func doubleQuotes(text []byte) []byte { return bytes.ReplaceAll(text, []byte(`"`), []byte(`""`)) }
+
+func (c *csvFormat) appendID(dst, id []byte) []byte {
+	if !c.form.exactIDs && notText.Match(id) {
+		id = append(append([]byte(`="`), doubleQuotes(id)...), '"')
+	}
+	// Spreadsheets in many locales split cells at a semicolon or a tab.
+	if !bytes.ContainsAny(id, "\",;\t\r\n") {
+		return append(dst, id...)
+	}
+	return append(append(append(dst, '"'), doubleQuotes(id)...), '"')
+}
+
+func (c *csvFormat) appendRows(dst []byte, r *query.Rows) []byte {
+	if c.head = c.appendID(c.head[:0], r.Meter); c.form.idsOnly {
+		return append(append(dst, c.head...), '\n')
+	}
+	for i, t := range r.Times {
+		dst = append(c.times.append(append(append(dst, c.head...), ','), t), ',')
+		if r.Raw() {
+			dst = appendCSVPoint(dst, r, i)
+		} else {
+			dst = appendCSVSummary(c.times.append(dst, c.answer.End(t)), r, i)
+		}
+		dst = append(dst, '\n')
+	}
+	return dst
+}
+
+func appendCSVPoint(dst []byte, r *query.Rows, i int) []byte {
+	dst = append(dst, ",1"...)
+	for _, values := range r.Values {
+		if dst = append(dst, ','); values[i] != point.Missing {
+			dst = appendValue(dst, values[i], "")
+		}
+	}
+	for range r.Values {
+		dst = append(dst, ",,,,"...)
+	}
+	return dst
+}
+
+func appendCSVSummary(dst []byte, r *query.Rows, i int) []byte {
+	dst = appendCount(append(dst, ','), r.Counts[i])
+	for f := range r.Fields {
+		if dst = append(dst, ','); r.Fields[f].Counts[i] > 0 {
+			dst = appendValue(dst, point.FromFloat(query.Mean.Of(&r.Fields[f], i)), "")
+		}
+	}
+	for f := range r.Fields {
+		field := &r.Fields[f]
+		dst = appendCount(append(dst, ','), field.Counts[i])
+		for _, v := range [...]point.Value{field.Min[i], field.Max[i], field.Sum[i]} {
+			if dst = append(dst, ','); field.Counts[i] > 0 {
+				dst = appendValue(dst, v, "")
+			}
+		}
+	}
+	return dst
+}
+
+// end breaks the connection after a failure, because CSV has no way to say that rows are missing.
+func (c *csvFormat) end(dst []byte, err error) []byte {
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return dst
+}

@@ -1,0 +1,195 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	maxReadFormBytes = 8 << 20
+	maxReadTimeout   = 24 * time.Hour
+)
+
+// readForm holds the parameters of a read. Its methods note the first bad one in err.
+type readForm struct {
+	ctx    context.Context
+	values url.Values
+	fields []string
+	err    error
+
+	precision precision
+	csv       bool
+	exactIDs  bool // leave ids in CSV as they are, even those that a spreadsheet would change
+	idsOnly   bool
+	explain   bool
+}
+
+func parseReadForm(w http.ResponseWriter, r *http.Request) *readForm {
+	f := &readForm{ctx: r.Context()}
+	r.Body = http.MaxBytesReader(w, r.Body, maxReadFormBytes)
+	if err := r.ParseForm(); err != nil {
+		f.fail(fmt.Sprintf("the parameters cannot be read: %.200v", err))
+	}
+	f.values = r.Form
+	return f
+}
+
+// newReadForm also reads the parameters that say how to spell the answer.
+func newReadForm(w http.ResponseWriter, r *http.Request, fields []string) *readForm {
+	f := parseReadForm(w, r)
+	f.fields = fields
+	var err error
+	if f.precision, err = parsePrecision(f.text("precision")); err != nil {
+		f.fail(err.Error())
+	}
+	f.csv, f.exactIDs = f.choice("format", "json", "csv") == "csv", f.choice("ids", "text", "exact") == "exact"
+	f.explain = f.choice("explain", "false", "true") == "true"
+	return f
+}
+
+func (f *readForm) fail(message string) {
+	if f.err == nil {
+		f.err = &rpc.Error{Code: rpc.Invalid, Detail: message}
+	}
+}
+
+// text returns a parameter that may be given only once.
+func (f *readForm) text(name string) string {
+	given := f.values[name]
+	if slices.ContainsFunc(given, func(text string) bool { return text != given[0] }) {
+		f.fail(name + " is given more than once")
+	}
+	return f.values.Get(name)
+}
+
+// choice returns a parameter that must be one of the options. The first is the default.
+func (f *readForm) choice(name string, options ...string) string {
+	text := f.text(name)
+	if text == "" {
+		return options[0]
+	}
+	if !slices.Contains(options, text) {
+		f.fail(fmt.Sprintf("%s=%.40q is not one of %q", name, text, options))
+	}
+	return text
+}
+
+func (f *readForm) time(name string) int64 {
+	t, err := f.precision.parseTime(name, f.text(name))
+	if err != nil {
+		f.fail(err.Error())
+	}
+	return t
+}
+
+func (f *readForm) timeOr(name string, fallback int64) int64 {
+	if f.text(name) == "" {
+		return fallback
+	}
+	return f.time(name)
+}
+
+// parseSpan reads a duration in Go's spelling or in Prometheus's, which has days and weeks.
+func parseSpan(text string) (time.Duration, error) {
+	if d, err := model.ParseDuration(text); err == nil {
+		return time.Duration(d), nil
+	}
+	return time.ParseDuration(text)
+}
+
+// duration returns a positive duration, or 0 if the parameter is missing.
+func (f *readForm) duration(name, examples string) time.Duration {
+	text := f.text(name)
+	if text == "" {
+		return 0
+	}
+	d, err := parseSpan(text)
+	if err != nil || d <= 0 {
+		f.fail(fmt.Sprintf("%s=%.40q is not a positive duration such as %s", name, text, examples))
+	}
+	return d
+}
+
+func (f *readForm) count(name string, fallback, most int) int {
+	text := f.text(name)
+	if text == "" {
+		return fallback
+	}
+	n, err := strconv.Atoi(text)
+	if err != nil || n < 1 || n > most {
+		f.fail(fmt.Sprintf("%s=%.40q is not a whole number from 1 to %d", name, text, most))
+	}
+	return n
+}
+
+func (f *readForm) number(name string, fallback float64) float64 {
+	text := f.text(name)
+	if text == "" {
+		return fallback
+	}
+	n, err := strconv.ParseFloat(text, 64)
+	if err != nil || math.IsNaN(n) {
+		f.fail(fmt.Sprintf("%s=%.40q is not a number", name, text))
+	}
+	return n
+}
+
+func (f *readForm) field() int {
+	i := slices.Index(f.fields, f.text("field"))
+	if i < 0 {
+		f.fail(fmt.Sprintf("field=%.70q is not one of %s", f.text("field"), strings.Join(f.fields, ", ")))
+	}
+	return i
+}
+
+// query returns the chosen meters over the range.
+func (f *readForm) query(from, to int64) query.Query {
+	q := query.Query{Timeout: min(f.duration("timeout", "30s"), maxReadTimeout)}
+	q.Meters, q.Keys, q.From, q.To = f.values["meter"], point.PrefixRange(f.text("prefix")), from, to
+	if f.values.Has("prefix") == (len(q.Meters) > 0) {
+		f.fail("choose meters either by meter=ID, which may be repeated, or by prefix=P, which may be empty")
+	}
+	for _, meter := range q.Meters {
+		if meter == "" || len(meter) > point.MaxMeterLen || !utf8.ValidString(meter) {
+			f.fail(fmt.Sprintf("meter=%.40q is not 1 to %d bytes of UTF-8", meter, point.MaxMeterLen))
+		}
+	}
+	if len(f.text("prefix")) > point.MaxMeterLen {
+		f.fail(fmt.Sprintf("prefix is longer than any id, which has at most %d bytes", point.MaxMeterLen))
+	}
+	slices.Sort(q.Meters)
+	q.Meters = slices.Compact(q.Meters)
+	return q
+}
+
+var periods = map[string]query.Period{"day": query.Day, "month": query.Month}
+
+func (f *readForm) grouping() query.Grouping {
+	g, zone := query.Grouping{Period: periods[f.text("step")]}, f.text("tz")
+	if g.Period == 0 {
+		if g.Step = f.duration("step", "15m, or day or month"); zone != "" {
+			f.fail("tz applies only to step=day and step=month; other steps are aligned to the Unix epoch")
+		}
+		return g
+	}
+	var err error
+	// Local would give each router its own answer.
+	if g.Zone, err = time.LoadLocation(zone); err != nil || zone == "Local" {
+		f.fail(fmt.Sprintf("tz=%.60q is not an IANA time zone such as Europe/Berlin", zone))
+	}
+	return g
+}

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// jsonFormat spells an answer as one object, with a row on each line.
+type jsonFormat struct {
+	form   *readForm
+	answer *query.Answer
+	times  timePrinter
+	quote  string   // around a time
+	keys   []string // what comes before each field's value
+	meter  []byte   // of the last row
+	head   []byte   // what comes before a row's time
+	rows   bool     // whether a row has been written
+}
+
+func newJSONFormat(form *readForm, answer *query.Answer) rowFormat {
+	j := &jsonFormat{form: form, answer: answer, times: timePrinter{precision: form.precision}}
+	if form.precision == rfc3339 {
+		j.quote = `"`
+	}
+	for _, name := range answer.Fields {
+		j.keys = append(j.keys, `,"`+name+`":`)
+	}
+	return j
+}
+
+func (j *jsonFormat) begin(dst []byte, header http.Header) []byte {
+	header.Set("Content-Type", "application/json")
+	return append(dst, `{"rows":[`...)
+}
+
+func appendJSON(dst []byte, value any) []byte {
+	// The values given here are strings and plain structs, which always encode.
+	text, _ := json.Marshal(value)
+	return append(dst, text...)
+}
+
+func appendJSONText(dst, text []byte) []byte {
+	if slices.ContainsFunc(text, func(c byte) bool { return c < ' ' || c == '"' || c == '\\' }) {
+		return appendJSON(dst, string(text))
+	}
+	return append(append(append(dst, '"'), text...), '"')
+}
+
+func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
+	j.meter, j.head = append(j.meter[:0], r.Meter...), append(j.head[:0], ",\n{"...)
+	if len(r.Meter) > 0 {
+		j.head = append(appendJSONText(append(j.head, `"meter":`...), r.Meter), ',')
+	}
+	first := len(dst)
+	if j.form.idsOnly {
+		dst = append(append(dst, j.head[:len(j.head)-1]...), '}')
+	} else if j.head = append(append(j.head, `"time":`...), j.quote...); r.Raw() {
+		dst = j.appendPoints(dst, r)
+	} else {
+		dst = j.appendSummaries(dst, r)
+	}
+	if !j.rows {
+		j.rows, dst = true, slices.Delete(dst, first, first+1)
+	}
+	return dst
+}
+
+func (j *jsonFormat) appendPoints(dst []byte, r *query.Rows) []byte {
+	for i, t := range r.Times {
+		dst = append(j.times.append(append(dst, j.head...), t), j.quote...)
+		for f, values := range r.Values {
+			if values[i] != point.Missing {
+				dst = appendValue(append(dst, j.keys[f]...), values[i], "")
+			}
+		}
+		dst = append(dst, '}')
+	}
+	return dst
+}
+
+func (j *jsonFormat) appendSummaries(dst []byte, r *query.Rows) []byte {
+	for i, t := range r.Times {
+		dst = append(j.times.append(append(dst, j.head...), t), j.quote...)
+		dst = append(append(dst, `,"end":`...), j.quote...)
+		dst = append(j.times.append(dst, j.answer.End(t)), j.quote...)
+		dst = appendCount(append(dst, `,"count":`...), r.Counts[i])
+		for f := range r.Fields {
+			if field := &r.Fields[f]; field.Counts[i] > 0 {
+				dst = appendCount(append(append(dst, j.keys[f]...), `{"count":`...), field.Counts[i])
+				dst = appendValue(append(dst, `,"min":`...), field.Min[i], "")
+				dst = appendValue(append(dst, `,"max":`...), field.Max[i], "")
+				dst = append(appendValue(append(dst, `,"sum":`...), field.Sum[i], "null"), '}')
+			}
+		}
+		dst = append(dst, '}')
+	}
+	return dst
+}
+
+func (j *jsonFormat) end(dst []byte, err error) []byte {
+	dst = append(dst, "\n]"...)
+	if err != nil {
+		// The error's own keys follow the rows, in place of its opening brace.
+		at := len(dst)
+		dst = appendJSON(dst, newErrorBody(readStatus(err), err.Error()))
+		dst[at] = ','
+		return append(dst, '\n')
+	}
+	a, p := j.answer, j.form.precision
+	dst = p.appendTime(append(dst, `,"from":`...), a.From)
+	dst = p.appendTime(append(dst, `,"to":`...), a.To)
+	if a.RetainedFrom != 0 {
+		dst = p.appendTime(append(dst, `,"retained_from":`...), a.RetainedFrom)
+	}
+	if a.More {
+		dst = appendJSONText(append(dst, `,"next":`...), j.meter)
+	}
+	if j.form.explain {
+		dst = appendJSON(append(dst, `,"explain":`...), a.Explain())
+	}
+	return append(dst, `,"complete":true}`+"\n"...)
+}

@@ -1,0 +1,219 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+	prom "github.com/prometheus/prometheus/promql"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/promql"
+)
+
+const (
+	// maxRangeSteps is Prometheus's own bound, which Grafana keeps to.
+	maxRangeSteps = 11_000
+	// maxListed is the most that a listing returns, whatever its limit.
+	maxListed = 100_000
+	// maxPromSeconds keeps a time within what nanoseconds in an int64 can hold.
+	maxPromSeconds = math.MaxInt64/int64(time.Second) - 1
+)
+
+// promAPI serves the part of Prometheus's HTTP API that queries.
+type promAPI struct {
+	reader *query.Reader
+	engine *promql.Engine
+}
+
+// promAnswer is the envelope of all of Prometheus's answers.
+type promAnswer struct {
+	Status    string   `json:"status"`
+	Data      any      `json:"data,omitempty"`
+	ErrorType string   `json:"errorType,omitempty"`
+	Error     string   `json:"error,omitempty"`
+	Warnings  []string `json:"warnings,omitempty"`
+}
+
+func prometheusRoutes(reader *query.Reader) []Route {
+	p := &promAPI{reader, promql.NewEngine(reader)}
+	return slices.Concat(
+		p.route("query", p.instant), p.route("query_range", p.overRange),
+		p.route("series", p.series), p.route("labels", p.labelNames), p.route("label/{name}/values", p.labelValues),
+		p.route("metadata", p.metadata),
+		// Grafana probes these two. The cluster has no rules and no exemplars.
+		p.route("rules", constantData(map[string][]string{"groups": {}})), p.route("query_exemplars", constantData([]string{})),
+	)
+}
+
+// promHandler answers a request unless it returns an error.
+type promHandler func(w http.ResponseWriter, r *http.Request, f *readForm) error
+
+func (p *promAPI) route(path string, handle promHandler) []Route {
+	return getOrPost("/api/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
+		form := parseReadForm(w, r)
+		var cancel context.CancelFunc
+		form.ctx, cancel = context.WithTimeout(form.ctx, form.promDuration("timeout", promql.Timeout))
+		defer cancel()
+		if err := handle(w, r, form); err != nil {
+			status, kind := promFailure(err)
+			writeJSON(w, status, promAnswer{Status: "error", ErrorType: kind, Error: err.Error()})
+		}
+	})
+}
+
+func promFailure(err error) (status int, kind string) {
+	switch _, inExecution := errors.AsType[promql.ExecutionError](err); {
+	case inExecution:
+		return http.StatusUnprocessableEntity, "execution"
+	case errors.Is(err, context.DeadlineExceeded):
+		return http.StatusServiceUnavailable, "timeout"
+	case rpc.CodeOf(err) == rpc.Invalid:
+		return http.StatusBadRequest, "bad_data"
+	}
+	return http.StatusServiceUnavailable, "unavailable"
+}
+
+func constantData(data any) promHandler {
+	return func(w http.ResponseWriter, _ *http.Request, _ *readForm) error {
+		writeJSON(w, http.StatusOK, promAnswer{Status: "success", Data: data})
+		return nil
+	}
+}
+
+// promTime reads seconds since the Unix epoch, or RFC 3339, to the millisecond.
+func (f *readForm) promTime(name string, fallback time.Time) time.Time {
+	text := f.text(name)
+	if text == "" && !fallback.IsZero() {
+		return fallback
+	}
+	seconds, err := strconv.ParseFloat(text, 64)
+	if err == nil && !math.IsNaN(seconds) {
+		return time.UnixMilli(int64(math.Round(1000 * min(max(seconds, -float64(maxPromSeconds)), float64(maxPromSeconds)))))
+	}
+	nanos, err := parseRFC3339(name, text)
+	if err != nil {
+		f.fail(fmt.Sprintf("%s=%.40q is neither seconds since the Unix epoch nor an RFC 3339 time", name, text))
+	}
+	return time.Unix(0, nanos).Truncate(time.Millisecond)
+}
+
+// promDuration reads seconds or a duration, of at least a millisecond.
+func (f *readForm) promDuration(name string, fallback time.Duration) time.Duration {
+	text := f.text(name)
+	if text == "" && fallback != 0 {
+		return fallback
+	}
+	d, _ := parseSpan(text)
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 && seconds < float64(maxPromSeconds) {
+		d = time.Duration(math.Round(seconds*1000)) * time.Millisecond
+	}
+	if d < time.Millisecond {
+		f.fail(fmt.Sprintf("%s=%.40q is not a duration of at least 1ms, such as 15 or 5m", name, text))
+	}
+	return max(d, time.Millisecond)
+}
+
+func (p *promAPI) instant(w http.ResponseWriter, _ *http.Request, f *readForm) error {
+	return p.evaluate(w, f, promql.Request{End: f.promTime("time", time.Now())})
+}
+
+func (p *promAPI) overRange(w http.ResponseWriter, _ *http.Request, f *readForm) error {
+	r := promql.Request{Start: f.promTime("start", time.Time{}), End: f.promTime("end", time.Time{}), Step: f.promDuration("step", 0)}
+	if r.End.Before(r.Start) {
+		f.fail("end must not be before start")
+	} else if (r.End.UnixMilli()-r.Start.UnixMilli())/r.Step.Milliseconds() > maxRangeSteps {
+		f.fail(fmt.Sprintf("the range has more than %d steps; choose a longer step", maxRangeSteps))
+	}
+	return p.evaluate(w, f, r)
+}
+
+func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request) error {
+	limit := f.promLimit(math.MaxInt)
+	// As in Prometheus, 0 stands for the default.
+	if text := f.text("lookback_delta"); text != "" && text != "0" && text != "0s" {
+		r.Lookback = f.promDuration("lookback_delta", 0)
+	}
+	if r.Expr = f.text("query"); f.err != nil {
+		return f.err
+	}
+	return p.engine.Evaluate(f.ctx, r, func(result *prom.Result) { sendPromResult(w, result, limit) })
+}
+
+// promLimit reads limit, for which 0 means none.
+func (f *readForm) promLimit(most int) int {
+	if f.text("limit") == "0" {
+		return most
+	}
+	return min(most, f.count("limit", most, math.MaxInt))
+}
+
+func (p *promAPI) listing(f *readForm) promql.Listing {
+	from, last := f.promTime("start", time.Unix(0, p.reader.HotFrom())), f.promTime("end", time.Unix(maxPromSeconds, 0))
+	if !f.values.Has("start") && last.Before(from) {
+		from = last.Add(-p.reader.View().Settings.HotRetention)
+	}
+	return promql.Listing{Selectors: f.values["match[]"], From: from.UnixNano(), To: last.UnixNano() + 1, Limit: f.promLimit(maxListed)}
+}
+
+const truncatedWarning = "results truncated due to limit"
+
+// sendListing answers with what list returns for the form.
+func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, list func(context.Context, promql.Listing) ([]T, error)) error {
+	listing := p.listing(f)
+	if f.err != nil {
+		return f.err
+	}
+	items, err := list(f.ctx, listing)
+	if err != nil {
+		return err
+	}
+	answer := promAnswer{Status: "success", Data: items}
+	if len(items) > listing.Limit {
+		answer.Data, answer.Warnings = items[:listing.Limit], []string{truncatedWarning}
+	}
+	writeJSON(w, http.StatusOK, answer)
+	return nil
+}
+
+func constantList(items ...string) func(context.Context, promql.Listing) ([]string, error) {
+	return func(context.Context, promql.Listing) ([]string, error) { return append([]string{}, items...), nil }
+}
+
+func (p *promAPI) series(w http.ResponseWriter, _ *http.Request, f *readForm) error {
+	if !f.values.Has("match[]") {
+		f.fail("match[] is missing")
+	}
+	return sendListing(p, w, f, p.engine.Series)
+}
+
+func (p *promAPI) labelNames(w http.ResponseWriter, _ *http.Request, f *readForm) error {
+	return sendListing(p, w, f, constantList(model.MetricNameLabel, promql.MeterLabel))
+}
+
+func (p *promAPI) labelValues(w http.ResponseWriter, r *http.Request, f *readForm) error {
+	switch r.PathValue("name") {
+	case promql.MeterLabel:
+		return sendListing(p, w, f, p.engine.Meters)
+	case model.MetricNameLabel:
+		return sendListing(p, w, f, func(_ context.Context, l promql.Listing) ([]string, error) { return p.engine.Fields(l) })
+	}
+	return sendListing(p, w, f, constantList())
+}
+
+func (p *promAPI) metadata(w http.ResponseWriter, r *http.Request, f *readForm) error {
+	metrics := map[string][]map[string]string{}
+	for _, name := range p.reader.View().Settings.Fields {
+		if asked := f.text("metric"); asked == "" || asked == name {
+			metrics[name] = []map[string]string{{"type": "gauge", "help": "The " + name + " that each meter reports.", "unit": ""}}
+		}
+	}
+	return constantData(metrics)(w, r, f)
+}

@@ -1,0 +1,88 @@
+package api
+
+import (
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/prometheus/model/labels"
+	prom "github.com/prometheus/prometheus/promql"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// sendPromResult writes at most limit series of the result. It spells vectors and matrices itself, because the
+// engine's own encoder takes several allocations for each sample.
+func sendPromResult(w http.ResponseWriter, result *prom.Result, limit int) {
+	warnings, infos := result.Warnings.AsStrings("", 0, 0)
+	w.Header().Set("Content-Type", "application/json")
+	out := newSender(w)
+	defer out.release()
+	out.bytes = append(out.bytes, `{"status":"success","data":{"resultType":"`+result.Value.Type()+`","result":`...)
+	series := 0
+	switch value := result.Value.(type) {
+	case prom.Vector:
+		series = sendPromSeries(out, value, limit, func(dst []byte, s *prom.Sample) []byte {
+			return appendPromSample(append(appendPromLabels(dst, s.Metric), `,"value":`...), s.T, s.F)
+		})
+	case prom.Matrix:
+		series = sendPromSeries(out, value, limit, appendPromRange)
+	default:
+		out.bytes = appendJSON(out.bytes, value)
+	}
+	if out.bytes = append(out.bytes, '}'); series > limit {
+		warnings = append(warnings, truncatedWarning)
+	}
+	if len(warnings) > 0 {
+		out.bytes = appendJSON(append(out.bytes, `,"warnings":`...), warnings)
+	}
+	if len(infos) > 0 {
+		out.bytes = appendJSON(append(out.bytes, `,"infos":`...), infos)
+	}
+	out.bytes = append(out.bytes, "}\n"...)
+	out.finish()
+}
+
+// sendPromSeries writes a list of the first series, and returns how many there are in all.
+func sendPromSeries[T any](out *sender, series []T, limit int, appendMembers func([]byte, *T) []byte) int {
+	out.bytes = append(out.bytes, '[')
+	for i := 0; i < min(len(series), limit) && out.sendIfFull(); i++ {
+		if i > 0 {
+			out.bytes = append(out.bytes, ',')
+		}
+		out.bytes = append(appendMembers(append(out.bytes, '{'), &series[i]), '}')
+	}
+	out.bytes = append(out.bytes, ']')
+	return len(series)
+}
+
+func appendPromLabels(dst []byte, metric labels.Labels) []byte {
+	dst = append(dst, `"metric":{`...)
+	separator := ""
+	metric.Range(func(l labels.Label) {
+		dst = append(appendJSONText(append(dst, separator...), []byte(l.Name)), ':')
+		dst, separator = appendJSONText(dst, []byte(l.Value)), ","
+	})
+	return append(dst, '}')
+}
+
+func appendPromRange(dst []byte, s *prom.Series) []byte {
+	dst = append(appendPromLabels(dst, s.Metric), `,"values":[`...)
+	for i, sample := range s.Floats {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = appendPromSample(dst, sample.T, sample.F)
+	}
+	return append(dst, ']')
+}
+
+func appendPromSample(dst []byte, millis int64, value float64) []byte {
+	dst = append(appendValue(append(dst, '['), point.FromFloat(float64(millis)/1000), ""), `,"`...)
+	if math.IsNaN(value) || math.IsInf(value, 0) {
+		dst = strconv.AppendFloat(dst, value, 'f', -1, 64)
+	} else {
+		dst = appendValue(dst, point.FromFloat(value), "")
+	}
+	return append(dst, `"]`...)
+}

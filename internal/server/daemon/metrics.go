@@ -1,0 +1,116 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/role/store"
+)
+
+// metrics takes the samples of one scrape. The parts of a node keep plain counters, which are read
+// only then, so they need no metrics library and run unchanged in the simulator.
+type metrics chan<- prometheus.Metric
+
+func (m metrics) add(kind prometheus.ValueType, name, help string, value float64, labels prometheus.Labels) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("wattshed_"+name, help, nil, labels), kind, value)
+}
+
+func (m metrics) gauge(name, help string, value int64) {
+	m.add(prometheus.GaugeValue, name, help, float64(value), nil)
+}
+
+func (m metrics) seconds(name, help string, value time.Duration) {
+	m.add(prometheus.GaugeValue, name+"_seconds", help, value.Seconds(), nil)
+}
+
+func (m metrics) counter(name, help string, value int64) {
+	m.add(prometheus.CounterValue, name+"_total", help, float64(value), nil)
+}
+
+// A collector describes no metric ahead of time, since some exist only once the cluster is formed.
+type collector func(metrics)
+
+func (collector) Describe(chan<- *prometheus.Desc)     {}
+func (c collector) Collect(m chan<- prometheus.Metric) { c(m) }
+
+func (p *process) collect(c collector) { p.registry.MustRegister(c) }
+
+func count(holds bool) int64 {
+	if holds {
+		return 1
+	}
+	return 0
+}
+
+func nodeMetrics(m metrics, n *node.Node) {
+	m.gauge("ready", "1 if the node can do the job of each of its roles.", count(n.Ready() == nil))
+	traffic := n.Agent.Endpoint.Stats()
+	m.gauge("peer_connections", "Open connections to other nodes.", traffic.Connections)
+	m.counter("peer_sent_messages", "Messages sent to other nodes.", traffic.MessagesSent)
+	m.counter("peer_received_messages", "Messages received from other nodes.", traffic.MessagesReceived)
+	m.counter("peer_sent_bytes", "Bytes sent to other nodes.", traffic.BytesSent)
+	m.counter("peer_received_bytes", "Bytes received from other nodes.", traffic.BytesReceived)
+	view, now := n.Agent.View(), n.Agent.Runtime.Now()
+	if !view.Formed() {
+		return
+	}
+	m.gauge("scheme_version", "The last scheme that this node knows.", int64(view.Timeline.Version()))
+	m.seconds("lead", "The cluster's lead setting.", view.Settings.Lead)
+	m.seconds("cold_bucket", "The cluster's cold-bucket setting.", view.Settings.ColdBucket)
+	m.seconds("hot_retention", "The cluster's hot-retention setting.", view.Settings.HotRetention)
+	m.seconds("horizon_remaining", "How far this node's horizon lies ahead of its own clock.", time.Duration(view.Horizon()-now))
+	m.seconds("clock_ahead", "How far this node's clock lies ahead of the last cluster time that it heard.", time.Duration(now-view.Clock.Time))
+}
+
+func controlMetrics(m metrics, view *cluster.View) {
+	var down, short, lost int64
+	for _, n := range view.Nodes {
+		down += count(n.Down && !n.Retiring)
+	}
+	for _, group := range view.Groups {
+		var alive int64
+		for _, replica := range group.Members {
+			alive += count(view.Intact(replica) && !view.Node(replica.Node).Down)
+		}
+		short += count(alive < int64(len(group.Staying())))
+		lost += count(2*alive <= int64(len(group.Members)))
+	}
+	m.gauge("nodes_down", "Nodes that control does not hear from, other than those told to retire.", down)
+	m.gauge("groups", "Replica groups, the control group among them.", int64(len(view.Groups)))
+	m.gauge("groups_missing_replicas", "Groups with a replica on a node that is down or has lost its disk.", short)
+	m.gauge("groups_without_majority", "Groups with half or more of their replicas missing.", lost)
+	m.gauge("open_partitions", "Partitions that no scheme has ended.", int64(len(view.Timeline.Current())))
+}
+
+func storeMetrics(m metrics, s store.Stats) {
+	m.counter("points_applied", "Points that this node's replicas have stored.", s.PointsApplied)
+	m.counter("hot_written_bytes", "Bytes written to the hot tier, rewrites included.", s.HotBytesWritten)
+	m.gauge("hot_points", "Points in this node's hot tier.", s.HotPoints)
+	m.gauge("hot_bytes", "Size of this node's hot tier on disk.", s.HotBytes)
+	m.gauge("hot_memory_bytes", "Memory that the hot tier holds.", s.MemoryBytes)
+	m.gauge("meters", "Meters that this node's replicas keep state for.", s.Meters)
+	m.gauge("backlog_entries", "Committed log entries that are not applied yet.", s.BacklogEntries)
+	m.gauge("log_bytes", "Size of the write-ahead log.", s.LogBytes)
+	m.gauge("replicas", "Replicas on this node.", s.Replicas)
+	m.gauge("replicas_leading", "Replicas on this node that lead their group.", s.Leading)
+	m.gauge("replicas_mending", "Replicas on this node that are copying or repairing their data.", s.Mending)
+	m.seconds("tiering_lag", "How far the oldest hot point has outlived the hot retention.", s.TieringLag)
+}
+
+func routerMetrics(m metrics, s router.Stats) {
+	m.counter("points_accepted", "Points that this router acknowledged, repeats included.", s.Accepted)
+	m.counter("requests_shed", "Writes that this router refused whole as overloaded.", s.ShedRequests)
+	m.counter("group_calls", "Batches that this router sent to replica groups.", s.Calls)
+	m.gauge("held_bytes", "Size of the points in this router that have no outcome yet.", s.HeldBytes)
+	for reason := range point.Outcome(point.Outcomes) {
+		if !reason.Accepted() {
+			m.add(prometheus.CounterValue, "points_refused_total", "Lines that this router refused, by reason.",
+				float64(s.Refused[reason]), prometheus.Labels{"reason": reason.String()})
+		}
+	}
+}

@@ -1,0 +1,122 @@
+// Package daemon runs a node or a cold store as a real process: it owns the folder's lock, the
+// listeners and their TLS, the HTTP server and the metrics.
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/server/api"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/dirlock"
+)
+
+const (
+	headerTimeout = 10 * time.Second
+	// idleTimeout outlasts the 90 s after which Go's clients drop a connection, so that they close first.
+	idleTimeout = 2 * time.Minute
+	// maxHeaderBytes is room for a query string that lists several thousand meters.
+	maxHeaderBytes = 1 << 20
+	// shutdownTimeout outlasts the longest wait of a write.
+	shutdownTimeout = 5 * time.Second
+)
+
+// Options are what every kind of process is given.
+type Options struct {
+	Dir string
+	// CredentialsDir is this host's folder from auth.Issue. It turns on TLS and tokens.
+	CredentialsDir string
+	// Insecure allows listening beyond loopback without credentials.
+	Insecure bool
+	Version  string
+	Log      *slog.Logger
+}
+
+type process struct {
+	Options
+	guard    auth.Guard
+	registry *prometheus.Registry
+	lock     io.Closer
+}
+
+// openProcess checks that the addresses are safe to listen on, and takes the folder.
+func openProcess(options Options, addresses ...string) (p *process, err error) {
+	p = &process{Options: options, registry: prometheus.NewRegistry()}
+	if options.CredentialsDir != "" {
+		if p.guard.Credentials, err = auth.Load(options.CredentialsDir); err != nil {
+			return nil, err
+		}
+	}
+	p.guard.LoopbackOnly = p.guard.Credentials == nil && !options.Insecure
+	for _, address := range addresses {
+		if p.guard.LoopbackOnly && !auth.IsLoopback(hostOf(address)) {
+			return nil, fmt.Errorf("%s can be reached from other machines; give --credentials (see `wattshed credentials --help`), or --insecure to let anyone in", address)
+		}
+	}
+	p.registerMetrics()
+	p.lock, err = dirlock.Take(options.Dir)
+	return p, err
+}
+
+func hostOf(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+func (p *process) registerMetrics() {
+	p.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	p.collect(func(m metrics) {
+		m.add(prometheus.GaugeValue, "build_info", "Always 1; the label gives the version.", 1, prometheus.Labels{"version": p.Version})
+		if free, total, err := disk.OS(p.Dir).Space(); err == nil {
+			m.gauge("disk_free_bytes", "Free space on the disk of this process's folder.", free)
+			m.gauge("disk_size_bytes", "Size of the disk of this process's folder.", total)
+		}
+		if credentials := p.guard.Credentials; credentials != nil {
+			m.seconds("certificate_remaining", "Time until this host's certificate expires.", time.Until(credentials.Expiry()))
+		}
+	})
+}
+
+// serveHTTP serves until the context ends, and then lets the requests under way finish.
+func (p *process) serveHTTP(ctx context.Context, address string, routes []api.Route) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	if p.guard.Credentials != nil {
+		listener = tls.NewListener(listener, p.guard.Credentials.ServerTLS())
+	}
+	server := &http.Server{
+		Handler:           api.NewHandler(routes, &p.guard, p.registry),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelWarn),
+	}
+	p.Log.Info("serving", "http", address, "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	p.Log.Info("stopping")
+	grace, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}

@@ -1,0 +1,44 @@
+package daemon
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+// usageMeter measures how much of its machine the process takes. One task at a time may read it.
+type usageMeter struct {
+	files   disk.FS
+	lastAt  time.Time
+	lastCPU time.Duration
+}
+
+func newUsageMeter(files disk.FS) *usageMeter { return &usageMeter{files: files, lastAt: time.Now()} }
+
+// read leaves at zero any figure that the system does not give.
+func (m *usageMeter) read() cluster.Usage {
+	var usage cluster.Usage
+	var self syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &self) == nil {
+		now, cpu := time.Now(), time.Duration(self.Utime.Nano()+self.Stime.Nano())
+		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
+		m.lastAt, m.lastCPU = now, cpu
+	}
+	var machine syscall.Sysinfo_t
+	if syscall.Sysinfo(&machine) == nil {
+		// A negative limit reads GOMEMLIMIT without changing it.
+		usage.MemoryLimit = min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1))
+	}
+	var mappedPages, residentPages int64
+	statm, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(statm), &mappedPages, &residentPages)
+	usage.MemoryBytes = residentPages * int64(os.Getpagesize())
+	usage.DiskFree, usage.DiskTotal, _ = m.files.Space()
+	return usage
+}

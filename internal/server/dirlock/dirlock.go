@@ -1,0 +1,46 @@
+// Package dirlock keeps two processes from using one folder.
+package dirlock
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+// lockFile cannot be the name of a cold store's bucket.
+const lockFile = ".lock"
+
+// Take creates the folder durably if it is missing, and holds it until the lock is closed or the
+// process ends, however it ends.
+func Take(dir string) (io.Closer, error) {
+	if err := create(filepath.Clean(dir)); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		err = fmt.Errorf("another wattshed process is using %s; stop it, or give this one a --dir of its own", dir)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// create syncs only the parents that it adds to, since it may not be allowed to read the others.
+func create(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || dir == filepath.Dir(dir) {
+		return err
+	}
+	if err := create(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	return disk.OS(filepath.Dir(dir)).MakeDir(filepath.Base(dir))
+}

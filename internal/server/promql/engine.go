@@ -1,0 +1,113 @@
+// Package promql runs Prometheus's query engine over the cluster. Each field is a metric, and each meter a
+// series of it with the label meter.
+package promql
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"time"
+
+	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	// MeterLabel holds a series' meter id.
+	MeterLabel = "meter"
+	// Timeout bounds every query.
+	Timeout = 2 * time.Minute
+
+	// maxSamples bounds what one query loads, and separately what the engine holds while it computes.
+	maxSamples = 4_000_000
+	// maxRunning is how many queries are evaluated at once. Others wait their turn.
+	maxRunning = 8
+	// lookback is how long a sample stays current, unless cold buckets lie further apart.
+	lookback = 5 * time.Minute
+	// subqueryStep is the step of a subquery that names none.
+	subqueryStep = time.Minute
+)
+
+// Engine evaluates PromQL. Its errors carry rpc.Invalid if the query itself is at fault.
+type Engine struct {
+	reader  *query.Reader
+	engine  *prom.Engine
+	parser  parser.Parser
+	running chan struct{}
+}
+
+// NewEngine returns an Engine that reads through the reader.
+func NewEngine(reader *query.Reader) *Engine {
+	syntax := summaryParser{parser.NewParser(parser.Options{})}
+	return &Engine{reader: reader, parser: syntax, running: make(chan struct{}, maxRunning), engine: prom.NewEngine(prom.EngineOpts{
+		Logger: slog.Default(), MaxSamples: maxSamples, Timeout: Timeout, Parser: syntax,
+		EnableAtModifier: true, EnableNegativeOffset: true,
+		NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
+	})}
+}
+
+// Request is an expression to evaluate at each Step from Start to End or, if Step is 0, once at End.
+type Request struct {
+	Expr       string
+	Start, End time.Time
+	Step       time.Duration
+	Lookback   time.Duration // 0 for the default
+}
+
+// ExecutionError is a fault of the query that showed only when it ran.
+type ExecutionError struct{ error }
+
+// Evaluate runs the request and passes its result to use, during which alone the result is valid.
+func (e *Engine) Evaluate(ctx context.Context, r Request, use func(*prom.Result)) error {
+	ctx, cancel := context.WithTimeout(ctx, Timeout)
+	defer cancel()
+	source := &querier{
+		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
+		lookback: cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket)),
+	}
+	q, err := e.prepare(ctx, r, source, source.lookback)
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	defer q.Close()
+	source.regular = !hasSubquery(q.Statement())
+	select {
+	case e.running <- struct{}{}:
+		defer func() { <-e.running }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	result := q.Exec(ctx)
+	switch {
+	case source.err != nil:
+		return source.err
+	case result.Err == nil:
+		use(result)
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	}
+	return ExecutionError{result.Err}
+}
+
+func (e *Engine) prepare(ctx context.Context, r Request, source storage.Querier, lookback time.Duration) (prom.Query, error) {
+	queryable := storage.QueryableFunc(func(_, _ int64) (storage.Querier, error) { return source, nil })
+	options := prom.NewPrometheusQueryOpts(false, lookback, nil)
+	if r.Step == 0 {
+		return e.engine.NewInstantQuery(ctx, queryable, options, r.Expr, r.End)
+	}
+	return e.engine.NewRangeQuery(ctx, queryable, options, r.Expr, r.Start, r.End, r.Step)
+}
+
+func hasSubquery(root parser.Node) (found bool) {
+	parser.Inspect(root, func(node parser.Node, _ []parser.Node) error {
+		_, is := node.(*parser.SubqueryExpr)
+		found = found || is
+		return nil
+	})
+	return found
+}

@@ -1,0 +1,152 @@
+package promql
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const hour = int64(time.Hour)
+
+var meters = []string{"007", "a.b", "north/1", "north/2", "north/A", "north/a", "south/1", "é"}
+
+// plainStore gives Prometheus every point as a sample, with no summaries, look-ups or thinning.
+type plainStore struct {
+	storage.Querier
+	points []querytest.Point
+}
+
+func (s plainStore) Select(_ context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := &seriesSet{}
+	for _, meter := range meters {
+		for field, name := range querytest.Settings(0).Fields {
+			series := prom.Series{Metric: labels.FromStrings("__name__", name, "meter", meter)}
+			if !labels.Selector(matchers).Matches(series.Metric) {
+				continue
+			}
+			for _, p := range s.points {
+				if p.Meter == meter && p.Values[field] != point.Missing {
+					series.Floats = append(series.Floats, prom.FPoint{T: p.Time / millisecond, F: p.Values[field].Float()})
+				}
+			}
+			set.rest = append(set.rest, series)
+		}
+	}
+	return set
+}
+
+// samplesOf flattens a result into values by series and time.
+func samplesOf(value any) map[string]float64 {
+	samples := map[string]float64{}
+	if vector, ok := value.(prom.Vector); ok {
+		for _, s := range vector {
+			samples[fmt.Sprint(s.Metric, s.T)] = s.F
+		}
+		return samples
+	}
+	for _, s := range value.(prom.Matrix) {
+		for _, p := range s.Floats {
+			samples[fmt.Sprint(s.Metric, p.T)] = p.F
+		}
+	}
+	return samples
+}
+
+// compare evaluates each expression on a cluster whose first hour has the given tiers, and on the plain points.
+func compare(t *testing.T, points []querytest.Point, tiers querytest.Tiers, requests []Request, exprs ...string) {
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9, 2500e9), points)
+	cluster.SetTiers(tiers)
+	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	plain := &Engine{engine: prom.NewEngine(prom.EngineOpts{MaxSamples: maxSamples, Timeout: Timeout, EnableAtModifier: true})}
+	for _, expr := range exprs {
+		for _, r := range requests {
+			r.Expr = expr
+			reference, err := plain.prepare(t.Context(), r, plainStore{storage.NoopQuerier(), points}, lookback)
+			if err != nil {
+				t.Fatal(err)
+			}
+			var got, want map[string]float64 = nil, samplesOf(reference.Exec(t.Context()).Value)
+			err = engine.Evaluate(t.Context(), r, func(result *prom.Result) { got = samplesOf(result.Value) })
+			near := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b)) }
+			if err != nil || len(want) == 0 || !maps.EqualFunc(got, want, near) {
+				t.Errorf("%s at steps of %v: %v\n got %.400v\nwant %.400v", expr, r.Step, err, fmt.Sprint(got), fmt.Sprint(want))
+			}
+		}
+	}
+}
+
+// reports returns points on whole seconds, moved later by shift.
+func reports(shift time.Duration) []querytest.Point {
+	points := querytest.Points(rand.New(rand.NewPCG(4, 4)), meters, 0, hour, 10*time.Second)
+	for i := range points {
+		points[i].Time += int64(shift) - points[i].Time%1e9
+	}
+	return slices.CompactFunc(points, func(a, b querytest.Point) bool { return a.Meter == b.Meter && a.Time == b.Time })
+}
+
+func every(step time.Duration, start, end int64) Request {
+	return Request{Start: time.Unix(start, 0), End: time.Unix(end, 0), Step: step}
+}
+
+var overTime = []string{
+	`min_over_time(voltage[5m])`, `max_over_time((load{meter=~"north/.*"}[2m] offset 3m))`, `sum by (meter) (sum_over_time(load[10m]))`,
+	`count_over_time(temperature{meter!="007"}[1m])`, `2 / avg_over_time(voltage[7m]) ^ 2`, `avg_over_time(load[5m] @ 600)`,
+	`sum_over_time(load[5m]) - count_over_time(load[4m])`, `max_over_time(avg_over_time(load[2m])[10m:3m])`,
+}
+
+func TestHotAnswersEqualPrometheusOwn(t *testing.T) {
+	requests := []Request{every(0, 0, 1234), every(47*time.Second, 13, 3600), every(7*time.Minute, 0, 3500), every(2*time.Minute, 907, 3500)}
+	compare(t, reports(0), querytest.Tiers{}, requests, append([]string{
+		`voltage`, `timestamp(load offset 1m)`, `{meter="é"}`, `{__name__=~"load|voltage",job=""}`, `sum(deriv(load[3m]))`,
+		`voltage{meter=~"(a\\.b|007|north/A|north/a)"}`, `voltage{meter=~"north/[12]|s.*",meter!~".*2"}`, `voltage{meter=~"(?i)NORTH/a"}`,
+		`max_over_time(voltage[5m:17s])`, `quantile_over_time(0.9, voltage[5m])`, `absent(voltage{job="x"})`,
+	}, overTime...)...)
+	compare(t, reports(0), querytest.Tiers{}, requests[:1], `voltage{meter="007"}[10m]`)
+}
+
+func TestOverTimeFunctionsAreExactOverWholeColdBuckets(t *testing.T) {
+	requests := []Request{every(0, 0, 1980), every(time.Minute, 0, 3600), every(7*time.Minute, 60, 3500)}
+	compare(t, reports(time.Millisecond), querytest.Tiers{ColdBelow: hour / 2}, requests, overTime...)
+}
+
+func TestMatchersBecomeLookUps(t *testing.T) {
+	prefixes := func(texts ...string) (places []point.Selector) {
+		for _, text := range texts {
+			places = append(places, point.Selector{Keys: point.PrefixRange(text)})
+		}
+		return places
+	}
+	var many []string
+	for i := range 3000 {
+		many = append(many, fmt.Sprintf("m%05d", i*7))
+	}
+	for pattern, want := range map[string][]point.Selector{
+		`(b|a\.1|a\.2)`:                     {{Meters: []string{"a.1", "a.2", "b"}}},
+		`^f[12]/x?$`:                        {{Meters: []string{"f1/", "f1/x", "f2/", "f2/x"}}},
+		"(" + strings.Join(many, "|") + ")": {{Meters: many}},
+		`north/.*|south/\d+|north/1`:        prefixes("north/", "south/"),
+		`f\d\d/.*`:                          prefixes("f0", "f1", "f2", "f3", "f4", "f5", "f6", "f7", "f8", "f9"),
+		`.*7`:                               prefixes(""),
+	} {
+		matchers := []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, MeterLabel, "x"), labels.MustNewMatcher(labels.MatchRegexp, MeterLabel, pattern)}
+		if got := choose([]string{"load"}, matchers).places; !reflect.DeepEqual(got, want) {
+			t.Errorf("%.40s reads %.200s", pattern, fmt.Sprint(got))
+		}
+	}
+}

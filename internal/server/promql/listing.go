@@ -1,0 +1,112 @@
+package promql
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// Listing asks which series there are. A meter with any point in [From, To) counts as having every field.
+type Listing struct {
+	// Selectors are alternatives. With none, every series is chosen.
+	Selectors []string
+	From, To  int64
+	// Limit is how many are wanted. A listing returns one more if there are more, and stops reading there.
+	Limit int
+}
+
+// Series names one field of one meter.
+type Series struct {
+	Field string `json:"__name__"`
+	Meter string `json:"meter"`
+}
+
+func (e *Engine) choices(selectors []string) (choices []choice, _ error) {
+	sets, err := e.parser.ParseMetricSelectors(selectors)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "match[]: %v", err)
+	}
+	if len(sets) == 0 {
+		sets = [][]*labels.Matcher{nil}
+	}
+	for _, matchers := range sets {
+		choices = append(choices, choose(e.reader.View().Settings.Fields, matchers))
+	}
+	return choices, nil
+}
+
+func sortedSet(names []string, limit int) []string {
+	slices.Sort(names)
+	names = slices.Compact(names)
+	return names[:min(len(names), limit+1)]
+}
+
+// Fields returns the names of the chosen metrics, in order. It reads no data.
+func (e *Engine) Fields(l Listing) ([]string, error) {
+	choices, err := e.choices(l.Selectors)
+	names := []string{}
+	for _, c := range choices {
+		for _, field := range c.fields {
+			names = append(names, e.reader.View().Settings.Fields[field])
+		}
+	}
+	return sortedSet(names, l.Limit), err
+}
+
+// Meters returns the ids of the chosen meters, in order.
+func (e *Engine) Meters(ctx context.Context, l Listing) ([]string, error) {
+	meters := []string{}
+	err := e.eachMeter(ctx, l, func(meter string, _ []int) { meters = append(meters, meter) })
+	return sortedSet(meters, l.Limit), err
+}
+
+// Series returns the chosen series, in order of meter.
+func (e *Engine) Series(ctx context.Context, l Listing) ([]Series, error) {
+	series, names := []Series{}, e.reader.View().Settings.Fields
+	err := e.eachMeter(ctx, l, func(meter string, fields []int) {
+		for _, field := range fields {
+			series = append(series, Series{names[field], meter})
+		}
+	})
+	slices.SortFunc(series, func(a, b Series) int { return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Field, b.Field)) })
+	series = slices.Compact(series)
+	return series[:min(len(series), l.Limit+1)], err
+}
+
+// eachMeter visits the first meters of each selector, up to one more than the limit.
+func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter string, fields []int)) error {
+	choices, err := e.choices(l.Selectors)
+	for _, c := range choices {
+		wanted := l.Limit + 1
+		for i := 0; i < len(c.places) && wanted > 0 && err == nil; i++ {
+			q := query.Query{Selector: c.places[i], Timeout: Timeout, Wanted: wanted}
+			q.From, q.To = l.From, l.To
+			err = e.scanMeters(ctx, q, func(meter string) bool {
+				if matchesAll(c.filters, meter) {
+					visit(meter, c.fields)
+					wanted--
+				}
+				return wanted > 0
+			})
+		}
+	}
+	return err
+}
+
+func (e *Engine) scanMeters(ctx context.Context, q query.Query, more func(meter string) bool) error {
+	answer, err := e.reader.Latest(ctx, q)
+	if err != nil {
+		return err
+	}
+	defer answer.Close()
+	for {
+		if row, err := answer.Next(); row == nil || !more(string(row.Meter)) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package promql
+
+import (
+	"regexp/syntax"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	// maxStems bounds how many ids a pattern is expanded into.
+	maxStems = 20_000
+	// maxPrefixes bounds how many separate ranges of ids one selector reads.
+	maxPrefixes = 32
+)
+
+// choice is what a selector's matchers ask for.
+type choice struct {
+	fields []int
+	// places are disjoint and in order of id. They hold at least the meters that all of filters accept.
+	places  []point.Selector
+	filters []*labels.Matcher
+}
+
+func choose(fields []string, matchers []*labels.Matcher) choice {
+	c, stems := choice{}, anything
+	var names []*labels.Matcher
+	for _, m := range matchers {
+		switch m.Name {
+		case model.MetricNameLabel:
+			names = append(names, m)
+		case MeterLabel:
+			if c.filters = append(c.filters, m); breadth(stemsOfMatcher(m)) < breadth(stems) {
+				stems = stemsOfMatcher(m)
+			}
+		default:
+			if !m.Matches("") {
+				return choice{}
+			}
+		}
+	}
+	for i, name := range fields {
+		if matchesAll(names, name) {
+			c.fields = append(c.fields, i)
+		}
+	}
+	if len(c.fields) > 0 {
+		c.places = placesOf(stems)
+	}
+	return c
+}
+
+func matchesAll(matchers []*labels.Matcher, value string) bool {
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(value) })
+}
+
+// stem is a whole id that a pattern can match or, if it is open, the beginning of such ids.
+type stem struct {
+	text string
+	open bool
+}
+
+var anything = []stem{{open: true}}
+
+// breadth is smaller for stems that are likely to cover fewer meters.
+func breadth(stems []stem) int {
+	shortest := point.MaxMeterLen + 1
+	for _, s := range stems {
+		if s.open {
+			shortest = min(shortest, len(s.text))
+		}
+	}
+	return -shortest
+}
+
+func stemsOfMatcher(m *labels.Matcher) []stem {
+	if m.Type == labels.MatchEqual {
+		return []stem{{text: m.Value}}
+	}
+	if m.Type == labels.MatchRegexp {
+		if pattern, err := syntax.Parse(m.Value, syntax.Perl|syntax.DotNL); err == nil {
+			return stemsOf(pattern)
+		}
+	}
+	return anything
+}
+
+// stemsOf returns stems that cover every text that the pattern matches whole.
+func stemsOf(re *syntax.Regexp) (stems []stem) {
+	switch re.Op {
+	case syntax.OpEmptyMatch, syntax.OpBeginText, syntax.OpEndText:
+		return []stem{{}}
+	case syntax.OpLiteral:
+		return stemsOfLiteral(re)
+	case syntax.OpCapture:
+		return stemsOf(re.Sub[0])
+	case syntax.OpQuest:
+		stems = slices.Concat(stemsOf(re.Sub[0]), []stem{{}})
+	case syntax.OpCharClass:
+		for i := 0; i < len(re.Rune); i += 2 {
+			for r := re.Rune[i]; r <= re.Rune[i+1] && len(stems) <= maxStems; r++ {
+				stems = append(stems, stem{text: string(r)})
+			}
+		}
+	case syntax.OpAlternate:
+		for i := 0; i < len(re.Sub) && len(stems) <= maxStems; i++ {
+			stems = append(stems, stemsOf(re.Sub[i])...)
+		}
+	case syntax.OpConcat:
+		stems = []stem{{}}
+		for _, sub := range re.Sub {
+			stems = extend(stems, stemsOf(sub))
+		}
+	}
+	if len(stems) == 0 || len(stems) > maxStems {
+		return anything
+	}
+	return stems
+}
+
+func stemsOfLiteral(re *syntax.Regexp) []stem {
+	if re.Flags&syntax.FoldCase == 0 {
+		return []stem{{text: string(re.Rune)}}
+	}
+	// The parser spells a choice between a letter's two cases in this way too, as in ids that end in a or A.
+	stems := []stem{{}}
+	for _, r := range re.Rune {
+		cases := []stem{{text: string(r)}}
+		for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
+			cases = append(cases, stem{text: string(other)})
+		}
+		stems = extend(stems, cases)
+	}
+	return stems
+}
+
+// extend returns stems for each head followed by each tail.
+func extend(heads, tails []stem) (stems []stem) {
+	if len(heads)*len(tails) > maxStems {
+		tails = anything
+	}
+	for _, head := range heads {
+		if head.open {
+			stems = append(stems, head)
+			continue
+		}
+		for _, tail := range tails {
+			stems = append(stems, stem{head.text + tail.text, tail.open})
+		}
+	}
+	return stems
+}
+
+// placesOf returns one look-up if the stems are all whole ids, and otherwise a few ranges of ids.
+func placesOf(stems []stem) (places []point.Selector) {
+	var texts []string
+	for _, s := range stems {
+		texts = append(texts, s.text)
+	}
+	slices.Sort(texts)
+	if !slices.ContainsFunc(stems, func(s stem) bool { return s.open }) {
+		return []point.Selector{{Meters: slices.Compact(texts)}}
+	}
+	// Shorter prefixes cover more, so they are cut down until few are left.
+	for length := point.MaxMeterLen; len(places) == 0 || len(places) > maxPrefixes; length-- {
+		places = places[:0]
+		for _, text := range texts {
+			text = text[:min(length, len(text))]
+			if len(places) == 0 || !strings.HasPrefix(text, places[len(places)-1].Keys.Start) {
+				places = append(places, point.Selector{Keys: point.PrefixRange(text)})
+			}
+		}
+	}
+	return places
+}

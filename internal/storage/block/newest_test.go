@@ -1,0 +1,37 @@
+package block
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+func TestNewestFindsEachMetersLastRowAcrossFiles(t *testing.T) {
+	rng := rand.New(rand.NewPCG(6, 6))
+	rows := randomRows(rng, 30, 3000)
+	byTime := slices.SortedFunc(slices.Values(rows), func(a, b row) int { return cmp.Compare(a.time, b.time) })
+	var files []*Reader[point.Series]
+	const parts = 7
+	for part, from := 1, byTime[0].time; part <= parts; part++ {
+		to := byTime[part*len(rows)/parts-1].time + 1
+		file, _ := mustOpen(t, encodeRows(t, selected(rows, point.Selector{From: from, To: to}), rng))
+		files, from = append(files, file), to
+	}
+	for range 200 {
+		sel := randomSelector(rng, rows)
+		sel.Newest = true
+		cursors := make([]point.Cursor[point.Series], len(files))
+		for i, file := range files {
+			if cursors[i] = file.Scan(sel); rng.IntN(3) == 0 {
+				// This is not a file's own cursor, so it cannot be passed undecoded.
+				cursors[i] = struct{ point.Cursor[point.Series] }{cursors[i]}
+			}
+		}
+		if got, err := collect(Newest(cursors...)); err != nil || !slices.Equal(lastOfEach(got), lastOfEach(selected(rows, sel))) {
+			t.Fatalf("%+v lost a newest row: %v", sel, err)
+		}
+	}
+}

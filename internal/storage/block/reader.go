@@ -1,0 +1,92 @@
+package block
+
+import (
+	"errors"
+	"io"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+// Reader reads one file. It keeps only the root of the index, needs no closing, and is safe for concurrent
+// use. Damage is reported as a *disk.CorruptError, and a failed read as the source's own error.
+type Reader[T Piece] struct{ file }
+
+// file is the part of a Reader that is the same for both kinds of piece.
+type file struct {
+	source io.ReaderAt
+	name   string
+	info   Info
+	root   *indexPage
+	levels int
+	cache  *Cache
+	id     uint64
+	ahead  ReadAhead
+}
+
+// Open reads the end of a file of the given size, in one read. The name is for errors.
+func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*Reader[T], error) {
+	r := &Reader[T]{file{source: source, name: name, cache: cache, id: cache.files.Add(1), ahead: diskReadAhead}}
+	tail := make([]byte, min(size, tailBytes))
+	start := size - int64(len(tail))
+	if err := r.read(tail, start); err != nil {
+		return nil, err
+	}
+	f, root, err := parseTail(tail, size)
+	if err != nil {
+		return nil, r.damaged(size, err)
+	}
+	if f.Kind != shapeOf[T]().kind() {
+		return nil, r.damaged(size, errors.New("it holds another kind of row"))
+	}
+	if r.root, err = parseIndexPage(tail[root.offset-start:][:root.size], root.offset); err != nil {
+		return nil, r.damaged(root.offset, err)
+	}
+	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)
+	return r, nil
+}
+
+// Info describes the file.
+func (f *file) Info() Info { return f.info }
+
+// Memory returns about how many bytes the Reader holds.
+func (f *file) Memory() int64 { return f.root.bytes() + 256 }
+
+// WithReadAhead returns a Reader of the same file whose scans fetch pages as ahead says.
+func (r *Reader[T]) WithReadAhead(ahead ReadAhead) *Reader[T] {
+	tuned := *r
+	tuned.ahead = ahead
+	return &tuned
+}
+
+// Scan returns the selected rows. It reads nothing until the first call of Next.
+func (r *Reader[T]) Scan(sel point.Selector) point.Cursor[T] { return newScan(r, sel) }
+
+func (f *file) read(p []byte, offset int64) error {
+	n, err := f.source.ReadAt(p, offset)
+	if n == len(p) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return f.damaged(offset+int64(n), errors.New("it is cut short"))
+	}
+	return err
+}
+
+func (f *file) damaged(offset int64, reason error) error {
+	return &disk.CorruptError{Path: f.name, Offset: offset, Reason: reason.Error()}
+}
+
+func (f *file) indexPage(at span) (*indexPage, error) {
+	return f.cache.pages.Get(pageID{f.id, at.offset}, func() (*indexPage, int64, error) {
+		page := make([]byte, at.size)
+		if err := f.read(page, at.offset); err != nil {
+			return nil, 0, err
+		}
+		index, err := parseIndexPage(page, at.offset)
+		if err != nil {
+			return nil, 0, f.damaged(at.offset, err)
+		}
+		return index, index.bytes(), nil
+	})
+}

@@ -1,0 +1,113 @@
+package block
+
+import (
+	"encoding/binary"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Data pages and index pages are both lists of records. Each record is written as its difference from the
+// one before it in the page.
+
+// record is a chunk in a data page, or a pointer to a page in an index page.
+type record struct {
+	key       key // of the first row
+	partition uint32
+	body      []byte
+}
+
+// The first byte of a record.
+const (
+	suffixMask   = 0x0f // how many bytes of the id differ from the last id, if idRespelt is clear
+	idRespelt    = 0x10 // the id's length changes or its suffix is long, so both lengths follow
+	newPartition = 0x20
+	timeShift    = 6 // the top two bits pick the unit of the step in time, or 0 for no step
+)
+
+var timeUnits = [4]int64{1: 1e9, 2: 1e6, 3: 1}
+
+// pageBuilder collects the records of one page.
+type pageBuilder struct {
+	bytes       []byte
+	first, last key
+	partition   uint32
+}
+
+func (p *pageBuilder) add(r record) {
+	if len(p.bytes) == 0 {
+		p.first.set(r.key)
+		p.last.set(key{})
+		p.partition = 0
+	}
+	meter, shared := r.key.meter, point.SharedPrefix(r.key.meter, p.last.meter)
+	out, at, suffix := p.bytes, len(p.bytes), len(meter)-shared
+	if len(meter) == len(p.last.meter) && suffix <= suffixMask {
+		out = append(out, byte(suffix))
+	} else {
+		out = append(out, idRespelt, byte(shared), byte(suffix))
+	}
+	out = append(out, meter[shared:]...)
+	if r.partition != p.partition {
+		out[at] |= newPartition
+		out = binary.AppendVarint(out, int64(int32(r.partition-p.partition)))
+	}
+	if step := r.key.time - p.last.time; step != 0 {
+		unit := byte(3)
+		if step%1e9 == 0 {
+			unit, step = 1, step/1e9
+		} else if step%1e6 == 0 {
+			unit, step = 2, step/1e6
+		}
+		out[at] |= unit << timeShift
+		out = binary.AppendVarint(out, step)
+	}
+	p.bytes = append(binary.AppendUvarint(out, uint64(len(r.body))), r.body...)
+	p.last.set(r.key)
+	p.partition = r.partition
+}
+
+// pageParser walks the records of one page. The id of the current record is overwritten by the next.
+type pageParser struct {
+	record
+	rest []byte
+	id   [point.MaxMeterLen]byte
+}
+
+func (p *pageParser) reset(payload []byte) { p.record, p.rest = record{}, payload }
+
+// advance moves to the next record, of which there must be bytes left, and reports whether it is well formed.
+func (p *pageParser) advance() bool {
+	flags, in := p.rest[0], p.rest[1:]
+	suffix := int(flags & suffixMask)
+	shared := len(p.key.meter) - suffix
+	if flags&idRespelt != 0 {
+		if len(in) < 2 {
+			return false
+		}
+		shared, suffix, in = int(in[0]), int(in[1]), in[2:]
+	}
+	if shared < 0 || shared > len(p.key.meter) || shared+suffix > len(p.id) || suffix > len(in) {
+		return false
+	}
+	p.key.meter, in = append(p.id[:shared], in[:suffix]...), in[suffix:]
+	if flags&newPartition != 0 {
+		step, size := binary.Varint(in)
+		if size <= 0 {
+			return false
+		}
+		p.partition, in = p.partition+uint32(step), in[size:]
+	}
+	if unit := flags >> timeShift; unit != 0 {
+		step, size := binary.Varint(in)
+		if size <= 0 {
+			return false
+		}
+		p.key.time, in = p.key.time+step*timeUnits[unit], in[size:]
+	}
+	length, size := binary.Uvarint(in)
+	if size <= 0 || length > uint64(len(in)-size) {
+		return false
+	}
+	p.body, p.rest = in[size:][:length], in[size:][length:]
+	return true
+}

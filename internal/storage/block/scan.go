@@ -1,0 +1,92 @@
+package block
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// scan is a Reader's cursor. Its buffers go back to a pool when it is closed.
+type scan[T Piece] struct {
+	shape shape[T]
+	*scanState[T]
+	err error
+}
+
+type scanState[T Piece] struct {
+	chunks           chunkScan
+	codec            column.Codec
+	decoded, trimmed T
+}
+
+// scanPools is indexed by kind.
+var scanPools [3]sync.Pool
+
+func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
+	s := &scan[T]{shape: shapeOf[T]()}
+	if s.scanState, _ = scanPools[s.shape.kind()].Get().(*scanState[T]); s.scanState == nil {
+		s.scanState = &scanState[T]{}
+	}
+	s.chunks.start(&r.file, sel, r.ahead)
+	return s
+}
+
+// Next implements point.Cursor.
+func (s *scan[T]) Next() (*T, error) {
+	for s.err == nil && s.scanState != nil {
+		var chunk *record
+		if chunk, s.err = s.chunks.next(); chunk == nil {
+			break
+		}
+		var piece *T
+		if piece, s.err = s.decode(chunk); piece != nil {
+			return piece, nil
+		}
+	}
+	return nil, s.err
+}
+
+// decode returns the chunk's rows that lie in the selected time, or nil if it has none.
+func (s *scan[T]) decode(chunk *record) (*T, error) {
+	f, sel := s.chunks.file, &s.chunks.sel
+	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, f.info.Fields)
+	if err := s.shape.decode(&s.codec, &s.decoded, chunk.body, chunk.key.time); err != nil {
+		return nil, f.damaged(s.chunks.page, err)
+	}
+	times := s.shape.header(&s.decoded).times
+	if times[0] >= sel.From && times[len(times)-1] < sel.To {
+		return &s.decoded, nil
+	}
+	from, _ := slices.BinarySearch(times, sel.From)
+	to, _ := slices.BinarySearch(times, sel.To)
+	if from >= to {
+		return nil, nil
+	}
+	s.shape.view(&s.trimmed, &s.decoded, from, to)
+	return &s.trimmed, nil
+}
+
+// Close implements point.Cursor.
+func (s *scan[T]) Close() {
+	if s.scanState != nil {
+		s.chunks.file = nil
+		scanPools[s.shape.kind()].Put(s.scanState)
+		s.scanState = nil
+	}
+}
+
+// Each calls visit with every piece of the cursor until one fails, and closes the cursor.
+func Each[T any](cursor point.Cursor[T], visit func(piece *T) error) error {
+	defer cursor.Close()
+	for {
+		piece, err := cursor.Next()
+		if piece == nil || err != nil {
+			return err
+		}
+		if err := visit(piece); err != nil {
+			return err
+		}
+	}
+}

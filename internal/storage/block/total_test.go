@@ -1,0 +1,110 @@
+package block
+
+import (
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// totalInGroups adds values by a random mix of batches and of summaries of summaries.
+func totalInGroups(rng *rand.Rand, values []point.Value) (total Total) {
+	var groups point.FieldSummaries
+	for len(values) > 0 {
+		var group Total
+		n := 1 + rng.IntN(min(len(values), 1<<rng.IntN(9)))
+		if rng.IntN(4) == 0 {
+			total.Add(values[:n])
+		} else {
+			group.Add(values[:n])
+			group.AppendTo(&groups)
+		}
+		values = values[n:]
+	}
+	total.AddSummaries(&groups, 0, len(groups.Counts))
+	return total
+}
+
+func TestTotalsAreRightHoweverTheyAreGrouped(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 5))
+	short := func() point.Value { return point.FromDecimal(rng.Int64N(2e6)-1e6, rng.IntN(6)) }
+	kinds := []func() point.Value{
+		short,
+		func() point.Value { return []point.Value{point.Missing, short()}[rng.IntN(2)] },
+		func() point.Value { return point.FromDecimal(rng.Int64N(2e9)-1e9, 9) },
+		func() point.Value { return point.FromDecimal(point.MantissaLimit-1-rng.Int64N(9), 0) },
+		func() point.Value { return point.FromDecimal(-rng.Int64N(point.MantissaLimit), rng.IntN(10)) },
+		func() point.Value { return point.FromFloat(math.Ldexp(rng.NormFloat64(), rng.IntN(2080)-1070)) },
+		func() point.Value { return []point.Value{point.FromFloat(rng.NormFloat64()), short()}[rng.IntN(2)] },
+	}
+	const exactKinds = 3
+	for round := range 700 {
+		values := []point.Value{short()}
+		for range rng.IntN(500) {
+			values = append(values, kinds[round%len(kinds)]())
+		}
+		if round%len(kinds) == 2 {
+			values[0] = kinds[2]()
+		}
+		floats, exact, size := []float64{}, new(big.Rat), 0.0
+		for _, v := range slices.DeleteFunc(slices.Clone(values), func(v point.Value) bool { return v == point.Missing }) {
+			term := new(big.Rat).SetFloat64(v.Float())
+			if mantissa, scale, ok := v.Decimal(); ok {
+				term.SetFrac64(mantissa, point.Pow10[scale])
+			}
+			floats, size = append(floats, v.Float()), size+math.Abs(v.Float())
+			exact.Add(exact, term)
+		}
+		total := totalInGroups(rng, values)
+		count, least, greatest, sum := total.Result()
+		want, _ := exact.Float64()
+		if round%len(kinds) < exactKinds {
+			size = 0
+		}
+		if int(count) != len(floats) || least != point.FromFloat(slices.Min(floats)) ||
+			greatest != point.FromFloat(slices.Max(floats)) || !(math.Abs(sum.Float()-want) <= 1e-14*size) {
+			t.Fatalf("round %d: got %d, %v, %v, %v; the sum is %v", round, count, least.Float(), greatest.Float(), sum.Float(), want)
+		}
+	}
+}
+
+func TestOnlyASumBeyondTheFloatsIsInfinite(t *testing.T) {
+	most, least := point.FromFloat(math.MaxFloat64), point.FromFloat(-math.MaxFloat64)
+	for want, values := range map[float64][]point.Value{math.MaxFloat64: {most, most, least}, math.Inf(-1): {least, least}} {
+		var total Total
+		total.Add(values)
+		if _, _, _, sum := total.Result(); sum.Float() != want {
+			t.Errorf("got %v, want %v", sum.Float(), want)
+		}
+	}
+}
+
+func TestSummarizeCountsEachPointInItsBucket(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 5))
+	rows := randomRows(rng, 6, 5000)
+	for _, bucket := range []int64{1, 900, 1e5, 1e9} {
+		rest := rows
+		err := Each(Summarize(&pieces{rows, rng}, bucket), func(s *point.Summaries) error {
+			for i, start := range s.Times {
+				var want Total
+				n := 0
+				for ; n < len(rest) && rest[n].meter == string(s.Meter) && rest[n].time >= start && rest[n].time < start+bucket; n++ {
+					want.Add(rest[n].values[:1])
+				}
+				f := s.Fields[0]
+				if count, least, greatest, sum := want.Result(); n == 0 || start%bucket != 0 || s.Counts[i] != int64(n) ||
+					f.Counts[i] != count || f.Min[i] != least || f.Max[i] != greatest || f.Sum[i] != sum {
+					t.Fatalf("meter %s, bucket %d of %d: got %d points, want %d", s.Meter, start, bucket, s.Counts[i], n)
+				}
+				rest = rest[n:]
+			}
+			return nil
+		})
+		if err != nil || len(rest) > 0 {
+			t.Fatalf("%d points were left out: %v", len(rest), err)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package block
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"sort"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// Writer writes one file in constant memory. Its bytes depend only on the rows, not on how they were cut
+// into pieces. After an error, every call returns that error.
+type Writer[T Piece] struct {
+	out   io.Writer
+	shape shape[T]
+	codec column.Codec
+	info  Info
+	err   error
+
+	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
+	last    int64 // the time of the last row
+	chunk   []byte
+	levels  []*pageBuilder // the open data page, then the open index page of each level
+}
+
+// NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
+func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
+	return &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, levels: []*pageBuilder{{}, {}}}
+}
+
+// Add appends a piece, which it does not keep. Rows must rise strictly by meter, then time.
+func (w *Writer[T]) Add(piece *T) error {
+	h, held := w.shape.header(piece), w.shape.header(&w.pending)
+	if w.err != nil || len(h.times) == 0 {
+		return w.err
+	}
+	order := bytes.Compare(h.meter, held.meter)
+	if w.err = w.check(h, order); w.err != nil {
+		return w.err
+	}
+	if order != 0 || h.partition != held.partition {
+		w.cutChunk(h)
+		held.times = nil
+	}
+	w.count(len(h.times), h.times[0], h.times[len(h.times)-1])
+	for from := 0; ; held.times = nil {
+		to := from + w.room(held.times, h.times[from:])
+		if w.shape.extend(&w.pending, piece, from, to); to == len(h.times) {
+			return w.err
+		}
+		w.cutChunk(h)
+		from = to
+	}
+}
+
+// longChunk is the length from which a chunk's header costs little. A chunk ends when it is full, or when it is
+// long and reaches a new grain of time. Files that are cut at grains therefore have the same chunks as their
+// union, which lets a Compaction copy them.
+const longChunk = 160
+
+// room returns how many of the coming rows belong in the chunk that has the held ones.
+func (w *Writer[T]) room(held, coming []int64) int {
+	coming = coming[:min(len(coming), column.MaxRows-len(held))]
+	short := longChunk - len(held)
+	if short >= len(coming) {
+		return len(coming)
+	}
+	var reached int64 // the time of a row at which the chunk is long
+	if short > 0 {
+		reached = coming[short-1]
+	} else {
+		reached = held[len(held)-1]
+	}
+	grain := w.shape.grain()
+	return sort.Search(len(coming), func(i int) bool { return point.AlignDown(coming[i], grain) > reached })
+}
+
+// AddAll adds all that the cursor yields, and closes the cursor.
+func (w *Writer[T]) AddAll(cursor point.Cursor[T]) error {
+	return Each(cursor, w.Add)
+}
+
+// check refuses a piece that would spoil the file. order compares its meter with the last one.
+func (w *Writer[T]) check(h header, order int) error {
+	if len(h.meter) == 0 || len(h.meter) > point.MaxMeterLen || h.fields != w.info.Fields {
+		return fmt.Errorf("meter %q with %d fields does not fit a block of %d fields", h.meter, h.fields, w.info.Fields)
+	}
+	rising := order > 0 || order == 0 && h.times[0] > w.last
+	for i := 1; i < len(h.times); i++ {
+		rising = rising && h.times[i] > h.times[i-1]
+	}
+	if !rising || h.times[len(h.times)-1] == math.MaxInt64 {
+		return fmt.Errorf("the rows of meter %q from time %d are out of order", h.meter, h.times[0])
+	}
+	return nil
+}
+
+func (w *Writer[T]) count(rows int, first, last int64) {
+	if w.info.Rows == 0 {
+		w.info.From, w.info.To = first, last+1
+	}
+	w.info.From, w.info.To = min(w.info.From, first), max(w.info.To, last+1)
+	w.info.Rows += int64(rows)
+	w.last = last
+}
+
+// cutChunk encodes the pending rows, and makes room for those of next.
+func (w *Writer[T]) cutChunk(next header) {
+	if h := w.shape.header(&w.pending); len(h.times) > 0 {
+		w.chunk = w.shape.encode(&w.codec, w.chunk[:0], &w.pending)
+		w.addRecord(0, record{h.first(), h.partition, w.chunk})
+	}
+	w.shape.reset(&w.pending, next.meter, next.partition, w.info.Fields)
+}
+
+func (w *Writer[T]) addRecord(level int, r record) {
+	if level == len(w.levels) {
+		w.levels = append(w.levels, &pageBuilder{})
+	}
+	page, limit := w.levels[level], indexPageBytes
+	if level == 0 {
+		limit = w.shape.pageBytes()
+	}
+	if len(page.bytes) >= limit {
+		w.cutPage(level)
+	}
+	page.add(r)
+}
+
+// cutPage writes the open page of a level, and enters it in the level above.
+func (w *Writer[T]) cutPage(level int) {
+	page := w.levels[level]
+	if len(page.bytes) > 0 {
+		var pointer [2 * binary.MaxVarintLen64]byte
+		w.addRecord(level+1, record{key: page.first, body: appendSpan(pointer[:0], w.writePage(page))})
+	}
+}
+
+func (w *Writer[T]) writePage(page *pageBuilder) span {
+	at := w.info.Size
+	page.bytes = binary.LittleEndian.AppendUint32(page.bytes, checksum(page.bytes, at))
+	w.write(page.bytes)
+	page.bytes = page.bytes[:0]
+	return span{at, w.info.Size - at}
+}
+
+func (w *Writer[T]) write(p []byte) {
+	if w.err == nil {
+		_, w.err = w.out.Write(p)
+	}
+	w.info.Size += int64(len(p))
+}
+
+// Close writes the rest of the file, which may have no rows. It does not close the io.Writer.
+func (w *Writer[T]) Close() (Info, error) {
+	w.cutChunk(header{})
+	for level := 0; level < len(w.levels)-1; level++ {
+		w.cutPage(level)
+	}
+	page := w.levels[len(w.levels)-1]
+	f := footer{
+		Kind: w.shape.kind(), Fields: uint8(w.info.Fields), Levels: uint8(len(w.levels) - 1),
+		Rows: w.info.Rows, From: w.info.From, To: w.info.To, RootSize: uint32(w.writePage(page).size),
+	}
+	page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, f) // It fails only for types of no fixed size.
+	w.write(appendTrailer(nil, int(w.writePage(page).size)))
+	return w.info, w.err
+}

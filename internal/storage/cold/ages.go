@@ -1,0 +1,46 @@
+package cold
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+const (
+	day   = 24 * time.Hour
+	month = 32 * day
+	// A merge joins up to fanIn segments. A level that would join fewer than minFanIn is not worth a rewrite.
+	fanIn    = 32
+	minFanIn = 4
+)
+
+// ages are the cold tier's widths and pauses, which all follow from the cluster's settings.
+type ages struct {
+	// widths are the spans of time of a handover, and then of each level of merge. Each is a multiple of the
+	// one before, and the first of the bucket.
+	widths []int64
+	// grace is how long a reader can go on using a catalog that has been replaced.
+	grace time.Duration
+	// sweep is how often to look for uploads that arrived after their intent was abandoned.
+	sweep time.Duration
+	// scrub is how long it takes to read everything back once.
+	scrub time.Duration
+	// retry is the pause after a failure.
+	retry time.Duration
+}
+
+// agesOf keeps data at most a sixth beyond the hot retention and a fifth beyond the cold one, unless a single
+// bucket is wider than that allows.
+func agesOf(s *cluster.Settings) ages {
+	widest := min(month, s.ColdRetention/10)
+	width := multipleWithin(s.ColdBucket, min(day, s.HotRetention/6, widest))
+	a := ages{grace: min(15*time.Minute, s.ColdRetention/32), scrub: min(month, s.ColdRetention)}
+	a.sweep, a.retry = 8*a.grace, min(time.Minute, width/8)
+	for previous := time.Duration(0); width/minFanIn >= previous; width = multipleWithin(width, min(widest, fanIn*min(width, month))) {
+		a.widths, previous = append(a.widths, int64(width)), width
+	}
+	return a
+}
+
+// multipleWithin returns the largest multiple of base that is within limit, or else base.
+func multipleWithin(base, limit time.Duration) time.Duration { return base * max(1, limit/base) }

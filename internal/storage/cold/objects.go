@@ -1,0 +1,137 @@
+package cold
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// stripeBytes is the size of every object of a file but the last. Cutting a file into objects bounds the
+// memory of an upload, and keeps the catalog's size independent of the number of meters.
+const stripeBytes = 8 << 20
+
+// manifestPrefix lets a listing find the manifests without walking over the data.
+const manifestPrefix = "manifest-"
+
+// ErrDamaged marks a cold object that is missing, cut short or corrupt. Such errors are never a
+// *disk.CorruptError, since no replica's own files are at fault.
+var ErrDamaged = errors.New("the cold tier is damaged")
+
+func blameBucket(err error) error {
+	_, corrupt := errors.AsType[*disk.CorruptError](err)
+	if corrupt || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+	}
+	return err
+}
+
+// segmentName is never reused: the revision is the intent's own, and the nonce tells apart the leaders that
+// competed for it.
+func segmentName(prefix string, revision, nonce uint64) string {
+	return path.Join(prefix, fmt.Sprintf("%012d-%016x", revision, nonce))
+}
+
+func manifestName(prefix string, revision uint64) string {
+	return path.Join(prefix, fmt.Sprintf("%s%012d", manifestPrefix, revision))
+}
+
+func isManifest(object string) bool { return strings.HasPrefix(path.Base(object), manifestPrefix) }
+
+// parseName returns the segment or manifest that an object belongs to, and its revision.
+func parseName(object string) (owner string, revision uint64, ok bool) {
+	dir, base := path.Split(object)
+	stem, _, _ := strings.Cut(base, ".")
+	number, _, _ := strings.Cut(strings.TrimPrefix(stem, manifestPrefix), "-")
+	revision, err := strconv.ParseUint(number, 10, 64)
+	return dir + stem, revision, err == nil && len(number) >= 12
+}
+
+// file is one block of a segment.
+type file struct {
+	name string
+	size int64
+	rows int64
+}
+
+func (f file) stripe(index int64) string { return fmt.Sprintf("%s.%06d", f.name, index) }
+
+// fileOf returns the segment's file of summaries or of raw points.
+func fileOf[T block.Piece](s segment) file {
+	if _, raw := any((*T)(nil)).(*point.Series); raw {
+		return file{s.Name + ".raw", s.RawBytes, s.Points}
+	}
+	return file{s.Name + ".sum", s.SummaryBytes, s.Rows}
+}
+
+// openFile reads the end of a segment's file.
+func openFile[T block.Piece](b bucket.Bucket, s segment, cache *block.Cache) (*block.Reader[T], error) {
+	f := fileOf[T](s)
+	if f.size == 0 {
+		return nil, fmt.Errorf("cold segment %s was written without keep-raw", s.Name)
+	}
+	r, err := block.Open[T](stripeReader{b, f}, f.size, f.name, cache)
+	if err == nil && r.Info().Rows != f.rows {
+		err = fmt.Errorf("%w: %s has %d rows, and should have %d", ErrDamaged, f.name, r.Info().Rows, f.rows)
+	}
+	return r, blameBucket(err)
+}
+
+type stripeReader struct {
+	bucket bucket.Bucket
+	file   file
+}
+
+func (r stripeReader) ReadAt(p []byte, offset int64) (int, error) {
+	for done := 0; done < len(p); {
+		at := offset + int64(done)
+		part := p[done:min(len(p), done+int(stripeBytes-at%stripeBytes))]
+		if err := r.bucket.ReadAt(r.file.stripe(at/stripeBytes), part, at%stripeBytes); err != nil {
+			return done, err
+		}
+		done += len(part)
+	}
+	return len(p), nil
+}
+
+// stripeWriter uploads a file, one object at a time.
+type stripeWriter struct {
+	bucket  bucket.Bucket
+	file    file
+	proceed func() error // asked before each object
+	stripes int64
+	pending []byte
+}
+
+func (w *stripeWriter) Write(p []byte) (int, error) {
+	for done := 0; done < len(p); {
+		n := min(len(p)-done, stripeBytes-len(w.pending))
+		w.pending, done = append(w.pending, p[done:done+n]...), done+n
+		if len(w.pending) == stripeBytes {
+			if err := w.flush(); err != nil {
+				return done, err
+			}
+		}
+	}
+	return len(p), nil
+}
+
+func (w *stripeWriter) flush() error {
+	if len(w.pending) == 0 {
+		return nil
+	}
+	if err := w.proceed(); err != nil {
+		return err
+	}
+	err := w.bucket.Put(w.file.stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending)))
+	w.stripes, w.pending = w.stripes+1, w.pending[:0]
+	return err
+}

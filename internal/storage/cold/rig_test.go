@@ -1,0 +1,238 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+const origin = int64(1_800_000_000 * time.Second)
+
+// rig is a group on a simulated clock. Its meters report once an interval, from origin until quietFrom.
+type rig struct {
+	sched.Real
+	t         *testing.T
+	rng       *rand.Rand
+	settings  cluster.Settings
+	bucket    *membucket.Bucket
+	catalog   *Catalog
+	now       int64
+	interval  int64
+	quietFrom int64
+	meters    int
+	commits   int
+}
+
+func newRig(t *testing.T, unit time.Duration) *rig {
+	s := cluster.DefaultSettings()
+	s.LateWindow, s.HotRetention, s.ColdBucket, s.ColdRetention = 20*unit, 60*unit, 20*unit, 200*unit
+	s.Fields = []string{"load"}
+	return &rig{
+		t: t, rng: rand.New(rand.NewPCG(1, 2)), settings: s, bucket: membucket.New(), catalog: &Catalog{},
+		now: origin, interval: int64(3 * unit), quietFrom: math.MaxInt64, meters: 3,
+	}
+}
+
+func (r *rig) Elapsed() time.Duration { return time.Duration(r.now - origin) }
+func (r *rig) Rand() uint64           { return r.rng.Uint64() }
+
+// Go runs the task at once, which is one of the orders that a Runtime may choose.
+func (r *rig) Go(task func()) { task() }
+
+func (r *rig) floor() int64 { return r.now - int64(r.settings.LateWindow) }
+
+// written returns the points stamped in [from, to).
+func (r *rig) written(from, to int64) point.Cursor[point.Series] {
+	var all seriesList
+	for m := range r.meters {
+		s := &point.Series{Meter: fmt.Appendf(nil, "m%04d", m), Partition: 7, Values: make([][]point.Value, 1)}
+		for t := origin + (max(from, origin)-origin+r.interval-1)/r.interval*r.interval; t < min(to, r.now, r.quietFrom); t += r.interval {
+			s.Times = append(s.Times, t)
+			s.Values[0] = append(s.Values[0], point.FromDecimal((t/r.interval*2654435761+int64(m))%1e9, 2))
+		}
+		if len(s.Times) > 0 {
+			all = append(all, s)
+		}
+	}
+	return &all
+}
+
+type seriesList []*point.Series
+
+func (l *seriesList) Next() (s *point.Series, _ error) {
+	if len(*l) > 0 {
+		s, *l = (*l)[0], (*l)[1:]
+	}
+	return s, nil
+}
+
+func (*seriesList) Close() {}
+
+// leader is one replica that believes that it leads. It calls before ahead of each commit and bucket call.
+type leader struct {
+	*rig
+	bucket.Bucket
+	stale  *Catalog // if set, the replica has applied nothing newer
+	before func(call string) error
+}
+
+func (r *rig) newLeader() (*leader, *Keeper) {
+	l := &leader{rig: r, Bucket: r.bucket, before: func(string) error { return nil }}
+	return l, NewTier(r, l, 1<<20).NewKeeper(l)
+}
+
+func (l *leader) Prefix() string              { return "cluster/g1" }
+func (l *leader) Settings() *cluster.Settings { return &l.settings }
+func (l *leader) Aged() int64                 { return l.now }
+func (l *leader) Leading() bool               { return true }
+
+func (l *leader) Catalog() *Catalog {
+	if l.stale != nil {
+		return l.stale
+	}
+	return l.catalog
+}
+
+func (l *leader) Snapshot() (Snapshot, error) {
+	c := l.Catalog()
+	oldest := max(origin, c.Below())
+	if oldest >= l.quietFrom {
+		oldest = math.MaxInt64
+	}
+	scan := func(sel point.Selector) point.Cursor[point.Series] {
+		return l.written(max(sel.From, c.Below()), sel.To)
+	}
+	return Snapshot{Catalog: c, Floor: l.floor(), Oldest: oldest, Scan: scan, Release: func() {}}, nil
+}
+
+// Commit applies the op even when it reports a failure, as a log may.
+func (l *leader) Commit(op []byte) error {
+	failure := l.before("commit")
+	next, err := l.catalog.Apply(op)
+	if err != nil {
+		l.t.Fatal(err)
+	}
+	if l.catalog, err = Decode(next.Encode()); err != nil {
+		l.t.Fatal(err)
+	}
+	l.commits++
+	return failure
+}
+
+func (l *leader) Put(name string, data io.Reader, size int64) error {
+	return errors.Join(l.before("put"), l.Bucket.Put(name, data, size))
+}
+
+func (l *leader) ReadAt(name string, p []byte, off int64) error {
+	if err := l.before("read"); err != nil {
+		return err
+	}
+	return l.Bucket.ReadAt(name, p, off)
+}
+
+func (l *leader) Delete(name string) error {
+	if err := l.before("delete"); err != nil {
+		return err
+	}
+	return l.Bucket.Delete(name)
+}
+
+func (l *leader) List(prefix string, visit func(string, int64) error) error {
+	if err := l.before("list"); err != nil {
+		return err
+	}
+	return l.Bucket.List(prefix, visit)
+}
+
+// run steps the keeper as a store does, while the clock advances by d in ticks, and returns its errors.
+func (r *rig) run(k *Keeper, d, tick time.Duration) (failures error) {
+	for end := r.now + int64(d); r.now < end; r.now += int64(tick) {
+		for worked := true; worked; {
+			var err error
+			worked, err = k.Step()
+			failures = errors.Join(failures, err)
+		}
+	}
+	return failures
+}
+
+func (r *rig) mustRun(k *Keeper, d, tick time.Duration) {
+	r.t.Helper()
+	if err := r.run(k, d, tick); err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) objects() (names []string) {
+	_ = r.bucket.List("", func(name string, _ int64) error {
+		names = append(names, name)
+		return nil
+	})
+	return names
+}
+
+func flatten(cursor point.Cursor[point.Summaries]) (rows [][]any, err error) {
+	err = block.Each(cursor, func(s *point.Summaries) error {
+		for i, f := 0, s.Fields[0]; i < len(s.Times); i++ {
+			rows = append(rows, []any{string(s.Meter), s.Times[i], s.Counts[i], f.Counts[i], f.Min[i], f.Max[i], f.Sum[i]})
+		}
+		return nil
+	})
+	return rows, err
+}
+
+var everything = point.Selector{From: math.MinInt64, To: math.MaxInt64}
+
+// audit checks that the catalog's objects hold exactly the points that are cold and retained.
+func (r *rig) audit(c *Catalog) {
+	r.t.Helper()
+	tier, width := NewTier(r, r.bucket, 1<<20), int64(r.settings.ColdBucket)
+	want, _ := flatten(block.Summarize(r.written(c.RetainedFrom(), c.Below()), width))
+	cursors := []point.Cursor[point.Summaries]{tier.Summaries(c, everything)}
+	if r.settings.KeepRaw {
+		cursors = append(cursors, block.Summarize(tier.Raw(c, everything), width))
+	}
+	for _, cursor := range cursors {
+		if got, err := flatten(cursor); err != nil || !reflect.DeepEqual(got, want) {
+			r.t.Fatalf("at %v the cold tier has %d rows (%v), and should have %d", r.Elapsed(), len(got), err, len(want))
+		}
+	}
+	if c.Below() > max(0, r.floor()) {
+		r.t.Fatalf("at %v open time is cold", r.Elapsed())
+	}
+}
+
+// auditBucket checks that the bucket holds what the catalog names, and no more.
+func (r *rig) auditBucket() {
+	r.t.Helper()
+	reports, err := NewTier(r, r.bucket, 0).Check(true)
+	if len(r.objects()) == 0 {
+		reports = append(reports, GroupReport{}) // A group whose data has all expired leaves no folder.
+	}
+	if err != nil || len(reports) != 1 || len(reports[0].Problems) > 0 || reports[0].Unlisted > 0 || reports[0].Usage != r.catalog.Usage() {
+		r.t.Fatalf("the check gave %+v and %v for %+v", reports, err, r.catalog.Usage())
+	}
+	if dead := slices.IndexFunc(r.objects(), r.catalog.disowns); dead >= 0 {
+		r.t.Fatalf("%s was not swept", r.objects()[dead])
+	}
+}
+
+// settle lets the grace period and a sweep pass while no data ages.
+func (r *rig) settle(k *Keeper) {
+	r.t.Helper()
+	r.settings.HotRetention, r.settings.ColdRetention = r.settings.HotRetention+day, r.settings.ColdRetention+day
+	r.mustRun(k, 4*time.Hour, time.Minute)
+}

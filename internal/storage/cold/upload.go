@@ -1,0 +1,113 @@
+package cold
+
+import (
+	"errors"
+	"io"
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// handOver makes the oldest closed and aged width of hot time cold.
+func (k *Keeper) handOver() (bool, error) {
+	if k.ripe(k.settings.HotRetention, math.MaxInt64) <= k.catalog.Below() {
+		return false, nil
+	}
+	return k.withUploadTurn(func() (bool, error) {
+		hot, err := k.group.Snapshot()
+		if err != nil {
+			return false, err
+		}
+		defer hot.Release()
+		k.catalog = hot.Catalog
+		below, bound, width := k.catalog.Below(), k.ripe(k.settings.HotRetention, hot.Floor), k.ages.widths[0]
+		switch {
+		case bound <= below:
+			return false, nil
+		case hot.Oldest >= bound:
+			return true, k.commit(op{Below: bound})
+		}
+		start := point.AlignDown(max(hot.Oldest, below), width)
+		return true, k.addSegment(segment{From: max(start, below), To: start + width}, func(s *segment) error {
+			return k.uploadHot(s, hot)
+		})
+	})
+}
+
+func (k *Keeper) uploadHot(s *segment, hot Snapshot) error {
+	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
+	points := &countedPoints{Cursor: hot.Scan(sel)}
+	summaries := block.Summarize(points, int64(k.settings.ColdBucket))
+	info, err := upload[point.Summaries](k, *s, writeAll(summaries, fields))
+	s.Points, s.Rows, s.SummaryBytes = points.count, info.Rows, info.Size
+	if err == nil && k.settings.KeepRaw {
+		info, err = upload[point.Series](k, *s, writeAll(hot.Scan(sel), fields))
+		s.RawBytes = info.Size
+	}
+	return err
+}
+
+type countedPoints struct {
+	point.Cursor[point.Series]
+	count int64
+}
+
+func (c *countedPoints) Next() (*point.Series, error) {
+	piece, err := c.Cursor.Next()
+	if piece != nil {
+		c.count += int64(len(piece.Times))
+	}
+	return piece, err
+}
+
+func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer) (block.Info, error) {
+	return func(out io.Writer) (block.Info, error) {
+		w := block.NewWriter[T](out, fields)
+		if err := w.AddAll(cursor); err != nil {
+			return block.Info{}, err
+		}
+		return w.Close()
+	}
+}
+
+// addSegment is the fenced protocol: commit an intent, upload, verify, and commit the segment if the intent
+// still stands.
+func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
+	s.Name = segmentName(k.group.Prefix(), k.catalog.state.Revision+1, k.tier.rt.Rand())
+	if err := k.commit(op{Intent: s.Name}); err != nil {
+		return err
+	}
+	if k.catalog = k.group.Catalog(); k.catalog.state.Intent != s.Name {
+		return errOvertaken
+	}
+	err := fill(&s)
+	if err == nil && s.Points == 0 {
+		return k.propose(op{Below: s.To})
+	}
+	if err == nil {
+		err = k.tier.verify(s)
+	}
+	if err != nil {
+		// Once the intent has fallen, the new leader may have swept the upload away.
+		return errors.Join(k.intentStands(), err)
+	}
+	return k.propose(op{Below: s.To, Add: &s})
+}
+
+func (k *Keeper) intentStands() error {
+	if !k.group.Leading() || k.group.Catalog().state.Revision != k.catalog.state.Revision {
+		return errOvertaken
+	}
+	return nil
+}
+
+// upload stores the file that write produces as the segment's file of Ts, unless it has no rows.
+func upload[T block.Piece](k *Keeper, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
+	out := &stripeWriter{bucket: k.tier.bucket, file: fileOf[T](s), proceed: k.intentStands}
+	info, err := write(out)
+	if err != nil || info.Rows == 0 {
+		return info, err
+	}
+	return info, out.flush()
+}

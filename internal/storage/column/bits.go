@@ -1,0 +1,149 @@
+package column
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+const (
+	// wordBits is how many bits one load or store moves at any alignment.
+	wordBits = 56
+	// slackBytes lets a whole word be stored or loaded at the last byte.
+	slackBytes = 16
+	// escapeBits holds a count of up to 64 that is too large for its own few bits.
+	escapeBits = 7
+)
+
+func mask(width uint) uint64 { return 1<<width - 1 }
+
+// bitWriter appends bits, lowest first.
+type bitWriter struct {
+	out     []byte
+	at      uint   // in bits
+	pending uint64 // the bits of the last, partial byte
+}
+
+func (w *bitWriter) begin(dst []byte) { *w = bitWriter{out: dst[:cap(dst)], at: 8 * uint(len(dst))} }
+
+func (w *bitWriter) end() []byte { return w.out[:(w.at+7)/8] }
+
+// reserve makes room for the given number of bits.
+func (w *bitWriter) reserve(count uint) {
+	if short := int((w.at+count)/8+slackBytes) - len(w.out); short > 0 {
+		w.out = slices.Grow(w.out, short)
+		w.out = w.out[:cap(w.out)]
+	}
+}
+
+// store is one write of up to wordBits into reserved room. It returns the new position and pending bits, so
+// that a loop can keep them in registers.
+func store(out []byte, at uint, pending, value uint64, width uint) (uint, uint64) {
+	pending |= value << (at & 7)
+	binary.LittleEndian.PutUint64(out[at>>3:], pending)
+	return at + width, pending >> ((at&7 + width) & wordBits)
+}
+
+// bits writes the low width bits of value, up to 64.
+func (w *bitWriter) bits(value uint64, width uint) {
+	w.reserve(width)
+	if width > wordBits {
+		w.at, w.pending = store(w.out, w.at, w.pending, value&mask(32), 32)
+		value, width = value>>32, width-32
+	}
+	w.at, w.pending = store(w.out, w.at, w.pending, value&mask(width), width)
+}
+
+// flag writes one bit, and returns it.
+func (w *bitWriter) flag(set bool) bool {
+	if set {
+		w.bits(1, 1)
+	} else {
+		w.bits(0, 1)
+	}
+	return set
+}
+
+// count writes a number of up to 64 that usually fits in width bits.
+func (w *bitWriter) count(n, width uint) {
+	if uint64(n) < mask(width) {
+		w.bits(uint64(n), width)
+	} else {
+		w.bits(uint64(n)<<width|mask(width), width+escapeBits)
+	}
+}
+
+// number writes any integer, in fewer bits the nearer it is to zero.
+func (w *bitWriter) number(n int64) {
+	length := uint(bits.Len64(varint.Zigzag(n)))
+	w.count(length, 4)
+	w.bits(varint.Zigzag(n), max(length, 1)-1)
+}
+
+// round writes an integer that may end in many decimal zeros.
+func (w *bitWriter) round(n int64) {
+	var zeros uint64
+	for ; n != 0 && n%1000 == 0 && zeros < 3; zeros++ {
+		n /= 1000
+	}
+	w.bits(zeros, 2)
+	w.number(n)
+}
+
+// bitReader reads what a bitWriter wrote. Past the end, or after nonsense, it sets bad and yields zeros.
+type bitReader struct {
+	in       []byte // a copy of the input, with slack
+	at, size uint   // in bits
+	bad      bool
+}
+
+func (r *bitReader) begin(input []byte) {
+	*r = bitReader{in: append(append(r.in[:0], input...), make([]byte, slackBytes)...), size: 8 * uint(len(input))}
+}
+
+func load(in []byte, at uint) uint64 { return binary.LittleEndian.Uint64(in[at>>3:]) >> (at & 7) }
+
+// has reports whether so many bits are left.
+func (r *bitReader) has(count uint) bool {
+	r.bad = r.bad || r.at+count > r.size
+	return !r.bad
+}
+
+func (r *bitReader) bits(width uint) uint64 {
+	if !r.has(width) {
+		return 0
+	}
+	value := load(r.in, r.at)
+	if width > wordBits {
+		value = value&mask(32) | load(r.in, r.at+32)<<32
+	}
+	r.at += width
+	return value & mask(width)
+}
+
+func (r *bitReader) flag() bool { return r.bits(1) == 1 }
+
+// count reads a number that must be at most limit.
+func (r *bitReader) count(width, limit uint) uint {
+	n := r.bits(width)
+	if n == mask(width) {
+		n = r.bits(escapeBits)
+	}
+	r.bad = r.bad || uint(n) > limit
+	return min(uint(n), limit)
+}
+
+func (r *bitReader) number() int64 {
+	length := r.count(4, 64)
+	if length == 0 {
+		return 0
+	}
+	return varint.Unzigzag(r.bits(length-1) | 1<<(length-1))
+}
+
+func (r *bitReader) round() int64 {
+	unit := [4]int64{1, 1e3, 1e6, 1e9}[r.bits(2)]
+	return r.number() * unit
+}

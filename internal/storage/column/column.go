@@ -1,0 +1,87 @@
+// Package column encodes one meter's run of rows, a chunk, column by column. A chunk needs nothing outside
+// itself but its first timestamp, so it can be copied from file to file. Every value comes back bit for bit.
+// docs/formats/blocks.md gives the layout.
+package column
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const rowBits = 10
+
+// MaxRows is the most rows that a chunk holds.
+const MaxRows = 1 << rowBits
+
+// ErrMalformed reports bytes that no Codec wrote.
+var ErrMalformed = errors.New("a chunk is malformed")
+
+// Codec holds the scratch space for encoding and decoding. The zero Codec is ready for use.
+type Codec struct {
+	writer               bitWriter
+	reader               bitReader
+	lists                [3][MaxRows]int64
+	codes, runs, escapes [MaxRows]uint64
+}
+
+// Rows returns how many rows a chunk holds, without decoding it.
+func Rows(chunk []byte) int {
+	if len(chunk) < 2 {
+		return 1
+	}
+	return int(binary.LittleEndian.Uint16(chunk))%MaxRows + 1
+}
+
+// AppendSeries appends the chunk of s, which has 1 to MaxRows points. It may scribble on dst's spare capacity.
+func (c *Codec) AppendSeries(dst []byte, s *point.Series) []byte {
+	c.writeTimes(dst, s.Times)
+	for _, values := range s.Values {
+		c.writeValues(values)
+	}
+	return c.writer.end()
+}
+
+// DecodeSeries fills the times and values of s, reusing their memory. s.Values must have one entry a field.
+func (c *Codec) DecodeSeries(s *point.Series, chunk []byte, firstTime int64) error {
+	s.Times = c.readTimes(s.Times, chunk, firstTime)
+	for f := range s.Values {
+		s.Values[f] = Resized(s.Values[f], len(s.Times))
+		c.readValues(s.Values[f])
+	}
+	return c.verdict()
+}
+
+// writeTimes begins a chunk.
+func (c *Codec) writeTimes(dst []byte, times []int64) {
+	c.writer.begin(dst)
+	steps := c.lists[0][:len(times)-1]
+	c.writer.bits(uint64(len(steps)), rowBits)
+	for i := range steps {
+		steps[i] = times[i+1] - times[i]
+	}
+	c.writeLevel(steps)
+}
+
+// readTimes begins to decode a chunk.
+func (c *Codec) readTimes(times []int64, chunk []byte, first int64) []int64 {
+	c.reader.begin(chunk)
+	times = Resized(times, int(c.reader.bits(rowBits))+1)
+	times[0] = first
+	c.readLevel(times[1:])
+	accumulate(times)
+	return times
+}
+
+// verdict fails unless the chunk made sense, and was used up.
+func (c *Codec) verdict() error {
+	if r := &c.reader; r.bad || (r.at+7)/8 != r.size/8 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Resized returns a column of n elements with any content, in the memory of s if that has room.
+func Resized[E any](s []E, n int) []E { return slices.Grow(s[:0], n)[:n] }

@@ -1,0 +1,189 @@
+package column
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// A list is written as sparse if at most one member in sparseShare is not zero, and it is long enough to repay
+// a second header.
+const (
+	sparseShare = 4
+	sparseFrom  = 48
+)
+
+// writeResiduals writes integers that lie around zero. Their arithmetic wraps, so any integers will do.
+func (c *Codec) writeResiduals(list []int64) {
+	w, codes := &c.writer, c.codes[:len(list)]
+	nonzero, least := uint64(0), uint64(math.MaxUint64)
+	for i, n := range list {
+		code := varint.Zigzag(n)
+		codes[i], nonzero, least = code, nonzero+(code|-code)>>63, min(least, code-1)
+	}
+	if !w.flag(nonzero > 0) {
+		return
+	}
+	// Most lists have a member of 1 or -1, which spares the search for a factor.
+	factor := uint64(1)
+	if least >= varint.Zigzag(1) {
+		factor = commonFactor(list)
+	}
+	if w.flag(factor != 1) {
+		w.round(int64(factor))
+		// Dividing exactly is shifting, then multiplying by the inverse of the odd part.
+		shift, inverse := exactDivisor(factor)
+		for i, n := range list {
+			codes[i] = varint.Zigzag(n >> (shift & 63) * int64(inverse))
+		}
+	}
+	if len(list) < sparseFrom || !w.flag(int(nonzero)*sparseShare <= len(list)) {
+		c.writeRice(codes)
+		return
+	}
+	c.writeSparse(codes)
+}
+
+// writeSparse writes the runs of zeros, and then the members that end them. It overwrites c.codes.
+func (c *Codec) writeSparse(codes []uint64) {
+	found, run := 0, uint64(0)
+	for _, code := range codes {
+		c.runs[found%MaxRows], c.codes[found%MaxRows] = run, code-1
+		set := (code | -code) >> 63
+		found, run = found+int(set), (run+1)&(set-1)
+	}
+	c.writer.number(int64(found))
+	c.writeRice(c.runs[:found])
+	c.writeRice(codes[:found])
+}
+
+// readResiduals fills the list, adding base to each member.
+func (c *Codec) readResiduals(list []int64, base int64) {
+	r, factor := &c.reader, int64(1)
+	if !r.flag() {
+		fill(list, base)
+		return
+	}
+	if r.flag() {
+		factor = r.round()
+	}
+	if len(list) < sparseFrom || !r.flag() {
+		codes := c.codes[:len(list)]
+		c.readRice(codes)
+		for i, code := range codes {
+			list[i] = base + varint.Unzigzag(code)*factor
+		}
+		return
+	}
+	fill(list, base)
+	found := min(uint64(r.number()), uint64(len(list)))
+	c.readRice(c.runs[:found])
+	c.readRice(c.codes[:found])
+	var at uint64
+	for i, run := range c.runs[:found] {
+		if at += run; at >= uint64(len(list)) {
+			r.bad = true
+			return
+		}
+		list[at] += varint.Unzigzag(c.codes[i]+1) * factor
+		at++
+	}
+}
+
+func fill[E any](list []E, value E) {
+	for i := range list {
+		list[i] = value
+	}
+}
+
+// commonFactor returns the greatest common divisor of a list that is not all zeros.
+func commonFactor(list []int64) uint64 {
+	// Only 0 is a multiple of 0. Any other test costs one multiplication, and no division.
+	factor, shift, inverse, limit := uint64(0), 0, uint64(1), uint64(0)
+	for _, n := range list {
+		size := uint64(max(n, -n))
+		if bits.RotateLeft64(size*inverse, -shift) <= limit {
+			continue
+		}
+		for size != 0 {
+			factor, size = size, factor%size
+		}
+		if factor == 1 {
+			break
+		}
+		shift, inverse = exactDivisor(factor)
+		limit = math.MaxUint64 / factor
+	}
+	return factor
+}
+
+// exactDivisor returns the power of two in a positive divisor, and the inverse of the rest modulo 2^64.
+func exactDivisor(divisor uint64) (shift int, inverse uint64) {
+	shift = bits.TrailingZeros64(divisor)
+	odd := divisor >> shift
+	for inverse = odd; odd*inverse != 1; {
+		inverse *= 2 - odd*inverse
+	}
+	return shift, inverse
+}
+
+// writeWalk writes integers that each lie near the one before. It overwrites the list.
+func (c *Codec) writeWalk(list []int64) {
+	if len(list) == 0 {
+		return
+	}
+	previous := list[0]
+	c.writer.number(previous)
+	for i, n := range list {
+		list[i], previous = n-previous, n
+	}
+	c.writeResiduals(list[1:])
+}
+
+func (c *Codec) readWalk(list []int64) {
+	if len(list) > 0 {
+		list[0] = c.reader.number()
+		c.readResiduals(list[1:], 0)
+		accumulate(list)
+	}
+}
+
+func accumulate(list []int64) {
+	var sum int64
+	for i, step := range list {
+		sum += step
+		list[i] = sum
+	}
+}
+
+// writeLevel writes integers that lie around some level. It overwrites the list.
+func (c *Codec) writeLevel(list []int64) {
+	if len(list) == 0 {
+		return
+	}
+	level := roughMedian(list)
+	c.writer.round(level)
+	for i := range list {
+		list[i] -= level
+	}
+	c.writeResiduals(list)
+}
+
+func (c *Codec) readLevel(list []int64) {
+	if len(list) > 0 {
+		c.readResiduals(list, c.reader.round())
+	}
+}
+
+// roughMedian is the median of a few members. Being a member itself, it keeps their common factor.
+func roughMedian(list []int64) int64 {
+	var sample [15]int64
+	size := min(len(sample), len(list)/8|1)
+	for i := range size {
+		sample[i] = list[i*len(list)/size]
+	}
+	slices.Sort(sample[:size])
+	return sample[size/2]
+}

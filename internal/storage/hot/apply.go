@@ -1,0 +1,152 @@
+package hot
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+)
+
+// applier is the scratch space of Apply.
+type applier struct {
+	refs    [meters.Group]meters.Ref
+	numbers [meters.Group]uint32
+	rows    run.Rows
+	finder  run.Finder
+	added   int64 // the points of this call, less those found to be too old or known
+}
+
+// Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
+// add fields to an earlier one; if it would change a value, all of it is refused. The outcomes depend only on
+// the calls that follow the log. After an error the engine must be closed, and opened from a checkpoint.
+func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) {
+	if !e.enter() {
+		return ErrClosed
+	}
+	defer e.leave()
+	v := e.acquire()
+	defer v.release()
+	e.applier.added = int64(pts.Len())
+	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
+		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.unsealedPoints += e.applier.added
+	if e.flushDue == 0 && v.live().count > 0 {
+		e.flushDue = e.nextFlush()
+	}
+	return err
+}
+
+// nextFlush returns the next moment at which it is this engine's turn for a checkpoint.
+func (e *Engine) nextFlush() time.Duration {
+	period, now := e.limits.flushPeriod, e.cfg.Runtime.Elapsed()
+	offset, _ := bits.Mul64(e.phase, uint64(period))
+	return now + period - (now+time.Duration(offset))%period
+}
+
+// applyGroup applies one point for each of the outcomes, from first on.
+func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes []point.Outcome) error {
+	e.window.Lock()
+	defer e.window.Unlock()
+	a, m := &e.applier, v.live()
+	refs := a.refs[:len(outcomes)]
+	if err := m.table.Resolve(pts, first, e.Floor(), refs); err != nil {
+		return err
+	}
+	if err := m.heads.Extend(m.table.Len()); err != nil {
+		return err
+	}
+	for i, ref := range refs {
+		if ref != 0 {
+			a.numbers[i] = m.table.Number(ref)
+		}
+	}
+	m.cache(a.numbers[:len(refs)], pts.Partitions[first:first+len(refs)])
+	oldest, last := m.oldest.Load(), m.last.Load()
+	for i, ref := range refs {
+		if ref == 0 {
+			outcomes[i] = point.TooOld
+			a.added--
+			continue
+		}
+		at := first + i
+		stamp, values := pts.Times[at], pts.Values[at*pts.Fields:(at+1)*pts.Fields]
+		partition, outcome := pts.Partitions[at], point.Stored
+		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
+			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
+				return err
+			}
+			if a.rows.Len() > 0 {
+				stored := a.rows.Row(0)
+				outcome = compare(stored.Values(), values)
+				stored.Fill(values)
+				partition, values = stored.Partition(), stored.Values()
+				a.added--
+			}
+		}
+		if outcomes[i] = outcome; outcome == point.Stored {
+			if err := m.add(a.numbers[i], stamp, partition, values); err != nil {
+				return err
+			}
+		}
+		oldest, last = min(oldest, stamp), max(last, stamp)
+	}
+	m.oldest.Store(oldest)
+	m.last.Store(last)
+	return nil
+}
+
+// lookUp leaves in a.rows what is stored for a meter and time, if anything. It stops early once it has found
+// every field of values, since a field never changes.
+func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, values []point.Value) error {
+	a.rows.Reset()
+	end := stamp + 1
+	for _, m := range slices.Backward(v.memtables) {
+		if m.table != v.live().table {
+			ref := m.table.Find(id)
+			if ref == 0 {
+				continue
+			}
+			number = m.table.Number(ref)
+		}
+		if entry := m.find(number, stamp); entry != 0 {
+			// A point that gains fields is written again whole, so its latest entry is all of it.
+			m.copyEntry(&a.rows, entry, stamp, end)
+			return nil
+		}
+	}
+	a.finder.Choose(id)
+	for _, r := range v.runs {
+		if !r.Overlaps(stamp, end) {
+			continue
+		}
+		if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
+			return err
+		}
+		if a.rows.Settle(); a.rows.Len() > 0 && compare(a.rows.Row(0).Values(), values) != point.Stored {
+			break
+		}
+	}
+	return nil
+}
+
+// compare returns the outcome of offering values for a point that has the stored ones.
+func compare(stored, values []point.Value) point.Outcome {
+	outcome := point.Repeat
+	for field, value := range values {
+		switch {
+		case value == point.Missing || value == stored[field]:
+		case stored[field] == point.Missing:
+			outcome = point.Stored
+		default:
+			return point.Conflict
+		}
+	}
+	return outcome
+}

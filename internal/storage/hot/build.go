@@ -1,0 +1,214 @@
+package hot
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// build writes the block of one aligned span of closed time, step by step: from runs when it seals, and
+// from smaller blocks when it merges. The block's name and bytes depend only on the span's points.
+type build struct {
+	engine   *Engine
+	from, to int64
+	dropped  bool // the time went cold before it was sealed, so its points are only counted
+	sources  *version
+	file     *disk.SealedWriter // nil until the first step
+	writer   *block.Writer[point.Series]
+	feed     feed
+	rows     int64 // once it is finished
+}
+
+// feed moves points into a block's writer.
+type feed interface {
+	Step(rows int64) (done bool, err error)
+	Close()
+}
+
+// cursorFeed is the feed of a seal.
+type cursorFeed struct {
+	point.Cursor[point.Series]
+	writer *block.Writer[point.Series]
+}
+
+func (f cursorFeed) Step(rows int64) (done bool, err error) {
+	for rows > 0 && err == nil {
+		var series *point.Series
+		if series, err = f.Next(); series == nil {
+			return err == nil, err
+		}
+		rows, err = rows-int64(len(series.Times)), f.writer.Add(series)
+	}
+	return false, err
+}
+
+// plan returns the oldest build that a level is ready for, or nil. Level 0 seals.
+func (e *Engine) plan(level int) *build {
+	// Every point below the floor is in the version that is current once the floor has been read.
+	span, floor := e.limits.spans[level], e.Floor()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	c := e.current.contents
+	if level == 0 {
+		closed := point.AlignDown(floor, span)
+		if closed <= c.sealed {
+			return nil
+		}
+		// Without points, all the closed time is sealed at once.
+		start := min(point.AlignDown(c.oldestUnsealed(), span), closed-span)
+		from, to := max(start, c.sealed), start+span
+		if slices.ContainsFunc(c.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
+			return nil // it is flushed soon, and a seal would keep it in memory for much longer
+		}
+		dead := point.AlignDown(c.droppedAndFlushed(), span)
+		return &build{engine: e, from: from, to: max(to, dead), dropped: dead >= to, sources: c.runsOf(from, max(to, dead)).hold()}
+	}
+	for rest := c.blocks; len(rest) > 0; {
+		from := point.AlignDown(rest[0].Info().From, span)
+		within := 0
+		for within < len(rest) && rest[within].Info().To <= from+span {
+			within++
+		}
+		if within > 1 && from >= c.dropped && from+span <= c.sealed {
+			return &build{engine: e, from: from, to: from + span, sources: contents{blocks: rest[:within]}.hold()}
+		}
+		rest = rest[max(within, 1):]
+	}
+	return nil
+}
+
+// droppedAndFlushed returns a time below which every point has been dropped, and none is in a memtable.
+func (c contents) droppedAndFlushed() int64 {
+	return min(c.dropped, contents{memtables: c.memtables, sealed: c.sealed}.oldestUnsealed())
+}
+
+// label is the same on every replica.
+func (b *build) label() string { return fmt.Sprintf("block-%d-%d", b.from, b.to) }
+
+// borrow tries to take the block from a replica that has built it. Unless it settles the build, by that or by
+// leaving it for later, this replica has to build the block itself.
+func (b *build) borrow() (settled, borrowed bool, err error) {
+	e := b.engine
+	if e.cfg.Peers == nil || b.dropped || len(b.sources.blocks)+len(b.sources.runs) == 0 {
+		return false, false, nil
+	}
+	if name := e.cfg.Peers.Borrow(b.label()); name != "" {
+		return true, true, b.open(name)
+	}
+	patient := e.Floor()-b.to < (b.to-b.from)*3/4
+	return patient && !e.cfg.Peers.Leading(), false, nil
+}
+
+// fits reports whether a merge would leave the disk as much room as it takes. A merge can wait, and the log
+// cannot.
+func (b *build) fits() bool {
+	var needed int64
+	for _, source := range b.sources.blocks {
+		needed += 2 * source.size
+	}
+	if needed == 0 {
+		return true
+	}
+	free, _, err := b.engine.cfg.FS.Space()
+	return err == nil && free >= needed
+}
+
+func (b *build) start() (err error) {
+	cfg := &b.engine.cfg
+	out := io.Discard
+	if !b.dropped {
+		if b.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, b.label()); err != nil {
+			return err
+		}
+		out = b.file
+	}
+	b.writer = block.NewWriter[point.Series](out, cfg.Fields)
+	if len(b.sources.blocks) == 0 {
+		b.feed = cursorFeed{b.engine.scan(b.sources, point.Selector{From: b.from, To: b.to}), b.writer}
+		return nil
+	}
+	var readers []*block.Reader[point.Series]
+	for _, source := range b.sources.blocks {
+		readers = append(readers, source.Reader)
+	}
+	b.feed = block.NewCompaction(b.writer, readers)
+	return nil
+}
+
+// step does some of the work. After it reports an error or that it is done, the build must be closed.
+func (b *build) step() (done bool, err error) {
+	if len(b.sources.blocks)+len(b.sources.runs) == 0 {
+		b.install(nil)
+		return true, nil
+	}
+	if b.writer == nil {
+		if err := b.start(); err != nil {
+			return false, err
+		}
+	}
+	if done, err = b.feed.Step(int64(b.engine.limits.stepRows)); !done || err != nil {
+		return false, err
+	}
+	return true, b.finish()
+}
+
+func (b *build) close() {
+	if b.feed != nil {
+		b.feed.Close()
+	}
+	if b.file != nil {
+		b.file.Abandon()
+	}
+	b.sources.release()
+}
+
+func (b *build) finish() error {
+	info, err := b.writer.Close()
+	if err != nil {
+		return err
+	}
+	if b.rows = info.Rows; b.rows == 0 || b.dropped {
+		b.install(nil)
+		return nil
+	}
+	name, err := b.file.Seal()
+	if b.file = nil; err != nil {
+		return err
+	}
+	return b.open(name)
+}
+
+func (b *build) open(name string) error {
+	files := opener{cfg: &b.engine.cfg}
+	defer files.release()
+	built, err := files.block(name)
+	if err == nil {
+		b.rows = built.Info().Rows
+		b.install(built)
+	}
+	return err
+}
+
+// install puts the built block, if there is one, in the place of all that its span holds. That may be more
+// than its sources, if a smaller merge has finished meanwhile.
+func (b *build) install(built *blockFile) {
+	e := b.engine
+	e.update(func(next *contents) {
+		next.sealed = max(next.sealed, b.to)
+		if len(b.sources.blocks) == 0 {
+			e.unsealedPoints -= b.rows
+		}
+		if built == nil {
+			return
+		}
+		blocks := keep(next.blocks, func(old *blockFile) bool { return old.Info().To <= b.from || old.Info().From >= b.to })
+		at := len(keep(blocks, func(old *blockFile) bool { return old.Info().From < b.from }))
+		next.blocks = slices.Insert(blocks, at, built)
+		e.owned[built.name], e.filesChanged = true, true
+		e.written.Add(built.size)
+	})
+}

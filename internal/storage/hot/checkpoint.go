@@ -1,0 +1,146 @@
+package hot
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
+)
+
+// A memtable is flushed early once the process holds more than sharedMemtableBytes in memtables, and this
+// one more than its meters' allowance.
+const (
+	sharedMemtableBytes   = 256 << 20
+	memtableBytesPerMeter = 96
+	minMemtableBytes      = 4 << 20
+	// At crowding times those sizes, checkpoints are not keeping up with the points.
+	crowding = 4
+)
+
+// WantsCheckpoint reports whether it is time for a checkpoint.
+func (e *Engine) WantsCheckpoint() bool {
+	if !e.enter() {
+		return false
+	}
+	defer e.leave()
+	e.window.RLock()
+	defer e.window.RUnlock()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.flushDue == 0 {
+		return e.filesChanged || e.tableStale
+	}
+	return e.cfg.Runtime.Elapsed() >= e.flushDue || e.current.live().outgrown(1)
+}
+
+// Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.
+func (e *Engine) Crowded() bool {
+	// Nearly every call ends here, and takes no lock.
+	if e.cfg.Shared.unflushed.Load() <= crowding*sharedMemtableBytes || !e.enter() {
+		return false
+	}
+	defer e.leave()
+	e.window.RLock()
+	defer e.window.RUnlock()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.current.live().outgrown(crowding)
+}
+
+// outgrown reports whether m has passed a multiple of the size at which it is flushed early, or half its limit.
+func (m *memtable) outgrown(times int) bool {
+	overAllowance := m.size > times*(minMemtableBytes+memtableBytesPerMeter*m.table.Len())
+	return m.size > maxMemtableBytes/2 || overAllowance && m.shared.unflushed.Load() > int64(times)*sharedMemtableBytes
+}
+
+// Checkpoint is an engine's state at one place in the log, on its way to the disk.
+type Checkpoint struct {
+	engine  *Engine
+	frozen  *version
+	meters  meters.View
+	figures manifest
+	state   []byte
+	files   []string // sorted
+}
+
+// Freeze starts a checkpoint of everything applied so far. The previous one must have been committed.
+func (e *Engine) Freeze() *Checkpoint {
+	c := &Checkpoint{engine: e}
+	if !e.enter() {
+		return c
+	}
+	defer e.leave()
+	e.window.Lock()
+	defer e.window.Unlock()
+	e.update(func(next *contents) {
+		c.frozen = next.hold()
+		t := c.frozen.live().table
+		t.ListAll()
+		c.meters = t.View()
+		if e.tableStale {
+			t.retain()
+			e.parent, t = t, newTable(t.Successor(), e.cfg.Shared)
+		}
+		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
+		e.flushes++
+		c.figures = manifest{Floor: e.Floor(), UnsealedPoints: e.unsealedPoints, Flushes: e.flushes}
+		e.pending, e.flushDue, e.filesChanged, e.tableStale = c, 0, false, false
+	})
+	return c
+}
+
+// Write makes the frozen points durable, and returns the state for Open with the names of the files that it
+// needs. It may be called again after an error.
+func (c *Checkpoint) Write() (state []byte, files []string, err error) {
+	e := c.engine
+	if !e.enter() {
+		return nil, nil, ErrClosed
+	}
+	defer e.leave()
+	if c.state != nil {
+		return c.state, c.files, nil
+	}
+	f := newFlush(c)
+	defer f.files.release()
+	if err := f.write(); err != nil {
+		return nil, nil, err
+	}
+	saved := c.frozen.contents
+	saved.runs = slices.Concat(saved.runs, f.runs)
+	if state, err = c.figures.encode(saved); err != nil {
+		return nil, nil, err
+	}
+	c.state, c.files = state, slices.Sorted(maps.Keys(saved.files()))
+	f.keepOrder()
+	e.update(func(next *contents) {
+		next.runs, next.memtables, e.pending = slices.Concat(next.runs, f.runs), []*memtable{next.memtables[1]}, nil
+	})
+	c.frozen.release()
+	return c.state, c.files, nil
+}
+
+// Commit declares that the state from Write is durable, and removes the files that nothing needs any more.
+func (c *Checkpoint) Commit() {
+	e := c.engine
+	if c.state == nil || !e.enter() {
+		return
+	}
+	defer e.leave()
+	e.mu.Lock()
+	live := e.current.files()
+	unneeded := keep(slices.Sorted(maps.Keys(e.owned)), func(name string) bool {
+		return live[name] == nil && !slices.Contains(c.files, name)
+	})
+	e.mu.Unlock()
+	for _, name := range unneeded {
+		// A file that cannot be removed now is tried again at the next commit.
+		if err := e.cfg.FS.Remove(path.Join(e.cfg.Dir, name)); err == nil || errors.Is(err, fs.ErrNotExist) {
+			e.mu.Lock()
+			delete(e.owned, name)
+			e.mu.Unlock()
+		}
+	}
+}

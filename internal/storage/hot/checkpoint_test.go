@@ -1,0 +1,34 @@
+package hot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
+	shared := NewShared(sched.Real{})
+	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, Shared: shared}, nil)
+	check(err)
+	defer e.Close()
+	// Each partition takes a page of its own.
+	var pts batch.Points
+	pts.Reset(1)
+	for i := range uint32(crowding*minMemtableBytes/pageBytes + 1) {
+		pts.Add(i, []byte("m"), int64(i), []point.Value{point.FromFloat(1)})
+	}
+	check(e.Apply(&pts, make([]point.Outcome, pts.Len())))
+	if e.Crowded() {
+		t.Error("it is crowded while the process has room")
+	}
+	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || !e.WantsCheckpoint() {
+		t.Error("it takes more points, or wants no checkpoint")
+	}
+	if e.Freeze(); e.Crowded() {
+		t.Error("it is crowded with no points since the freeze")
+	}
+}

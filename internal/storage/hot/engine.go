@@ -1,0 +1,230 @@
+// Package hot is the processor and the hot tier of one replica of one group.
+//
+// New points go into a memtable. A checkpoint writes it to disk as runs, sorted by meter. Once the floor has
+// passed a span of time, that span is sealed into a block, and blocks are merged as they age. A table of the
+// meters tells that nearly every new point is new, so Apply reads the disk only for likely repeats.
+//
+// Apply, RaiseFloor, DropBelow and Freeze follow the group's log, and must be called from one task. The other
+// methods may be called from any.
+package hot
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+)
+
+const blockCacheBytes = 64 << 20
+
+// ErrClosed is the error of work on a closed Engine.
+var ErrClosed = errors.New("the hot tier of this replica is closed")
+
+// Shared is what all the engines of a process share.
+type Shared struct {
+	cache     *block.Cache
+	chunks    region.Pool   // for memtables
+	unflushed atomic.Int64  // bytes in memtables
+	builders  atomic.Int64  // engines that are sealing or merging
+	phase     atomic.Uint64 // of the last engine's checkpoints, as a fraction of their period
+}
+
+// NewShared returns the Shared for one process.
+func NewShared(rt sched.Runtime) *Shared {
+	s := &Shared{cache: block.NewCache(blockCacheBytes)}
+	s.phase.Store(rt.Rand())
+	return s
+}
+
+// Config describes an Engine.
+type Config struct {
+	Runtime      sched.Runtime
+	FS           disk.FS
+	Dir          string // must exist
+	Fields       int
+	LateWindow   time.Duration
+	HotRetention time.Duration
+	Shared       *Shared
+	Peers        Peers // nil for an engine that builds all its blocks itself
+}
+
+// Peers are the group's other replicas. A block depends only on the points of its span, so the leader builds it,
+// and the others copy it if it comes in time.
+type Peers interface {
+	Leading() bool
+	// Borrow copies a peer's sealed file with the label into Dir, and returns its name, or "" if it cannot.
+	Borrow(label string) string
+}
+
+// Engine holds one replica's hot points.
+type Engine struct {
+	cfg     Config
+	limits  limits
+	phase   uint64
+	closed  atomic.Bool
+	calls   atomic.Int32 // under way, for which Close waits
+	changed sched.Watch  // of closed and calls
+	floor   atomic.Int64
+	written atomic.Int64
+
+	// window guards the live memtable and its table, and these fields. It is taken before mu.
+	window   sync.RWMutex
+	parent   *table // the table that the live one still inherits from
+	warmFrom int64  // the table knows of all points from this time on
+	applier  applier
+
+	mu             sync.Mutex
+	current        *version
+	unsealedPoints int64
+	owned          map[string]bool // the files that Commit may remove
+	pending        *Checkpoint     // frozen and not yet written
+	flushes        uint64
+	flushDue       time.Duration // when the live memtable is old enough; 0 while it is empty
+	filesChanged   bool          // since the last Freeze
+	tableStale     bool          // the next Freeze starts a new table
+
+	upkeep upkeep // belongs to Maintain
+}
+
+// Open returns the engine that a checkpoint's state describes, or an empty one for a nil state. It reads only
+// the indexes of the files.
+func Open(cfg Config, state []byte) (*Engine, error) {
+	if cfg.Fields < 1 || cfg.Fields > point.MaxFields || cfg.LateWindow < time.Millisecond {
+		return nil, fmt.Errorf("a hot tier cannot have %d fields and a late window of %v", cfg.Fields, cfg.LateWindow)
+	}
+	saved, err := decodeManifest(state, cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	// Steps of the golden ratio keep any number of engines well apart.
+	e := &Engine{cfg: cfg, limits: defaultLimits(cfg), phase: cfg.Shared.phase.Add(0x9e3779b97f4a7c15)}
+	files := opener{cfg: &e.cfg}
+	defer files.release()
+	held, err := saved.open(&files)
+	if err != nil {
+		return nil, err
+	}
+	held.memtables = []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow), cfg.Shared))}
+	e.current, e.unsealedPoints, e.flushes = held.hold(), saved.UnsealedPoints, saved.Flushes
+	e.floor.Store(saved.Floor)
+	e.applier.rows, e.owned = run.NewRows(cfg.Fields), map[string]bool{}
+	for name := range held.files() {
+		e.owned[name] = true
+	}
+	for _, r := range held.runs {
+		e.warmFrom = max(e.warmFrom, r.Last+1)
+	}
+	return e, nil
+}
+
+// enter begins a call that Close must wait for. Unless it returns false, leave must follow.
+func (e *Engine) enter() bool {
+	e.calls.Add(1)
+	if e.closed.Load() {
+		e.leave()
+		return false
+	}
+	return true
+}
+
+func (e *Engine) leave() {
+	if e.calls.Add(-1) == 0 && e.closed.Load() {
+		e.changed.Changed()
+	}
+}
+
+// acquire returns the current version, held for the caller. It must be called between enter and leave.
+func (e *Engine) acquire() *version {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.current.retain()
+	return e.current
+}
+
+// update replaces the current version by an edited one. It calls edit with mu held.
+func (e *Engine) update(edit func(next *contents)) {
+	e.mu.Lock()
+	old := e.current
+	next := old.contents
+	edit(&next)
+	e.current = next.pruned().hold()
+	e.filesChanged = e.filesChanged || len(e.current.blocks) < len(next.blocks) || len(e.current.runs) < len(next.runs)
+	e.mu.Unlock()
+	old.release() // closing a removed file can take a while
+}
+
+func (v *version) live() *memtable { return v.memtables[len(v.memtables)-1] }
+
+// Floor returns the time below which points are refused. It starts at 0.
+func (e *Engine) Floor() int64 { return e.floor.Load() }
+
+// RaiseFloor closes the time below t, unless it is closed already.
+func (e *Engine) RaiseFloor(t int64) { e.floor.Store(max(t, e.Floor())) }
+
+// DropBelow gives up the points below t, which must not be above the floor. Later snapshots never show them.
+func (e *Engine) DropBelow(t int64) {
+	if e.enter() {
+		defer e.leave()
+		e.update(func(next *contents) { next.dropped = max(next.dropped, t) })
+	}
+}
+
+// Stats describes an Engine. Points includes dropped points whose file is still there.
+type Stats struct {
+	Meters, Points, DiskBytes, MemoryBytes, BytesWritten int64
+}
+
+// Stats returns the present figures.
+func (e *Engine) Stats() Stats {
+	if !e.enter() {
+		return Stats{}
+	}
+	defer e.leave()
+	e.window.RLock()
+	defer e.window.RUnlock()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	t := e.current.live().table
+	s := Stats{Meters: int64(t.Len()), Points: e.unsealedPoints, MemoryBytes: t.Bytes(), BytesWritten: e.written.Load()}
+	if e.parent != nil {
+		s.MemoryBytes += e.parent.Bytes()
+	}
+	for _, m := range e.current.memtables {
+		s.MemoryBytes += m.heads.Bytes() + int64(m.size)
+	}
+	for _, b := range e.current.blocks {
+		s.Points += b.Info().Rows
+	}
+	for _, f := range e.current.files() {
+		s.DiskBytes += f.size
+		s.MemoryBytes += f.memory
+	}
+	return s
+}
+
+// Close ends the calls under way, waits for them, and frees what no snapshot holds. After it returns, the
+// engine never changes its folder again.
+func (e *Engine) Close() {
+	if e.closed.Swap(true) {
+		return
+	}
+	e.changed.Changed()
+	e.changed.Await(e.cfg.Runtime, sched.Forever, func() bool { return e.calls.Load() == 0 })
+	e.upkeep.abandon()
+	if e.pending != nil {
+		e.pending.frozen.release()
+	}
+	if e.parent != nil {
+		e.parent.release()
+	}
+	e.current.release()
+}

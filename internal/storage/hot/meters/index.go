@@ -1,0 +1,100 @@
+package meters
+
+import "github.com/veltra-grid/wattshed/internal/storage/hot/region"
+
+const (
+	segmentSlots = 1 << 10
+	segmentMask  = segmentSlots - 1
+	segmentFull  = segmentSlots * 13 / 16
+)
+
+// index is an extendible hash table from a 32-bit hash to Refs. It grows by splitting one small segment at a
+// time, so no insertion pauses for long. A slot holds the hash above the Ref, or 0. The high bits of a hash
+// choose the segment, and the low bits the slot at which linear probing starts.
+type index struct {
+	slots     region.Array[uint64]
+	directory []uint32 // for each prefix of depth bits, a segment
+	depth     uint
+	segments  []segment
+}
+
+type segment struct {
+	used  uint16
+	depth uint8 // how many high bits all its hashes share
+}
+
+func newIndex() index {
+	x := index{slots: region.New[uint64](4 * maxMeters), directory: []uint32{0}, segments: []segment{{}}}
+	_ = x.slots.Extend(segmentSlots) // so little comes from the heap, and cannot fail
+	return x
+}
+
+func (x *index) prefix(hash uint32) uint32 { return uint32(uint64(hash) << x.depth >> 32) }
+
+// home returns the slot at which the search for a hash starts.
+func (x *index) home(hash uint32) uint32 {
+	return x.directory[x.prefix(hash)]*segmentSlots + hash&segmentMask
+}
+
+func following(slot uint32) uint32 { return slot&^segmentMask | (slot+1)&segmentMask }
+
+// probe returns the first Ref with the hash at or after a slot, or 0, and the slot where it stopped.
+func (x *index) probe(slot, hash uint32) (Ref, uint32) {
+	for ; ; slot = following(slot) {
+		if entry := x.slots.Items[slot]; uint32(entry>>32) == hash || entry == 0 {
+			return Ref(entry), slot
+		}
+	}
+}
+
+// makeRoom ensures that place can take one more entry with the hash.
+func (x *index) makeRoom(hash uint32) error {
+	for x.segments[x.home(hash)/segmentSlots].used >= segmentFull {
+		if err := x.split(hash); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *index) place(hash uint32, ref Ref) {
+	slot := x.home(hash)
+	for x.slots.Items[slot] != 0 {
+		slot = following(slot)
+	}
+	x.slots.Items[slot] = uint64(hash)<<32 | uint64(ref)
+	x.segments[slot/segmentSlots].used++
+}
+
+// split moves the upper half of the hashes of the segment that holds hash to a new segment.
+func (x *index) split(hash uint32) error {
+	if err := x.slots.Extend(len(x.slots.Items) + segmentSlots); err != nil {
+		return err
+	}
+	old := x.home(hash) / segmentSlots
+	depth := x.segments[old].depth + 1
+	if uint(depth) > x.depth {
+		doubled := make([]uint32, 2*len(x.directory))
+		for i := range doubled {
+			doubled[i] = x.directory[i/2]
+		}
+		x.directory, x.depth = doubled, x.depth+1
+	}
+	half := uint32(1) << (x.depth - uint(depth))
+	upper := x.prefix(hash)&^(half-1) | half
+	for i := range half {
+		x.directory[upper+i] = uint32(len(x.segments))
+	}
+	x.segments[old] = segment{depth: depth}
+	x.segments = append(x.segments, segment{depth: depth})
+
+	slots := (*[segmentSlots]uint64)(x.slots.Items[old*segmentSlots:])
+	entries := *slots
+	clear(slots[:])
+	for _, entry := range &entries {
+		if entry != 0 {
+			x.place(uint32(entry>>32), Ref(entry))
+		}
+	}
+	return nil
+}

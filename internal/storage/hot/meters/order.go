@@ -1,0 +1,185 @@
+package meters
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// maxUnlisted bounds the new meters that wait to be sorted. A range scan looks at each of them, and the
+// insertion that reaches the bound sorts them.
+const maxUnlisted = 1 << 15
+
+// walkAhead is how many ids of a list a Walk reads at a time.
+const walkAhead = 32
+
+// View reads the ids of the meters that a table held at one moment. It may be used while the table changes.
+type View struct {
+	// Lists holds meter numbers, each list in order of id. No meter is in two, and no list ever changes.
+	Lists   [][]uint32
+	listed  int
+	records records
+	refs    []uint32
+}
+
+// View returns the table's present View.
+func (t *Table) View() View { return View{t.lists, t.listed, t.records.Items, t.refs.Items} }
+
+// ListAll puts the meters that are in no list into a new one.
+func (t *Table) ListAll() {
+	if list := t.View().unlisted(point.KeyRange{}); len(list) > 0 {
+		t.lists, t.listed = append(slices.Clip(t.lists), list), t.Len()
+	}
+}
+
+// ReplaceLists replaces the first n lists by others that hold the same meters.
+func (t *Table) ReplaceLists(n int, lists [][]uint32) { t.lists = slices.Concat(lists, t.lists[n:]) }
+
+func (v View) id(number uint32) []byte { return v.records.id(Ref(v.refs[number])) }
+
+type sortKey struct {
+	bytes  uint64
+	number uint32
+}
+
+// unlisted returns, in order, the meters of a range that are in no list.
+func (v View) unlisted(keys point.KeyRange) []uint32 {
+	var found []sortKey
+	for number := uint32(v.listed); int(number) < len(v.refs); number++ {
+		if keys.Contains(v.id(number)) {
+			found = append(found, sortKey{number: number})
+		}
+	}
+	v.sort(found, 0)
+	list := make([]uint32, len(found))
+	for i, key := range found {
+		list[i] = key.number
+	}
+	return list
+}
+
+// sort orders meters whose ids agree up to depth, seven bytes at a time. The eighth byte of a key counts the
+// others, which puts an id before those that it is a prefix of.
+func (v View) sort(keys []sortKey, depth int) {
+	for i := range keys {
+		var word [8]byte
+		word[7] = byte(copy(word[:7], v.id(keys[i].number)[depth:]))
+		keys[i].bytes = binary.BigEndian.Uint64(word[:])
+	}
+	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.bytes, b.bytes) })
+	for len(keys) > 0 {
+		equal := 1
+		for equal < len(keys) && keys[equal].bytes == keys[0].bytes {
+			equal++
+		}
+		if equal > 1 {
+			v.sort(keys[:equal], depth+7)
+		}
+		keys = keys[equal:]
+	}
+}
+
+// Range walks through the meters of a range.
+func (v View) Range(keys point.KeyRange) *Walk {
+	lists := [][]uint32{v.unlisted(keys)}
+	for _, list := range v.Lists {
+		list = list[sort.Search(len(list), func(i int) bool { return string(v.id(list[i])) >= keys.Start }):]
+		if keys.End != "" {
+			list = list[:sort.Search(len(list), func(i int) bool { return string(v.id(list[i])) >= keys.End })]
+		}
+		lists = append(lists, list)
+	}
+	return v.Merge(lists...)
+}
+
+// Walk yields the meters of some lists in order of id.
+type Walk struct {
+	view View
+	heap []*walker // by id
+}
+
+// walker is the rest of one list. It copies a few ids at a time, so that their cache misses overlap, and so
+// that the ids that hundreds of walkers compare lie in little memory.
+type walker struct {
+	id     []byte
+	list   []uint32
+	copied []byte // the ids after id, each after a byte of length
+	buffer []byte
+}
+
+// Merge walks through the given lists.
+func (v View) Merge(lists ...[]uint32) *Walk {
+	w := &Walk{view: v}
+	for _, list := range lists {
+		if len(list) > 0 {
+			w.heap = append(w.heap, &walker{list: list})
+			w.heap[len(w.heap)-1].load(v)
+		}
+	}
+	slices.SortFunc(w.heap, func(a, b *walker) int { return bytes.Compare(a.id, b.id) })
+	return w
+}
+
+// load sets id to that of the list's first meter.
+func (w *walker) load(v View) {
+	if len(w.copied) == 0 {
+		var refs [walkAhead]uint32
+		var lengths [walkAhead]uint8
+		next := w.list[:min(len(w.list), walkAhead)]
+		for i, number := range next {
+			refs[i] = v.refs[number]
+		}
+		for i := range next {
+			lengths[i] = v.records.at(Ref(refs[i])).idLen
+		}
+		w.buffer = w.buffer[:0]
+		for i := range next {
+			w.buffer = append(append(w.buffer, lengths[i]), v.records.id(Ref(refs[i]))...)
+		}
+		w.copied = w.buffer
+	}
+	end := 1 + int(w.copied[0])
+	w.id, w.copied = w.copied[1:end], w.copied[end:]
+}
+
+// Next returns the next meter, or false at the end.
+func (w *Walk) Next() (number uint32, ok bool) {
+	if len(w.heap) == 0 {
+		return 0, false
+	}
+	top := w.heap[0]
+	if number, top.list = top.list[0], top.list[1:]; len(top.list) > 0 {
+		top.load(w.view)
+	} else {
+		last := len(w.heap) - 1
+		w.heap[0], w.heap = w.heap[last], w.heap[:last]
+	}
+	w.sink()
+	return number, true
+}
+
+// NextID is Next with the meter's id, which is nil at the end and stays valid as long as the table does.
+func (w *Walk) NextID() (number uint32, id []byte) {
+	if number, ok := w.Next(); ok {
+		return number, w.view.id(number)
+	}
+	return 0, nil
+}
+
+// sink moves the top of the heap down to its place.
+func (w *Walk) sink() {
+	heap := w.heap
+	for at, child := 0, 1; child < len(heap); at, child = child, 2*child+1 {
+		if child+1 < len(heap) && string(heap[child+1].id) < string(heap[child].id) {
+			child++
+		}
+		if string(heap[at].id) < string(heap[child].id) {
+			return
+		}
+		heap[at], heap[child] = heap[child], heap[at]
+	}
+}

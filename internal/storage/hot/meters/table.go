@@ -1,0 +1,177 @@
+// Package meters is the table of the meters that have points in the open window. It finds a meter by its id,
+// gives it a dense number, remembers enough of its times to tell that nearly every new point is new, and
+// keeps the meters in order of id. It lives in flat memory, and nothing in it reaches the disk.
+package meters
+
+import (
+	"hash/maphash"
+	"time"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
+)
+
+const (
+	maxMeters = 1 << 28
+	// Group is how many meters are worked on in each stage of a look-up. The loads of a stage do not depend
+	// on each other, so the processor waits for their cache misses together.
+	Group = 256
+)
+
+// Ref is the place of a meter's record, in words. It is never 0.
+type Ref uint32
+
+// record is the fixed part of a meter's entry. The id follows idLen at once.
+type record struct {
+	history
+	number uint32
+	idLen  uint8
+}
+
+const idOffset = int(unsafe.Offsetof(record{}.idLen)) + 1
+
+func recordWords(idLen int) int { return (idOffset + idLen + 7) / 8 }
+
+// records holds the meters' entries end to end.
+type records []uint64
+
+func (r records) at(ref Ref) *record { return (*record)(unsafe.Pointer(&r[ref])) }
+
+func (r records) id(ref Ref) []byte {
+	rec := r.at(ref)
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(rec), idOffset)), rec.idLen)
+}
+
+func (r records) is(ref Ref, id []byte) bool { return string(r.id(ref)) == string(id) }
+
+// Table is the table of meters. Its user must keep calls that change it apart from all others.
+type Table struct {
+	seed     maphash.Seed
+	scale    uint64
+	index    index
+	records  region.Array[uint64]
+	refs     region.Array[uint32] // by number
+	lists    [][]uint32           // see View.Lists
+	listed   int                  // the meters numbered below this are in lists
+	parent   *Table               // see Successor
+	visited  int                  // how many of the parent's meters Inherit has looked at
+	expected Ref                  // the record after the one that was guessed last
+	touched  uint64               // takes the results of loads that are made only to fill the cache
+}
+
+// New returns an empty table.
+func New(lateWindow time.Duration) *Table { return newTable(slotScale(int64(lateWindow))) }
+
+func newTable(scale uint64) *Table {
+	return &Table{
+		seed: maphash.MakeSeed(), scale: scale, index: newIndex(), expected: 1,
+		records: region.New[uint64](1 << 31), refs: region.New[uint32](maxMeters),
+	}
+}
+
+// Len returns the number of meters, which are numbered from 0.
+func (t *Table) Len() int { return len(t.refs.Items) }
+
+// Bytes returns the memory in use.
+func (t *Table) Bytes() int64 {
+	return t.index.slots.Bytes() + t.records.Bytes() + t.refs.Bytes() + 4*int64(t.listed)
+}
+
+// Free gives the memory back, that of every View included.
+func (t *Table) Free() {
+	t.index.slots.Free()
+	t.records.Free()
+	t.refs.Free()
+}
+
+func (t *Table) hash(id []byte) uint32 { return uint32(maphash.Bytes(t.seed, id)) }
+
+// Find returns a meter's Ref, or 0.
+func (t *Table) Find(id []byte) Ref { return t.find(id, t.hash(id)) }
+
+func (t *Table) find(id []byte, hash uint32) Ref {
+	ref, slot := t.index.probe(t.index.home(hash), hash)
+	for ref != 0 && !records(t.records.Items).is(ref, id) {
+		ref, slot = t.index.probe(following(slot), hash)
+	}
+	return ref
+}
+
+func (t *Table) intern(id []byte, hash uint32) (Ref, error) {
+	if ref := t.find(id, hash); ref != 0 {
+		return ref, nil
+	}
+	ref, number := Ref(max(1, len(t.records.Items))), t.Len()
+	err := t.index.makeRoom(hash)
+	if err == nil {
+		err = t.records.Extend(int(ref) + recordWords(len(id)))
+	}
+	if err == nil {
+		err = t.refs.Extend(number + 1)
+	}
+	if err != nil {
+		return 0, err
+	}
+	all := records(t.records.Items)
+	rec := all.at(ref)
+	rec.number, rec.idLen = uint32(number), uint8(len(id))
+	copy(all.id(ref), id)
+	if t.parent != nil {
+		if old := t.parent.find(id, hash); old != 0 {
+			rec.history = t.parent.at(old).history
+		}
+	}
+	t.refs.Items[number] = uint32(ref)
+	t.index.place(hash, ref)
+	if t.Len()-t.listed >= maxUnlisted {
+		t.ListAll()
+	}
+	return ref, nil
+}
+
+func (t *Table) at(ref Ref) *record { return records(t.records.Items).at(ref) }
+
+// Number returns a meter's number.
+func (t *Table) Number(ref Ref) uint32 { return t.at(ref).number }
+
+// Note records that a meter has a point at a time, which must not be negative. It returns false only if no
+// earlier call named that meter and time.
+func (t *Table) Note(ref Ref, time int64) bool { return t.at(ref).note(time, t.scale) }
+
+// CountIdle returns how many of the meters numbered in [from, to) have no point at or above floor.
+func (t *Table) CountIdle(from, to int, floor int64) (idle int) {
+	for _, ref := range t.refs.Items[from:to] {
+		if t.at(Ref(ref)).until <= uint64(floor) {
+			idle++
+		}
+	}
+	return idle
+}
+
+// Successor returns an empty table that knows all that t knows: it copies a meter's history when it adds the
+// meter. No more points may be noted in t, and t must not be freed until Inherit is done.
+func (t *Table) Successor() *Table {
+	next := newTable(t.scale)
+	next.seed, next.parent = t.seed, t
+	return next
+}
+
+// Inherit takes over, from the next Group of the parent's meters, those with a point at or above floor. It
+// reports whether the parent is no longer needed.
+func (t *Table) Inherit(floor int64) (done bool, err error) {
+	var pts batch.Points
+	end := min(t.visited+Group, t.parent.Len())
+	for _, ref := range t.parent.refs.Items[t.visited:end] {
+		if until := t.parent.at(Ref(ref)).until; until > uint64(floor) {
+			pts.Add(0, records(t.parent.records.Items).id(Ref(ref)), floor, nil)
+		}
+	}
+	if err := t.Resolve(&pts, 0, floor, make([]Ref, pts.Len())); err != nil {
+		return false, err
+	}
+	if t.visited = end; end == t.parent.Len() {
+		t.parent = nil
+	}
+	return t.parent == nil, nil
+}

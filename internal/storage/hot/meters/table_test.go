@@ -1,0 +1,94 @@
+package meters
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+func resolve(t *testing.T, table *Table, ids []string) []Ref {
+	var pts batch.Points
+	for _, id := range ids {
+		pts.Add(0, []byte(id), 0, nil)
+	}
+	refs := make([]Ref, len(ids))
+	for first := 0; first < len(ids); first += Group {
+		if err := table.Resolve(&pts, first, 0, refs[first:min(first+Group, len(ids))]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return refs
+}
+
+// Among this many ids, some share their 32-bit hash, and the table leaves the heap.
+func TestEachMeterIsFoundOnceAndInOrder(t *testing.T) {
+	random, table, known := rand.New(rand.NewPCG(1, 2)), New(time.Minute), map[string]Ref{}
+	defer table.Free()
+	ids := []string{"a", "a\x00", "abcdefg", "abcdefg\x00", "abcdefgh"}
+	for range 200_000 {
+		ids = append(ids, fmt.Sprintf("%0*x", random.IntN(40), random.Uint64()>>random.IntN(60)))
+	}
+	for round := range 3 {
+		for i, ref := range resolve(t, table, ids) {
+			if old, ok := known[ids[i]]; ok && old != ref || string(records(table.records.Items).id(ref)) != ids[i] {
+				t.Fatalf("round %d: %q has the wrong record", round, ids[i])
+			}
+			known[ids[i]] = ref
+		}
+		for range len(ids) >> (6 - 6*min(round, 1)) {
+			i, j := random.IntN(len(ids)), random.IntN(len(ids))
+			ids[i], ids[j] = ids[j], ids[i]
+		}
+	}
+	sorted := slices.Sorted(maps.Keys(known))
+	for _, keys := range []point.KeyRange{{}, point.PrefixRange("000a"), point.PrefixRange("a"), {Start: "z"}} {
+		var got []string
+		walk := table.View().Range(keys)
+		for _, id := walk.NextID(); id != nil; _, id = walk.NextID() {
+			got = append(got, string(id))
+		}
+		if want := slices.DeleteFunc(slices.Clone(sorted), func(id string) bool { return !keys.Contains([]byte(id)) }); !slices.Equal(got, want) {
+			t.Errorf("%q has %d meters, want %d in order", keys, len(got), len(want))
+		}
+	}
+}
+
+func TestHistoryAdmitsLatePointsAndForgetsNone(t *testing.T) {
+	random, scale := rand.New(rand.NewPCG(3, 4)), slotScale(int64(15*time.Minute))
+	var h history
+	var sent []int64
+	for window := range int64(50) {
+		for _, i := range random.Perm(170) {
+			stamp := 19e17 + (window*200+int64(i))*5e9 + random.Int64N(80e6)
+			if h.note(stamp, scale) {
+				t.Fatalf("a new point of a meter that reports every 5 s is suspect in window %d", window)
+			}
+			if sent = append(sent, stamp); !h.note(sent[len(sent)-1-random.IntN(min(len(sent), 400))], scale) {
+				t.Fatalf("a repeat passes as new in window %d", window)
+			}
+		}
+	}
+}
+
+func TestSuccessorKeepsOnlyOpenHistories(t *testing.T) {
+	old := New(time.Minute)
+	for i, ref := range resolve(t, old, []string{"left", "early", "stayed"}) {
+		old.Note(ref, 99+int64(i))
+	}
+	next := old.Successor()
+	defer next.Free()
+	early := resolve(t, next, []string{"early"})[0]
+	if done, err := next.Inherit(100); !done || err != nil || old.CountIdle(0, 3, 100) != 1 {
+		t.Fatal(done, err)
+	}
+	old.Free()
+	if next.Len() != 2 || !next.Note(early, 100) || !next.Note(next.Find([]byte("stayed")), 101) {
+		t.Error("the successor does not know just the meters with points in the window")
+	}
+}

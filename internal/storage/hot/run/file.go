@@ -1,0 +1,178 @@
+// Package run holds the files of the open window. A roster lists meter ids in order, and a run holds the
+// points of one flush by each meter's rank in a roster, so that an id is written once for many runs.
+// docs/formats/runs.md draws the layout.
+package run
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+const (
+	formatVersion = 1
+	checksumBytes = 4
+	trailerBytes  = 4 + 4 + 1 // the length of the index, the magic and the version
+	maxPageBytes  = 1 << 18
+	maxReadAhead  = 128 << 10
+	// slack is the room after a page in memory, which lets its last value be read by a load of 8 bytes.
+	slack = 8
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum starts from a page's offset, so that a sound page in the wrong place fails.
+func checksum(offset int64, page []byte) uint32 {
+	return crc32.Update(uint32(offset), castagnoli, page)
+}
+
+// fileWriter writes what rosters and runs share: checksummed pages, then an index of them.
+type fileWriter struct {
+	out   io.Writer
+	size  int64
+	pages uint64
+	index []byte // each page's length and key
+	err   error
+}
+
+func (w *fileWriter) write(data []byte) {
+	if w.err == nil {
+		_, w.err = w.out.Write(data)
+	}
+	w.size += int64(len(data))
+}
+
+func (w *fileWriter) appendChecksum(page []byte) []byte {
+	return binary.LittleEndian.AppendUint32(page, checksum(w.size, page))
+}
+
+// addPage writes a page and begins its entry in the index, to which the caller appends the key.
+func (w *fileWriter) addPage(page []byte) {
+	page = w.appendChecksum(page)
+	w.write(page)
+	w.index = binary.AppendUvarint(w.index, uint64(len(page)))
+	w.pages++
+}
+
+func (w *fileWriter) close(magic string, keys filter, figures ...uint64) error {
+	index := binary.AppendUvarint(nil, uint64(len(keys)))
+	for _, word := range keys {
+		index = binary.LittleEndian.AppendUint64(index, word)
+	}
+	index = append(binary.AppendUvarint(index, w.pages), w.index...)
+	for _, figure := range figures {
+		index = binary.AppendUvarint(index, figure)
+	}
+	index = w.appendChecksum(index)
+	index = binary.LittleEndian.AppendUint32(index, uint32(len(index)))
+	w.write(append(append(index, magic...), formatVersion))
+	return w.err
+}
+
+// file is the part of a reader that rosters and runs share.
+type file struct {
+	source io.ReaderAt
+	name   string
+	starts []int64 // of each page, and of the index
+	keys   filter
+}
+
+func (f *file) pages() int { return len(f.starts) - 1 }
+
+func (f *file) corrupt(offset int64, reason string) error {
+	return &disk.CorruptError{Path: f.name, Offset: offset, Reason: reason}
+}
+
+func (f *file) readAt(into []byte, offset int64) error {
+	n, err := f.source.ReadAt(into, offset)
+	if n == len(into) {
+		return nil
+	}
+	if errors.Is(err, io.EOF) {
+		return f.corrupt(offset, "the file ends early")
+	}
+	return err
+}
+
+func (f *file) verify(offset int64, page []byte) ([]byte, error) {
+	body := len(page) - checksumBytes
+	if body < 0 || checksum(offset, page[:body]) != binary.LittleEndian.Uint32(page[body:]) {
+		return nil, f.corrupt(offset, "a checksum does not match")
+	}
+	return page[:body], nil
+}
+
+func (f *file) readIndex(size int64, magic string) (index []byte, start int64, err error) {
+	var trailer [trailerBytes]byte
+	if size < trailerBytes {
+		return nil, 0, f.corrupt(0, "the file is too short")
+	}
+	if err := f.readAt(trailer[:], size-trailerBytes); err != nil {
+		return nil, 0, err
+	}
+	length := int64(binary.LittleEndian.Uint32(trailer[:]))
+	start = size - trailerBytes - length
+	if string(trailer[4:8]) != magic || trailer[8] != formatVersion || start < 0 {
+		return nil, 0, f.corrupt(size-trailerBytes, "the trailer is damaged, or of an unknown version")
+	}
+	index = make([]byte, length)
+	if err := f.readAt(index, start); err != nil {
+		return nil, 0, err
+	}
+	index, err = f.verify(start, index)
+	return index, start, err
+}
+
+// open reads the index. It calls key to read each page's key, and figures to read and check what follows.
+func (f *file) open(size int64, magic string, key func(*varint.Reader), figures func(*varint.Reader) bool) error {
+	index, start, err := f.readIndex(size, magic)
+	if err != nil {
+		return err
+	}
+	d := varint.Reader{Rest: index}
+	f.keys = make(filter, d.Below(len(d.Rest)/8+1))
+	for i, words := 0, d.Take(8*len(f.keys)); i < len(words); i += 8 {
+		f.keys[i/8] = binary.LittleEndian.Uint64(words[i:])
+	}
+	f.starts = make([]int64, 1+d.Below(len(d.Rest)))
+	for page := range f.pages() {
+		f.starts[page+1] = f.starts[page] + int64(d.Below(maxPageBytes))
+		key(&d)
+	}
+	if !figures(&d) || d.Bad || f.starts[f.pages()] != start {
+		return f.corrupt(start, "the index makes no sense")
+	}
+	return nil
+}
+
+func (f *file) memory() int64 { return 8 * int64(len(f.starts)+len(f.keys)) }
+
+// pageReader reads the pages of files, further and further ahead while they are asked for in sequence.
+type pageReader struct {
+	file   *file
+	buffer []byte
+	start  int64 // where buffer lies in file
+}
+
+// read returns a page, verified, that has slack after it and is valid until the next call.
+func (r *pageReader) read(f *file, page int) ([]byte, error) {
+	from, to, end := f.starts[page], f.starts[page+1], r.start+int64(len(r.buffer))
+	if f != r.file || from < r.start || to > end {
+		length := to - from
+		if f == r.file && from > r.start && from <= end {
+			length = max(length, min(2*int64(len(r.buffer)), maxReadAhead, f.starts[f.pages()]-from))
+		}
+		r.file, r.start = nil, from
+		r.buffer = slices.Grow(r.buffer[:0], int(length)+slack)[:length]
+		if err := f.readAt(r.buffer, from); err != nil {
+			return nil, err
+		}
+		r.file = f
+	}
+	return f.verify(from, r.buffer[from-r.start:to-r.start])
+}
