@@ -18,7 +18,7 @@ first version (580aad7) wrote varints of those bits, only so that the hot tier h
 
 ## The race
 
-Commit 3709a47 has six coders in `internal/storage/column/rivals_test.go`. All get the same steps of three fields. The byte
+Commit 3709a47 has six coders in `internal/column/rivals_test.go`. All get the same steps of three fields. The byte
 coders (klauspost/compress) get varints, pooled by field over a page of 4,800 points, which is their best case. "Fleet"
 is the benchmark's generator. "Recorded" is the UCI household's voltage (0.1 V) and load (2 W) with the occupancy data
 set's temperature (0.1 °C). The figures are for chunks of 240, without stamps, first values or ids.

@@ -22,11 +22,11 @@ conflict. The whole fleet's window is 2.4 billion points and more in a heatwave,
 
 ## Both ways, measured
 
-The rival (b064a43, removed in the next commit to `internal/storage/hot`) keeps the same memtables until their time is sealed, and writes
+The rival (b064a43, removed in the next commit to `internal/hot`) keeps the same memtables until their time is sealed, and writes
 no runs. It flatters memory in one way: a real one would also have to keep 20 minutes of log, and replay it at each start.
 
 ```
-go test ./internal/storage/hot -run xx -bench 'Life/scattered$' -benchtime 1x -meters 1000000 -length 21m [-in-memory]
+go test ./internal/hot -run xx -bench 'Life/scattered$' -benchtime 1x -meters 1000000 -length 21m [-in-memory]
 ```
 
 One engine; 19-byte ids in a new random order each time; a quarter of the meters report every 5 s; 1.5% of points are up to
