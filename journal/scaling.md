@@ -1,0 +1,57 @@
+# What breaks on many small nodes
+
+The target is 1,000 nodes of one core. Each step below was run before the next was paid for. The current figures are in
+[the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them.
+
+## An idle store
+
+An idle cluster of three stores seemed to use a tenth of a core, and I expected needless syncs or polls. `strace` showed one sync a
+second. `perf` showed that our own code hardly ran: 34% of the samples were in Go's monitor thread and 36% in its scheduler. The
+cost of idling is the number of moments at which the process wakes, whatever it then does.
+
+Three sources of wake-ups did no work: a control follower looked 40 times a second whether it had come to lead, each tick woke every
+replica's applying task, and each replica's chores slept on timers of their own. The follower now waits, the applier is woken once a
+second, and the chores share their moments (`9082535`, `36db1c1`). Both builds side by side for 30 s, in percent of a core:
+
+| | Before | After |
+|---|---|---|
+| Three stores that are also control, 8 threads each, together | 8.3 | 5.4 |
+| A control follower, 1 thread | 1.9 | 0.9 |
+| A store, 1 thread | 1.2 | 1.1 |
+
+What is left is heartbeats: 80 of a store's 86 messages a second. Letting all nodes tick at the same instant would gather them into one
+wake-up, but followers would then also time out together and split their votes. I did not try it, since the goal of 2% was met.
+
+## The control leader
+
+With real processes on one machine, the idle leader took 1.7% of a core at 15 nodes, 4.5% at 100 and 10.5% at 300. That line reaches
+the limit of 30% before 1,000 nodes, with no load at all. Decoding JSON reports was 40% of its profile.
+
+- **Reports are binary** (`9082535`). Everything else that control is sent stays JSON, which is easier to change.
+- **Stores send only the samples that are kept.** The planner kept 32,768 ids a round, and threw away the rest after decoding them.
+- **Nodes leave the leader alone for views** (`c75b65f`). A node moves on from the leader once, and stays if it comes back, so it
+  still gets views when only the leader can be reached.
+
+At 288 nodes, 2,000 partitions and 150,000 points/s, the leader went from 13.6% to 8.3% of a core, from 1,117 to 661 messages a second,
+and from 1.8 to 0.75 MB/s. A quarter of what remains is the planner, which rebuilds its picture of the load twice a second.
+
+## One thread is too few for one core
+
+Stores that were 10% busy had a p99 wait of over 100 ms. With one thread, Go looks at the network only when it has nothing to run, or
+every 10 ms, and a blocking sync keeps the thread until the monitor takes it back. A write is handed between tasks many times, on two
+stores, and can pay at each. More threads than cores leave that choice to the kernel, which favours a thread that has just woken.
+
+Three stores and a router, each pinned to one CPU of a busy machine, at 800,000 points/s; the columns of a row ran at the same time:
+
+| Worst 10 s p99, and points a CPU-second | 1 thread | 2 threads | 4 threads |
+|---|---|---|---|
+| First run | 1,970 ms, 485,000 | 93 ms, 431,000 | |
+| With the CPUs swapped | 129 ms, 479,000 | 54 ms, 433,000 | |
+| Third run | 1,276 ms, 512,000 | 129 ms, 451,000 | 82 ms, 407,000 |
+
+A node on one core now runs two threads. It costs a tenth more processor time.
+
+## A gate that could not fail
+
+Reading the bench before trusting it, I found that its gate on unapplied log entries read a metric under a name that no process gave
+(`e239bf4`). Runs before that commit were not held to that gate.
