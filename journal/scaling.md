@@ -1,6 +1,7 @@
 # What breaks on many small nodes
 
-The target is 1,000 nodes of one core. Each step below was run before the next was paid for. The current figures are in
+The target is 1,000 nodes of one core. No separate machines could be had for this work, so all of it was done with processes on
+one machine, and says nothing of a real network. The current figures are in
 [the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them.
 
 ## An idle store
@@ -50,6 +51,17 @@ Three stores and a router, each pinned to one CPU of a busy machine, at 800,000 
 | Third run | 1,276 ms, 512,000 | 129 ms, 451,000 | 82 ms, 407,000 |
 
 A node on one core now runs two threads. It costs a tenth more processor time.
+
+## Seen, and left
+
+- **Scattered ids at a light load.** With 38 stores and 300,000 points/s, a point cost five times what it did with regional ids on 9 stores, and
+  44% of a store's samples were system calls. A router with few requests open keeps no beat, so each request becomes a small call, and a sync, for
+  every group. Calls should grow as the load does, but I could not run that many nodes near their limit. The ways to fan out are compared,
+  in simulation, under [router batching](router-batching.md#scattered-ids-and-hundreds-of-groups).
+- **Pledges are all to all.** In one run of 300 nodes every router came to hold 282 connections with no load at all, which only asking for
+  pledges explains. It cost little there. At 1,000 nodes the simulator counts 3,187 messages a second for each router while control is away.
+- **A paused router is found by timeout.** Writes waited 10 s throughout the pause, because the bench gives each connection a
+  client of its own, and each has to find out for itself. A load balancer that checks `/ready` would shorten that.
 
 ## A gate that could not fail
 
