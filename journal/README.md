@@ -35,6 +35,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [simulation](simulation.md) | How does the real code run under a seed, and which bugs did that find? |
 | [fault-run](fault-run.md) | What do clients see while real processes fail? |
 | [review](review.md) | What did reading the code find that no simulation had? |
+| [scaling](scaling.md) | What breaks on many small nodes? |
 | [local-cluster](local-cluster.md) | How are a local cluster's processes started, and sure to end? |
 
 ## Using it
