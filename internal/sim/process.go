@@ -107,6 +107,9 @@ func (p *Process) Alive() bool { return !p.dead }
 // Pause freezes the process. Its clocks go on, and frames for it wait.
 func (p *Process) Pause() { p.paused = true }
 
+// Held counts the frames and other events that wait for the pause to end.
+func (p *Process) Held() int { return len(p.held) }
+
 // Resume ends a pause.
 func (p *Process) Resume() {
 	held := p.held

@@ -47,6 +47,8 @@ type host struct {
 	keptDown int
 	gone     bool
 	cpu      float64
+	// wokeTo counts what waited out the pauses that have ended since the node's messages were last counted.
+	wokeTo int
 }
 
 func newSite(w *sim.World, log io.Writer) *site {

@@ -153,6 +153,7 @@ func (t *trial) pause(h *host) {
 	if p := h.process; p != nil {
 		p.Pause()
 		t.last()
+		h.wokeTo += p.Held()
 		p.Resume()
 	}
 }

@@ -102,7 +102,10 @@ func (t *trial) reconfigure() {
 	settings, h := t.settings, pick(t.World, t.with(cluster.Router)...)
 	settings.HotRetention *= pick[time.Duration](t.World, 1, 1, 2)
 	settings.ColdRetention *= pick[time.Duration](t.World, 2, 100)
-	h.spawn(func() { _ = h.node.Agent.Configure(h.node.Agent.View().Settings, settings) })
+	h.spawn(func() {
+		t.reconfiguringUntil = t.Elapsed() + requestLimit
+		_ = h.node.Agent.Configure(h.node.Agent.View().Settings, settings)
+	})
 }
 
 func (t *trial) nextChange() cluster.ChangeRequest {
@@ -153,20 +156,18 @@ func (t *trial) checkChanges() {
 	}
 }
 
-// keepObserving samples the nodes' views, and looks out for messages that breed. One burst is no sign of that,
-// since a node that wakes answers all that waited for it.
+// keepObserving samples the nodes' views, and looks out for a flood of messages. It watches nodes that are still
+// starting too, and lets one that wakes from a pause answer what waited for it.
 func (t *trial) keepObserving() {
 	const pause, maxMessages = 100 * time.Millisecond, 5000
-	sent, bursting := map[*sim.Process]int64{}, map[*sim.Process]bool{}
-	for ; ; t.Sleep(pause) {
+	for sent := map[*sim.Process]int64{}; ; t.Sleep(pause) {
 		t.observeViews()
-		for _, h := range t.where((*host).up) {
+		for _, h := range t.where(func(h *host) bool { return h.process != nil }) {
 			total := h.process.Network().Stats().MessagesSent
-			burst := total > sent[h.process]+maxMessages
-			if burst && bursting[h.process] {
-				t.check(h.Name, fmt.Errorf("progress: a node keeps sending over %d messages in %v", maxMessages, pause))
+			if burst := total - sent[h.process]; burst > maxMessages+int64(h.wokeTo) {
+				t.check(h.Name, fmt.Errorf("progress: a node sent %d messages in %v, with %d to answer", burst, pause, h.wokeTo))
 			}
-			sent[h.process], bursting[h.process] = total, burst
+			sent[h.process], h.wokeTo = total, 0
 		}
 	}
 }

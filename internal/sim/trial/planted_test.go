@@ -97,6 +97,10 @@ var plantedBugs = map[string][]edit{
 		{"role/store/machine.go", "m.extents.cover(&m.points)",
 			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.extents.cover(&m.points)"},
 	},
+	"send one flood of messages": {
+		{"replication/consensus/host.go", "sleep.Wait(tickInterval)",
+			"sleep.Wait(tickInterval)\nfor i := 0; n == 400 && i < 6000; i++ {\nh.Endpoint.Send(\"nowhere\", rpc.KindRaft)\n}"},
+	},
 	"follow the fastest clock": {
 		{"role/control/clock.go", "c.Time = max(c.Time, floorMilli(agreed))", "c.Time = max(c.Time, floorMilli(slices.Max(members.readings)))"},
 	},

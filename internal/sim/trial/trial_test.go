@@ -22,6 +22,8 @@ const (
 	recoveryLimit = 60 * time.Second
 	// maxLag is the longest that a bad network holds up a frame.
 	maxLag = 2 * time.Second
+	// requestLimit is longer than a node retries an operator's request, and a bad network then holds it up.
+	requestLimit = 10 * time.Second
 	// clockSlack allows for control's rounding of its time.
 	clockSlack = time.Millisecond
 )
@@ -38,6 +40,8 @@ type trial struct {
 	history history
 	changes []answeredChange
 	counts  map[string]int
+	// reconfiguringUntil is when the operator's last change of the retentions can no longer be under way.
+	reconfiguringUntil time.Duration
 
 	// fickle are the control members whose clocks may be wrong, and sheltered the hosts that no fault may strike.
 	fickle, sheltered []*host
@@ -174,7 +178,7 @@ func (t *trial) recover() {
 	t.counts[fmt.Sprintf("runs that took writes again within %2d s", 1<<bits.Len(uint((t.Elapsed()-start)/time.Second)))]++
 	t.await("becoming whole", recoveryLimit, t.whole)
 	t.quiet = true
-	routers := t.with(cluster.Router)
+	routers, restored := t.with(cluster.Router), t.Elapsed()
 	t.restoreRetentions()
 	t.await("changing the scheme", recoveryLimit, func() error {
 		return t.ask(routers[0], func() error { return t.change(routers[0], t.nextChange()) })
@@ -189,10 +193,13 @@ func (t *trial) recover() {
 	t.checkPlacement()
 	t.checkChanges()
 	if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) {
-		// A request that the operator made during the faults may have been retried until now.
-		t.Sleep(2 * witnessTime)
-		t.restoreRetentions()
-		t.await("giving back the space of expired data", 3*recoveryLimit, t.emptied)
+		limit := sched.After(t, 3*recoveryLimit)
+		// An operator's request that was still being retried may rightly take effect after the restoring one.
+		if t.reconfiguringUntil > restored {
+			t.Sleep(max(0, t.reconfiguringUntil-t.Elapsed()))
+			t.restoreRetentions()
+		}
+		t.await("giving back the space of expired data", limit.Left(), t.emptied)
 	}
 }
 
