@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -20,9 +21,10 @@ const (
 )
 
 type leadership struct {
-	fitTicks     int
-	leaderCommit uint64 // the highest commit index in a leader's append
-	confProposed uint64 // the index of the last change of membership proposed here
+	fitTicks       int
+	leaderCommit   uint64        // the highest commit index in a leader's append
+	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
+	confProposed   uint64        // the index of the last change of membership proposed here
 }
 
 // tick advances the replica's clock. An unfit node is draining, or its disk has stalled.

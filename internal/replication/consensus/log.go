@@ -13,6 +13,8 @@ const (
 	// cacheBytes is how much of a replica's newest committed entries stays in memory. Older ones are read
 	// back from the write-ahead log, for a follower or a state machine that lags.
 	cacheBytes = 8 << 20
+	// diskReadBytes bounds one read of the log for a follower that lags.
+	diskReadBytes = 256 << 10
 	// slotBytes is what an entry counts for beside its data.
 	slotBytes = 64
 )
@@ -113,11 +115,21 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if lo <= s.log.base {
 		return nil, raft.ErrCompacted
 	}
+	sending := s.leading && !s.collecting
+	if first := s.log.at(lo); sending && len(first.data) < int(first.size) {
+		// These come from the disk while live writes wait for the lock. So read little, and then rest as long.
+		started := s.host.Runtime.Elapsed()
+		if started < s.readsRestUntil {
+			return nil, nil // the next acknowledgment, proposal or heartbeat asks again
+		}
+		maxSize = min(maxSize, diskReadBytes)
+		defer func() { s.readsRestUntil = 2*s.host.Runtime.Elapsed() - started }()
+	}
 	var entries []*pb.Entry
 	for index, size := lo, uint64(0); index < hi && (index == lo || size < maxSize); index++ {
 		held := *s.log.at(index)
 		e := &pb.Entry{Index: new(index), Term: new(held.term), Type: pb.EntryType(held.kind).Enum()}
-		if e.GetType() != pb.EntryNormal || s.leading && !s.collecting {
+		if e.GetType() != pb.EntryNormal || sending {
 			var ok bool
 			if e.Data, ok = s.host.load(held); !ok {
 				panic(errLogUnreadable)
