@@ -1,7 +1,7 @@
 # What breaks on many small nodes
 
-The target is 1,000 nodes of one core. No separate machines could be had for this work, so all of it was done with processes on
-one machine, and says nothing of a real network. The current figures are in
+The target is 1,000 nodes of one core. Only a handful of separate machines could be had, so most of this was found with
+processes on one machine. The current figures are in
 [the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them.
 
 ## An idle store
@@ -51,6 +51,14 @@ Three stores and a router, each pinned to one CPU of a busy machine, at 800,000 
 | Third run | 1,276 ms, 512,000 | 129 ms, 451,000 | 82 ms, 407,000 |
 
 A node on one core now runs two threads. It costs a tenth more processor time.
+
+## On real one-core machines
+
+Three stores and a router on four small machines cost about what they had on loopback: 418,000 points a CPU-second at 800,000 points/s, against
+431,000 to 451,000. But that counts only our processes. In 5 s of the heatwave, a store's machine was 98% busy with the store at 70%, and the
+router's was 80% busy with the router at 32%. The rest was the network's tunnel, the machine's other processes and time taken by its host. So the
+same load that had a p99 of 54 to 129 ms on loopback had 223 ms, and 260 ms at a cutover. The stores' cores are the limit, and a process's own CPU
+time understates how near it is. The autopilot is given that same figure.
 
 ## Seen, and left
 
