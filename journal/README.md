@@ -32,6 +32,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | Entry | Question |
 |---|---|
 | [target](target.md) | What is the one number, and how is a fleet generated and audited without state? |
+| [headline](headline.md) | Where do the whole fleet's cores go, and what would remove the rest? |
 | [simulation](simulation.md) | How does the real code run under a seed, and which bugs did that find? |
 | [fault-run](fault-run.md) | What do clients see while real processes fail? |
 | [review](review.md) | What did reading the code find that no simulation had? |

@@ -49,6 +49,8 @@ C's worst figures are all from one run in which the machine's virtual CPUs waite
 under 1 s. In the paused router's row about 410 of 600 batches were sent again under every rule, because the client's
 requests timed out.
 
+With all of control down for ten minutes, on a busy machine, C refused none of 12,017 batches and failed no read.
+
 We keep C. While control is up it costs one round of synced fences for each change, and nothing else.
 
 ## What went wrong on the way
