@@ -24,6 +24,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [open-window](open-window.md) | Are the last 15 minutes kept in memory, or in sorted runs on disk? |
 | [hot-path](hot-path.md) | Where do a point's nanoseconds go in the hot tier? |
 | [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |
+| [block-shipping](block-shipping.md) | Does every replica build its blocks, or copy the leader's? |
 | [cold-tier](cold-tier.md) | How does data go cold exactly once while leaders change? |
 | [queries](queries.md) | How does a query return each point once while groups change under it? |
 
@@ -33,6 +34,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 |---|---|
 | [target](target.md) | What is the one number, and how is a fleet generated and audited without state? |
 | [headline](headline.md) | Where do the whole fleet's cores go, and what would remove the rest? |
+| [traffic-shapes](traffic-shapes.md) | Which traffic is dearest, and what does overload cost? |
 | [simulation](simulation.md) | How does the real code run under a seed, and which bugs did that find? |
 | [fault-run](fault-run.md) | What do clients see while real processes fail? |
 | [review](review.md) | What did reading the code find that no simulation had? |

@@ -38,9 +38,9 @@ After that, on the same two cores of a crowded machine, with `wattshed bench --s
 | 12 M meters that report once in 4.5 s; one run | 605,000/s | 500,000/s | 11 |
 | 3.6 M meters that report every 0.9 s; three runs | 1.01 to 1.26 M/s | 416,000 to 486,000/s | 13 to 14 |
 
-The client retries after 10 ms to 1 s, so the load is far above three times capacity, and the goal of 10% at three times has not been measured on
-real processes. A refused point costs the router about 55 ns, mostly to receive it. In the second row the stores' CPU for a point also rose from about
-1,400 to 3,300 ns. Retries there deliver a meter's points many reports out of order, which is the likely cause; I did not confirm it.
+The client retries after 10 ms to 1 s, so the load is far above three times capacity, and the goal of 10% at three times was not measured
+here. A refused point costs the router about 55 ns, mostly to receive it. In the second row the stores' CPU for a point also rose from about
+1,400 to 3,300 ns. Retries there deliver a meter's points many reports out of order, which is the likely cause. [Later runs](traffic-shapes.md) looked into both.
 
 ## A dead group
 
