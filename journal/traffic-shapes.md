@@ -38,5 +38,5 @@ We guessed that a small heap was collected far too often. Marking and sweeping w
 
 - One point a request is the worst row by a factor of 30. Only another HTTP server would change the router's part of it.
 - Long ids and long decimals miss the latency gate. They put the most bytes in the log, and clusters that shared a disk with them stalled at the same
-  moments. The disk's write rate is the likely cause; we did not confirm it. Packing four clusters onto one disk was a mistake, and seven rows had to be run again.
+  moments. The disk's write rate is the likely cause; we did not confirm it. Packing four clusters onto one disk was a mistake, and eight rows had to be run again.
 - A store that returned at the peak needed 36 s to catch up on 20 s. Waits rose to seconds while it led no data group, so the leaders were slowed by feeding it.
