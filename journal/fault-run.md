@@ -23,6 +23,7 @@ what clients send and get back.
 was cut off. The router tried again by itself, by when the point's time had closed, and passed that refusal on. The write API warns that an
 earlier attempt may have been stored, but this client had made only one. The same path could give `overloaded` or `scheme_unsure` for a stored
 point, and so could a relay that was given up on. After an unanswered attempt, all three now become `unavailable`.
+No run here has enough groups to use relays, so `TestAPointThatALostRelayStoredIsNeverCalledUnstored` checks that half.
 
 The simulator had been producing this all along, but its ledger allowed any `too_old` line to be stored. With the ledger made strict and
 the fix taken out, seeds 2, 5, 12 and 17 to 22 fail, among others. The gap was in the check, not in the faults.
@@ -64,6 +65,20 @@ On four 2-core machines, each a store and a router and three of them in control,
 |---|---|---|---|
 | 200 | Power lost on all four at once, 4 times, and on one, 3 times. 5 partitions, one of them one-way | 156,407 | None |
 | 125 | 20 ms round trips with 2% loss. Power lost on all 3 times, and on one once. A wiped disk, a slow disk, a clock an hour ahead, a one-way partition | 256,175 | None |
+
+## Runs at 9dcba57
+
+Batches, reports, the copying of blocks and the reading of the log for a lagging follower had all changed since. Six runs of 240 s shared 10 cores with
+`test/conformance`, which passed. Each was run once, and no promise was broken.
+
+| Seed | Flags of `faultrun run -for 4m` | Faults | Rounds | Lines acknowledged |
+|---|---|---|---|---|
+| 21 | | All but power and full disks | 33 | 202,967 |
+| 22 | `-small-disks` | All | 32 | 193,497 |
+| 23 | `-small-disks -controls 0 -stores 3 -longest 8s` | All | 57 | 194,596 |
+| 24 | `-longest 6s -feeders 30` | All but power and full disks | 66 | 597,799 |
+| 25 | `-small-disks -longest 6s -hot-retention 10s -cold-retention 20s` | All | 59 | 197,322 |
+| 26 | `-controls 0 -stores 4 -longest 30s` | All but power and full disks | 19 | 151,903 |
 
 ## Can it fail?
 

@@ -62,8 +62,8 @@ is too rare to be one of the planted bugs.
 
 Five of the 12,000 seeds failed to empty the bucket. In the three that I replayed, a change of retention, retried late, had overtaken
 the one that the check relied on. Five more tripped the guard against messages that breed. One was a node answering all that had waited
-out its pause. The other four counted, as one burst, all that a node had sent while its start waited for a stalled disk. The guard now
-needs two bursts in a row.
+out its pause. The other four counted, as one burst, all that a node had sent while its start waited for a stalled disk. I made the guard
+need two bursts in a row, which was [too lax](#three-changes-to-the-trials-checked-afterwards).
 
 I first blamed those four on answers piling up behind the stalled disk, and bounded that queue (c0a6523) before checking. The diagnosis was
 wrong, but the queue was real: a stall of two minutes ended in 9,147 messages without the bound, and 389 with it.
@@ -87,8 +87,37 @@ The first long run was stopped after 12,000 seeds, to fix what it had found. The
 | Points lost, doubled, changed or misplaced | 0 |
 | Seeds that failed | 11 |
 
-Ten of the eleven tripped the old guard against bursts, and pass when replayed with the new one. The other is the last bug in the table, and passes with its fix.
+Ten of the eleven tripped the old guard against bursts, and pass when replayed with the one that needs two in a row. The other is the last bug in the table, and passes with its fix.
 Followers have since come to copy the leader's blocks, and batches and reports have new formats. That code has had 1,500 seeds, at 34a5104, with no failure.
+Seeds 200001 to 200600 passed at 9dcba57, with the stricter checks below.
+
+## Three changes to the trials, checked afterwards
+
+A fault test may be replaced only by one as strict. Three changes were made while seeds were failing, so each was checked again by experiment.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 8edc8f3 | Two bursts of 5,000 messages in a row fail a run, where one did | The old guard was wrong, but the new one was too lax. Replaced in 36084fd |
+| 3279168 | The directed test of the term won twice kills no store, and waits 10 s instead of 4 | Stricter. With the fix taken out, the earlier test passes and this one fails |
+| 7979308 | A new fault; and before expiry is checked, a wait of 10 s and a second restoring of the retentions | Right in its reason, but laxer than it needed to be. Tightened in 36084fd |
+
+**The bursts.** The numbers of the ten seeds were not recorded. A replay of 3,230 of the 20,000 with the old guard, 626 of them only through the faults, met none of them.
+So the verdict rests on smaller bursts in those runs and in about 5,000 like them, with every message counted by kind, and on a directed fault. They had three causes.
+
+- **A node wakes from a pause.** In seed 100483 at 3279168, 1,224 events had waited for 11.8 s, and the node sent 2,156 messages, nearly all answers to heartbeats and appends.
+  In 60 directed runs, about half with a pause of 30 s, a woken node sent at most 2.2 messages for each event that had waited. One of them tripped the old guard. Nothing bred.
+- **A node starts slowly.** The old guard skipped it until it was up, and then counted up to 23 s of its life as 100 ms. It was mostly refusing retried writes and queries. Seed 116376 counted 4,302 messages that way, over 10.8 s in which the node had received 4,314.
+- **The cluster forms slowly,** and the first count covers all the time before. My first guess was that this explained the ten, but in none of the 20,000 seeds with early faults did that count pass 2,500.
+
+None is a fault of the system. But two bursts in a row let any single flood pass, such as the 9,147 messages above: with 6,000 messages planted in one tick of every
+store, 20 seeds of 20 passed. The guard again fails on one burst. It now counts a starting node as it goes, and allows a woken one an answer for each event that waited.
+It passes the 60 directed runs, and the flood is a planted bug, which seed 7 catches.
+
+One waste showed, and remains. A leader that is probing a follower sends its probe again for each heartbeat that the follower answers. In seed 100483 the woken node got the same
+entries 115 times. A probe holds up to 1 MiB, and the simulator's data is too small to say what that costs.
+
+**The retentions.** A request that is still being retried may rightly take effect after a later one. But the wait added 10 s to the limit of 180 s, and restoring
+in every run would have hidden a setting that changed back by itself. The wait now counts against the limit, and happens only if such a request began in the last 10 s.
 
 ## Whether the checks can fail
 
