@@ -17,6 +17,7 @@ type Machine interface {
 	// Apply carries out a committed entry, which it must not change or keep. After an error the machine is
 	// closed, opened again from its last checkpoint and given the entries since.
 	Apply(entry []byte) (result []byte, err error)
+	// WantsCheckpoint is asked after every entry, unless a checkpoint is being written.
 	WantsCheckpoint() bool
 	// Crowded reports whether further entries must wait for the checkpoint that is being written.
 	Crowded() bool
@@ -103,9 +104,11 @@ func (r *Replica) applyUntilTrouble() error {
 			if err := r.apply(entry); err != nil {
 				return err
 			}
+			r.maybeCheckpoint()
 		}
-		clear(batch)
-		r.maybeCheckpoint()
+		if clear(batch); len(batch) == 0 {
+			r.maybeCheckpoint()
+		}
 		if len(batch) < applyBatch {
 			r.wake.Wait(sched.Forever)
 		}

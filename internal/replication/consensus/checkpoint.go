@@ -24,7 +24,8 @@ const (
 
 type checkpointer struct {
 	saving       bool
-	savedAt      uint64 // in ticks
+	cut          stretch // of the checkpoint that was begun last
+	savedAt      uint64  // in ticks
 	unsavedBytes int64
 	wantedIndex  uint64   // a peer waits for a checkpoint at or above this index
 	earlier      []uint64 // the indexes of the last few checkpoints, oldest first
@@ -47,8 +48,8 @@ func (r *Replica) maybeCheckpoint() {
 	frozen := r.machine.Freeze()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Conf: r.confs[r.confIndexAt(r.applied)].conf}
-	r.saving, r.savedAt, r.unsavedBytes = true, r.ticks, 0
+	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Conf: r.confs[r.confIndexAt(r.applied)].conf}
+	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, cp.stretch(), r.ticks, 0
 	r.host.Runtime.Go(func() {
 		r.save(cp, frozen)
 		r.locked(func() { r.saving = false })

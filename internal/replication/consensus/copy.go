@@ -21,10 +21,7 @@ import (
 // content, so if one vanishes in mid-copy the replica asks for the newer checkpoint and copies only what it
 // has not got. That makes a copy resumable, from any peer.
 
-const (
-	copyTimeout  = 5 * time.Second
-	labelTimeout = time.Second
-)
+const copyTimeout = 5 * time.Second
 
 // offer is a leader's word that this replica is too far behind for its log.
 type offer struct {
@@ -178,20 +175,6 @@ func (r *Replica) copyFiles(addr string, cp checkpoint) error {
 		_, failure = r.lacking(cp)
 	}
 	return failure
-}
-
-// Borrow copies the leader's sealed file with the label into the replica's folder, and returns its name. It
-// returns "" if there is no such file yet, or the machine closes first.
-func (r *Replica) Borrow(label string) string {
-	addr := rpc.LeaderOf(r.Redirect())
-	if addr == "" {
-		return ""
-	}
-	name, err := rpc.CallJSON[string](r.host.Endpoint, addr, rpc.KindLabel, labelTimeout, labelRequest{r.peerRequest(), label})
-	if err != nil || disk.LabelOf(name) != label || r.copyFile(addr, name, func() bool { return r.machine == nil }) != nil {
-		return ""
-	}
-	return name
 }
 
 // copyFile fetches one file, unless needless, which is called with the lock held, says to give up.

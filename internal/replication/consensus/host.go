@@ -93,6 +93,7 @@ func Open(cfg Config) (*Host, error) {
 	h.Endpoint.Handle(rpc.KindFile, h.serveFile)
 	rpc.HandleJSON(h.Endpoint, rpc.KindImage, h.serveImage)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLabel, h.serveLabel)
+	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
 	return h, nil
 }

@@ -35,6 +35,7 @@ func (c conf) all() []uint64 { return slices.Concat(c.Voters, c.Learners) }
 // a replica which waits for its first copy.
 type checkpoint struct {
 	Index, Term uint64
+	Since       uint64 // the index of the checkpoint that this one grew from
 	Conf        conf
 	State       string   // the file that holds the machine's state; empty for a new machine
 	Files       []string // all the files that it needs, State first

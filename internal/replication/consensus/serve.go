@@ -35,11 +35,6 @@ type imageRequest struct {
 	MinIndex uint64
 }
 
-type labelRequest struct {
-	peerRequest
-	Label string
-}
-
 type chunkRequest struct {
 	peerRequest
 	Name   string
@@ -74,19 +69,6 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp checkpoint, err error)
 		return cp, rpc.Errorf(rpc.Unavailable, "%s has no checkpoint at index %d yet", h.Name, req.MinIndex)
 	}
 	return cp, nil
-}
-
-// serveLabel returns the name of the sealed file with a label, or "".
-func (h *Host) serveLabel(_ string, req labelRequest) (string, error) {
-	r, err := h.replicaFor(req.peerRequest)
-	if err != nil {
-		return "", err
-	}
-	names, err := h.FS.List(r.dir)
-	if i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == req.Label }); i >= 0 {
-		return names[i], nil
-	}
-	return "", err
 }
 
 func (r *Replica) fetchChunk(addr, name string, offset int64) ([]byte, error) {

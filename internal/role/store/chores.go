@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"time"
 
@@ -84,6 +85,16 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 // The methods below make a machine a hot.Peers and a cold.Group.
 
 func (m *machine) Borrow(label string) string { return m.replica.Borrow(label) }
+
+func (m *machine) Fetch(name string) bool { return m.replica.Fetch(name) }
+
+func (m *machine) Flushed(patience time.Duration) []byte {
+	var theirs state
+	if json.Unmarshal(m.replica.LeadersState(patience), &theirs) != nil || theirs.Version != stateVersion {
+		return nil
+	}
+	return theirs.Hot
+}
 
 func (m *machine) Prefix() string {
 	return fmt.Sprintf("%s/%d", m.store.agent.View().Cluster, m.replica.Group)

@@ -22,6 +22,7 @@ const (
 	entryPoints = iota + 1 // batch segments
 	entryFloor             // a timestamp
 	entryCold              // an op for the cold catalog
+	entryFlush             // nothing: every replica takes a checkpoint here
 )
 
 const stateVersion = 1
@@ -54,6 +55,9 @@ type machine struct {
 	points   batch.Points
 	outcomes []point.Outcome
 	replays  replays
+
+	atFlush       bool // the last entry was an entryFlush, and has had no checkpoint
+	flushProposed atomic.Bool
 }
 
 // OpenMachine opens a data replica's state, and starts its background tasks.
@@ -83,7 +87,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		return nil, err
 	}
 	m.engine, err = hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Peers: m,
+		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Peers: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
 	}, saved.Hot)
 	if err != nil {
@@ -95,7 +99,10 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 
 // Apply returns, for points, nothing if all were accepted and otherwise each one's outcome.
 func (m *machine) Apply(entry []byte) ([]byte, error) {
-	switch kind, body := entry[0], entry[1:]; {
+	kind, body := entry[0], entry[1:]
+	switch m.atFlush = kind == entryFlush; {
+	case m.atFlush:
+		return nil, nil
 	case kind == entryPoints:
 		return m.applyPoints(body)
 	case kind == entryFloor && len(body) == 8:
@@ -148,11 +155,23 @@ func (m *machine) applyCold(op []byte) error {
 	return nil
 }
 
-func (m *machine) WantsCheckpoint() bool { return m.engine.WantsCheckpoint() }
+// WantsCheckpoint also has the leader mark the place for the group's next one.
+func (m *machine) WantsCheckpoint() bool {
+	if m.atFlush {
+		return true
+	}
+	urge := m.engine.Urge()
+	if urge == hot.Due && m.Leading() && !m.flushProposed.Swap(true) &&
+		m.replica.Propose([]byte{entryFlush}, func([]byte, error) { m.flushProposed.Store(false) }) != nil {
+		m.flushProposed.Store(false)
+	}
+	return urge == hot.Pressing
+}
 
 func (m *machine) Crowded() bool { return m.engine.Crowded() }
 
 func (m *machine) Freeze() consensus.Frozen {
+	m.atFlush = false
 	return &frozen{m.engine.Freeze(), m.catalog, m.extents.list()}
 }
 

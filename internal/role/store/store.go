@@ -48,7 +48,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	}
 	rt := agent.Runtime
 	s := &Store{
-		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(rt), openBucket: openBucket,
+		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(), openBucket: openBucket,
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), reading: sched.NewSemaphore(rt, maxPages),
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)

@@ -33,6 +33,7 @@ const (
 	KindRelay // points for another router to pass on
 	KindHistory
 	KindLabel // have you a sealed file with this label?
+	KindState // what is the state of your checkpoint of these entries?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

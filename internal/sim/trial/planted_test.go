@@ -87,6 +87,9 @@ var plantedBugs = map[string][]edit{
 	"store a resent point again": {
 		{"storage/hot/apply.go", " || stamp < e.warmFrom {", " {"},
 	},
+	"copy the runs of other entries": {
+		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
+	},
 	"serve a block that fails its checksum": {
 		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
 	},

@@ -38,16 +38,18 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	defer e.mu.Unlock()
 	e.unsealedPoints += e.applier.added
 	if e.flushDue == 0 && v.live().count > 0 {
-		e.flushDue = e.nextFlush()
+		e.filled = e.cfg.Runtime.Elapsed()
+		e.flushDue = e.filled + e.untilTurn()
 	}
 	return err
 }
 
-// nextFlush returns the next moment at which it is this engine's turn for a checkpoint.
-func (e *Engine) nextFlush() time.Duration {
-	period, now := e.limits.flushPeriod, e.cfg.Runtime.Elapsed()
-	offset, _ := bits.Mul64(e.phase, uint64(period))
-	return now + period - (now+time.Duration(offset))%period
+// untilTurn returns how long it is until the engine's next turn to flush. Turns go by the wall clock, so that
+// they are apart even for groups that different nodes lead. Steps of the golden ratio spread any number of them.
+func (e *Engine) untilTurn() time.Duration {
+	period := uint64(e.limits.flushPeriod)
+	offset, _ := bits.Mul64(e.cfg.Turn*0x9e3779b97f4a7c15, period)
+	return time.Duration(period - (uint64(e.cfg.Runtime.Now())+offset)%period)
 }
 
 // applyGroup applies one point for each of the outcomes, from first on.

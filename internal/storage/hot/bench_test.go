@@ -22,13 +22,15 @@ var (
 	benchLength = flag.Duration("length", 31*time.Minute, "how much time BenchmarkLife covers")
 )
 
-// fastForward is a Runtime whose monotonic clock the benchmark sets.
+// fastForward is a Runtime whose clocks the benchmark sets.
 type fastForward struct {
 	sched.Real
 	elapsed time.Duration
 }
 
 func (f *fastForward) Elapsed() time.Duration { return f.elapsed }
+
+func (f *fastForward) Now() int64 { return benchStart + int64(f.elapsed) }
 
 // life runs one engine on real files, on one thread, and adds up the processor time of each stage.
 type life struct {
@@ -84,7 +86,7 @@ func (l *life) live() {
 		stats := l.engine.Stats()
 		l.peakMemory, l.peakDisk = max(l.peakMemory, stats.MemoryBytes), max(l.peakDisk, stats.DiskBytes)
 		l.engine.RaiseFloor(benchStart + int64(l.clock.elapsed-l.engine.cfg.LateWindow))
-		if l.engine.WantsCheckpoint() {
+		if l.engine.Urge() != Content {
 			l.checkpoint()
 		}
 		l.upkeep += l.maintain()
@@ -149,7 +151,7 @@ func BenchmarkLife(b *testing.B) {
 				shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
 				late: map[int64][]report{}, replays: map[int64][][]report{},
 			}}
-			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(&l.clock), nil}
+			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), nil, 0}
 			open := func() {
 				var err error
 				l.engine, err = Open(cfg, l.state)

@@ -20,20 +20,36 @@ const (
 	crowding = 4
 )
 
-// WantsCheckpoint reports whether it is time for a checkpoint.
-func (e *Engine) WantsCheckpoint() bool {
+// Urge says how much an engine wants a checkpoint.
+type Urge uint8
+
+// The urges, from the weakest.
+const (
+	Content Urge = iota
+	// Due asks all the replicas for a checkpoint at one place in the log, so that they can share its runs.
+	Due
+	// Pressing asks for a checkpoint now: the shared one has not come, or there are no points to share.
+	Pressing
+)
+
+// Urge returns the engine's present Urge.
+func (e *Engine) Urge() Urge {
 	if !e.enter() {
-		return false
+		return Content
 	}
 	defer e.leave()
 	e.window.RLock()
 	defer e.window.RUnlock()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if e.flushDue == 0 {
-		return e.filesChanged || e.tableStale
+	switch now, live := e.cfg.Runtime.Elapsed(), e.current.live(); {
+	case e.flushDue == 0 && !e.filesChanged && !e.tableStale:
+	case e.flushDue == 0 || now >= e.filled+2*e.limits.flushPeriod || live.outgrown(2):
+		return Pressing
+	case now >= e.flushDue || live.outgrown(1):
+		return Due
 	}
-	return e.cfg.Runtime.Elapsed() >= e.flushDue || e.current.live().outgrown(1)
+	return Content
 }
 
 // Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.
@@ -62,6 +78,7 @@ type Checkpoint struct {
 	frozen  *version
 	meters  meters.View
 	figures manifest
+	asked   bool // the peers for its runs
 	state   []byte
 	files   []string // sorted
 }
@@ -105,11 +122,13 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 	}
 	f := newFlush(c)
 	defer f.files.release()
-	if err := f.write(); err != nil {
-		return nil, nil, err
+	if !f.borrow() {
+		if err := f.write(); err != nil {
+			return nil, nil, err
+		}
 	}
 	saved := c.frozen.contents
-	saved.runs = slices.Concat(saved.runs, f.runs)
+	saved.runs, c.figures.NewRuns = slices.Concat(saved.runs, f.runs), len(f.runs)
 	if state, err = c.figures.encode(saved); err != nil {
 		return nil, nil, err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
-	shared := NewShared(sched.Real{})
+	shared := NewShared()
 	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, Shared: shared}, nil)
 	check(err)
 	defer e.Close()
@@ -25,7 +25,7 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	if e.Crowded() {
 		t.Error("it is crowded while the process has room")
 	}
-	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || !e.WantsCheckpoint() {
+	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || e.Urge() != Pressing {
 		t.Error("it takes more points, or wants no checkpoint")
 	}
 	if e.Freeze(); e.Crowded() {

@@ -32,18 +32,13 @@ var ErrClosed = errors.New("the hot tier of this replica is closed")
 // Shared is what all the engines of a process share.
 type Shared struct {
 	cache     *block.Cache
-	chunks    region.Pool   // for memtables
-	unflushed atomic.Int64  // bytes in memtables
-	builders  atomic.Int64  // engines that are sealing or merging
-	phase     atomic.Uint64 // of the last engine's checkpoints, as a fraction of their period
+	chunks    region.Pool  // for memtables
+	unflushed atomic.Int64 // bytes in memtables
+	builders  atomic.Int64 // engines that are sealing or merging
 }
 
 // NewShared returns the Shared for one process.
-func NewShared(rt sched.Runtime) *Shared {
-	s := &Shared{cache: block.NewCache(blockCacheBytes)}
-	s.phase.Store(rt.Rand())
-	return s
-}
+func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)} }
 
 // Config describes an Engine.
 type Config struct {
@@ -54,22 +49,28 @@ type Config struct {
 	LateWindow   time.Duration
 	HotRetention time.Duration
 	Shared       *Shared
-	Peers        Peers // nil for an engine that builds all its blocks itself
+	Peers        Peers // nil for an engine that makes all its files itself
+	// Turn sets the moments at which flushes are due. Engines with neighbouring turns flush well apart.
+	Turn uint64
 }
 
-// Peers are the group's other replicas. A block depends only on the points of its span, so the leader builds it,
-// and the others copy it if it comes in time.
+// Peers are the group's other replicas. A block depends only on the points of its span, and the runs of a
+// checkpoint only on its entries. So the leader makes them, and the others copy them if they come in time.
 type Peers interface {
 	Leading() bool
 	// Borrow copies a peer's sealed file with the label into Dir, and returns its name, or "" if it cannot.
 	Borrow(label string) string
+	// Flushed returns the state of a peer's checkpoint that was frozen at the same place in the log as the one
+	// being written, and whose predecessor was too. It returns nil if there is none in time.
+	Flushed(patience time.Duration) []byte
+	// Fetch copies that peer's sealed file into Dir, and reports whether it could.
+	Fetch(name string) bool
 }
 
 // Engine holds one replica's hot points.
 type Engine struct {
 	cfg     Config
 	limits  limits
-	phase   uint64
 	closed  atomic.Bool
 	calls   atomic.Int32 // under way, for which Close waits
 	changed sched.Watch  // of closed and calls
@@ -88,7 +89,8 @@ type Engine struct {
 	owned          map[string]bool // the files that Commit may remove
 	pending        *Checkpoint     // frozen and not yet written
 	flushes        uint64
-	flushDue       time.Duration // when the live memtable is old enough; 0 while it is empty
+	filled         time.Duration // when the live memtable took its first point
+	flushDue       time.Duration // when it is old enough; 0 while it is empty
 	filesChanged   bool          // since the last Freeze
 	tableStale     bool          // the next Freeze starts a new table
 
@@ -105,8 +107,7 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Steps of the golden ratio keep any number of engines well apart.
-	e := &Engine{cfg: cfg, limits: defaultLimits(cfg), phase: cfg.Shared.phase.Add(0x9e3779b97f4a7c15)}
+	e := &Engine{cfg: cfg, limits: defaultLimits(cfg)}
 	files := opener{cfg: &e.cfg}
 	defer files.release()
 	held, err := saved.open(&files)

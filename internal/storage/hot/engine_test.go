@@ -30,19 +30,21 @@ type entry struct {
 
 // replica runs an engine as a store does, on a simulated machine.
 type replica struct {
-	world    *sim.World
-	machine  *sim.Machine
-	process  *sim.Process
-	engine   *Engine
-	peers    Peers
-	applied  int
-	writing  bool
-	lastWork time.Duration // of Maintain
+	world     *sim.World
+	machine   *sim.Machine
+	process   *sim.Process
+	engine    *Engine
+	peers     Peers
+	applied   int
+	writing   bool
+	cut       [2]int               // the places in the log of the last checkpoint begun, and the one before
+	flushesAt func(index int) bool // nil to follow the engine's urge
+	lastWork  time.Duration        // of Maintain
 
 	// The last checkpoint that was committed.
-	state []byte
-	files []string
-	index int
+	state        []byte
+	files        []string
+	index, since int
 }
 
 func check(err error) {
@@ -62,7 +64,7 @@ func (r *replica) boot() {
 			check(fsys.Remove(path.Join(testDir, name)))
 		}
 	}
-	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(p), r.peers}, r.state)
+	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(), r.peers, p.Rand()}, r.state)
 	check(err)
 	random := r.world.Random
 	e.limits.smallTable, e.limits.smallFlush, e.limits.stepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)
@@ -100,10 +102,14 @@ func (r *replica) catchUp(log []entry) {
 }
 
 func (r *replica) poll() {
-	if r.writing || !r.engine.WantsCheckpoint() {
+	wanted := r.engine.Urge() != Content
+	if r.flushesAt != nil {
+		wanted = r.flushesAt(r.applied)
+	}
+	if r.writing || !wanted {
 		return
 	}
-	r.writing = true
+	r.writing, r.cut = true, [2]int{r.index, r.applied}
 	checkpoint, index, p := r.engine.Freeze(), r.applied, r.process
 	p.Go(func() {
 		state, files, err := checkpoint.Write()
@@ -111,7 +117,7 @@ func (r *replica) poll() {
 			sched.Sleep(p, 50*time.Millisecond)
 		}
 		sched.Sleep(p, r.world.Between(0, 50*time.Millisecond))
-		r.state, r.files, r.index = state, files, index
+		r.state, r.files, r.index, r.since = state, files, index, r.index
 		checkpoint.Commit()
 		r.writing = false
 	})

@@ -63,12 +63,14 @@ func (f *flush) formCohorts() {
 	f.cohorts, f.rosters = append(f.cohorts, merged), append(f.rosters, "")
 }
 
-// keepOrder hands the cohorts to the table, for scans and the next flush.
+// keepOrder hands the cohorts, if any were formed, to the table, for scans and the next flush.
 func (f *flush) keepOrder() {
 	f.engine.window.Lock()
 	defer f.engine.window.Unlock()
-	f.chains.table.ReplaceLists(len(f.meters.Lists), f.cohorts)
-	f.chains.table.rosters = f.rosters
+	if f.cohorts != nil {
+		f.chains.table.ReplaceLists(len(f.meters.Lists), f.cohorts)
+		f.chains.table.rosters = f.rosters
+	}
 }
 
 // lateBelow returns a time somewhat before the bulk of the points. It judges their spread by the newer half,
@@ -190,9 +192,13 @@ func (f *flush) seal(out *disk.SealedWriter, failure error) (string, error) {
 	}
 	name, err := out.Seal()
 	if name != "" {
-		f.engine.mu.Lock()
-		defer f.engine.mu.Unlock()
-		f.engine.owned[name] = true
+		f.own(name)
 	}
 	return name, err
+}
+
+func (f *flush) own(name string) {
+	f.engine.mu.Lock()
+	defer f.engine.mu.Unlock()
+	f.engine.owned[name] = true
 }

@@ -4,7 +4,9 @@ import "time"
 
 const (
 	flushesPerWindow = 20
-	sealsPerWindow   = 3
+	// maxFlushPeriod bounds the log that a restart applies again.
+	maxFlushPeriod = 45 * time.Second
+	sealsPerWindow = 3
 	// No block spans more than a retentionShare of the hot retention, unless it was sealed that long. So
 	// about that many blocks cover it, whatever it is, and little data outlives it.
 	retentionShare = 20
@@ -27,7 +29,9 @@ type limits struct {
 }
 
 func defaultLimits(cfg Config) limits {
-	l := limits{flushPeriod: cfg.LateWindow / flushesPerWindow, smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15}
+	l := limits{
+		flushPeriod: min(cfg.LateWindow/flushesPerWindow, maxFlushPeriod), smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15,
+	}
 	for span, fanIn := int64(cfg.LateWindow/sealsPerWindow), int64(minFanIn); fanIn >= minFanIn; span *= fanIn {
 		l.spans = append(l.spans, span)
 		fanIn = min(int64(cfg.HotRetention/retentionShare)/span, maxFanIn)

@@ -22,6 +22,8 @@ type manifest struct {
 	Blocks         []string `json:"blocks"`
 	// Runs holds the name of each run, and that of its roster.
 	Runs [][2]string `json:"runs"`
+	// NewRuns is how many of those, at the end, hold the points since the checkpoint before.
+	NewRuns int `json:"new_runs"`
 }
 
 // encode returns the state of a checkpoint that has these figures and the given contents.

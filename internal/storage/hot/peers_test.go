@@ -1,12 +1,16 @@
 package hot
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -14,7 +18,7 @@ import (
 type lender struct {
 	leader, follower *replica
 	away             bool
-	lent             int
+	blocks, runs     int // how many were lent
 }
 
 func (l *lender) Leading() bool { return false }
@@ -22,24 +26,45 @@ func (l *lender) Leading() bool { return false }
 func (l *lender) Borrow(label string) string {
 	names, err := l.leader.process.FS().List(testDir)
 	i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == label })
-	if check(err); i < 0 || l.away {
+	if check(err); i < 0 || !l.Fetch(names[i]) {
 		return ""
 	}
-	w, err := disk.CreateSealed(l.follower.process.FS(), testDir, label)
-	check(err)
-	check(disk.ReadSealed(l.leader.process.FS(), path.Join(testDir, names[i]), w))
-	name, err := w.Seal()
-	check(err)
-	l.lent++
-	return name
+	return names[i]
 }
 
-func TestAFollowerCopiesBlocksOrBuildsThemWhenNoneCome(t *testing.T) {
+func (l *lender) Flushed(patience time.Duration) []byte {
+	sched.Sleep(l.follower.process, patience/2)
+	if l.follower.cut != [2]int{l.leader.since, l.leader.index} {
+		return nil
+	}
+	return l.leader.state
+}
+
+func (l *lender) Fetch(name string) bool {
+	var file bytes.Buffer
+	if l.away || l.leader.world.Chance(0.1) || disk.ReadSealed(l.leader.process.FS(), path.Join(testDir, name), &file) != nil {
+		return false
+	}
+	w, err := disk.CreateSealed(l.follower.process.FS(), testDir, disk.LabelOf(name))
+	check(err)
+	_, _ = file.WriteTo(w)
+	_, err = w.Seal()
+	if check(err); strings.HasPrefix(name, "block") {
+		l.blocks++
+	} else if strings.HasPrefix(name, "run") {
+		l.runs++
+	}
+	return true
+}
+
+func TestAFollowerCopiesFilesOrMakesThemWhenNoneCome(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		traffic := &traffic{Rand: rand.New(rand.NewPCG(1, 1)), window: testWindow, grain: 1e6, fleet: 50}
 		leader, follower := &replica{world: w, machine: w.NewMachine("leader")}, &replica{world: w, machine: w.NewMachine("follower")}
 		peers := &lender{leader: leader, follower: follower}
 		follower.peers = peers
+		leader.flushesAt = func(index int) bool { return index%4 == 0 }
+		follower.flushesAt = func(index int) bool { return index%4 == 0 || index%50 == 1 }
 		leader.boot()
 		follower.boot()
 		m, log := newModel(), []entry{}
@@ -52,11 +77,13 @@ func TestAFollowerCopiesBlocksOrBuildsThemWhenNoneCome(t *testing.T) {
 			log = append(log, next)
 			leader.catchUp(log)
 			follower.catchUp(log)
+			follower.verify(m, traffic.selector(w.Now()))
 		}
+		follower.flushesAt = nil
 		follower.verify(m, everything)
 		follower.settle()
-		if sealed := follower.engine.current.sealed; peers.lent < 5 || sealed < m.floor-2e9 {
-			t.Errorf("the follower copied %d blocks, and has sealed up to %d with the floor at %d", peers.lent, sealed, m.floor)
+		if sealed := follower.engine.current.sealed; peers.blocks < 5 || peers.runs < 20 || sealed < m.floor-2e9 {
+			t.Errorf("the follower copied %d blocks and %d runs, and has sealed up to %d with the floor at %d", peers.blocks, peers.runs, sealed, m.floor)
 		}
 	})
 	if err != nil {

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A follower's machine may copy a file from the leader, if that costs less than making it. Nothing here is
+// promised, so the machine must be able to make each such file itself.
+
+const borrowTimeout = time.Second
+
+// stretch is the entries above Since and up to Index, which one checkpoint added to the one before it.
+type stretch struct{ Since, Index uint64 }
+
+func (cp checkpoint) stretch() stretch { return stretch{cp.Since, cp.Index} }
+
+type labelRequest struct {
+	peerRequest
+	Label string
+}
+
+type stateRequest struct {
+	peerRequest
+	stretch
+}
+
+// Borrow copies the leader's sealed file with the label into the replica's folder, and returns its name. It
+// returns "" if there is no such file yet, or the machine closes first.
+func (r *Replica) Borrow(label string) string {
+	addr := rpc.LeaderOf(r.Redirect())
+	if addr == "" {
+		return ""
+	}
+	name, err := rpc.CallJSON[string](r.host.Endpoint, addr, rpc.KindLabel, borrowTimeout, labelRequest{r.peerRequest(), label})
+	if err != nil || disk.LabelOf(name) != label || !r.Fetch(name) {
+		return ""
+	}
+	return name
+}
+
+// Fetch copies one of the leader's sealed files into the replica's folder, and reports whether it could.
+func (r *Replica) Fetch(name string) bool {
+	addr := rpc.LeaderOf(r.Redirect())
+	return addr != "" && r.copyFile(addr, name, func() bool { return r.machine == nil }) == nil
+}
+
+// LeadersState is for Frozen.Write. It returns the state of the leader's checkpoint, if that added just the
+// entries that the frozen one adds. It waits while the leader is on its way there, and otherwise returns nil.
+func (r *Replica) LeadersState(patience time.Duration) []byte {
+	request := stateRequest{peerRequest: r.peerRequest()}
+	r.locked(func() { request.stretch = r.cut })
+	for deadline := sched.After(r.host.Runtime, patience); deadline.Left() > 0 && r.Machine() != nil; {
+		addr := rpc.LeaderOf(r.Redirect())
+		if addr == "" {
+			break
+		}
+		state, err := rpc.CallJSON[[]byte](r.host.Endpoint, addr, rpc.KindState, borrowTimeout, request)
+		if err != nil || state != nil {
+			return state
+		}
+	}
+	return nil
+}
+
+// serveLabel returns the name of the sealed file with a label, or "".
+func (h *Host) serveLabel(_ string, req labelRequest) (string, error) {
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return "", err
+	}
+	names, err := h.FS.List(r.dir)
+	if i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == req.Label }); i >= 0 {
+		return names[i], nil
+	}
+	return "", err
+}
+
+// serveState returns nil if, after some wait, the checkpoint may still come.
+func (h *Host) serveState(_ string, req stateRequest) ([]byte, error) {
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return nil, err
+	}
+	var cp checkpoint
+	if !r.await(borrowTimeout/4, func() bool {
+		cp = r.note.Checkpoint
+		return cp.Index >= req.Index || r.applied > req.Index && r.cut != req.stretch
+	}) {
+		return nil, nil
+	}
+	if cp.stretch() != req.stretch {
+		return nil, rpc.Errorf(rpc.NotFound, "%s has no checkpoint of just those entries", h.Name)
+	}
+	var state bytes.Buffer
+	err = disk.ReadSealed(h.FS, path.Join(r.dir, cp.State), &state)
+	return state.Bytes(), err
+}
