@@ -49,6 +49,11 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is not moving old data to the cold store"
+      - alert: WattshedColdDataDamaged
+        expr: sum by (job) (wattshed_cold_damaged_segments) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} cold segments are missing or corrupt, and the bucket has their only copy"
       - alert: WattshedProcessDown
         expr: up{job="wattshed"} == 0
         for: 2m

@@ -1,5 +1,7 @@
 package point
 
+import "slices"
+
 // KeyRange is the meter ids from Start up to End. An empty End is the top of the key space.
 type KeyRange struct {
 	Start, End string
@@ -33,4 +35,13 @@ type Selector struct {
 	From, To int64
 	// Newest is a hint: a cursor may leave out any row but each meter's newest in the range.
 	Newest bool
+}
+
+// Touches reports whether the selector may choose a meter in keys.
+func (s Selector) Touches(keys KeyRange) bool {
+	if len(s.Meters) == 0 {
+		return s.Keys.Overlaps(keys)
+	}
+	i, _ := slices.BinarySearch(s.Meters, keys.Start)
+	return i < len(s.Meters) && (keys.End == "" || s.Meters[i] < keys.End)
 }

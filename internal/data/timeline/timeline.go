@@ -146,7 +146,7 @@ func (t *Timeline) Touching(sel point.Selector) []*Partition {
 	var found []*Partition
 	if sel.From < t.past.Effective {
 		for _, s := range t.past.Coarse {
-			if s.From < sel.To && s.Until > sel.From && selects(sel, s.Keys) {
+			if s.From < sel.To && s.Until > sel.From && sel.Touches(s.Keys) {
 				found = append(found, s.partition())
 			}
 		}
@@ -156,7 +156,7 @@ func (t *Timeline) Touching(sel point.Selector) []*Partition {
 	for len(pending) > 0 {
 		p := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
-		if !selects(sel, p.Keys) || seen[p.ID] {
+		if !sel.Touches(p.Keys) || seen[p.ID] {
 			continue
 		}
 		seen[p.ID] = true
@@ -178,14 +178,6 @@ func keySpan(sel point.Selector) point.KeyRange {
 		return sel.Keys
 	}
 	return point.KeyRange{Start: sel.Meters[0], End: sel.Meters[len(sel.Meters)-1] + "\x00"}
-}
-
-func selects(sel point.Selector, keys point.KeyRange) bool {
-	if len(sel.Meters) == 0 {
-		return sel.Keys.Overlaps(keys)
-	}
-	i, _ := slices.BinarySearch(sel.Meters, keys.Start)
-	return i < len(sel.Meters) && (keys.End == "" || sel.Meters[i] < keys.End)
 }
 
 // overlapping returns the part of a list of disjoint partitions, in key order, that overlaps keys.

@@ -114,6 +114,8 @@ type Stats struct {
 	BacklogEntries, LogBytes, Replicas, Leading, Mending                     int64
 	// TieringLag is how far the oldest hot point has outlived the hot retention.
 	TieringLag time.Duration
+	// ColdBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
+	ColdBytes, ColdDamaged, ColdReads, ColdBytesWritten int64
 }
 
 // Stats returns the current figures.
@@ -137,6 +139,13 @@ func (s *Store) Stats() Stats {
 			total.MemoryBytes += stats.MemoryBytes
 			total.Meters += stats.Meters
 			total.TieringLag = max(total.TieringLag, m.tieringLag(view))
+			if usage := m.Catalog().Usage(); m.Leading() {
+				total.ColdBytes += usage.SummaryBytes + usage.RawBytes
+				total.ColdDamaged += usage.Damaged
+			}
+			if m.tier != nil {
+				total.ColdReads, total.ColdBytesWritten = m.tier.Traffic()
+			}
 		}
 	}
 	return total

@@ -100,6 +100,10 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.gauge("replicas_leading", "Replicas on this node that lead their group.", s.Leading)
 	m.gauge("replicas_mending", "Replicas on this node that are copying or repairing their data.", s.Mending)
 	m.seconds("tiering_lag", "How far the oldest hot point has outlived the hot retention.", s.TieringLag)
+	m.gauge("cold_bytes", "Size of the cold tier of the groups that this node leads.", s.ColdBytes)
+	m.gauge("cold_damaged_segments", "Cold segments of those groups that are missing or corrupt.", s.ColdDamaged)
+	m.counter("cold_written_bytes", "Bytes written to the cold tier, merges included.", s.ColdBytesWritten)
+	m.counter("cold_reads", "Range reads of the cold tier, by queries, merges and the scrub.", s.ColdReads)
 }
 
 func routerMetrics(m metrics, s router.Stats) {

@@ -155,9 +155,9 @@ func BenchmarkCompact(b *testing.B) {
 		for from := point.AlignDown(whole.Info().From, width); from < whole.Info().To; from += width {
 			parts = append(parts, fileOf(b, whole.Scan(point.Selector{From: from, To: from + width})))
 		}
-		info, _ := Compact(io.Discard, parts)
+		info, _, _ := Compact(io.Discard, parts, point.KeyRange{}, math.MaxInt64)
 		timeRows(b, fmt.Sprint(reports, "/compact"), info, func(*testing.B) error {
-			_, err := Compact(io.Discard, parts)
+			_, _, err := Compact(io.Discard, parts, point.KeyRange{}, math.MaxInt64)
 			return err
 		})
 		timeRows(b, fmt.Sprint(reports, "/merge"), whole.Info(), func(b *testing.B) error {

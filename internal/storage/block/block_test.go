@@ -273,7 +273,7 @@ func TestACompactionWritesWhatAWriterWould(t *testing.T) {
 		if _, err := w.Close(); err != nil || !bytes.Equal(file.Bytes(), encodeRows(t, rows, rng)) {
 			t.Fatalf("seed %d: the files differ (%v)", seed, err)
 		}
-		if _, err := Compact(io.Discard, append(readers, readers...)); err == nil {
+		if _, _, err := Compact(io.Discard, append(readers, readers...), point.KeyRange{}, math.MaxInt64); err == nil {
 			t.Fatalf("seed %d: files that overlap were joined", seed)
 		}
 	}

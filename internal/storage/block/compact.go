@@ -28,6 +28,10 @@ type compactInput[T Piece] struct {
 
 // NewCompaction prepares to add all the rows of the files to w. It must be closed, and so must w.
 func NewCompaction[T Piece](w *Writer[T], files []*Reader[T]) *Compaction[T] {
+	return newCompaction(w, files, point.KeyRange{})
+}
+
+func newCompaction[T Piece](w *Writer[T], files []*Reader[T], keys point.KeyRange) *Compaction[T] {
 	c, grain := &Compaction[T]{writer: w}, w.shape.grain()
 	for _, r := range files {
 		if r.info.Rows == 0 {
@@ -43,7 +47,7 @@ func NewCompaction[T Piece](w *Writer[T], files []*Reader[T]) *Compaction[T] {
 		if r.info.Fields != w.info.Fields {
 			w.err = errors.New("the blocks to join differ in their fields")
 		}
-		all := point.Selector{From: math.MinInt64, To: math.MaxInt64}
+		all := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64}
 		c.inputs = append(c.inputs, compactInput[T]{scan: newScan(r, all), endsChunks: true})
 	}
 	return c
@@ -73,15 +77,17 @@ func (c *Compaction[T]) Close() {
 	}
 }
 
-// Compact runs a whole Compaction of one or more files.
-func Compact[T Piece](out io.Writer, files []*Reader[T]) (Info, error) {
+// Compact writes one file of the meters in keys from one or more files. After the given number of rows it stops
+// at a new meter, and returns its id as rest.
+func Compact[T Piece](out io.Writer, files []*Reader[T], keys point.KeyRange, rows int64) (info Info, rest string, err error) {
 	w := NewWriter[T](out, files[0].info.Fields)
-	c := NewCompaction(w, files)
+	c := newCompaction(w, files, keys)
 	defer c.Close()
-	if _, err := c.Step(math.MaxInt64); err != nil {
-		return Info{}, err
+	if _, err := c.Step(rows); err != nil {
+		return Info{}, "", err
 	}
-	return w.Close()
+	info, err = w.Close()
+	return info, string(leastMeter(nil, c.inputs)), err
 }
 
 func (in *compactInput[T]) advance() (err error) {

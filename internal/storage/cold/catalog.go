@@ -11,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // Catalog is a group's replicated record of its cold tier. It is immutable, has no clock and does no I/O. The
@@ -26,18 +28,38 @@ type manifest struct {
 	Below        int64     `json:"below"`
 	RetainedFrom int64     `json:"retained_from"`
 	Intent       string    `json:"intent,omitempty"` // the name of the segment that is being uploaded
-	Segments     []segment `json:"segments"`         // disjoint, in order of time
+	Segments     []segment `json:"segments"`         // disjoint, in order of time and then of id
+	// Merging holds the segments that an unfinished merge has made. Nothing reads them until the last is added.
+	Merging []segment `json:"merging,omitempty"`
 }
 
-// segment is all of a group's cold data for one range of time.
+// segment is all of a group's cold data for one range of time and one range of ids. The segments of one range of
+// time are a window, and together cover every id.
 type segment struct {
 	Name         string `json:"name"`
 	From         int64  `json:"from"`
 	To           int64  `json:"to"`
+	Start        string `json:"start,omitempty"`
+	End          string `json:"end,omitempty"`
 	Points       int64  `json:"points"`
 	Rows         int64  `json:"rows"` // summaries
 	SummaryBytes int64  `json:"summary_bytes"`
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
+	// Damaged keeps the segment out of merges, so that it does not hold up the sound ones.
+	Damaged bool `json:"damaged,omitempty"`
+}
+
+func (s segment) keys() point.KeyRange { return point.KeyRange{Start: s.Start, End: s.End} }
+
+func (s segment) within(window segment) bool { return window.From <= s.From && s.To <= window.To }
+
+// continues reports whether s comes next in the window of the last of the segments.
+func (s segment) continues(segments []segment) bool {
+	if len(segments) == 0 {
+		return false
+	}
+	last := segments[len(segments)-1]
+	return s.From == last.From && s.To == last.To && s.Start == last.End
 }
 
 // op is one change to a Catalog. The bounds only rise, so zero leaves one as it is.
@@ -46,8 +68,10 @@ type op struct {
 	Intent       string    `json:"intent,omitempty"`
 	Below        int64     `json:"below,omitempty"`
 	RetainedFrom int64     `json:"retained_from,omitempty"`
-	Add          *segment  `json:"add,omitempty"`   // fulfils the intent, and replaces the segments within its time
-	Adopt        *manifest `json:"adopt,omitempty"` // a later catalog of the same group, to continue from
+	Add          *segment  `json:"add,omitempty"`     // fulfils the intent
+	Adopt        *manifest `json:"adopt,omitempty"`   // a later catalog of the same group, to continue from
+	Damaged      string    `json:"damaged,omitempty"` // a segment that does not read back
+	Sound        string    `json:"sound,omitempty"`   // a damaged segment that has been restored
 }
 
 // Below returns the bound under which the group's data is cold, and no longer hot. It is a whole bucket.
@@ -63,14 +87,21 @@ type Usage struct {
 	Rows         int64 `json:"rows"` // summaries
 	SummaryBytes int64 `json:"summary_bytes"`
 	RawBytes     int64 `json:"raw_bytes"`
+	// Damaged counts the segments that the cluster has found damaged, and not sound since.
+	Damaged int64 `json:"-"`
 }
 
 // Usage adds up the catalog's segments.
-func (c *Catalog) Usage() Usage {
-	u := Usage{Segments: int64(len(c.state.Segments))}
-	for _, s := range c.state.Segments {
+func (c *Catalog) Usage() Usage { return usageOf(c.state.Segments) }
+
+func usageOf(segments []segment) Usage {
+	u := Usage{Segments: int64(len(segments))}
+	for _, s := range segments {
 		u.Points, u.Rows = u.Points+s.Points, u.Rows+s.Rows
 		u.SummaryBytes, u.RawBytes = u.SummaryBytes+s.SummaryBytes, u.RawBytes+s.RawBytes
+		if s.Damaged {
+			u.Damaged++
+		}
 	}
 	return u
 }
@@ -94,18 +125,37 @@ func (c *Catalog) Apply(encoded []byte) (*Catalog, error) {
 		Below: max(old.Below, o.Below), RetainedFrom: max(old.RetainedFrom, o.RetainedFrom),
 	}
 	for _, s := range old.Segments {
-		if s.To > next.RetainedFrom && (o.Add == nil || s.From < o.Add.From || s.To > o.Add.To) {
+		if s.Damaged = s.Name == o.Damaged || s.Damaged && s.Name != o.Sound; s.To > next.RetainedFrom {
 			next.Segments = append(next.Segments, s)
 		}
 	}
-	if o.Add != nil {
-		next.Segments = append(next.Segments, *o.Add)
-		slices.SortStableFunc(next.Segments, func(a, b segment) int { return cmp.Compare(a.From, b.From) })
+	if len(old.Merging) > 0 && old.Merging[0].From >= next.RetainedFrom {
+		next.Merging = old.Merging
 	}
-	if old.Intent != "" || len(next.Segments) != len(old.Segments) {
+	if o.Add != nil {
+		next.add(*o.Add)
+	}
+	if old.Intent != "" || len(next.Segments) != len(old.Segments) || len(next.Merging) != len(old.Merging) {
 		next.Edition = next.Revision
 	}
 	return checked(next)
+}
+
+// add takes a segment into its window. A window that then covers every id replaces the segments within its time.
+func (m *manifest) add(s segment) {
+	window := []segment{s}
+	if s.continues(m.Merging) {
+		window = slices.Concat(m.Merging, window)
+	}
+	if s.End != "" {
+		m.Merging = window
+		return
+	}
+	if len(m.Merging) > 0 && m.Merging[0].From < s.To && s.From < m.Merging[0].To {
+		m.Merging = nil
+	}
+	m.Segments = append(slices.DeleteFunc(m.Segments, func(old segment) bool { return old.within(s) }), window...)
+	slices.SortStableFunc(m.Segments, func(a, b segment) int { return cmp.Compare(a.From, b.From) })
 }
 
 func (c *Catalog) adopt(later manifest) (*Catalog, error) {
@@ -118,17 +168,26 @@ func (c *Catalog) adopt(later manifest) (*Catalog, error) {
 }
 
 func checked(m manifest) (*Catalog, error) {
-	var end int64
-	for _, s := range m.Segments {
-		if s.From < end || s.To <= s.From || min(s.SummaryBytes-1, s.RawBytes) < 0 {
-			return nil, fmt.Errorf("cold segment %s is empty or overlaps another", s.Name)
-		}
-		end = s.To
+	if err := errors.Join(checkOrder(m.Segments, m.Below), checkOrder(m.Merging, m.Below)); err != nil {
+		return nil, err
 	}
-	if max(end, m.RetainedFrom) > m.Below {
-		return nil, errors.New("the cold catalog reaches into hot time")
+	if n := len(m.Segments); n > 0 && m.Segments[n-1].End != "" || m.RetainedFrom > m.Below {
+		return nil, errors.New("the cold catalog lacks a segment, or has expired hot time")
 	}
 	return &Catalog{m}, nil
+}
+
+// checkOrder requires windows that follow each other below the bound, and leave no gap in their ids.
+func checkOrder(segments []segment, below int64) error {
+	var last segment
+	for i, s := range segments {
+		placed := last.End == "" && s.Start == "" && s.From >= last.To || last.End != "" && s.continues(segments[:i])
+		if !placed || s.To <= s.From || s.To > below || s.End != "" && s.End <= s.Start || min(s.SummaryBytes-1, s.RawBytes) < 0 {
+			return fmt.Errorf("cold segment %s is empty or out of place", s.Name)
+		}
+		last = s
+	}
+	return nil
 }
 
 // Encode returns the bytes that Decode reads.
@@ -145,7 +204,8 @@ func Decode(encoded []byte) (*Catalog, error) {
 	return checked(m)
 }
 
-const formatVersion = 1
+// formatVersion 1 is version 2 without ranges of ids and marks of damage.
+const formatVersion = 2
 
 // envelope carries a catalog or an op as JSON, so that a person can read a manifest in the bucket.
 type envelope struct {
@@ -168,8 +228,8 @@ func unseal[T manifest | op](encoded []byte, body *T) error {
 	switch err := json.Unmarshal(encoded, &e); {
 	case err != nil:
 		return err
-	case e.Version != formatVersion:
-		return fmt.Errorf("it has format version %d, and this program reads version %d", e.Version, formatVersion)
+	case e.Version < 1 || e.Version > formatVersion:
+		return fmt.Errorf("it has format version %d, and this program reads up to version %d", e.Version, formatVersion)
 	case e.Checksum != xxhash.Sum64(e.Body):
 		return errors.New("it fails its checksum")
 	}

@@ -55,7 +55,7 @@ type Keeper struct {
 
 	chores     []chore
 	catchUpDue time.Duration
-	damaged    map[string]bool // the segments that merges leave alone
+	recheckDue time.Duration
 	sweeper    sweeper
 	scrub      scrubPosition
 }
@@ -68,7 +68,7 @@ type chore struct {
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
 func (t *Tier) NewKeeper(g Group) *Keeper {
-	k := &Keeper{tier: t, group: g, damaged: map[string]bool{}}
+	k := &Keeper{tier: t, group: g}
 	k.chores = []chore{
 		{name: "catch-up", run: k.catchUp},
 		{name: "handover", run: k.handOver},
@@ -76,6 +76,7 @@ func (t *Tier) NewKeeper(g Group) *Keeper {
 		{name: "merge", run: k.merge},
 		{name: "sweep", run: k.sweep},
 		{name: "scrub", run: k.scrubSome},
+		{name: "recheck", run: k.recheck},
 	}
 	return k
 }

@@ -77,10 +77,55 @@ func TestYearsMergeIntoFewSegments(t *testing.T) {
 	r.settings, r.interval, r.meters = cluster.DefaultSettings(), int64(5*time.Hour), 2
 	r.settings.Fields = []string{"load"}
 	_, k := r.newLeader()
+	k.tier.minMergeRows = minMergeRows
 	r.mustRun(k, 1200*day, 6*time.Hour)
 	r.audit(r.catalog)
 	if n := r.catalog.Usage().Segments; n < 34 || n > 36+fanIn {
 		t.Fatalf("three years lie in %d segments", n)
+	}
+	r.settle(k)
+	r.auditBucket()
+}
+
+// No leader here lasts for a tenth of the calls that one merge takes.
+func TestMergesFinishUnderLeadersThatNeverLast(t *testing.T) {
+	r := newRig(t, time.Second)
+	r.settings, r.interval, r.meters = cluster.DefaultSettings(), int64(5*time.Hour), 64
+	r.settings.Fields, r.settings.KeepRaw = []string{"load"}, true
+	for range 80 * 8 {
+		l, k := r.newLeader()
+		puts := 0
+		l.before = func(call string) error {
+			if puts > 6 {
+				return errors.New("deposed")
+			} else if call == "put" {
+				puts++
+			}
+			return nil
+		}
+		_ = r.run(k, 3*time.Hour, 3*time.Hour) // A deposed leader fails.
+		if behind := time.Duration(r.now - r.catalog.Below()); behind > 9*day {
+			t.Fatalf("at %v a merge holds up the handover", r.Elapsed())
+		}
+	}
+	r.audit(r.catalog)
+	windows := windowsOf(r.catalog.state.Segments)
+	if month := windows[1]; len(windows) > 3+fanIn || month[0].To-month[0].From != int64(32*day) || len(month) < 10 || len(month) > fanIn {
+		t.Fatalf("there are %d windows, and the second is %+v", len(windows), month)
+	}
+	_, k := r.newLeader()
+	r.settle(k)
+	r.auditBucket()
+}
+
+func TestMergedWindowsMergeAgain(t *testing.T) {
+	r := newMergingRig(t)
+	r.settings.ColdRetention, r.meters = 3000*time.Second, 40
+	_, k := r.newLeader()
+	r.mustRun(k, 600*time.Second, time.Second)
+	r.audit(r.catalog)
+	if window := windowsOf(r.catalog.state.Segments)[0]; window[0].To-window[0].From != k.ages.widths[2] || len(window) < 2 {
+		t.Fatalf("the widths are %v, and the first window is %+v", k.ages.widths, window)
 	}
 	r.settle(k)
 	r.auditBucket()
@@ -246,24 +291,37 @@ func TestDamageIsAnErrorAndHoldsUpNothingElse(t *testing.T) {
 		if reports, err := tier.Check(true); err != nil || len(reports[0].Problems) != 1 {
 			t.Errorf("%s: the check gave %+v and %v", name, reports, err)
 		}
-		if err := r.run(k, 120*time.Second, time.Second); !errors.Is(err, ErrDamaged) || r.catalog.Usage().Segments > 12 {
+		if err := r.run(k, 120*time.Second, time.Second); !errors.Is(err, ErrDamaged) || len(windowsOf(r.catalog.state.Segments)) > 12 {
 			t.Errorf("%s: the keeper gave %v, and left %+v", name, err, r.catalog.Usage())
 		}
 	}
 }
 
-func TestTheScrubFindsDamageThatNoQueryReads(t *testing.T) {
+func TestDamageThatTheScrubFindsIsKnownUntilItIsRestored(t *testing.T) {
 	r := newRig(t, time.Second)
 	_, k := r.newLeader()
 	r.mustRun(k, 150*time.Second, time.Second)
 	r.settings.ColdRetention, r.settings.HotRetention = 100*day, 100*day
-	if err := r.bucket.Delete(fileOf[point.Summaries](r.catalog.state.Segments[1]).stripe(0)); err != nil {
+	victim := fileOf[point.Summaries](r.catalog.state.Segments[1])
+	data := make([]byte, victim.size)
+	if err := errors.Join(r.bucket.ReadAt(victim.stripe(0), data, 0), r.bucket.Delete(victim.stripe(0))); err != nil {
 		t.Fatal(err)
 	}
 	r.quietFrom = r.now
 	if err := r.run(k, month, time.Hour); !errors.Is(err, ErrDamaged) || !strings.Contains(err.Error(), "scrub") {
-		t.Fatalf("a month of scrubbing gave %v", err)
+		t.Fatalf("a month of scrubbing gave %v and %+v", err, r.catalog.Usage())
 	}
+	_, successor := r.newLeader()
+	if err := r.run(successor, time.Hour, time.Hour); !errors.Is(err, ErrDamaged) || r.catalog.Usage().Damaged != 1 {
+		t.Fatalf("the next leader gave %v and %+v", err, r.catalog.Usage())
+	}
+	if err := r.bucket.Put(victim.stripe(0), bytes.NewReader(data), victim.size); err != nil {
+		t.Fatal(err)
+	}
+	if r.mustRun(successor, 3*time.Hour, time.Hour); r.catalog.Usage().Damaged != 0 {
+		t.Fatal("a restored segment still counts as damaged")
+	}
+	r.audit(r.catalog)
 }
 
 func FuzzCatalog(f *testing.F) {

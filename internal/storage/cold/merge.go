@@ -3,78 +3,136 @@ package cold
 import (
 	"errors"
 	"io"
+	"math"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// merge joins the segments of the oldest complete window, at the lowest level that has one.
+// minMergeRows is how many summaries a segment of a merge holds at least, unless it is the last: about 600 MB.
+const minMergeRows = 1 << 26
+
+// merge adds one segment to the window that is being merged. Each is about as large as one of the windows that
+// it joins, so a failure or a new leader loses no more work than that, and handovers go on in between.
 func (k *Keeper) merge() (bool, error) {
-	inputs := k.mergeable()
+	merged, sources := k.nextMerge()
+	var inputs []segment
+	for _, s := range sources {
+		if s.keys().Contains([]byte(merged.Start)) {
+			inputs = append(inputs, s)
+			if s.End != "" && (merged.End == "" || s.End < merged.End) {
+				merged.End = s.End
+			}
+		}
+	}
 	if inputs == nil {
 		return false, nil
 	}
-	merged := segment{From: inputs[0].From, To: inputs[len(inputs)-1].To}
-	for _, s := range inputs {
-		merged.Points, merged.Rows = merged.Points+s.Points, merged.Rows+s.Rows
-	}
+	rows := max(k.tier.minMergeRows, usageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
-		err := k.addSegment(merged, func(s *segment) (err error) {
-			s.SummaryBytes, err = uploadMerged[point.Summaries](k, *s, inputs)
-			if err == nil && inputs[0].RawBytes > 0 {
-				s.RawBytes, err = uploadMerged[point.Series](k, *s, inputs)
+		err := k.addSegment(merged, func(s *segment) error {
+			if err := k.uploadMerged(s, inputs, rows); err != nil {
+				return err
 			}
-			return err
+			return k.verifyMerged(s, sources)
 		})
 		if errors.Is(err, ErrDamaged) && !errors.Is(err, errOvertaken) {
 			for _, s := range inputs {
-				k.noteDamage(s, k.tier.verify(s))
+				err = errors.Join(err, k.noteHealth(s, k.tier.verify(s)))
 			}
 		}
 		return true, err
 	})
 }
 
-// noteDamage keeps a damaged segment out of merges, so that it does not hold up the sound ones.
-func (k *Keeper) noteDamage(s segment, err error) {
-	if errors.Is(err, ErrDamaged) {
-		k.damaged[s.Name] = true
+// nextMerge returns where the next merged segment begins, and all the segments that its window will replace.
+func (k *Keeper) nextMerge() (next segment, sources []segment) {
+	state := &k.catalog.state
+	if n := len(state.Merging); n > 0 {
+		last := state.Merging[n-1]
+		sources = slices.DeleteFunc(slices.Clone(state.Segments), func(s segment) bool { return !s.within(last) })
+		if usageOf(sources).Damaged == 0 {
+			return segment{From: last.From, To: last.To, Start: last.End}, sources
+		}
 	}
+	if sources = k.mergeable(); sources == nil {
+		return segment{}, nil
+	}
+	return segment{From: sources[0].From, To: sources[len(sources)-1].To}, sources
 }
 
-// mergeable returns two or more neighbouring segments that lie in one window, or nil. A window that is still
-// filling, or has begun to expire, is left alone, so each row is rewritten once a level.
+// mergeable returns the segments of two or more neighbouring windows that lie within one width, the oldest at the
+// lowest level, or nil. A width that is still filling, or has begun to expire, is left alone, so each row is
+// rewritten once a level.
 func (k *Keeper) mergeable() []segment {
-	segments := k.catalog.state.Segments
+	windows := windowsOf(k.catalog.state.Segments)
 	for _, width := range k.ages.widths[1:] {
-		for first := range segments {
-			start := point.AlignDown(segments[first].From, width)
+		for first := range windows {
+			start := point.AlignDown(windows[first][0].From, width)
 			if start < k.catalog.RetainedFrom() || start+width > k.catalog.Below() {
 				continue
 			}
-			end, limit := first, min(len(segments), first+2*fanIn)
-			for end < limit && segments[end].To <= start+width && !k.damaged[segments[end].Name] {
+			end, limit := first, min(len(windows), first+2*fanIn)
+			for end < limit && windows[end][0].To <= start+width && usageOf(windows[end]).Damaged == 0 {
 				end++
 			}
 			if end-first >= 2 {
-				return segments[first:end]
+				return slices.Concat(windows[first:end]...)
 			}
 		}
 	}
 	return nil
 }
 
-func uploadMerged[T block.Piece](k *Keeper, merged segment, inputs []segment) (size int64, err error) {
+// windowsOf cuts a list of segments wherever their time changes.
+func windowsOf(segments []segment) (windows [][]segment) {
+	first := 0
+	for i := range segments {
+		if i+1 == len(segments) || segments[i+1].From != segments[i].From {
+			windows, first = append(windows, segments[first:i+1]), i+1
+		}
+	}
+	return windows
+}
+
+// uploadMerged fills s from the inputs, and ends it early at the first meter after so many summaries.
+func (k *Keeper) uploadMerged(s *segment, inputs []segment, rows int64) error {
+	info, rest, err := uploadJoined[point.Summaries](k, *s, inputs, rows)
+	if s.Rows, s.SummaryBytes = info.Rows, info.Size; rest != "" {
+		s.End = rest
+	}
+	if err == nil && inputs[0].RawBytes > 0 {
+		info, _, err = uploadJoined[point.Series](k, *s, inputs, math.MaxInt64)
+		s.Points, s.RawBytes = info.Rows, info.Size
+	}
+	return err
+}
+
+// verifyMerged reads s back to count its points. If it completes its window, that must hold what the sources do.
+func (k *Keeper) verifyMerged(s *segment, sources []segment) (err error) {
+	if s.Points, _, err = k.tier.count(*s, "", math.MaxInt64); err != nil || s.End != "" {
+		return err
+	}
+	points := s.Points
+	if merging := k.catalog.state.Merging; s.continues(merging) {
+		points += usageOf(merging).Points
+	}
+	return samePoints(*s, points, usageOf(sources).Points)
+}
+
+func uploadJoined[T block.Piece](k *Keeper, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
 	readers := make([]*block.Reader[T], len(inputs))
 	for i, s := range inputs {
 		r, err := openFile[T](k.tier.bucket, s, k.tier.pages)
 		if err != nil {
-			return 0, err
+			return info, "", err
 		}
 		readers[i] = r.WithReadAhead(k.tier.readAhead(scanBytes / len(inputs)))
 	}
-	info, err := upload[T](k, merged, func(out io.Writer) (block.Info, error) {
-		return block.Compact(out, readers)
+	info, err = upload[T](k, merged, func(out io.Writer) (info block.Info, err error) {
+		info, rest, err = block.Compact(out, readers, merged.keys(), rows)
+		return info, err
 	})
-	return info.Size, blameBucket(err)
+	return info, rest, blameBucket(err)
 }

@@ -91,7 +91,9 @@ type leader struct {
 
 func (r *rig) newLeader() (*leader, *Keeper) {
 	l := &leader{rig: r, Bucket: r.bucket, before: func(string) error { return nil }}
-	return l, NewTier(r, l, 1<<20).NewKeeper(l)
+	tier := NewTier(r, l, 1<<20)
+	tier.minMergeRows = 1
+	return l, tier.NewKeeper(l)
 }
 
 func (l *leader) Prefix() string              { return "cluster/g1" }
@@ -209,6 +211,11 @@ func (r *rig) audit(c *Catalog) {
 		if got, err := flatten(cursor); err != nil || !reflect.DeepEqual(got, want) {
 			r.t.Fatalf("at %v the cold tier has %d rows (%v), and should have %d", r.Elapsed(), len(got), err, len(want))
 		}
+	}
+	listed := point.Selector{Meters: []string{"m0000", "m0002"}, To: math.MaxInt64}
+	want = slices.DeleteFunc(want, func(row []any) bool { return !slices.Contains(listed.Meters, row[0].(string)) })
+	if got, err := flatten(tier.Summaries(c, listed)); err != nil || !reflect.DeepEqual(got, want) {
+		r.t.Fatalf("at %v two meters have %d cold rows (%v), and should have %d", r.Elapsed(), len(got), err, len(want))
 	}
 	if c.Below() > max(0, r.floor()) {
 		r.t.Fatalf("at %v open time is cold", r.Elapsed())

@@ -1,6 +1,8 @@
 package cold
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -51,23 +53,52 @@ func weigh(piece any) (meter []byte, points int64) {
 	return summaries.Meter, points
 }
 
-// verifyFrom reads back some meters of all the segment's files, as readBack does, and checks that they agree.
-func (t *Tier) verifyFrom(s segment, start string, limit int64) (points int64, stop string, err error) {
+// count reads back some meters of all the segment's files, as readBack does, and checks that they agree.
+func (t *Tier) count(s segment, start string, limit int64) (points int64, stop string, err error) {
 	points, stop, err = readBack[point.Summaries](t, s, point.KeyRange{Start: start}, limit)
-	raw := points
-	if err == nil && s.RawBytes > 0 {
-		raw, _, err = readBack[point.Series](t, s, point.KeyRange{Start: start, End: stop}, math.MaxInt64)
+	if err != nil || s.RawBytes == 0 {
+		return points, stop, err
 	}
-	if err == nil && (raw != points || start == "" && stop == "" && points != s.Points) {
-		err = fmt.Errorf("%w: %s should hold %d points, but its files hold %d and %d", ErrDamaged, s.Name, s.Points, points, raw)
+	raw, _, err := readBack[point.Series](t, s, point.KeyRange{Start: start, End: stop}, math.MaxInt64)
+	return points, stop, cmp.Or(err, samePoints(s, raw, points))
+}
+
+func samePoints(s segment, found, want int64) error {
+	if found != want {
+		return fmt.Errorf("%w: reading back %s gave %d points, and should give %d", ErrDamaged, s.Name, found, want)
 	}
-	return points, stop, err
+	return nil
 }
 
 // verify reads back a whole segment.
 func (t *Tier) verify(s segment) error {
-	_, _, err := t.verifyFrom(s, "", math.MaxInt64)
-	return err
+	points, _, err := t.count(s, "", math.MaxInt64)
+	return cmp.Or(err, samePoints(s, points, s.Points))
+}
+
+// noteHealth records in the catalog what reading a segment back has shown, so that every later leader knows it.
+func (k *Keeper) noteHealth(s segment, outcome error) error {
+	switch k.catalog = k.group.Catalog(); {
+	case !s.Damaged && errors.Is(outcome, ErrDamaged):
+		return k.commit(op{Damaged: s.Name})
+	case s.Damaged && outcome == nil:
+		return k.commit(op{Sound: s.Name})
+	}
+	return nil
+}
+
+// recheck reads the damaged segments back now and then, since an operator may have restored them.
+func (k *Keeper) recheck() (_ bool, err error) {
+	if now := k.tier.rt.Elapsed(); now >= k.recheckDue && k.catalog.Usage().Damaged > 0 {
+		for _, s := range k.catalog.state.Segments {
+			if s.Damaged {
+				outcome := k.tier.verify(s)
+				err = errors.Join(err, outcome, k.noteHealth(s, outcome))
+			}
+		}
+		k.recheckDue = k.tier.rt.Elapsed() + k.ages.sweep
+	}
+	return false, err
 }
 
 type scrubPosition struct {
@@ -91,11 +122,15 @@ func (k *Keeper) scrubSome() (bool, error) {
 		i = int(k.tier.rt.Rand() % uint64(len(segments)))
 		at.segment, at.meter = segments[i].Name, ""
 	}
-	points, stop, err := k.tier.verifyFrom(segments[i], at.meter, scrubPoints)
-	if !k.group.Catalog().names(at.segment) {
+	points, stop, err := k.tier.count(segments[i], at.meter, scrubPoints)
+	switch {
+	case !k.group.Catalog().names(at.segment):
 		return false, nil
+	case errors.Is(err, ErrDamaged):
+		err = errors.Join(err, k.noteHealth(segments[i], err))
+	case err != nil:
+		return false, err
 	}
-	k.noteDamage(segments[i], err)
 	if at.meter = stop; stop == "" {
 		at.segment = segments[(i+1)%len(segments)].Name
 	}

@@ -57,5 +57,6 @@ func (c *Catalog) disowns(object string) bool {
 }
 
 func (c *Catalog) names(name string) bool {
-	return slices.ContainsFunc(c.state.Segments, func(s segment) bool { return s.Name == name })
+	named := func(s segment) bool { return s.Name == name }
+	return slices.ContainsFunc(c.state.Segments, named) || slices.ContainsFunc(c.state.Merging, named)
 }

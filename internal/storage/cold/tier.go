@@ -1,6 +1,9 @@
 package cold
 
 import (
+	"io"
+	"sync/atomic"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -27,19 +30,26 @@ const (
 // Tier is one process's access to the bucket, shared by all its groups. It is safe for concurrent use.
 type Tier struct {
 	rt      sched.Runtime
-	bucket  bucket.Bucket
+	bucket  *meteredBucket
 	pages   *block.Cache
 	readers *block.LRU[string, any] // a *block.Reader for each file name
 	uploads *sched.Semaphore
 	wide    *sched.Semaphore
+	// This starts as the constant, and tests lower it.
+	minMergeRows int64
 }
 
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.
 func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
-		rt: rt, bucket: b, uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
-		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2),
+		rt: rt, bucket: &meteredBucket{Bucket: b}, uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
+		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
 	}
+}
+
+// Traffic returns how many reads the Tier has made of the bucket, and how many bytes it has put there.
+func (t *Tier) Traffic() (reads, writtenBytes int64) {
+	return t.bucket.reads.Load(), t.bucket.written.Load()
 }
 
 // Summaries returns the selected meters' retained buckets that start in the selected time. Nothing is read
@@ -77,95 +87,17 @@ func cachedReader[T block.Piece](t *Tier, s segment) (*block.Reader[T], error) {
 	return r.(*block.Reader[T]), nil
 }
 
-// scan merges the segments that a selector touches.
-type scan[T block.Piece] struct {
-	tier     *Tier
-	sel      point.Selector
-	segments []segment
-	merged   point.Cursor[T] // nil until the first call of Next
-	wide     bool            // it holds one of the Tier's wideScans
-	err      error
+type meteredBucket struct {
+	bucket.Bucket
+	reads, written atomic.Int64
 }
 
-func newScan[T block.Piece](t *Tier, c *Catalog, sel point.Selector) *scan[T] {
-	s := &scan[T]{tier: t, sel: sel}
-	s.sel.From = max(sel.From, c.RetainedFrom())
-	for _, segment := range c.state.Segments {
-		if max(segment.From, s.sel.From) < min(segment.To, sel.To) {
-			s.segments = append(s.segments, segment)
-		}
-	}
-	return s
+func (b *meteredBucket) ReadAt(name string, p []byte, offset int64) error {
+	b.reads.Add(1)
+	return b.Bucket.ReadAt(name, p, offset)
 }
 
-// Next implements point.Cursor.
-func (s *scan[T]) Next() (*T, error) {
-	if s.merged == nil {
-		s.err = s.begin()
-	}
-	var piece *T
-	if s.err == nil {
-		piece, s.err = s.merged.Next()
-	}
-	return piece, blameBucket(s.err)
-}
-
-// begin opens all the segments and reads their first pages at once, so that years cost one segment's wait.
-func (s *scan[T]) begin() error {
-	cursors := make([]point.Cursor[T], len(s.segments))
-	ahead := s.tier.readAhead(0)
-	if s.wide = len(cursors) > 0 && s.tier.wide.Acquire(1, 0); s.wide {
-		ahead = s.tier.readAhead(scanBytes / len(cursors))
-	}
-	err := sched.Parallel(s.tier.rt, len(cursors), segmentsAtOnce, func(i int) error {
-		cursor := &primed[T]{}
-		cursors[i] = cursor
-		r, err := cachedReader[T](s.tier, s.segments[i])
-		if err == nil {
-			cursor.rest = r.WithReadAhead(ahead).Scan(s.sel)
-			cursor.first, err = cursor.rest.Next()
-		}
-		return err
-	})
-	s.merged = block.Merge(cursors...)
-	return firstOf(err)
-}
-
-// firstOf keeps one of many joined errors, which mostly have one cause.
-func firstOf(err error) error {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		return joined.Unwrap()[0]
-	}
-	return err
-}
-
-// Close implements point.Cursor.
-func (s *scan[T]) Close() {
-	if s.merged != nil {
-		s.merged.Close()
-	}
-	if s.wide {
-		s.wide = false
-		s.tier.wide.Release(1)
-	}
-}
-
-// primed is a cursor whose first piece has been read.
-type primed[T any] struct {
-	first *T
-	rest  point.Cursor[T]
-}
-
-func (p *primed[T]) Next() (*T, error) {
-	if first := p.first; first != nil {
-		p.first = nil
-		return first, nil
-	}
-	return p.rest.Next()
-}
-
-func (p *primed[T]) Close() {
-	if p.rest != nil {
-		p.rest.Close()
-	}
+func (b *meteredBucket) Put(name string, data io.Reader, size int64) error {
+	b.written.Add(size)
+	return b.Bucket.Put(name, data, size)
 }

@@ -30,7 +30,10 @@ func (k *Keeper) handOver() (bool, error) {
 		}
 		start := point.AlignDown(max(hot.Oldest, below), width)
 		return true, k.addSegment(segment{From: max(start, below), To: start + width}, func(s *segment) error {
-			return k.uploadHot(s, hot)
+			if err := k.uploadHot(s, hot); err != nil || s.Points == 0 {
+				return err
+			}
+			return k.tier.verify(*s)
 		})
 	})
 }
@@ -71,8 +74,8 @@ func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer)
 	}
 }
 
-// addSegment is the fenced protocol: commit an intent, upload, verify, and commit the segment if the intent
-// still stands.
+// addSegment is the fenced protocol: commit an intent, let fill upload and verify the segment, and commit it if the
+// intent still stands.
 func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
 	s.Name = segmentName(k.group.Prefix(), k.catalog.state.Revision+1, k.tier.rt.Rand())
 	if err := k.commit(op{Intent: s.Name}); err != nil {
@@ -81,16 +84,12 @@ func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
 	if k.catalog = k.group.Catalog(); k.catalog.state.Intent != s.Name {
 		return errOvertaken
 	}
-	err := fill(&s)
-	if err == nil && s.Points == 0 {
-		return k.propose(op{Below: s.To})
-	}
-	if err == nil {
-		err = k.tier.verify(s)
-	}
-	if err != nil {
+	if err := fill(&s); err != nil {
 		// Once the intent has fallen, the new leader may have swept the upload away.
 		return errors.Join(k.intentStands(), err)
+	}
+	if s.Points == 0 {
+		return k.propose(op{Below: s.To})
 	}
 	return k.propose(op{Below: s.To, Add: &s})
 }

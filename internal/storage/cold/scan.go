@@ -1,0 +1,111 @@
+package cold
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// scan merges the windows that a selector touches.
+type scan[T block.Piece] struct {
+	tier    *Tier
+	sel     point.Selector
+	windows [][]segment
+	ahead   block.ReadAhead
+	merged  point.Cursor[T] // nil until the first call of Next
+	wide    bool            // it holds one of the Tier's wideScans
+	err     error
+}
+
+func newScan[T block.Piece](t *Tier, c *Catalog, sel point.Selector) *scan[T] {
+	sel.From = max(sel.From, c.RetainedFrom())
+	var touched []segment
+	for _, s := range c.state.Segments {
+		if max(s.From, sel.From) < min(s.To, sel.To) && sel.Touches(s.keys()) {
+			touched = append(touched, s)
+		}
+	}
+	return &scan[T]{tier: t, sel: sel, windows: windowsOf(touched)}
+}
+
+// Next implements point.Cursor.
+func (s *scan[T]) Next() (*T, error) {
+	if s.merged == nil {
+		s.err = s.begin()
+	}
+	var piece *T
+	if s.err == nil {
+		piece, s.err = s.merged.Next()
+	}
+	return piece, blameBucket(s.err)
+}
+
+// begin reads the first piece of all the windows at once, so that years cost one segment's wait.
+func (s *scan[T]) begin() error {
+	cursors := make([]point.Cursor[T], len(s.windows))
+	s.ahead = s.tier.readAhead(0)
+	if s.wide = len(cursors) > 0 && s.tier.wide.Acquire(1, 0); s.wide {
+		s.ahead = s.tier.readAhead(scanBytes / len(cursors))
+	}
+	err := sched.Parallel(s.tier.rt, len(cursors), segmentsAtOnce, func(i int) (err error) {
+		w := &windowCursor[T]{scan: s, later: s.windows[i]}
+		cursors[i] = w
+		w.first, err = w.Next()
+		return err
+	})
+	s.merged = block.Merge(cursors...)
+	return firstOf(err)
+}
+
+// firstOf keeps one of many joined errors, which mostly have one cause.
+func firstOf(err error) error {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		return joined.Unwrap()[0]
+	}
+	return err
+}
+
+// Close implements point.Cursor.
+func (s *scan[T]) Close() {
+	if s.merged != nil {
+		s.merged.Close()
+	}
+	if s.wide {
+		s.wide = false
+		s.tier.wide.Release(1)
+	}
+}
+
+// windowCursor reads the segments of one window in turn, and opens each only when it is reached.
+type windowCursor[T block.Piece] struct {
+	scan    *scan[T]
+	first   *T // a piece that was read ahead
+	current point.Cursor[T]
+	later   []segment
+}
+
+func (w *windowCursor[T]) Next() (piece *T, err error) {
+	for piece, w.first = w.first, nil; piece == nil; {
+		if w.current != nil {
+			if piece, err = w.current.Next(); piece != nil || err != nil {
+				break
+			}
+		}
+		if w.Close(); len(w.later) == 0 {
+			break
+		}
+		r, err := cachedReader[T](w.scan.tier, w.later[0])
+		if err != nil {
+			return nil, err
+		}
+		w.current, w.later = r.WithReadAhead(w.scan.ahead).Scan(w.scan.sel), w.later[1:]
+	}
+	return piece, err
+}
+
+func (w *windowCursor[T]) Close() {
+	if w.current != nil {
+		w.current.Close()
+		w.current = nil
+	}
+}
