@@ -18,8 +18,9 @@ const (
 	second  = int64(time.Second)
 	bucket  = 10 * second
 	buckets = 30
-	begin   = 1_800_000_000 * second
-	end     = begin + buckets*bucket
+	// Midnight, at which long chunks end, falls halfway.
+	begin = 1_800_057_600*second - buckets/2*bucket
+	end   = begin + buckets*bucket
 )
 
 var ids = []string{"007", "7", "a", "a\x00", "a/1", "a/2", "a/2/x", "b", "b\"\\\n", "é", "日本", "\U0010ffff"}

@@ -87,11 +87,14 @@ func whole(t *testing.T) func(*query.Answer, error) ([]row, query.Extent) {
 }
 
 // chosen returns the points that an answer with this extent must hold.
-func chosen(points []querytest.Point, sel point.Selector, x query.Extent) []querytest.Point {
-	return slices.DeleteFunc(slices.Clone(points), func(p querytest.Point) bool {
-		named := slices.Contains(sel.Meters, p.Meter) || len(sel.Meters) == 0 && sel.Keys.Contains([]byte(p.Meter))
-		return !named || p.Time < max(x.From, x.RetainedFrom) || p.Time >= x.To
-	})
+func chosen(points []querytest.Point, sel point.Selector, x query.Extent) (wanted []querytest.Point) {
+	for _, p := range points {
+		if p.Time >= max(x.From, x.RetainedFrom) && p.Time < x.To &&
+			(slices.Contains(sel.Meters, p.Meter) || len(sel.Meters) == 0 && sel.Keys.Contains([]byte(p.Meter))) {
+			wanted = append(wanted, p)
+		}
+	}
+	return wanted
 }
 
 // accountFor checks that the rows hold each of the sorted points once, in order, and nothing else.

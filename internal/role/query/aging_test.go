@@ -1,0 +1,201 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+// agingWorld is a world whose groups run the real hot and cold tiers, on a simulated clock and disk. Each flushes,
+// seals, merges and goes cold at its own pace, while points arrive and queries run.
+type agingWorld struct {
+	*world
+	sim     *sim.World
+	tier    *cold.Tier
+	groups  map[timeline.GroupID]*agingGroup
+	written int64 // every point below it has been applied
+}
+
+// agingGroup is a cold.Group.
+type agingGroup struct {
+	*agingWorld
+	id      timeline.GroupID
+	engine  *hot.Engine
+	catalog *cold.Catalog
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newAgingWorld(s *sim.World, seed uint64) *agingWorld {
+	w := &agingWorld{
+		world: newWorld(seed, nil), sim: s, tier: cold.NewTier(s, membucket.New(), 1<<20),
+		groups: map[timeline.GroupID]*agingGroup{}, written: begin,
+	}
+	w.Current.Settings.HotRetention = s.Between(10*time.Second, 150*time.Second)
+	w.Current.Settings.ColdRetention = s.Between(600*time.Second, 1500*time.Second)
+	w.reader = query.NewReader(s, w)
+	w.reader.LimitPages(16 << w.rng.IntN(10))
+	for _, p := range w.Current.Timeline.Partitions() {
+		if w.groups[p.Group] == nil {
+			w.groups[p.Group] = w.startGroup(p.Group)
+		}
+	}
+	return w
+}
+
+func (w *agingWorld) startGroup(id timeline.GroupID) *agingGroup {
+	g := &agingGroup{agingWorld: w, id: id, catalog: new(cold.Catalog)}
+	must(0, w.sim.FS().MakeDir(g.Prefix()))
+	// These two ages set the spans of the group's blocks, and how many levels of merging it has.
+	lateWindow := time.Duration(3+3*w.rng.IntN(4)) * time.Second
+	g.engine = must(hot.Open(hot.Config{
+		Runtime: w.sim, FS: w.sim.FS(), Dir: g.Prefix(), Fields: 3, Shared: hot.NewShared(w.sim),
+		LateWindow: lateWindow, HotRetention: lateWindow * time.Duration(20+w.rng.IntN(300)),
+	}, nil))
+	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, w.tier.NewKeeper(g).Step} {
+		longest := w.sim.Between(time.Second, 15*time.Second)
+		w.sim.Go(func() {
+			for {
+				if !must(chore()) || w.sim.Chance(0.05) {
+					w.sim.Sleep(w.sim.Between(0, longest))
+				}
+			}
+		})
+	}
+	return g
+}
+
+func (g *agingGroup) checkpoint() (bool, error) {
+	c := g.engine.Freeze()
+	_, _, err := c.Write()
+	c.Commit()
+	return false, err
+}
+
+// write applies each second's points in a random order, to the groups that the timeline names.
+func (w *agingWorld) write(points []querytest.Point) {
+	var one batch.Points
+	bySecond := map[int64][]querytest.Point{}
+	for _, p := range points {
+		bySecond[p.Time/second] = append(bySecond[p.Time/second], p)
+	}
+	for ; ; w.written += second {
+		due := bySecond[w.written/second]
+		for _, i := range w.sim.Random.Perm(len(due)) {
+			p := due[i]
+			home := w.Current.Timeline.Place([]byte(p.Meter), p.Time)
+			one.Reset(len(p.Values))
+			one.Add(uint32(home.ID), []byte(p.Meter), p.Time, p.Values)
+			must(0, w.groups[home.Group].engine.Apply(&one, make([]point.Outcome, 1)))
+		}
+		for _, g := range w.groups {
+			g.engine.RaiseFloor(w.written - 3*second)
+		}
+		w.sim.Sleep(time.Second)
+	}
+}
+
+func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
+	w.sim.Sleep(w.sim.Between(0, 100*time.Millisecond))
+	g := w.groups[id]
+	tiers := bothTiers{g, g.engine.Snapshot(), g.catalog}
+	defer tiers.points.Release()
+	return query.Serve(tiers, slices.Concat(body...))
+}
+
+func (g *agingGroup) Prefix() string              { return fmt.Sprint("group", g.id) }
+func (g *agingGroup) Settings() *cluster.Settings { return &g.Current.Settings }
+func (g *agingGroup) Aged() int64                 { return g.Current.Clock.Time }
+func (g *agingGroup) Leading() bool               { return true }
+func (g *agingGroup) Catalog() *cold.Catalog      { return g.catalog }
+
+func (g *agingGroup) Snapshot() (cold.Snapshot, error) {
+	s := g.engine.Snapshot()
+	oldest, some := s.Oldest()
+	if !some {
+		oldest = math.MaxInt64
+	}
+	return cold.Snapshot{Catalog: g.catalog, Floor: g.engine.Floor(), Oldest: oldest, Scan: s.Scan, Release: s.Release}, nil
+}
+
+func (g *agingGroup) Commit(op []byte) error {
+	g.sim.Sleep(g.sim.Between(0, 100*time.Millisecond))
+	g.catalog = must(g.catalog.Apply(op))
+	g.engine.DropBelow(g.catalog.Below())
+	return nil
+}
+
+// bothTiers is a query.Source.
+type bothTiers struct {
+	*agingGroup
+	points  *hot.Snapshot
+	catalog *cold.Catalog
+}
+
+func (b bothTiers) ColdBelow() int64    { return b.catalog.Below() }
+func (b bothTiers) RetainedFrom() int64 { return b.catalog.RetainedFrom() }
+
+func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.points.Scan(sel) }
+
+func (b bothTiers) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
+	return b.tier.Raw(b.catalog, sel)
+}
+
+func (b bothTiers) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
+	return b.tier.Summaries(b.catalog, sel)
+}
+
+// The same points must give the same answers whatever the splits, merges and moves, and however far each group has
+// come in sealing and merging its blocks, going cold and merging its segments.
+func TestAnswersSurviveBlockMergesAndTierMoves(t *testing.T) {
+	// The busy meter has the long chunks that a merge copies without decoding.
+	rng := rand.New(rand.NewPCG(1, 1))
+	points := append(querytest.Points(rng, ids[1:], begin, end, time.Second), querytest.Points(rng, ids[:1], begin, end, 30*time.Millisecond)...)
+	querytest.Sort(points)
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			must(0, sim.Run(seed, func(s *sim.World) {
+				w := newAgingWorld(s, seed)
+				s.Go(func() { w.write(points) })
+				for w.written < end+int64(w.Current.Settings.HotRetention) {
+					w.askAtRandom(t, points)
+				}
+				if _, written := w.tier.Traffic(); written == 0 {
+					t.Fatal("nothing went cold")
+				}
+			}))
+		})
+	}
+}
+
+// askAtRandom checks each kind of answer. The tiers age only up to the time by which the router rounds.
+func (w *agingWorld) askAtRandom(t *testing.T, points []querytest.Point) {
+	for _, check := range []func(*testing.T, query.Query, []querytest.Point){w.checkReadings, w.checkAggregate, w.checkLatest} {
+		w.sim.Sleep(w.sim.Between(0, 4*time.Second))
+		w.Current.Clock.Time = w.written + bucket
+		sel := randomSelector(w.rng)
+		sel.To = min(sel.To, w.written-bucket)
+		sel.From = min(sel.From, sel.To-w.rng.Int64N(10*bucket))
+		check(t, query.Query{Selector: sel}, points)
+	}
+}
