@@ -34,7 +34,8 @@ func (q Query) Values() url.Values {
 	}
 	for name, bound := range map[string]time.Time{"from": q.From, "to": q.To} {
 		if !bound.IsZero() {
-			values.Set(name, strconv.FormatInt(bound.UnixNano(), 10))
+			// Sub saturates, where UnixNano would wrap a bound beyond the year 2262.
+			values.Set(name, strconv.FormatInt(int64(bound.Sub(time.Unix(0, 0))), 10))
 		}
 	}
 	if q.Step != 0 {

@@ -88,3 +88,8 @@ func TestExportFailsUnlessTheAnswerIsComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestBoundsBeyondAllTimestampsLeaveTheRangeOpen(t *testing.T) {
+	q := Query{From: time.Date(1000, 1, 1, 0, 0, 0, 0, time.UTC), To: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+	assertEqual(t, q.Values().Encode(), "from=-9223372036854775808&prefix=&to=9223372036854775807")
+}

@@ -7,6 +7,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
@@ -57,7 +58,7 @@ func build(ctx context.Context, o options) error {
 	// The cluster forms a little before its first point, since its time can never step back.
 	c, err := local.Start(ctx, local.Config{
 		Binary: o.binary, Dir: o.dir, Controls: 1, ClockOffset: time.Until(r.start()) - time.Hour,
-		Settings: []string{"--late-window=" + lateWindow.String(), "--hot-retention=" + hotRetention.String(), "--autopilot=false"},
+		Settings: strings.Fields(fmt.Sprintf("--late-window=%v --hot-retention=%v --autopilot=false %s", lateWindow, hotRetention, o.settings)),
 	})
 	if err != nil {
 		return err

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -46,7 +46,8 @@ func (s *served) describe(ctx context.Context) error {
 	}
 	fmt.Printf("%d meters, %d days, %d schemes\n", s.Meters, s.Days, len(line.Schemes))
 	for _, name := range []string{
-		"points_applied_total", "hot_points", "hot_bytes", "hot_written_bytes_total", "process_resident_memory_bytes", "process_open_fds",
+		"points_applied_total", "hot_points", "hot_bytes", "hot_written_bytes_total", "cold_bytes", "cold_written_bytes_total",
+		"process_resident_memory_bytes", "process_open_fds",
 	} {
 		sum, err := s.metric(ctx, name)
 		if err != nil {
@@ -54,7 +55,11 @@ func (s *served) describe(ctx context.Context) error {
 		}
 		fmt.Printf("all stores: %s %.0f\n", name, sum)
 	}
-	objects, err := bucket.OpenS3(s.cluster.Process(local.ColdStore).URL()+"/wattshed", nil)
+	var settings cluster.Settings
+	if err := s.api.Call(ctx, http.MethodGet, "/v1/settings", nil, &settings); err != nil {
+		return err
+	}
+	objects, err := bucket.OpenS3(settings.ColdURL, nil)
 	if err != nil {
 		return err
 	}

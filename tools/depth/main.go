@@ -24,6 +24,7 @@ type options struct {
 	coldDelay   time.Duration
 	samples     int
 	shape       shape
+	settings    string
 }
 
 func main() {
@@ -41,6 +42,7 @@ func main() {
 	flags.IntVar(&o.shape.Days, "days", 1096, "build: days of history")
 	flags.IntVar(&o.shape.Changes, "changes", 5000, "build: scheme changes, spread evenly over the history")
 	flags.DurationVar(&o.shape.OldInterval, "old-interval", 5*time.Minute, "build: time between reports before the hot week")
+	flags.StringVar(&o.settings, "settings", "", "build: more flags for `wattshed init`, such as --keep-raw or --cold-url")
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
 	if o.dir == "" {
 		log.Fatal("--dir is required")

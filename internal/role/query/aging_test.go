@@ -69,7 +69,7 @@ func (w *agingWorld) startGroup(id timeline.GroupID) *agingGroup {
 	// These two ages set the spans of the group's blocks, and how many levels of merging it has.
 	lateWindow := time.Duration(3+3*w.rng.IntN(4)) * time.Second
 	g.engine = must(hot.Open(hot.Config{
-		Runtime: w.sim, FS: w.sim.FS(), Dir: g.Prefix(), Fields: 3, Shared: hot.NewShared(w.sim),
+		Runtime: w.sim, FS: w.sim.FS(), Dir: g.Prefix(), Fields: 3, Shared: hot.NewShared(),
 		LateWindow: lateWindow, HotRetention: lateWindow * time.Duration(20+w.rng.IntN(300)),
 	}, nil))
 	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, w.tier.NewKeeper(g).Step} {
@@ -120,7 +120,7 @@ func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration,
 	g := w.groups[id]
 	tiers := bothTiers{g, g.engine.Snapshot(), g.catalog}
 	defer tiers.points.Release()
-	return query.Serve(tiers, slices.Concat(body...))
+	return query.Serve(w.sim, tiers, slices.Concat(body...))
 }
 
 func (g *agingGroup) Prefix() string              { return fmt.Sprint("group", g.id) }

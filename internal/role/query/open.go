@@ -85,7 +85,7 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 			a.steps = g.steps(a.Extent, req.sel.From)
 			req.steps = a.steps
 		}
-		streams, err := a.start(req, q.Wanted)
+		streams, err := a.start(req, q.Wanted, grain)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			if err = a.combine(op, streams, grain); err == nil {
 				return a, nil
@@ -112,7 +112,7 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 }
 
 // start asks each group that the request touches for its first page, and waits for them all.
-func (a *Answer) start(req request, wanted int) ([]*stream, error) {
+func (a *Answer) start(req request, wanted int, grain int64) ([]*stream, error) {
 	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
@@ -132,8 +132,8 @@ func (a *Answer) start(req request, wanted int) ([]*stream, error) {
 	streams := make([]*stream, len(groups))
 	for i, group := range groups {
 		s := newStream(a, group, req)
-		if streams[i] = s; len(req.sel.Meters) > 1 && len(groups) > 1 {
-			s.req.sel.Meters = metersOf(group, a.partitions, req.sel)
+		if streams[i] = s; len(groups) > 1 {
+			s.req.sel = shareOf(group, a.partitions, req.sel, grain)
 		}
 		// The caller's own task makes the last call, so a read of one group hands nothing over.
 		if call := s.prepare(); i < len(groups)-1 {
@@ -188,11 +188,14 @@ func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {
 	return slices.Compact(groups)
 }
 
-// metersOf returns the selector's meters that lie in one of the group's partitions.
-func metersOf(group timeline.GroupID, partitions []*timeline.Partition, sel point.Selector) (meters []string) {
-	owned := make([]bool, len(sel.Meters))
+// shareOf narrows the selector to the meters and the span of time that the group's partitions have, so that a
+// meter which has moved costs each group only the segments of its own years.
+func shareOf(group timeline.GroupID, partitions []*timeline.Partition, sel point.Selector, grain int64) point.Selector {
+	share, owned := sel, make([]bool, len(sel.Meters))
+	share.Meters, share.From, share.To = nil, sel.To, sel.From
 	for _, p := range partitions {
 		if p.Group == group {
+			share.From, share.To = min(share.From, p.From), max(share.To, p.Until)
 			i, _ := slices.BinarySearch(sel.Meters, p.Keys.Start)
 			for ; i < len(owned) && (p.Keys.End == "" || sel.Meters[i] < p.Keys.End); i++ {
 				owned[i] = true
@@ -201,8 +204,9 @@ func metersOf(group timeline.GroupID, partitions []*timeline.Partition, sel poin
 	}
 	for i, meter := range sel.Meters {
 		if owned[i] {
-			meters = append(meters, meter)
+			share.Meters = append(share.Meters, meter)
 		}
 	}
-	return meters
+	share.From, share.To = max(sel.From, roundDown(share.From, grain)), min(sel.To, roundUp(share.To, grain))
+	return share
 }

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,6 +201,23 @@ func TestDenseMeter(t *testing.T) {
 	}
 	if rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), "memory") {
 		t.Errorf("got %v, want a refusal that names memory", err)
+	}
+}
+
+// slowStores have a clock on which any scan takes too long.
+type slowStores struct {
+	sched.Real
+	seconds atomic.Int64
+}
+
+func (s *slowStores) Elapsed() time.Duration { return time.Duration(s.seconds.Add(1)) * time.Second }
+
+func TestASlowScanEndsItsPageEarlyAndStillFinishes(t *testing.T) {
+	cluster, reader := moved(t, somePoints)
+	cluster.Stores = new(slowStores)
+	answer, err := reader.Readings(t.Context(), everything)
+	if rows, _ := whole(t)(answer, err); accountFor(rows, somePoints) != nil || answer.Explain().Pages <= 2 {
+		t.Errorf("got %d rows from %+v", len(rows), answer.Explain())
 	}
 }
 

@@ -4,15 +4,21 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Bounds on one page. It ends at the first clean break after reaching either.
+// Bounds on one page. It ends at the first clean break after reaching any of them.
 const (
 	maxPageBytes = 1 << 20
 	maxPageWork  = 1 << 19 // rows scanned
+	// maxPageTime counts from the first row. A few cold rows of each meter can cost any amount of reading, and
+	// a page that outlasts its call would be asked for again and again. The clock is read every timedRuns.
+	maxPageTime = 500 * time.Millisecond
+	timedRuns   = 8
 	// runWork is what finding and decoding a run costs, counted in rows.
 	runWork = 16
 	// maxOverdraft is how many more rows a full page may take in order to end between two buckets.
@@ -30,6 +36,7 @@ var pageScratches = sync.Pool{New: func() any { return new(pageScratch) }}
 
 // pager yields the rows that go into one page.
 type pager struct {
+	rt  sched.Runtime
 	src Source
 	req *request
 	*pageScratch
@@ -40,17 +47,20 @@ type pager struct {
 	meter     []byte           // of the last row
 	lastTime  int64
 	work      int
+	runs      int
+	due       sched.Deadline
+	late      bool
 	overdrawn int
 	held      int // bytes that a stage holds back
 }
 
 // Serve answers a request for one page. It keeps nothing between pages, so any replica can serve the next.
-func Serve(src Source, message []byte) ([]byte, error) {
+func Serve(rt sched.Runtime, src Source, message []byte) ([]byte, error) {
 	req, err := decodeRequest(message)
 	if err != nil {
 		return nil, err
 	}
-	p := &pager{src: src, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
+	p := &pager{rt: rt, src: src, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
 	defer pageScratches.Put(p.pageScratch)
 	defer p.tiers.close()
 	if err := p.fill(); errors.Is(err, errShifted) {
@@ -116,7 +126,7 @@ func (p *pager) nextRows() (*Rows, error) {
 		return nil, err
 	}
 	from, to := tier.at, min(len(tier.rows.Times), tier.at+column.MaxRows)
-	if p.work >= maxPageWork || len(p.body)+p.held >= p.req.pageBytes {
+	if p.late || p.work >= maxPageWork || len(p.body)+p.held >= p.req.pageBytes {
 		stop := p.cleanBreak(tier.rows.Meter)
 		if to = min(to, tier.rows.reach(from, stop)); to == from {
 			p.next = position{string(tier.rows.Meter), stop}
@@ -135,6 +145,11 @@ func (p *pager) nextRows() (*Rows, error) {
 
 // count notes that the page has taken the rows.
 func (p *pager) count(r *Rows) {
+	if p.runs++; p.runs == 1 {
+		p.due = sched.After(p.rt, maxPageTime)
+	} else if p.runs%timedRuns == 0 {
+		p.late = p.due.Left() <= 0
+	}
 	if p.scanned == 0 || r.Times[0] < p.earliest {
 		p.earliest = r.Times[0]
 	}

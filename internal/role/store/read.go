@@ -100,7 +100,7 @@ func readPage(r *consensus.Replica, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer snap.Release()
-	page, err := query.Serve(snap, request)
+	page, err := query.Serve(m.store.rt, snap, request)
 	if _, coded := errors.AsType[*rpc.Error](err); err == nil || coded || r.Damage(err) || m.closed.Load() {
 		return page, err
 	}

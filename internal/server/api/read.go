@@ -112,8 +112,12 @@ func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
 }
 
 func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	f.idsOnly = true
-	return latest(reader, f, defaultMeterPage, func(*query.Answer) {})
+	// CSV has no way to say that there are more, so it is cut only where the caller asks.
+	limit := defaultMeterPage
+	if f.idsOnly = true; f.csv {
+		limit = math.MaxInt
+	}
+	return latest(reader, f, limit, func(*query.Answer) {})
 }
 
 func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
@@ -137,7 +141,7 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 			q.To = q.From
 		}
 	}
-	if f.idsOnly {
+	if f.idsOnly && limit <= maxMeterPage {
 		q.Wanted = limit + 1
 	}
 	answer, err := reader.Latest(f.ctx, q)

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -240,5 +241,15 @@ func TestPrometheusAnswersHaveItsShape(t *testing.T) {
 	}
 	if status, body, _ := rig.ask(`/api/v1/query?query=abs({meter="007"})&time=700`); status != http.StatusUnprocessableEntity {
 		t.Errorf("a query that fails as it runs gave %d %s", status, body)
+	}
+}
+
+func TestAListingInCSVIsNotCutUnasked(t *testing.T) {
+	var points []querytest.Point
+	for i := range defaultMeterPage + 1 {
+		points = append(points, report(fmt.Sprint("m", i), 610, 1, 2, 3))
+	}
+	if _, body, err := newReadRig(t, points).ask("/v1/meters?prefix=&format=csv"); err != nil || strings.Count(body, "\nm") != len(points) {
+		t.Errorf("%d of %d meters came: %v", strings.Count(body, "\nm"), len(points), err)
 	}
 }

@@ -30,7 +30,7 @@ func TestNewestFindsEachMetersLastRowAcrossFiles(t *testing.T) {
 				cursors[i] = struct{ point.Cursor[point.Series] }{cursors[i]}
 			}
 		}
-		if got, err := collect(Newest(cursors...)); err != nil || !slices.Equal(lastOfEach(got), lastOfEach(selected(rows, sel))) {
+		if got, err := collect(Newest(sel.Meters, cursors...)); err != nil || !slices.Equal(lastOfEach(got), lastOfEach(selected(rows, sel))) {
 			t.Fatalf("%+v lost a newest row: %v", sel, err)
 		}
 	}

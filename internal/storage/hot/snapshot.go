@@ -70,7 +70,7 @@ func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series]
 		return &heldCursor{cursors[0], v}
 	}
 	if sel.Newest {
-		return &heldCursor{block.Newest(cursors...), v}
+		return &heldCursor{block.Newest(sel.Meters, cursors...), v}
 	}
 	return &heldCursor{block.Merge(cursors...), v}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -35,6 +36,8 @@ type Cluster struct {
 	// BeforePage, if set, runs before each page, for one page at a time. It may move the group's tiers, or fail
 	// the call.
 	BeforePage func(timeline.GroupID, *Tiers) error
+	// Stores is the runtime on which pages are served.
+	Stores sched.Runtime
 
 	mu     sync.Mutex
 	groups map[timeline.GroupID]*group
@@ -48,7 +51,7 @@ type group struct {
 
 // New returns a cluster in which each point lies hot in the group that the timeline names.
 func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cluster {
-	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, groups: map[timeline.GroupID]*group{}}
+	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: sched.Real{}, groups: map[timeline.GroupID]*group{}}
 	owned := map[timeline.GroupID][]Point{}
 	for _, p := range points {
 		id := line.Place([]byte(p.Meter), p.Time).Group
@@ -118,7 +121,7 @@ func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, bo
 	if err != nil {
 		return nil, err
 	}
-	return query.Serve(&snapshot, slices.Concat(body...))
+	return query.Serve(c.Stores, &snapshot, slices.Concat(body...))
 }
 
 func (g *group) Settings() *cluster.Settings { return g.settings }
