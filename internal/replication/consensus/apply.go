@@ -15,8 +15,8 @@ import (
 // Machine is the state that a group replicates. Its methods are called from one task.
 type Machine interface {
 	// Apply carries out a committed entry, which it must not change or keep. After an error the machine is
-	// closed, opened again from its last checkpoint and given the entries since.
-	Apply(entry []byte) (result []byte, err error)
+	// closed, opened again from its last checkpoint and given the entries since. The count adds to Host.Tally.
+	Apply(entry []byte) (result []byte, count int, err error)
 	// WantsCheckpoint is asked after every entry, unless a checkpoint is being written.
 	WantsCheckpoint() bool
 	// Crowded reports whether further entries must wait for the checkpoint that is being written.
@@ -45,17 +45,26 @@ type applier struct {
 	machine     Machine // nil while it is closed
 	applied     uint64
 	appliedTerm uint64
+	tally       uint64   // the sum of the counts of all entries up to applied
+	counted     uint64   // the highest tally that the node has been credited with
 	damaged     []string // files that failed a check
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier
+	rester
 }
 
 // run is the replica's own task.
 func (r *Replica) run() {
 	for r.revive() {
-		err := r.applyUntilTrouble()
-		r.closeMachine()
+		var err error
+		newer, copied := r.rest()
+		if !copied {
+			err = r.applyUntilTrouble()
+		}
+		if r.closeMachine(); newer != nil {
+			r.takeCopy(*newer)
+		}
 		if err != nil {
 			r.Damage(err)
 			r.logger.Error("the replica reopens its state", "error", err)
@@ -82,14 +91,19 @@ func (r *Replica) Damage(err error) bool {
 	return true
 }
 
-// applyUntilTrouble applies committed entries until the machine fails or has to be replaced.
+// troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
+// with what is undamaged.
+func (r *Replica) troubled() bool {
+	return r.stopped || r.offer != nil || len(r.damaged) > 0 && len(r.conf().all()) > 1
+}
+
+// applyUntilTrouble applies committed entries until the machine fails, has to be replaced, or may rest.
 func (r *Replica) applyUntilTrouble() error {
 	var batch []slot
 	for {
 		crowded := r.machine.Crowded()
 		r.mu.Lock()
-		// A lone replica has no one to mend from, so it goes on with what is undamaged.
-		leave := r.stopped || r.offer != nil || len(r.damaged) > 0 && len(r.conf().all()) > 1
+		leave := r.troubled() || r.resting
 		batch = batch[:0]
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
 		paused := crowded && r.saving
@@ -117,17 +131,19 @@ func (r *Replica) applyUntilTrouble() error {
 
 func (r *Replica) apply(entry slot) (err error) {
 	var result []byte
+	var count int
 	if pb.EntryType(entry.kind) == pb.EntryNormal && entry.size > 0 {
 		data, ok := r.host.load(entry)
 		if !ok {
 			return errLogUnreadable
 		}
-		if result, err = r.machine.Apply(data); err != nil {
+		if result, count, err = r.machine.Apply(data); err != nil {
 			return err
 		}
 	}
 	r.mu.Lock()
-	r.applied, r.appliedTerm = r.applied+1, entry.term
+	r.applied, r.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
+	r.count(r.tally)
 	r.unsavedBytes += int64(entry.size) + slotBytes
 	r.answerProposal(r.applied, entry.term, result)
 	r.mu.Unlock()

@@ -20,9 +20,9 @@ type hoarder struct {
 	stalled          bool
 }
 
-func (m *hoarder) Apply([]byte) ([]byte, error) {
+func (m *hoarder) Apply([]byte) ([]byte, int, error) {
 	m.applied, m.unsaved = m.applied+1, m.unsaved+1
-	return nil, nil
+	return nil, 1, nil
 }
 
 func (m *hoarder) WantsCheckpoint() bool { return m.unsaved > 0 }
@@ -63,9 +63,9 @@ func leadAlone(w *sim.World, m Machine) *Replica {
 // plodder takes half a second for each entry.
 type plodder struct{ hoarder }
 
-func (m *plodder) Apply([]byte) ([]byte, error) {
+func (m *plodder) Apply([]byte) ([]byte, int, error) {
 	sched.Sleep(m.rt, 500*time.Millisecond)
-	return nil, nil
+	return nil, 1, nil
 }
 
 func TestALeaderThatAppliesSlowlyTakesOnlyWhatItCanAnswerSoon(t *testing.T) {

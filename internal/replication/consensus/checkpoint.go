@@ -33,6 +33,7 @@ type checkpointer struct {
 
 func (r *Replica) wantCheckpoint(index uint64) {
 	r.wantedIndex = max(r.wantedIndex, index)
+	r.rouse()
 	r.wake.Notify()
 }
 
@@ -48,7 +49,7 @@ func (r *Replica) maybeCheckpoint() {
 	frozen := r.machine.Freeze()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Conf: r.confs[r.confIndexAt(r.applied)].conf}
+	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs[r.confIndexAt(r.applied)].conf}
 	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, cp.stretch(), r.ticks, 0
 	r.host.Runtime.Go(func() {
 		r.save(cp, frozen)
@@ -154,7 +155,9 @@ func (r *Replica) openMachine() error {
 	if err != nil {
 		return err
 	}
-	r.locked(func() { r.machine, r.applied, r.appliedTerm, r.verified = machine, cp.Index, cp.Term, nil })
+	r.locked(func() {
+		r.machine, r.applied, r.appliedTerm, r.tally, r.verified = machine, cp.Index, cp.Term, cp.Tally, nil
+	})
 	r.changed.Changed()
 	return nil
 }

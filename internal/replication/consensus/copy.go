@@ -51,7 +51,9 @@ func (r *Replica) takeOffer(m *pb.Message, addr string) bool {
 
 // followOffer copies the leader's checkpoint, and restarts the log from it.
 func (r *Replica) followOffer(o *offer) error {
-	cp, err := r.copyCheckpoint(o.addr, o.message.GetIndex())
+	r.host.mending.Add(1)
+	cp, err := r.copyCheckpoint(o.addr, o.message.GetIndex(), r.isStopped)
+	r.host.mending.Add(-1)
 	r.drive(func() {
 		// The leader repeats its offer for as long as it stands.
 		m := r.offer.message
@@ -64,7 +66,7 @@ func (r *Replica) followOffer(o *offer) error {
 	r.host.writeAndWait()
 	if err != nil {
 		// Opening the old checkpoint would remove the files copied so far.
-		r.await(2*offerTicks*tickInterval, func() bool { return r.stopped })
+		r.await(2*offerTicks*tickInterval, r.isStopped)
 	}
 	return err
 }
@@ -76,7 +78,7 @@ func (r *Replica) resetLog() wal.Note {
 	r.note.Stream, r.note.Checkpoint = r.host.Runtime.Rand(), cp
 	r.log = &raftLog{base: cp.Index, baseTerm: cp.Term}
 	r.confs, r.earlier = []confAt{{cp.Index, cp.Conf}}, nil
-	r.committed, r.applied = cp.Index, cp.Index
+	r.committed, r.applied, r.counted, r.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
 	return r.note.note()
 }
 
@@ -88,22 +90,19 @@ func (r *Replica) mend(cp checkpoint, attempt int) error {
 	if err != nil || len(lacking) == 0 || len(peers) == 0 {
 		return err
 	}
+	r.host.mending.Add(1)
+	defer r.host.mending.Add(-1)
 	for _, addr := range peers {
-		if r.copyFiles(addr, cp) == nil {
+		if r.copyFiles(addr, cp, r.isStopped) == nil {
 			r.logger.Info("mended files from a peer", "files", len(lacking))
 			return nil
 		}
 	}
-	theirs, err := r.copyCheckpoint(peers[attempt%len(peers)], cp.Index)
+	theirs, err := r.copyCheckpoint(peers[attempt%len(peers)], cp.Index, r.isStopped)
 	if err != nil {
 		return err
 	}
-	logged := false
-	r.await(copyTimeout, func() bool {
-		logged = r.committed >= theirs.Index
-		return logged || r.stopped || r.offer != nil
-	})
-	if !logged {
+	if !r.awaitLogged(theirs) {
 		return errors.New("the log has not reached the peer's checkpoint")
 	}
 	r.adopt(theirs)
@@ -111,6 +110,17 @@ func (r *Replica) mend(cp checkpoint, attempt int) error {
 	_, err = r.lacking(theirs)
 	return err
 }
+
+// awaitLogged reports whether the replica's log has committed all that a peer's checkpoint covers.
+func (r *Replica) awaitLogged(cp checkpoint) (logged bool) {
+	r.await(copyTimeout, func() bool {
+		logged = r.committed >= cp.Index
+		return logged || r.stopped || r.offer != nil
+	})
+	return logged
+}
+
+func (r *Replica) isStopped() bool { return r.stopped }
 
 func (r *Replica) peers() (addrs []string) {
 	r.mu.Lock()
@@ -149,21 +159,19 @@ func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
 }
 
 // copyCheckpoint copies the files of a peer's checkpoint at or above an index.
-func (r *Replica) copyCheckpoint(addr string, index uint64) (checkpoint, error) {
+func (r *Replica) copyCheckpoint(addr string, index uint64, needless func() bool) (checkpoint, error) {
 	cp, err := rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, imageRequest{r.peerRequest(), index})
 	if err != nil {
 		return cp, err
 	}
-	return cp, r.copyFiles(addr, cp)
+	return cp, r.copyFiles(addr, cp, needless)
 }
 
 // copyFiles copies what is lacking of cp, and goes on past a file that the peer no longer has.
-func (r *Replica) copyFiles(addr string, cp checkpoint) error {
-	r.host.mending.Add(1)
-	defer r.host.mending.Add(-1)
+func (r *Replica) copyFiles(addr string, cp checkpoint, needless func() bool) error {
 	lacking, failure := r.lacking(cp)
 	for _, name := range lacking {
-		err := r.copyFile(addr, name, func() bool { return r.stopped })
+		err := r.copyFile(addr, name, needless)
 		if err == nil {
 			r.verified = append(r.verified, name)
 		}

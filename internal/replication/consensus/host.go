@@ -61,6 +61,7 @@ type Host struct {
 	draining atomic.Bool
 	stuck    atomic.Bool
 	mending  atomic.Int64
+	tally    atomic.Int64
 
 	// roster is held while replicas are started, added or removed. It guards the fields below.
 	roster   *sched.Semaphore
@@ -135,6 +136,9 @@ func (h *Host) LogBytes() int64 { return h.wal.Bytes() }
 
 // Mending returns how many replicas are copying files from their peers.
 func (h *Host) Mending() int64 { return h.mending.Load() }
+
+// Tally returns the sum of the counts of the entries that the node's replicas have taken in since it started.
+func (h *Host) Tally() int64 { return h.tally.Load() }
 
 // Drain hands over the leadership of every group, and asks for none back.
 func (h *Host) Drain(timeout time.Duration) {

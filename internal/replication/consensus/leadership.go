@@ -28,9 +28,9 @@ type leadership struct {
 }
 
 // tick advances the replica's clock. An unfit node is draining, or its disk has stalled.
-func (r *Replica) tick(unfit bool) {
+func (r *Replica) tick(hostUnfit bool) {
 	r.drive(func() {
-		r.ticks++
+		r.ticks, r.hostUnfit = r.ticks+1, hostUnfit
 		r.node.Tick()
 		r.processReady(false)
 		r.retryReads()
@@ -39,23 +39,23 @@ func (r *Replica) tick(unfit bool) {
 			r.wake.Notify() // a checkpoint can fall due with nothing to apply
 		}
 		group := r.host.group(r.Group)
-		if r.leading {
-			r.lead(group, unfit || r.machine == nil || len(r.damaged) > 0)
+		if r.restOrRouse(group); r.leading {
+			r.lead(group)
 		} else {
-			r.claim(group, unfit)
+			r.claim(group)
 		}
 	})
 }
 
 // claim asks for the leadership if control prefers this node. The follower asks, and the leader never
 // offers, because only the follower knows how far its machine has come.
-func (r *Replica) claim(group *cluster.Group, unfit bool) {
+func (r *Replica) claim(group *cluster.Group) {
 	preferred := group != nil && group.Leader == r.host.Name
 	if voters := r.conf().Voters; r.leader == 0 && (len(voters) == 1 || preferred && r.hard.Term == 1) {
 		_ = r.node.Campaign() // a new or lone group need not wait for a timeout
 	}
 	r.fitTicks++
-	if unfit || !preferred || !r.caughtUp() || !staying(group, r.ID) {
+	if !preferred || r.standing() != current || !r.caughtUp() || !staying(group, r.ID) {
 		r.fitTicks = 0
 	}
 	if r.fitTicks >= claimTicks {
@@ -64,7 +64,7 @@ func (r *Replica) claim(group *cluster.Group, unfit bool) {
 	}
 }
 
-func (r *Replica) lead(group *cluster.Group, unfit bool) {
+func (r *Replica) lead(group *cluster.Group) {
 	if r.ticks%offerTicks == 0 {
 		for id, progress := range r.followers() {
 			if progress.State == tracker.StateSnapshot {
@@ -72,14 +72,16 @@ func (r *Replica) lead(group *cluster.Group, unfit bool) {
 			}
 		}
 	}
-	current := group != nil && group.Revision >= r.conf().Revision
-	if unfit || current && !staying(group, r.ID) {
-		if heir := r.heir(group); heir != 0 {
+	known := group != nil && group.Revision >= r.conf().Revision
+	leaving := r.standing() == unfit || known && !staying(group, r.ID)
+	// A replica that was resting can win an election, and would then keep its group waiting for its replay.
+	if replaying := r.applied+caughtUpEntries < r.termStart || r.stirring; leaving || replaying {
+		if heir := r.heir(group); heir != 0 && (leaving || r.standingOf(heir) == current) {
 			r.node.TransferLeader(heir)
 			return
 		}
 	}
-	if current && r.termStart != 0 && r.committed >= max(r.termStart, r.confProposed) {
+	if known && r.termStart != 0 && r.committed >= max(r.termStart, r.confProposed) {
 		r.reconcile(group)
 	}
 }
@@ -101,12 +103,13 @@ func (r *Replica) keepsUp(p tracker.Progress) bool {
 	return p.State == tracker.StateReplicate && p.RecentActive && p.Match+caughtUpEntries >= r.hard.Commit
 }
 
-// heir returns the staying voter that is furthest along, or 0 if none keeps up.
+// heir returns the staying voter of the best standing that is furthest along, or 0 if none is fit and keeps up.
 func (r *Replica) heir(group *cluster.Group) (heir uint64) {
-	var best uint64
+	best, match := behind, uint64(0)
 	for id, p := range r.followers() {
-		if !p.IsLearner && r.keepsUp(p) && p.Match > best && (group == nil || staying(group, id)) {
-			heir, best = id, p.Match
+		s := r.standingOf(id)
+		if !p.IsLearner && r.keepsUp(p) && (s > best || s == best && p.Match > match) && (group == nil || staying(group, id)) {
+			heir, best, match = id, s, p.Match
 		}
 	}
 	return heir

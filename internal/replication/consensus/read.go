@@ -28,6 +28,7 @@ func (r *Replica) Read(timeout time.Duration) (Machine, error) {
 	deadline := sched.After(r.host.Runtime, timeout)
 	var round, index uint64
 	r.drive(func() {
+		r.rouse()
 		round = r.readAsked + 1
 		r.readWanted = round
 		if r.readDone == r.readAsked {

@@ -50,6 +50,8 @@ type Replica struct {
 	committed  uint64 // committed, and durable here
 	stopped    bool
 	ticks      uint64
+	hostUnfit  bool // the node is draining, or its disk has stalled
+	heard      map[uint64]heard
 
 	proposals
 	reads
@@ -76,9 +78,9 @@ func (h *Host) newReplica(note replicaNote, hard hardState, log *raftLog) (*Repl
 	r := &Replica{
 		Group: note.Group, ID: note.ID, host: h, logger: h.Log.With("group", note.Group),
 		dir: fmt.Sprint(groupsDir, "/", note.Group), hardKey: fmt.Sprint(hardKey, note.Group), wake: h.Runtime.NewSignal(),
-		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index,
+		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index, heard: map[uint64]heard{},
 	}
-	r.applied = cp.Index
+	r.applied, r.counted = cp.Index, cp.Tally
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{r}, Applied: cp.Index,
@@ -110,7 +112,7 @@ func (r *Replica) drive(act func()) {
 }
 
 // step takes a message from a peer.
-func (r *Replica) step(m *pb.Message, from string) {
+func (r *Replica) step(m *pb.Message, a aside, from string) {
 	if kind := m.GetType(); r.host.stuck.Load() && (kind == pb.MsgApp || kind == pb.MsgVote || kind == pb.MsgPreVote) {
 		return
 	}
@@ -120,7 +122,7 @@ func (r *Replica) step(m *pb.Message, from string) {
 			r.stopLocked()
 			return
 		}
-		if m.GetType() == pb.MsgApp {
+		if r.hear(m.GetFrom(), a); m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
 		if m.GetType() == pb.MsgSnap && r.takeOffer(m, from) {
@@ -242,8 +244,10 @@ func (r *Replica) commit(m *pb.Message) {
 		_ = r.node.Step(response)
 	}
 	r.log.evict(r.committed, cacheBytes)
-	r.wake.Notify()
-	if r.machine == nil {
+	if !r.resting {
+		r.wake.Notify()
+	}
+	if r.machine == nil || r.resting {
 		r.changed.Changed()
 	}
 }

@@ -71,9 +71,16 @@ func (r *Replica) notLeader() error {
 	return &rpc.Error{Code: rpc.NotLeader, Detail: r.host.addressOf(r.Group, r.leader)}
 }
 
+// caughtUp reports whether the replica is all that its group needs of it. One that rests, or has just been
+// roused, needs only a current log: its node must not seem to fail when a peer does.
 func (r *Replica) caughtUp() bool {
-	return r.leader != 0 && r.machine != nil && len(r.damaged) == 0 && slices.Contains(r.conf().Voters, r.ID) &&
-		r.applied+caughtUpEntries >= max(r.hard.Commit, r.leaderCommit)
+	if r.leader == 0 || len(r.damaged) > 0 || !slices.Contains(r.conf().Voters, r.ID) {
+		return false
+	}
+	if r.resting || r.stirring {
+		return !r.lags(r.committed)
+	}
+	return r.machine != nil && !r.lags(r.applied)
 }
 
 // Machine returns the state machine as it is now, or nil while it is closed.
@@ -83,11 +90,15 @@ func (r *Replica) Machine() Machine {
 	return r.machine
 }
 
-// Backlog returns how many committed entries the machine has yet to apply.
+// Backlog returns how many committed entries the machine has yet to apply, or a resting replica to log.
 func (r *Replica) Backlog() int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return int64(max(r.hard.Commit, r.leaderCommit, r.applied) - r.applied)
+	reached := r.applied
+	if r.resting {
+		reached = r.committed
+	}
+	return int64(max(r.hard.Commit, r.leaderCommit, reached) - reached)
 }
 
 // Report describes the replica to control.

@@ -18,7 +18,7 @@ import (
 // entries are sent from, and kept in, the buffers that they came in. docs/formats/consensus.md draws it.
 
 const (
-	frameVersion = 1
+	frameVersion = 2
 	// inlineBytes is the size up to which copying an entry costs less than a part of its own.
 	inlineBytes = 1024
 	// frameBytes is the size at which a frame is sent without waiting for the flush.
@@ -57,7 +57,7 @@ func (f *frame) bytes(data []byte) {
 	}
 }
 
-func (f *frame) add(group timeline.GroupID, m *pb.Message) {
+func (f *frame) add(group timeline.GroupID, m *pb.Message, a aside) {
 	index, logTerm, reject := m.GetIndex(), m.GetLogTerm(), uint64(0)
 	if m.GetType() == pb.MsgSnap {
 		index, logTerm = m.GetSnapshot().GetMetadata().GetIndex(), m.GetSnapshot().GetMetadata().GetTerm()
@@ -72,6 +72,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
+	f.numbers(uint64(a.standing), uint64(a.cover), a.saved, a.tally)
 }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
@@ -80,7 +81,7 @@ func (f *frame) finish(mark cluster.Mark) [][]byte {
 	return slices.Concat([][]byte{head.tail}, f.parts, [][]byte{f.tail})
 }
 
-func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message) {
+func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, aside) {
 	n := new([11]uint64)
 	for i := range n {
 		n[i] = r.Uint()
@@ -95,12 +96,13 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message) {
 		})
 	}
 	m.Context = r.Bytes()
-	r.Bad = r.Bad || !slices.Contains(peerMessages, m.GetType())
-	return timeline.GroupID(n[0]), m
+	a := aside{standing(r.Uint()), standing(r.Uint()), r.Uint(), r.Uint()}
+	r.Bad = r.Bad || !slices.Contains(peerMessages, m.GetType()) || max(a.standing, a.cover) > current
+	return timeline.GroupID(n[0]), m, a
 }
 
 // readFrame passes on the sender's mark, and then each of its messages.
-func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message)) error {
+func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message, aside)) error {
 	r := varint.Reader{Rest: data}
 	version := r.Uint()
 	mark := cluster.Mark{Disk: r.Uint(), Boot: r.Uint(), Nonce: r.Uint(), Synced: r.Uint()}
@@ -109,11 +111,11 @@ func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.Group
 	}
 	witness(mark)
 	for len(r.Rest) > 0 {
-		group, m := readMessage(&r)
+		group, m, a := readMessage(&r)
 		if r.Bad {
 			return errBadFrame
 		}
-		take(group, m)
+		take(group, m, a)
 	}
 	return nil
 }
@@ -136,7 +138,7 @@ func (r *Replica) send(m *pb.Message) {
 		i = len(h.outbox.frames)
 		h.outbox.frames = append(h.outbox.frames, frame{addr: addr, tail: make([]byte, 0, 128)})
 	}
-	h.outbox.frames[i].add(r.Group, m)
+	h.outbox.frames[i].add(r.Group, m, r.asideFor(m.GetTo()))
 	full := h.outbox.frames[i].size >= frameBytes
 	h.outbox.mu.Unlock()
 	if full {
@@ -156,10 +158,10 @@ func (h *Host) flush() {
 }
 
 func (h *Host) receive(req *rpc.Request) {
-	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message) {
+	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message, a aside) {
 		if r := h.Replica(group); r != nil && r.ID == m.GetTo() {
 			h.learnAddress(group, m.GetFrom(), req.From)
-			r.step(m, req.From)
+			r.step(m, a, req.From)
 		}
 	})
 	if err != nil {

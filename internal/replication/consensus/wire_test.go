@@ -24,10 +24,12 @@ func appendMessage(sizes ...int) *pb.Message {
 	return m
 }
 
+func asideOf(i int) aside { return aside{current, behind, uint64(i), 1 << 40} }
+
 func encodeFrame(mark cluster.Mark, messages ...*pb.Message) []byte {
 	f := frame{tail: make([]byte, 0, 4096)}
 	for i, m := range messages {
-		f.add(timeline.GroupID(i), m)
+		f.add(timeline.GroupID(i), m, asideOf(i))
 	}
 	return bytes.Join(f.finish(mark), nil)
 }
@@ -37,8 +39,8 @@ func TestAFrameCarriesItsMarkAndMessages(t *testing.T) {
 	sent := []*pb.Message{appendMessage(), appendMessage(1, inlineBytes, inlineBytes+1, 5, 1<<20), appendMessage(9)}
 	var seen cluster.Mark
 	var got []*pb.Message
-	err := readFrame(encodeFrame(mark, sent...), func(m cluster.Mark) { seen = m }, func(group timeline.GroupID, m *pb.Message) {
-		if int(group) != len(got) || !proto.Equal(m, sent[group]) {
+	err := readFrame(encodeFrame(mark, sent...), func(m cluster.Mark) { seen = m }, func(group timeline.GroupID, m *pb.Message, a aside) {
+		if int(group) != len(got) || a != asideOf(len(got)) || !proto.Equal(m, sent[group]) {
 			t.Errorf("message %d came changed, for group %d", len(got), group)
 		}
 		got = append(got, m)
@@ -52,7 +54,7 @@ func FuzzFrame(f *testing.F) {
 	f.Add(encodeFrame(cluster.Mark{Disk: 9}, appendMessage(3, 0, 40), appendMessage()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		carried := 0
-		_ = readFrame(data, func(cluster.Mark) {}, func(_ timeline.GroupID, m *pb.Message) {
+		_ = readFrame(data, func(cluster.Mark) {}, func(_ timeline.GroupID, m *pb.Message, _ aside) {
 			for _, e := range m.Entries {
 				carried += 1 + len(e.Data)
 			}

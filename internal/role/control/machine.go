@@ -85,24 +85,24 @@ func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, er
 }
 
 // Apply returns why the update was refused, or nothing.
-func (m *machine) Apply(entry []byte) ([]byte, error) {
+func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	var u cluster.Update
 	if err := decode(entry, &u); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	view := m.view.Load()
 	next, refusal := advance(view, &u)
 	if refusal != nil {
-		return []byte(refusal.Error()), nil
+		return []byte(refusal.Error()), 0, nil
 	}
 	if view.Formed() && next.Timeline.Past().Version > view.Timeline.Past().Version {
 		if err := m.shelve(view.Timeline); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	m.view.Store(next)
 	m.publish(next)
-	return nil, nil
+	return nil, 0, nil
 }
 
 func (m *machine) WantsCheckpoint() bool {

@@ -23,7 +23,7 @@ func (m *machine) startChores() {
 	step := m.Settings().LateWindow / floorSteps
 	pause := min(step, maxChorePause)
 	rt.Go(func() {
-		m.repeat("maintain the hot tier", m.engine.Maintain, func() time.Duration { return pause })
+		m.repeat("maintain the hot tier", m.maintain, func() time.Duration { return pause })
 		m.maintained.Notify()
 	})
 	rt.Go(func() {
@@ -55,6 +55,13 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 			m.closing.Await(m.store.rt, period-m.store.rt.Elapsed()%period, m.closed.Load)
 		}
 	}
+}
+
+func (m *machine) maintain() (more bool, err error) {
+	if m.replica.Resting() {
+		return false, nil
+	}
+	return m.engine.Maintain()
 }
 
 // raiseFloor closes the time that has left the late window. It follows cluster time alone, so the floor

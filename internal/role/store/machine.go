@@ -97,34 +97,34 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	return m, nil
 }
 
-// Apply returns, for points, nothing if all were accepted and otherwise each one's outcome.
-func (m *machine) Apply(entry []byte) ([]byte, error) {
+// Apply returns, for points, nothing if all were accepted and otherwise each one's outcome. It counts those stored.
+func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	kind, body := entry[0], entry[1:]
 	switch m.atFlush = kind == entryFlush; {
 	case m.atFlush:
-		return nil, nil
+		return nil, 0, nil
 	case kind == entryPoints:
 		return m.applyPoints(body)
 	case kind == entryFloor && len(body) == 8:
 		m.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(body)))
-		return nil, nil
+		return nil, 0, nil
 	case kind == entryCold:
-		return nil, m.applyCold(body)
+		return nil, 0, m.applyCold(body)
 	default:
-		return nil, fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind)
+		return nil, 0, fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind)
 	}
 }
 
-func (m *machine) applyPoints(segments []byte) ([]byte, error) {
+func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	if err := m.replays.decode(&m.points, segments, m.fields, m.engine.Floor()); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	m.mu.Lock()
 	m.extents.cover(&m.points)
 	m.mu.Unlock()
 	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
 	if err := m.engine.Apply(&m.points, m.outcomes); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	stored, worst := 0, point.Stored
 	for _, outcome := range m.outcomes {
@@ -132,12 +132,11 @@ func (m *machine) applyPoints(segments []byte) ([]byte, error) {
 			stored++
 		}
 	}
-	m.store.applied.Add(int64(stored))
 	if worst.Accepted() {
 		m.replays.remember()
-		return nil, nil
+		return nil, stored, nil
 	}
-	return m.replays.spread(m.outcomes), nil
+	return m.replays.spread(m.outcomes), stored, nil
 }
 
 func (m *machine) applyCold(op []byte) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
@@ -68,14 +69,17 @@ func (s *snapshot) oldest() int64 {
 }
 
 // current returns a snapshot that holds all that the group had acknowledged when the call began.
-func current(r *consensus.Replica, timeout time.Duration) (*machine, *snapshot, error) {
-	applied, err := r.Read(timeout)
-	if err != nil {
-		return nil, nil, err
+func (s *Store) current(r *consensus.Replica, timeout time.Duration) (*machine, *snapshot, error) {
+	for deadline := sched.After(s.rt, timeout); ; {
+		applied, err := r.Read(deadline.Left())
+		if err != nil {
+			return nil, nil, err
+		}
+		// The machine may close in between, as when the replica has been resting.
+		if snap, err := applied.(*machine).snapshot(); err == nil {
+			return applied.(*machine), snap, nil
+		}
 	}
-	m := applied.(*machine)
-	snap, err := m.snapshot()
-	return m, snap, err
 }
 
 func (s *Store) serveQuery(req *rpc.Request) {
@@ -89,13 +93,13 @@ func (s *Store) serveQuery(req *rpc.Request) {
 	}
 	s.rt.Go(func() {
 		defer s.reading.Release(1)
-		req.Reply(readPage(r, request))
+		req.Reply(s.readPage(r, request))
 	})
 }
 
 // readPage fails as Unavailable only where another replica could do better.
-func readPage(r *consensus.Replica, request []byte) ([]byte, error) {
-	m, snap, err := current(r, readTimeout)
+func (s *Store) readPage(r *consensus.Replica, request []byte) ([]byte, error) {
+	m, snap, err := s.current(r, readTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +118,7 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 	if err != nil {
 		return nil, err
 	}
-	m, snap, err := current(r, timeout)
+	m, snap, err := s.current(r, timeout)
 	if err != nil {
 		return nil, err
 	}

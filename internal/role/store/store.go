@@ -6,7 +6,6 @@ package store
 import (
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -34,7 +33,6 @@ type Store struct {
 
 	checking *sched.Semaphore // bytes of writes that are not yet proposed
 	reading  *sched.Semaphore // pages being read
-	applied  atomic.Int64
 
 	tierMu sync.Mutex
 	tier   *cold.Tier
@@ -93,7 +91,7 @@ func (s *Store) machine(group timeline.GroupID) *machine {
 
 // Describe adds what the store knows to a report. It starts a new period of counting load.
 func (s *Store) Describe(report *cluster.Report) {
-	report.PointsApplied, report.Pledge = s.applied.Load(), s.witness.pledge()
+	report.PointsApplied, report.Pledge = s.host.Tally(), s.witness.pledge()
 	report.Pledge.Fences = nil
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
@@ -111,7 +109,7 @@ func (s *Store) Describe(report *cluster.Report) {
 // Stats sums up a node's data replicas.
 type Stats struct {
 	PointsApplied, HotPoints, HotBytes, HotBytesWritten, MemoryBytes, Meters int64
-	BacklogEntries, LogBytes, Replicas, Leading, Mending                     int64
+	BacklogEntries, LogBytes, Replicas, Leading, Resting, Mending            int64
 	// TieringLag is how far the oldest hot point has outlived the hot retention.
 	TieringLag time.Duration
 	// ColdBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
@@ -120,7 +118,7 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (s *Store) Stats() Stats {
-	total := Stats{PointsApplied: s.applied.Load(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending()}
+	total := Stats{PointsApplied: s.host.Tally(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending()}
 	view := s.agent.View()
 	for _, r := range s.host.Replicas() {
 		if r.Group == cluster.ControlGroup {
@@ -130,6 +128,8 @@ func (s *Store) Stats() Stats {
 		total.BacklogEntries += r.Backlog()
 		if r.Leads() != 0 {
 			total.Leading++
+		} else if r.Resting() {
+			total.Resting++
 		}
 		if m := s.machine(r.Group); m != nil {
 			stats := m.engine.Stats()

@@ -21,8 +21,9 @@ const (
 	maxMeterPage     = 1_000_000
 	defaultTop       = 10
 	maxTop           = 10_000
-	// replicaTimeout is how long a replica may take to catch up with its leader before it is read.
-	replicaTimeout = 10 * time.Second
+	// replicaTimeout is how long a replica may take to catch up with its leader before it is read. One that
+	// was resting replays up to a minute of its log.
+	replicaTimeout = 30 * time.Second
 )
 
 // question reads its parameters from the form and opens the answer.

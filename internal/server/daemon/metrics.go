@@ -98,6 +98,7 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.gauge("log_bytes", "Size of the write-ahead log.", s.LogBytes)
 	m.gauge("replicas", "Replicas on this node.", s.Replicas)
 	m.gauge("replicas_leading", "Replicas on this node that lead their group.", s.Leading)
+	m.gauge("replicas_resting", "Replicas on this node that keep the log and copy checkpoints, and apply nothing.", s.Resting)
 	m.gauge("replicas_mending", "Replicas on this node that are copying or repairing their data.", s.Mending)
 	m.seconds("tiering_lag", "How far the oldest hot point has outlived the hot retention.", s.TieringLag)
 	m.gauge("cold_bytes", "Size of the cold tier of the groups that this node leads.", s.ColdBytes)

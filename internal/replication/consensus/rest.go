@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Any majority that survives a fault shares a member with any other majority. So only one majority of a data
+// group has to keep its machines current, and the other members may rest. A resting replica logs, syncs and votes
+// like any other, but applies nothing: it copies the leader's checkpoints. Roused, it replays its log from the last.
+
+const (
+	// A replica rests again only after restTicks of being current and unneeded.
+	restTicks = 100
+	// patienceTicks is how long a replica rests on while the others have no majority that applies.
+	patienceTicks = 20
+	// A resting replica takes a checkpoint at most once in copyTicks. If it gets none in overdueTicks, it
+	// goes back to making its own, which bounds its log.
+	copyTicks    = 50
+	overdueTicks = 3 * checkpointTicks
+)
+
+type rester struct {
+	resting   bool
+	stirring  bool   // roused, and not yet current
+	restAt    uint64 // the first tick at which it may rest
+	coveredAt uint64 // the last tick at which the leader said that a majority applies without it
+}
+
+// Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
+func (r *Replica) Resting() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.resting
+}
+
+// restOrRouse decides, at each tick, whether the replica is needed.
+func (r *Replica) restOrRouse(group *cluster.Group) {
+	r.stirring = r.stirring && (r.machine == nil || r.lags(r.applied))
+	overdue := r.resting && r.committed > r.applied && r.ticks-r.savedAt > overdueTicks
+	switch {
+	case r.stirring || overdue || r.leading || r.ticks-r.coveredAt > patienceTicks || !r.spare(group):
+		r.rouse()
+	case r.resting && r.copyDue():
+		r.wake.Notify()
+	case !r.resting && r.ticks >= r.restAt && r.heard[r.leader].cover == current:
+		r.resting = true
+		r.wake.Notify()
+	}
+}
+
+// spare reports whether the replica is outside the majority that starts at the preferred leader and goes on in
+// order of name. That spreads the resting replicas about as evenly as the leaders.
+func (r *Replica) spare(group *cluster.Group) bool {
+	if r.Group == cluster.ControlGroup || group == nil {
+		return false
+	}
+	var names []string
+	for _, m := range group.Members {
+		if m.Leaving || !slices.Contains(r.conf().Voters, m.Replica) {
+			return false
+		}
+		names = append(names, m.Node)
+	}
+	slices.Sort(names)
+	leader, own, n := slices.Index(names, group.Leader), slices.Index(names, r.host.Name), len(names)
+	// A copy needs room beside the files that it replaces.
+	return min(leader, own) >= 0 && (own-leader+n)%n > n/2 && !r.host.view.Load().Node(r.host.Name).Full
+}
+
+// rouse makes the replica apply its log, for at least restTicks.
+func (r *Replica) rouse() {
+	r.restAt = r.ticks + restTicks
+	if r.resting {
+		r.resting, r.stirring = false, true
+		r.wake.Notify()
+		r.changed.Changed()
+	}
+}
+
+func (r *Replica) copyDue() bool {
+	return r.heard[r.leader].saved > r.note.Checkpoint.Index && r.ticks-r.savedAt >= copyTicks
+}
+
+// rest returns once the replica is roused or in trouble, or has copied a newer checkpoint. The machine must not
+// have applied anything. If files were copied, it has to be opened again, which removes those of no use.
+func (r *Replica) rest() (newer *checkpoint, copied bool) {
+	over := func() bool { return !r.resting || r.troubled() }
+	for {
+		r.mu.Lock()
+		done, due, index := over(), r.copyDue(), r.heard[r.leader].saved
+		addr := r.host.addressOf(r.Group, r.leader)
+		r.mu.Unlock()
+		switch {
+		case done:
+			return nil, copied
+		case !due:
+			r.wake.Wait(sched.Forever)
+			continue
+		}
+		copied = true
+		if cp, err := r.copyCheckpoint(addr, index, over); err == nil && r.awaitLogged(cp) {
+			return &cp, true
+		}
+		r.await(retryPause, over)
+	}
+}
+
+// takeCopy makes a copied checkpoint the replica's own. The machine must be closed.
+func (r *Replica) takeCopy(cp checkpoint) {
+	if lacking, err := r.lacking(cp); err == nil && len(lacking) == 0 {
+		r.adopt(cp)
+		r.locked(func() { r.savedAt, r.unsavedBytes = r.ticks, 0 })
+	}
+}

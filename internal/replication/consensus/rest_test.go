@@ -1,0 +1,173 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// counter counts its entries. Each takes a millisecond, so that a long replay takes time.
+type counter struct {
+	rt      sched.Runtime
+	entries uint64
+	work    *int // entries applied on its node, by this machine and earlier ones
+}
+
+func (m *counter) Apply([]byte) ([]byte, int, error) {
+	sched.Sleep(m.rt, time.Millisecond)
+	m.entries++
+	*m.work++
+	return nil, 1, nil
+}
+
+func (m *counter) WantsCheckpoint() bool { return false }
+func (m *counter) Crowded() bool         { return false }
+func (m *counter) Freeze() Frozen        { return &counter{entries: m.entries} }
+func (m *counter) Commit()               {}
+func (m *counter) Close()                {}
+
+func (m *counter) Write() (state []byte, files []string, err error) {
+	return binary.AppendUvarint(nil, m.entries), nil, nil
+}
+
+// trio is one data group on the nodes a, b and c. Control prefers a as its leader, which makes c the spare.
+type trio struct {
+	w         *sim.World
+	processes [3]*sim.Process
+	hosts     [3]*Host
+	work      [3]int
+	acked     uint64
+}
+
+func runTrio(t *testing.T, seed uint64, script func(*trio)) {
+	t.Helper()
+	err := sim.Run(seed, func(w *sim.World) {
+		g := &trio{w: w}
+		view := &cluster.View{Cluster: "c", Revision: 1, Groups: []cluster.Group{{}, {ID: 1, Leader: "a", Founders: []uint64{1, 2, 3}}}}
+		for i, name := range []string{"a", "b", "c"} {
+			g.processes[i] = w.NewMachine(name).Boot()
+			g.processes[i].Go(func() { g.start(i, name) })
+			w.Sleep(time.Second)
+			view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: name, Addr: name, Disk: g.hosts[i].Disk()}})
+			view.Groups[1].Members = append(view.Groups[1].Members, cluster.Member{Replica: uint64(i + 1), Node: name, Disk: g.hosts[i].Disk()})
+		}
+		for i, p := range g.processes {
+			p.Go(func() { g.hosts[i].Follow(view) })
+		}
+		w.Sleep(2 * time.Second)
+		script(g)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (g *trio) start(i int, name string) {
+	p := g.processes[i]
+	h, err := Open(Config{
+		Name: name, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
+		OpenMachine: func(_ *Replica, _ string, state []byte) (Machine, error) {
+			entries, _ := binary.Uvarint(state)
+			return &counter{rt: p, entries: entries, work: &g.work[i]}, nil
+		},
+	})
+	if err != nil {
+		g.w.Fail(err)
+	}
+	h.Start(cluster.EmptyView(), nil)
+	g.hosts[i] = h
+}
+
+func (g *trio) replica(i int) *Replica { return g.hosts[i].Replica(1) }
+
+// write offers 100 entries a second to the live nodes, and returns the longest time without an acknowledgment.
+func (g *trio) write(length time.Duration) (longest time.Duration) {
+	last := g.w.Elapsed()
+	for end := last + length; g.w.Elapsed() < end; g.w.Sleep(10 * time.Millisecond) {
+		longest = max(longest, g.w.Elapsed()-last)
+		for i, p := range g.processes {
+			if p.Alive() {
+				_ = g.replica(i).Propose([]byte("entry"), func(_ []byte, err error) {
+					if err == nil {
+						g.acked, last = g.acked+1, g.w.Elapsed()
+					}
+				})
+			}
+		}
+	}
+	g.w.Sleep(time.Second)
+	return longest
+}
+
+// read returns the count that a node's replica shows, or 0 if it cannot be read.
+func (g *trio) read(i int) (entries uint64) {
+	done := g.w.NewSignal()
+	g.processes[i].Go(func() {
+		if m, err := g.replica(i).Read(time.Minute); err == nil {
+			entries = m.(*counter).entries
+		}
+		done.Notify()
+	})
+	done.Wait(sched.Forever)
+	return entries
+}
+
+func TestTheSpareAppliesNothingYetHoldsEverything(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(5 * time.Minute)
+		if c := g.replica(2); g.work[2] != 0 || !c.Resting() || !c.Report().CaughtUp || len(c.log.slots) > 7000 {
+			t.Errorf("the spare applied %d entries and keeps %d in its log: %+v", g.work[2], len(c.log.slots), c.Report())
+		}
+		for i, h := range g.hosts {
+			if tally, shown := h.Tally(), g.read(i); shown != g.acked || tally != int64(g.acked) || h.Tally() != tally {
+				t.Errorf("of %d entries, node %d counted %d, showed %d, and then counted %d", g.acked, i, tally, shown, h.Tally())
+			}
+		}
+		if g.write(15 * time.Second); !g.replica(2).Resting() || g.replica(1).Resting() {
+			t.Error("after a read, the spare alone should rest again")
+		}
+	})
+}
+
+func TestALostLeaderCostsNoReplay(t *testing.T) {
+	for seed := range uint64(20) {
+		runTrio(t, seed, func(g *trio) {
+			g.write(55 * time.Second) // 5.5 s of replay for the spare
+			g.processes[0].Kill()
+			if longest := g.write(20 * time.Second); longest > 3*time.Second {
+				t.Errorf("seed %d: writes stopped for %v", seed, longest)
+			}
+			if c := g.replica(2); c.Resting() || c.Backlog() > 0 || g.read(2) < g.acked {
+				t.Errorf("seed %d: the spare did not take the lost member's place", seed)
+			}
+		})
+	}
+}
+
+func TestADrainingLeaderHandsOverToTheMemberThatApplies(t *testing.T) {
+	for seed := range uint64(10) {
+		runTrio(t, seed, func(g *trio) {
+			g.write(55 * time.Second)
+			g.processes[0].Go(func() { g.hosts[0].Drain(5 * time.Second) })
+			if longest := g.write(time.Second); longest > 300*time.Millisecond || g.replica(1).Leads() == 0 {
+				t.Errorf("seed %d: writes stopped for %v, and b leads in term %d", seed, longest, g.replica(1).Leads())
+			}
+		})
+	}
+}
+
+func TestASpareThatGetsNoCheckpointMakesItsOwn(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.hosts[0].Endpoint.Handle(rpc.KindFile, func(req *rpc.Request) { req.Reply(nil, rpc.Errorf(rpc.Failed, "unreadable")) })
+		g.write(10 * time.Minute)
+		if held := len(g.replica(2).log.slots); held > 30_000 || g.read(2) != g.acked {
+			t.Errorf("the spare keeps %d entries in its log, and shows %d of %d", held, g.read(2), g.acked)
+		}
+	})
+}

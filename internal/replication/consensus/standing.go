@@ -1,0 +1,93 @@
+package consensus
+
+import "slices"
+
+// standing says how soon a replica could serve if it came to lead.
+type standing uint64
+
+const (
+	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining or stalled
+	behind                  // it applies entries, and has many to go
+	current                 // it could serve at once
+)
+
+// aside is what a replica says of its machine with each Raft message. No answer to a client depends on it.
+type aside struct {
+	standing standing
+	// cover, from a leader, is the standing that a majority has without the receiver.
+	cover standing
+	saved uint64 // the index of the sender's checkpoint
+	tally uint64
+}
+
+// heard is a peer's last aside.
+type heard struct {
+	aside
+	at uint64 // in ticks
+}
+
+func (r *Replica) standing() standing {
+	switch {
+	case r.hostUnfit || r.resting || r.machine == nil || len(r.damaged) > 0:
+		return unfit
+	case r.lags(r.applied):
+		return behind
+	}
+	return current
+}
+
+// lags reports whether an index is far below what the group has committed.
+func (r *Replica) lags(index uint64) bool {
+	return index+caughtUpEntries < max(r.hard.Commit, r.leaderCommit)
+}
+
+// standingOf returns a member's standing. One that has fallen silent is unfit.
+func (r *Replica) standingOf(id uint64) standing {
+	if id == r.ID {
+		return r.standing()
+	}
+	if h := r.heard[id]; r.ticks-h.at <= electionTicks {
+		return h.standing
+	}
+	return unfit
+}
+
+func (r *Replica) asideFor(to uint64) aside {
+	a := aside{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally}
+	if !r.leading {
+		return a
+	}
+	voters, count := r.conf().Voters, [current + 1]int{}
+	for _, id := range voters {
+		if id != to {
+			count[r.standingOf(id)]++
+		}
+	}
+	if majority := len(voters)/2 + 1; count[current] >= majority {
+		a.cover = current
+	} else if count[current]+count[behind] >= majority {
+		a.cover = behind
+	}
+	return a
+}
+
+// hear takes the aside of a message.
+func (r *Replica) hear(from uint64, a aside) {
+	if slices.Contains(r.conf().Voters, from) {
+		r.heard[from] = heard{a, r.ticks}
+	}
+	if from == r.leader && a.cover > unfit {
+		r.coveredAt = r.ticks
+	}
+	if from == r.leader && r.resting && !r.lags(r.committed) {
+		r.count(a.tally)
+	}
+}
+
+// count credits the node with a tally that the replica has reached, once however often it is replayed.
+func (r *Replica) count(tally uint64) {
+	if tally > r.counted {
+		r.host.tally.Add(int64(tally - r.counted))
+		r.counted = tally
+	}
+}
