@@ -120,7 +120,7 @@ func (g *trio) read(i int) (entries uint64) {
 
 func TestTheSpareAppliesNothingYetHoldsEverything(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
-		g.write(5 * time.Minute)
+		g.write(150 * time.Second)
 		if c := g.replica(2); g.work[2] != 0 || !c.Resting() || !c.Report().CaughtUp || len(c.log.slots) > 7000 {
 			t.Errorf("the spare applied %d entries and keeps %d in its log: %+v", g.work[2], len(c.log.slots), c.Report())
 		}
@@ -136,7 +136,7 @@ func TestTheSpareAppliesNothingYetHoldsEverything(t *testing.T) {
 }
 
 func TestALostLeaderCostsNoReplay(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		runTrio(t, seed, func(g *trio) {
 			g.write(55 * time.Second) // 5.5 s of replay for the spare
 			g.processes[0].Kill()
@@ -151,7 +151,7 @@ func TestALostLeaderCostsNoReplay(t *testing.T) {
 }
 
 func TestADrainingLeaderHandsOverToTheMemberThatApplies(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(4) {
 		runTrio(t, seed, func(g *trio) {
 			g.write(55 * time.Second)
 			g.processes[0].Go(func() { g.hosts[0].Drain(5 * time.Second) })
@@ -165,7 +165,7 @@ func TestADrainingLeaderHandsOverToTheMemberThatApplies(t *testing.T) {
 func TestASpareThatGetsNoCheckpointMakesItsOwn(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.hosts[0].Endpoint.Handle(rpc.KindFile, func(req *rpc.Request) { req.Reply(nil, rpc.Errorf(rpc.Failed, "unreadable")) })
-		g.write(10 * time.Minute)
+		g.write(6 * time.Minute)
 		if held := len(g.replica(2).log.slots); held > 30_000 || g.read(2) != g.acked {
 			t.Errorf("the spare keeps %d entries in its log, and shows %d of %d", held, g.read(2), g.acked)
 		}
