@@ -53,7 +53,6 @@ type Config struct {
 // Client talks to the routers of one cluster.
 type Client struct {
 	config  Config
-	http    *http.Client
 	routers *routers
 }
 
@@ -80,18 +79,18 @@ func New(config Config) (*Client, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
-	return &Client{config: config, http: &http.Client{Transport: transport}, routers: newRouters(bases, config.InOrder)}, nil
+	return &Client{config: config, routers: newRouters(&http.Client{Transport: transport}, bases, config.InOrder)}, nil
 }
 
 // Node returns a client for the single process at an address that Status
 // lists. It shares this client's credentials, URL scheme and connections.
 func (c *Client) Node(address string) *Client {
-	scheme, _, _ := strings.Cut(c.routers.bases[0], "://")
-	return &Client{config: c.config, http: c.http, routers: newRouters([]string{scheme + "://" + address}, true)}
+	scheme, _, _ := strings.Cut(c.routers.list[0].base, "://")
+	return &Client{config: c.config, routers: newRouters(c.routers.http, []string{scheme + "://" + address}, true)}
 }
 
 // Close releases idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+func (c *Client) Close() { c.routers.http.CloseIdleConnections() }
 
 // Error is an answer with a status other than 2xx.
 type Error struct {
@@ -131,7 +130,7 @@ type request struct {
 // send makes one attempt at the next router. Any status but 2xx is an *Error.
 func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	router := c.routers.pick()
-	req, err := http.NewRequestWithContext(ctx, r.method, c.routers.bases[router]+r.path, bytes.NewReader(r.body))
+	req, err := http.NewRequestWithContext(ctx, r.method, router.base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
 	}
@@ -144,9 +143,8 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 	if c.config.Token != "" {
 		req.Header.Set("Authorization", "Token "+c.config.Token)
 	}
-	resp, err := c.http.Do(req)
+	resp, err := c.routers.do(router, req)
 	if err != nil {
-		c.routers.avoid(router)
 		return nil, err
 	}
 	if resp.StatusCode/100 != 2 {

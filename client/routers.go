@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A request that has waited for suspectAfter has its router checked, and again after each further wait.
+	suspectAfter = 250 * time.Millisecond
+	// checkTimeout is how long a running router may take to say anything at all.
+	checkTimeout = time.Second
+	// A router that has failed is asked at most this often whether it is back.
+	recheckEvery = time.Second
+	// maxCheckBytes is more than a router's answer to a check.
+	maxCheckBytes = 4 << 10
+)
+
+var errSilent = errors.New("the router has stopped answering, and another answers")
+
+// A router is one of a Config's URLs.
+type router struct {
+	base string
+	// failed keeps requests away until the router answers a check, or a request that had nowhere else to go.
+	failed    atomic.Bool
+	recheckAt atomic.Int64
+
+	// checking is held during a check, whose outcome then serves all who wait for it.
+	checking sync.Mutex
+	checked  time.Time
+	answered bool
+}
+
+// routers deals requests among the routers that answer.
+type routers struct {
+	http    *http.Client
+	list    []*router
+	inOrder bool
+	turn    atomic.Uint64
+}
+
+func newRouters(client *http.Client, bases []string, inOrder bool) *routers {
+	r := &routers{http: client, inOrder: inOrder}
+	for _, base := range bases {
+		r.list = append(r.list, &router{base: base})
+	}
+	if !inOrder {
+		r.turn.Store(rand.Uint64N(uint64(len(bases))))
+	}
+	return r
+}
+
+func (r *routers) pick() *router {
+	if current := r.list[r.turn.Load()%uint64(len(r.list))]; len(r.list) == 1 || r.inOrder && !current.failed.Load() {
+		return current
+	}
+	for range r.list {
+		candidate := r.next()
+		if !candidate.failed.Load() {
+			return candidate
+		}
+		r.recheck(candidate)
+	}
+	return r.next()
+}
+
+func (r *routers) next() *router { return r.list[r.turn.Add(1)%uint64(len(r.list))] }
+
+// recheck finds out in the background whether a failed router is back, so that no request has to.
+func (r *routers) recheck(to *router) {
+	now, due := time.Now(), to.recheckAt.Load()
+	if now.UnixNano() >= due && to.recheckAt.CompareAndSwap(due, now.Add(recheckEvery).UnixNano()) {
+		go func() {
+			if r.answers(to) {
+				to.failed.Store(false)
+			}
+		}()
+	}
+}
+
+// answers reports whether a router is running. One that is busy or not ready still answers.
+func (r *routers) answers(to *router) bool {
+	to.checking.Lock()
+	defer to.checking.Unlock()
+	if time.Since(to.checked) < suspectAfter {
+		return to.answered
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	to.answered = false
+	if req, err := http.NewRequestWithContext(ctx, http.MethodGet, to.base+"/ready", nil); err == nil {
+		if resp, err := r.http.Do(req); err == nil {
+			_, _ = io.CopyN(io.Discard, resp.Body, maxCheckBytes) // so that the connection can be used again
+			resp.Body.Close()
+			to.answered = true
+		}
+	}
+	to.checked = time.Now()
+	return to.answered
+}
+
+// silentAlone reports whether a router does not answer while another does. If none does, the cause is more
+// likely an overload or the client's own network, and sending the request again would make either worse.
+func (r *routers) silentAlone(suspect *router) bool {
+	if r.answers(suspect) {
+		return false
+	}
+	first := rand.N(len(r.list))
+	for i := range r.list {
+		if other := r.list[(first+i)%len(r.list)]; other != suspect && !other.failed.Load() {
+			return r.answers(other)
+		}
+	}
+	return false
+}
+
+// do sends a request to a router, and gives it up if that router falls silent before its answer begins.
+func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(req.Context())
+	var begun atomic.Bool
+	watch := time.AfterFunc(suspectAfter, func() {
+		for ; len(r.list) > 1 && !begun.Load(); time.Sleep(suspectAfter) {
+			if r.silentAlone(to) && !begun.Load() {
+				cancel(errSilent)
+			}
+		}
+	})
+	resp, err := r.http.Do(req.WithContext(ctx))
+	begun.Store(true)
+	watch.Stop()
+	if to.failed.Store(err != nil); err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	resp.Body = cancelingBody{resp.Body, cancel}
+	return resp, nil
+}
+
+// cancelingBody releases its request's context when it is closed.
+type cancelingBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b cancelingBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
