@@ -29,7 +29,7 @@ type Mark struct {
 
 // Usage is how much of its machine a node takes.
 type Usage struct {
-	CPU                      float64 // the share of its cores that it used since the last report
+	CPU                      float64 // how busy its cores were, with any work, since the last report
 	MemoryBytes, MemoryLimit int64
 	DiskFree, DiskTotal      int64
 }

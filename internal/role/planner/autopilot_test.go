@@ -193,6 +193,16 @@ func TestAStrainedStoreIsSpared(t *testing.T) {
 	}
 }
 
+func TestNoStoreIsSparedWhenAllAreBusy(t *testing.T) {
+	w := newWorld(t, 1, 10).addCollectors(100, false).form(40)
+	w.run(40 * time.Second)
+	for _, node := range w.view.Nodes {
+		w.usage[node.Name] = cluster.Usage{CPU: 0.88}
+	}
+	w.usage["s0004"] = cluster.Usage{CPU: 0.95}
+	w.quiet(time.Minute)
+}
+
 func TestRangesLeaveAGroupThatLostItsMajority(t *testing.T) {
 	w := newWorld(t, 1, 7).addCollectors(70, false).form(28)
 	w.run(40 * time.Second)

@@ -14,9 +14,14 @@ const leaderSilence = 3 * time.Second
 // watch notes which nodes are down and which groups cannot take writes.
 func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	p.now = now
+	var cpu, stores float64
 	for i := range view.Nodes {
-		entry(p.nodes, view.Nodes[i].Name).down.note(now, view.Nodes[i].Down)
+		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
+		if state.down.note(now, node.Down); node.Has(cluster.Store) && !node.Down {
+			cpu, stores = cpu+state.cpu, stores+1
+		}
 	}
+	p.meanCPU = cpu / max(stores, 1)
 	for i := range view.Groups {
 		entry(p.groups, view.Groups[i].ID).lost.note(now, !view.Groups[i].Live || !p.hasMajority(view, &view.Groups[i]))
 	}
@@ -62,6 +67,10 @@ const (
 	memoryHigh, memoryLow = 0.90, 0.75
 	diskHigh, diskLow     = 0.95, 0.90
 
+	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. When all are busy, as
+	// they are when they share a machine, moving load gains nothing.
+	cpuMargin = 0.10
+
 	strainDelay    = 10 * time.Second
 	shedPerSecond  = 0.02
 	easePerSecond  = 0.001
@@ -72,11 +81,13 @@ const (
 // strain lowers the share of the load that a node is given while it is short of CPU, memory or disk.
 type strain struct {
 	pressed spell
+	cpu     float64 // in the last report
 	shed    float64 // the part of an equal share that the node is spared
 	short   string  // the resource that it was last short of
 }
 
-func (s *strain) observe(now time.Duration, u cluster.Usage) {
+func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
+	s.cpu = u.CPU
 	elapsed := min(now-s.pressed.last, maxStrainSteps).Seconds()
 	memory, disk := fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)
 	short := ""
@@ -85,7 +96,7 @@ func (s *strain) observe(now time.Duration, u cluster.Usage) {
 		short = "disk"
 	case memory > memoryHigh:
 		short = "memory"
-	case u.CPU > cpuHigh:
+	case u.CPU > max(cpuHigh, meanCPU+cpuMargin):
 		short = "CPU"
 	case u.CPU < cpuLow && memory < memoryLow && disk < diskLow:
 		s.shed = max(0, s.shed-easePerSecond*elapsed)

@@ -19,6 +19,7 @@ type Planner struct {
 	newcomer spell // how long some store has been waiting for groups
 	surveyed time.Duration
 	unrest   unrest
+	meanCPU  float64                          // of the stores that are up
 	peaks    map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
@@ -58,7 +59,7 @@ func New() *Planner {
 // Observe takes in one node's report.
 func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.now = now
-	entry(p.nodes, r.Name).observe(now, r.Usage)
+	entry(p.nodes, r.Name).observe(now, r.Usage, p.meanCPU)
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)
 		if !replica.Leads || replica.Term < g.term {

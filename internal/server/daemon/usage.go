@@ -8,6 +8,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
@@ -17,6 +20,8 @@ type usageMeter struct {
 	files   disk.FS
 	lastAt  time.Time
 	lastCPU time.Duration
+	// The seconds that the process's CPUs had spent idle, and in all, at the last reading.
+	lastIdle, lastTotal float64
 }
 
 func newUsageMeter(files disk.FS) *usageMeter { return &usageMeter{files: files, lastAt: time.Now()} }
@@ -30,6 +35,7 @@ func (m *usageMeter) read() cluster.Usage {
 		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
 		m.lastAt, m.lastCPU = now, cpu
 	}
+	usage.CPU = max(usage.CPU, m.machineCPU())
 	var machine syscall.Sysinfo_t
 	if syscall.Sysinfo(&machine) == nil {
 		// A negative limit reads GOMEMLIMIT without changing it.
@@ -41,4 +47,27 @@ func (m *usageMeter) read() cluster.Usage {
 	usage.MemoryBytes = residentPages * int64(os.Getpagesize())
 	usage.DiskFree, usage.DiskTotal, _ = m.files.Space()
 	return usage
+}
+
+// machineCPU returns how busy the CPUs that the process may use have been since the last call. That counts what
+// the process's own time leaves out: the network's work, other programs, and time taken by a hypervisor.
+func (m *usageMeter) machineCPU() float64 {
+	var allowed unix.CPUSet
+	proc, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0
+	}
+	stat, _ := proc.Stat()
+	var idle, total float64
+	for id, c := range stat.CPU {
+		if allowed.IsSet(int(id)) {
+			idle += c.Idle + c.Iowait
+			total += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+		}
+	}
+	idled, passed := idle-m.lastIdle, total-m.lastTotal
+	if m.lastIdle, m.lastTotal = idle, total; passed <= 0 {
+		return 0
+	}
+	return min(1, max(0, 1-idled/passed))
 }
