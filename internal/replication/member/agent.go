@@ -48,6 +48,7 @@ type Agent struct {
 
 	pulling atomic.Bool
 	leaders leaders
+	hearsay hearsay
 	fresh   rounds
 	present atomic.Int64 // from the last round
 }
@@ -61,13 +62,15 @@ type viewRequest struct {
 
 // Start loads the node's stored copy of the view, and keeps it fresh from then on.
 func Start(cfg Config) (*Agent, error) {
-	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed()}
+	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}}
+	a.hearsay = hearsay{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
 	view, err := loadView(cfg.FS)
 	if err != nil {
 		return nil, err
 	}
 	a.view.Store(view)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
+	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.hearsay.serveShare)
 	cfg.Runtime.Go(a.followLoop)
 	cfg.Runtime.Go(a.saveLoop)
 	cfg.Runtime.Go(a.pledgeLoop)

@@ -110,6 +110,10 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 	if addr == "" {
 		addr = a.candidateAfter(group, "")
 	}
+	if up := a.unlessDown(group, addr); up != addr {
+		addr = up
+		a.leaders.set(group, up)
+	}
 	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
 		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
 		err := attempt(addr, allowed.Left())
@@ -139,6 +143,28 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 		addr = next
 	}
 	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
+}
+
+// unlessDown returns addr or, if control has lost touch with that member of the group, one that is up.
+// Otherwise each caller would wait out an attempt for each group that the node led, however long ago it fell
+// silent. If the node does still lead, the others redirect to it.
+func (a *Agent) unlessDown(group timeline.GroupID, addr string) string {
+	view := a.View()
+	if int(group) >= len(view.Groups) {
+		return addr
+	}
+	down, other := false, addr
+	for _, m := range view.Groups[group].Members {
+		if node := view.Node(m.Node); node.Addr == addr {
+			down = node.Down
+		} else if !node.Down && (other == addr || m.Node == view.Groups[group].Leader) {
+			other = node.Addr
+		}
+	}
+	if down {
+		return other
+	}
+	return addr
 }
 
 // candidateAfter returns the address of the member to try after addr, or of the first if addr is none of them.

@@ -109,7 +109,7 @@ func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cl
 		return partitions, groups
 	}
 	_, groups := doubtful(a.View())
-	pledges := a.gather(a.View(), groups, timeout)
+	pledges := a.gather(a.View(), witnesses(groups), timeout)
 	view := a.View()
 	partitions, _ := doubtful(view)
 	pledged := view.WithPledges(pledges)

@@ -42,12 +42,26 @@ func (a *Agent) pledgeLoop() {
 		pulse := view.Settings.Pulse()
 		next := sched.After(a.Runtime, pulse)
 		if view.Formed() && a.overdue() {
-			a.keepPledges(a.gather(view, a.servedGroups(view), max(2*pulse, minPledgeTimeout)))
+			a.keepPledges(a.renewPledges(view, next))
 		} else {
+			a.hearsay.forget()
 			a.keepPledges(nil)
 		}
 		sleep.Wait(next.Left())
 	}
+}
+
+// renewPledges makes one round of asking, which should end by the next.
+func (a *Agent) renewPledges(view *cluster.View, next sched.Deadline) map[string]cluster.Pledge {
+	stores := witnesses(a.servedGroups(view))
+	if routers, self := a.sharers(view, len(stores)); routers != nil {
+		return a.gatherShared(view, stores, routers, self, next)
+	}
+	return a.gather(view, stores, pledgeTimeout(view))
+}
+
+func pledgeTimeout(view *cluster.View) time.Duration {
+	return max(2*view.Settings.Pulse(), minPledgeTimeout)
 }
 
 // servedGroups returns the groups whose points this node places or checks.
@@ -58,33 +72,52 @@ func (a *Agent) servedGroups(view *cluster.View) []cluster.Group {
 	})
 }
 
-// gather asks the groups' staying members for their pledges, and catches up with any that knows more.
-func (a *Agent) gather(view *cluster.View, groups []cluster.Group, timeout time.Duration) map[string]cluster.Pledge {
-	var names []string
+// witnesses returns the names of the groups' staying members, in order.
+func witnesses(groups []cluster.Group) (names []string) {
 	for _, g := range groups {
 		for _, m := range g.Staying() {
 			names = append(names, m.Node)
 		}
 	}
 	slices.Sort(names)
-	names = slices.Compact(names)
+	return slices.Compact(names)
+}
+
+// gather asks the stores for their pledges. A group with a silent member simply gets no bound.
+func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duration) map[string]cluster.Pledge {
 	wanted := a.NextHorizon()
-	deadline, answers := sched.After(a.Runtime, timeout), make([]cluster.Pledge, len(names))
-	_ = sched.Parallel(a.Runtime, len(names), pledgeWidth, func(i int) (err error) {
-		addr := view.Node(names[i]).Addr
-		answers[i], err = rpc.CallJSON[cluster.Pledge](a.Endpoint, addr, rpc.KindPledge, deadline.Left(), wanted)
-		if answers[i].Revision > a.View().Revision {
-			return a.Pull(addr, deadline.Left())
-		}
-		return err
-	}) // a group with a silent member simply gets no bound
+	deadline, answers := sched.After(a.Runtime, timeout), make([]cluster.Pledge, len(stores))
+	_ = sched.Parallel(a.Runtime, len(stores), pledgeWidth, func(i int) error {
+		answers[i] = a.askPledge(view.Node(stores[i]).Addr, wanted, deadline.Left())
+		return nil
+	})
 	pledges := map[string]cluster.Pledge{}
 	for i, pledge := range answers {
 		if pledge.Disk != 0 {
-			pledges[names[i]] = pledge
+			pledges[stores[i]] = pledge
 		}
 	}
 	return pledges
+}
+
+// askPledge returns a store's pledge, which has no Disk if the store is silent, and catches up with the store
+// if it knows more.
+func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) cluster.Pledge {
+	deadline := sched.After(a.Runtime, timeout)
+	pledge, _ := rpc.CallJSON[cluster.Pledge](a.Endpoint, addr, rpc.KindPledge, timeout, wanted)
+	if pledge.Revision > a.View().Revision {
+		_ = a.Pull(addr, deadline.Left()) // until then the pledge counts for nothing
+	}
+	return pledge
+}
+
+// addPledges keeps the higher of two pledges from one disk, since one that was passed on may be the older.
+func addPledges(held, more map[string]cluster.Pledge) {
+	for name, pledge := range more {
+		if old := held[name]; pledge.Disk != 0 && (pledge.Disk != old.Disk || pledge.Below >= old.Below) {
+			held[name] = pledge
+		}
+	}
 }
 
 // keepPledges adds pledges to those that extend the view. With nil, it drops them all once the horizon has
@@ -96,13 +129,8 @@ func (a *Agent) keepPledges(pledges map[string]cluster.Pledge) {
 	if len(pledges)+len(a.pledges) == 0 {
 		return
 	}
-	switch {
-	case pledges == nil:
+	if addPledges(a.pledges, pledges); pledges == nil {
 		maps.DeleteFunc(a.pledges, func(_ string, p cluster.Pledge) bool { return p.Below <= view.Clock.Horizon })
-	case a.pledges == nil:
-		a.pledges = pledges
-	default:
-		maps.Copy(a.pledges, pledges)
 	}
 	a.install(view)
 }

@@ -32,8 +32,9 @@ const (
 	KindToken
 	KindRelay // points for another router to pass on
 	KindHistory
-	KindLabel // have you a sealed file with this label?
-	KindState // what is the state of your checkpoint of these entries?
+	KindLabel   // have you a sealed file with this label?
+	KindState   // what is the state of your checkpoint of these entries?
+	KindPledges // what has your share of the stores pledged?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

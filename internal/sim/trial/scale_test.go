@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -121,5 +122,67 @@ func TestAStoresCostsDoNotGrowWithTheCluster(t *testing.T) {
 	small, large := measure(t, smallSize), measure(t, *largeSize)
 	if large.messages > slack*small.messages || large.bytes > slack*small.bytes || large.wakeups > slack*small.wakeups || large.peers > slack*small.peers {
 		t.Errorf("the busiest store went\nfrom %v\n  to %v", small, large)
+	}
+}
+
+func TestRoutersShareOutThePledgesAndCoverForOneThatStops(t *testing.T) {
+	const nodes, step = 100, 50 * time.Millisecond
+	err := sim.Run(1, func(w *sim.World) {
+		s := newSite(w, nil)
+		s.grow(nodes)
+		routers := s.with(cluster.Router)
+		staySure := func() {
+			for range countFor / step {
+				if w.Sleep(step); slices.ContainsFunc(routers, func(r *host) bool { return r.node.Agent.View().Horizon() <= w.Now() }) {
+					t.Errorf("at %v a router is not sure of the present", w.Elapsed())
+					return
+				}
+			}
+		}
+		w.Sleep(time.Second)
+		for _, h := range s.with(cluster.Control) {
+			h.process.Pause()
+		}
+		// Asking every store takes two messages for each, twice a second.
+		if spent := s.highestCosts(staySure)[cluster.Router]; spent.messages > 2*nodes {
+			t.Errorf("a router spends %v", spent)
+		}
+		routers[0].process.Pause()
+		routers = routers[1:]
+		staySure()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestACallDoesNotWaitForALeaderThatIsKnownToBeDown(t *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		s := newSite(w, nil)
+		s.grow(smallSize)
+		router := s.with(cluster.Router)[0]
+		call := func() (took time.Duration) {
+			start := w.Elapsed()
+			// Only a leader gets as far as to find the batch malformed.
+			err := s.ask(router, func() error {
+				_, err := router.node.Agent.CallGroup(1, rpc.KindWrite, 3*time.Second, []byte("?"))
+				return err
+			})
+			if rpc.CodeOf(err) != rpc.Invalid {
+				t.Errorf("the call gave %v", err)
+			}
+			return w.Elapsed() - start
+		}
+		w.Sleep(countFor)
+		call()
+		leader := router.node.Agent.View().Groups[1].Leader
+		s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.Name == leader })].process.Pause()
+		w.Sleep(countFor)
+		if took := call(); took > 250*time.Millisecond {
+			t.Errorf("the call took %v of simulated time", took)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

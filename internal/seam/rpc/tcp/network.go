@@ -25,7 +25,8 @@ const (
 	// silenceTimeout ends a connection whose bytes go unacknowledged. Without it, the kernel's back-off would
 	// keep a connection silent for about as long again as a network cut had lasted.
 	silenceTimeout = 3 * time.Second
-	keepAlive      = time.Minute
+	// keepAlive is under the half minute after which firewalls and tunnels may forget a quiet peer.
+	keepAlive = 20 * time.Second
 	// retryPause follows a failed dial or accept.
 	retryPause = 50 * time.Millisecond
 )

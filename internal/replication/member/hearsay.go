@@ -1,0 +1,129 @@
+package member
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A pledge is true whoever passes it on. So the routers of a large cluster deal the stores among themselves:
+// each asks its own share, and asks the other routers what theirs have said. A router whose
+// pledge from some store is about to run out asks that store itself.
+
+const (
+	// sharedFrom is the number of stores from which routers share out the asking.
+	sharedFrom = 64
+	// A router asks a store outside its share once it is sure of fewer than this many pulses to come.
+	lastPulses = 3
+)
+
+// hearsay is what a router has heard lately, and whom it is still waiting for.
+type hearsay struct {
+	mu      sync.Mutex
+	share   map[string]cluster.Pledge // of its own stores, for the other routers
+	arrived map[string]cluster.Pledge // not yet used to extend the view
+	asking  map[string]bool           // the calls that are open
+	changed sched.Watch
+}
+
+// sharers returns the routers that share out the stores, and this node's place among them. There are none
+// unless sharing saves messages.
+func (a *Agent) sharers(view *cluster.View, stores int) (addrs []string, self int) {
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Down && !node.Retiring {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	self = slices.Index(addrs, a.Endpoint.Addr())
+	if self < 0 || len(addrs) < 2 || stores < max(sharedFrom, 2*len(addrs)) {
+		return nil, 0
+	}
+	return addrs, self
+}
+
+// gatherShared makes one round of asking, and returns the pledges that have come by the deadline. Those that
+// come later count for the next round, so a silent node holds nothing up.
+func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self int, deadline sched.Deadline) map[string]cluster.Pledge {
+	h, wanted := &a.hearsay, a.NextHorizon()
+	runsOut := wanted - int64(view.Settings.Lead-lastPulses*view.Settings.Pulse())
+	for i, name := range stores {
+		own, addr := i%len(routers) == self, view.Node(name).Addr
+		if own || a.sureOf(name) < runsOut && !view.Node(name).Down {
+			h.ask(a.Runtime, addr, own, func() map[string]cluster.Pledge {
+				return map[string]cluster.Pledge{name: a.askPledge(addr, wanted, pledgeTimeout(view))}
+			})
+		}
+	}
+	for _, addr := range slices.Delete(routers, self, self+1) {
+		h.ask(a.Runtime, "share of "+addr, false, func() map[string]cluster.Pledge { return a.askShare(addr, view) })
+	}
+	h.changed.Await(a.Runtime, deadline.Left(), func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		return len(h.asking) == 0
+	})
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	arrived := h.arrived
+	h.arrived = map[string]cluster.Pledge{}
+	return arrived
+}
+
+// sureOf returns the time below which a store can end no partition that this node does not know of.
+func (a *Agent) sureOf(store string) int64 {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	return max(a.View().Clock.Horizon, a.pledges[store].Below)
+}
+
+// ask makes a call in the background, unless the last one with the same key is still open.
+func (h *hearsay) ask(rt sched.Runtime, key string, own bool, call func() map[string]cluster.Pledge) {
+	h.mu.Lock()
+	open := h.asking[key]
+	h.asking[key] = true
+	h.mu.Unlock()
+	if open {
+		return
+	}
+	rt.Go(func() {
+		pledges := call()
+		h.mu.Lock()
+		if addPledges(h.arrived, pledges); own {
+			addPledges(h.share, pledges)
+		}
+		delete(h.asking, key)
+		h.mu.Unlock()
+		h.changed.Changed()
+	})
+}
+
+// askShare returns another router's share of the pledges, and catches up with it if they need a newer view.
+func (a *Agent) askShare(addr string, view *cluster.View) map[string]cluster.Pledge {
+	deadline := sched.After(a.Runtime, pledgeTimeout(view))
+	pledges, _ := rpc.CallJSON[map[string]cluster.Pledge](a.Endpoint, addr, rpc.KindPledges, deadline.Left(), struct{}{})
+	var newest uint64
+	for _, pledge := range pledges {
+		newest = max(newest, pledge.Revision)
+	}
+	if newest > a.View().Revision {
+		_ = a.Pull(addr, deadline.Left()) // until then those pledges count for nothing
+	}
+	return pledges
+}
+
+func (h *hearsay) serveShare(string, struct{}) (map[string]cluster.Pledge, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return maps.Clone(h.share), nil
+}
+
+// forget drops the share, since the stores may be dealt differently next time.
+func (h *hearsay) forget() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	clear(h.share)
+}
