@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
 // extent bounds the points that really came to a replica under one partition. An audit of the partition scans
@@ -17,7 +18,7 @@ func (e extent) selector() point.Selector {
 	return point.Selector{Keys: point.KeyRange{Start: e.Lowest, End: e.Highest + "\x00"}, From: e.Oldest, To: e.Newest + 1}
 }
 
-// extents is indexed by partition id, which spares every point a look-up in a map.
+// extents is indexed by partition id.
 type extents []*extent
 
 func (x *extents) put(e extent) {
@@ -34,19 +35,22 @@ func (x extents) get(partition uint32) *extent {
 	return nil
 }
 
-func (x *extents) cover(points *batch.Points) {
-	for i, time := range points.Times {
-		meter, e := points.Meter(i), x.get(points.Partitions[i])
+// cover widens the extents to hold the points at some places, each with the whole of its hot.Era.
+func (x *extents) cover(points *batch.Points, places []int32) {
+	for _, i := range places {
+		meter, e := points.Meter(int(i)), x.get(points.Partitions[i])
+		oldest := point.AlignDown(points.Times[i], hot.Era)
+		newest := oldest + hot.Era - 1
 		switch {
 		case e == nil:
-			x.put(extent{points.Partitions[i], string(meter), string(meter), time, time})
+			x.put(extent{points.Partitions[i], string(meter), string(meter), oldest, newest})
 			continue
 		case string(meter) < e.Lowest:
 			e.Lowest = string(meter)
 		case string(meter) > e.Highest:
 			e.Highest = string(meter)
 		}
-		e.Oldest, e.Newest = min(e.Oldest, time), max(e.Newest, time)
+		e.Oldest, e.Newest = min(e.Oldest, oldest), max(e.Newest, newest)
 	}
 }
 

@@ -119,13 +119,13 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	if err := m.replays.decode(&m.points, segments, m.fields, m.engine.Floor()); err != nil {
 		return nil, 0, err
 	}
-	m.mu.Lock()
-	m.extents.cover(&m.points)
-	m.mu.Unlock()
 	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
 	if err := m.engine.Apply(&m.points, m.outcomes); err != nil {
 		return nil, 0, err
 	}
+	m.mu.Lock()
+	m.extents.cover(&m.points, m.engine.Novel())
+	m.mu.Unlock()
 	stored, worst := 0, point.Stored
 	for _, outcome := range m.outcomes {
 		if worst = max(worst, outcome); outcome == point.Stored {

@@ -97,8 +97,8 @@ var plantedBugs = map[string][]edit{
 		{"role/query/open.go", "return slices.Compact(groups)", "return groups"},
 	},
 	"file a point under its neighbour's partition": {
-		{"role/store/machine.go", "m.extents.cover(&m.points)",
-			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.extents.cover(&m.points)"},
+		{"role/store/machine.go", "m.outcomes = slices.Grow(",
+			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.outcomes = slices.Grow("},
 	},
 	"send one flood of messages": {
 		{"replication/consensus/host.go", "sleep.Wait(tickInterval)",

@@ -17,6 +17,7 @@ type applier struct {
 	numbers [meters.Group]uint32
 	rows    run.Rows
 	finder  run.Finder
+	novel   []int32
 	added   int64 // the points of this call, less those found to be too old or known
 }
 
@@ -30,7 +31,7 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	defer e.leave()
 	v := e.acquire()
 	defer v.release()
-	e.applier.added = int64(pts.Len())
+	e.applier.added, e.applier.novel = int64(pts.Len()), e.applier.novel[:0]
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
 		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
 	}
@@ -43,6 +44,13 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	}
 	return err
 }
+
+// Era is a span of time of about 18 minutes.
+const Era = meters.Era
+
+// Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
+// the partition and the aligned Era of a point that Novel has named since Open.
+func (e *Engine) Novel() []int32 { return e.applier.novel }
 
 // untilTurn returns how long it is until the engine's next turn to flush. Turns go by the wall clock, so that
 // they are apart even for groups that different nodes lead. Steps of the golden ratio spread any number of them.
@@ -69,7 +77,7 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 			a.numbers[i] = m.table.Number(ref)
 		}
 	}
-	m.cache(a.numbers[:len(refs)], pts.Partitions[first:first+len(refs)])
+	m.cache(a.numbers[:len(refs)])
 	oldest, last := m.oldest.Load(), m.last.Load()
 	for i, ref := range refs {
 		if ref == 0 {
@@ -80,6 +88,9 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 		at := first + i
 		stamp, values := pts.Times[at], pts.Values[at*pts.Fields:(at+1)*pts.Fields]
 		partition, outcome := pts.Partitions[at], point.Stored
+		if m.table.Place(ref, stamp, partition) {
+			a.novel = append(a.novel, int32(at))
+		}
 		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
 			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -15,11 +16,10 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, Shared: shared}, nil)
 	check(err)
 	defer e.Close()
-	// Each partition takes a page of its own.
 	var pts batch.Points
 	pts.Reset(1)
-	for i := range uint32(crowding*minMemtableBytes/pageBytes + 1) {
-		pts.Add(i, []byte("m"), int64(i), []point.Value{point.FromFloat(1)})
+	for i := range crowding * minMemtableBytes / (linkBytes + rawBytes) {
+		pts.Add(1, []byte("m"), int64(i), []point.Value{point.FromFloat(math.Pi)})
 	}
 	check(e.Apply(&pts, make([]point.Outcome, pts.Len())))
 	if e.Crowded() {

@@ -8,7 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
-// An entry is one point in a memtable: a link, then its time and values as numbers. A number
+// An entry is one point in a memtable: a link, then its time, partition and values as numbers. A number
 // takes 1 to 7 bytes, with that length in its lowest three bits, so that it is written and read without a
 // loop. A length of 0 is followed by 8 raw bytes.
 const (
@@ -18,7 +18,7 @@ const (
 	missingNumber = 15 // a scale that no decimal has
 	millisecond   = 1e6
 	// entryReach is how far past its start the loads of a usual entry go.
-	entryReach = 20
+	entryReach = 22
 )
 
 // putNumber may overwrite up to 7 bytes beyond the place that it returns.

@@ -113,7 +113,7 @@ func (e *Engine) note(w *warming, more bool) error {
 		start := 0
 		for i, ref := range refs {
 			for _, stamp := range w.times[start:w.ends[i]] {
-				t.Note(ref, stamp)
+				t.Recall(ref, stamp)
 			}
 			start = w.ends[i]
 		}

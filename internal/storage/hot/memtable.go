@@ -15,7 +15,8 @@ import (
 const (
 	// maxMemtableBytes is what a link can reach. At half of it, the engine is crowded.
 	maxMemtableBytes = math.MaxUint32
-	pageBytes        = 4 << 10
+	// growthBytes is how much a memtable takes at a time, which bounds the waste of a small one.
+	growthBytes = 16 << 10
 	// maxChainSteps is how far a search follows a meter's chain before it indexes the chain instead.
 	maxChainSteps = 64
 	// chainGroup is how many chains are read at a time.
@@ -29,32 +30,24 @@ var errMemtableFull = errors.New("4 GiB of points are waiting for a checkpoint")
 // memtable holds the points applied since a checkpoint. Each entry links to its meter's previous one, and 0
 // ends the chain. Engine.window guards a memtable until it is frozen, and then it never changes.
 //
-// A page holds the entries of one partition. Since a partition is a range of
-// ids, a walk through the meters in order stays within a few pages at a time, and seldom misses the cache.
+// Entries lie in the order of their arrival. That makes a flush miss the cache for each of them, but only the
+// leader flushes.
 type memtable struct {
 	counted
-	shared     *Shared
-	table      *table
-	heads      region.Array[uint32] // by meter number
-	chunks     [][]byte             // the first grows on the heap, and the others are from the pool
-	partitions []uint32             // by page
-	size       int                  // of all pages
-	maxEntry   uint32               // the most bytes that writing an entry touches
-	streams    map[uint32]*stream   // by partition
-	recent     []*stream            // some streams, by a hash of their partition
-	base       int64                // the time of the first entry
-	count      int
-	touched    uint32 // takes the results of loads that are made only to fill the cache
-	samples    []int64
-	busy       map[uint32]*chainIndex // by meter number
+	shared   *Shared
+	table    *table
+	heads    region.Array[uint32] // by meter number
+	chunks   [][]byte             // the first grows on the heap, and the others are from the pool
+	size     int                  // of the chunks, as far as they are in use
+	next     uint32               // where the next entry goes
+	maxEntry uint32               // the most bytes that writing an entry touches
+	base     int64                // the time of the first entry
+	count    int
+	touched  uint32 // takes the results of loads that are made only to fill the cache
+	samples  []int64
+	busy     map[uint32]*chainIndex // by meter number
 
 	oldest, last atomic.Int64 // of the times; may be read without the lock
-}
-
-// stream is where a partition's next entry goes.
-type stream struct {
-	partition uint32
-	next, end uint32
 }
 
 // chainIndex finds the entries of a very busy meter by their time.
@@ -66,8 +59,8 @@ type chainIndex struct {
 func newMemtable(cfg *Config, t *table) *memtable {
 	m := &memtable{
 		shared: cfg.Shared, table: t, heads: region.New[uint32](1 << 28), chunks: make([][]byte, 1),
-		maxEntry: uint32(max(linkBytes+(1+cfg.Fields)*rawBytes, entryReach+1)),
-		streams:  map[uint32]*stream{}, recent: make([]*stream, 1), busy: map[uint32]*chainIndex{},
+		maxEntry: uint32(max(linkBytes+(2+cfg.Fields)*rawBytes, entryReach+1)),
+		next:     1, busy: map[uint32]*chainIndex{},
 	}
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
@@ -90,15 +83,10 @@ func (m *memtable) at(address uint32) []byte {
 	return m.chunks[address/region.ChunkBytes][address%region.ChunkBytes:]
 }
 
-func (m *memtable) slot(partition uint32) **stream {
-	return &m.recent[uint64(partition*0x9e3779b9)*uint64(len(m.recent))>>32]
-}
-
 // add appends an entry for a meter that heads has room for.
-func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) (err error) {
-	s := *m.slot(partition)
-	if s == nil || s.partition != partition || s.end-s.next < m.maxEntry {
-		if s, err = m.openStream(partition); err != nil {
+func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) error {
+	if int(m.next+m.maxEntry) > m.size {
+		if err := m.grow(); err != nil {
 			return err
 		}
 	}
@@ -107,58 +95,40 @@ func (m *memtable) add(meter uint32, time int64, partition uint32, values []poin
 		m.base = m.samples[0]
 	}
 	m.count++
-	entry, head := m.at(s.next), &m.heads.Items[meter]
+	entry, head := m.at(m.next), &m.heads.Items[meter]
 	binary.LittleEndian.PutUint32(entry, *head)
-	*head = s.next
-	s.next += uint32(putValues(entry, putTime(entry, linkBytes, time-m.base), values))
+	*head = m.next
+	m.next += uint32(putValues(entry, putNumber(entry, putTime(entry, linkBytes, time-m.base), uint64(partition)), values))
 	return nil
 }
 
-// cache brings what add will write for some meters and partitions into the processor's cache. Stores that miss
-// would wait for each other, but these loads do not.
-func (m *memtable) cache(numbers, partitions []uint32) {
+// cache brings the heads of some meters into the processor's cache. Stores that miss would wait for each other,
+// but these loads do not.
+func (m *memtable) cache(numbers []uint32) {
 	touched := m.touched
 	for _, meter := range numbers {
 		touched += m.head(meter)
 	}
-	for _, partition := range partitions {
-		if s := *m.slot(partition); s != nil {
-			touched += uint32(m.at(min(s.next+2*entryReach, s.end-1))[0])
-		}
-	}
 	m.touched = touched
 }
 
-// openStream returns a partition's stream, with room for an entry.
-func (m *memtable) openStream(partition uint32) (*stream, error) {
-	s := m.streams[partition]
-	if s == nil {
-		s = &stream{partition: partition}
-		if m.streams[partition] = s; len(m.recent) < 8*len(m.streams) {
-			m.recent = make([]*stream, 2*len(m.recent))
-		}
-	}
-	*m.slot(partition) = s
-	if s.end-s.next >= m.maxEntry {
-		return s, nil
-	}
+// grow makes room for an entry, which never straddles two chunks.
+func (m *memtable) grow() error {
 	switch {
-	case m.size+pageBytes > maxMemtableBytes:
-		return nil, errMemtableFull
+	case m.size+2*growthBytes > maxMemtableBytes:
+		return errMemtableFull
 	case m.size < region.ChunkBytes:
-		m.chunks[0] = slices.Grow(m.chunks[0], pageBytes)[:m.size+pageBytes]
+		m.chunks[0] = slices.Grow(m.chunks[0], growthBytes)[:m.size+growthBytes]
 	case m.size%region.ChunkBytes == 0:
 		chunk, err := m.shared.chunks.Get()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		m.chunks = append(m.chunks, chunk)
+		m.chunks, m.next = append(m.chunks, chunk), uint32(m.size)
 	}
-	m.partitions = append(m.partitions, partition)
-	s.next, s.end = uint32(max(m.size, 1)), uint32(m.size+pageBytes)
-	m.size += pageBytes
-	m.shared.unflushed.Add(pageBytes)
-	return s, nil
+	m.size += growthBytes
+	m.shared.unflushed.Add(growthBytes)
+	return nil
 }
 
 func (m *memtable) head(meter uint32) uint32 {
@@ -180,7 +150,8 @@ func (m *memtable) copyEntry(dst *run.Rows, entry uint32, from, to int64) {
 	bytes := m.at(entry)
 	distance, at := getTime(bytes, linkBytes)
 	if time := m.base + distance; time >= from && time < to {
-		getValues(bytes, at, dst.Add(time, m.partitions[entry/pageBytes]))
+		partition, _, at := getNumber(bytes, at)
+		getValues(bytes, at, dst.Add(time, uint32(partition)))
 	}
 }
 

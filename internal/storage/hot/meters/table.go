@@ -17,6 +17,8 @@ const (
 	// Group is how many meters are worked on in each stage of a look-up. The loads of a stage do not depend
 	// on each other, so the processor waits for their cache misses together.
 	Group = 256
+	// Era is the grain of time that Place goes by.
+	Era = 1 << 40
 )
 
 // Ref is the place of a meter's record, in words. It is never 0.
@@ -26,6 +28,7 @@ type Ref uint32
 type record struct {
 	history
 	number uint32
+	placed uint32 // one more than the partition of the newest point, or 0 if that is not known
 	idLen  uint8
 }
 
@@ -138,6 +141,24 @@ func (t *Table) Number(ref Ref) uint32 { return t.at(ref).number }
 // Note records that a meter has a point at a time, which must not be negative. It returns false only if no
 // earlier call named that meter and time.
 func (t *Table) Note(ref Ref, time int64) bool { return t.at(ref).note(time, t.scale) }
+
+// Place must come before the Note of a point that has a partition. It returns false only if an earlier call named
+// that meter and partition, and a time in the same Era.
+func (t *Table) Place(ref Ref, time int64, partition uint32) bool {
+	rec := t.at(ref)
+	novel := rec.placed != partition+1 || uint64(time)^(rec.until-1) >= Era
+	if novel && uint64(time) >= rec.until {
+		rec.placed = partition + 1
+	}
+	return novel
+}
+
+// Recall is Note for a point whose partition is not known.
+func (t *Table) Recall(ref Ref, time int64) {
+	rec := t.at(ref)
+	rec.note(time, t.scale)
+	rec.placed = 0
+}
 
 // CountIdle returns how many of the meters numbered in [from, to) have no point at or above floor.
 func (t *Table) CountIdle(from, to int, floor int64) (idle int) {

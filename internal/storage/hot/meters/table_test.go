@@ -92,3 +92,29 @@ func TestSuccessorKeepsOnlyOpenHistories(t *testing.T) {
 		t.Error("the successor does not know just the meters with points in the window")
 	}
 }
+
+func TestPlaceNamesEachPartitionAndEraOfAMeterButFewPoints(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(5, 6)), New(time.Minute)
+	defer table.Free()
+	ref, named, novel := resolve(t, table, []string{"m"})[0], map[[2]int64]bool{}, 0
+	for i := range int64(20_000) {
+		stamp, partition := i*Era/1000+random.Int64N(Era/100), i/700
+		if random.IntN(100) == 0 {
+			stamp, partition = random.Int64N(stamp+1), random.Int64N(partition+2)
+		}
+		if random.IntN(200) == 0 {
+			table.Recall(ref, stamp+Era/100)
+			continue
+		}
+		key := [2]int64{stamp / Era, partition}
+		if table.Place(ref, stamp, uint32(partition)) {
+			named[key], novel = true, novel+1
+		}
+		if table.Note(ref, stamp); !named[key] {
+			t.Fatalf("point %d is the first of its partition and era, and is not novel", i)
+		}
+	}
+	if novel > 3000 {
+		t.Errorf("%d points were novel", novel)
+	}
+}
