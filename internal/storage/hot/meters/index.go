@@ -47,21 +47,25 @@ func (x *index) probe(slot, hash uint32) (Ref, uint32) {
 	}
 }
 
-// makeRoom ensures that place can take one more entry with the hash.
-func (x *index) makeRoom(hash uint32) error {
-	for x.segments[x.home(hash)/segmentSlots].used >= segmentFull {
+// makeRoom takes the first free slot for a hash, and returns where that is once its segment has room.
+func (x *index) makeRoom(hash, slot uint32) (uint32, error) {
+	for ; x.segments[slot/segmentSlots].used >= segmentFull; slot = x.free(hash) {
 		if err := x.split(hash); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return slot, nil
 }
 
-func (x *index) place(hash uint32, ref Ref) {
+func (x *index) free(hash uint32) uint32 {
 	slot := x.home(hash)
 	for x.slots.Items[slot] != 0 {
 		slot = following(slot)
 	}
+	return slot
+}
+
+func (x *index) set(slot, hash uint32, ref Ref) {
 	x.slots.Items[slot] = uint64(hash)<<32 | uint64(ref)
 	x.segments[slot/segmentSlots].used++
 }
@@ -92,8 +96,8 @@ func (x *index) split(hash uint32) error {
 	entries := *slots
 	clear(slots[:])
 	for _, entry := range &entries {
-		if entry != 0 {
-			x.place(uint32(entry>>32), Ref(entry))
+		if hash := uint32(entry >> 32); entry != 0 {
+			x.set(x.free(hash), hash, Ref(entry))
 		}
 	}
 	return nil

@@ -2,8 +2,6 @@ package meters
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -41,48 +39,6 @@ func (t *Table) ReplaceLists(n int, lists [][]uint32) { t.lists = slices.Concat(
 
 func (v View) id(number uint32) []byte { return v.records.id(Ref(v.refs[number])) }
 
-type sortKey struct {
-	bytes  uint64
-	number uint32
-}
-
-// unlisted returns, in order, the meters of a range that are in no list.
-func (v View) unlisted(keys point.KeyRange) []uint32 {
-	var found []sortKey
-	for number := uint32(v.listed); int(number) < len(v.refs); number++ {
-		if keys.Contains(v.id(number)) {
-			found = append(found, sortKey{number: number})
-		}
-	}
-	v.sort(found, 0)
-	list := make([]uint32, len(found))
-	for i, key := range found {
-		list[i] = key.number
-	}
-	return list
-}
-
-// sort orders meters whose ids agree up to depth, seven bytes at a time. The eighth byte of a key counts the
-// others, which puts an id before those that it is a prefix of.
-func (v View) sort(keys []sortKey, depth int) {
-	for i := range keys {
-		var word [8]byte
-		word[7] = byte(copy(word[:7], v.id(keys[i].number)[depth:]))
-		keys[i].bytes = binary.BigEndian.Uint64(word[:])
-	}
-	slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.bytes, b.bytes) })
-	for len(keys) > 0 {
-		equal := 1
-		for equal < len(keys) && keys[equal].bytes == keys[0].bytes {
-			equal++
-		}
-		if equal > 1 {
-			v.sort(keys[:equal], depth+7)
-		}
-		keys = keys[equal:]
-	}
-}
-
 // Range walks through the meters of a range.
 func (v View) Range(keys point.KeyRange) *Walk {
 	lists := [][]uint32{v.unlisted(keys)}
@@ -105,6 +61,7 @@ type Walk struct {
 // walker is the rest of one list. It copies a few ids at a time, so that their cache misses overlap, and so
 // that the ids that hundreds of walkers compare lie in little memory.
 type walker struct {
+	key    uint64 // the leading bytes of id
 	id     []byte
 	list   []uint32
 	copied []byte // the ids after id, each after a byte of length
@@ -144,6 +101,11 @@ func (w *walker) load(v View) {
 	}
 	end := 1 + int(w.copied[0])
 	w.id, w.copied = w.copied[1:end], w.copied[end:]
+	w.key = leading(w.id)
+}
+
+func (w *walker) before(other *walker) bool {
+	return w.key < other.key || w.key == other.key && string(w.id) < string(other.id)
 }
 
 // Next returns the next meter, or false at the end.
@@ -174,10 +136,10 @@ func (w *Walk) NextID() (number uint32, id []byte) {
 func (w *Walk) sink() {
 	heap := w.heap
 	for at, child := 0, 1; child < len(heap); at, child = child, 2*child+1 {
-		if child+1 < len(heap) && string(heap[child+1].id) < string(heap[child].id) {
+		if child+1 < len(heap) && heap[child+1].before(heap[child]) {
 			child++
 		}
-		if string(heap[at].id) < string(heap[child].id) {
+		if heap[at].before(heap[child]) {
 			return
 		}
 		heap[at], heap[child] = heap[child], heap[at]

@@ -13,7 +13,7 @@ const (
 // are new. A point stamped below floor gets 0.
 func (t *Table) Resolve(pts *batch.Points, first int, floor int64, refs []Ref) (err error) {
 	var places [Group]uint8
-	var hashes [Group]uint32
+	var hashes, slots [Group]uint32
 	var found [Group]Ref
 	left := t.guess(pts, first, floor, refs, places[:0])
 	if len(left) == 0 {
@@ -22,11 +22,15 @@ func (t *Table) Resolve(pts *batch.Points, first int, floor int64, refs []Ref) (
 	for i, place := range left {
 		hashes[i] = t.hash(pts.Meter(first + int(place)))
 	}
-	t.probeAll(hashes[:len(left)], found[:len(left)], len(pts.Meter(first)))
+	t.probeAll(hashes[:len(left)], found[:len(left)], &slots, len(pts.Meter(first)))
+	segments := len(t.index.segments)
 	for i, place := range left {
 		id, ref := pts.Meter(first+int(place)), found[i]
 		if ref == 0 || !records(t.records.Items).is(ref, id) {
-			if ref, err = t.intern(id, hashes[i]); err != nil {
+			if len(t.index.segments) != segments {
+				slots[i] = t.index.home(hashes[i]) // a split has moved the slots
+			}
+			if ref, err = t.intern(id, hashes[i], slots[i]); err != nil {
 				return err
 			}
 		}
@@ -75,18 +79,19 @@ func (r records) near(ref Ref, id []byte) Ref {
 	return 0
 }
 
-// probeAll sets found to the first record with each hash, or 0, and brings those records into the cache.
-func (t *Table) probeAll(hashes []uint32, found []Ref, idLen int) {
+// probeAll sets found to the first record with each hash, or 0, and stops to the slots at which the searches
+// ended. It brings those records into the cache.
+func (t *Table) probeAll(hashes []uint32, found []Ref, stops *[Group]uint32, idLen int) {
 	var homes [Group]uint32
 	for i, hash := range hashes {
 		homes[i] = t.index.home(hash)
 	}
 	slots, all, touched := t.index.slots.Items, t.records.Items, uint64(0)
 	for _, home := range homes[:len(hashes)] {
-		touched += slots[home] + slots[home&^segmentMask|(home+3)&segmentMask]
+		touched += slots[home] + slots[home&^segmentMask|(home+7)&segmentMask]
 	}
 	for i, hash := range hashes {
-		found[i], _ = t.index.probe(homes[i], hash)
+		found[i], stops[i] = t.index.probe(homes[i], hash)
 	}
 	if reach, last := recordWords(idLen)-1, len(all)-1; last >= 0 {
 		for _, ref := range found {

@@ -94,19 +94,27 @@ func (t *Table) hash(id []byte) uint32 { return uint32(maphash.Bytes(t.seed, id)
 func (t *Table) Find(id []byte) Ref { return t.find(id, t.hash(id)) }
 
 func (t *Table) find(id []byte, hash uint32) Ref {
-	ref, slot := t.index.probe(t.index.home(hash), hash)
-	for ref != 0 && !records(t.records.Items).is(ref, id) {
-		ref, slot = t.index.probe(following(slot), hash)
-	}
+	ref, _ := t.search(id, hash, t.index.home(hash))
 	return ref
 }
 
-func (t *Table) intern(id []byte, hash uint32) (Ref, error) {
-	if ref := t.find(id, hash); ref != 0 {
+// search goes on from a slot. It returns the meter's Ref, or 0 and the free slot at which it stopped.
+func (t *Table) search(id []byte, hash, slot uint32) (Ref, uint32) {
+	ref, slot := t.index.probe(slot, hash)
+	for ref != 0 && !records(t.records.Items).is(ref, id) {
+		ref, slot = t.index.probe(following(slot), hash)
+	}
+	return ref, slot
+}
+
+// intern adds a meter unless a search from the slot finds it.
+func (t *Table) intern(id []byte, hash, slot uint32) (Ref, error) {
+	ref, slot := t.search(id, hash, slot)
+	if ref != 0 {
 		return ref, nil
 	}
 	ref, number := Ref(max(1, len(t.records.Items))), t.Len()
-	err := t.index.makeRoom(hash)
+	slot, err := t.index.makeRoom(hash, slot)
 	if err == nil {
 		err = t.records.Extend(int(ref) + recordWords(len(id)))
 	}
@@ -126,7 +134,7 @@ func (t *Table) intern(id []byte, hash uint32) (Ref, error) {
 		}
 	}
 	t.refs.Items[number] = uint32(ref)
-	t.index.place(hash, ref)
+	t.index.set(slot, hash, ref)
 	if t.Len()-t.listed >= maxUnlisted {
 		t.ListAll()
 	}

@@ -118,3 +118,30 @@ func TestPlaceNamesEachPartitionAndEraOfAMeterButFewPoints(t *testing.T) {
 		t.Errorf("%d points were novel", novel)
 	}
 }
+
+func BenchmarkNewMeters(b *testing.B) {
+	const count = 1 << 22
+	random := rand.New(rand.NewPCG(1, 2))
+	var pts batch.Points
+	for range count {
+		pts.Add(0, fmt.Appendf(nil, "%016x-a1", random.Uint64()), 0, nil)
+	}
+	var refs [Group]Ref
+	var merging time.Duration
+	for b.Loop() {
+		table := New(time.Minute)
+		for first := 0; first < count; first += Group {
+			if err := table.Resolve(&pts, first, 0, refs[:]); err != nil {
+				b.Fatal(err)
+			}
+		}
+		start, view := b.Elapsed(), table.View()
+		for walk, more := view.Merge(view.Lists...), true; more; {
+			_, more = walk.Next()
+		}
+		merging += b.Elapsed() - start
+		table.Free()
+	}
+	b.ReportMetric(float64(b.Elapsed()-merging)/float64(b.N*count), "add-ns/meter")
+	b.ReportMetric(float64(merging)/float64(b.N*count), "merge-ns/meter")
+}

@@ -1,0 +1,98 @@
+package meters
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// minRadixKeys is the fewest keys that repay the counters of a radix sort.
+const minRadixKeys = 128
+
+type sortKey struct {
+	bytes  uint64
+	number uint32
+}
+
+// unlisted returns, in order, the meters of a range that are in no list.
+func (v View) unlisted(keys point.KeyRange) []uint32 {
+	var found []sortKey
+	if keys == (point.KeyRange{}) {
+		found = make([]sortKey, 0, len(v.refs)-v.listed)
+	}
+	for number := uint32(v.listed); int(number) < len(v.refs); number++ {
+		if keys == (point.KeyRange{}) || keys.Contains(v.id(number)) {
+			found = append(found, sortKey{number: number})
+		}
+	}
+	v.sort(found, make([]sortKey, len(found)), 0)
+	list := make([]uint32, len(found))
+	for i, key := range found {
+		list[i] = key.number
+	}
+	return list
+}
+
+// leading returns the first seven bytes of an id, and then how many it has of those. Ids whose results differ are
+// in the order of their results.
+func leading(id []byte) uint64 {
+	if len(id) >= 8 {
+		return binary.BigEndian.Uint64(id)&^0xff | 7
+	}
+	word := [8]byte{7: byte(len(id))}
+	copy(word[:], id)
+	return binary.BigEndian.Uint64(word[:])
+}
+
+// sort orders meters whose ids agree up to depth, seven bytes at a time.
+func (v View) sort(keys, spare []sortKey, depth int) {
+	for i := range keys {
+		keys[i].bytes = leading(v.id(keys[i].number)[depth:])
+	}
+	if len(keys) < minRadixKeys {
+		slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.bytes, b.bytes) })
+	} else {
+		radixSort(keys, spare[:len(keys)])
+	}
+	for len(keys) > 0 {
+		equal := 1
+		for equal < len(keys) && keys[equal].bytes == keys[0].bytes {
+			equal++
+		}
+		if equal > 1 {
+			v.sort(keys[:equal], spare, depth+7)
+		}
+		keys = keys[equal:]
+	}
+}
+
+// radixSort makes one pass for each byte in which the keys differ.
+func radixSort(keys, spare []sortKey) {
+	var differing uint64
+	for _, key := range keys {
+		differing |= key.bytes ^ keys[0].bytes
+	}
+	from, to := keys, spare
+	for shift := 0; shift < 64; shift += 8 {
+		if byte(differing>>shift) == 0 {
+			continue
+		}
+		var places [256]uint32
+		for _, key := range from {
+			places[byte(key.bytes>>shift)]++
+		}
+		start := uint32(0)
+		for digit, count := range &places {
+			places[digit], start = start, start+count
+		}
+		for _, key := range from {
+			place := &places[byte(key.bytes>>shift)]
+			to[*place] = key
+			*place++
+		}
+		from, to = to, from
+	}
+	copy(keys, from)
+}
