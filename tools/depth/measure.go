@@ -25,6 +25,7 @@ type trial struct {
 	ask        func(meter int) question
 	cold, warm []time.Duration
 	bytes      int64
+	coldReads  float64 // of the bucket, in all the runs with cold caches
 }
 
 func (t *trial) Write(p []byte) (int, error) {
@@ -66,8 +67,11 @@ func measure(ctx context.Context, o options) error {
 	for _, trials := range slices.Repeat(rounds, o.samples) {
 		took, err := s.restartStores(ctx)
 		restarts = append(restarts, took)
+		var before float64
 		for _, t := range trials {
 			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.cold))
+			reads, readsErr := s.metric(ctx, "cold_reads_total")
+			t.coldReads, before, err = t.coldReads+reads-before, reads, cmp.Or(err, readsErr)
 		}
 		for _, t := range trials {
 			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.warm))
@@ -76,9 +80,10 @@ func measure(ctx context.Context, o options) error {
 			return err
 		}
 	}
-	fmt.Println("| Query | Answer | Cold caches: p50, p99 | Warm: p50, p99 |\n|---|---|---|---|")
+	fmt.Println("| Query | Answer | Cold reads | Cold caches: p50, p99, worst | Warm: p50, p99, worst |\n|---|---|---|---|---|")
 	for _, t := range slices.Concat(rounds...) {
-		fmt.Printf("| %s | %d kB | %s | %s |\n", t.name, t.bytes/int64(2*o.samples)/1000, quantiles(t.cold), quantiles(t.warm))
+		fmt.Printf("| %s | %d kB | %.0f | %s | %s |\n",
+			t.name, t.bytes/int64(2*o.samples)/1000, t.coldReads/float64(o.samples), quantiles(t.cold), quantiles(t.warm))
 	}
 	fmt.Printf("all stores restart and serve in %s\n", quantiles(restarts))
 	return s.describe(ctx)
@@ -97,7 +102,7 @@ func (s *served) time(ctx context.Context, t *trial, meter int, times *[]time.Du
 
 func quantiles(times []time.Duration) string {
 	p := bench.PercentilesOf(times)
-	return fmt.Sprintf("%.0f ms, %.0f ms", p.P50, p.P99)
+	return fmt.Sprintf("%.1f, %.1f, %.1f ms", p.P50, p.P99, slices.Max(times).Seconds()*1000)
 }
 
 // restartStores empties every cache, and returns how long the stores then take to answer for all their groups.
