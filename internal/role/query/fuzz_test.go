@@ -32,6 +32,10 @@ func askEverything(ctx context.Context, agent query.Agent) (errs []error) {
 		func() (*query.Answer, error) { return reader.Latest(ctx, q) },
 		func() (*query.Answer, error) { return reader.Aggregate(ctx, q, query.Grouping{ByMeter: true}) },
 		func() (*query.Answer, error) { return reader.Aggregate(ctx, q, query.Grouping{Step: time.Minute}) },
+		func() (*query.Answer, error) {
+			return reader.Aggregate(ctx, q, query.Grouping{Step: 7 * time.Second, ByMeter: true, Lag: 1})
+		},
+		func() (*query.Answer, error) { return reader.Sampled(ctx, q, query.Grouping{Step: time.Minute}) },
 	} {
 		answer, err := ask()
 		if err == nil {

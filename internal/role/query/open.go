@@ -81,7 +81,7 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		a.release = a.freeMemory
 		req := request{op: op, sel: q.Selector}
 		req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
-		if a.steps.width = int64(view.Settings.ColdBucket); op.sums() {
+		if a.steps.width = int64(view.Settings.ColdBucket); op.stepped() {
 			a.steps = g.steps(a.Extent, req.sel.From)
 			req.steps = a.steps
 		}
@@ -106,7 +106,7 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 	case g.Period != 0:
 		return calendarSteps(g.Period, g.Zone, firstPoint, x.To)
 	case g.Step > 0:
-		return steps{width: int64(g.Step), offset: g.Origin % int64(g.Step)}
+		return steps{width: int64(g.Step), offset: g.Origin % int64(g.Step), lag: int64(g.Lag)}
 	}
 	return steps{bounds: []int64{x.From, x.To}}
 }
@@ -157,8 +157,8 @@ func (a *Answer) reserveStreams(n, pageBytes int) error {
 
 // combine makes the answer's rows out of streams that each hold a first page.
 func (a *Answer) combine(op operation, streams []*stream, grain int64) error {
-	// Only sums leave the stores with more work than the router.
-	if groups := len(streams); op.sums() {
+	// Only steps leave the stores with more work than the router.
+	if groups := len(streams); op.stepped() {
 		for _, s := range streams[:groups] {
 			forks := s.fork(min(maxForks, maxForkedStreams/groups-1), grain)
 			if err := a.reserveStreams(len(forks), s.req.pageBytes); err != nil {

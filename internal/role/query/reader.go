@@ -74,6 +74,9 @@ type Grouping struct {
 	Period  Period
 	Zone    *time.Location // of the Period
 	ByMeter bool
+	// Lag, if set, lets a Step by meter cut cold buckets. Each counts whole in the step that holds its start plus
+	// Lag, which must be less than a bucket.
+	Lag time.Duration
 }
 
 // Readings returns each chosen point, as a raw row or counted in one cold summary.
@@ -92,6 +95,12 @@ func (r *Reader) Aggregate(ctx context.Context, q Query, g Grouping) (*Answer, e
 		a.rows = unnamed(a.rows)
 	}
 	return a, err
+}
+
+// Sampled is Readings for hot data, but may leave out any point that has no field's last value in a step. It
+// fails as rpc.Invalid if it meets cold data.
+func (r *Reader) Sampled(ctx context.Context, q Query, g Grouping) (*Answer, error) {
+	return r.open(ctx, q, opLastOfSteps, g)
 }
 
 func unnamed(source cursor) cursor {

@@ -59,11 +59,8 @@ func (r *Rows) reset(meter []byte, fields int) {
 // copyRow makes r a copy of row i of src.
 func (r *Rows) copyRow(src *Rows, i int) {
 	r.reset(src.Meter, len(src.Fields))
-	r.Times, r.Values, r.mixed = append(r.Times, src.Times[i]), column.Resized(r.Values, len(src.Values)), src.mixed
-	for f, values := range src.Values {
-		r.Values[f] = append(r.Values[f][:0], values[i])
-	}
-	if !src.Raw() {
+	r.Values, r.mixed = column.Resized(r.Values, len(src.Values)), src.mixed
+	if r.appendPoint(src, i); !src.Raw() {
 		r.Counts = append(r.Counts, src.Counts[i])
 		for f := range src.Fields {
 			d, s := &r.Fields[f], &src.Fields[f]
@@ -71,6 +68,14 @@ func (r *Rows) copyRow(src *Rows, i int) {
 			d.Min, d.Max = append(d.Min, s.Min[i]), append(d.Max, s.Max[i])
 		}
 	}
+}
+
+// appendPoint appends the time and any raw values of row i of src. Whatever r has beyond its Times is overwritten.
+func (r *Rows) appendPoint(src *Rows, i int) {
+	for f, values := range src.Values {
+		r.Values[f] = append(r.Values[f][:len(r.Times)], values[i])
+	}
+	r.Times = append(r.Times, src.Times[i])
 }
 
 // reach returns the index of the first row from index from on that starts at or after t.

@@ -101,6 +101,8 @@ func (p *pager) fill() error {
 	switch p.req.op {
 	case opNewest:
 		rows = newest(rows)
+	case opLastOfSteps:
+		rows = lastOfSteps(rows, &p.req.steps)
 	case opSumByMeter:
 		rows = sumByMeter(rows, &p.req.steps, fields)
 	case opSumOverall:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
@@ -51,9 +52,9 @@ func sumByMeter(source cursor, s *steps, fields int) cursor {
 			return nil, in.err
 		}
 		for out.reset(in.rows.Meter, fields); len(out.Times) < column.MaxRows && in.moreOf(out.Meter); {
-			start, end := s.span(in.time())
-			for in.moreOf(out.Meter) && in.time() < end {
-				in.addBefore(end, sum)
+			start, end := s.span(in.time() + s.lagOf(in.rows))
+			for in.moreOf(out.Meter) && in.time() < end-s.lagOf(in.rows) {
+				in.addBefore(end-s.lagOf(in.rows), sum)
 			}
 			sum.moveTo(out, start)
 		}
@@ -102,6 +103,36 @@ func newest(source cursor) cursor {
 		for same := true; same; same = in.moreOf(out.Meter) {
 			in.at = len(in.rows.Times)
 			out.copyRow(in.rows, in.at-1)
+		}
+		return out, in.err
+	}
+}
+
+// lastOfSteps yields the points that hold each field's last value in each step, and few others. The source must be raw.
+func lastOfSteps(source cursor, s *steps) cursor {
+	in, out := lookahead{source: source}, new(Rows)
+	var lasts []int
+	return func() (*Rows, error) {
+		if !in.more() {
+			return nil, in.err
+		}
+		out.reset(in.rows.Meter, 0)
+		out.Values = column.Resized(out.Values, len(in.rows.Values))
+		for len(out.Times)+len(out.Values) <= column.MaxRows && in.moreOf(out.Meter) {
+			_, end := s.span(in.time())
+			from := in.at
+			in.at, lasts = in.rows.reach(from, end), lasts[:0]
+			for _, values := range in.rows.Values {
+				last := in.at - 1
+				for last > from && values[last] == point.Missing {
+					last--
+				}
+				lasts = append(lasts, last)
+			}
+			slices.Sort(lasts)
+			for _, i := range slices.Compact(lasts) {
+				out.appendPoint(in.rows, i)
+			}
 		}
 		return out, in.err
 	}

@@ -14,6 +14,8 @@ import (
 type steps struct {
 	width, offset int64
 	bounds        []int64
+	// lag, if set, lets steps cut cold buckets. A bucket then counts in the step that holds its start plus lag.
+	lag int64
 }
 
 // span returns the step that holds t, which they must cover.
@@ -31,6 +33,13 @@ func (s *steps) span(t int64) (start, end int64) {
 	return s.bounds[i], s.bounds[i+1]
 }
 
+func (s *steps) lagOf(r *Rows) int64 {
+	if r.Raw() {
+		return 0
+	}
+	return s.lag
+}
+
 // covers reports whether span is defined for every time from first to last.
 func (s *steps) covers(first, last int64) bool {
 	if s.width > 0 {
@@ -41,6 +50,9 @@ func (s *steps) covers(first, last int64) bool {
 
 // fits reports whether no step ends inside a bucket between from and to.
 func (s *steps) fits(bucket, from, to int64) bool {
+	if s.lag > 0 {
+		return s.lag < bucket
+	}
 	return s.width%bucket == 0 && s.offset%bucket == 0 &&
 		!slices.ContainsFunc(s.bounds, func(t int64) bool { return from < t && t < to && t%bucket != 0 })
 }

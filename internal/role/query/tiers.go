@@ -20,7 +20,7 @@ type tiers struct {
 
 // coldGrain returns the width of the cold rows that the operation reads, or 1 if it reads every point.
 func coldGrain(op operation, s *cluster.Settings) int64 {
-	if s.ColdURL == "" || s.KeepRaw && !op.sums() {
+	if s.ColdURL == "" || s.KeepRaw && !op.stepped() {
 		return 1
 	}
 	return int64(s.ColdBucket)
@@ -42,7 +42,10 @@ func (t *tiers) open(src Source, req *request, sel point.Selector) error {
 		return errShifted
 	default:
 		t.cold.source = t.summaries(src.ColdSummaries(cold))
-		if req.op.sums() && !req.steps.fits(grain, cold.From, cold.To) && t.cold.more() {
+		if req.op == opLastOfSteps && t.cold.more() {
+			return rpc.Errorf(rpc.Invalid, "the range has gone cold; ask again")
+		}
+		if req.op.stepped() && !req.steps.fits(grain, cold.From, cold.To) && t.cold.more() {
 			return rpc.Errorf(rpc.Invalid, "the range holds cold data, so each step must begin and end at a multiple of the cold bucket, %v", time.Duration(grain))
 		}
 	}

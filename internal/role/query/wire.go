@@ -11,7 +11,7 @@ import (
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
-const wireVersion = 2
+const wireVersion = 3
 
 // operation says what a store makes of the points that it scans.
 type operation uint8
@@ -21,10 +21,11 @@ const (
 	opNewest
 	opSumByMeter
 	opSumOverall
+	opLastOfSteps
 	operations
 )
 
-func (op operation) sums() bool { return op == opSumByMeter || op == opSumOverall }
+func (op operation) stepped() bool { return op != opReadings && op != opNewest }
 
 // position is a place in the order of rows. The zero position is the beginning.
 type position struct {
@@ -104,7 +105,7 @@ func (r *request) encode() []byte {
 	for _, meter := range r.sel.Meters {
 		out = appendText(out, meter)
 	}
-	return appendInts(appendInts(out, r.steps.width, r.steps.offset, int64(len(r.steps.bounds))), r.steps.bounds...)
+	return appendInts(appendInts(out, r.steps.width, r.steps.offset, r.steps.lag, int64(len(r.steps.bounds))), r.steps.bounds...)
 }
 
 func decodeRequest(message []byte) (*request, error) {
@@ -118,7 +119,7 @@ func decodeRequest(message []byte) (*request, error) {
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
 	}
-	r.steps.width, r.steps.offset = p.Int(), p.Int()
+	r.steps.width, r.steps.offset, r.steps.lag = p.Int(), p.Int(), p.Int()
 	for range p.count() {
 		r.steps.bounds = append(r.steps.bounds, p.Int())
 	}
@@ -132,8 +133,8 @@ func decodeRequest(message []byte) (*request, error) {
 func (r *request) valid() bool {
 	return r.op < operations && r.pageBytes > 0 && 0 <= r.sel.From && r.sel.From < r.sel.To &&
 		slices.IsSorted(r.sel.Meters) && slices.IsSorted(r.steps.bounds) &&
-		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) &&
-		(!r.op.sums() || r.steps.covers(r.sel.From, r.sel.To-1))
+		len(slices.Compact(r.steps.bounds)) == len(r.steps.bounds) && (r.steps.lag == 0 || r.steps.lag > 0 && r.steps.width > 0) &&
+		(!r.op.stepped() || r.steps.covers(r.sel.From, r.sel.To-1))
 }
 
 func (g *page) encode() []byte {

@@ -125,6 +125,30 @@ func TestOverTimeFunctionsAreExactOverWholeColdBuckets(t *testing.T) {
 	compare(t, reports(time.Millisecond), querytest.Tiers{ColdBelow: hour / 2}, requests, overTime...)
 }
 
+// Stores reduce only steps of a minute or more, so a step of one second shows what the rows themselves give.
+func TestWhatStoresReduceEqualsTheRowsInEitherTier(t *testing.T) {
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), reports(0))
+	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 2})
+	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	for _, hotFrom := range []int64{0, hour / 2, hour} {
+		cluster.Current.Clock.Time = hotFrom + int64(cluster.Current.Settings.HotRetention)
+		for _, expr := range []string{`load`, `min_over_time(load[150s])`, `count_over_time(load[300s] offset 23s)`} {
+			var results [2]map[string]float64
+			for i, r := range []Request{every(time.Second, 607, 3000), every(150*time.Second, 607, 3000)} {
+				r.Expr = expr
+				if err := engine.Evaluate(t.Context(), r, func(result *prom.Result) { results[i] = samplesOf(result.Value) }); err != nil {
+					t.Fatal(err)
+				}
+			}
+			for key, got := range results[1] {
+				if want, found := results[0][key]; !found || got != want || len(results[1]) < len(results[0])/150 {
+					t.Fatalf("%s: %s is %v, and should be %v", expr, key, got, want)
+				}
+			}
+		}
+	}
+}
+
 func TestMatchersBecomeLookUps(t *testing.T) {
 	prefixes := func(texts ...string) (places []point.Selector) {
 		for _, text := range texts {

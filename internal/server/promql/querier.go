@@ -122,11 +122,20 @@ func (l *loader) load(ctx context.Context, hints *storage.SelectHints, c choice)
 	return nil
 }
 
-// read lets the stores add up wide cells of hot data. Cells are open on the left, so they never fit cold buckets.
+// read lets the stores reduce wide cells. A summary cannot stand for a cell's last point, and raw points that are
+// kept in the cold tier are more exact than its summaries.
 func (l *loader) read(ctx context.Context, q query.Query) (*query.Answer, error) {
-	if l.statistic != query.Mean && l.cellWidth >= minSummedCell && q.From >= max(0, l.reader.HotFrom()) {
-		answer, err := l.reader.Aggregate(ctx, q, query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: q.From, ByMeter: true})
-		if rpc.CodeOf(err) != rpc.Invalid {
+	settings, hot := &l.reader.View().Settings, q.From >= l.reader.HotFrom()
+	cells := query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: true}
+	if !settings.KeepRaw {
+		cells.Lag = settings.ColdBucket - time.Millisecond
+	}
+	reduce := l.reader.Aggregate
+	if l.statistic == query.Mean {
+		reduce = l.reader.Sampled
+	}
+	if l.cellWidth >= minSummedCell && (hot || l.statistic != query.Mean && cells.Lag > 0 && cells.Step > settings.ColdBucket) {
+		if answer, err := reduce(ctx, q, cells); rpc.CodeOf(err) != rpc.Invalid {
 			return answer, err
 		}
 	}
