@@ -2,7 +2,10 @@ package tcp
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"runtime"
 	"slices"
@@ -17,6 +20,10 @@ const (
 	maxQueuedBytes = 32 << 20
 	// frameOverheadBytes is about the memory that a queued frame takes besides its body.
 	frameOverheadBytes = 128
+	// A frame of up to directBytes is written by its sender if the link has been quiet for directGap, which saves
+	// waking a thread. Frames that follow each other more closely gain more from sharing a write.
+	directBytes = 16 << 10
+	directGap   = 100 * time.Microsecond
 )
 
 var encoders = sync.Pool{New: func() any { return new(encoder) }}
@@ -32,12 +39,14 @@ type link struct {
 	queue       []frame
 	queuedBytes int
 	writing     bool
+	wroteAt     time.Time
 	refusal     error
 	refusedAt   time.Time
 }
 
 type connection struct {
-	net.Conn
+	net.Conn // the socket, or TLS over it
+	socket   *cork
 	// from is the address that the peer advertises, which may differ from the one dialled.
 	from    string
 	dialled bool
@@ -45,6 +54,11 @@ type connection struct {
 }
 
 func (l *link) send(header rpc.Header, body [][]byte) error {
+	size := rpc.BodySize(body)
+	if conn := l.takeDirect(size); conn != nil {
+		l.writeDirect(conn, frame{header, body})
+		return nil
+	}
 	f := newFrame(header, body)
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -55,12 +69,43 @@ func (l *link) send(header rpc.Header, body [][]byte) error {
 		return rpc.Errorf(rpc.Overloaded, "the queue to %s is full", l.route.peer)
 	}
 	l.queue = append(l.queue, f)
-	l.queuedBytes += frameOverheadBytes + rpc.BodySize(body)
+	l.queuedBytes += frameOverheadBytes + size
 	if !l.writing {
 		l.writing = true
 		go l.drain()
 	}
 	return nil
+}
+
+// takeDirect makes the caller the link's writer for one frame, or returns nil if that should be queued.
+func (l *link) takeDirect(size int) *connection {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if size > directBytes || l.writing || len(l.conns) == 0 || time.Since(l.wroteAt) < directGap {
+		return nil
+	}
+	l.writing = true
+	return l.conns[0]
+}
+
+// writeDirect never blocks. It leaves to another task whatever the socket does not take at once.
+func (l *link) writeDirect(conn *connection, f frame) {
+	conn.socket.hold()
+	err := l.put(conn.Conn, []frame{f})
+	if err != nil || !conn.socket.releaseAtOnce() {
+		go func() {
+			if err := errors.Join(err, conn.socket.release()); err != nil {
+				l.drop(conn, err)
+			}
+			l.drain()
+		}()
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.writing, l.wroteAt = len(l.queue) > 0, time.Now(); l.writing {
+		go l.drain()
+	}
 }
 
 // drain writes until the queue is empty, with one system call for all that has gathered.
@@ -71,7 +116,7 @@ func (l *link) drain() {
 		l.mu.Lock()
 		switch {
 		case len(l.queue) == 0:
-			l.writing = false
+			l.writing, l.wroteAt = false, time.Now()
 			l.mu.Unlock()
 			return
 		case len(l.conns) == 0:
@@ -87,17 +132,30 @@ func (l *link) drain() {
 }
 
 func (l *link) write(conn *connection, frames []frame) {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	l.network.messagesSent.Add(int64(len(frames)))
-	n, err := writeAll(conn.Conn, e.encode(frames))
-	l.network.bytesSent.Add(n)
+	var err error
+	if _, secure := conn.Conn.(*tls.Conn); secure {
+		conn.socket.hold()
+		err = errors.Join(l.put(conn.Conn, frames), conn.socket.release())
+	} else {
+		err = l.put(conn.socket.Conn, frames)
+	}
 	for _, f := range frames {
 		f.recycle()
 	}
 	if err != nil {
 		l.drop(conn, err)
 	}
+}
+
+// put writes frames, with one system call if w is a bare socket.
+func (l *link) put(w io.Writer, frames []frame) error {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	l.network.messagesSent.Add(int64(len(frames)))
+	vectors := e.encode(frames)
+	n, err := vectors.WriteTo(w)
+	l.network.bytesSent.Add(n)
+	return err
 }
 
 func (l *link) connect() {

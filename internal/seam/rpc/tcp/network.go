@@ -129,11 +129,12 @@ func (n *Network) link(r route) *link {
 }
 
 func (n *Network) welcome(conn net.Conn) {
-	if n.tls != nil {
-		conn = tls.Server(&cork{Conn: conn}, n.tls)
+	socket := newCork(conn)
+	if conn = socket; n.tls != nil {
+		conn = tls.Server(socket, n.tls)
 	}
 	if peer, err := greet(conn, hello{addr: n.addr}); err == nil {
-		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, from: peer.addr, since: time.Now()})
+		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, socket: socket, from: peer.addr, since: time.Now()})
 	}
 }
 
@@ -143,17 +144,18 @@ func (n *Network) dial(r route) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	if n.tls != nil {
+	socket := newCork(conn)
+	if conn = socket; n.tls != nil {
 		config := n.tls.Clone()
 		host, _, _ := net.SplitHostPort(r.peer)
 		config.ServerName = cmp.Or(config.ServerName, host)
-		conn = tls.Client(&cork{Conn: conn}, config)
+		conn = tls.Client(socket, config)
 	}
 	peer, err := greet(conn, hello{n.addr, r.bulk})
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: conn, from: peer.addr, dialled: true, since: time.Now()}, nil
+	return &connection{Conn: conn, socket: socket, from: peer.addr, dialled: true, since: time.Now()}, nil
 }
 
 // greet exchanges hellos, and closes the connection if that fails.
