@@ -23,9 +23,12 @@ const (
 )
 
 type rester struct {
-	resting   bool
-	stirring  bool   // roused, and not yet current
-	restAt    uint64 // the first tick at which it may rest
+	resting  bool
+	stirring bool   // roused, and not yet current
+	restAt   uint64 // the first tick at which it may rest
+	// It rests again only on a checkpoint that covers what it had logged when roused. Resting drops what was
+	// applied since the last one, so it could otherwise replay an ever longer log and never save any of it.
+	rousedAt  uint64
 	coveredAt uint64 // the last tick at which the leader said that a majority applies without it
 }
 
@@ -45,7 +48,7 @@ func (r *Replica) restOrRouse(group *cluster.Group) {
 		r.rouse()
 	case r.resting && r.copyDue():
 		r.wake.Notify()
-	case !r.resting && r.ticks >= r.restAt && r.heard[r.leader].cover == current:
+	case !r.resting && r.ticks >= r.restAt && r.note.Checkpoint.Index >= r.rousedAt && r.heard[r.leader].cover == current:
 		r.resting = true
 		r.wake.Notify()
 	}
@@ -74,7 +77,7 @@ func (r *Replica) spare(group *cluster.Group) bool {
 func (r *Replica) rouse() {
 	r.restAt = r.ticks + restTicks
 	if r.resting {
-		r.resting, r.stirring = false, true
+		r.resting, r.stirring, r.rousedAt = false, true, r.committed
 		r.wake.Notify()
 		r.changed.Changed()
 	}

@@ -129,7 +129,7 @@ func TestTheSpareAppliesNothingYetHoldsEverything(t *testing.T) {
 				t.Errorf("of %d entries, node %d counted %d, showed %d, and then counted %d", g.acked, i, tally, shown, h.Tally())
 			}
 		}
-		if g.write(15 * time.Second); !g.replica(2).Resting() || g.replica(1).Resting() {
+		if g.write(70 * time.Second); !g.replica(2).Resting() || g.replica(1).Resting() {
 			t.Error("after a read, the spare alone should rest again")
 		}
 	})
