@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -33,30 +34,32 @@ func (p *Points) Decode(data []byte, fields int) (err error) {
 }
 
 func (p *Points) validate() error {
-	for i := range p.Len() {
-		// With every id starting a character, one check of all the ids together covers each of them.
-		if !utf8.RuneStart(p.Meter(i)[0]) {
+	// With every id starting a character, one check of all the ids together covers each of them.
+	for _, start := range p.IDEnds[:max(0, p.Len()-1)] {
+		if !utf8.RuneStart(p.IDs[start]) {
 			return errMeter
-		}
-		present := false
-		for _, v := range p.ValuesOf(i) {
-			if mantissa, scale, ok := v.Decimal(); ok && uint64(mantissa) < 1<<32 && scale <= point.MaxScale {
-				if bit(uint32(mantissa)%10 == 0)&bit(scale > 0) == 1 {
-					return errValues
-				}
-			} else if v == point.Missing {
-				continue
-			} else if !canonical(v) {
-				return errValues
-			}
-			present = true
-		}
-		if !present {
-			return errValues
 		}
 	}
 	if !utf8.Valid(p.IDs) {
 		return errMeter
+	}
+	unreduced, gaps := 0, false
+	for _, v := range p.Values {
+		if mantissa, scale, ok := v.Decimal(); ok && mantissa == int64(int32(mantissa)) && scale <= point.MaxScale {
+			unreduced |= bit(int32(mantissa)%10 == 0) & bit(scale > 0)
+		} else if v == point.Missing {
+			gaps = true
+		} else if !canonical(v) {
+			return errValues
+		}
+	}
+	for i := 0; gaps && i < p.Len(); i++ {
+		if !slices.ContainsFunc(p.ValuesOf(i), func(v point.Value) bool { return v != point.Missing }) {
+			return errValues
+		}
+	}
+	if unreduced != 0 || p.Fields == 0 && p.Len() > 0 {
+		return errValues
 	}
 	return nil
 }
@@ -132,10 +135,12 @@ func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64) ([]by
 		p.IDs = append(p.IDs, data[:size]...)
 	} else {
 		prefix, suffixes := data[:prefixLen], data[prefixLen:]
+		ids := p.IDs
 		for _, length := range lengths {
 			n := int(length) - prefixLen
-			p.IDs, suffixes = append(append(p.IDs, prefix...), suffixes[:n]...), suffixes[n:]
+			ids, suffixes = appendShort(appendShort(ids, prefix), suffixes[:n]), suffixes[n:]
 		}
+		p.IDs = ids
 	}
 	return data[size+padLen:], nil
 }

@@ -65,7 +65,7 @@ func appendSegment(dst []byte, p *Points) []byte {
 		dst = append(dst, p.IDs...)
 	} else {
 		for i := range numbers {
-			dst = append(dst, p.Meter(i)[len(prefix):]...)
+			dst = appendShort(dst, p.Meter(i)[len(prefix):])
 		}
 	}
 	return append(dst, make([]byte, padLen)...)

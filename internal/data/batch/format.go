@@ -71,6 +71,18 @@ func readColumn(data []byte, numbers []int64) (rest []byte, flag bool) {
 
 func extend[T any](s []T, n int) []T { return slices.Grow(s, n)[:len(s)+n] }
 
+// appendShort is append for bytes that are usually few, and spares those a call. It may read and write past
+// their ends, within the capacity of each slice.
+func appendShort(dst, src []byte) []byte {
+	const half, whole = 16, 32
+	if len(src) > whole || cap(src) < whole || cap(dst)-len(dst) < whole {
+		return append(dst, src...)
+	}
+	from, to := src[:whole], dst[len(dst):][:whole]
+	*(*[half]byte)(to), *(*[half]byte)(to[half:]) = [half]byte(from), [half]byte(from[half:])
+	return dst[:len(dst)+len(src)]
+}
+
 // bit turns a condition into a number without a branch.
 func bit(condition bool) int {
 	if condition {

@@ -38,8 +38,10 @@ func (p *Points) Reset(fields int) {
 func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.Value) {
 	p.Partitions = append(p.Partitions, partition)
 	p.Times = append(p.Times, time)
-	p.Values = append(p.Values, values...)
-	p.IDs = append(p.IDs, meter...)
+	for _, v := range values {
+		p.Values = append(p.Values, v)
+	}
+	p.IDs = appendShort(p.IDs, meter)
 	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))
 }
 

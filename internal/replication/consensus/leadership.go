@@ -35,8 +35,9 @@ func (r *Replica) tick(hostUnfit bool) {
 		r.processReady(false)
 		r.retryReads()
 		r.ageProposals()
-		if r.ticks%ticksPerChore == 0 {
-			r.wake.Notify() // a checkpoint can fall due with nothing to apply
+		// A checkpoint can fall due with nothing to apply.
+		if r.committed > r.applied && !r.resting || r.ticks%ticksPerChore == 0 {
+			r.wake.Notify()
 		}
 		group := r.host.group(r.Group)
 		if r.restOrRouse(group); r.leading {

@@ -18,6 +18,8 @@ const readRetryTicks = 2
 type reads struct {
 	readWanted, readAsked, readDone uint64 // numbers of rounds
 	readIndex                       uint64 // from round readDone
+	ledRound, ledTerm               uint64 // the last round that confirmed this replica as the leader, and in which term
+	readers                         int    // that wait for entries to be applied
 	readAskedAt                     uint64 // in ticks
 	// readBase starts the rounds' numbers on the wire, so that an answer to an earlier boot matches none.
 	readBase uint64
@@ -25,18 +27,33 @@ type reads struct {
 
 // Read returns the machine once it has applied all that was acknowledged before the call.
 func (r *Replica) Read(timeout time.Duration) (Machine, error) {
+	machine, confirm, err := r.ReadAhead(timeout)
+	if err == nil {
+		err = confirm()
+	}
+	return machine, err
+}
+
+// ReadAhead is Read, except that a leader returns while a majority is still being asked whether it leads. The
+// caller can use that time, but must drop what it has read unless confirm then succeeds.
+func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm func() error, err error) {
 	deadline := sched.After(r.host.Runtime, timeout)
-	var round, index uint64
+	var round, index, term uint64
 	r.drive(func() {
 		r.rouse()
+		if r.readers++; r.committed > r.applied {
+			r.wake.Notify()
+		}
 		round = r.readAsked + 1
 		r.readWanted = round
+		if r.established() {
+			index, term = r.hard.Commit, r.hard.Term
+		}
 		if r.readDone == r.readAsked {
 			r.askReadIndex()
 		}
 	})
 	r.host.flush()
-	var machine Machine
 	r.await(deadline.Left(), func() bool {
 		if index == 0 && round != 0 && r.readDone >= round {
 			index = r.readIndex
@@ -46,10 +63,27 @@ func (r *Replica) Read(timeout time.Duration) (Machine, error) {
 		}
 		return machine != nil || r.stopped
 	})
-	if machine == nil {
-		return nil, rpc.Errorf(rpc.Unavailable, "group %d has no majority, or this replica is catching up", r.Group)
+	if r.locked(func() { r.readers-- }); machine == nil {
+		return nil, nil, r.unreadable()
 	}
-	return machine, nil
+	return machine, func() error { return r.confirm(round, term, deadline) }, nil
+}
+
+// confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.
+func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
+	confirmed := term == 0
+	r.await(deadline.Left(), func() bool {
+		confirmed = confirmed || r.ledTerm == term && r.ledRound >= round
+		return confirmed || !r.leading || r.hard.Term != term
+	})
+	if !confirmed {
+		return r.unreadable()
+	}
+	return nil
+}
+
+func (r *Replica) unreadable() error {
+	return rpc.Errorf(rpc.Unavailable, "group %d has no majority, or this replica is catching up", r.Group)
 }
 
 func (r *Replica) askReadIndex() {
@@ -73,7 +107,7 @@ func (r *Replica) finishReads(states []raft.ReadState) {
 		r.readDone, r.readIndex = round, state.Index
 		if r.leading {
 			// A lone voter answers without having committed an entry in its term.
-			r.readIndex = max(r.readIndex, r.termStart)
+			r.readIndex, r.ledRound, r.ledTerm = max(r.readIndex, r.termStart), round, r.hard.Term
 		}
 		r.changed.Changed()
 		if r.readWanted > r.readAsked {

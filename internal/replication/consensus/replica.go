@@ -244,12 +244,18 @@ func (r *Replica) commit(m *pb.Message) {
 		_ = r.node.Step(response)
 	}
 	r.log.evict(r.committed, cacheBytes)
-	if !r.resting {
+	if r.eager() {
 		r.wake.Notify()
 	}
 	if r.machine == nil || r.resting {
 		r.changed.Changed()
 	}
+}
+
+// eager reports whether committed entries should be applied before the next tick. No client waits for a data
+// group's follower, so it saves itself most of its waking.
+func (r *Replica) eager() bool {
+	return !r.resting && (r.leading || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
 }
 
 func (r *Replica) stopLocked() {

@@ -23,9 +23,10 @@ type target struct {
 	from      int64
 	partition timeline.PartitionID
 	group     timeline.GroupID
+	keys      *point.KeyRange
 }
 
-func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group} }
+func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group, &p.Keys} }
 
 // current returns the newest view and its layout.
 func (r *Router) current() (*cluster.View, *layout) {

@@ -99,13 +99,22 @@ func (s *Store) serveQuery(req *rpc.Request) {
 
 // readPage fails as Unavailable only where another replica could do better.
 func (s *Store) readPage(r *consensus.Replica, request []byte) ([]byte, error) {
-	m, snap, err := s.current(r, readTimeout)
+	applied, confirm, err := r.ReadAhead(readTimeout)
 	if err != nil {
 		return nil, err
 	}
-	defer snap.Release()
-	page, err := query.Serve(m.store.rt, snap, request)
-	if _, coded := errors.AsType[*rpc.Error](err); err == nil || coded || r.Damage(err) || m.closed.Load() {
+	m := applied.(*machine)
+	snap, err := m.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	page, err := query.Serve(s.rt, snap, request)
+	snap.Release()
+	damaged := r.Damage(err)
+	if deposed := confirm(); deposed != nil {
+		return nil, deposed
+	}
+	if _, coded := errors.AsType[*rpc.Error](err); err == nil || coded || damaged || m.closed.Load() {
 		return page, err
 	}
 	return nil, rpc.Errorf(rpc.Failed, "%v", err)

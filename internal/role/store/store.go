@@ -31,7 +31,7 @@ type Store struct {
 	shared     *hot.Shared
 	openBucket func(url string) (bucket.Bucket, error)
 
-	checking *sched.Semaphore // bytes of writes that are not yet proposed
+	checking *sched.Semaphore // bytes of writes that wait for a newer view
 	reading  *sched.Semaphore // pages being read
 
 	tierMu sync.Mutex

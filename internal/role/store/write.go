@@ -19,53 +19,73 @@ const (
 	viewWait = 700 * time.Millisecond
 )
 
-// checker is the scratch memory for one write.
-type checker struct {
-	points batch.Points
-	entry  []byte
+var decoded = sync.Pool{New: func() any { return new(batch.Points) }}
+
+// A write is a router's call on its way to the log.
+type write struct {
+	request *rpc.Request
+	replica *consensus.Replica
+	entry   []byte
+	points  *batch.Points
+	placed  int // how many of the points are known to belong to the group
 }
 
-var checkers = sync.Pool{New: func() any { return new(checker) }}
-
+// serveWrite proposes the points if all of them belong to the group, and leaves the answer to the log. It works
+// on the task that brought the call, which has its bytes in the processor's cache, unless it has to wait.
 func (s *Store) serveWrite(req *rpc.Request) {
-	r, segments, err := s.leaderFor(req)
-	if err != nil {
-		req.Reply(nil, err)
-		return
+	w := &write{request: req, points: decoded.Get().(*batch.Points)}
+	err := s.decode(w)
+	if err == nil {
+		err = w.place(s.agent.View())
 	}
-	size := int64(len(segments) + callBytes)
-	if !s.checking.Acquire(size, 0) {
-		req.Reply(nil, rpc.Errorf(rpc.Overloaded, "the store has too many writes waiting"))
-		return
+	size := int64(len(req.Body) + callBytes)
+	switch {
+	case rpc.CodeOf(err) != rpc.Unsure:
+		s.conclude(w, err)
+	case !s.checking.Acquire(size, 0):
+		s.conclude(w, rpc.Errorf(rpc.Overloaded, "the store has too many writes waiting"))
+	default:
+		s.rt.Go(func() {
+			defer s.checking.Release(size)
+			s.conclude(w, s.awaitView(w))
+		})
 	}
-	s.rt.Go(func() {
-		defer s.checking.Release(size)
-		c := checkers.Get().(*checker)
-		defer checkers.Put(c)
-		if err := s.write(r, c, segments, req); err != nil {
-			req.Reply(nil, err)
-		}
-	})
 }
 
-// write proposes the points if all of them belong to the group. Unless it fails, the log answers the request.
-func (s *Store) write(r *consensus.Replica, c *checker, segments []byte, req *rpc.Request) error {
+func (s *Store) decode(w *write) error {
+	r, segments, err := s.leaderFor(w.request)
+	if err != nil {
+		return err
+	}
 	m, _ := r.Machine().(*machine)
 	if m == nil {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	if err := c.points.Decode(segments, m.fields); err != nil {
+	if err := w.points.Decode(segments, m.fields); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	m.load.count(&c.points, s.rt.Rand())
-	if err := s.confirmPlacement(&c.points, r.Group, req.From); err != nil {
-		return err
+	m.load.count(w.points, s.rt.Rand())
+	// The entry's kind takes the place of the last byte of the call's header.
+	w.replica, w.entry = r, w.request.Body[len(w.request.Body)-len(segments)-1:]
+	w.entry[0] = entryPoints
+	return nil
+}
+
+// conclude proposes a write, or answers it with an error.
+func (s *Store) conclude(w *write, err error) {
+	if decoded.Put(w.points); err == nil {
+		err = s.propose(w.replica, w.entry, w.request)
 	}
+	if err != nil {
+		w.request.Reply(nil, err)
+	}
+}
+
+func (s *Store) propose(r *consensus.Replica, entry []byte, req *rpc.Request) error {
 	if !hasRoom(s.agent.View(), r.Group) {
 		return errNoRoom
 	}
-	c.entry = append(append(c.entry[:0], entryPoints), segments...)
-	return r.Propose(c.entry, req.Reply)
+	return r.Propose(entry, req.Reply)
 }
 
 var errNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
@@ -86,19 +106,14 @@ func hasRoom(view *cluster.View, group timeline.GroupID) bool {
 	return full == 0 || 2*roomy > members
 }
 
-// confirmPlacement holds every point against this node's own view. The router's word counts for nothing,
+// awaitView places a write's points once this node's view has caught up. The router's word counts for nothing,
 // though its copy of the timeline is as good as anyone's.
-func (s *Store) confirmPlacement(points *batch.Points, group timeline.GroupID, router string) error {
-	view := s.agent.View()
-	confirmed, err := checkPlacement(view, points, group, 0)
-	if rpc.CodeOf(err) != rpc.Unsure {
-		return err
-	}
-	if view.Timeline.Partition(timeline.PartitionID(points.Partitions[confirmed])) == nil {
-		s.rt.Go(func() { _ = s.agent.Pull(router, viewWait) })
+func (s *Store) awaitView(w *write) (err error) {
+	if s.agent.View().Timeline.Partition(timeline.PartitionID(w.points.Partitions[w.placed])) == nil {
+		s.rt.Go(func() { _ = s.agent.Pull(w.request.From, viewWait) })
 	}
 	s.agent.Await(viewWait, func(view *cluster.View) bool {
-		confirmed, err = checkPlacement(view, points, group, confirmed)
+		err = w.place(view)
 		return rpc.CodeOf(err) != rpc.Unsure
 	})
 	return err
@@ -106,16 +121,18 @@ func (s *Store) confirmPlacement(points *batch.Points, group timeline.GroupID, r
 
 var errUnsure = rpc.Errorf(rpc.Unsure, "the group's leader is not yet sure of the scheme at a point's timestamp")
 
-// checkPlacement checks the points from an index on, and returns the index of the first that fails.
-func checkPlacement(view *cluster.View, points *batch.Points, group timeline.GroupID, from int) (int, error) {
-	for i := from; i < points.Len(); i++ {
+// place holds the remaining points against a view, up to the first that fails.
+func (w *write) place(view *cluster.View) error {
+	points, group := w.points, w.replica.Group
+	for i := w.placed; i < points.Len(); i++ {
 		p, time := view.Timeline.Partition(timeline.PartitionID(points.Partitions[i])), points.Times[i]
 		switch {
 		case p == nil || time >= view.Sure(p):
-			return i, errUnsure
+			w.placed = i
+			return errUnsure
 		case p.Group != group || time < p.From || time >= p.Until || !p.Keys.Contains(points.Meter(i)):
-			return i, rpc.Errorf(rpc.Invalid, "a point does not belong to partition %d of group %d", p.ID, group)
+			return rpc.Errorf(rpc.Invalid, "a point does not belong to partition %d of group %d", p.ID, group)
 		}
 	}
-	return points.Len(), nil
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -39,7 +40,8 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 		var points batch.Points
 		points.Add(1, []byte("a"), 0, nil)
 		points.Add(c.partition, []byte(c.meter), c.time, nil)
-		if _, err := checkPlacement(view, &points, 1, 0); rpc.CodeOf(err) != c.want {
+		w := write{replica: &consensus.Replica{Group: 1}, points: &points}
+		if err := w.place(view); rpc.CodeOf(err) != c.want {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

@@ -63,11 +63,11 @@ var plantedBugs = map[string][]edit{
 		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
 	},
 	"read from a deposed leader": {
-		{"replication/consensus/read.go", "if index != 0 && r.applied >= index {", "if r.leading || index != 0 && r.applied >= index {"},
+		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},
 	},
 	"acknowledge before the commit": {
-		{"role/store/write.go", "return r.Propose(c.entry, req.Reply)",
-			"err := r.Propose(c.entry, func([]byte, error) {})\nif err == nil {\nreq.Reply(nil, nil)\n}\nreturn err"},
+		{"role/store/write.go", "return r.Propose(entry, req.Reply)",
+			"err := r.Propose(entry, func([]byte, error) {})\nif err == nil {\nreq.Reply(nil, nil)\n}\nreturn err"},
 	},
 	"an old copy of a disk votes": {
 		{"replication/consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},

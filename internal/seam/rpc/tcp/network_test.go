@@ -133,6 +133,38 @@ func TestAPeerThatStopsReadingFillsABoundedQueue(t *testing.T) {
 	t.Error("the queue took a gigabyte")
 }
 
+// Frames that come slowly are written by their sender, until one meets a full socket.
+func TestAFullSocketNeitherBlocksASenderNorTearsAFrame(t *testing.T) {
+	const frames, size = 1200, 15_000
+	for _, config := range []*tls.Config{nil, loopbackTLS()} {
+		a, b := pair(t, config)
+		sent, got := make(chan struct{}), make(chan []byte, frames)
+		b.Handle(rpc.KindRaft, func(r *rpc.Request) {
+			<-sent
+			got <- r.Body
+		})
+		if _, err := a.Call(b.Addr(), rpc.KindWrite, patience); err != nil {
+			t.Fatal(err)
+		}
+		for i := range frames {
+			if a.Send(b.Addr(), rpc.KindRaft, bytes.Repeat([]byte{byte(i)}, size)); i < frames/2 {
+				time.Sleep(200 * time.Microsecond)
+			}
+		}
+		close(sent)
+		for i := range frames {
+			select {
+			case body := <-got:
+				if bytes.Count(body, []byte{byte(i)}) != size {
+					t.Fatalf("frame %d came changed or out of order", i)
+				}
+			case <-time.After(patience):
+				t.Fatalf("frame %d never came", i)
+			}
+		}
+	}
+}
+
 func TestNodesWithAndWithoutTLSRefuseEachOther(t *testing.T) {
 	a, b := start(t, "127.0.0.1:0", nil), start(t, "127.0.0.1:0", loopbackTLS())
 	if _, err := a.Call(b.Addr(), rpc.KindWrite, patience); err == nil || !strings.Contains(err.Error(), "TLS") {
