@@ -69,15 +69,12 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 	if err := m.table.Resolve(pts, first, e.Floor(), refs); err != nil {
 		return err
 	}
-	if err := m.heads.Extend(m.table.Len()); err != nil {
-		return err
-	}
 	for i, ref := range refs {
 		if ref != 0 {
 			a.numbers[i] = m.table.Number(ref)
 		}
 	}
-	m.cache(a.numbers[:len(refs)])
+	m.touched += m.cache(a.numbers[:len(refs)])
 	oldest, last := m.oldest.Load(), m.last.Load()
 	for i, ref := range refs {
 		if ref == 0 {
@@ -128,9 +125,9 @@ func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, valu
 			}
 			number = m.table.Number(ref)
 		}
-		if entry := m.find(number, stamp); entry != 0 {
+		if m.find(&a.rows, number, stamp); a.rows.Len() > 0 {
 			// A point that gains fields is written again whole, so its latest entry is all of it.
-			m.copyEntry(&a.rows, entry, stamp, end)
+			a.rows.Settle()
 			return nil
 		}
 	}

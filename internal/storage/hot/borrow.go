@@ -10,7 +10,7 @@ const maxLists = 512
 // checkpoint.
 func (f *flush) borrow() bool {
 	e := f.engine
-	if e.cfg.Peers == nil || f.asked || f.chains.count == 0 {
+	if e.cfg.Peers == nil || f.asked || f.cells.count == 0 {
 		return false
 	}
 	f.asked = true

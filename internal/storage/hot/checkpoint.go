@@ -14,7 +14,7 @@ import (
 // one more than its meters' allowance.
 const (
 	sharedMemtableBytes   = 256 << 20
-	memtableBytesPerMeter = 96
+	memtableBytesPerMeter = 128
 	minMemtableBytes      = 4 << 20
 	// At crowding times those sizes, checkpoints are not keeping up with the points.
 	crowding = 4

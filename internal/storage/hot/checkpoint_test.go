@@ -18,7 +18,7 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	defer e.Close()
 	var pts batch.Points
 	pts.Reset(1)
-	for i := range crowding * minMemtableBytes / (linkBytes + rawBytes) {
+	for i := range crowding * minMemtableBytes / rawBytes {
 		pts.Add(1, []byte("m"), int64(i), []point.Value{point.FromFloat(math.Pi)})
 	}
 	check(e.Apply(&pts, make([]point.Outcome, pts.Len())))

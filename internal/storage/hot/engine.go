@@ -200,7 +200,7 @@ func (e *Engine) Stats() Stats {
 		s.MemoryBytes += e.parent.Bytes()
 	}
 	for _, m := range e.current.memtables {
-		s.MemoryBytes += m.heads.Bytes() + int64(m.size)
+		s.MemoryBytes += int64(4*len(m.pages) + m.size)
 	}
 	for _, b := range e.current.blocks {
 		s.Points += b.Info().Rows

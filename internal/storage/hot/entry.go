@@ -8,20 +8,19 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
-// An entry is one point in a memtable: a link, then its time, partition and values as numbers. A number
+// An entry is one point in a memtable: its time, partition and values as numbers. A number
 // takes 1 to 7 bytes, with that length in its lowest three bits, so that it is written and read without a
 // loop. A length of 0 is followed by 8 raw bytes.
 const (
-	linkBytes     = 4
 	rawBytes      = 9
 	numberLimit   = 1 << 53
 	missingNumber = 15 // a scale that no decimal has
 	millisecond   = 1e6
-	// entryReach is how far past its start the loads of a usual entry go.
-	entryReach = 22
+	maxEntryBytes = (2 + point.MaxFields) * rawBytes
+	numberSlack   = 7
 )
 
-// putNumber may overwrite up to 7 bytes beyond the place that it returns.
+// putNumber may overwrite up to numberSlack bytes beyond the place that it returns.
 func putNumber(entries []byte, at int, number uint64) int {
 	length := (bits.Len64(number) + 10) / 8
 	binary.LittleEndian.PutUint64(entries[at:], number<<3|uint64(length))
@@ -54,18 +53,21 @@ func putTime(entries []byte, at int, distance int64) int {
 	return putRaw(entries, at, uint64(distance))
 }
 
-func getTime(entries []byte, at int) (distance int64, next int) {
-	number, raw, next := getNumber(entries, at)
-	if raw {
-		return int64(number), next
-	}
-	if distance = varint.Unzigzag(number >> 1); number&1 == 0 {
+// getHead reads the start of an entry, and returns where its values are.
+func getHead(entries []byte, at int) (distance int64, partition uint32, values int) {
+	number, raw, at := getNumber(entries, at)
+	if distance = varint.Unzigzag(number >> 1); raw {
+		distance = int64(number)
+	} else if number&1 == 0 {
 		distance *= millisecond
 	}
-	return distance, next
+	number, _, at = getNumber(entries, at)
+	return distance, uint32(number), at
 }
 
-func putValues(entries []byte, at int, values []point.Value) int {
+// putEntry returns the length of the entry.
+func putEntry(entries []byte, distance int64, partition uint32, values []point.Value) int {
+	at := putNumber(entries, putTime(entries, 0, distance), uint64(partition))
 	for _, value := range values {
 		switch mantissa, scale, ok := value.Decimal(); {
 		case ok:
@@ -79,7 +81,7 @@ func putValues(entries []byte, at int, values []point.Value) int {
 	return at
 }
 
-func getValues(entries []byte, at int, values []point.Value) {
+func getValues(entries []byte, at int, values []point.Value) int {
 	for field := range values {
 		number, raw, next := getNumber(entries, at)
 		switch at = next; {
@@ -91,4 +93,12 @@ func getValues(entries []byte, at int, values []point.Value) {
 			values[field] = point.FromReduced(varint.Unzigzag(number>>4), int(number&15))
 		}
 	}
+	return at
+}
+
+func skipValues(entries []byte, at, fields int) int {
+	for range fields {
+		_, _, at = getNumber(entries, at)
+	}
+	return at
 }

@@ -19,7 +19,7 @@ const newcomerShare = 16
 // came on time and one of the late points, so that most runs cover only a short time.
 type flush struct {
 	*Checkpoint
-	chains  chainReader
+	cells   cellReader
 	files   opener
 	cohorts [][]uint32
 	rosters []string // of each cohort; "" until it is written
@@ -28,13 +28,13 @@ type flush struct {
 
 func newFlush(c *Checkpoint) *flush {
 	m := c.frozen.live()
-	return &flush{Checkpoint: c, chains: chainReader{memtable: m}, files: opener{cfg: &c.engine.cfg}}
+	return &flush{Checkpoint: c, cells: cellReader{memtable: m}, files: opener{cfg: &c.engine.cfg}}
 }
 
 func (f *flush) write() error {
 	f.formCohorts()
 	lateBelow := f.lateBelow()
-	for cohort := 0; cohort < len(f.cohorts) && f.chains.count > 0; cohort++ {
+	for cohort := 0; cohort < len(f.cohorts) && f.cells.count > 0; cohort++ {
 		if err := f.writeCohort(cohort, lateBelow); err != nil {
 			return err
 		}
@@ -43,7 +43,7 @@ func (f *flush) write() error {
 }
 
 func (f *flush) formCohorts() {
-	lists, known := f.meters.Lists, f.chains.table.rosters
+	lists, known := f.meters.Lists, f.cells.table.rosters
 	if len(lists) == len(known) {
 		f.cohorts, f.rosters = lists, slices.Clone(known)
 		return
@@ -68,18 +68,18 @@ func (f *flush) keepOrder() {
 	f.engine.window.Lock()
 	defer f.engine.window.Unlock()
 	if f.cohorts != nil {
-		f.chains.table.ReplaceLists(len(f.meters.Lists), f.cohorts)
-		f.chains.table.rosters = f.rosters
+		f.cells.table.ReplaceLists(len(f.meters.Lists), f.cohorts)
+		f.cells.table.rosters = f.rosters
 	}
 }
 
 // lateBelow returns a time somewhat before the bulk of the points. It judges their spread by the newer half,
 // which late points do not disturb.
 func (f *flush) lateBelow() int64 {
-	if f.chains.count <= f.engine.limits.smallFlush {
+	if f.cells.count <= f.engine.limits.smallFlush {
 		return 0
 	}
-	samples := slices.Sorted(slices.Values(f.chains.samples))
+	samples := slices.Sorted(slices.Values(f.cells.samples))
 	middle, high := samples[len(samples)/2], samples[len(samples)*9/10]
 	return middle - (high-middle)/2*3 - int64(f.engine.limits.flushPeriod/16)
 }
@@ -117,14 +117,14 @@ func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err
 	cfg := &f.engine.cfg
 	rows := run.NewRows(cfg.Fields)
 	for rank := range list {
-		if rank%chainGroup == 0 {
+		if rank%readGroup == 0 {
 			if f.engine.closed.Load() {
 				return ErrClosed
 			}
-			f.chains.load(list[rank:min(rank+chainGroup, len(list))])
+			f.cells.load(list[rank:min(rank+readGroup, len(list))])
 		}
 		rows.Reset()
-		f.chains.collect(&rows, rank%chainGroup, f.frozen.sealed, math.MaxInt64)
+		f.cells.collect(&rows, rank%readGroup, f.frozen.sealed, math.MaxInt64)
 		rows.Settle()
 		bounds := [3]int{0, 0, rows.Len()}
 		for bounds[1] < rows.Len() && rows.Row(bounds[1]).Time() < lateBelow {

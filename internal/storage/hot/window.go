@@ -24,7 +24,7 @@ type windowCursor struct {
 	sel    point.Selector
 	window *sync.RWMutex
 	runs   []*runFile
-	chains []chainReader
+	cells  []cellReader
 	finder *run.Finder // for listed meters; nil if a range is read, from sources
 	heads  []head      // nil until the sources are opened
 	rows   run.Rows
@@ -49,7 +49,7 @@ func newWindowCursor(e *Engine, v *version, sel point.Selector, fields int) *win
 	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
 	for _, m := range v.memtables {
 		if m.overlaps(sel.From, sel.To) {
-			c.chains = append(c.chains, chainReader{memtable: m})
+			c.cells = append(c.cells, cellReader{memtable: m})
 		}
 	}
 	return c
@@ -103,8 +103,8 @@ func (c *windowCursor) gatherListed() (bool, error) {
 		}
 	}
 	readLocked(c.window, func() {
-		for i := range c.chains {
-			m := &c.chains[i]
+		for i := range c.cells {
+			m := &c.cells[i]
 			if ref := m.table.Find(id); ref != 0 {
 				m.load([]uint32{m.table.Number(ref)})
 				m.collect(&c.rows, 0, c.sel.From, c.sel.To)
@@ -155,10 +155,10 @@ func (c *windowCursor) openSources() (err error) {
 		left = slices.DeleteFunc(left, func(r *runFile) bool { return r.roster == roster })
 		c.heads = append(c.heads, head{source: run.NewScan(sharing, c.sel)})
 	}
-	for _, chains := range c.chains {
+	for _, cells := range c.cells {
 		var view meters.View
-		readLocked(c.window, func() { view = chains.table.View() })
-		s := &memtableSource{cursor: c, chains: chains, walk: view.Range(c.sel.Keys)}
+		readLocked(c.window, func() { view = cells.table.View() })
+		s := &memtableSource{cursor: c, cells: cells, walk: view.Range(c.sel.Keys)}
 		s.rows = run.NewRows(len(c.series.Values))
 		c.heads = append(c.heads, head{source: s})
 	}
@@ -171,7 +171,7 @@ func (c *windowCursor) openSources() (err error) {
 // memtableSource copies the rows of a few meters at a time, so that it holds up Apply only briefly.
 type memtableSource struct {
 	cursor  *windowCursor
-	chains  chainReader
+	cells   cellReader
 	walk    *meters.Walk
 	numbers []uint32
 	ids     [][]byte
@@ -193,7 +193,7 @@ func (s *memtableSource) Next() ([]byte, error) {
 
 func (s *memtableSource) refill() {
 	s.numbers, s.ids, s.starts, s.next = s.numbers[:0], s.ids[:0], append(s.starts[:0], 0), 0
-	for len(s.ids) < chainGroup {
+	for len(s.ids) < readGroup {
 		number, id := s.walk.NextID()
 		if id == nil {
 			break
@@ -202,9 +202,9 @@ func (s *memtableSource) refill() {
 	}
 	s.rows.Reset()
 	readLocked(s.cursor.window, func() {
-		s.chains.load(s.numbers)
+		s.cells.load(s.numbers)
 		for i := range s.numbers {
-			s.chains.collect(&s.rows, i, s.cursor.sel.From, s.cursor.sel.To)
+			s.cells.collect(&s.rows, i, s.cursor.sel.From, s.cursor.sel.To)
 			s.starts = append(s.starts, s.rows.Len())
 		}
 	})
