@@ -11,8 +11,10 @@ import (
 const (
 	// Segments of fewer than minReplayPoints are not worth remembering.
 	minReplayPoints = 16
-	// A replica remembers at least its last maxDigests segments, and at most twice as many.
-	maxDigests = 100_000
+	// A replica remembers the last few digests of each bucket: at most 524,288 in all.
+	maxBuckets = 1 << 17
+	// bucketDigests fill one cache line.
+	bucketDigests = 4
 )
 
 // digestSeeds never leave the process, so no writer can make two segments collide on purpose.
@@ -25,7 +27,8 @@ type digest [2]uint64
 // their points. A segment whose points were all accepted is all repeats from then on, until the floor passes one
 // of them. So outcomes are the same whatever a replica remembers.
 type replays struct {
-	newer, older map[digest]struct{}
+	buckets [][bucketDigests]digest // each with the newest first; their number is a power of two
+	added   int
 	// These describe the entry that was decoded last.
 	fresh   []digest
 	skipped []skip
@@ -58,19 +61,23 @@ func (r *replays) decode(points *batch.Points, data []byte, fields int, floor in
 	return nil
 }
 
-func (r *replays) knows(d digest) bool {
-	_, newer := r.newer[d]
-	_, older := r.older[d]
-	return newer || older
-}
+func (r *replays) bucket(d digest) []digest { return r.buckets[d[0]&uint64(len(r.buckets)-1)][:] }
+
+func (r *replays) knows(d digest) bool { return r.added > 0 && slices.Contains(r.bucket(d), d) }
 
 // remember is told that all the points of the entry were accepted.
 func (r *replays) remember() {
+	if r.buckets == nil {
+		r.buckets = make([][bucketDigests]digest, 1)
+	}
 	for _, d := range r.fresh {
-		if r.newer == nil || len(r.newer) == maxDigests {
-			r.newer, r.older = map[digest]struct{}{}, r.newer
+		if r.added++; r.added > len(r.buckets) && len(r.buckets) < maxBuckets {
+			// Each half of a bucket that splits starts with all its digests, and the wrong ones age out.
+			r.buckets = append(r.buckets, r.buckets...)
 		}
-		r.newer[d] = struct{}{}
+		bucket := r.bucket(d)
+		copy(bucket[1:], bucket)
+		bucket[0] = d
 	}
 }
 

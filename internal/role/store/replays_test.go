@@ -44,10 +44,12 @@ func TestOnlyASegmentThatWasAcceptedIsSkipped(t *testing.T) {
 
 func TestOldSegmentsAreForgotten(t *testing.T) {
 	var r replays
-	for i := range uint64(2*maxDigests + 1) {
-		r.fresh = append(r.fresh, digest{i})
+	const segments = (bucketDigests + 1) * maxBuckets
+	for i := range uint64(segments) {
+		r.fresh = append(r.fresh, digest{i, 1})
 	}
-	if r.remember(); r.knows(digest{maxDigests - 1}) || !r.knows(digest{maxDigests}) {
-		t.Errorf("%d and %d segments are remembered", len(r.older), len(r.newer))
+	r.remember()
+	if kept := uint64(segments - bucketDigests*maxBuckets); r.knows(digest{kept - 1, 1}) || !r.knows(digest{kept, 1}) {
+		t.Errorf("%d buckets do not hold just the last segments", len(r.buckets))
 	}
 }
