@@ -33,8 +33,10 @@ type table struct {
 
 func newTable(t *meters.Table, shared *Shared) *table {
 	return &table{Table: t, counted: counted{free: func() {
+		if t.Len() > 0 {
+			shared.chunks.Empty() // meters have left, and so has their need for memtables
+		}
 		t.Free()
-		shared.chunks.Empty() // meters have left, and so has their need for memtables
 	}}}
 }
 

@@ -8,13 +8,18 @@ import (
 // ChunkBytes is the size of a Pool's chunks, which is that of a huge page.
 const ChunkBytes = 2 << 20
 
-// Pool lends chunks of memory, and keeps about as many spare as were lately given back at once. Fresh memory
-// is dear: a virtual machine may have handed it back to its host, and then touching it takes some nanoseconds
-// for each byte. The zero Pool is ready for use.
+// trimEvery is how many times chunks come back between two trims. The engines of a store give theirs back in turn,
+// and a trim should see a whole round.
+const trimEvery = 8
+
+// Pool lends chunks of memory, and frees only those that have long been of no use. Fresh memory is dear: a virtual
+// machine may have handed it back to its host, and then touching it takes some nanoseconds for each byte. The zero
+// Pool is ready for use.
 type Pool struct {
-	mu    sync.Mutex
-	spare [][]byte
-	limit int
+	mu     sync.Mutex
+	spare  [][]byte
+	puts   int
+	unused int // the fewest spare chunks since the last trim
 }
 
 // Get returns a chunk with arbitrary contents.
@@ -26,16 +31,23 @@ func (p *Pool) Get() ([]byte, error) {
 	}
 	chunk := p.spare[len(p.spare)-1]
 	p.spare = p.spare[:len(p.spare)-1]
+	p.unused = min(p.unused, len(p.spare))
 	return chunk, nil
 }
 
 // Put takes chunks back.
 func (p *Pool) Put(chunks [][]byte) {
+	if len(chunks) == 0 {
+		return
+	}
 	p.mu.Lock()
-	p.limit = max(len(chunks), p.limit*7/8)
 	p.spare = append(p.spare, chunks...)
+	p.puts++
+	due := p.puts%trimEvery == 0
 	p.mu.Unlock()
-	p.trim(false)
+	if due {
+		p.trim(false)
+	}
 }
 
 // Empty gives all the spare chunks to the system.
@@ -43,12 +55,12 @@ func (p *Pool) Empty() { p.trim(true) }
 
 func (p *Pool) trim(all bool) {
 	p.mu.Lock()
+	kept := len(p.spare) - p.unused
 	if all {
-		p.limit = 0
+		kept = 0
 	}
-	kept := min(len(p.spare), p.limit)
 	surplus := p.spare[kept:]
-	p.spare = p.spare[:kept:kept]
+	p.spare, p.unused = p.spare[:kept:kept], kept
 	p.mu.Unlock()
 	for _, chunk := range surplus {
 		_ = syscall.Munmap(chunk)
