@@ -83,6 +83,13 @@ func (r *Replica) caughtUp() bool {
 	return r.machine != nil && !r.lags(r.applied)
 }
 
+// Behind reports whether the machine has many committed entries yet to apply.
+func (r *Replica) Behind() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lags(r.applied)
+}
+
 // Machine returns the state machine as it is now, or nil while it is closed.
 func (r *Replica) Machine() Machine {
 	r.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -89,7 +90,18 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 	return 0
 }
 
-// The methods below make a machine a hot.Peers and a cold.Group.
+// The methods below make a machine a hot.Group and a cold.Group.
+
+func (m *machine) Behind() bool { return m.replica.Behind() }
+
+func (m *machine) Moved(id []byte, partition uint32) bool {
+	view := m.store.agent.View()
+	if p := view.Timeline.Partition(timeline.PartitionID(partition)); p != nil && p.Until > view.Clock.Time {
+		return false
+	}
+	owner := view.Timeline.Place(id, view.Clock.Time)
+	return owner != nil && owner.Group != m.replica.Group
+}
 
 func (m *machine) Borrow(label string) string { return m.replica.Borrow(label) }
 

@@ -87,7 +87,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		return nil, err
 	}
 	m.engine, err = hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Peers: m, Turn: uint64(r.Group),
+		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
 	}, saved.Hot)
 	if err != nil {

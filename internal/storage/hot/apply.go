@@ -89,6 +89,9 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 			a.novel = append(a.novel, int32(at))
 		}
 		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
+			if stamp < e.warmFrom {
+				e.coldLookUps.Add(1)
+			}
 			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
 				return err
 			}

@@ -71,6 +71,5 @@ func (a *arena) grow() error {
 }
 
 func (a *arena) giveBack() {
-	a.shared.unflushed.Add(-int64(a.size))
-	a.shared.chunks.Put(a.chunks[1:])
+	a.shared.chunks.Put(a.chunks[1:], a.shared.unflushed.Add(-int64(a.size)))
 }

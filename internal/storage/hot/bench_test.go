@@ -151,7 +151,7 @@ func BenchmarkLife(b *testing.B) {
 				shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
 				late: map[int64][]report{}, replays: map[int64][][]report{},
 			}}
-			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), nil, 0}
+			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), alone{}, 0}
 			open := func() {
 				var err error
 				l.engine, err = Open(cfg, l.state)
@@ -162,6 +162,7 @@ func BenchmarkLife(b *testing.B) {
 			l.report()
 			l.engine.Close()
 			b.ReportMetric(threadTime(open).Seconds()*1e3, "open-ms")
+			l.engine.openedWith = 0 // no points will come to fill the table
 			b.ReportMetric(float64(l.maintain())/float64(l.fleet.meters), "warm-ns/meter")
 			l.engine.Close()
 		})

@@ -10,11 +10,11 @@ const maxLists = 512
 // checkpoint.
 func (f *flush) borrow() bool {
 	e := f.engine
-	if e.cfg.Peers == nil || f.asked || f.cells.count == 0 {
+	if f.asked || f.cells.count == 0 {
 		return false
 	}
 	f.asked = true
-	theirs, err := decodeManifest(e.cfg.Peers.Flushed(e.limits.flushPeriod), e.cfg.Dir)
+	theirs, err := decodeManifest(e.cfg.Group.Flushed(e.limits.flushPeriod), e.cfg.Dir)
 	if err != nil || theirs.NewRuns < 1 || theirs.NewRuns > len(theirs.Runs) {
 		return false
 	}
@@ -57,5 +57,5 @@ func (f *flush) fetchRun(name, rosterName string, fetched contents) *runFile {
 
 func (f *flush) fetch(name string) bool {
 	f.own(name) // even a copy that fails may leave the file
-	return f.engine.cfg.Peers.Fetch(name)
+	return f.engine.cfg.Group.Fetch(name)
 }

@@ -93,14 +93,14 @@ func (b *build) label() string { return fmt.Sprintf("block-%d-%d", b.from, b.to)
 // leaving it for later, this replica has to build the block itself.
 func (b *build) borrow() (settled, borrowed bool, err error) {
 	e := b.engine
-	if e.cfg.Peers == nil || b.dropped || len(b.sources.blocks)+len(b.sources.runs) == 0 {
+	if b.dropped || len(b.sources.blocks)+len(b.sources.runs) == 0 {
 		return false, false, nil
 	}
-	if name := e.cfg.Peers.Borrow(b.label()); name != "" {
+	if name := e.cfg.Group.Borrow(b.label()); name != "" {
 		return true, true, b.open(name)
 	}
 	patient := e.Floor()-b.to < (b.to-b.from)*3/4
-	return patient && !e.cfg.Peers.Leading(), false, nil
+	return patient && !e.cfg.Group.Leading(), false, nil
 }
 
 // fits reports whether a merge would leave the disk as much room as it takes. A merge can wait, and the log

@@ -99,7 +99,7 @@ func (e *Engine) Freeze() *Checkpoint {
 		c.meters = t.View()
 		if e.tableStale {
 			t.retain()
-			e.parent, t = t, newTable(t.Successor(), e.cfg.Shared)
+			e.parent, t = t, newTable(t.Successor())
 		}
 		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
 		e.flushes++

@@ -34,7 +34,7 @@ type Shared struct {
 	cache     *block.Cache
 	chunks    region.Pool  // for memtables
 	unflushed atomic.Int64 // bytes in memtables
-	builders  atomic.Int64 // engines that are sealing or merging
+	resting   atomic.Int64 // engines that pause between two steps of upkeep
 }
 
 // NewShared returns the Shared for one process.
@@ -49,22 +49,9 @@ type Config struct {
 	LateWindow   time.Duration
 	HotRetention time.Duration
 	Shared       *Shared
-	Peers        Peers // nil for an engine that makes all its files itself
+	Group        Group // nil for an engine that has no peers
 	// Turn sets the moments at which flushes are due. Engines with neighbouring turns flush well apart.
 	Turn uint64
-}
-
-// Peers are the group's other replicas. A block depends only on the points of its span, and the runs of a
-// checkpoint only on its entries. So the leader makes them, and the others copy them if they come in time.
-type Peers interface {
-	Leading() bool
-	// Borrow copies a peer's sealed file with the label into Dir, and returns its name, or "" if it cannot.
-	Borrow(label string) string
-	// Flushed returns the state of a peer's checkpoint that was frozen at the same place in the log as the one
-	// being written, and whose predecessor was too. It returns nil if there is none in time.
-	Flushed(patience time.Duration) []byte
-	// Fetch copies that peer's sealed file into Dir, and reports whether it could.
-	Fetch(name string) bool
 }
 
 // Engine holds one replica's hot points.
@@ -76,6 +63,9 @@ type Engine struct {
 	changed sched.Watch  // of closed and calls
 	floor   atomic.Int64
 	written atomic.Int64
+
+	openedWith  int          // about how many meters the runs had at Open
+	coldLookUps atomic.Int64 // of times below warmFrom, since the last pass of warming
 
 	// window guards the live memtable and its table, and these fields. It is taken before mu.
 	window   sync.RWMutex
@@ -107,6 +97,9 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.Group == nil {
+		cfg.Group = alone{}
+	}
 	e := &Engine{cfg: cfg, limits: defaultLimits(cfg)}
 	files := opener{cfg: &e.cfg}
 	defer files.release()
@@ -114,7 +107,7 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	held.memtables = []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow), cfg.Shared))}
+	held.memtables = []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))}
 	e.current, e.unsealedPoints, e.flushes = held.hold(), saved.UnsealedPoints, saved.Flushes
 	e.floor.Store(saved.Floor)
 	e.applier.rows, e.owned = run.NewRows(cfg.Fields), map[string]bool{}
@@ -123,6 +116,10 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	}
 	for _, r := range held.runs {
 		e.warmFrom = max(e.warmFrom, r.Last+1)
+	}
+	// The newest runs tell how many meters report now. A flush writes up to four.
+	for _, r := range held.runs[max(len(held.runs)-4, 0):] {
+		e.openedWith = max(e.openedWith, r.roster.Len())
 	}
 	return e, nil
 }

@@ -34,7 +34,7 @@ type replica struct {
 	machine   *sim.Machine
 	process   *sim.Process
 	engine    *Engine
-	peers     Peers
+	group     Group
 	applied   int
 	writing   bool
 	cut       [2]int               // the places in the log of the last checkpoint begun, and the one before
@@ -64,7 +64,7 @@ func (r *replica) boot() {
 			check(fsys.Remove(path.Join(testDir, name)))
 		}
 	}
-	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(), r.peers, p.Rand()}, r.state)
+	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(), r.group, p.Rand()}, r.state)
 	check(err)
 	random := r.world.Random
 	e.limits.smallTable, e.limits.smallFlush, e.limits.stepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)
@@ -195,6 +195,7 @@ func runModel(w *sim.World, seed uint64) {
 	t.fleet = 1 + t.IntN(1<<(2+t.IntN(9)))
 	m, log := newModel(), []entry{}
 	calm, unlucky := &replica{world: w, machine: w.NewMachine("calm")}, &replica{world: w, machine: w.NewMachine("unlucky")}
+	unlucky.group = fickle{World: w}
 	calm.boot()
 	unlucky.boot()
 	for range 500 {

@@ -14,8 +14,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
+// fickle gives random hints.
+type fickle struct {
+	alone
+	*sim.World
+}
+
+func (f fickle) Behind() bool              { return f.Chance(0.9) }
+func (f fickle) Moved([]byte, uint32) bool { return f.Chance(0.2) }
+
 // lender gives a follower the files of a leader, while that can be reached.
 type lender struct {
+	alone
 	leader, follower *replica
 	away             bool
 	blocks, runs     int // how many were lent
@@ -62,7 +72,7 @@ func TestAFollowerCopiesFilesOrMakesThemWhenNoneCome(t *testing.T) {
 		traffic := &traffic{Rand: rand.New(rand.NewPCG(1, 1)), window: testWindow, grain: 1e6, fleet: 50}
 		leader, follower := &replica{world: w, machine: w.NewMachine("leader")}, &replica{world: w, machine: w.NewMachine("follower")}
 		peers := &lender{leader: leader, follower: follower}
-		follower.peers = peers
+		follower.group = peers
 		leader.flushesAt = func(index int) bool { return index%4 == 0 }
 		follower.flushesAt = func(index int) bool { return index%4 == 0 || index%50 == 1 }
 		leader.boot()

@@ -28,7 +28,7 @@ type onDisk struct {
 
 func newOnDisk(t *testing.T) *onDisk {
 	b := &onDisk{dir: t.TempDir()}
-	b.cfg = Config{sched.Real{}, disk.OS(b.dir), ".", testFields, 30 * time.Second, time.Hour, NewShared(), nil, 0}
+	b.cfg = Config{sched.Real{}, disk.OS(b.dir), ".", testFields, 30 * time.Second, time.Hour, NewShared(), alone{}, 0}
 	check(b.open())
 	t.Cleanup(func() { b.Close() })
 	return b

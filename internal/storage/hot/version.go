@@ -31,14 +31,7 @@ type table struct {
 	rosters []string
 }
 
-func newTable(t *meters.Table, shared *Shared) *table {
-	return &table{Table: t, counted: counted{free: func() {
-		if t.Len() > 0 {
-			shared.chunks.Empty() // meters have left, and so has their need for memtables
-		}
-		t.Free()
-	}}}
-}
+func newTable(t *meters.Table) *table { return &table{Table: t, counted: counted{free: t.Free}} }
 
 // contents says where an engine's points are. Those below sealed are in blocks, and those from sealed on are
 // in runs and memtables, whose older points no longer count. The slices are never changed in place.

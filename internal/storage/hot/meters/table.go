@@ -50,17 +50,19 @@ func (r records) is(ref Ref, id []byte) bool { return string(r.id(ref)) == strin
 
 // Table is the table of meters. Its user must keep calls that change it apart from all others.
 type Table struct {
-	seed     maphash.Seed
-	scale    uint64
-	index    index
-	records  region.Array[uint64]
-	refs     region.Array[uint32] // by number
-	lists    [][]uint32           // see View.Lists
-	listed   int                  // the meters numbered below this are in lists
-	parent   *Table               // see Successor
-	visited  int                  // how many of the parent's meters Inherit has looked at
-	expected Ref                  // the record after the one that was guessed last
-	touched  uint64               // takes the results of loads that are made only to fill the cache
+	seed      maphash.Seed
+	scale     uint64
+	index     index
+	records   region.Array[uint64]
+	refs      region.Array[uint32] // by number
+	lists     [][]uint32           // see View.Lists
+	listed    int                  // the meters numbered below this are in lists
+	parent    *Table               // see Successor
+	visited   int                  // how many of the parent's meters Inherit has looked at
+	heirs     batch.Points         // the scratch space of Inherit
+	forgotten history              // what a meter that is in no table may have had
+	expected  Ref                  // the record after the one that was guessed last
+	touched   uint64               // takes the results of loads that are made only to fill the cache
 }
 
 // New returns an empty table.
@@ -128,7 +130,7 @@ func (t *Table) intern(id []byte, hash, slot uint32) (Ref, error) {
 	rec := all.at(ref)
 	rec.number, rec.idLen = uint32(number), uint8(len(id))
 	copy(all.id(ref), id)
-	if t.parent != nil {
+	if rec.history = t.forgotten; t.parent != nil {
 		if old := t.parent.find(id, hash); old != 0 {
 			rec.history = t.parent.at(old).history
 		}
@@ -166,41 +168,4 @@ func (t *Table) Recall(ref Ref, time int64) {
 	rec := t.at(ref)
 	rec.note(time, t.scale)
 	rec.placed = 0
-}
-
-// CountIdle returns how many of the meters numbered in [from, to) have no point at or above floor.
-func (t *Table) CountIdle(from, to int, floor int64) (idle int) {
-	for _, ref := range t.refs.Items[from:to] {
-		if t.at(Ref(ref)).until <= uint64(floor) {
-			idle++
-		}
-	}
-	return idle
-}
-
-// Successor returns an empty table that knows all that t knows: it copies a meter's history when it adds the
-// meter. No more points may be noted in t, and t must not be freed until Inherit is done.
-func (t *Table) Successor() *Table {
-	next := newTable(t.scale)
-	next.seed, next.parent = t.seed, t
-	return next
-}
-
-// Inherit takes over, from the next Group of the parent's meters, those with a point at or above floor. It
-// reports whether the parent is no longer needed.
-func (t *Table) Inherit(floor int64) (done bool, err error) {
-	var pts batch.Points
-	end := min(t.visited+Group, t.parent.Len())
-	for _, ref := range t.parent.refs.Items[t.visited:end] {
-		if until := t.parent.at(Ref(ref)).until; until > uint64(floor) {
-			pts.Add(0, records(t.parent.records.Items).id(Ref(ref)), floor, nil)
-		}
-	}
-	if err := t.Resolve(&pts, 0, floor, make([]Ref, pts.Len())); err != nil {
-		return false, err
-	}
-	if t.visited = end; end == t.parent.Len() {
-		t.parent = nil
-	}
-	return t.parent == nil, nil
 }

@@ -76,20 +76,25 @@ func TestHistoryAdmitsLatePointsAndForgetsNone(t *testing.T) {
 	}
 }
 
-func TestSuccessorKeepsOnlyOpenHistories(t *testing.T) {
+func TestSuccessorKeepsOnlyNeededMetersAndSuspectsTheTimesOfOthers(t *testing.T) {
+	const second = int64(time.Second)
 	old := New(time.Minute)
-	for i, ref := range resolve(t, old, []string{"left", "early", "stayed"}) {
-		old.Note(ref, 99+int64(i))
+	for i, ref := range resolve(t, old, []string{"left", "early", "stayed", "moved"}) {
+		old.Note(ref, (99+int64(i))*second)
 	}
+	need := Need{100 * second, func(id []byte, _ uint32) bool { return string(id) == "moved" }}
 	next := old.Successor()
 	defer next.Free()
 	early := resolve(t, next, []string{"early"})[0]
-	if done, err := next.Inherit(100); !done || err != nil || old.CountIdle(0, 3, 100) != 1 {
+	if done, err := next.Inherit(need); !done || err != nil || old.IdleShare(need) != 0.5 {
 		t.Fatal(done, err)
 	}
 	old.Free()
-	if next.Len() != 2 || !next.Note(early, 100) || !next.Note(next.Find([]byte("stayed")), 101) {
-		t.Error("the successor does not know just the meters with points in the window")
+	if next.Len() != 2 || !next.Note(early, 100*second) || !next.Note(next.Find([]byte("stayed")), 101*second) {
+		t.Error("the successor does not know just the meters that are needed")
+	}
+	if back := resolve(t, next, []string{"moved"})[0]; next.Note(back, 103*second) || !next.Note(back, 102*second) {
+		t.Error("a meter that comes back is not suspected of just its old times")
 	}
 }
 

@@ -8,9 +8,13 @@ import (
 // ChunkBytes is the size of a Pool's chunks, which is that of a huge page.
 const ChunkBytes = 2 << 20
 
-// trimEvery is how many times chunks come back between two trims. The engines of a store give theirs back in turn,
-// and a trim should see a whole round.
-const trimEvery = 8
+const (
+	// trimEvery is how many times chunks come back between two trims. The engines of a store give theirs back in
+	// turn, and a trim should see a whole round.
+	trimEvery = 8
+	// With over maxSpareRatio times as much spare as is used, the load has gone.
+	maxSpareRatio = 64
+)
 
 // Pool lends chunks of memory, and frees only those that have long been of no use. Fresh memory is dear: a virtual
 // machine may have handed it back to its host, and then touching it takes some nanoseconds for each byte. The zero
@@ -35,32 +39,20 @@ func (p *Pool) Get() ([]byte, error) {
 	return chunk, nil
 }
 
-// Put takes chunks back.
-func (p *Pool) Put(chunks [][]byte) {
-	if len(chunks) == 0 {
-		return
-	}
+// Put takes chunks back. It is told how many bytes the borrowers still use.
+func (p *Pool) Put(chunks [][]byte, used int64) {
 	p.mu.Lock()
 	p.spare = append(p.spare, chunks...)
-	p.puts++
-	due := p.puts%trimEvery == 0
-	p.mu.Unlock()
-	if due {
-		p.trim(false)
-	}
-}
-
-// Empty gives all the spare chunks to the system.
-func (p *Pool) Empty() { p.trim(true) }
-
-func (p *Pool) trim(all bool) {
-	p.mu.Lock()
-	kept := len(p.spare) - p.unused
-	if all {
-		kept = 0
+	p.puts += min(len(chunks), 1)
+	kept := len(p.spare)
+	if int64(kept)*ChunkBytes > maxSpareRatio*used {
+		kept, p.puts, p.unused = 0, 0, 0
+	} else if p.puts == trimEvery {
+		kept -= p.unused
+		p.puts, p.unused = 0, kept
 	}
 	surplus := p.spare[kept:]
-	p.spare, p.unused = p.spare[:kept:kept], kept
+	p.spare = p.spare[:kept:kept]
 	p.mu.Unlock()
 	for _, chunk := range surplus {
 		_ = syscall.Munmap(chunk)

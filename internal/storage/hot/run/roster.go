@@ -66,6 +66,9 @@ func OpenRoster(source io.ReaderAt, size int64, name string) (*Roster, error) {
 	})
 }
 
+// Len returns the number of ids.
+func (r *Roster) Len() int { return int(r.count) }
+
 // Memory returns about how many bytes the Roster holds.
 func (r *Roster) Memory() int64 { return r.memory() + int64(len(r.firstIDs)+4*len(r.firstEnds)) }
 
