@@ -3,7 +3,9 @@ package client
 import (
 	"errors"
 	"io"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -92,4 +94,20 @@ func TestExportFailsUnlessTheAnswerIsComplete(t *testing.T) {
 func TestBoundsBeyondAllTimestampsLeaveTheRangeOpen(t *testing.T) {
 	q := Query{From: time.Date(1000, 1, 1, 0, 0, 0, 0, time.UTC), To: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	assertEqual(t, q.Values().Encode(), "from=-9223372036854775808&prefix=&to=9223372036854775807")
+}
+
+func FuzzNumbers(f *testing.F) {
+	for _, text := range []string{"0", "230.1", "0.000000001", "999999999999999", "9007199254740993", "1.5e3", "-2", "9223372036854775808"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if want, err := strconv.ParseFloat(text, 64); err == nil && !math.IsNaN(want) {
+			assertEqual(t, math.Float64bits((&scanner{rest: []byte(text + "}")}).float()), math.Float64bits(want))
+		}
+		want, err := strconv.ParseInt(text, 10, 64)
+		if s := (scanner{rest: []byte(text + "}")}); !strings.ContainsFunc(text, func(r rune) bool { return r <= ' ' || r == ',' || r == '}' }) {
+			got := s.integer()
+			assertEqual(t, []any{got, s.broken}, []any{want, err != nil})
+		}
+	})
 }
