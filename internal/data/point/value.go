@@ -27,7 +27,6 @@ const (
 	Missing Value = 1<<64 - 1
 
 	decimalTag   = 0x7ff8 << 48
-	tagMask      = 0xfff8 << 48
 	mantissaBits = 47
 	mantissaMask = 1<<mantissaBits - 1
 )
@@ -68,7 +67,13 @@ func FromFloat(f float64) Value {
 
 // Decimal returns v as mantissa/10^scale with the smallest scale, if v has the decimal form.
 func (v Value) Decimal() (mantissa int64, scale int, ok bool) {
-	return int64(v<<(64-mantissaBits)) >> (64 - mantissaBits), int(v>>mantissaBits) & 15, v&tagMask == decimalTag
+	mantissa, bits := v.Parts()
+	return mantissa, int(bits & 15), bits < 16
+}
+
+// Parts is Decimal for a loop that tests the scale anyway. It is far above MaxScale if v lacks the decimal form.
+func (v Value) Parts() (mantissa int64, scale uint64) {
+	return int64(v<<(64-mantissaBits)) >> (64 - mantissaBits), uint64(v>>mantissaBits) - decimalTag>>mantissaBits
 }
 
 // Float returns v as a float64; Missing gives NaN.

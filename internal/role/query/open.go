@@ -22,11 +22,11 @@ const (
 	// The groups of one query share sharedPageBytes, but each may send minPageBytes.
 	sharedPageBytes = 8 << 20
 	minPageBytes    = 16 << 10
-	// An aggregate forks each group's stream at most maxForks times, and into maxForkedStreams in all. Each
+	// An aggregate forks each unfinished stream at most maxForks times, and into maxForkedStreams in all. Each
 	// fork must have about forkRows of each meter, since it finds every meter anew.
-	maxForks         = 3
-	maxForkedStreams = 12
-	forkRows         = 1024
+	maxForks         = 7
+	maxForkedStreams = 32
+	forkRows         = 480
 	// wantedRowBytes is a guess at what a page takes for a meter's only row.
 	wantedRowBytes = 64
 )
@@ -158,9 +158,10 @@ func (a *Answer) reserveStreams(n, pageBytes int) error {
 // combine makes the answer's rows out of streams that each hold a first page.
 func (a *Answer) combine(op operation, streams []*stream, grain int64) error {
 	// Only steps leave the stores with more work than the router.
-	if groups := len(streams); op.stepped() {
-		for _, s := range streams[:groups] {
-			forks := s.fork(min(maxForks, maxForkedStreams/groups-1), grain)
+	if op.stepped() {
+		unfinished := slices.DeleteFunc(slices.Clone(streams), func(s *stream) bool { return s.page.next.meter == "" })
+		for _, s := range unfinished {
+			forks := s.fork(min(maxForks, maxForkedStreams/len(unfinished)-1), grain)
 			if err := a.reserveStreams(len(forks), s.req.pageBytes); err != nil {
 				return err
 			}

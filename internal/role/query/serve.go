@@ -15,6 +15,8 @@ import (
 const (
 	maxPageBytes = 1 << 20
 	maxPageWork  = 1 << 19 // rows scanned
+	// probeWork ends the first page of an aggregate over hot meters early, so that the router can fork it soon.
+	probeWork = 1 << 15
 	// maxPageTime counts from the first row. A few cold rows of each meter can cost any amount of reading, and
 	// a page that outlasts its call would be asked for again and again. The clock is read every timedRuns.
 	maxPageTime = 500 * time.Millisecond
@@ -128,7 +130,7 @@ func (p *pager) nextRows() (*Rows, error) {
 		return nil, err
 	}
 	from, to := tier.at, min(len(tier.rows.Times), tier.at+column.MaxRows)
-	if p.late || p.work >= maxPageWork || len(p.body)+p.held >= p.req.pageBytes {
+	if p.full() {
 		stop := p.cleanBreak(tier.rows.Meter)
 		if to = min(to, tier.rows.reach(from, stop)); to == from {
 			p.next = position{string(tier.rows.Meter), stop}
@@ -143,6 +145,11 @@ func (p *pager) nextRows() (*Rows, error) {
 	}
 	p.count(p.run.view(tier.rows, from, to))
 	return &p.run, nil
+}
+
+func (p *pager) full() bool {
+	probed := p.work >= probeWork && p.meters > 1 && p.flags == flagHot && p.req.op.stepped() && p.req.resume.meter == ""
+	return probed || p.late || p.work >= maxPageWork || len(p.body)+p.held >= p.req.pageBytes
 }
 
 // count notes that the page has taken the rows.

@@ -83,12 +83,21 @@ func (s *stream) readAhead() {
 // by side. The first page shows where the points lie, and whether each meter has enough to share out.
 func (s *stream) fork(n int, grain int64) (forks []*stream) {
 	p := &s.page
-	if p.next.meter == "" || p.meters < 2 {
+	if p.meters < 2 {
 		return nil
 	}
 	parts := min(int64(n)+1, p.scanned/p.meters/int64(s.answer.reader.forkRows))
+	if parts < 2 {
+		return nil
+	}
+	// Chunks end at whole hours, and one that a cut divides is decoded twice.
+	width := (p.latest - p.earliest) / parts
+	if width >= int64(time.Hour) && int64(time.Hour)%grain == 0 {
+		grain = int64(time.Hour)
+	}
+	s.req.pageBytes = max(min(s.req.pageBytes, minPageBytes), s.req.pageBytes/int(parts))
 	for part := parts - 1; part > 0; part-- {
-		if cut := roundDown(p.earliest+(p.latest-p.earliest)/parts*part, grain); s.req.sel.From < cut && cut < s.req.sel.To {
+		if cut := roundDown(p.earliest+width*part+grain/2, grain); s.req.sel.From < cut && cut < s.req.sel.To {
 			later := newStream(s.answer, s.group, s.req)
 			later.req.sel.From, s.req.sel.To, forks = cut, cut, append(forks, later)
 		}

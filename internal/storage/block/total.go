@@ -19,6 +19,10 @@ type Total struct {
 	scale int // the largest scale among them
 
 	small, huge compensated
+
+	// The extremes of batches stay in their units until the Result, since making Values of them is slow.
+	batched                   bool
+	batchLeast, batchGreatest int64
 }
 
 // Values above hugeValue are summed after scaling by hugeScale, so that no partial sum overflows.
@@ -94,28 +98,28 @@ const (
 	batchScale = 5
 )
 
-// batchUnits converts a mantissa by its scale, and is 0 for the scales that are too fine.
-var batchUnits = [16]int64{1e5, 1e4, 1e3, 1e2, 1e1, 1}
+// batchUnits converts a mantissa by its scale.
+var batchUnits = [batchScale + 1]int64{1e5, 1e4, 1e3, 1e2, 1e1, 1}
 
 // addUpShort fails unless all the values are short decimals whose sum is sure to fit.
 func addUpShort(values []point.Value) (least, greatest, sum int64, ok bool) {
 	least, greatest = math.MaxInt64, math.MinInt64
 	for _, v := range values {
-		mantissa, scale, ok := v.Decimal()
-		unit := batchUnits[scale&15]
-		if !ok || unit == 0 {
+		mantissa, scale := v.Parts()
+		if scale > batchScale {
 			return 0, 0, 0, false
 		}
-		n := mantissa * unit
+		n := mantissa * batchUnits[scale]
 		least, greatest, sum = min(least, n), max(greatest, n), sum+n
 	}
 	return least, greatest, sum, bits.Len64(uint64(max(greatest, -least)))+bits.Len(uint(len(values))) < 64
 }
 
 func (t *Total) addBatch(count, least, greatest, sum int64) {
-	low, high := point.FromDecimal(least, batchScale), point.FromDecimal(greatest, batchScale)
-	t.count += count
-	t.widen(low, rank(low), high, rank(high))
+	if t.batched {
+		least, greatest = min(least, t.batchLeast), max(greatest, t.batchGreatest)
+	}
+	t.count, t.batched, t.batchLeast, t.batchGreatest = t.count+count, true, least, greatest
 	t.addDecimal(sum, batchScale)
 }
 
@@ -155,6 +159,10 @@ func (t *Total) addDecimal(mantissa int64, scale int) {
 func (t *Total) Result() (count int64, least, greatest, sum point.Value) {
 	if t.count == 0 {
 		return 0, point.Missing, point.Missing, point.Missing
+	}
+	if t.batched {
+		low, high := point.FromDecimal(t.batchLeast, batchScale), point.FromDecimal(t.batchGreatest, batchScale)
+		t.widen(low, rank(low), high, rank(high))
 	}
 	sum = t.decimalSum()
 	if t.small != (compensated{}) || t.huge != (compensated{}) {

@@ -115,12 +115,13 @@ func (r *bitReader) bits(width uint) uint64 {
 	if !r.has(width) {
 		return 0
 	}
-	value := load(r.in, r.at)
-	if width > wordBits {
-		value = value&mask(32) | load(r.in, r.at+32)<<32
-	}
 	r.at += width
-	return value & mask(width)
+	return field(r.in, r.at-width, width)
+}
+
+// field returns the width bits, up to 64, that start at a position.
+func field(in []byte, at, width uint) uint64 {
+	return (load(in, at) | uint64(in[at>>3+8])<<1<<(63-at&7)) & mask(width)
 }
 
 func (r *bitReader) flag() bool { return r.bits(1) == 1 }

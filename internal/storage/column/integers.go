@@ -59,36 +59,54 @@ func (c *Codec) writeSparse(codes []uint64) {
 	c.writeRice(codes[:found])
 }
 
+// readCodes reads n residuals, each of which is its code, unzigzagged, times the factor. If that is 0, the codes
+// are left as they were.
+func (c *Codec) readCodes(n int) (codes []uint64, factor int64) {
+	r, codes := &c.reader, c.codes[:n]
+	if !r.flag() {
+		return codes, 0
+	}
+	if factor = 1; r.flag() {
+		factor = r.round()
+	}
+	if n < sparseFrom || !r.flag() {
+		c.readRice(codes)
+	} else {
+		c.readSparse(codes)
+	}
+	return codes, factor
+}
+
+// readSparse reads the members that are not zero into the front of codes, and then moves each to its place.
+func (c *Codec) readSparse(codes []uint64) {
+	runs := c.runs[:min(uint64(c.reader.number()), uint64(len(codes)))]
+	c.readRice(runs)
+	c.readRice(codes[:len(runs)])
+	clear(codes[len(runs):])
+	var at uint64
+	for i, run := range runs {
+		if at += min(run, MaxRows); at >= uint64(len(codes)) {
+			c.reader.bad = true
+			return
+		}
+		runs[i], at = at, at+1
+	}
+	for i, at := range slices.Backward(runs) {
+		code := codes[i]
+		codes[i] = 0
+		codes[at] = code + 1
+	}
+}
+
 // readResiduals fills the list, adding base to each member.
 func (c *Codec) readResiduals(list []int64, base int64) {
-	r, factor := &c.reader, int64(1)
-	if !r.flag() {
+	codes, factor := c.readCodes(len(list))
+	if factor == 0 {
 		fill(list, base)
 		return
 	}
-	if r.flag() {
-		factor = r.round()
-	}
-	if len(list) < sparseFrom || !r.flag() {
-		codes := c.codes[:len(list)]
-		c.readRice(codes)
-		for i, code := range codes {
-			list[i] = base + varint.Unzigzag(code)*factor
-		}
-		return
-	}
-	fill(list, base)
-	found := min(uint64(r.number()), uint64(len(list)))
-	c.readRice(c.runs[:found])
-	c.readRice(c.codes[:found])
-	var at uint64
-	for i, run := range c.runs[:found] {
-		if at += run; at >= uint64(len(list)) {
-			r.bad = true
-			return
-		}
-		list[at] += varint.Unzigzag(c.codes[i]+1) * factor
-		at++
+	for i, code := range codes[:len(list)] {
+		list[i] = base + varint.Unzigzag(code)*factor
 	}
 }
 

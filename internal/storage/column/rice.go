@@ -1,6 +1,9 @@
 package column
 
-import "math/bits"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A list of unsigned integers is Rice coded: each is split into its low bits and a quotient in unary. The
 // quotients, the excess of the few large ones, and the low bits form three separate runs, so that no step of
@@ -83,42 +86,84 @@ func (c *Codec) readRice(list []uint64) {
 	r := &c.reader
 	low := r.count(3, wordBits)
 	excess := r.count(4, 64-low)
-	for _, i := range c.readQuotients(list) {
-		list[i] = r.bits(excess)
-	}
-	if low == 0 || !r.has(uint(len(list))*low) {
+	quotients := c.readQuotients(len(list))
+	escapesAt, escapes := r.at, c.findEscapes(len(list))
+	if !r.has(uint(len(escapes))*excess + uint(len(list))*low) {
 		return
 	}
-	in, at, lowBits := r.in, r.at, mask(low)
-	low &= 63
-	for ; len(list) >= 4 && low <= wordBits/4; list, at = list[4:], at+4*low {
-		word := load(in, at)
-		list[0] = list[0]<<low | word&lowBits
-		list[1] = list[1]<<low | word>>low&lowBits
-		list[2] = list[2]<<low | word>>low>>low&lowBits
-		list[3] = list[3]<<low | word>>(3*low&63)&lowBits
+	r.at += uint(len(escapes)) * excess
+	joinLowBits(list, quotients, r.in, r.at, low)
+	r.at += uint(len(list)) * low
+	for in, lowBits := r.in, mask(low); len(escapes) > 0; escapes, escapesAt = escapes[1:], escapesAt+excess {
+		list[escapes[0]] = field(in, escapesAt, excess)<<(low&63) | list[escapes[0]]&lowBits
 	}
-	for i, quotient := range list {
-		list[i], at = quotient<<low|load(in, at)&lowBits, at+low
-	}
-	r.at = at
 }
 
-// readQuotients fills the list from the unary codes, and returns the indexes of the escapes.
-func (c *Codec) readQuotients(list []uint64) []uint64 {
-	r, escapes := &c.reader, 0
-	for done := 0; done < len(list) && r.has(1); {
-		word, start := load(r.in, r.at)&mask(wordBits), 0
-		if word == 0 {
-			r.bad = true
-		}
-		for end := min(len(list), done+bits.OnesCount64(word)); done < end; done++ {
-			one := bits.TrailingZeros64(word | 1<<63)
-			list[done], c.escapes[escapes%MaxRows] = uint64(one-start), uint64(done)
-			escapes += (one - start) >> capLog & 1
-			word, start = word&(word-1), one+1
-		}
-		r.at += uint(start)
+// joinLowBits fills the list with each quotient followed by its low bits, which start at a position in the input.
+func joinLowBits(list []uint64, quotients, in []byte, at, low uint) {
+	// Multiplying is cheaper than shifting by a variable, and four members share one load.
+	lowBits, unit := mask(low), uint64(1)<<low
+	low &= 63
+	for ; len(list) >= 4 && len(quotients) >= 4 && low <= wordBits/4; list, quotients, at = list[4:], quotients[4:], at+4*low {
+		word := load(in, at)
+		list[0], word = uint64(quotients[0])*unit|word&lowBits, word>>low
+		list[1], word = uint64(quotients[1])*unit|word&lowBits, word>>low
+		list[2], word = uint64(quotients[2])*unit|word&lowBits, word>>low
+		list[3] = uint64(quotients[3])*unit | word&lowBits
 	}
-	return c.escapes[:escapes]
+	for i := range list {
+		list[i], at = uint64(quotients[i])*unit|load(in, at)&lowBits, at+low
+	}
+}
+
+// unaryCodes decodes a byte: the zeros before each of its ones, a byte each, how many ones it has, and the zeros
+// after the last.
+var unaryCodes = func() (table [256]struct {
+	quotients   uint64
+	ones, spare uint32
+},
+) {
+	for b := range table {
+		for e, bit := &table[b], 0; bit < 8; bit++ {
+			if e.spare++; b>>bit&1 == 1 {
+				e.quotients |= uint64(e.spare-1) << (8 * e.ones)
+				e.ones, e.spare = e.ones+1, 0
+			}
+		}
+	}
+	return table
+}()
+
+// readQuotients decodes n unary codes, a byte of input at a time.
+func (c *Codec) readQuotients(n int) []byte {
+	r, spare := &c.reader, uint32(0)
+	for done := uint(0); done < uint(n) && r.has(1); r.at += wordBits {
+		word, wanted := load(r.in, r.at), uint(n)-done
+		for rest := word&mask(wordBits) | 1<<wordBits; rest != 1; rest >>= 8 {
+			e := &unaryCodes[byte(rest)]
+			binary.LittleEndian.PutUint64(c.quotients[done%(2*MaxRows):], e.quotients+uint64(spare))
+			done, spare = done+uint(e.ones), e.spare
+		}
+		if done >= uint(n) {
+			for ; wanted > 1; wanted-- {
+				word &= word - 1
+			}
+			r.at += uint(bits.TrailingZeros64(word)) + 1
+			break
+		}
+	}
+	return c.quotients[:n]
+}
+
+// findEscapes returns the indexes of those of the first n quotients that stand for a larger one.
+func (c *Codec) findEscapes(n int) []uint64 {
+	const capped = capQuotient * 0x0101010101010101
+	found := c.escapes[:0]
+	binary.LittleEndian.PutUint64(c.quotients[n:], 0)
+	for at := 0; at < n; at += 8 {
+		for word := binary.LittleEndian.Uint64(c.quotients[at:]) & capped; word != 0; word &= word - 1 {
+			found = append(found, uint64(at+bits.TrailingZeros64(word)/8))
+		}
+	}
+	return found
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
 // How one value of a mixed column is kept.
@@ -67,16 +68,18 @@ var usualValues = sync.OnceValue(func() *[plainScale + 1][usualCount]point.Value
 	return tables
 })
 
-// scaleDown undoes scaleUp.
+// scaledDown undoes scaleUp for one integer. usual is the table of its scale.
+func scaledDown(usual *[usualCount]point.Value, n int64, scale int) point.Value {
+	if index := uint64(n - lowestUsual); index < usualCount {
+		return usual[index]
+	}
+	return point.FromDecimal(n, scale)
+}
+
 func scaleDown(values []point.Value, list []int64, scale int) {
 	usual := &usualValues()[scale]
-	list = list[:len(values)]
-	for i, n := range list {
-		if index := uint64(n - lowestUsual); index < usualCount {
-			values[i] = usual[index]
-		} else {
-			values[i] = point.FromDecimal(n, scale)
-		}
+	for i, n := range list[:len(values)] {
+		values[i] = scaledDown(usual, n, scale)
 	}
 }
 
@@ -97,9 +100,15 @@ func (c *Codec) readValues(values []point.Value) {
 		c.readMixed(values)
 		return
 	}
-	list, scale := c.lists[0][:len(values)], c.reader.bits(plainScaleBits)
-	c.readWalk(list)
-	scaleDown(values, list, int(scale))
+	// This is readWalk and scaleDown in one pass, since nearly every value that is read comes this way.
+	scale := int(c.reader.bits(plainScaleBits))
+	usual, n := &usualValues()[scale], c.reader.number()
+	codes, factor := c.readCodes(len(values) - 1)
+	values[0], values = scaledDown(usual, n, scale), values[1:]
+	for i, code := range codes[:len(values)] {
+		n += varint.Unzigzag(code) * factor
+		values[i] = scaledDown(usual, n, scale)
+	}
 }
 
 // cheapestScale weighs the digits that a scale adds to every decimal against the decimals that it leaves out.
