@@ -14,6 +14,8 @@ const (
 	pageTimeout = 8 * time.Second
 	// pollInterval is how soon a waiting query notices that its client has left.
 	pollInterval = 50 * time.Millisecond
+	// farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
+	farSpans = 4
 )
 
 // stream is one group's part of an answer. It fetches a page ahead of the one being read.
@@ -86,18 +88,26 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 	if p.meters < 2 {
 		return nil
 	}
-	parts := min(int64(n)+1, p.scanned/p.meters/int64(s.answer.reader.forkRows))
+	// The first meters may have been here for only a part of the range. A bound that is far off is no guide.
+	from, to, seen := p.earliest, p.latest, max(1, p.latest-p.earliest)
+	if (from-s.req.sel.From)/seen < farSpans {
+		from = s.req.sel.From
+	}
+	if (s.req.sel.To-to)/seen < farSpans {
+		to = s.req.sel.To
+	}
+	parts := min(int64(n)+1, p.scanned/p.meters*max(1, (to-from)/seen)/int64(s.answer.reader.forkRows))
 	if parts < 2 {
 		return nil
 	}
 	// Chunks end at whole hours, and one that a cut divides is decoded twice.
-	width := (p.latest - p.earliest) / parts
+	width := (to - from) / parts
 	if width >= int64(time.Hour) && int64(time.Hour)%grain == 0 {
 		grain = int64(time.Hour)
 	}
 	s.req.pageBytes = max(min(s.req.pageBytes, minPageBytes), s.req.pageBytes/int(parts))
 	for part := parts - 1; part > 0; part-- {
-		if cut := roundDown(p.earliest+width*part+grain/2, grain); s.req.sel.From < cut && cut < s.req.sel.To {
+		if cut := roundDown(from+width*part+grain/2, grain); s.req.sel.From < cut && cut < s.req.sel.To {
 			later := newStream(s.answer, s.group, s.req)
 			later.req.sel.From, s.req.sel.To, forks = cut, cut, append(forks, later)
 		}

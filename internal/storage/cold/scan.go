@@ -98,7 +98,12 @@ func (w *windowCursor[T]) Next() (piece *T, err error) {
 		if err != nil {
 			return nil, err
 		}
-		w.current, w.later = r.WithReadAhead(w.scan.ahead).Scan(w.scan.sel), w.later[1:]
+		// A scan of a small part of the segment's time passes over many bytes for each row that it yields.
+		ahead, sel, s := w.scan.ahead, w.scan.sel, w.later[0]
+		if min(s.To, sel.To)-max(s.From, sel.From) < (s.To-s.From)/2 {
+			ahead.First = ahead.Most
+		}
+		w.current, w.later = r.WithReadAhead(ahead).Scan(sel), w.later[1:]
 	}
 	return piece, err
 }
