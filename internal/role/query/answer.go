@@ -3,7 +3,6 @@ package query
 import (
 	"context"
 	"math"
-	"slices"
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -39,6 +38,9 @@ type Answer struct {
 	// The answer holds reserved bytes of the router's memory, and needs used of them.
 	reserved, used int
 
+	// These say what is read: the partitions of the timeline that the selector touches.
+	line       *timeline.Timeline
+	sel        point.Selector
 	partitions []*timeline.Partition
 	cost       cost
 }
@@ -102,44 +104,4 @@ func (a *Answer) interrupted() error {
 		return rpc.Errorf(rpc.Unavailable, "the query ran past its timeout; raise timeout or ask for less")
 	}
 	return a.ctx.Err()
-}
-
-// cost counts what the stores did for an answer.
-type cost struct{ flags, pages, bytes, scanned int64 }
-
-func (c *cost) add(p *page) {
-	c.flags, c.pages, c.bytes, c.scanned = c.flags|p.flags, c.pages+1, c.bytes+int64(len(p.body)), c.scanned+p.scanned
-}
-
-// Explanation says what an answer has read so far.
-type Explanation struct {
-	Partitions []timeline.PartitionID `json:"partitions"`
-	// Schemes are the versions that began those partitions.
-	Schemes     []timeline.Version `json:"schemes"`
-	Groups      []timeline.GroupID `json:"groups"`
-	Tiers       []string           `json:"tiers"`
-	RowsScanned int64              `json:"rows_scanned"`
-	Pages       int64              `json:"pages"`
-	PageBytes   int64              `json:"page_bytes"`
-}
-
-// Explain returns what the answer has read so far.
-func (a *Answer) Explain() Explanation {
-	e := Explanation{
-		Partitions: []timeline.PartitionID{}, Schemes: []timeline.Version{}, Groups: groupsOf(a.partitions), Tiers: []string{},
-		RowsScanned: a.cost.scanned, Pages: a.cost.pages, PageBytes: a.cost.bytes,
-	}
-	for _, p := range a.partitions {
-		if p.ID != 0 {
-			e.Partitions, e.Schemes = append(e.Partitions, p.ID), append(e.Schemes, p.Version)
-		}
-	}
-	e.Schemes = slices.Compact(e.Schemes)
-	if a.cost.flags&flagHot != 0 {
-		e.Tiers = append(e.Tiers, "hot")
-	}
-	if a.cost.flags&flagCold != 0 {
-		e.Tiers = append(e.Tiers, "cold")
-	}
-	return e
 }

@@ -117,7 +117,7 @@ func (a *Answer) start(req request, wanted int, grain int64) ([]*stream, error) 
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
 	}
-	a.partitions = view.Timeline.Touching(req.sel)
+	a.line, a.sel, a.partitions = view.Timeline, req.sel, view.Timeline.Touching(req.sel)
 	groups := groupsOf(a.partitions)
 	if len(groups) == 0 {
 		return nil, nil

@@ -31,6 +31,7 @@ const (
 type Agent interface {
 	View() *cluster.View
 	Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error)
+	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
 }
 

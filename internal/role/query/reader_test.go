@@ -236,6 +236,31 @@ func TestExplainNamesWhatWasRead(t *testing.T) {
 	}
 }
 
+func TestFoldingTheTimelineChangesNeitherTheAnswerNorItsExplanation(t *testing.T) {
+	rng, thresholds := rand.New(rand.NewPCG(5, 5)), make([]int64, timeline.FoldStep+20)
+	for i := range thresholds {
+		thresholds[i] = begin + int64(i)*2*second
+	}
+	line := querytest.Timeline(rng, 4, ids, thresholds...)
+	cluster := querytest.New(querytest.Settings(time.Duration(bucket)), line, somePoints)
+	folded, volume, err := line.Fold()
+	if err != nil {
+		t.Fatal(err)
+	}
+	cluster.Folded = *volume
+	ask := func(line *timeline.Timeline, sel point.Selector) []any {
+		cluster.Current.Timeline = line
+		answer, err := query.NewReader(sched.Real{}, cluster).Readings(t.Context(), query.Query{Selector: sel})
+		rows, _ := whole(t)(answer, err)
+		return []any{rows, answer.Explain().Partitions, answer.Explain().Schemes}
+	}
+	for range 50 {
+		if sel := randomSelector(rng); !reflect.DeepEqual(ask(folded, sel), ask(line, sel)) {
+			t.Fatalf("%+v names %v, and should name %v", sel, ask(folded, sel)[1:], ask(line, sel)[1:])
+		}
+	}
+}
+
 func TestQuestionsSeeEachMeterWhole(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 12*bucket})

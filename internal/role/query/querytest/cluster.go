@@ -36,6 +36,8 @@ type Cluster struct {
 	// BeforePage, if set, runs before each page, for one page at a time. It may move the group's tiers, or fail
 	// the call.
 	BeforePage func(timeline.GroupID, *Tiers) error
+	// Folded is what control would know of the schemes that the view's timeline has folded.
+	Folded timeline.Volume
 	// Stores is the runtime on which pages are served.
 	Stores sched.Runtime
 
@@ -108,6 +110,11 @@ func (c *Cluster) View() *cluster.View { return c.Current }
 // Covering implements query.Agent.
 func (c *Cluster) Covering(point.Selector, time.Duration) (*cluster.View, error) {
 	return c.Current, nil
+}
+
+// History implements query.Agent.
+func (c *Cluster) History(*timeline.Timeline, int64, int64) (timeline.Volume, error) {
+	return c.Folded, nil
 }
 
 // CallGroup implements query.Agent.
