@@ -1,9 +1,11 @@
 package tcp
 
 import (
+	"io"
 	"net"
 	"sync"
 	"syscall"
+	"unsafe"
 )
 
 const corkBytes = 256 << 10
@@ -23,6 +25,36 @@ type cork struct {
 func newCork(conn net.Conn) *cork {
 	raw, _ := conn.(*net.TCPConn).SyscallConn() // it fails only for a nil socket
 	return &cork{Conn: conn, raw: raw}
+}
+
+// transfer reads or writes a socket that does not block. It does not tell the runtime, which would wake its
+// monitor thread for each call of a process that was idle. That costs more than a small message does.
+func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
+	for {
+		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		if errno == 0 {
+			return int(n), 0
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+func (c *cork) Read(p []byte) (n int, err error) {
+	var errno syscall.Errno
+	err = c.raw.Read(func(fd uintptr) bool {
+		n, errno = transfer(syscall.SYS_READ, fd, p)
+		return errno != syscall.EAGAIN
+	})
+	switch {
+	case err != nil:
+		return 0, err
+	case errno != 0:
+		return 0, errno
+	case n == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return n, nil
 }
 
 func (c *cork) Write(p []byte) (int, error) {
@@ -62,11 +94,11 @@ func (c *cork) releaseAtOnce() (all bool) {
 	var n int
 	// An error shows again when the rest is released.
 	_ = c.raw.Write(func(fd uintptr) bool {
-		n, _ = syscall.Write(int(fd), *c.held)
+		n, _ = transfer(syscall.SYS_WRITE, fd, *c.held)
 		return true
 	})
 	if n < len(*c.held) {
-		*c.held = (*c.held)[max(n, 0):]
+		*c.held = (*c.held)[n:]
 		return false
 	}
 	c.letGo()
