@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -12,14 +13,50 @@ const (
 	busyRequests = 4
 	// A lane that has offbeatBytes calls without waiting for the beat.
 	offbeatBytes = 256 << 10
+	// The longest beat is kept for one trial after another, while each has trialRequests that do not wait for it.
+	// After one that fails, the next comes trialPause later.
+	trial, trialPause = 160 * time.Millisecond, 5 * time.Second
+	trialRequests     = 48
 )
 
 // beat makes all of a busy router's lanes call at the same moments. Their calls then share network writes,
-// Raft messages and log syncs on every store. The beat is never longer than a typical call, so it lengthens as
-// the cluster nears its limit, which is when the saving counts.
+// Raft messages and log syncs on every store. Senders that keep their own schedule get the longest beat. A sender
+// that waits for each answer would be slowed by it, so for those the beat is never longer than a typical call.
 type beat struct {
 	open    atomic.Int64 // requests
 	typical atomic.Int64 // a moving average of how long calls take
+
+	unhurried atomic.Bool // the last request came during a trial, and soon after another
+
+	mu              sync.Mutex
+	trying          bool
+	lastAt, judgeAt time.Duration
+	arrivals, late  int // in this trial, and those of them in the last quarter of a beat
+}
+
+// arrive counts a request as open.
+func (b *beat) arrive(now time.Duration) {
+	busy := b.open.Add(1) >= busyRequests
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if now >= b.judgeAt && (b.trying || busy) {
+		b.judge(now)
+	}
+	if b.arrivals++; now%longestBeat >= longestBeat*3/4 {
+		b.late++
+	}
+	b.unhurried.Store(b.trying && now-b.lastAt < longestBeat)
+	b.lastAt = now
+}
+
+// judge ends a trial or a pause. Senders that wait for answers send soon after a beat, and leave its last quarter
+// empty; the others put a quarter of their requests there. A router that has just become busy starts with a pause.
+func (b *beat) judge(now time.Duration) {
+	steady := b.judgeAt > 0 && now < b.judgeAt+trialPause
+	b.trying = steady && (!b.trying || b.arrivals >= trialRequests && 10*b.late >= b.arrivals)
+	if b.judgeAt, b.arrivals, b.late = now+trialPause, 0, 0; b.trying {
+		b.judgeAt = now + trial
+	}
 }
 
 // observe takes in the time that a call took. Concurrent updates may overwrite each other, which is harmless.
@@ -31,9 +68,9 @@ func (b *beat) observe(took time.Duration) {
 
 // after returns the first beat after a moment, or false if the router keeps none.
 func (b *beat) after(moment time.Duration) (time.Duration, bool) {
-	if b.open.Load() >= busyRequests {
+	if unhurried := b.unhurried.Load(); unhurried || b.open.Load() >= busyRequests {
 		for period := longestBeat; period >= shortestBeat; period /= 2 {
-			if int64(period) <= b.typical.Load() {
+			if unhurried || int64(period) <= b.typical.Load() {
 				return (moment/period + 1) * period, true
 			}
 		}

@@ -107,6 +107,43 @@ func TestOnlyABusyRouterKeepsABeat(t *testing.T) {
 	})
 }
 
+func TestOnlySendersThatDoNotWaitGetTheLongestBeat(t *testing.T) {
+	const callTime = 2 * time.Millisecond
+	quick := func(r *rig) {
+		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+			r.Sleep(callTime)
+			return nil
+		}
+	}
+	simulate(t, 1, func(r *rig) {
+		quick(r)
+		body := func() string { return r.lines(1, "a", 0) }
+		r.offer(2000, 6*time.Second, body)
+		before := r.Stats().Calls
+		got := r.offer(2000, time.Second, body)
+		if calls := r.Stats().Calls - before; calls > int64(time.Second/longestBeat)*11/10 || got.slowest > callTime+longestBeat {
+			t.Errorf("on a schedule: %d calls, and %+v", calls, got)
+		}
+	})
+	simulate(t, 1, func(r *rig) {
+		quick(r)
+		const senders = 8
+		perSecond := func(length time.Duration) int {
+			answered, end := 0, r.Elapsed()+length
+			_ = sched.Parallel(r.World, senders, senders, func(int) error {
+				for ; r.Elapsed() < end; answered++ {
+					r.write(r.lines(1, "a", 0))
+				}
+				return nil
+			})
+			return answered / int(length/time.Second)
+		}
+		if beforeTrials, later := perSecond(4*time.Second), perSecond(16*time.Second); later < beforeTrials*95/100 {
+			t.Errorf("senders that wait got %d answers a second before the first trial, and then %d", beforeTrials, later)
+		}
+	})
+}
+
 func TestBackfillYieldsToLiveWrites(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		r.limit(30_000)

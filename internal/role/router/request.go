@@ -47,7 +47,7 @@ func (r *Router) Start(body []byte, unit time.Duration) *Request {
 	if p.hopeless(body, unit) {
 		return &Request{shed: r.Shed(point.Overloaded, tooFast)}
 	}
-	r.beat.open.Add(1)
+	r.beat.arrive(r.rt.Elapsed())
 	lines, settings := &p.parser, &p.view.Settings
 	for lines.Reset(body, unit, settings.MeterTag, settings.Fields); lines.Next(); q.points++ {
 		if lines.Fault != 0 {
