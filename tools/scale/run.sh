@@ -65,6 +65,17 @@ fault_pause() { kill -STOP "$(<"$dir/$name.pid")"; }
 fault_resume() { kill -CONT "$(<"$dir/$name.pid")"; }
 fault_kill() { kill -KILL "$(<"$dir/$name.pid")" && rm "$dir/$name.pid"; }
 fault_revive() { [ -e "$dir/$name.pid" ] || launch; }
+# fault_restart does what deploy/rolling-restart.sh does to one node.
+fault_restart() {
+  local pid
+  pid=$(<"$dir/$name.pid")
+  wattshed status --url "$(http_url "$line")" --wait 1m >/dev/null
+  kill "$pid"
+  while kill -0 "$pid" 2>/dev/null && ! grep -q zombie "/proc/$pid/status"; do sleep 0.1; done
+  launch
+  until curl -sf -o /dev/null "$(http_url "$line")/ready"; do sleep 0.1; done
+  echo "$(date -u +%FT%T.%3NZ) $name is ready"
+}
 fault_kill_if_control_leader() {
   local leader
   leader=$(wattshed status --url "$(http_url "$line")" --json | jq -r '.nodes[] | select(.control_leader).name')
