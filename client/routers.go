@@ -18,6 +18,8 @@ const (
 	checkTimeout = time.Second
 	// A router that has failed is asked at most this often whether it is back.
 	recheckEvery = time.Second
+	// witnesses is how many other routers are checked at once, since a whole zone of them may be silent.
+	witnesses = 5
 	// maxCheckBytes is more than a router's answer to a check.
 	maxCheckBytes = 4 << 10
 )
@@ -111,10 +113,16 @@ func (r *routers) silentAlone(suspect *router) bool {
 	if r.answers(suspect) {
 		return false
 	}
-	first := rand.N(len(r.list))
-	for i := range r.list {
-		if other := r.list[(first+i)%len(r.list)]; other != suspect && !other.failed.Load() {
-			return r.answers(other)
+	answers, asked := make(chan bool, witnesses), 0
+	for _, i := range rand.Perm(len(r.list)) {
+		if other := r.list[i]; asked < witnesses && other != suspect && !other.failed.Load() {
+			asked++
+			go func() { answers <- r.answers(other) }()
+		}
+	}
+	for range asked {
+		if <-answers {
+			return true
 		}
 	}
 	return false

@@ -27,7 +27,7 @@ port=7000     # line n of HOSTS uses this plus 2n, and the next
 settings=()   # flags of `wattshed init`
 fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
 load=()       # the other flags of `wattshed bench`; with none, the cluster stays idle
-faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION NAME_PATTERN", where the action is one of the fault_ functions
+faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, and a pattern of names or such as zone-c
 pause=5       # seconds from that threshold to the start of the load
 # shellcheck source=/dev/null
 source "$1"
@@ -52,18 +52,18 @@ load_start() {
   echo $(($(date -d "$threshold" +%s) + pause))
 }
 
-# The functions from here to start_node act on the node that its variables line, name and roles describe.
+# The functions from here to start_node act on the node that its variables line, name, roles and zone describe.
 launch() {
-  local zones=(a b c)
-  wattshed node --name "$name" --roles "$roles" --zone "${zones[line % 3]}" --dir "$dir/$name" --insecure \
+  wattshed node --name "$name" --roles "$roles" --zone "$zone" --dir "$dir/$name" --insecure \
     --listen "$(peer_address "$line")" --http "$(http_address "$line")" \
     --control "$(peer_address 0),$(peer_address 1),$(peer_address 2)" >>"$logs/$name.log" 2>&1 &
   echo $! >"$dir/$name.pid"
 }
 
-fault_pause() { kill -STOP "$(<"$dir/$name.pid")"; }
-fault_resume() { kill -CONT "$(<"$dir/$name.pid")"; }
-fault_kill() { kill -KILL "$(<"$dir/$name.pid")" && rm "$dir/$name.pid"; }
+signal() { [ ! -e "$dir/$name.pid" ] || kill "-$1" "$(<"$dir/$name.pid")"; }
+fault_pause() { signal STOP; }
+fault_resume() { signal CONT; }
+fault_kill() { signal KILL && rm "$dir/$name.pid"; }
 fault_revive() { [ -e "$dir/$name.pid" ] || launch; }
 # fault_restart does what deploy/rolling-restart.sh does to one node.
 fault_restart() {
@@ -87,7 +87,7 @@ inflict() {
   local start at action pattern
   for fault in "${faults[@]}"; do
     read -r at action pattern <<<"$fault"
-    [[ $name =~ ^($pattern)$ ]] || continue
+    [[ $name =~ ^($pattern)$ || $pattern == "zone-$zone" ]] || continue
     start=${start:-$(load_start "$line")}
     sleep $((start + at > EPOCHSECONDS ? start + at - EPOCHSECONDS : 0))
     echo "$(date -u +%FT%T.%3NZ) $action $name"
@@ -96,7 +96,8 @@ inflict() {
 }
 
 start_node() {
-  local line=$1 name=$2 roles=$3
+  local line=$1 name=$2 roles=$3 zones=(a b c)
+  local zone=${zones[line % 3]}
   launch
   inflict >>"$logs/$name.faults" 2>&1 &
 }

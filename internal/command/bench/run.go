@@ -140,7 +140,8 @@ func prepare(ctx context.Context, config Config) (r *run, err error) {
 func (r *run) fitCluster() error {
 	usable := r.settings.LateWindow * 9 / 10
 	oldest := r.Fleet.Backlog + r.Fleet.BacklogDrain
-	r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, r.settings.LateWindow*2/3)
+	// A late report waits up to an interval for its batch, and that batch may be sent again later still.
+	r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, r.settings.LateWindow*2/3, max(0, usable-r.Fleet.Interval-r.Fleet.ReplayWithin()))
 	if r.Saturate {
 		r.Connections = cmp.Or(r.Connections, saturatingConnections)
 		r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, usable-r.Fleet.Duration)

@@ -13,6 +13,9 @@ import (
 // maxReplayDelay is the longest that a collector waits before it sends a batch again.
 const maxReplayDelay = 30 * time.Second
 
+// ReplayWithin returns how long after a batch its second sending may come.
+func (c Config) ReplayWithin() time.Duration { return min(maxReplayDelay, c.Interval*2) }
+
 // BatchID numbers the batches of a fleet densely, below BatchIDs.
 type BatchID int
 
@@ -61,7 +64,7 @@ func (f *Fleet) locate(id BatchID) (*squad, int64) {
 // Schedule lists a shard's batches in the order in which they are due.
 func (f *Fleet) Schedule(shard Shard) []Batch {
 	var schedule []Batch
-	replayWithin := min(maxReplayDelay, f.config.Interval*2)
+	replayWithin := f.config.ReplayWithin()
 	for i := shard.Index; i < len(f.squads); i += shard.Count {
 		s := &f.squads[i]
 		for tick := s.firstTick; tick < s.endTick; tick++ {
