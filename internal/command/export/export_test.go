@@ -59,6 +59,31 @@ func TestParquetKeepsZeroApartFromMissing(t *testing.T) {
 	}
 }
 
+func TestParquetKeepsTheOrderOfRowsAcrossBatches(t *testing.T) {
+	for _, count := range []int{0, rowsPerWrite, 3*rowsPerWrite + 1} {
+		lines := make([]string, count)
+		for i := range lines {
+			lines[i] = fmt.Sprintf(`{"meter":"m%d","time":%d,"load":%[2]d}`, i/7, i)
+		}
+		var out bytes.Buffer
+		if err := Parquet(&out, answer(t, `{"rows":[`+strings.Join(lines, ",")+`],"complete":true}`), fields); err != nil {
+			t.Fatal(err)
+		}
+		got, err := parquet.Read[struct {
+			Meter string  `parquet:"meter,optional"`
+			Load  float64 `parquet:"load,optional"`
+		}](bytes.NewReader(out.Bytes()), int64(out.Len()))
+		if err != nil || len(got) != count {
+			t.Fatalf("%d of %d rows came back: %v", len(got), count, err)
+		}
+		for i, row := range got {
+			if row.Meter != fmt.Sprint("m", i/7) || row.Load != float64(i) {
+				t.Fatalf("row %d is %+v", i, row)
+			}
+		}
+	}
+}
+
 func TestAnIncompleteAnswerIsAnError(t *testing.T) {
 	for _, write := range []func(io.Writer, *client.Rows, []string) error{Table, Parquet} {
 		if err := write(io.Discard, answer(t, rowsText+"}"), fields); !errors.Is(err, client.ErrIncomplete) {

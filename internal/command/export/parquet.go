@@ -1,17 +1,20 @@
 package export
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"reflect"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/veltra-grid/wattshed/client"
 )
 
 const (
-	rowsPerWrite = 1024
+	rowsPerWrite = 1 << 12
 	// rowsPerGroup bounds what the writer holds in memory.
 	rowsPerGroup = 1 << 20
 )
@@ -20,22 +23,58 @@ const (
 // field's value or mean, and then each field's count, min, max and sum, which only
 // summaries have. An incomplete answer leaves the file without its footer, so no reader takes it.
 func Parquet(out io.Writer, rows *client.Rows, fields []string) error {
-	writer := parquet.NewWriter(out, schema(fields), parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))
-	held := make([]parquet.Row, rowsPerWrite)
-	for more := true; more; {
-		n := 0
-		for ; n < len(held) && rows.Next(); n++ {
-			held[n] = appendRow(held[n][:0], rows.Row(), fields)
+	writer := parquet.NewWriter(out, schema(fields), parquet.Compression(&parquet.Zstd))
+	// One batch is gathered while the columns of the other are encoded, side by side.
+	width := len(writer.ColumnWriters())
+	batches := [2]columns{make(columns, width), make(columns, width)}
+	var encoding errgroup.Group
+	for turn, n := 0, rowsPerWrite; n == rowsPerWrite; turn++ {
+		batch := batches[turn%2]
+		n = batch.gather(rows, fields)
+		err := encoding.Wait()
+		if err == nil && turn*rowsPerWrite%rowsPerGroup == 0 {
+			err = writer.Flush()
 		}
-		if _, err := writer.WriteRows(held[:n]); err != nil {
+		if err != nil {
 			return err
 		}
-		more = n == len(held)
+		for i, values := range batch {
+			values = values[:n]
+			encoding.Go(func() error { return encode(writer, i, values) })
+		}
 	}
-	if rows.Err() != nil {
-		return rows.Err()
+	if err := cmp.Or(encoding.Wait(), rows.Err()); err != nil {
+		return err
 	}
 	return writer.Close()
+}
+
+func encode(writer *parquet.Writer, column int, values []parquet.Value) error {
+	null := parquet.NullValue().Level(0, 0, column)
+	for i := range values {
+		if values[i].IsNull() {
+			values[i] = null
+		} else {
+			values[i] = values[i].Level(0, 1, column)
+		}
+	}
+	_, err := writer.ColumnWriters()[column].WriteRowValues(values)
+	return err
+}
+
+// columns holds the values of some rows, by column. Those that no row has set are null.
+type columns [][]parquet.Value
+
+// gather replaces the rows by the next ones, at most rowsPerWrite, and returns how many those are.
+func (c columns) gather(rows *client.Rows, fields []string) (n int) {
+	for i := range c {
+		c[i] = slices.Grow(c[i][:0], rowsPerWrite)[:rowsPerWrite]
+		clear(c[i])
+	}
+	for ; n < rowsPerWrite && rows.Next(); n++ {
+		c.setRow(n, rows.Row(), fields)
+	}
+	return n
 }
 
 // schema is derived from a struct type, because a parquet.Group would sort the columns by name.
@@ -64,30 +103,27 @@ func schema(fields []string) *parquet.Schema {
 	return parquet.NewSchema("readings", parquet.SchemaOf(reflect.New(reflect.StructOf(columns)).Interface()))
 }
 
-func appendRow(dst parquet.Row, row *client.Row, fields []string) parquet.Row {
-	add := func(present bool, value parquet.Value) {
-		if present {
-			dst = append(dst, value.Level(0, 1, len(dst)))
-		} else {
-			dst = append(dst, parquet.NullValue().Level(0, 0, len(dst)))
+// setRow fills row n of the columns, which are in the order of the schema.
+func (c columns) setRow(n int, row *client.Row, fields []string) {
+	if row.Meter != "" {
+		c[0][n] = parquet.ValueOf(row.Meter)
+	}
+	if len(fields) == 0 {
+		return
+	}
+	if c[1][n], c[3][n] = parquet.Int64Value(row.Time.UnixNano()), parquet.Int64Value(row.Count); row.IsSummary() {
+		c[2][n] = parquet.Int64Value(row.End.UnixNano())
+	}
+	for i, name := range fields {
+		f, figures := field(row, name), c[4+len(fields)+4*i:]
+		if f.Count > 0 {
+			c[4+i][n] = parquet.DoubleValue(f.Mean())
+		}
+		if !row.IsSummary() {
+			continue
+		}
+		if figures[0][n] = parquet.Int64Value(f.Count); f.Count > 0 {
+			figures[1][n], figures[2][n], figures[3][n] = parquet.DoubleValue(f.Min), parquet.DoubleValue(f.Max), parquet.DoubleValue(f.Sum)
 		}
 	}
-	add(row.Meter != "", parquet.ByteArrayValue([]byte(row.Meter)))
-	if len(fields) > 0 {
-		add(true, parquet.Int64Value(row.Time.UnixNano()))
-		add(row.IsSummary(), parquet.Int64Value(row.End.UnixNano()))
-		add(true, parquet.Int64Value(row.Count))
-	}
-	for _, name := range fields {
-		f := field(row, name)
-		add(f.Count > 0, parquet.DoubleValue(f.Mean()))
-	}
-	for _, name := range fields {
-		f := field(row, name)
-		add(row.IsSummary(), parquet.Int64Value(f.Count))
-		for _, value := range [...]float64{f.Min, f.Max, f.Sum} {
-			add(row.IsSummary() && f.Count > 0, parquet.DoubleValue(value))
-		}
-	}
-	return dst
 }

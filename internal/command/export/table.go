@@ -4,16 +4,14 @@
 package export
 
 import (
-	"bufio"
 	"cmp"
-	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/client"
 )
@@ -23,55 +21,99 @@ const alignedRows = 1000
 
 // Table writes the rows for people. A summary shows each field as mean (min..max).
 func Table(out io.Writer, rows *client.Rows, fields []string) error {
-	buffered := bufio.NewWriter(out)
-	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	head := []string{"meter"}
 	if len(fields) > 0 {
 		head = slices.Concat(head, []string{"time", "end", "count"}, fields)
 	}
-	fmt.Fprintln(table, strings.ToUpper(strings.Join(head, "\t")))
+	t := &table{widths: make([]int, len(head))}
+	for _, name := range head {
+		t.cell(append(t.text, strings.ToUpper(name)...))
+	}
 	for n := 1; rows.Next(); n++ {
-		fmt.Fprintln(table, strings.Join(cells(rows.Row(), fields), "\t"))
-		if n%alignedRows == 0 {
-			if err := table.Flush(); err != nil {
+		if t.addRow(rows.Row(), fields); n%alignedRows == 0 {
+			if err := t.flush(out); err != nil {
 				return err
 			}
 		}
 	}
-	return cmp.Or(table.Flush(), buffered.Flush(), rows.Err())
+	return cmp.Or(t.flush(out), rows.Err())
 }
 
-func cells(row *client.Row, fields []string) []string {
-	id := cmp.Or(row.Meter, "(all)")
+// table holds cells until they are aligned. It is several times as fast as text/tabwriter.
+type table struct {
+	text   []byte
+	cells  []cell
+	widths []int // of each column; they only grow
+	lines  []byte
+}
+
+type cell struct{ end, width int }
+
+// cell takes t.text with one more cell appended.
+func (t *table) cell(text []byte) {
+	width, widest := utf8.RuneCount(text[len(t.text):]), &t.widths[len(t.cells)%len(t.widths)]
+	t.text, t.cells, *widest = text, append(t.cells, cell{len(text), width}), max(*widest, width)
+}
+
+func (t *table) flush(out io.Writer) error {
+	const gap = 2
+	start, column, lines := 0, 0, t.lines[:0]
+	for _, c := range t.cells {
+		if lines, start = append(lines, t.text[start:c.end]...), c.end; column == len(t.widths)-1 {
+			lines, column = append(lines, '\n'), 0
+			continue
+		}
+		for range t.widths[column] - c.width + gap {
+			lines = append(lines, ' ')
+		}
+		column++
+	}
+	t.text, t.cells, t.lines = t.text[:0], t.cells[:0], lines
+	_, err := out.Write(lines)
+	return err
+}
+
+func (t *table) addRow(row *client.Row, fields []string) {
 	// An id may hold anything, even a terminal's control codes.
-	if strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) }) {
-		id = strconv.Quote(id)
+	if id := cmp.Or(row.Meter, "(all)"); strings.ContainsFunc(id, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		t.cell(strconv.AppendQuote(t.text, id))
+	} else {
+		t.cell(append(t.text, id...))
 	}
 	if len(fields) == 0 {
-		return []string{id}
+		return
 	}
-	line := []string{id, instant(row.Time), "-", strconv.FormatInt(row.Count, 10)}
-	if row.IsSummary() {
-		line[2] = instant(row.End)
-	}
+	t.cell(appendInstant(t.text, row.Time))
+	t.cell(appendInstant(t.text, row.End))
+	t.cell(strconv.AppendInt(t.text, row.Count, 10))
 	for _, name := range fields {
 		switch f := field(row, name); {
 		case f.Count == 0:
-			line = append(line, "-")
+			t.cell(append(t.text, '-'))
 		case row.IsSummary():
-			line = append(line, fmt.Sprintf("%.6g (%v..%v)", f.Mean(), f.Min, f.Max))
+			text := append(strconv.AppendFloat(t.text, f.Mean(), 'g', 6, 64), " ("...)
+			text = append(strconv.AppendFloat(text, f.Min, 'g', -1, 64), ".."...)
+			t.cell(append(strconv.AppendFloat(text, f.Max, 'g', -1, 64), ')'))
 		default:
-			line = append(line, strconv.FormatFloat(f.Sum, 'g', -1, 64))
+			t.cell(strconv.AppendFloat(t.text, f.Sum, 'g', -1, 64))
 		}
 	}
-	return line
 }
 
-func instant(t time.Time) string {
-	if t.Nanosecond()%int(time.Millisecond) == 0 {
-		return t.UTC().Format("2006-01-02T15:04:05.000Z")
+// appendInstant spells the time to the millisecond, or to the nanosecond if it has any.
+func appendInstant(dst []byte, t time.Time) []byte {
+	if t.IsZero() {
+		return append(dst, '-')
 	}
-	return t.UTC().Format("2006-01-02T15:04:05.000000000Z")
+	// This layout is far faster than any with a fraction. The leading 1 keeps the zeros, and becomes the point.
+	dst, fraction := t.UTC().AppendFormat(dst, time.RFC3339), int64(1e9+t.Nanosecond())
+	if fraction%1e6 == 0 {
+		fraction /= 1e6
+	}
+	point := len(dst) - 1
+	dst = append(strconv.AppendInt(dst[:point], fraction, 10), 'Z')
+	dst[point] = '.'
+	return dst
 }
 
 // field has a Count of zero if the row has no such value.

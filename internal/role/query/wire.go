@@ -7,11 +7,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
-const wireVersion = 3
+const wireVersion = 4
 
 // operation says what a store makes of the points that it scans.
 type operation uint8
@@ -155,45 +154,4 @@ func decodePage(message []byte) (page, error) {
 		return page{}, errMalformed
 	}
 	return g, nil
-}
-
-// The kinds of run in a page's body.
-const (
-	runOfPoints = iota
-	runOfSummaries
-)
-
-// rowCodec writes and reads the runs in a page's body.
-type rowCodec struct {
-	column.Codec
-	chunk []byte
-}
-
-// appendRows appends a run of at most column.MaxRows rows.
-func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
-	kind := int64(runOfSummaries)
-	if r.Raw() {
-		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
-	} else {
-		c.chunk = c.AppendSummaries(c.chunk[:0], &r.Summaries)
-	}
-	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
-}
-
-// decodeRows fills r with the first run of the body, and returns the rest.
-func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
-	p := parser{varint.Reader{Rest: body}}
-	kind, first := p.Int(), p.Int()
-	r.reset(p.text(), fields)
-	err, chunk := errMalformed, p.text()
-	switch {
-	case p.Bad:
-	case kind == runOfPoints:
-		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
-		err = c.DecodeSeries(&series, chunk, first)
-		r.Times, r.Values = series.Times, series.Values
-	case kind == runOfSummaries:
-		err = c.DecodeSummaries(&r.Summaries, chunk, first)
-	}
-	return p.Rest, err
 }

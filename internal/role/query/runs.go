@@ -1,0 +1,122 @@
+package query
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
+)
+
+// The kinds of run in a page's body.
+const (
+	runOfPoints = iota
+	runOfSummaries
+	// A chunk of one row is nearly all headers, and most questions about many meters have one row for each.
+	onePoint
+	oneSummary
+)
+
+// rowCodec writes and reads the runs in a page's body.
+type rowCodec struct {
+	column.Codec
+	chunk []byte
+}
+
+// appendRows appends a run of at most column.MaxRows rows.
+func (c *rowCodec) appendRows(dst []byte, r *Rows) []byte {
+	kind := int64(runOfSummaries)
+	switch {
+	case len(r.Times) == 1 && r.Raw():
+		kind, c.chunk = onePoint, c.chunk[:0]
+		for _, values := range r.Values {
+			c.chunk = appendValue(c.chunk, values[0])
+		}
+	case len(r.Times) == 1:
+		kind, c.chunk = oneSummary, appendInts(c.chunk[:0], r.Counts[0])
+		for i := range r.Fields {
+			f := &r.Fields[i]
+			c.chunk = appendValue(appendValue(appendValue(appendInts(c.chunk, f.Counts[0]), f.Min[0]), f.Max[0]), f.Sum[0])
+		}
+	case r.Raw():
+		kind, c.chunk = runOfPoints, c.AppendSeries(c.chunk[:0], &point.Series{Times: r.Times, Values: r.Values})
+	default:
+		c.chunk = c.AppendSummaries(c.chunk[:0], &r.Summaries)
+	}
+	return appendText(appendText(appendInts(dst, kind, r.Times[0]), r.Meter), c.chunk)
+}
+
+// decodeRows fills r with the first run of the body, and returns the rest.
+func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) {
+	p := parser{varint.Reader{Rest: body}}
+	kind, first := p.Int(), p.Int()
+	r.reset(p.text(), fields)
+	err, chunk := errMalformed, p.text()
+	switch {
+	case p.Bad:
+	case kind == runOfPoints:
+		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
+		err = c.DecodeSeries(&series, chunk, first)
+		r.Times, r.Values = series.Times, series.Values
+	case kind == runOfSummaries:
+		err = c.DecodeSummaries(&r.Summaries, chunk, first)
+	case kind == onePoint || kind == oneSummary:
+		r.Times, err = append(r.Times, first), decodeRow(r, chunk, kind == onePoint)
+	}
+	return p.Rest, err
+}
+
+// decodeRow gives an empty r all but the time of its one row.
+func decodeRow(r *Rows, row []byte, raw bool) error {
+	p := parser{varint.Reader{Rest: row}}
+	if raw {
+		r.Values = column.Resized(r.Values, len(r.Fields))
+		for f := range r.Values {
+			r.Values[f] = append(r.Values[f][:0], p.value())
+		}
+	} else {
+		r.Counts = append(r.Counts, p.Int())
+		for i := range r.Fields {
+			f := &r.Fields[i]
+			f.Counts, f.Min = append(f.Counts, p.Int()), append(f.Min, p.value())
+			f.Max, f.Sum = append(f.Max, p.value()), append(f.Sum, p.value())
+		}
+	}
+	if p.Bad || len(p.Rest) > 0 {
+		return errMalformed
+	}
+	return nil
+}
+
+// A value is an int whose low bits are a decimal's scale or one of these, and whose other bits are its mantissa.
+const (
+	scaleBits    = 4
+	missingValue = point.MaxScale + 1
+	otherValue   = point.MaxScale + 2 // its float64 follows
+)
+
+func appendValue(dst []byte, v point.Value) []byte {
+	if mantissa, scale, ok := v.Decimal(); ok {
+		return binary.AppendVarint(dst, mantissa<<scaleBits|int64(scale))
+	}
+	if v == point.Missing {
+		return binary.AppendVarint(dst, missingValue)
+	}
+	return binary.LittleEndian.AppendUint64(binary.AppendVarint(dst, otherValue), uint64(v))
+}
+
+func (p *parser) value() point.Value {
+	switch n := p.Int(); {
+	case n&(1<<scaleBits-1) <= point.MaxScale:
+		return point.FromReduced(n>>scaleBits, int(n&(1<<scaleBits-1)))
+	case n == missingValue:
+		return point.Missing
+	case n == otherValue && len(p.Rest) >= 8:
+		if bits := binary.LittleEndian.Uint64(p.Take(8)); !math.IsNaN(math.Float64frombits(bits)) {
+			return point.Value(bits)
+		}
+	}
+	p.Fail()
+	return point.Missing
+}
