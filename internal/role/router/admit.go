@@ -53,7 +53,7 @@ func (p *pass) hopeless(body []byte, unit time.Duration) bool {
 		if line.Reset(rest, unit, settings.MeterTag, settings.Fields); !line.Next() || line.Fault != 0 || line.Time < p.oldest() {
 			continue
 		}
-		to := p.rewind(*p.layout.index.find(line.Meter), line.Meter, line.Time)
+		to := p.rewind(*p.layout.index.find(line.Meter, &p.trail), line.Meter, line.Time)
 		if p.lane(p.layout.groups[to.group], line.Time).prospect(now) == point.Overloaded {
 			overloaded++
 		}

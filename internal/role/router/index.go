@@ -71,10 +71,23 @@ func levelKey(id []byte) uint64 {
 	return key
 }
 
+// A trail is the way from the top of one index to the level that the last look-up reached. A collector's ids
+// usually share a prefix, so the next look-up can follow it without a search.
+type trail[T any] []turn[T]
+
+type turn[T any] struct {
+	key    uint64
+	deeper *index[T]
+}
+
 // find returns the value of the range that holds id, without reading it.
-func (x *index[T]) find(id []byte) *T {
-	for {
+func (x *index[T]) find(id []byte, t *trail[T]) *T {
+	for depth := 0; ; depth, id = depth+1, id[stride:] {
 		key, at := levelKey(id), uint64(0)
+		if depth < len(*t) && (*t)[depth].key == key {
+			x = (*t)[depth].deeper
+			continue
+		}
 		var node *[fanOut]uint64
 		for _, tier := range x.tree {
 			node = &tier[at]
@@ -85,7 +98,8 @@ func (x *index[T]) find(id []byte) *T {
 		if node[at%fanOut] != key || x.deeper[at] == nil {
 			return &x.values[at]
 		}
-		x, id = x.deeper[at], id[stride:]
+		x = x.deeper[at]
+		*t = append((*t)[:depth], turn[T]{key, x})
 	}
 }
 

@@ -32,9 +32,9 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 			ids = append(ids, id)
 		}
 		starts := slices.Compact(slices.Sorted(slices.Values(ids[:1+rng.IntN(300)])))
-		x := numbered(starts)
+		x, way := numbered(starts), new(trail[int])
 		for _, id := range ids {
-			if got, want := *x.find([]byte(id)), search(starts, []byte(id)); got != want {
+			if got, want := *x.find([]byte(id), way), search(starts, []byte(id)); got != want {
 				t.Fatalf("seed %d: %q is in range %d, not %d", seed, id, want, got)
 			}
 		}
@@ -52,10 +52,10 @@ func BenchmarkFind(b *testing.B) {
 			ids[i], starts[1+i%(len(starts)-1)] = []byte(draw()), draw()
 		}
 		slices.Sort(starts)
-		x := numbered(starts)
+		x, way := numbered(starts), new(trail[int])
 		b.Run(name+"/index", func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				x.find(ids[i&(len(ids)-1)])
+				x.find(ids[i&(len(ids)-1)], way)
 			}
 		})
 		b.Run(name+"/sort.Search", func(b *testing.B) {

@@ -23,10 +23,9 @@ type target struct {
 	from      int64
 	partition timeline.PartitionID
 	group     timeline.GroupID
-	keys      *point.KeyRange
 }
 
-func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group, &p.Keys} }
+func targetOf(p *timeline.Partition) target { return target{p.From, p.ID, p.Group} }
 
 // current returns the newest view and its layout.
 func (r *Router) current() (*cluster.View, *layout) {

@@ -26,9 +26,7 @@ type pass struct {
 	// for control to judge. It is 0 unless max-future is shorter than the lead.
 	doubt int64
 
-	last   *target
-	steady bool // the last two points had that target
-
+	trail  trail[target]
 	parser lineproto.Parser
 	sorter sorter
 	staged int
@@ -68,7 +66,7 @@ func (p *pass) flush() {
 	stage, view := p.stage[:p.staged], p.view
 	var found [stageSize]*target
 	for i := range stage {
-		found[i] = p.find(stage[i].meter)
+		found[i] = p.layout.index.find(stage[i].meter, &p.trail)
 	}
 	for i := range stage {
 		stage[i].to = *found[i]
@@ -90,16 +88,6 @@ func (p *pass) flush() {
 		}
 	}
 	p.staged = 0
-}
-
-// find returns the target of a meter's newest points. A collector's meters are often neighbours, so once two in a
-// row have had the same target, that is tried first.
-func (p *pass) find(meter []byte) *target {
-	if !p.steady || !p.last.keys.Contains(meter) {
-		next := p.layout.index.find(meter)
-		p.last, p.steady = next, next == p.last
-	}
-	return p.last
 }
 
 // oldest returns the bound below which a point is too old. No partition starts before the epoch.
@@ -125,7 +113,7 @@ func (p *pass) finish() {
 	for _, c := range chains {
 		p.send(p.layout.groups[c.group], c, now)
 	}
-	p.request, p.view, p.layout, p.last, p.steady = nil, nil, nil, nil, false
+	p.request, p.view, p.layout, p.trail = nil, nil, nil, p.trail[:0]
 	passes.Put(p)
 }
 
