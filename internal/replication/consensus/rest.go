@@ -14,8 +14,9 @@ import (
 const (
 	// A replica rests again only after restTicks of being current and unneeded.
 	restTicks = 100
-	// patienceTicks is how long a replica rests on while the others have no majority that applies.
-	patienceTicks = 20
+	// A replica rests on for absentTicks while the others have no majority that applies, and for laggingTicks
+	// while they have none that is current.
+	absentTicks, laggingTicks = 20, 300
 	// A resting replica takes a checkpoint at most once in copyTicks. If it gets none in overdueTicks, it
 	// goes back to making its own, which bounds its log.
 	copyTicks    = 50
@@ -28,8 +29,11 @@ type rester struct {
 	restAt   uint64 // the first tick at which it may rest
 	// It rests again only on a checkpoint that covers what it had logged when roused. Resting drops what was
 	// applied since the last one, so it could otherwise replay an ever longer log and never save any of it.
-	rousedAt  uint64
-	coveredAt uint64 // the last tick at which the leader said that a majority applies without it
+	rousedAt uint64
+	// The last ticks at which the leader said that a majority applies without it, and that one is current.
+	coveredAt, relievedAt uint64
+	// target is a checkpoint of the leader's that the machine has yet to reach, first heard of at targetAt.
+	target, targetAt uint64
 }
 
 // Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
@@ -43,15 +47,27 @@ func (r *Replica) Resting() bool {
 func (r *Replica) restOrRouse(group *cluster.Group) {
 	r.stirring = r.stirring && (r.machine == nil || r.lags(r.applied))
 	overdue := r.resting && r.committed > r.applied && r.ticks-r.savedAt > overdueTicks
-	switch {
-	case r.stirring || overdue || r.leading || r.ticks-r.coveredAt > patienceTicks || !r.spare(group):
+	needed := r.stirring || r.ticks-r.coveredAt > absentTicks || r.ticks-r.relievedAt > laggingTicks || !r.spare(group)
+	switch outrun := r.outrun(); {
+	case overdue || r.leading || needed && !outrun:
 		r.rouse()
-	case r.resting && r.copyDue():
-		r.wake.Notify()
-	case !r.resting && r.ticks >= r.restAt && r.note.Checkpoint.Index >= r.rousedAt && r.heard[r.leader].cover == current:
+	case r.resting:
+		if r.copyDue() {
+			r.wake.Notify()
+		}
+	case outrun || r.ticks >= r.restAt && r.note.Checkpoint.Index >= r.rousedAt && r.heard[r.leader].cover == current:
 		r.resting = true
 		r.wake.Notify()
 	}
+}
+
+// outrun reports whether the machine is so slow that it still lacks entries which the leader saved a checkpoint's
+// period ago. Any follower then rests until it has copied that checkpoint, or its log would grow without bound.
+func (r *Replica) outrun() bool {
+	if r.applied >= r.target || r.machine == nil && !r.resting || r.standingOf(r.leader) == unfit {
+		r.target, r.targetAt = r.heard[r.leader].saved, r.ticks
+	}
+	return r.ticks-r.targetAt > checkpointTicks && r.Group != cluster.ControlGroup
 }
 
 // spare reports whether the replica is outside the majority that starts at the preferred leader and goes on in
@@ -77,7 +93,7 @@ func (r *Replica) spare(group *cluster.Group) bool {
 func (r *Replica) rouse() {
 	r.restAt = r.ticks + restTicks
 	if r.resting {
-		r.resting, r.stirring, r.rousedAt = false, true, r.committed
+		r.resting, r.stirring, r.rousedAt, r.targetAt = false, true, r.committed, r.ticks
 		r.wake.Notify()
 		r.changed.Changed()
 	}

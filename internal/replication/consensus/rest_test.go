@@ -12,15 +12,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// counter counts its entries. Each takes a millisecond, so that a long replay takes time.
+// counter counts its entries. Each takes a millisecond or more, so that a long replay takes time.
 type counter struct {
 	rt      sched.Runtime
 	entries uint64
 	work    *int // entries applied on its node, by this machine and earlier ones
+	drag    *time.Duration
 }
 
 func (m *counter) Apply([]byte) ([]byte, int, error) {
-	sched.Sleep(m.rt, time.Millisecond)
+	sched.Sleep(m.rt, time.Millisecond+*m.drag)
 	m.entries++
 	*m.work++
 	return nil, 1, nil
@@ -42,6 +43,7 @@ type trio struct {
 	processes [3]*sim.Process
 	hosts     [3]*Host
 	work      [3]int
+	drag      [3]time.Duration
 	acked     uint64
 }
 
@@ -74,7 +76,7 @@ func (g *trio) start(i int, name string) {
 		Name: name, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
 		OpenMachine: func(_ *Replica, _ string, state []byte) (Machine, error) {
 			entries, _ := binary.Uvarint(state)
-			return &counter{rt: p, entries: entries, work: &g.work[i]}, nil
+			return &counter{rt: p, entries: entries, work: &g.work[i], drag: &g.drag[i]}, nil
 		},
 	})
 	if err != nil {
@@ -168,6 +170,23 @@ func TestASpareThatGetsNoCheckpointMakesItsOwn(t *testing.T) {
 		g.write(6 * time.Minute)
 		if held := len(g.replica(2).log.slots); held > 30_000 || g.read(2) != g.acked {
 			t.Errorf("the spare keeps %d entries in its log, and shows %d of %d", held, g.read(2), g.acked)
+		}
+	})
+}
+
+func TestASlowFollowerSkipsAheadAndTheSpareStandsIn(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.drag[1] = 100 * time.Millisecond // a tenth of the speed that it needs
+		for range 7 {
+			if g.write(time.Minute); len(g.replica(1).log.slots) > 20_000 {
+				t.Fatalf("the slow follower keeps %d entries in its log", len(g.replica(1).log.slots))
+			}
+		}
+		if c := g.replica(2); c.Resting() || c.Backlog() > 0 {
+			t.Error("no follower is ready to take over")
+		}
+		if g.drag[1] = 0; g.read(1) != g.acked {
+			t.Errorf("the slow follower shows %d entries of %d", g.read(1), g.acked)
 		}
 	})
 }

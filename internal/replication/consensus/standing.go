@@ -79,6 +79,9 @@ func (r *Replica) hear(from uint64, a aside) {
 	if from == r.leader && a.cover > unfit {
 		r.coveredAt = r.ticks
 	}
+	if from == r.leader && a.cover == current {
+		r.relievedAt = r.ticks
+	}
 	if from == r.leader && r.resting && !r.lags(r.committed) {
 		r.count(a.tally)
 	}
