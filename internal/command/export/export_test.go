@@ -60,7 +60,7 @@ func TestParquetKeepsZeroApartFromMissing(t *testing.T) {
 }
 
 func TestParquetKeepsTheOrderOfRowsAcrossBatches(t *testing.T) {
-	for _, count := range []int{0, rowsPerWrite, 3*rowsPerWrite + 1} {
+	for _, count := range []int{0, rowsPerWrite, rowsPerGroup + 1} {
 		lines := make([]string, count)
 		for i := range lines {
 			lines[i] = fmt.Sprintf(`{"meter":"m%d","time":%d,"load":%[2]d}`, i/7, i)

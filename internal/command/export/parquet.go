@@ -40,7 +40,7 @@ func Parquet(out io.Writer, rows *client.Rows, fields []string) error {
 		}
 		for i, values := range batch {
 			values = values[:n]
-			encoding.Go(func() error { return encode(writer, i, values) })
+			encoding.Go(func() error { return encode(writer.ColumnWriters()[i], i, values) })
 		}
 	}
 	if err := cmp.Or(encoding.Wait(), rows.Err()); err != nil {
@@ -49,7 +49,7 @@ func Parquet(out io.Writer, rows *client.Rows, fields []string) error {
 	return writer.Close()
 }
 
-func encode(writer *parquet.Writer, column int, values []parquet.Value) error {
+func encode(writer *parquet.ColumnWriter, column int, values []parquet.Value) error {
 	null := parquet.NullValue().Level(0, 0, column)
 	for i := range values {
 		if values[i].IsNull() {
@@ -58,7 +58,7 @@ func encode(writer *parquet.Writer, column int, values []parquet.Value) error {
 			values[i] = values[i].Level(0, 1, column)
 		}
 	}
-	_, err := writer.ColumnWriters()[column].WriteRowValues(values)
+	_, err := writer.WriteRowValues(values)
 	return err
 }
 

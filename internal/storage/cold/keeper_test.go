@@ -73,6 +73,7 @@ func newMergingRig(t *testing.T) *rig {
 }
 
 func TestYearsMergeIntoFewSegments(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, time.Second)
 	r.settings, r.interval, r.meters = cluster.DefaultSettings(), int64(5*time.Hour), 2
 	r.settings.Fields = []string{"load"}
@@ -119,6 +120,7 @@ func TestMergesFinishUnderLeadersThatNeverLast(t *testing.T) {
 }
 
 func TestMergedWindowsMergeAgain(t *testing.T) {
+	t.Parallel()
 	r := newMergingRig(t)
 	r.settings.ColdRetention, r.meters = 3000*time.Second, 40
 	_, k := r.newLeader()
@@ -132,6 +134,7 @@ func TestMergedWindowsMergeAgain(t *testing.T) {
 }
 
 func TestAReaderOutlivesMergesAndExpiryByTheGracePeriod(t *testing.T) {
+	t.Parallel()
 	r := newMergingRig(t)
 	_, k := r.newLeader()
 	var held []*Catalog
@@ -143,6 +146,7 @@ func TestAReaderOutlivesMergesAndExpiryByTheGracePeriod(t *testing.T) {
 }
 
 func TestALeaderPausedAtAnyCallDoesNoHarm(t *testing.T) {
+	t.Parallel()
 	for pauseAt := 1; pauseAt < 220; pauseAt++ {
 		r := newMergingRig(t)
 		old, deposed := r.newLeader()
@@ -171,6 +175,7 @@ func TestALeaderPausedAtAnyCallDoesNoHarm(t *testing.T) {
 }
 
 func TestRivalsFailuresAndNewRetentionsLoseNothing(t *testing.T) {
+	t.Parallel()
 	for seed := range 15 {
 		r := newMergingRig(t)
 		r.now += int64(seed) * 1e8
@@ -204,6 +209,7 @@ func TestRivalsFailuresAndNewRetentionsLoseNothing(t *testing.T) {
 }
 
 func TestAGroupRebuiltFromAStaleSurvivorKeepsWhatItMissed(t *testing.T) {
+	t.Parallel()
 	for missed := time.Second; missed < 250*time.Second; missed += 7 * time.Second {
 		r := newMergingRig(t)
 		_, lost := r.newLeader()
