@@ -100,6 +100,7 @@ func (e *Engine) Freeze() *Checkpoint {
 		if e.tableStale {
 			t.retain()
 			e.parent, t = t, newTable(t.Successor())
+			e.inheritAt = e.cfg.Runtime.Elapsed() + e.limits.flushPeriod
 		}
 		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
 		e.flushes++

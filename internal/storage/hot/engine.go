@@ -68,10 +68,11 @@ type Engine struct {
 	coldLookUps atomic.Int64 // of times below warmFrom, since the last pass of warming
 
 	// window guards the live memtable and its table, and these fields. It is taken before mu.
-	window   sync.RWMutex
-	parent   *table // the table that the live one still inherits from
-	warmFrom int64  // the table knows of all points from this time on
-	applier  applier
+	window    sync.RWMutex
+	parent    *table // the table that the live one still inherits from
+	inheritAt time.Duration
+	warmFrom  int64 // the table knows of all points from this time on
+	applier   applier
 
 	mu             sync.Mutex
 	current        *version

@@ -9,21 +9,20 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
 )
 
-// Newcomers join the main roster once they are more than one in newcomerShare of the meters.
-const newcomerShare = 16
-
 // flush is one attempt to write a frozen memtable as runs.
 //
 // The meters fall into at most two cohorts, each with a roster: the main one, and the newcomers since it was
-// written. So a trickle of new meters rewrites only a small roster. Each cohort gets a run of the points that
+// written. So a trickle of new meters rewrites only a small roster, until those rewrites have cost as much as one
+// of the main roster would. Each cohort gets a run of the points that
 // came on time and one of the late points, so that most runs cover only a short time.
 type flush struct {
 	*Checkpoint
-	cells   cellReader
-	files   opener
-	cohorts [][]uint32
-	rosters []string // of each cohort; "" until it is written
-	runs    []*runFile
+	cells     cellReader
+	files     opener
+	cohorts   [][]uint32
+	rosters   []string // of each cohort; "" until it is written
+	runs      []*runFile
+	rewritten int // see table.rewritten
 }
 
 func newFlush(c *Checkpoint) *flush {
@@ -44,7 +43,7 @@ func (f *flush) write() error {
 
 func (f *flush) formCohorts() {
 	lists, known := f.meters.Lists, f.cells.table.rosters
-	if len(lists) == len(known) {
+	if f.rewritten = f.cells.table.rewritten; len(lists) == len(known) {
 		f.cohorts, f.rosters = lists, slices.Clone(known)
 		return
 	}
@@ -52,9 +51,12 @@ func (f *flush) formCohorts() {
 	for _, list := range lists {
 		total += len(list)
 	}
-	if len(known) > 0 && total > f.engine.limits.smallTable && total-len(lists[0]) <= total/newcomerShare {
+	f.rewritten += total - len(lists[0])
+	if len(known) > 0 && total > f.engine.limits.smallTable && f.rewritten < len(lists[0]) {
 		f.cohorts, f.rosters = [][]uint32{lists[0]}, []string{known[0]}
 		lists, total = lists[1:], total-len(lists[0])
+	} else {
+		f.rewritten = 0
 	}
 	merged, walk := make([]uint32, total), f.meters.Merge(lists...)
 	for i := range merged {
@@ -69,7 +71,7 @@ func (f *flush) keepOrder() {
 	defer f.engine.window.Unlock()
 	if f.cohorts != nil {
 		f.cells.table.ReplaceLists(len(f.meters.Lists), f.cohorts)
-		f.cells.table.rosters = f.rosters
+		f.cells.table.rosters, f.cells.table.rewritten = f.rosters, f.rewritten
 	}
 }
 

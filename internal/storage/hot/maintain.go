@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// maxRest bounds the pause after one step of warming, sealing or merging.
+	// maxRest bounds the pause after one step of upkeep.
 	maxRest = 100 * time.Millisecond
-	// A table is replaced once more than one in idleShare of its meters has left or moved.
-	idleShare = 4
+	// A table is replaced once more than maxIdleShare of its meters have left or moved. That costs about as much as
+	// a fleet that is all new.
+	maxIdleShare = 0.4
 	// Merges above this level only copy their sources, which costs less than fetching the result from a peer.
 	lastCodedLevel = 1
 )
@@ -59,12 +60,15 @@ func (e *Engine) withTable(work func(t *table) error) error {
 	return work(t)
 }
 
-// inherit moves the meters that still matter from a replaced table to the live one.
+// inherit moves the meters that still matter from a replaced table to the live one. It first waits for a flush
+// period, in which those that have a point move by themselves. So they keep the order in which they report, and a
+// meter that has moved away is remembered while its late points still come.
 func (e *Engine) inherit() (worked bool, err error) {
 	var finished *table
+	start := e.cfg.Runtime.Elapsed()
 	for moved, more := 0, true; more && moved < e.limits.stepRows && err == nil; moved += meters.Group {
 		err = e.withTable(func(t *table) error {
-			if more = e.parent != nil; !more {
+			if more = e.parent != nil && start >= e.inheritAt; !more {
 				return nil
 			}
 			done, err := t.Inherit(e.need())
@@ -76,6 +80,8 @@ func (e *Engine) inherit() (worked bool, err error) {
 	}
 	if finished != nil {
 		finished.release()
+	} else if worked {
+		e.rest(start)
 	}
 	return worked, err
 }
@@ -90,7 +96,7 @@ func (e *Engine) countIdle() (worked bool, err error) {
 	}
 	e.upkeep.counted = need.Floor
 	return true, e.withTable(func(t *table) error {
-		stale := e.parent == nil && t.IdleShare(need)*idleShare > 1
+		stale := e.parent == nil && t.IdleShare(need) > maxIdleShare
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.tableStale = stale

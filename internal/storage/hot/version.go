@@ -29,6 +29,8 @@ type table struct {
 	// rosters names the roster of each of the table's first lists, or "" if none was written. Only a
 	// checkpoint uses it.
 	rosters []string
+	// rewritten is how many ids have gone into rosters of newcomers since the main one was written.
+	rewritten int
 }
 
 func newTable(t *meters.Table) *table { return &table{Table: t, counted: counted{free: t.Free}} }

@@ -6,8 +6,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
 )
 
-// A pass of warming costs about as much as a look-up for one in lookUpShare of the meters.
-const lookUpShare = 8
+const (
+	// A pass of warming costs about as much as a look-up for one in lookUpShare of the meters.
+	lookUpShare = 8
+	// With filledShare of its meters, a table has learnt the order in which they report.
+	filledShare = 0.875
+)
 
 // warming is one pass of teaching the table the times in the runs that Open found. Until it knows a time,
 // Apply must read the disk for every point of that time, so the first passes take the newest and are short.
@@ -26,7 +30,7 @@ func (e *Engine) warmingPressed() bool { return e.coldLookUps.Load() > int64(e.o
 // warmingSuits reports whether a pass would be harmless now. It would slow a replica that is catching up. And it
 // adds meters in order of id, where the table is fastest in the order in which they report.
 func (e *Engine) warmingSuits() bool {
-	return !e.cfg.Group.Behind() && int(e.Stats().Meters) >= e.openedWith-e.openedWith/idleShare
+	return !e.cfg.Group.Behind() && float64(e.Stats().Meters) >= filledShare*float64(e.openedWith)
 }
 
 func (e *Engine) warmUp() (bool, error) {
