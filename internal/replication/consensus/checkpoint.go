@@ -141,7 +141,7 @@ func (r *Replica) openMachine() error {
 	names, err := r.host.FS.List(r.dir)
 	for _, name := range names {
 		if !slices.Contains(cp.Files, name) {
-			err = errors.Join(err, r.host.FS.RemoveAll(path.Join(r.dir, name)))
+			err = errors.Join(err, disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, name)))
 		}
 	}
 	var state bytes.Buffer

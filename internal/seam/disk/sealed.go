@@ -8,8 +8,11 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A sealed file is immutable, and its name ends in a hash of its bytes. Two replicas that have a file of the
@@ -19,7 +22,10 @@ const (
 	sealedWriteBytes = 64 << 10
 	sealedReadBytes  = 256 << 10
 	// sealedSyncBytes bounds the unsynced bytes of a large file, which the log's syncs would queue behind.
-	sealedSyncBytes = 16 << 20
+	sealedSyncBytes = 2 << 20
+	// A large file is given a millisecond for each removalBytes to leave the disk, and at most maxRemovalPause.
+	removalBytes    = 1 << 20
+	maxRemovalPause = 500 * time.Millisecond
 	partialSuffix   = ".partial"
 )
 
@@ -118,4 +124,20 @@ func ReadSealed(fsys FS, file string, w io.Writer) error {
 		return &CorruptError{Path: file, Reason: "its bytes do not match the hash in its name"}
 	}
 	return nil
+}
+
+// RemoveGently removes whatever has the name, and after a large file it pauses. A disk that is told of freed space
+// serves no sync meanwhile, so the log would stall if many files left together.
+func RemoveGently(rt sched.Runtime, fsys FS, file string) error {
+	var size int64
+	if f, err := fsys.Open(file); err == nil {
+		size, _ = f.Size()
+		_ = f.Close()
+	}
+	if err := fsys.RemoveAll(file); err != nil || size <= sealedSyncBytes {
+		return err
+	}
+	err := fsys.SyncDir(path.Dir(file))
+	sched.Sleep(rt, min(time.Duration(size/removalBytes)*time.Millisecond, maxRemovalPause))
+	return err
 }

@@ -1,12 +1,11 @@
 package hot
 
 import (
-	"errors"
-	"io/fs"
 	"maps"
 	"path"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
 )
 
@@ -157,7 +156,7 @@ func (c *Checkpoint) Commit() {
 	e.mu.Unlock()
 	for _, name := range unneeded {
 		// A file that cannot be removed now is tried again at the next commit.
-		if err := e.cfg.FS.Remove(path.Join(e.cfg.Dir, name)); err == nil || errors.Is(err, fs.ErrNotExist) {
+		if disk.RemoveGently(e.cfg.Runtime, e.cfg.FS, path.Join(e.cfg.Dir, name)) == nil {
 			e.mu.Lock()
 			delete(e.owned, name)
 			e.mu.Unlock()
