@@ -96,10 +96,10 @@ func (e *Engine) Freeze() *Checkpoint {
 		t := c.frozen.live().table
 		t.ListAll()
 		c.meters = t.View()
-		if e.tableStale {
+		if e.tableStale && !e.cfg.Shared.replacing.Swap(true) {
 			t.retain()
 			e.parent, t = t, newTable(t.Successor())
-			e.inheritAt = e.cfg.Runtime.Elapsed() + e.limits.flushPeriod
+			e.inheritAt = e.cfg.Runtime.Elapsed() + e.limits.flushPeriod/2
 		}
 		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
 		e.flushes++

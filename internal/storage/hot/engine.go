@@ -34,6 +34,7 @@ type Shared struct {
 	cache     *block.Cache
 	chunks    region.Pool  // for memtables
 	unflushed atomic.Int64 // bytes in memtables
+	replacing atomic.Bool  // an engine holds two tables; only one may at a time
 	resting   atomic.Int64 // engines that pause between two steps of upkeep
 }
 
@@ -223,7 +224,7 @@ func (e *Engine) Close() {
 		e.pending.frozen.release()
 	}
 	if e.parent != nil {
-		e.parent.release()
+		e.dismiss(e.parent)
 	}
 	e.current.release()
 }

@@ -12,7 +12,7 @@ const (
 	maxRest = 100 * time.Millisecond
 	// A table is replaced once more than maxIdleShare of its meters have left or moved. That costs about as much as
 	// a fleet that is all new.
-	maxIdleShare = 0.4
+	maxIdleShare = 0.25
 	// Merges above this level only copy their sources, which costs less than fetching the result from a peer.
 	lastCodedLevel = 1
 )
@@ -60,8 +60,8 @@ func (e *Engine) withTable(work func(t *table) error) error {
 	return work(t)
 }
 
-// inherit moves the meters that still matter from a replaced table to the live one. It first waits for a flush
-// period, in which those that have a point move by themselves. So they keep the order in which they report, and a
+// inherit moves the meters that still matter from a replaced table to the live one. It first waits for half a
+// flush period, in which those that have a point move by themselves. So they keep the order in which they report, and a
 // meter that has moved away is remembered while its late points still come.
 func (e *Engine) inherit() (worked bool, err error) {
 	var finished *table
@@ -79,11 +79,17 @@ func (e *Engine) inherit() (worked bool, err error) {
 		})
 	}
 	if finished != nil {
-		finished.release()
+		e.dismiss(finished)
 	} else if worked {
 		e.rest(start)
 	}
 	return worked, err
+}
+
+// dismiss frees a replaced table, and lets another engine replace its own.
+func (e *Engine) dismiss(parent *table) {
+	parent.release()
+	e.cfg.Shared.replacing.Store(false)
 }
 
 func (e *Engine) need() meters.Need { return meters.Need{Floor: e.Floor(), Moved: e.cfg.Group.Moved} }
