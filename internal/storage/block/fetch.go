@@ -2,9 +2,10 @@ package block
 
 import (
 	"math"
+	"math/bits"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // ReadAhead says how a scan fetches the pages that it is about to need.
@@ -37,8 +38,29 @@ type pageFetcher struct {
 	pages   []placed // of the current round
 	reads   []placed
 	visited int
-	end     int64 // of the last page planned
-	buffer  []byte
+	end     int64   // of the last page planned
+	buffer  *[]byte // nil until the first round
+}
+
+// bufferPools holds buffers by the logarithm of their size. In one pool, every scan would come to hold the largest.
+var bufferPools [64]sync.Pool
+
+func (p *pageFetcher) reserve(size int64) {
+	if p.buffer != nil && int64(len(*p.buffer)) >= size {
+		return
+	}
+	p.release()
+	class := bits.Len64(uint64(size - 1))
+	if p.buffer, _ = bufferPools[class].Get().(*[]byte); p.buffer == nil {
+		p.buffer = new(make([]byte, 1<<class))
+	}
+}
+
+func (p *pageFetcher) release() {
+	if p.buffer != nil {
+		bufferPools[bits.Len(uint(len(*p.buffer)-1))].Put(p.buffer)
+		p.buffer = nil
+	}
 }
 
 // placed is a part of the file, and where it lies in the buffer.
@@ -65,7 +87,7 @@ func (p *pageFetcher) next(f *file) (page []byte, offset int64, err error) {
 	}
 	next := p.pages[p.visited]
 	p.visited++
-	return p.buffer[next.at:][:next.size], next.offset, nil
+	return (*p.buffer)[next.at:][:next.size], next.offset, nil
 }
 
 func (p *pageFetcher) fetch(f *file) error {
@@ -87,9 +109,10 @@ func (p *pageFetcher) fetch(f *file) error {
 		size, p.end = read.at+read.size, page.end()
 		p.pages = append(p.pages, placed{page, size - page.size})
 	}
-	p.buffer, p.ahead.First = column.Resized(p.buffer, int(size)), min(2*p.ahead.First, p.ahead.Most)
+	p.reserve(size)
+	p.ahead.First = min(2*p.ahead.First, p.ahead.Most)
 	return p.ahead.Run(len(p.reads), func(i int) error {
 		read := p.reads[i]
-		return f.read(p.buffer[read.at:][:read.size], read.offset)
+		return f.read((*p.buffer)[read.at:][:read.size], read.offset)
 	})
 }

@@ -71,6 +71,8 @@ func (s *scan[T]) decode(chunk *record) (*T, error) {
 // Close implements point.Cursor.
 func (s *scan[T]) Close() {
 	if s.scanState != nil {
+		s.chunks.pages.release()
+		s.chunks.parser.reset(nil)
 		s.chunks.file = nil
 		scanPools[s.shape.kind()].Put(s.scanState)
 		s.scanState = nil
