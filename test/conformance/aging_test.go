@@ -12,6 +12,11 @@ var tick = flag.Duration("tick", 100*time.Millisecond, "the unit of the short ag
 
 func ticks(n int) time.Duration { return time.Duration(n) * *tick }
 
+func shortAges() string {
+	return fmt.Sprintf("--lead %v --late-window %v --hot-retention %v --cold-bucket %v --cold-retention %v ",
+		ticks(3), ticks(20), ticks(60), ticks(20), ticks(200))
+}
+
 // aging is two points in one bucket, on three nodes whose data must be cold by 130 ticks and gone by 260.
 type aging struct {
 	*node
@@ -20,8 +25,7 @@ type aging struct {
 
 func newAging(s *site, settings string) aging {
 	n := s.nodes("control,store,router", "control,store", "control,store")[0]
-	s.run("init --url http://%s --stores 3 --lead %v --late-window %v --hot-retention %v --cold-bucket %v --cold-retention %v %s",
-		n.http, ticks(3), ticks(20), ticks(60), ticks(20), ticks(200), settings)
+	s.run("init --url http://%s --stores 3 %s", n.http, shortAges()+settings)
 	// A point at the very start of its bucket waits longest to go cold.
 	bucket := time.Now().Truncate(ticks(20)).Add(ticks(20))
 	time.Sleep(time.Until(bucket))

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -20,6 +21,8 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
+
+const maxTakenPorts = 100
 
 func TestMain(m *testing.M) { localtest.Main(m) }
 
@@ -35,9 +38,19 @@ func newSite(t *testing.T) *site {
 	return &site{t, t.TempDir(), fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)), 2000 + rand.IntN(5000)}
 }
 
+// address passes over the ports of programs that listen on all of the machine's hosts, which would otherwise get
+// the test's requests.
 func (s *site) address() string {
-	s.port++
-	return fmt.Sprintf("%s:%d", s.host, s.port)
+	for range maxTakenPorts {
+		s.port++
+		address := fmt.Sprintf("%s:%d", s.host, s.port)
+		if listener, err := net.Listen("tcp", address); err == nil {
+			localtest.Must(s, listener.Close())
+			return address
+		}
+	}
+	s.Fatalf("%s has no free port", s.host)
+	return ""
 }
 
 func (s *site) command(format string, args ...any) *exec.Cmd {

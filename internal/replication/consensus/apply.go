@@ -48,6 +48,7 @@ type applier struct {
 	tally       uint64   // the sum of the counts of all entries up to applied
 	counted     uint64   // the highest tally that the node has been credited with
 	damaged     []string // files that failed a check
+	unopened    bool     // the last attempt to open the machine failed
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier
@@ -159,7 +160,7 @@ func (r *Replica) closeMachine() {
 	})
 	r.await(sched.Forever, func() bool { return !r.saving })
 	machine.Close()
-	r.locked(func() { r.applied = r.note.Checkpoint.Index })
+	r.locked(func() { r.applied, r.copying = r.note.Checkpoint.Index, false })
 }
 
 // revive opens the machine, after copying whatever it lacks. It returns false if the replica has stopped.
@@ -180,9 +181,10 @@ func (r *Replica) revive() bool {
 			r.wake.Wait(sched.Forever)
 		default:
 			if err = r.mend(cp, attempt); err == nil {
-				if err = r.openMachine(); err == nil {
-					return true
-				}
+				err = r.openMachine()
+			}
+			if r.locked(func() { r.unopened = err != nil }); err == nil {
+				return true
 			}
 		}
 		if err != nil {

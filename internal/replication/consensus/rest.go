@@ -19,13 +19,14 @@ const (
 	absentTicks, laggingTicks = 20, 300
 	// A resting replica takes a checkpoint at most once in copyTicks. If it gets none in overdueTicks, it
 	// goes back to making its own, which bounds its log.
-	copyTicks    = 50
+	copyTicks    = 10
 	overdueTicks = 3 * checkpointTicks
 )
 
 type rester struct {
 	resting  bool
 	stirring bool   // roused, and not yet current
+	copying  bool   // files have been copied under the open machine, which stays a view until it is opened again
 	restAt   uint64 // the first tick at which it may rest
 	// It rests again only on a checkpoint that covers what it had logged when roused. Resting drops what was
 	// applied since the last one, so it could otherwise replay an ever longer log and never save any of it.
@@ -40,7 +41,7 @@ type rester struct {
 func (r *Replica) Resting() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.resting
+	return r.resting || r.copying
 }
 
 // restOrRouse decides, at each tick, whether the replica is needed.
@@ -111,6 +112,8 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 		r.mu.Lock()
 		done, due, index := over(), r.copyDue(), r.heard[r.leader].saved
 		addr := r.host.addressOf(r.Group, r.leader)
+		r.copying = r.copying || due && !done
+		copied = r.copying
 		r.mu.Unlock()
 		switch {
 		case done:
@@ -119,7 +122,6 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 			r.wake.Wait(sched.Forever)
 			continue
 		}
-		copied = true
 		if cp, err := r.copyCheckpoint(addr, index, over); err == nil && r.awaitLogged(cp) {
 			return &cp, true
 		}

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"testing"
 	"time"
@@ -42,9 +43,11 @@ type trio struct {
 	w         *sim.World
 	processes [3]*sim.Process
 	hosts     [3]*Host
+	readers   [3]slowReader
 	work      [3]int
 	drag      [3]time.Duration
 	acked     uint64
+	unopened  [3]error // what opening a machine fails with
 }
 
 func runTrio(t *testing.T, seed uint64, script func(*trio)) {
@@ -72,11 +75,12 @@ func runTrio(t *testing.T, seed uint64, script func(*trio)) {
 
 func (g *trio) start(i int, name string) {
 	p := g.processes[i]
+	g.readers[i] = slowReader{Runtime: p, FS: p.FS()}
 	h, err := Open(Config{
-		Name: name, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
+		Name: name, Runtime: &g.readers[i], FS: &g.readers[i], Endpoint: rpc.NewEndpoint(p, p.Network()), Log: slog.New(slog.DiscardHandler), Fatal: g.w.Fail,
 		OpenMachine: func(_ *Replica, _ string, state []byte) (Machine, error) {
 			entries, _ := binary.Uvarint(state)
-			return &counter{rt: p, entries: entries, work: &g.work[i], drag: &g.drag[i]}, nil
+			return &counter{rt: p, entries: entries, work: &g.work[i], drag: &g.drag[i]}, g.unopened[i]
 		},
 	})
 	if err != nil {
@@ -187,6 +191,39 @@ func TestASlowFollowerSkipsAheadAndTheSpareStandsIn(t *testing.T) {
 		}
 		if g.drag[1] = 0; g.read(1) != g.acked {
 			t.Errorf("the slow follower shows %d entries of %d", g.read(1), g.acked)
+		}
+	})
+}
+
+// The machine would otherwise build files under the same temporary names as the copy uses.
+func TestASpareRousedInMidCopyLeavesItsFilesAloneUntilTheCopyEnds(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		var held *rpc.Request
+		g.hosts[0].Endpoint.Handle(rpc.KindFile, func(req *rpc.Request) { held = req })
+		for held == nil {
+			g.write(100 * time.Millisecond)
+		}
+		g.processes[2].Go(func() { _, _ = g.replica(2).Read(time.Minute) })
+		if g.w.Sleep(100 * time.Millisecond); !g.replica(2).Resting() {
+			t.Error("the machine may write files while a copy is under way")
+		}
+		held.Reply(nil, rpc.Errorf(rpc.Failed, "unreadable"))
+		if g.read(2) != g.acked || g.replica(2).Resting() {
+			t.Error("the spare did not wake once the copy had ended")
+		}
+	})
+}
+
+func TestASpareWhoseMachineCannotOpenIsNotCaughtUp(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.unopened[2] = errors.New("the checkpoint has an unknown version")
+		for minute := range 5 {
+			if g.write(time.Minute + 5*time.Second); g.replica(2).Report().CaughtUp {
+				t.Fatalf("it claims to be after %d minutes", minute+1)
+			}
+		}
+		if g.unopened[2] = nil; g.read(2) != g.acked || !g.replica(2).Report().CaughtUp {
+			t.Error("it did not recover")
 		}
 	})
 }

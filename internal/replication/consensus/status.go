@@ -74,7 +74,7 @@ func (r *Replica) notLeader() error {
 // caughtUp reports whether the replica is all that its group needs of it. One that rests, or has just been
 // roused, needs only a current log: its node must not seem to fail when a peer does.
 func (r *Replica) caughtUp() bool {
-	if r.leader == 0 || len(r.damaged) > 0 || !slices.Contains(r.conf().Voters, r.ID) {
+	if r.leader == 0 || r.unopened || len(r.damaged) > 0 || !slices.Contains(r.conf().Voters, r.ID) {
 		return false
 	}
 	if r.resting || r.stirring {

@@ -1,0 +1,61 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// slowReader is a node's disk and clock. The simulator cannot wait under a lock, so a read moves the clock on instead.
+type slowReader struct {
+	sched.Runtime
+	disk.FS
+	perByte, spent time.Duration
+}
+
+func (s *slowReader) Elapsed() time.Duration { return s.Runtime.Elapsed() + s.spent }
+
+func (s *slowReader) Open(name string) (disk.File, error) { return s.slow(s.FS.Open(name)) }
+
+func (s *slowReader) Create(name string) (disk.File, error) { return s.slow(s.FS.Create(name)) }
+
+func (s *slowReader) slow(file disk.File, err error) (disk.File, error) {
+	return slowFile{file, s}, err
+}
+
+type slowFile struct {
+	disk.File
+	reader *slowReader
+}
+
+func (f slowFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.reader.spent += time.Duration(len(p)) * f.reader.perByte
+	return f.File.ReadAt(p, offset)
+}
+
+func TestALeaderRestsAsLongAsItReadsItsLogForALaggingFollower(t *testing.T) {
+	const entryBytes, perByte = 64 << 10, 100 * time.Nanosecond
+	runTrio(t, 1, func(g *trio) {
+		mend := g.w.Cut("a", "c")
+		for range 5 * cacheBytes / entryBytes {
+			if _, err := g.replica(0).Commit(make([]byte, entryBytes), time.Second); err != nil {
+				t.Fatal(err)
+			}
+		}
+		leader, missed, start := &g.readers[0], g.replica(0).Report().LastIndex, g.w.Elapsed()
+		leader.perByte = perByte
+		mend()
+		for g.replica(2).Report().LastIndex < missed && g.w.Elapsed() < start+time.Minute {
+			g.w.Sleep(time.Millisecond)
+			if free := g.w.Elapsed() - start; leader.spent > free+2*diskReadBytes*perByte {
+				t.Fatalf("the leader has read for %v, and was free for only %v", leader.spent, free)
+			}
+		}
+		if reached := g.replica(2).Report().LastIndex; reached < missed || leader.spent < cacheBytes*perByte {
+			t.Errorf("the follower has %d entries of %d, after %v of reading", reached, missed, leader.spent)
+		}
+		t.Logf("it caught up in %v, beside %v of reading", g.w.Elapsed()-start, leader.spent)
+	})
+}
