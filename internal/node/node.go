@@ -43,10 +43,10 @@ type Config struct {
 // Node runs until its process ends; after a crash at any moment, it starts again from its disk.
 type Node struct {
 	Agent *member.Agent
-	Store *store.Store // nil without the role
+	Store *store.Store    // nil without the role
+	Host  *consensus.Host // nil on a node that is only a router
 
 	cfg     Config
-	host    *consensus.Host // nil on a node that is only a router
 	control *control.Service
 }
 
@@ -73,7 +73,7 @@ func Start(cfg Config) (*Node, error) {
 
 func (n *Node) startReplicas() (err error) {
 	cfg := n.cfg
-	n.host, err = consensus.Open(consensus.Config{
+	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
 		OpenMachine: n.openMachine,
 	})
@@ -81,12 +81,12 @@ func (n *Node) startReplicas() (err error) {
 		return err
 	}
 	if cfg.Identity.Has(cluster.Store) {
-		if n.Store, err = store.New(n.Agent, n.host, cfg.OpenBucket); err != nil {
+		if n.Store, err = store.New(n.Agent, n.Host, cfg.OpenBucket); err != nil {
 			return err
 		}
 	}
 	if cfg.Identity.Has(cluster.Control) {
-		n.control = control.New(n.Agent, n.host, n.identity)
+		n.control = control.New(n.Agent, n.Host, n.identity)
 		n.control.Start()
 	}
 	cfg.Runtime.Go(n.followLoop)
@@ -105,9 +105,9 @@ func (n *Node) openMachine(r *consensus.Replica, dir string, state []byte) (cons
 
 // followLoop keeps the node's replicas as the view wants them.
 func (n *Node) followLoop() {
-	n.host.Start(n.Agent.View(), n.cfg.Control)
+	n.Host.Start(n.Agent.View(), n.cfg.Control)
 	for view := n.Agent.View(); ; {
-		n.host.Follow(view)
+		n.Host.Follow(view)
 		followed := view.Revision
 		view = n.Agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > followed })
 	}
@@ -115,8 +115,8 @@ func (n *Node) followLoop() {
 
 func (n *Node) identity() cluster.Identity {
 	id := n.cfg.Identity
-	if n.host != nil {
-		id.Disk = n.host.Disk()
+	if n.Host != nil {
+		id.Disk = n.Host.Disk()
 	}
 	return id
 }
@@ -129,7 +129,7 @@ func (n *Node) reportLoop() {
 			pause = eagerPause
 		}
 		next := sched.After(n.cfg.Runtime, pause)
-		if n.host == nil || report.Disk != 0 {
+		if n.Host == nil || report.Disk != 0 {
 			if err := n.Agent.Report(report); rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
 				complaint = err.Error()
 				n.cfg.Log.Error("control refuses this node", "error", err)
@@ -144,9 +144,9 @@ func (n *Node) report() *cluster.Report {
 		Identity: n.identity(), Position: n.Agent.View().Position(), Clock: n.cfg.Runtime.Now(),
 		Usage: n.cfg.Usage(), Ready: n.Ready() == nil,
 	}
-	if n.host != nil {
-		report.Mark = n.host.Mark()
-		for _, r := range n.host.Replicas() {
+	if n.Host != nil {
+		report.Mark = n.Host.Mark()
+		for _, r := range n.Host.Replicas() {
 			report.Replicas = append(report.Replicas, r.Report())
 		}
 	}
@@ -179,16 +179,16 @@ func (n *Node) Ready() error {
 }
 
 func (n *Node) caughtUp(group *cluster.Group, m cluster.Member) bool {
-	if n.host == nil {
+	if n.Host == nil {
 		return false
 	}
-	r := n.host.Replica(group.ID)
+	r := n.Host.Replica(group.ID)
 	return r != nil && r.ID == m.Replica && r.Report().CaughtUp
 }
 
 // Drain hands the leadership of the node's groups to other members, ahead of a planned stop.
 func (n *Node) Drain(timeout time.Duration) {
-	if n.host != nil {
-		n.host.Drain(timeout)
+	if n.Host != nil {
+		n.Host.Drain(timeout)
 	}
 }

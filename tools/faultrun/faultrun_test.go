@@ -42,6 +42,17 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsWhileReplicasRest(t *testing.T) {
+	o := parse([]string{"-for", "45s", "-longest", "2s", "-feeders", "3", "-stores", "3", "-controls", "1", "-routers", "1", "-restful", "-only", "resting"})
+	o.Cluster.Binary, o.Cluster.Dir, o.Log = localtest.Binary(t), t.TempDir(), t.Output()
+	r, err := faults.Run(t.Context(), o.Config)
+	localtest.Must(t, err)
+	report := check.Check(r)
+	if report.Print(t.Output()); len(report.Broken) > 0 || report.Seen["replicas resting when a fault began"] == 0 {
+		t.Fail()
+	}
+}
+
 // lastRow returns the last complete answer of a kind that has a wanted row, and that row's index.
 func lastRow(r *record.Record, replica bool, wanted func(record.Row) bool) (*record.Read, int) {
 	for i := range slices.Backward(r.Reads) {

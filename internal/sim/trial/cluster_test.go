@@ -32,6 +32,9 @@ type site struct {
 	onEvent func(*host)
 	// elected has the winner of each election, by group and term.
 	elected map[[2]string]string
+	// wereResting has the replicas that rested a moment ago, by host and group. wonAtRest counts their elections.
+	wereResting [][2]string
+	wonAtRest   int
 }
 
 // host is a machine whose supervisor keeps a node running on it.

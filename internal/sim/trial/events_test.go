@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -47,5 +48,7 @@ func (s *site) noteElection(winner *host, group, term string) {
 	if earlier, ok := s.elected[key]; ok {
 		s.Fail(fmt.Errorf("diverged: term %s of group %s was won by %s, and again by %s", term, group, earlier, winner.Name))
 	}
-	s.elected[key] = winner.Name
+	if s.elected[key] = winner.Name; slices.Contains(s.wereResting, [2]string{winner.Name, group}) {
+		s.wonAtRest++
+	}
 }

@@ -66,6 +66,7 @@ func (t *trial) start(f fault, h *host) {
 	t.counts["fault: "+f.name]++
 	t.Go(func() {
 		t.Sleep(t.Between(0, 2*time.Millisecond))
+		t.countAtRest("passing fault", h)
 		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
 		f.strike(t, h)
 		t.log.Warn("FAULT ENDS", "kind", f.name, "host", h.Name)

@@ -42,6 +42,7 @@ func (t *trial) keepLosing() {
 		}
 		f, h := pick(t.World, lastingFaults...), pick(t.World, t.where(hasReplicas)...)
 		t.counts["fault: "+f.name]++
+		t.countAtRest(f.name, h)
 		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
 		f.strike(t, h)
 		t.sheltered = nil
@@ -129,6 +130,11 @@ func (t *trial) loseMajority(h *host) {
 	t.resting = true
 	t.Sleep(witnessTime)
 	other := pick(t.World, t.where(func(peer *host) bool { return peer != h && peer.Has(h.Roles[0]) })...)
+	for _, s := range t.sleepers() {
+		if (s.leader == h || s.leader == other) && (s.standbys[0] == h || s.standbys[0] == other) {
+			t.counts["groups recovered from a resting survivor"]++
+		}
+	}
 	t.Go(func() { t.alter(other, (*sim.Disk).Wipe) })
 	t.alter(h, (*sim.Disk).Wipe)
 	t.resting = false

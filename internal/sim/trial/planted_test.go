@@ -115,8 +115,18 @@ var plantedBugs = map[string][]edit{
 	},
 }
 
+// restingBugs are planted in the same way, and left to the restful trials.
+var restingBugs = map[string][]edit{
+	"skip the entries that were logged at rest": {
+		{"replication/consensus/rest.go", "\tif r.resting {\n\t\tr.resting, r.stirring,", "\tif r.resting {\nr.applied = r.committed\nr.resting, r.stirring,"},
+	},
+	"take a copy for all that has been logged": {
+		{"replication/consensus/rest.go", "\t\tr.adopt(cp)", "r.locked(func() { cp.Index = r.committed })\nr.adopt(cp)"},
+	},
+}
+
 func TestPlantedBugsStillFitTheSources(t *testing.T) {
-	for _, edits := range plantedBugs {
+	for _, edits := range slices.AppendSeq(slices.Collect(maps.Values(plantedBugs)), maps.Values(restingBugs)) {
 		for _, e := range edits {
 			e.apply(t)
 		}
@@ -127,9 +137,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if !*plant {
 		t.Skip("it builds the tests once for each bug; ask for it with -planted")
 	}
-	for _, name := range slices.Sorted(maps.Keys(plantedBugs)) {
+	requireCaught(t, plantedBugs, *firstSeed)
+	requireCaught(t, restingBugs, firstRestfulSeed-1+*firstSeed)
+}
+
+func requireCaught(t *testing.T, bugs map[string][]edit, first uint64) {
+	for _, name := range slices.Sorted(maps.Keys(bugs)) {
 		t.Run(name, func(t *testing.T) {
-			failed, _ := runSeeds(buildWith(t, plantedBugs[name]), *firstSeed, plantedSeeds, 1)
+			failed, _ := runSeeds(buildWith(t, bugs[name]), first, plantedSeeds, 1)
 			if len(failed) == 0 {
 				t.Fatalf("%d seeds missed it", plantedSeeds)
 			}

@@ -21,7 +21,7 @@ func (t *trial) keepReading() {
 	for ; !t.quiet; t.Sleep(t.Between(0, 500*time.Millisecond)) {
 		h, sel, summed := pick(t.World, t.with(cluster.Router)...), t.nextSelector(), t.Chance(0.3)
 		h.spawn(func() { _ = t.read(h, sel, summed) })
-		if partitions := t.history.partitions; len(partitions) > 0 {
+		if partitions := t.history.partitions; len(partitions) > 0 && !t.restful {
 			store, p := pick(t.World, t.with(cluster.Store)...), pick(t.World, partitions[max(0, len(partitions)-20):]...)
 			store.spawn(func() { _ = t.auditReplica(store, p.ID) })
 		}

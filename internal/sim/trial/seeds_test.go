@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	seedCount   = flag.Int("seeds", 200, "how many seeds to run")
+	seedCount   = flag.Int("seeds", defaultSeeds, "how many seeds to run")
 	firstSeed   = flag.Uint64("first", 1, "the first seed")
 	replaySeed  = flag.Uint64("replay", 0, "run only this seed, and print its faults and the nodes' logs")
 	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
@@ -28,6 +28,7 @@ var (
 )
 
 const (
+	defaultSeeds = 200
 	// Each core gets about shardsPerCore processes in turn. Few waste less on warming up, and many share better.
 	shardsPerCore = 8
 	maxShardSeeds = 16
@@ -103,8 +104,11 @@ func runSeeds(program string, first uint64, count, enough int) (failed []outcome
 	return failed, totals
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	failed, totals := runSeeds(os.Args[0], *firstSeed, *seedCount, *maxFailures)
+func TestPromisesHoldUnderFaults(t *testing.T) { requirePromises(t, *firstSeed, *seedCount) }
+
+// requirePromises runs seeds, reports those that fail, and returns the sums of the runs' counts.
+func requirePromises(t *testing.T, first uint64, count int) map[string]int {
+	failed, totals := runSeeds(os.Args[0], first, count, *maxFailures)
 	for _, result := range failed {
 		t.Errorf("seed %d: %s", result.Seed, result.Failure)
 	}
@@ -114,6 +118,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	if len(failed) > 0 {
 		t.Log("to see a seed's faults and logs: go test ./internal/sim/trial -v -replay SEED")
 	}
+	return totals
 }
 
 // Each seed runs in two processes and at two places in a process's life, so that nothing but the seed can count.

@@ -35,6 +35,7 @@ type trial struct {
 	meters      []string
 	changeEvery time.Duration
 	maxBatch    int
+	restful     bool
 
 	ledger  *ledger
 	history history
@@ -64,12 +65,13 @@ type outcome struct {
 func runTrial(seed uint64, log io.Writer) outcome {
 	result := outcome{Seed: seed, Counts: map[string]int{}}
 	err := sim.Run(seed, func(w *sim.World) {
-		t := &trial{site: newSite(w, log), counts: result.Counts}
+		t := &trial{site: newSite(w, log), counts: result.Counts, restful: seed >= firstRestfulSeed}
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		t.build()
 		t.configure()
 		t.storm()
 		t.recover()
+		t.counts["elections won at rest"] = t.wonAtRest
 		t.counts["seconds simulated"] = int(w.Elapsed().Seconds())
 	})
 	if err != nil {
@@ -157,8 +159,12 @@ func (t *trial) storm() {
 		}
 		return nil
 	})
-	if !early {
+	if !early && (!t.restful || t.Chance(0.3)) {
 		t.Go(t.keepStriking)
+	}
+	if t.restful {
+		t.Go(t.keepRaiding)
+		t.Go(t.watchRest)
 	}
 	t.losing = true
 	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, t.keepLosing} {

@@ -59,6 +59,9 @@ func Check(r *record.Record) Report {
 	for _, trouble := range r.Troubles {
 		c.fail(Heals, "%s", trouble)
 	}
+	for _, fault := range r.Faults {
+		c.Seen["replicas resting when a fault began"] += fault.Resting
+	}
 	c.checkLayout()
 	c.checkWrites()
 	c.checkReads()

@@ -22,9 +22,12 @@ const copyAge = 2 * time.Second
 func hasDisk(p *local.Process) bool { return p.Has(cluster.Store) || p.Has(cluster.Control) }
 
 // victim returns a node whose disk may be harmed. It stays the same until the last harm has been mended.
-func (b *breaker) victim() *local.Process {
+func (b *breaker) victim() *local.Process { return b.victimAmong() }
+
+// victimAmong is victim, with a new one taken from the preferred nodes if there are any.
+func (b *breaker) victimAmong(preferred ...*local.Process) *local.Process {
 	if b.damaged == nil || time.Now().After(b.damageEnds) && b.clients.Settled() == nil {
-		nodes := b.nodes()
+		nodes := slices.Concat(preferred, b.nodes())
 		b.damaged = nodes[slices.IndexFunc(nodes, hasDisk)]
 	}
 	b.damageEnds = time.Now().Add(b.Longest + 2*b.Load.Settings.HotRetention)
@@ -40,8 +43,9 @@ func empty(dir string) error {
 	return err
 }
 
-func (b *breaker) wipe() string {
-	p := b.victim()
+func (b *breaker) wipe() string { return b.wipeDisk(b.victim()) }
+
+func (b *breaker) wipeDisk(p *local.Process) string {
 	b.kill(p)
 	b.must(empty(p.Dir()))
 	b.start(p)

@@ -50,6 +50,9 @@ func (b *breaker) kinds() []kind {
 		{name: "damage: flip bits on a stopped node", alone: true, inject: func() string { return b.flipBits(true) }},
 		{name: "damage: flip a bit in the cold store", inject: b.flipColdBit},
 	}
+	if b.Load.Restful {
+		kinds = slices.Concat(kinds, b.raids(), b.raids(), b.raids())
+	}
 	if b.SmallDisks {
 		kinds = append(kinds,
 			kind{name: "fill disks", inject: b.fillDisks},

@@ -49,6 +49,7 @@ type breaker struct {
 	killed map[*local.Process]bool
 	paused []*local.Process
 	undo   []func()
+	audits []trio
 
 	// Only damaged may lose or corrupt data until damageEnds, by when a flipped bit has been found or has aged out.
 	damaged    *local.Process
@@ -113,7 +114,8 @@ func (b *breaker) breakUntilDone(ctx context.Context, kinds []kind) {
 }
 
 func (b *breaker) play(ctx context.Context, round []kind) {
-	fault := record.Fault{Start: time.Now().UnixNano()}
+	resting := b.awaitRest(ctx)
+	fault := record.Fault{Start: time.Now().UnixNano(), Resting: resting}
 	// Most faults are short, and a few last long enough for repair to begin.
 	length := shortestFault + b.upTo(b.upTo(b.Longest))
 	var done []string
@@ -121,7 +123,7 @@ func (b *breaker) play(ctx context.Context, round []kind) {
 		done = append(done, k.name+" "+k.inject())
 	}
 	fault.What = strings.Join(done, ", and ")
-	fmt.Fprintf(b.Log, "%s %s for %v\n", time.Now().UTC().Format("15:04:05.000"), fault.What, length.Round(time.Millisecond))
+	fmt.Fprintf(b.Log, "%s %s for %v, with %d replicas resting\n", time.Now().UTC().Format("15:04:05.000"), fault.What, length.Round(time.Millisecond), resting)
 	load.Sleep(ctx, length)
 	for _, p := range b.paused {
 		fault.Frozen = append(fault.Frozen, p.URL())
@@ -129,6 +131,10 @@ func (b *breaker) play(ctx context.Context, round []kind) {
 	b.heal()
 	fault.End = time.Now().UnixNano()
 	b.clients.Note(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
+	for _, t := range b.audits {
+		b.audit(t)
+	}
+	b.audits = nil
 }
 
 func (b *breaker) heal() {

@@ -102,3 +102,11 @@ func (c *Clients) drawChange(random *rand.Rand, open []record.Partition) (change
 	holder := open[max(0, slices.IndexFunc(open, func(p record.Partition) bool { return p.End == "" || at < p.End }))]
 	return fmt.Sprintf(`{"split":%d,"at":[%q]}`, holder.ID, at), []int{holder.ID}
 }
+
+// Resting returns how many replicas rest on a store, or 0 if it does not answer.
+func (c *Clients) Resting(store string) (replicas int) {
+	_, text, _ := c.exchange(store+"/metrics", "")
+	_, value, _ := strings.Cut(string(text), "\nwattshed_replicas_resting ")
+	_, _ = fmt.Sscan(value, &replicas)
+	return replicas
+}

@@ -30,6 +30,8 @@ type Config struct {
 	Seed     uint64
 	// Feeders each have metersPerFeeder meters and one collector.
 	Feeders int
+	// Restful leaves out the regular audits, which keep replicas from resting.
+	Restful bool
 }
 
 // Clients is the load on one cluster.
@@ -72,7 +74,9 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	for range c.Routers {
 		start(150*time.Millisecond, c.readSomething)
 		start(300*time.Millisecond, func(random *rand.Rand) { _ = c.copySchemes(c.anyRouter(random)) })
-		start(time.Second, c.auditSomething)
+		if !c.Restful {
+			start(time.Second, c.auditSomething)
+		}
 	}
 	start(1500*time.Millisecond, c.changeScheme)
 	clients.Wait()

@@ -59,7 +59,7 @@ func (c *Clients) read(base string, q record.Question) (err error) {
 func (c *Clients) auditSomething(random *rand.Rand) {
 	router := c.anyRouter(random)
 	if partitions, err := c.Partitions(router, 2*c.Settings.HotRetention); err == nil {
-		_ = c.audit(router, Pick(random, partitions))
+		_ = c.Audit(router, Pick(random, partitions))
 	}
 }
 
@@ -68,10 +68,11 @@ func (c *Clients) auditAll() error {
 	if err != nil {
 		return err
 	}
-	return c.audit(c.Routers[0], partitions...)
+	return c.Audit(c.Routers[0], partitions...)
 }
 
-func (c *Clients) audit(router string, partitions ...record.Partition) error {
+// Audit reads, and records, what each replica of the partitions holds.
+func (c *Clients) Audit(router string, partitions ...record.Partition) error {
 	status, err := c.Status(router)
 	if err != nil {
 		return err

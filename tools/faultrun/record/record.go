@@ -181,4 +181,6 @@ type Fault struct {
 	Start, End int64
 	What       string
 	Frozen     []string
+	// Resting is how many replicas rested when the fault began.
+	Resting int
 }
