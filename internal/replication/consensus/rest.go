@@ -21,13 +21,17 @@ const (
 	// goes back to making its own, which bounds its log.
 	copyTicks    = 10
 	overdueTicks = 3 * checkpointTicks
+	// It then stays awake, twice as long each time up to maxAwakeTicks, since a file that is too large to copy
+	// in time also takes long to make.
+	maxAwakeTicks = 64 * overdueTicks
 )
 
 type rester struct {
-	resting  bool
-	stirring bool   // roused, and not yet current
-	copying  bool   // files have been copied under the open machine, which stays a view until it is opened again
-	restAt   uint64 // the first tick at which it may rest
+	resting    bool
+	stirring   bool   // roused, and not yet current
+	copying    bool   // files have been copied under the open machine, which stays a view until it is opened again
+	restAt     uint64 // the first tick at which it may rest
+	awakeTicks uint64 // how long it stayed awake after the last copy, if that was overdue
 	// It rests again only on a checkpoint that covers what it had logged when roused. Resting drops what was
 	// applied since the last one, so it could otherwise replay an ever longer log and never save any of it.
 	rousedAt uint64
@@ -50,7 +54,11 @@ func (r *Replica) restOrRouse(group *cluster.Group) {
 	overdue := r.resting && r.committed > r.applied && r.ticks-r.savedAt > overdueTicks
 	needed := r.stirring || r.ticks-r.coveredAt > absentTicks || r.ticks-r.relievedAt > laggingTicks || !r.spare(group)
 	switch outrun := r.outrun(); {
-	case overdue || r.leading || needed && !outrun:
+	case overdue:
+		r.awakeTicks = min(max(2*r.awakeTicks, overdueTicks), maxAwakeTicks)
+		r.restAt = r.ticks + r.awakeTicks
+		r.rouse()
+	case r.leading || needed && !outrun:
 		r.rouse()
 	case r.resting:
 		if r.copyDue() {
@@ -92,7 +100,7 @@ func (r *Replica) spare(group *cluster.Group) bool {
 
 // rouse makes the replica apply its log, for at least restTicks.
 func (r *Replica) rouse() {
-	r.restAt = r.ticks + restTicks
+	r.restAt = max(r.restAt, r.ticks+restTicks)
 	if r.resting {
 		r.resting, r.stirring, r.rousedAt, r.targetAt = false, true, r.committed, r.ticks
 		r.wake.Notify()
@@ -133,6 +141,6 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 func (r *Replica) takeCopy(cp checkpoint) {
 	if lacking, err := r.lacking(cp); err == nil && len(lacking) == 0 {
 		r.adopt(cp)
-		r.locked(func() { r.savedAt, r.unsavedBytes = r.ticks, 0 })
+		r.locked(func() { r.savedAt, r.unsavedBytes, r.awakeTicks = r.ticks, 0, 0 })
 	}
 }

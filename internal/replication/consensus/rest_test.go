@@ -227,3 +227,25 @@ func TestASpareWhoseMachineCannotOpenIsNotCaughtUp(t *testing.T) {
 		}
 	})
 }
+
+// A file may be too large to copy before it is overdue. Resting drops a machine's unfinished work, so the spare
+// would then never have that file, unless it stays awake for as long as making it takes.
+func TestASpareWhoseCopiesNeverEndStaysAwakeEverLonger(t *testing.T) {
+	const needed = 10 * time.Minute
+	runTrio(t, 1, func(g *trio) {
+		g.hosts[0].Endpoint.Handle(rpc.KindFile, func(*rpc.Request) {})
+		for restedAt := g.w.Elapsed(); g.w.Elapsed()-restedAt < needed; g.write(10 * time.Millisecond) {
+			if g.replica(2).Resting() {
+				restedAt = g.w.Elapsed()
+			}
+			if g.w.Elapsed() > 4*needed {
+				t.Errorf("the spare was never awake for %v", needed)
+				return
+			}
+		}
+		g.hosts[0].Endpoint.Handle(rpc.KindFile, g.hosts[0].serveFile)
+		if g.write(10 * time.Millisecond); !g.replica(2).await(needed, func() bool { return g.replica(2).resting }) {
+			t.Error("it did not rest again")
+		}
+	})
+}
