@@ -23,6 +23,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -36,9 +37,15 @@ const (
 	savedMeters  = 24
 	savedSeconds = 100
 	savedBucket  = 5 * time.Second
-	savedSchemes = 4
 	coldFolder   = "cold"
+	// savedMoves is how often a partition moves in each second, which is enough for two folds.
+	savedMoves, savedFolds = 13, 2
+	// The first saved cluster had only a few schemes.
+	firstSaved, firstSavedSchemes = "testdata/1.tar.zst", 4
 )
+
+// savedSplits has the meter at which a partition is split in some seconds.
+var savedSplits = map[int]string{20: "m06", 85: "m03"}
 
 var savedFrom = time.Date(2030, time.July, 1, 0, 0, 0, 0, time.UTC)
 
@@ -68,7 +75,7 @@ func TestSavedClustersReadBack(t *testing.T) {
 					return err
 				}
 				s.await("opening the saved cluster", time.Minute, s.whole)
-				return s.ask(s.hosts[0], func() error { return checkSaved(t, s.hosts[0]) })
+				return s.ask(s.hosts[0], func() error { return errors.Join(checkSavedSchemes(archive, s.hosts[0]), checkSaved(t, s.hosts[0])) })
 			})
 		})
 	}
@@ -93,14 +100,9 @@ func (s *site) save(archive string) error {
 	settings.ColdURL, settings.KeepRaw, settings.Autopilot = "http://cold/wattshed", true, false
 	s.addSavedHosts()
 	s.form(settings, []string{"m12"}, time.Minute)
-	changes := map[int]cluster.Change{20: {Split: 1, At: []string{"m06"}}, 60: {Move: 2}, 85: {Split: 3, At: []string{"m03"}}}
 	for second, h := 0, s.hosts[0]; second < savedSeconds; second++ {
 		s.Sleep(time.Duration(savedFrom.UnixNano()-s.Now()) + time.Duration(second)*time.Second)
-		err := s.ask(h, func() error { return writeSaved(h, second) })
-		if change, due := changes[second]; due && err == nil {
-			_, err = h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{change}})
-		}
-		if err != nil {
+		if err := s.ask(h, func() error { return errors.Join(writeSaved(h, second), changeSaved(h, second)) }); err != nil {
 			return err
 		}
 	}
@@ -156,6 +158,46 @@ func writeSaved(h *host, second int) error {
 	return nil
 }
 
+// changeSaved makes one second's changes of scheme.
+func changeSaved(h *host, second int) error {
+	change := func(meter string, of func(timeline.PartitionID) cluster.Change) error {
+		view, err := h.node.Agent.Fresh(time.Second)
+		if err == nil {
+			open := view.Timeline.Place([]byte(meter), timeline.Open-1)
+			_, err = h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{of(open.ID)}})
+		}
+		return err
+	}
+	var err error
+	if meter, due := savedSplits[second]; due {
+		err = change(meter, func(id timeline.PartitionID) cluster.Change { return cluster.Change{Split: id, At: []string{meter}} })
+	}
+	for range savedMoves {
+		err = errors.Join(err, change("m12", func(id timeline.PartitionID) cluster.Change { return cluster.Change{Move: id} }))
+	}
+	return err
+}
+
+// checkSavedSchemes requires every scheme to be listed, from the view or from control's files of folded ones.
+func checkSavedSchemes(archive string, h *host) error {
+	want, wantFolded := 1+len(savedSplits)+savedSeconds*savedMoves, savedFolds*timeline.FoldStep
+	if archive == firstSaved {
+		want, wantFolded = firstSavedSchemes, 0
+	}
+	line := h.reader.View().Timeline
+	folded, err := h.node.Agent.History(line, 0, timeline.Open)
+	all := slices.Concat(folded.Schemes, line.Schemes())
+	if err != nil || len(all) != want || len(folded.Schemes) != wantFolded {
+		return errors.Join(err, fmt.Errorf("%d schemes are listed, of which %d are folded", len(all), len(folded.Schemes)))
+	}
+	for i, scheme := range all {
+		if scheme.Version != timeline.Version(i+1) {
+			return fmt.Errorf("scheme %d is listed in place %d", scheme.Version, i+1)
+		}
+	}
+	return nil
+}
+
 func (s *site) killAndCopy() (fstest.MapFS, error) {
 	files := fstest.MapFS{}
 	add := func(name string, size int64) []byte {
@@ -187,7 +229,11 @@ func (s *site) restore(archive string) error {
 	if err != nil {
 		return err
 	}
-	for _, kind := range []string{"*/wal/*.log", "*/view", "*/groups/*/run-*", "*/groups/*/block-*", "cold/*/*/*.sum.*", "cold/*/*/*.raw.*"} {
+	kinds := []string{"*/wal/*.log", "*/view", "*/groups/*/run-*", "*/groups/*/block-*", "cold/*/*/*.sum.*", "cold/*/*/*.raw.*"}
+	if archive != firstSaved {
+		kinds = append(kinds, "*/groups/0/schemes-*")
+	}
+	for _, kind := range kinds {
 		if found, _ := fs.Glob(files, kind); len(found) == 0 {
 			return fmt.Errorf("the saved cluster has no %s", kind)
 		}
@@ -220,9 +266,6 @@ func (h *host) putFile(name string, data []byte) error {
 
 // checkSaved reads every point, and then each bucket's figures, which come from the summaries where time is cold.
 func checkSaved(t *testing.T, h *host) error {
-	if version := h.reader.View().Timeline.Version(); version != savedSchemes {
-		t.Errorf("the timeline has %d schemes", version)
-	}
 	if h.node.Store.Stats().PointsApplied == 0 {
 		t.Error("no point came from the log")
 	}
