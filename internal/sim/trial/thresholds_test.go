@@ -1,0 +1,32 @@
+package trial
+
+import "testing"
+
+// smallThresholds change no answer. They let a trial's few nodes and points reach code that otherwise runs only in
+// a large cluster.
+var smallThresholds = []edit{
+	{"replication/member/hearsay.go", " || stores < max(sharedFrom, 2*len(addrs))", ""},
+	{"storage/cold/merge.go", "minMergeRows = 1 << 26", "minMergeRows = 4"},
+	{"storage/hot/limits.go", "smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15", "smallTable: 2, smallFlush: 2, stepRows: 16"},
+	{"storage/hot/borrow.go", "maxLists = 512", "maxLists = 2"},
+	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},
+	{"replication/consensus/log.go", "cacheBytes = 8 << 20", "cacheBytes = 1 << 10"},
+	{"replication/consensus/serve.go", "chunkBytes = 1 << 20", "chunkBytes = 1 << 9"},
+	{"replication/consensus/status.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
+}
+
+func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {
+	for _, e := range smallThresholds {
+		e.apply(t)
+	}
+	if !*plant {
+		t.Skip("it builds the tests again; ask for it with -planted")
+	}
+	program := buildWith(t, smallThresholds)
+	for _, first := range []uint64{*firstSeed, firstRestfulSeed - 1 + *firstSeed} {
+		failed, _ := runSeeds(program, first, *seedCount/4, *maxFailures)
+		for _, result := range failed {
+			t.Errorf("seed %d: %s", result.Seed, result.Failure)
+		}
+	}
+}
