@@ -24,7 +24,7 @@ const (
 var (
 	binary string
 	build  = sync.OnceValues(func() ([]byte, error) {
-		return exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/veltra-grid/wattshed/cmd/wattshed").CombinedOutput()
+		return exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-o", binary, "github.com/veltra-grid/wattshed/cmd/wattshed").CombinedOutput()
 	})
 )
 
