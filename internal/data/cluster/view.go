@@ -43,6 +43,7 @@ type Clock struct {
 	// Time is cluster time: a majority of the control members have seen their clocks reach it.
 	Time int64
 	// Aged follows Time, at no more than twice the speed of elapsed time. Retention is judged by it.
+	// It is 0 until the control members' clocks have first agreed.
 	Aged int64
 }
 

@@ -61,6 +61,10 @@ func (l *leader) memberClocks(view *cluster.View) clocks {
 	return c
 }
 
+// maxFoundingDoubt is how far cluster time may be behind when ages start to follow it. They catch up only slowly, so
+// a start from one slow clock would keep data hot for as long as that clock was wrong by.
+const maxFoundingDoubt = 10 * time.Second
+
 // timekeeper turns the members' clocks into the view's.
 type timekeeper struct {
 	pace int64         // the time that the horizon is one lead ahead of
@@ -83,10 +87,11 @@ func (k *timekeeper) advance(c cluster.Clock, lead time.Duration, members clocks
 	k.pace, k.at = max(agreed, min(k.pace+elapsed, slices.Max(members.readings))), now
 	c.Horizon = max(c.Horizon, floorMilli(k.pace+int64(lead)))
 	c.Time = max(c.Time, floorMilli(agreed))
-	if c.Aged == 0 {
+	if c.Aged != 0 {
+		c.Aged = min(c.Time, c.Aged+2*elapsed)
+	} else if members.present()-c.Time <= int64(maxFoundingDoubt) {
 		c.Aged = c.Time
 	}
-	c.Aged = min(c.Time, c.Aged+2*elapsed)
 	return c
 }
 

@@ -92,3 +92,13 @@ func TestWhoMayVouchForANewMember(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSlowClockCannotStartAgesFarBehind(t *testing.T) {
+	const now, day = 1_000_000 * second, 86_400 * second
+	var keeper timekeeper
+	clock := keeper.advance(cluster.Clock{}, time.Second, clocks{readings: []int64{now - day, now}, members: 3}, 0)
+	clock = keeper.advance(clock, time.Second, clocks{readings: []int64{now - day, now, now}, members: 3}, time.Second)
+	if clock.Aged != now {
+		t.Errorf("ages are judged %v behind", time.Duration(now-clock.Aged))
+	}
+}
