@@ -2,25 +2,35 @@ package block
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Merge returns the rows of all the cursors in order of meter, then time, copying none. The cursors may
 // interleave in any way. Rows of the same meter and time are all kept, in separate pieces, in the order of
 // their cursors. Closing the result closes the cursors.
-func Merge[T Piece](cursors ...point.Cursor[T]) point.Cursor[T] {
+func Merge[T Piece](cursors ...point.Cursor[T]) point.Cursor[T] { return merged(inTurn, cursors) }
+
+// MergeAtOnce is Merge, but reads the first piece of up to width cursors at once, so that they share one wait.
+func MergeAtOnce[T Piece](rt sched.Runtime, width int, cursors ...point.Cursor[T]) point.Cursor[T] {
+	return merged(func(reads int, read func(int) error) error { return sched.Parallel(rt, reads, width, read) }, cursors)
+}
+
+func merged[T Piece](run func(int, func(int) error) error, cursors []point.Cursor[T]) point.Cursor[T] {
 	if len(cursors) == 1 {
 		return cursors[0]
 	}
-	return &merge[T]{shape: shapeOf[T](), cursors: cursors}
+	return &merge[T]{shape: shapeOf[T](), cursors: cursors, run: run}
 }
 
 type merge[T Piece] struct {
 	shape   shape[T]
 	cursors []point.Cursor[T]
 	heap    []*mergeHead[T] // nil until the first call of Next
+	run     func(reads int, read func(i int) error) error
 	part    T
 	err     error
 }
@@ -49,9 +59,10 @@ func (m *merge[T]) Next() (*T, error) {
 	case m.heap == nil:
 		m.begin()
 	case len(m.heap) > 0:
-		if top := m.heap[0]; top.taken == len(top.times) && !m.refill(top) {
-			last := len(m.heap) - 1
-			m.heap[0], m.heap = m.heap[last], m.heap[:last]
+		if top, last := m.heap[0], len(m.heap)-1; top.taken == len(top.times) {
+			if m.err = m.refill(top); top.piece == nil {
+				m.heap[0], m.heap = m.heap[last], m.heap[:last]
+			}
 		}
 		m.sink(0)
 	}
@@ -68,10 +79,19 @@ func (m *merge[T]) Next() (*T, error) {
 }
 
 func (m *merge[T]) begin() {
-	m.heap = make([]*mergeHead[T], 0, len(m.cursors))
-	for i := 0; i < len(m.cursors) && m.err == nil; i++ {
-		if head := (&mergeHead[T]{cursor: i}); m.refill(head) {
-			m.heap = append(m.heap, head)
+	heads, errs := make([]mergeHead[T], len(m.cursors)), make([]error, len(m.cursors))
+	// One error is enough, since they mostly have one cause.
+	if m.run(len(heads), func(i int) error {
+		heads[i].cursor = i
+		errs[i] = m.refill(&heads[i])
+		return errs[i]
+	}) != nil {
+		m.err = cmp.Or(errs...)
+	}
+	m.heap = make([]*mergeHead[T], 0, len(heads))
+	for i := range heads {
+		if heads[i].piece != nil {
+			m.heap = append(m.heap, &heads[i])
 		}
 	}
 	for i := len(m.heap)/2 - 1; i >= 0; i-- {
@@ -79,13 +99,14 @@ func (m *merge[T]) begin() {
 	}
 }
 
-func (m *merge[T]) refill(head *mergeHead[T]) bool {
-	if head.piece, m.err = m.cursors[head.cursor].Next(); head.piece == nil || m.err != nil {
-		return false
+// refill leaves the head without a piece at the end of its cursor, and after an error.
+func (m *merge[T]) refill(head *mergeHead[T]) error {
+	piece, err := m.cursors[head.cursor].Next()
+	if head.piece = nil; piece != nil && err == nil {
+		h := m.shape.header(piece)
+		head.piece, head.meter, head.times, head.taken = piece, h.meter, h.times, 0
 	}
-	h := m.shape.header(head.piece)
-	head.meter, head.times, head.taken = h.meter, h.times, 0
-	return true
+	return err
 }
 
 // clearRun returns the end of the top's rows that come before those of every other cursor.

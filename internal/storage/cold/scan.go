@@ -2,7 +2,6 @@ package cold
 
 import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
@@ -31,7 +30,7 @@ func newScan[T block.Piece](t *Tier, c *Catalog, sel point.Selector) *scan[T] {
 // Next implements point.Cursor.
 func (s *scan[T]) Next() (*T, error) {
 	if s.merged == nil {
-		s.err = s.begin()
+		s.begin()
 	}
 	var piece *T
 	if s.err == nil {
@@ -40,29 +39,17 @@ func (s *scan[T]) Next() (*T, error) {
 	return piece, blameBucket(s.err)
 }
 
-// begin reads the first piece of all the windows at once, so that years cost one segment's wait.
-func (s *scan[T]) begin() error {
+// begin merges the windows so that years cost one segment's wait.
+func (s *scan[T]) begin() {
 	cursors := make([]point.Cursor[T], len(s.windows))
 	s.ahead = s.tier.readAhead(0)
 	if s.wide = len(cursors) > 0 && s.tier.wide.Acquire(1, 0); s.wide {
 		s.ahead = s.tier.readAhead(scanBytes / len(cursors))
 	}
-	err := sched.Parallel(s.tier.rt, len(cursors), segmentsAtOnce, func(i int) (err error) {
-		w := &windowCursor[T]{scan: s, later: s.windows[i]}
-		cursors[i] = w
-		w.first, err = w.Next()
-		return err
-	})
-	s.merged = block.Merge(cursors...)
-	return firstOf(err)
-}
-
-// firstOf keeps one of many joined errors, which mostly have one cause.
-func firstOf(err error) error {
-	if joined, ok := err.(interface{ Unwrap() []error }); ok {
-		return joined.Unwrap()[0]
+	for i, window := range s.windows {
+		cursors[i] = &windowCursor[T]{scan: s, later: window}
 	}
-	return err
+	s.merged = block.MergeAtOnce(s.tier.rt, segmentsAtOnce, cursors...)
 }
 
 // Close implements point.Cursor.
@@ -79,20 +66,19 @@ func (s *scan[T]) Close() {
 // windowCursor reads the segments of one window in turn, and opens each only when it is reached.
 type windowCursor[T block.Piece] struct {
 	scan    *scan[T]
-	first   *T // a piece that was read ahead
 	current point.Cursor[T]
 	later   []segment
 }
 
-func (w *windowCursor[T]) Next() (piece *T, err error) {
-	for piece, w.first = w.first, nil; piece == nil; {
+func (w *windowCursor[T]) Next() (*T, error) {
+	for {
 		if w.current != nil {
-			if piece, err = w.current.Next(); piece != nil || err != nil {
-				break
+			if piece, err := w.current.Next(); piece != nil || err != nil {
+				return piece, err
 			}
 		}
 		if w.Close(); len(w.later) == 0 {
-			break
+			return nil, nil
 		}
 		r, err := cachedReader[T](w.scan.tier, w.later[0])
 		if err != nil {
@@ -105,7 +91,6 @@ func (w *windowCursor[T]) Next() (piece *T, err error) {
 		}
 		w.current, w.later = r.WithReadAhead(ahead).Scan(sel), w.later[1:]
 	}
-	return piece, err
 }
 
 func (w *windowCursor[T]) Close() {

@@ -8,6 +8,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
+// blocksPerTask is how many blocks share a task when a scan begins, so that a week waits for the disk only a few times.
+const blocksPerTask = 4
+
 // Snapshot holds all the points that an engine had at one moment, whatever is sealed or dropped afterwards.
 // Its scans may also show some of what was applied later. It stays valid until Release, even if the engine is
 // closed, and is safe for concurrent use until then.
@@ -72,7 +75,7 @@ func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series]
 	if sel.Newest {
 		return &heldCursor{block.Newest(sel.Meters, cursors...), v}
 	}
-	return &heldCursor{block.Merge(cursors...), v}
+	return &heldCursor{block.MergeAtOnce(e.cfg.Runtime, len(cursors)/blocksPerTask, cursors...), v}
 }
 
 // heldCursor holds the version that its cursor reads. Without one it fails.
