@@ -24,6 +24,8 @@ const (
 	// It then stays awake, twice as long each time up to maxAwakeTicks, since a file that is too large to copy
 	// in time also takes long to make.
 	maxAwakeTicks = 64 * overdueTicks
+	// A replica has just started for startTicks.
+	startTicks = 50
 )
 
 type rester struct {
@@ -39,6 +41,8 @@ type rester struct {
 	coveredAt, relievedAt uint64
 	// target is a checkpoint of the leader's that the machine has yet to reach, first heard of at targetAt.
 	target, targetAt uint64
+	// skipTo is the index that a replica which has just started wants a copied checkpoint to cover, or 0.
+	skipTo uint64
 }
 
 // Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
@@ -53,7 +57,7 @@ func (r *Replica) restOrRouse(group *cluster.Group) {
 	r.stirring = r.stirring && (r.machine == nil || r.lags(r.applied))
 	overdue := r.resting && r.committed > r.applied && r.ticks-r.savedAt > overdueTicks
 	needed := r.stirring || r.ticks-r.coveredAt > absentTicks || r.ticks-r.relievedAt > laggingTicks || !r.spare(group)
-	switch outrun := r.outrun(); {
+	switch outrun := r.skips() || r.outrun(); {
 	case overdue:
 		r.awakeTicks = min(max(2*r.awakeTicks, overdueTicks), maxAwakeTicks)
 		r.restAt = r.ticks + r.awakeTicks
@@ -68,6 +72,22 @@ func (r *Replica) restOrRouse(group *cluster.Group) {
 		r.resting = true
 		r.wake.Notify()
 	}
+}
+
+// skips reports whether a replica that started with a long log should rest until it has copied the leader's next
+// checkpoint, as it may while a majority applies without it. That leaves it seconds to replay, and the groups of a
+// store come to it one by one.
+func (r *Replica) skips() bool {
+	switch {
+	case r.skipTo == 0:
+		if r.ticks < startTicks && !r.stirring && r.heard[r.leader].cover > unfit && r.lags(r.applied) &&
+			r.Group != cluster.ControlGroup && slices.Contains(r.conf().Voters, r.ID) {
+			r.skipTo = max(r.hard.Commit, r.leaderCommit)
+		}
+	case !r.resting || r.note.Checkpoint.Index >= r.skipTo || r.ticks-r.coveredAt > absentTicks:
+		r.skipTo = 0
+	}
+	return r.skipTo != 0
 }
 
 // outrun reports whether the machine is so slow that it still lacks entries which the leader saved a checkpoint's

@@ -41,6 +41,7 @@ func (m *counter) Write() (state []byte, files []string, err error) {
 // trio is one data group on the nodes a, b and c. Control prefers a as its leader, which makes c the spare.
 type trio struct {
 	w         *sim.World
+	machines  [3]*sim.Machine
 	processes [3]*sim.Process
 	hosts     [3]*Host
 	readers   [3]slowReader
@@ -56,8 +57,9 @@ func runTrio(t *testing.T, seed uint64, script func(*trio)) {
 		g := &trio{w: w}
 		view := &cluster.View{Cluster: "c", Revision: 1, Groups: []cluster.Group{{}, {ID: 1, Leader: "a", Founders: []uint64{1, 2, 3}}}}
 		for i, name := range []string{"a", "b", "c"} {
-			g.processes[i] = w.NewMachine(name).Boot()
-			g.processes[i].Go(func() { g.start(i, name) })
+			g.machines[i] = w.NewMachine(name)
+			g.processes[i] = g.machines[i].Boot()
+			g.processes[i].Go(func() { g.start(i, name, cluster.EmptyView()) })
 			w.Sleep(time.Second)
 			view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: name, Addr: name, Disk: g.hosts[i].Disk()}})
 			view.Groups[1].Members = append(view.Groups[1].Members, cluster.Member{Replica: uint64(i + 1), Node: name, Disk: g.hosts[i].Disk()})
@@ -73,7 +75,7 @@ func runTrio(t *testing.T, seed uint64, script func(*trio)) {
 	}
 }
 
-func (g *trio) start(i int, name string) {
+func (g *trio) start(i int, name string, view *cluster.View) {
 	p := g.processes[i]
 	g.readers[i] = slowReader{Runtime: p, FS: p.FS()}
 	h, err := Open(Config{
@@ -86,7 +88,7 @@ func (g *trio) start(i int, name string) {
 	if err != nil {
 		g.w.Fail(err)
 	}
-	h.Start(cluster.EmptyView(), nil)
+	h.Start(view, nil)
 	g.hosts[i] = h
 }
 
@@ -248,4 +250,24 @@ func TestASpareWhoseCopiesNeverEndStaysAwakeEverLonger(t *testing.T) {
 			t.Error("it did not rest again")
 		}
 	})
+}
+
+func TestAReturningMemberSkipsTheLogThatItMissed(t *testing.T) {
+	for seed := range uint64(4) {
+		runTrio(t, seed, func(g *trio) {
+			g.write(20 * time.Second)
+			view := g.hosts[1].view.Load()
+			g.processes[1].Kill()
+			g.write(20 * time.Second)
+			g.processes[1], g.work[1] = g.machines[1].Boot(), 0
+			g.processes[1].Go(func() { g.start(1, "b", view) })
+			if g.w.Sleep(2 * time.Second); !g.replica(1).Report().CaughtUp || !g.replica(1).Resting() {
+				t.Errorf("seed %d: it is not ready and resting: %+v", seed, g.replica(1).Report())
+			}
+			g.write(40 * time.Second)
+			if b := g.replica(1); b.Resting() || b.Backlog() > 0 || g.work[1] > 4000 || g.read(1) != g.acked {
+				t.Errorf("seed %d: it applied %d entries of %d, and is not current", seed, g.work[1], g.acked)
+			}
+		})
+	}
 }

@@ -77,6 +77,9 @@ func (r *Replica) caughtUp() bool {
 	if r.leader == 0 || r.unopened || len(r.damaged) > 0 || !slices.Contains(r.conf().Voters, r.ID) {
 		return false
 	}
+	if r.skipTo != 0 && r.heard[r.leader].cover != current {
+		return false // the group could not yet afford to lose its leader
+	}
 	if r.resting || r.stirring {
 		return !r.lags(r.committed)
 	}
