@@ -74,18 +74,22 @@ func (r *Replica) restOrRouse(group *cluster.Group) {
 	}
 }
 
-// skips reports whether a replica that started with a long log should rest until it has copied the leader's next
-// checkpoint, as it may while a majority applies without it. That leaves it seconds to replay, and the groups of a
+// skips reports whether a replica that has started behind should rest until it has copied a fresh checkpoint of the
+// leader's, as it may while a majority applies without it. That leaves it seconds to replay, and the groups of a
 // store come to it one by one.
 func (r *Replica) skips() bool {
+	leader, reached := r.heard[r.leader], max(r.applied, r.note.Checkpoint.Index)
 	switch {
-	case r.skipTo == 0:
-		if r.ticks < startTicks && !r.stirring && r.heard[r.leader].cover > unfit && r.lags(r.applied) &&
-			r.Group != cluster.ControlGroup && slices.Contains(r.conf().Voters, r.ID) {
-			r.skipTo = max(r.hard.Commit, r.leaderCommit)
+	case r.skipTo != 0:
+		if !r.resting || r.note.Checkpoint.Index >= r.skipTo || r.ticks-r.coveredAt > absentTicks {
+			r.skipTo = 0
 		}
-	case !r.resting || r.note.Checkpoint.Index >= r.skipTo || r.ticks-r.coveredAt > absentTicks:
-		r.skipTo = 0
+	case r.ticks >= startTicks || r.stirring || leader.cover == unfit || r.Group == cluster.ControlGroup:
+	case !slices.Contains(r.conf().Voters, r.ID):
+	case r.lags(max(reached, leader.saved)):
+		r.skipTo = max(r.hard.Commit, r.leaderCommit)
+	case reached < leader.saved:
+		r.skipTo = leader.saved
 	}
 	return r.skipTo != 0
 }
