@@ -113,6 +113,9 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.clearDisk(view, control)
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
+	for _, r := range h.stored {
+		r.restarted = true
+	}
 	h.launch(h.stored...)
 	h.stored = nil
 	h.Runtime.Go(h.tickLoop)

@@ -42,7 +42,8 @@ type rester struct {
 	// target is a checkpoint of the leader's that the machine has yet to reach, first heard of at targetAt.
 	target, targetAt uint64
 	// skipTo is the index that a replica which has just started wants a copied checkpoint to cover, or 0.
-	skipTo uint64
+	skipTo    uint64
+	restarted bool // the replica was read from the disk
 }
 
 // Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
@@ -74,7 +75,7 @@ func (r *Replica) restOrRouse(group *cluster.Group) {
 	}
 }
 
-// skips reports whether a replica that has started behind should rest until it has copied a fresh checkpoint of the
+// skips reports whether a replica that has restarted behind should rest until it has copied a fresh checkpoint of the
 // leader's, as it may while a majority applies without it. That leaves it seconds to replay, and the groups of a
 // store come to it one by one.
 func (r *Replica) skips() bool {
@@ -84,7 +85,7 @@ func (r *Replica) skips() bool {
 		if !r.resting || r.note.Checkpoint.Index >= r.skipTo || r.ticks-r.coveredAt > absentTicks {
 			r.skipTo = 0
 		}
-	case r.ticks >= startTicks || r.stirring || leader.cover == unfit || r.Group == cluster.ControlGroup:
+	case !r.restarted || r.ticks >= startTicks || r.stirring || leader.cover == unfit || r.Group == cluster.ControlGroup:
 	case !slices.Contains(r.conf().Voters, r.ID):
 	case r.lags(max(reached, leader.saved)):
 		r.skipTo = max(r.hard.Commit, r.leaderCommit)
