@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -64,7 +65,7 @@ func (l *Log) discard(first, keep uint64) bool {
 	for _, s := range gone {
 		_ = s.file.Close()
 		if !l.offerSpare(s) {
-			_ = fs.Remove(l.path(s.name()))
+			_ = disk.RemoveGently(l.cfg.Runtime, fs, l.path(s.name()))
 		}
 	}
 	return true
@@ -103,7 +104,7 @@ func (l *Log) removeSpares(all bool) time.Duration {
 	}
 	l.mu.Unlock()
 	for _, s := range expired {
-		_ = l.cfg.FS.Remove(l.path(s.name))
+		_ = disk.RemoveGently(l.cfg.Runtime, l.cfg.FS, l.path(s.name))
 	}
 	return wait
 }
