@@ -81,7 +81,7 @@ func (e *Engine) inherit() (worked bool, err error) {
 	if finished != nil {
 		e.dismiss(finished)
 	} else if worked {
-		e.rest(start)
+		e.rest(start, 1)
 	}
 	return worked, err
 }
@@ -141,19 +141,25 @@ func (e *Engine) buildBlocks() (bool, error) {
 	return false, nil
 }
 
-// paced takes a step of a build, and rests unless the build has fallen a whole span behind.
+// paced takes a step of a build. Builds come in bursts, on all stores at once, so they start on a third of a core.
+// They get a whole one when half a span late, which is before followers stop waiting, and rest no more when a span late.
 func (e *Engine) paced(b *build) (done bool, err error) {
 	start := e.cfg.Runtime.Elapsed()
-	if done, err = b.step(); !done && err == nil && e.Floor()-b.to < b.to-b.from {
-		e.rest(start)
+	done, err = b.step()
+	switch late, span := e.Floor()-b.to, b.to-b.from; {
+	case done || err != nil:
+	case late < span/2:
+		e.rest(start, 3)
+	case late < span:
+		e.rest(start, 1)
 	}
 	return done, err
 }
 
 // rest follows a step that began at start. It lasts long enough that such steps of all engines together use less
-// than one core.
-func (e *Engine) rest(start time.Duration) {
+// than one part of a core.
+func (e *Engine) rest(start time.Duration, parts int) {
 	rt, resting := e.cfg.Runtime, &e.cfg.Shared.resting
 	defer resting.Add(-1)
-	e.changed.Await(rt, min((rt.Elapsed()-start)*time.Duration(resting.Add(1)), maxRest), e.closed.Load)
+	e.changed.Await(rt, min((rt.Elapsed()-start)*time.Duration(parts*int(resting.Add(1))), maxRest), e.closed.Load)
 }

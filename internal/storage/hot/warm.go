@@ -57,7 +57,7 @@ func (e *Engine) warmUp() (bool, error) {
 		w.cursor = nil
 		e.coldLookUps.Store(0)
 	} else if !e.warmingPressed() {
-		e.rest(start)
+		e.rest(start, 1)
 	}
 	return true, err
 }
