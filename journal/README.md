@@ -20,6 +20,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [line-parser](line-parser.md) | A library's parser or our own, and rows or columns in a batch? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [replica-host](replica-host.md) | How does a node host its Raft groups, and survive an empty, old or damaged disk? |
+| [resting-replica](resting-replica.md) | How many replicas should apply the log? |
 | [write-ahead-log](write-ahead-log.md) | Which of four ways to write a log costs least, and how is a torn tail told from damage? |
 | [open-window](open-window.md) | Are the last 15 minutes kept in memory, or in sorted runs on disk? |
 | [hot-path](hot-path.md) | Where do a point's nanoseconds go in the hot tier? |

@@ -77,6 +77,23 @@ I expected larger calls to be what mattered. Calling *together* mattered more; t
 write, one round of Raft messages and one sync on each store. A busy router now keeps such a **beat**, of 2.5, 5 or 10 ms and never
 longer than its typical call (`b75be53`). A router with fewer than 4 requests open keeps none.
 
+### A longer beat for senders that do not wait
+
+When the stores became faster, calls took under 5 ms, the beat shortened, and messages, syncs and scheduling rose to 36% of the time at 4 M points/s. Collectors
+on a schedule would lose nothing by 10 ms. A sender that waits for each answer would lose up to four fifths of its rate, and the router is not told which it has.
+
+It can see it, though. Under a 10 ms beat, waiting senders all send just after their answers, and the last quarter of each beat is empty. So a busy router tries the
+longest beat for 160 ms, and keeps it while a tenth of the requests come in that quarter. A trial that fails is repeated after 5 s.
+
+| Open loop, single runs | Beat no longer than a call | With trials (`797c882`) |
+|---|---|---|
+| 1 point a request: points a CPU-second; p50, p99 ms | 2 k; 3.3, 10.8 | 4 k; 9.0, 15.8 |
+| 100 points a request | 88 k; 5.8, 23.7 | 128 k; 11.0, 25.9 |
+| 40 M meters: share of samples in messages, syncs and scheduling; p50 ms | 36%; 5.9 | 26%; 14.6 |
+
+The last row's two runs had the same points a CPU-second, 710 k, since the machine was busier in the second and parsing alone took a quarter longer. The saving is paid for in the median wait, and it does not raise the highest load, where the beat was long already. Eight waiting senders lose under 5%, in simulation. The first version began a
+trial as soon as a router was busy. A sudden flood then lost a sixth of its goodput in an existing test, probably because the window learned its round trip from a large first call.
+
 ## Scattered ids and hundreds of groups
 
 A 1-core node manages about 12,000 exchanges a second. With 60 routers and 900 groups, a router in the heatwave gets 13 requests a second,
