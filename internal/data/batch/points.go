@@ -38,7 +38,7 @@ func (p *Points) Reset(fields int) {
 func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.Value) {
 	p.Partitions = append(p.Partitions, partition)
 	p.Times = append(p.Times, time)
-	for _, v := range values {
+	for _, v := range values { //nolint:staticcheck // A few values are moved faster without a call.
 		p.Values = append(p.Values, v)
 	}
 	p.IDs = appendShort(p.IDs, meter)
