@@ -58,7 +58,8 @@ Three stores and a router on four small machines cost about what they had on loo
 431,000 to 451,000. But that counts only our processes. In 5 s of the heatwave, a store's machine was 98% busy with the store at 70%, and the
 router's was 80% busy with the router at 32%. The rest was the network's tunnel, the machine's other processes and time taken by its host. So the
 same load that had a p99 of 54 to 129 ms on loopback had 223 ms, and 260 ms at a cutover. The stores' cores are the limit, and a process's own CPU
-time understates how near it is. The autopilot is given that same figure.
+time understates how near it is. The autopilot was given that same figure, so it could never see 90%. It now gets the busy share of the CPUs
+that the process may use. Stores that share a machine then all report the same high figure, so a store is spared only if it is also 10 points above the mean.
 
 ## Seen, and left
 
@@ -66,10 +67,43 @@ time understates how near it is. The autopilot is given that same figure.
   44% of a store's samples were system calls. A router with few requests open keeps no beat, so each request becomes a small call, and a sync, for
   every group. Calls should grow as the load does, but I could not run that many nodes near their limit. The ways to fan out are compared,
   in simulation, under [router batching](router-batching.md#scattered-ids-and-hundreds-of-groups).
-- **Pledges are all to all.** In one run of 300 nodes every router came to hold 282 connections with no load at all, which only asking for
-  pledges explains. It cost little there. At 1,000 nodes the simulator counts 3,187 messages a second for each router while control is away.
-- **A paused router is found by timeout.** Writes waited 10 s throughout the pause, because the bench gives each connection a
-  client of its own, and each has to find out for itself. A load balancer that checks `/ready` would shorten that.
+
+## Pledges were all to all
+
+In one run of 300 processes every router came to hold 282 connections with no load at all, which only asking for pledges explains. A pledge is true
+whoever passes it on, so the routers now deal the stores among themselves and ask each other for the rest (`13af1c4`).
+
+| Simulated, 1,000 nodes, control away | Each router asks each store | Shared out |
+|---|---|---|
+| Messages a second, busiest router | 3,187 | 457 |
+| Messages a second, busiest store | 326 | 125 |
+
+The hop costs time, and a lead has only eight pulses, three of them spent on noticing that control is silent. A round used to wait up to two pulses
+for a silent node. With two such rounds in a row a pledge could have run out on its way, so the calls of a shared round outlive it, and a late answer
+counts for the next. A router with under three pulses left asks that store itself, which is all that covers for a dead router. Clusters of under 64 stores
+do not share.
+
+I also considered asking only for the groups that a request touches. It saves nothing with scattered ids, and adds a round trip and a sync to writes,
+so I did not build it.
+
+## A silent node was found again by everyone
+
+Two kinds of caller found out about silence one at a time, each by a timeout.
+
+**Routers** remembered each group's last leader, and tried it for a second even if control had long declared it down. With 900 groups and 13 requests
+a second, a router meets each group about once a minute, so a cut-off zone would have kept the p99 above a second for that long. This came from reading the code.
+A call now starts at a member that is up (`13af1c4`).
+
+**Clients** waited 10 s for a paused router, and sent it another write 5 s later. A shorter timeout cannot be the cure, since a healthy router may take 4 s.
+Sending a second copy after a delay would add load just when the cluster is slow. So after 250 ms the client asks the router for `/ready`, and moves on only if that
+router stays silent for a second *and another answers*. A failed router is then tried again by checks, never by writes.
+
+| Longest write wait, processes on one machine | One router paused | A third of all nodes paused |
+|---|---|---|
+| A timeout of 10 s | 10.2 s | Not run |
+| Checks, with one other router as witness | 1.3 s | 8.0 s |
+
+The 8 s were my mistake: the witness was often silent too, and each such draw cost 2.25 s. Five are now asked at once (`db77098`).
 
 ## A gate that could not fail
 
