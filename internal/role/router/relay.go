@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,7 +52,7 @@ type relays struct {
 
 	mu       sync.Mutex
 	revision uint64
-	list     []*relay // the same on every router, with nil for this one and for those that are down
+	list     []*relay // the same on every router of a team, with nil for this one and for those that are down
 	byAddr   map[string]*relay
 }
 
@@ -90,13 +91,29 @@ func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration)
 	defer s.mu.Unlock()
 	if view.Revision > s.revision {
 		s.revision, s.list = view.Revision, nil
-		for i := range view.Nodes {
-			if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
-				s.list = append(s.list, r.relayOnLocked(node))
-			}
+		for _, node := range team(view, s.endpoint.Addr(), groups) {
+			s.list = append(s.list, r.relayOnLocked(node))
 		}
 	}
-	return s.list[:min(len(s.list), groups/groupsPerRelay)]
+	return s.list
+}
+
+// team returns the routers with which the one at addr shares out the groups. Where there are too many routers for
+// each to serve groupsPerRelay, they form several teams, so that every router still carries an equal part.
+func team(view *cluster.View, addr string, groups int) (members []*cluster.Node) {
+	var routers []*cluster.Node
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
+			routers = append(routers, node)
+		}
+	}
+	size := max(1, groups/groupsPerRelay)
+	teams := max(1, (len(routers)+size-1)/size)
+	self := max(0, slices.IndexFunc(routers, func(node *cluster.Node) bool { return node.Addr == addr }))
+	for i := self % teams; i < len(routers); i += teams {
+		members = append(members, routers[i])
+	}
+	return members
 }
 
 func (r *Router) relayOnLocked(node *cluster.Node) *relay {

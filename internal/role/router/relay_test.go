@@ -77,6 +77,14 @@ func (c *crowd) run(routers, perSecond, points int, length time.Duration) []time
 	return waits
 }
 
+// mostRelayed returns the most bytes that any router has been sent by the others.
+func (c *crowd) mostRelayed() (most int64) {
+	for _, p := range c.processes {
+		most = max(most, int64(p.Network().Stats().BytesReceived))
+	}
+	return most
+}
+
 func TestALoneRouterPacesItsCalls(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		c := r.newCrowd(1, 400, true)
@@ -191,7 +199,7 @@ func TestADeadGroupDoesNotTakeItsRelaysOthers(t *testing.T) {
 // Processors are infinitely fast in the simulation, so judge the messages by what a machine can carry.
 func BenchmarkFanOut(b *testing.B) {
 	const pointsPerSecond, seconds = 4_000_000, 1
-	for _, size := range []struct{ routers, groups, points int }{{12, 180, 5000}, {60, 900, 5000}, {60, 900, 100}} {
+	for _, size := range []struct{ routers, groups, points int }{{12, 180, 5000}, {50, 150, 5000}, {60, 900, 5000}, {60, 900, 100}} {
 		for _, relaying := range []bool{false, true} {
 			b.Run(fmt.Sprintf("%+v/relay=%v", size, relaying), func(b *testing.B) {
 				simulate(b, 1, func(r *rig) {
@@ -204,6 +212,7 @@ func BenchmarkFanOut(b *testing.B) {
 					// A call to a relay is an exchange for both routers.
 					b.ReportMetric(float64(2*calls-int64(c.groupCalls))/float64(size.routers*seconds), "exchanges/router/s")
 					b.ReportMetric(float64(c.groupCalls)/float64(size.groups*seconds), "calls/group/s")
+					b.ReportMetric(float64(c.mostRelayed())/seconds/1e6, "busiest-relay-MB/s")
 					b.ReportMetric(waits[len(waits)/2].Seconds()*1e3, "p50-ms")
 					b.ReportMetric(waits[len(waits)*99/100].Seconds()*1e3, "p99-ms")
 				})
