@@ -2,7 +2,6 @@ package router
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +24,8 @@ const (
 	// A router relays while it calls at least this many groups at once, and for crowdedFor afterwards.
 	crowdedGroups = 128
 	crowdedFor    = 5 * time.Second
-	// groupsPerRelay is the fewest groups that a relay serves, however many routers there are.
-	groupsPerRelay = 8
+	// groupsPerRelay is the fewest groups that a relay serves. It is low so that the bytes spread over all routers.
+	groupsPerRelay = 2
 	// relayLinger is how long a relay gathers the routers' points for a group.
 	relayLinger = 10 * time.Millisecond
 	// A relay that has not answered within relayPatience is left out for shunFor.
@@ -52,7 +51,7 @@ type relays struct {
 
 	mu       sync.Mutex
 	revision uint64
-	list     []*relay // the same on every router of a team, with nil for this one and for those that are down
+	list     []*relay // the same on every router, with nil for this one and for those that are down
 	byAddr   map[string]*relay
 }
 
@@ -91,29 +90,13 @@ func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration)
 	defer s.mu.Unlock()
 	if view.Revision > s.revision {
 		s.revision, s.list = view.Revision, nil
-		for _, node := range team(view, s.endpoint.Addr(), groups) {
-			s.list = append(s.list, r.relayOnLocked(node))
+		for i := range view.Nodes {
+			if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
+				s.list = append(s.list, r.relayOnLocked(node))
+			}
 		}
 	}
-	return s.list
-}
-
-// team returns the routers with which the one at addr shares out the groups. Where there are too many routers for
-// each to serve groupsPerRelay, they form several teams, so that every router still carries an equal part.
-func team(view *cluster.View, addr string, groups int) (members []*cluster.Node) {
-	var routers []*cluster.Node
-	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
-			routers = append(routers, node)
-		}
-	}
-	size := max(1, groups/groupsPerRelay)
-	teams := max(1, (len(routers)+size-1)/size)
-	self := max(0, slices.IndexFunc(routers, func(node *cluster.Node) bool { return node.Addr == addr }))
-	for i := self % teams; i < len(routers); i += teams {
-		members = append(members, routers[i])
-	}
-	return members
+	return s.list[:min(len(s.list), groups/groupsPerRelay)]
 }
 
 func (r *Router) relayOnLocked(node *cluster.Node) *relay {
