@@ -71,7 +71,7 @@ fault_restart() {
   pid=$(<"$dir/$name.pid")
   wattshed status --url "$(http_url "$line")" --wait 1m >/dev/null
   kill "$pid"
-  while kill -0 "$pid" 2>/dev/null && ! grep -q zombie "/proc/$pid/status"; do sleep 0.1; done
+  tail --pid "$pid" -s 0.1 -f /dev/null
   launch
   until curl -sf -o /dev/null "$(http_url "$line")/ready"; do sleep 0.1; done
   echo "$(date -u +%FT%T.%3NZ) $name is ready"
