@@ -2,7 +2,8 @@
 
 Every point passes through three replicas, so a nanosecond here counts three times. The budget was 200 ns a point and
 replica for everything: applying, flushing, sealing and merging. This entry lists what moved that figure, and what
-did not. [The open window](open-window.md) has the design and the figures from a quiet machine.
+did not. [The open window](open-window.md) has the design and the figures from a quiet machine. [A later entry](memtable.md) replaces the
+pages by partition, and only the leader [flushes](run-shipping.md) now.
 
 Unless a line says otherwise, figures here are thread time from `BenchmarkLife` in `internal/storage/hot`, on a 32-core virtual
 machine that other work kept at a load of 10 to 100. Only runs that were made side by side can be compared closely. I

@@ -20,6 +20,8 @@ conflict. The whole fleet's window is 2.4 billion points and more in a heatwave,
   `Apply` looks up the points that it cannot vouch for. So `Open` took 6 to 9 ms for 1 M meters, and learning 3.8 s.
 - When an eighth of the meters have left, a new table takes over the others, and the old one is unmapped whole.
 
+Later entries change [the memtable](memtable.md), and the rules for [rosters, learning and new tables](meter-table.md).
+
 ## Both ways, measured
 
 The rival (b064a43, removed in the next commit to `internal/hot`) keeps the same memtables until their time is sealed, and writes

@@ -14,7 +14,7 @@ On two cores, goodput had fallen to 40% of the peak, and the suspect was the hot
   points/s), and the stores' CPU time rose from 17 to 25 s. With `--late-window 2m`, whose slots are 0.63 s, it kept 73% (640,000 of 878,000, beside
   three other clusters), and the stores' time rose from 33 to 39 s.
 
-The second is not fixed. Finer slots cost memory for every meter, and the fleet reports every 5 s at its fastest.
+The second was [eased later](memtable.md), but not removed. Finer slots cost memory for every meter, and the fleet reports every 5 s at its fastest.
 
 ## Replayed batches
 
