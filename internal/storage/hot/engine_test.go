@@ -241,7 +241,8 @@ func TestEngineAgreesWithAMap(t *testing.T) {
 }
 
 func FuzzEngineAgreesWithAMap(f *testing.F) {
-	f.Add(uint64(37)) // merges in steps of very few rows
+	f.Add(uint64(37))  // merges in steps of very few rows
+	f.Add(uint64(109)) // the floor rises for the last time while a table is being replaced
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		if err := sim.Run(seed, func(w *sim.World) { runModel(w, seed) }); err != nil {
 			t.Fatal(err)

@@ -100,14 +100,17 @@ func (e *Engine) countIdle() (worked bool, err error) {
 	if need.Floor-e.upkeep.counted < int64(e.limits.flushPeriod/2) {
 		return false, nil
 	}
-	e.upkeep.counted = need.Floor
-	return true, e.withTable(func(t *table) error {
-		stale := e.parent == nil && t.IdleShare(need) > maxIdleShare
+	err = e.withTable(func(t *table) error {
+		if worked = e.parent == nil; !worked {
+			return nil // the count waits until the table is whole
+		}
+		stale := t.IdleShare(need) > maxIdleShare
 		e.mu.Lock()
 		defer e.mu.Unlock()
-		e.tableStale = stale
+		e.tableStale, e.upkeep.counted = stale, need.Floor
 		return nil
 	})
+	return worked, err
 }
 
 // buildBlocks works on the lowest level that has work, so a long merge never holds up sealing.
