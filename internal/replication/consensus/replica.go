@@ -247,7 +247,7 @@ func (r *Replica) commit(m *pb.Message) {
 	if r.eager() {
 		r.wake.Notify()
 	}
-	if r.machine == nil || r.resting {
+	if r.machine == nil || r.resting || r.copying {
 		r.changed.Changed()
 	}
 }

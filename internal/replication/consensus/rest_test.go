@@ -271,3 +271,25 @@ func TestAReturningMemberSkipsTheLogThatItMissed(t *testing.T) {
 		})
 	}
 }
+
+// A rolling restart goes on to the leader as soon as both followers say that they have caught up.
+func TestAfterBothFollowersRestartOneIsCurrentBeforeBothAreCaughtUp(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(30 * time.Second)
+		view := g.hosts[0].view.Load()
+		for i, name := range []string{"b", "c"} {
+			g.processes[i+1].Kill()
+			g.write(5 * time.Second)
+			g.drag[1] = 7 * time.Millisecond // it replays little faster than entries come
+			g.processes[i+1] = g.machines[i+1].Boot()
+			g.processes[i+1].Go(func() { g.start(i+1, name, view) })
+			g.w.Sleep(time.Second)
+			for !g.replica(1).Report().CaughtUp || !g.replica(2).Report().CaughtUp {
+				g.write(5 * time.Second)
+			}
+			if g.replica(1).standing() != current && g.replica(2).standing() != current {
+				t.Errorf("after %s has restarted, neither follower could take over", name)
+			}
+		}
+	})
+}

@@ -77,11 +77,10 @@ func (r *Replica) caughtUp() bool {
 	if r.leader == 0 || r.unopened || len(r.damaged) > 0 || !slices.Contains(r.conf().Voters, r.ID) {
 		return false
 	}
-	if r.skipTo != 0 && r.heard[r.leader].cover != current {
-		return false // the group could not yet afford to lose its leader
-	}
+	// A replica that has restarted is excused only once the group can afford to lose its leader, which may be next.
+	covered := (!r.restarted || r.relievedAt > 0) && (r.skipTo == 0 || r.heard[r.leader].cover == current)
 	if r.resting || r.stirring {
-		return !r.lags(r.committed)
+		return covered && !r.lags(r.committed)
 	}
 	return r.machine != nil && !r.lags(r.applied)
 }
