@@ -57,7 +57,7 @@ the third fault above. The scenario passes on two cores without the detector.
 ## Left as it is
 
 - A peer that sends a well-formed but false Raft message can make the library panic. Frames are checksummed and peers are trusted, and no list of checks would be complete.
-- Nothing slows a leader for a follower that applies more slowly. That follower's log grows, and if it is elected it must catch up first.
+- Nothing slows a leader for a follower that applies more slowly. That follower now skips to the leader's checkpoint.
 - If every member is draining or has a stalled disk, they pass the leadership round. Stopping a whole cluster takes about a second longer for it.
 - One store that fills while its peers have room uses up its reserve, and needs a larger or an empty disk.
 - If most control clocks jump ahead, cluster time stays there. A jump cannot be told from a long outage.
@@ -70,3 +70,71 @@ the third fault above. The scenario passes on two cores without the detector.
 | 7bdbc37 | Only a fixture changed |
 | a633520 | The old format's edge values gave way to the new one's, and every refusal is still tested |
 | 2bbacfc | The same freeze and kills, with the checker and its limits untouched |
+
+## A second reading, after the work on speed
+
+Resting replicas, copied runs, reads that start before their confirmation, direct socket writes, the cell memtable, shared pledges and
+merges by segment all came within an hour. Someone who wrote none of them read them, and asked whether the fault tests still reach the code that runs in production.
+
+### What the tests reached
+
+A replica rests only after 10 s in which nobody read it, and both the trials and the fault run audit replicas several times a second. Large sizes
+hid more: routers share pledges from 64 stores on, and a cold merge takes a second segment after 2²⁶ summaries. No trial had either.
+
+| Simulation | 200 ordinary seeds | 60 restful seeds |
+|---|---|---|
+| Passing faults whose host had a resting replica | 657 of about 5,600 | 207 of about 800 |
+| Wiped disks that had one | 4 of 23 | 7 of 9 |
+| Copies caught half done on purpose | | 23 |
+| Elections won by a replica that was resting | not counted | 136 |
+
+Fewer audits in the existing trials would have weakened them, so restful trials have seeds of their own. Thresholds are lowered through the
+compiler's overlay, as bugs are planted, so the product needs no option for it. With a panic planted as a probe, 12 of 12 such seeds reached shared pledges, and 6 a merge's second segment.
+
+Two bugs planted in resting are caught by the first restful seed. A third, taking a copy that the replica's log has not reached, took 184 seeds and was left out of CI for its time.
+
+### Faults found
+
+Each has a test that failed before the fix.
+
+| Fault | Evidence before the fix | Fix |
+|---|---|---|
+| A replica roused in mid-copy let its machine seal blocks at once. A build and a copy of one block use the same temporary name, so the copy could rename the build's unfinished file and trust it. Checksums would have caught that later | Read in the code. The test shows the overlap, not the damage | The machine leaves its files alone until it is opened again (9533069) |
+| A spare whose machine could not open called itself caught up, so `settled` and `/ready` were wrong, and its log grew | It still did after a minute | A failed opening counts against it (9533069) |
+| A resting replica copied at most every 5 s. At the shortest promised ages, cold data must be off the hot disks by 13 s | A block held a point 13.03 s old. With a single point, as the older test has, copies happened to come in time | Every second (9533069) |
+| A file that takes over 3 minutes to copy was never had. The spare dropped the copy to make the file, then dropped that work to rest. An 8-hour block is about 22 GB for one of six groups at 2.7 M points a second | In 40 simulated minutes it was never awake for 10 | It stays awake twice as long after each overdue copy |
+| After both followers had restarted in turn, one could still be replaying and the other resting while both called themselves caught up. A rolling restart would then stop the leader, and writes would wait for the replay | Shown with one simulated group whose follower replays slowly | A restarted replica that rests is caught up only once it has heard that a majority is current without it |
+| Ages started from the first cluster time, which can be the lower of two clocks, and catch up only at twice the speed of time. One slow clock at the founding kept all data hot for as long as it was wrong by. This one is older than the work on speed | Restful seed 1000005144 at 23aa303: 44 hours behind | Ages start once a majority's clocks agree within 10 s (abcd782) |
+
+One more was read in the code and has no test: a replica that was roused while it waited for its log to reach a copy was not woken by commits, and could wait 5 s.
+
+The conformance tests drew ports without checking them. One run drew a port that another program held on all addresses, and `init` kept posting to
+it for 5 minutes. They now pass over a port that they cannot bind.
+
+### Runs
+
+| Run | Result |
+|---|---|
+| `faultrun run -seed 9101 -for 2m`, at 4bd3a47 | 17 faults; every promise held |
+| `-restful -seed 9102 -for 5m -longest 8s -feeders 5`, at 23aa303 | 49 faults, with 5 to 10 replicas resting at each; every promise held |
+| `-restful -seed 9103 -for 4m` on three stores built with `-race`, at a8dc908 | 36 faults; every promise held, and no race was reported |
+| `-restful -small-disks -seed 9104 -for 5m` on four stores, at abcd782 | 42 faults, power cuts and a full disk among them; every promise held |
+| 600 restful seeds from 1000001001, at 23aa303 | None failed. They had 1,420 elections won at rest, 222 copies caught half done and 112 groups recovered from a resting survivor |
+
+### Wrong guesses
+
+| Guess | Why it is safe |
+|---|---|
+| A copied run lacks the points that the leader had sealed and the follower had not | A span is not sealed while a memtable overlaps it |
+| A read is confirmed by a round that began before it, or by an answer to the time when the replica followed | It needs the next round, and a leader ignores such answers |
+| A direct write blocks its sender inside TLS | The socket under TLS gathers the bytes, and what the kernel does not take goes to another task |
+| A pledge that was passed on is too old for a read | Reads past the horizon ask the stores themselves |
+| The Raft library fills the gap when the log returns no entries during its rest | It takes a short answer as the limit of size |
+
+### Left as it is
+
+- All three replicas now hold the leader's bytes, so a fault in its memory before the checksum reaches them all. The promises say so.
+- A leader is not told when a copy of its file fails the checksum. The followers make their own, and the scrub or the next read finds the damage.
+- With no writes, a follower that lags gets 256 KiB of old log for each heartbeat if its acknowledgment comes during the leader's rest.
+- A replica in mid-copy from a leader that falls silent cannot apply until that call ends, after at most 5 s. The other follower leads meanwhile.
+- The codecs, the Prometheus changes and the exports were not read, and the query path only in part.
