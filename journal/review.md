@@ -120,6 +120,7 @@ it for 5 minutes. They now pass over a port that they cannot bind.
 | `-restful -seed 9103 -for 4m` on three stores built with `-race`, at a8dc908 | 36 faults; every promise held, and no race was reported |
 | `-restful -small-disks -seed 9104 -for 5m` on four stores, at abcd782 | 42 faults, power cuts and a full disk among them; every promise held |
 | 600 restful seeds from 1000001001, at 23aa303 | None failed. They had 1,420 elections won at rest, 222 copies caught half done and 112 groups recovered from a resting survivor |
+| 700 ordinary seeds from 30001 and 210 restful ones, at 9d7b569 | None failed |
 
 ### Wrong guesses
 
