@@ -172,6 +172,26 @@ func TestAReplacementThatDiesIsReplacedToo(t *testing.T) {
 	}
 }
 
+func TestAZoneThatComesBackBitByBitIsNotRebuilt(t *testing.T) {
+	w := newWorld(t, 1, 20, "a", "b", "c", "d", "e").form(1)
+	w.settle()
+	before := len(w.changes)
+	zone := []string{"s0000", "s0005", "s0010", "s0015"}
+	for _, name := range zone {
+		w.view.Node(name).Down = true
+	}
+	w.run(3 * time.Minute)
+	for _, name := range zone {
+		w.view.Node(name).Down = false
+		w.run(5 * time.Second)
+	}
+	for _, change := range w.changes[before:] {
+		if len(change.Add) > 0 {
+			t.Fatalf("%+v", change)
+		}
+	}
+}
+
 func TestReplicasMoveIntoANewZone(t *testing.T) {
 	w := newWorld(t, 1, 6, "a", "b").form(1)
 	for i := range 3 {

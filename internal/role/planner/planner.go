@@ -19,8 +19,10 @@ type Planner struct {
 	newcomer spell // how long some store has been waiting for groups
 	surveyed time.Duration
 	unrest   unrest
-	meanCPU  float64                          // of the stores that are up
-	peaks    map[timeline.PartitionID]float64 // the highest steady rate of each current partition
+	// outageUntil is when repair stops allowing for the last outage.
+	outageUntil time.Duration
+	meanCPU     float64                          // of the stores that are up
+	peaks       map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
 type nodeState struct {

@@ -22,14 +22,27 @@ const (
 // patience returns how long a node may be down before its replicas are rebuilt elsewhere.
 func (r *roster) patience() time.Duration {
 	wait := min(max(r.view.Settings.LateWindow/15, 15*time.Second), 5*time.Minute)
-	down := 0
-	for _, h := range r.hosts {
-		down += oneIf(h.Down && len(h.teams) > 0)
+	// The nodes of a zone do not all return at once, so an outage counts for a while after it has eased.
+	p := r.planner
+	if r.outage() {
+		p.outageUntil = p.now + wait
 	}
-	if down >= outageStores && float64(down) > outageShare*float64(down+len(r.ready)) {
+	if p.now < p.outageUntil {
 		return wait * outagePatience
 	}
 	return wait
+}
+
+// outage reports whether a large share of the stores is down, or a whole zone.
+func (r *roster) outage() bool {
+	down, inLostZones := 0, 0
+	for _, h := range r.hosts {
+		if h.Down && len(h.teams) > 0 {
+			down++
+			inLostZones += oneIf(!slices.Contains(r.zones, h.Zone))
+		}
+	}
+	return inLostZones >= outageStores || down >= outageStores && float64(down) > outageShare*float64(down+len(r.ready))
 }
 
 // repair replaces at most one member of each group that has a majority. Missing members come first, so
