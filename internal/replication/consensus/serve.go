@@ -133,8 +133,12 @@ func (h *Host) scrubLoop() {
 	}
 }
 
+// files returns none once the replica has stopped, since its folder may then be removed.
 func (r *Replica) files() []string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.stopped {
+		return nil
+	}
 	return r.note.Checkpoint.Files
 }
