@@ -80,7 +80,7 @@ func (c *crowd) run(routers, perSecond, points int, length time.Duration) []time
 // mostRelayed returns the most bytes that any router has been sent by the others.
 func (c *crowd) mostRelayed() (most int64) {
 	for _, p := range c.processes {
-		most = max(most, int64(p.Network().Stats().BytesReceived))
+		most = max(most, p.Network().Stats().BytesReceived)
 	}
 	return most
 }
