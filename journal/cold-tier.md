@@ -16,7 +16,7 @@ anything in between, such as a new leader's intent, is the abort. A duplicate pr
 Two leaders can propose an intent for the same revision, and the loser would take the winner's intent for its own. The name therefore carries a
 random number as well, and a leader uploads only if the applied intent has its name.
 
-The price is one upload at a time for each group. A month's merge delays a handover, which a hot retention of days can afford.
+The price is one upload at a time for each group.
 
 ## Deleting without a list of the dead
 
@@ -39,7 +39,26 @@ million of them, so the catalog would need a second level with its own cache and
 into objects every 8 MiB of its bytes. The block's index already finds a meter at any size, an upload holds one object in memory, and the catalog has one
 entry for each span of time: 50 for a group after three years, whatever the number of meters.
 
-What this gives up: a merge cannot resume, because the index is written last.
+What this gave up: a merge could not resume, because the index is written last.
+
+## Merges that outlast their leaders
+
+That was too much to give up. A ninth of the fleet's month is about 350 GB. A merge reads each input 512 KiB at a time, which at 20 ms a request is
+at most 26 MB/s, and then reads its own output back. So it takes many hours, five times as long with `--keep-raw`, and any change of leader or failed request
+in that time threw it all away. Meanwhile the group handed nothing over. These are estimates; no test had a merge longer than seconds.
+
+| Option | Why not, or why |
+|---|---|
+| Save the writer's open pages, and continue the same file | The bytes depend only on the rows, so it would work. But the intent would have to outlive other ops, which ends the one rule of the fence, and the read-back would need a saved position too. Not built |
+| Segments of a fixed size | The catalog would grow with the fleet |
+| Cut a month by ids into segments about as large as one of its days | Chosen (3b987f0). Each is an ordinary intent, upload, read-back and commit, and the last one swaps the window. The catalog has at most about one entry a day |
+
+A scan opens a window's segments one after another. Opening them all at once, as it does across windows, would have cost a fleet-wide scan a thousand requests for each page.
+`TestMergesFinishUnderLeadersThatNeverLast` deposes every leader after seven uploads, and the months still merge while no handover falls behind.
+
+Damage used to be a set in the leader's memory. A new leader forgot it, the scrub would not meet it again for 32 days, and a restored segment stayed out of merges until a restart.
+A gauge of that set would have lied in both directions, so the mark is now in the catalog. Against MinIO, with three objects deleted, a merge raised the gauge within
+seconds, and it fell to 0 at the first recheck after they were put back.
 
 ## Widths
 
@@ -60,6 +79,9 @@ The first version read one extent at a time, so a list of scattered meters would
 next mistake was a read-ahead of 32 MB from the start. A page of an answer reopens its cursors and uses about 4 MB, and a store allows 256 pages at once.
 The read-ahead now starts at 4 MB and doubles to 16, and only 12 scans get that much (2e8e805).
 
+Pooled scans kept their read buffers, so in time each one held the largest that it had ever needed. After 500 random queries, eight at a time, the three stores held 1,244 MB. With
+buffers pooled by size they held 857 MB.
+
 ## Building three years
 
 The simulator fires every timer, and three years are 200 million pulses of the horizon. But stores and routers read no wall clock at all. They follow cluster time, so
@@ -73,7 +95,7 @@ Four things went wrong.
 - The build needs a late window of 6 hours. That left a third of the last day unsealed, and reading the open window was about 60% of the profile of a 24-hour query. The history now ends 8 hours before the present.
 - A later build ended with four times the hot points that it should have had. Sealing had fallen a year behind the leaping clock, and the hot tier was still sealing, one span at a time, data that had long gone cold. A
   replica now only counts such points (eceb82c). A store's folder then shrank from 670 MB to 170 MB in 48 s.
-- I guessed that an idle machine would build the full size in 5 minutes. It reached day 762 in 6.5, and the run timed out, so the full-size latencies come from a busy machine. A build with 20 meters was no faster,
+- I guessed that an idle machine would build the full size in 5 minutes. It reached day 762 in 6.5, and the run timed out, so the first full-size latencies came from a busy machine. On 6 cores the build took 21 minutes. A build with 20 meters was no faster,
   so the cost seems to lie in the 5,000 steps and their seals, not in the points.
 
 ## Do the tests bite?

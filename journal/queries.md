@@ -53,7 +53,10 @@ The loser is commit db39824, where `packFrom` picks the mix.
 | Latest of 100,000 meters | 142 ms, 3.2 MB | 108 ms, 5.6 MB | 110 ms, 5.6 MB |
 
 I expected the codec to cost most of a large read. It costs about a fifth. On a gigabit link the week's extra 1.2 MB would take 9 ms to save 1.4, and the mix would
-give back most of its gain too (8.6 MB, 69 ms, to save 107). One encoding stays.
+give back most of its gain too (8.6 MB, 69 ms, to save 107). One encoding stayed.
+
+That was a false choice for runs of one row, which is what top, band, latest and silent send. Their cost in the codec is headers, and their cost in plain words is
+zeros. Varints have neither, and now carry such runs. On real processes, the top 10 of 100,000 meters fell from 305 to 176 ms, and their latest readings from 151 to 117.
 
 ## Band, top and silent are finished on the router
 
@@ -68,6 +71,23 @@ of 100 ms. Most of it is decoding. Cutting the range into fixed parts fails for 
 four times. So the first page reports the span and the meters that it saw, and the router forks the rest by time only if each part gets about 1,024 rows of each meter.
 In one process the same query then took 89 ms, and on real processes 81 ms, both on a heavily loaded machine.
 
+On six quiet cores, and with the meters spread over six groups, it took 48 and 65 ms for the two regions, but 72 ms with cold caches and 130 at worst. The cores were idle for 43% of the time.
+
+| Step | Cold caches: median, worst of 12 to 16 |
+|---|---|
+| Start | 72, 130 ms |
+| A first page of 32,768 rows instead of 524,288, forks shared only among unfinished groups, cuts on whole hours | 76, 107 ms |
+| Decoding in fewer passes | 68, 96 ms |
+| Cuts over the asked range, where it lies near the rows seen | 59, 85 ms |
+
+I expected the second row to halve the time. It filled the cores, and they then ran slower: six copies of the scan benchmark take 14 to 23 ns a point where one takes 13.5. Decoding unary codes
+from a table gained 2% alone. With the unzigzag, the running sum and the look-up of values in one loop, the scan fell from 14.6 to 12.3 ns. The last row came from a trace of pages. The first
+meters of one group had been there for only half the day, so one fork was left with 11 hours and ran on alone for 20 ms. What remains is decoding and adding 17 million values. Only
+stored hot summaries would remove that, and at 8.6 B for each 20 points they would add a quarter to the hot tier.
+
+The first run of 200 samples then missed two goals, at 39.7 ms for the week and 105.5 for the region. A week's first pages were read from its blocks one after another, so I made a merge read them side by side.
+The next run gave 28.5 and 85. The region's few blocks cannot have gained from that, so much of the difference is the machine's other work.
+
 ## The latest reading
 
 Cursors run forward only, so finding a meter's last point meant decoding its whole week. A hint on the selector lets a block skip all but each meter's last chunk.
@@ -75,11 +95,14 @@ That still decoded one chunk in every block: 193 ms for a feeder's day. `block.N
 The figure then fell only to 156 ms, and the fault was the benchmark's. It had loaded a whole day at once, together with points that were still in the open window, which
 I believe kept the day's unsealed copy alive for every read to walk. With the sealed data ending earlier, the query takes 12 ms. I have no clean figure for how much of that `block.Newest` earns.
 
+For listed meters, `block.Newest` now stops at the newest block that has one. A prefix cannot: a meter that has fallen silent appears only in old blocks, and no block lists its meters apart from their data.
+
 ## The short read is hops
 
 One meter's last 30 minutes costs 33 µs in one process, from parsing the request to printing the answer. Over real processes the best of 5,603 requests took 0.2 ms and the
 median 1.1 ms, on a loaded machine where an empty request took 0.29 ms. The goal of 0.45 ms is not met. The router's profile is mostly system calls and wake-ups: a read crosses six process
-boundaries, two of them for the leader to confirm that it leads. A lease would remove those two, but would make reads depend on clocks.
+boundaries, two of them for the leader to confirm that it leads. A lease would remove those two, but would make reads depend on clocks. In a later profile of a quiet router, planning,
+decoding and printing were about a tenth of its time, and writing the answer to the socket a fifth.
 
 ## PromQL over summaries
 
@@ -88,4 +111,40 @@ them to sums of counts and a quotient. The sum and the count come from one read:
 evaluation can tell apart are folded while loading, so memory follows the chart and not the range. A test holds all this against the same engine on the plain points.
 
 At first I ruled out computing these functions on the stores: PromQL's windows are open on the left and steps on the right, and meters stamp exactly on those edges.
-But a step that begins one nanosecond after the edge is that window. It fits no cold bucket, so only hot ranges are summed there.
+But a step that begins one nanosecond after the edge is that window. It fits no cold bucket, so at first only hot ranges were summed there. Now a request can say
+that a bucket counts in the step that holds its last millisecond, which is the router's own rule, and cold windows are summed on the stores too.
+
+A plain selector needs one sample a step, so stores thin hot points as well. My first version kept each step's last *point*. The test against Prometheus's engine failed at once, since that point may
+lack the field.
+
+## Reading the path again for wrong answers
+
+I read the query path and both codecs for time zones, edges, paging, overflow and sums, and found no wrong row. The faults were in what surrounds the rows.
+
+| Fault | Fix |
+|---|---|
+| A page was bounded by rows, but one cold row of each meter can cost 80 kB of reading. Such a page would outlast its call, and be asked for again without end | A page also ends half a second after its first row |
+| `explain` left out every partition older than the last 1,024 schemes, and did not say so | It asks control. For one meter's three years it now names the same 454 partitions as `/v1/partitions` |
+| `/v1/meters` as CSV stopped at 1,000 ids, and CSV cannot say that there are more | CSV has no default limit |
+| The Go client wrapped a bound after 2262 into another time | It saturates |
+| A meter that had moved cost each of its groups a read of every month | Each group is asked only for the span of its partitions |
+
+## Does the metamorphic test bite?
+
+Its groups were one block each, summarized on the fly, so no merge ever ran under it. A second test now runs the real hot engine, keeper and catalog on a simulated clock, with random spans and
+paces, and asks while points arrive. Its first version never copied a chunk in a merge, which coverage showed; it needed a busy meter and a midnight. I then planted four bugs. The first test passed with all of them.
+
+| Planted bug | Seeds that failed, of 20 |
+|---|---|
+| A copied chunk moves by 1 ns | 3 |
+| A cold merge spoils one maximum and keeps the counts | 17 |
+| A hot scan skips the block that holds the start of the range | 20 |
+| A cold scan skips such a segment | 20 |
+
+Within ten minutes it also caught a real one: my change to `block.Newest` panicked on a group with no blocks.
+
+## The dearest interface
+
+Timed side by side, the command's table and Parquet took 8 to 12 times as long as JSON, where the Go client took under twice as long. For 2.4 million rows the table fell from 5.1 to 2.1 s without
+`text/tabwriter` and `fmt`. Encoding Parquet's columns side by side first gained nothing (3.6 s): nearly half of the time was the reading task setting levels on values, most of them nulls. With that moved to the
+columns' tasks it takes 1.1 s.
