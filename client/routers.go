@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// A request that has waited for suspectAfter has its router checked, and again after each further wait.
-	suspectAfter = 250 * time.Millisecond
+	// A request that has waited for suspectAfter has its router checked, and again after pauses that double.
+	// That is longer than an overloaded router takes to refuse, so checks add little to its load.
+	suspectAfter = 500 * time.Millisecond
 	// checkTimeout is how long a running router may take to say anything at all.
 	checkTimeout = time.Second
 	// A router that has failed is asked at most this often whether it is back.
@@ -133,10 +134,11 @@ func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(req.Context())
 	var begun atomic.Bool
 	watch := time.AfterFunc(suspectAfter, func() {
-		for ; len(r.list) > 1 && !begun.Load(); time.Sleep(suspectAfter) {
+		for pause := 2 * suspectAfter; len(r.list) > 1 && !begun.Load(); pause = min(2*pause, attemptTimeout) {
 			if r.silentAlone(to) && !begun.Load() {
 				cancel(errSilent)
 			}
+			time.Sleep(pause)
 		}
 	})
 	resp, err := r.http.Do(req.WithContext(ctx))
