@@ -144,7 +144,8 @@ func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
 	resp, err := r.http.Do(req.WithContext(ctx))
 	begun.Store(true)
 	watch.Stop()
-	if to.failed.Store(err != nil); err != nil {
+	to.failed.Store(err != nil)
+	if err != nil {
 		cancel(nil)
 		return nil, err
 	}

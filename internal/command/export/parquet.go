@@ -103,26 +103,39 @@ func schema(fields []string) *parquet.Schema {
 	return parquet.NewSchema("readings", parquet.SchemaOf(reflect.New(reflect.StructOf(columns)).Interface()))
 }
 
-// setRow fills row n of the columns, which are in the order of the schema.
+// The schema begins with these columns. Each field's mean follows, and then figuresPerField for each field.
+const (
+	meterColumn = iota
+	timeColumn
+	endColumn
+	countColumn
+	firstMeanColumn
+
+	figuresPerField = 4
+)
+
+// setRow fills row n of the columns.
 func (c columns) setRow(n int, row *client.Row, fields []string) {
 	if row.Meter != "" {
-		c[0][n] = parquet.ValueOf(row.Meter)
+		c[meterColumn][n] = parquet.ValueOf(row.Meter)
 	}
 	if len(fields) == 0 {
 		return
 	}
-	if c[1][n], c[3][n] = parquet.Int64Value(row.Time.UnixNano()), parquet.Int64Value(row.Count); row.IsSummary() {
-		c[2][n] = parquet.Int64Value(row.End.UnixNano())
+	c[timeColumn][n], c[countColumn][n] = parquet.Int64Value(row.Time.UnixNano()), parquet.Int64Value(row.Count)
+	if row.IsSummary() {
+		c[endColumn][n] = parquet.Int64Value(row.End.UnixNano())
 	}
 	for i, name := range fields {
-		f, figures := field(row, name), c[4+len(fields)+4*i:]
+		f, figures := field(row, name), c[firstMeanColumn+len(fields)+figuresPerField*i:]
 		if f.Count > 0 {
-			c[4+i][n] = parquet.DoubleValue(f.Mean())
+			c[firstMeanColumn+i][n] = parquet.DoubleValue(f.Mean())
 		}
 		if !row.IsSummary() {
 			continue
 		}
-		if figures[0][n] = parquet.Int64Value(f.Count); f.Count > 0 {
+		figures[0][n] = parquet.Int64Value(f.Count)
+		if f.Count > 0 {
 			figures[1][n], figures[2][n], figures[3][n] = parquet.DoubleValue(f.Min), parquet.DoubleValue(f.Max), parquet.DoubleValue(f.Sum)
 		}
 	}

@@ -30,7 +30,8 @@ func Table(out io.Writer, rows *client.Rows, fields []string) error {
 		t.cell(append(t.text, strings.ToUpper(name)...))
 	}
 	for n := 1; rows.Next(); n++ {
-		if t.addRow(rows.Row(), fields); n%alignedRows == 0 {
+		t.addRow(rows.Row(), fields)
+		if n%alignedRows == 0 {
 			if err := t.flush(out); err != nil {
 				return err
 			}
@@ -59,7 +60,8 @@ func (t *table) flush(out io.Writer) error {
 	const gap = 2
 	start, column, lines := 0, 0, t.lines[:0]
 	for _, c := range t.cells {
-		if lines, start = append(lines, t.text[start:c.end]...), c.end; column == len(t.widths)-1 {
+		lines, start = append(lines, t.text[start:c.end]...), c.end
+		if column == len(t.widths)-1 {
 			lines, column = append(lines, '\n'), 0
 			continue
 		}

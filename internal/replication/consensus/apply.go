@@ -46,13 +46,12 @@ type applier struct {
 	applied     uint64
 	appliedTerm uint64
 	tally       uint64   // the sum of the counts of all entries up to applied
-	counted     uint64   // the highest tally that the node has been credited with
+	credited    uint64   // the highest tally that the node has been credited with
 	damaged     []string // files that failed a check
 	unopened    bool     // the last attempt to open the machine failed
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier
-	rester
 }
 
 // run is the replica's own task.
@@ -63,7 +62,8 @@ func (r *Replica) run() {
 		if !copied {
 			err = r.applyUntilTrouble()
 		}
-		if r.closeMachine(); newer != nil {
+		r.closeMachine()
+		if newer != nil {
 			r.takeCopy(*newer)
 		}
 		if err != nil {
@@ -121,7 +121,8 @@ func (r *Replica) applyUntilTrouble() error {
 			}
 			r.maybeCheckpoint()
 		}
-		if clear(batch); len(batch) == 0 {
+		clear(batch)
+		if len(batch) == 0 {
 			r.maybeCheckpoint()
 		}
 		if len(batch) < applyBatch {
@@ -144,12 +145,20 @@ func (r *Replica) apply(entry slot) (err error) {
 	}
 	r.mu.Lock()
 	r.applied, r.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
-	r.count(r.tally)
+	r.credit(r.tally)
 	r.unsavedBytes += int64(entry.size) + slotBytes
 	r.answerProposal(r.applied, entry.term, result)
 	r.mu.Unlock()
 	r.changed.Changed()
 	return nil
+}
+
+// credit adds to the node's tally what the replica has reached, once however often that is replayed.
+func (r *Replica) credit(tally uint64) {
+	if tally > r.credited {
+		r.host.tally.Add(int64(tally - r.credited))
+		r.credited = tally
+	}
 }
 
 func (r *Replica) closeMachine() {
@@ -183,7 +192,8 @@ func (r *Replica) revive() bool {
 			if err = r.mend(cp, attempt); err == nil {
 				err = r.openMachine()
 			}
-			if r.locked(func() { r.unopened = err != nil }); err == nil {
+			r.locked(func() { r.unopened = err != nil })
+			if err == nil {
 				return true
 			}
 		}

@@ -78,7 +78,7 @@ func (r *Replica) resetLog() wal.Note {
 	r.note.Stream, r.note.Checkpoint = r.host.Runtime.Rand(), cp
 	r.log = &raftLog{base: cp.Index, baseTerm: cp.Term}
 	r.confs, r.earlier = []confAt{{cp.Index, cp.Conf}}, nil
-	r.committed, r.applied, r.counted, r.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
+	r.committed, r.applied, r.credited, r.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
 	return r.note.note()
 }
 

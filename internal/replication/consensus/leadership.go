@@ -40,7 +40,8 @@ func (r *Replica) tick(hostUnfit bool) {
 			r.wake.Notify()
 		}
 		group := r.host.group(r.Group)
-		if r.restOrRouse(group); r.leading {
+		r.restOrRouse(group)
+		if r.leading {
 			r.lead(group)
 		} else {
 			r.claim(group)
@@ -76,7 +77,8 @@ func (r *Replica) lead(group *cluster.Group) {
 	known := group != nil && group.Revision >= r.conf().Revision
 	leaving := r.standing() == unfit || known && !staying(group, r.ID)
 	// A replica that was resting can win an election, and would then keep its group waiting for its replay.
-	if replaying := r.applied+caughtUpEntries < r.termStart || r.stirring; leaving || replaying {
+	replaying := r.applied+caughtUpEntries < r.termStart || r.stirring
+	if leaving || replaying {
 		if heir := r.heir(group); heir != 0 && (leaving || r.standingOf(heir) == current) {
 			r.node.TransferLeader(heir)
 			return

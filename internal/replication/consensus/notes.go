@@ -36,7 +36,7 @@ func (c conf) all() []uint64 { return slices.Concat(c.Voters, c.Learners) }
 type checkpoint struct {
 	Index, Term uint64
 	Since       uint64 // the index of the checkpoint that this one grew from
-	Tally       uint64
+	Tally       uint64 // the sum of the counts of all entries up to Index
 	Conf        conf
 	State       string   // the file that holds the machine's state; empty for a new machine
 	Files       []string // all the files that it needs, State first

@@ -41,7 +41,8 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 	var round, index, term uint64
 	r.drive(func() {
 		r.rouse()
-		if r.readers++; r.committed > r.applied {
+		r.readers++
+		if r.committed > r.applied {
 			r.wake.Notify()
 		}
 		round = r.readAsked + 1
@@ -63,7 +64,8 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 		}
 		return machine != nil || r.stopped
 	})
-	if r.locked(func() { r.readers-- }); machine == nil {
+	r.locked(func() { r.readers-- })
+	if machine == nil {
 		return nil, nil, r.unreadable()
 	}
 	return machine, func() error { return r.confirm(round, term, deadline) }, nil

@@ -3,8 +3,11 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"log/slog"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -23,6 +26,9 @@ const (
 )
 
 var errLogUnreadable = errors.New("the log cannot be read back")
+
+// quietLogger drops the library's chatter and keeps its panics.
+var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // Replica is one member of one group. It has no task for Raft: whoever brings a message, a proposal, a tick
 // or a finished sync takes the lock and steps it. Its own task applies what is committed.
@@ -50,12 +56,13 @@ type Replica struct {
 	committed  uint64 // committed, and durable here
 	stopped    bool
 	ticks      uint64
-	hostUnfit  bool // the node is draining, or its disk has stalled
-	heard      map[uint64]heard
+	hostUnfit  bool             // the node is draining, or its disk has stalled
+	heard      map[uint64]heard // by voter
 
 	proposals
 	reads
 	applier
+	rester
 	leadership
 }
 
@@ -80,7 +87,7 @@ func (h *Host) newReplica(note replicaNote, hard hardState, log *raftLog) (*Repl
 		dir: fmt.Sprint(groupsDir, "/", note.Group), hardKey: fmt.Sprint(hardKey, note.Group), wake: h.Runtime.NewSignal(),
 		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index, heard: map[uint64]heard{},
 	}
-	r.applied, r.counted = cp.Index, cp.Tally
+	r.applied, r.credited = cp.Index, cp.Tally
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{r}, Applied: cp.Index,
@@ -122,7 +129,8 @@ func (r *Replica) step(m *pb.Message, a aside, from string) {
 			r.stopLocked()
 			return
 		}
-		if r.hear(m.GetFrom(), a); m.GetType() == pb.MsgApp {
+		r.hear(m.GetFrom(), a)
+		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
 		if m.GetType() == pb.MsgSnap && r.takeOffer(m, from) {
@@ -276,3 +284,14 @@ func (r *Replica) locked(f func()) {
 	defer r.mu.Unlock()
 	f()
 }
+
+// await waits until done holds; it is called with the lock held.
+func (r *Replica) await(timeout time.Duration, done func() bool) bool {
+	return r.changed.Await(r.host.Runtime, timeout, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return done()
+	})
+}
+
+func (r *Replica) conf() conf { return r.confs[len(r.confs)-1].conf }

@@ -10,11 +10,16 @@ import (
 // Any majority that survives a fault shares a member with any other majority. So only one majority of a data
 // group has to keep its machines current, and the other members may rest. A resting replica logs, syncs and votes
 // like any other, but applies nothing: it copies the leader's checkpoints. Roused, it replays its log from the last.
+//
+// A follower rests for one of three reasons:
+//   - It is a spare, and the others are current.
+//   - It has restarted behind, and skips to the leader's next checkpoint.
+//   - It is outrun: it applies more slowly than the leader does.
 
 const (
-	// A replica rests again only after restTicks of being current and unneeded.
+	// A spare rests again only after restTicks of being current and unneeded.
 	restTicks = 100
-	// A replica rests on for absentTicks while the others have no majority that applies, and for laggingTicks
+	// A spare rests on for absentTicks while the others have no majority that applies, and for laggingTicks
 	// while they have none that is current.
 	absentTicks, laggingTicks = 20, 300
 	// A resting replica takes a checkpoint at most once in copyTicks. If it gets none in overdueTicks, it
@@ -24,79 +29,95 @@ const (
 	// It then stays awake, twice as long each time up to maxAwakeTicks, since a file that is too large to copy
 	// in time also takes long to make.
 	maxAwakeTicks = 64 * overdueTicks
-	// A replica has just started for startTicks.
+	// A replica that has restarted can begin to skip only in its first startTicks.
 	startTicks = 50
 )
 
 type rester struct {
-	resting    bool
-	stirring   bool   // roused, and not yet current
-	copying    bool   // files have been copied under the open machine, which stays a view until it is opened again
-	restAt     uint64 // the first tick at which it may rest
+	resting  bool
+	stirring bool // roused, and not yet current
+	copying  bool // files have been copied under the open machine, which stays a view until it is opened again
+
+	// These decide when a spare rests.
+	restAt     uint64 // the first tick at which it may
 	awakeTicks uint64 // how long it stayed awake after the last copy, if that was overdue
-	// It rests again only on a checkpoint that covers what it had logged when roused. Resting drops what was
-	// applied since the last one, so it could otherwise replay an ever longer log and never save any of it.
-	rousedAt uint64
+	// rousedIndex is what it had logged when roused, which a checkpoint must cover before it rests again. Resting
+	// drops what was applied since the last one, so it could otherwise replay an ever longer log and never save any.
+	rousedIndex uint64
 	// The last ticks at which the leader said that a majority applies without it, and that one is current.
 	coveredAt, relievedAt uint64
-	// target is a checkpoint of the leader's that the machine has yet to reach, first heard of at targetAt.
+
+	// These decide when it skips.
+	restarted bool   // the replica was read from the disk
+	skipTo    uint64 // the index that a copied checkpoint has to cover, or 0
+
+	// It is outrun if it takes too long to reach target, a checkpoint of the leader's first heard of at targetAt.
 	target, targetAt uint64
-	// skipTo is the index that a replica which has just started wants a copied checkpoint to cover, or 0.
-	skipTo    uint64
-	restarted bool // the replica was read from the disk
 }
 
-// Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
-func (r *Replica) Resting() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.resting || r.copying
-}
-
-// restOrRouse decides, at each tick, whether the replica is needed.
+// restOrRouse decides, at each tick, whether the replica applies its log.
 func (r *Replica) restOrRouse(group *cluster.Group) {
 	r.stirring = r.stirring && (r.machine == nil || r.lags(r.applied))
-	overdue := r.resting && r.committed > r.applied && r.ticks-r.savedAt > overdueTicks
-	needed := r.stirring || r.ticks-r.coveredAt > absentTicks || r.ticks-r.relievedAt > laggingTicks || !r.spare(group)
-	switch outrun := r.skips() || r.outrun(); {
-	case overdue:
+	r.reviewSkip()
+	mustCopy := r.skipTo != 0 || r.outrun()
+	switch {
+	case r.copyOverdue():
 		r.awakeTicks = min(max(2*r.awakeTicks, overdueTicks), maxAwakeTicks)
 		r.restAt = r.ticks + r.awakeTicks
 		r.rouse()
-	case r.leading || needed && !outrun:
+	case r.leading || !mustCopy && r.needed(group):
 		r.rouse()
 	case r.resting:
 		if r.copyDue() {
 			r.wake.Notify()
 		}
-	case outrun || r.ticks >= r.restAt && r.note.Checkpoint.Index >= r.rousedAt && r.heard[r.leader].cover == current:
+	case mustCopy || r.mayRest():
 		r.resting = true
 		r.wake.Notify()
 	}
 }
 
-// skips reports whether a replica that has restarted behind should rest until it has copied a fresh checkpoint of the
-// leader's, as it may while a majority applies without it. That leaves it seconds to replay, and the groups of a
-// store come to it one by one.
-func (r *Replica) skips() bool {
+// needed reports whether the group wants this replica's machine to be current.
+func (r *Replica) needed(group *cluster.Group) bool {
+	return r.stirring || r.uncovered() || r.ticks-r.relievedAt > laggingTicks || !r.spare(group)
+}
+
+// uncovered reports whether the others have long had no majority that applies.
+func (r *Replica) uncovered() bool { return r.ticks-r.coveredAt > absentTicks }
+
+// mayRest reports whether a spare that is awake and not needed can rest now.
+func (r *Replica) mayRest() bool {
+	return r.ticks >= r.restAt && r.note.Checkpoint.Index >= r.rousedIndex && r.heard[r.leader].cover == current
+}
+
+// reviewSkip begins or ends a skip. A replica that has restarted behind rests until it has copied a fresh checkpoint
+// of the leader's, as it may while a majority applies without it. That leaves it seconds to replay, and the groups
+// of a store come to it one by one.
+func (r *Replica) reviewSkip() {
 	leader, reached := r.heard[r.leader], max(r.applied, r.note.Checkpoint.Index)
+	starting := r.restarted && r.ticks < startTicks && !r.stirring
 	switch {
 	case r.skipTo != 0:
-		if !r.resting || r.note.Checkpoint.Index >= r.skipTo || r.ticks-r.coveredAt > absentTicks {
+		if !r.resting || r.note.Checkpoint.Index >= r.skipTo || r.uncovered() {
 			r.skipTo = 0
 		}
-	case !r.restarted || r.ticks >= startTicks || r.stirring || leader.cover == unfit || r.Group == cluster.ControlGroup:
-	case !slices.Contains(r.conf().Voters, r.ID):
+	case !starting || leader.cover == unfit || r.Group == cluster.ControlGroup || !r.isVoter(r.ID):
 	case r.lags(max(reached, leader.saved)):
 		r.skipTo = max(r.hard.Commit, r.leaderCommit)
 	case reached < leader.saved:
 		r.skipTo = leader.saved
 	}
-	return r.skipTo != 0
 }
 
-// outrun reports whether the machine is so slow that it still lacks entries which the leader saved a checkpoint's
-// period ago. Any follower then rests until it has copied that checkpoint, or its log would grow without bound.
+// excused reports whether the replica may count as caught up with a machine that is not. One that has restarted
+// may only once the group can afford to lose its leader, which may be next.
+func (r *Replica) excused() bool {
+	return (!r.restarted || r.relievedAt > 0) && (r.skipTo == 0 || r.heard[r.leader].cover == current)
+}
+
+// outrun moves the target on, and reports whether the machine still lacks entries which the leader saved a
+// checkpoint's period ago. Any follower then rests until it has copied that checkpoint, or its log would grow
+// without bound.
 func (r *Replica) outrun() bool {
 	if r.applied >= r.target || r.machine == nil && !r.resting || r.standingOf(r.leader) == unfit {
 		r.target, r.targetAt = r.heard[r.leader].saved, r.ticks
@@ -112,7 +133,7 @@ func (r *Replica) spare(group *cluster.Group) bool {
 	}
 	var names []string
 	for _, m := range group.Members {
-		if m.Leaving || !slices.Contains(r.conf().Voters, m.Replica) {
+		if m.Leaving || !r.isVoter(m.Replica) {
 			return false
 		}
 		names = append(names, m.Node)
@@ -127,7 +148,7 @@ func (r *Replica) spare(group *cluster.Group) bool {
 func (r *Replica) rouse() {
 	r.restAt = max(r.restAt, r.ticks+restTicks)
 	if r.resting {
-		r.resting, r.stirring, r.rousedAt, r.targetAt = false, true, r.committed, r.ticks
+		r.resting, r.stirring, r.rousedIndex, r.targetAt = false, true, r.committed, r.ticks
 		r.wake.Notify()
 		r.changed.Changed()
 	}
@@ -135,6 +156,10 @@ func (r *Replica) rouse() {
 
 func (r *Replica) copyDue() bool {
 	return r.heard[r.leader].saved > r.note.Checkpoint.Index && r.ticks-r.savedAt >= copyTicks
+}
+
+func (r *Replica) copyOverdue() bool {
+	return r.resting && r.committed > r.applied && r.ticks-r.savedAt > overdueTicks
 }
 
 // rest returns once the replica is roused or in trouble, or has copied a newer checkpoint. The machine must not

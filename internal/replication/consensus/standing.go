@@ -2,6 +2,9 @@ package consensus
 
 import "slices"
 
+// caughtUpEntries is how many committed entries a replica may have yet to apply and still count as current.
+const caughtUpEntries = 256
+
 // standing says how soon a replica could serve if it came to lead.
 type standing uint64
 
@@ -17,7 +20,7 @@ type aside struct {
 	// cover, from a leader, is the standing that a majority has without the receiver.
 	cover standing
 	saved uint64 // the index of the sender's checkpoint
-	tally uint64
+	tally uint64 // the sender's, which a resting replica takes as its own
 }
 
 // heard is a peer's last aside.
@@ -41,6 +44,20 @@ func (r *Replica) lags(index uint64) bool {
 	return index+caughtUpEntries < max(r.hard.Commit, r.leaderCommit)
 }
 
+// caughtUp reports whether the replica is all that its group needs of it. One that rests, or has just been
+// roused, needs only a current log: its node must not seem to fail when a peer does.
+func (r *Replica) caughtUp() bool {
+	switch {
+	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID):
+		return false
+	case r.resting || r.stirring:
+		return r.excused() && !r.lags(r.committed)
+	}
+	return r.machine != nil && !r.lags(r.applied)
+}
+
+func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voters, id) }
+
 // standingOf returns a member's standing. One that has fallen silent is unfit.
 func (r *Replica) standingOf(id uint64) standing {
 	if id == r.ID {
@@ -52,6 +69,7 @@ func (r *Replica) standingOf(id uint64) standing {
 	return unfit
 }
 
+// asideFor returns what to send with a message to a peer.
 func (r *Replica) asideFor(to uint64) aside {
 	a := aside{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally}
 	if !r.leading {
@@ -73,24 +91,19 @@ func (r *Replica) asideFor(to uint64) aside {
 
 // hear takes the aside of a message.
 func (r *Replica) hear(from uint64, a aside) {
-	if slices.Contains(r.conf().Voters, from) {
+	if r.isVoter(from) {
 		r.heard[from] = heard{a, r.ticks}
 	}
-	if from == r.leader && a.cover > unfit {
+	if from != r.leader {
+		return
+	}
+	if a.cover > unfit {
 		r.coveredAt = r.ticks
 	}
-	if from == r.leader && a.cover == current {
+	if a.cover == current {
 		r.relievedAt = r.ticks
 	}
-	if from == r.leader && r.resting && !r.lags(r.committed) {
-		r.count(a.tally)
-	}
-}
-
-// count credits the node with a tally that the replica has reached, once however often it is replayed.
-func (r *Replica) count(tally uint64) {
-	if tally > r.counted {
-		r.host.tally.Add(int64(tally - r.counted))
-		r.counted = tally
+	if r.resting && !r.lags(r.committed) {
+		r.credit(a.tally)
 	}
 }

@@ -1,34 +1,10 @@
 package consensus
 
 import (
-	"io"
-	"log"
-	"slices"
-	"time"
-
-	"go.etcd.io/raft/v3"
-
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
-
-// quietLogger drops the library's chatter and keeps its panics.
-var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
-
-// caughtUpEntries is how many committed entries a replica may have yet to apply and still count as current.
-const caughtUpEntries = 256
-
-// await waits until done holds; it is called with the lock held.
-func (r *Replica) await(timeout time.Duration, done func() bool) bool {
-	return r.changed.Await(r.host.Runtime, timeout, func() bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		return done()
-	})
-}
-
-func (r *Replica) conf() conf { return r.confs[len(r.confs)-1].conf }
 
 // Leads returns the term in which the replica leads its group, once it has applied all that earlier leaders
 // committed. Otherwise it returns 0.
@@ -71,25 +47,18 @@ func (r *Replica) notLeader() error {
 	return &rpc.Error{Code: rpc.NotLeader, Detail: r.host.addressOf(r.Group, r.leader)}
 }
 
-// caughtUp reports whether the replica is all that its group needs of it. One that rests, or has just been
-// roused, needs only a current log: its node must not seem to fail when a peer does.
-func (r *Replica) caughtUp() bool {
-	if r.leader == 0 || r.unopened || len(r.damaged) > 0 || !slices.Contains(r.conf().Voters, r.ID) {
-		return false
-	}
-	// A replica that has restarted is excused only once the group can afford to lose its leader, which may be next.
-	covered := (!r.restarted || r.relievedAt > 0) && (r.skipTo == 0 || r.heard[r.leader].cover == current)
-	if r.resting || r.stirring {
-		return covered && !r.lags(r.committed)
-	}
-	return r.machine != nil && !r.lags(r.applied)
-}
-
 // Behind reports whether the machine has many committed entries yet to apply.
 func (r *Replica) Behind() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.lags(r.applied)
+}
+
+// Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
+func (r *Replica) Resting() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.resting || r.copying
 }
 
 // Machine returns the state machine as it is now, or nil while it is closed.

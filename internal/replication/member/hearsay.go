@@ -11,8 +11,8 @@ import (
 )
 
 // A pledge is true whoever passes it on. So the routers of a large cluster deal the stores among themselves:
-// each asks its own share, and asks the other routers what theirs have said. A router whose
-// pledge from some store is about to run out asks that store itself.
+// each asks its own share, and asks the other routers what theirs have said. A router whose pledge from
+// some store is about to run out asks that store itself.
 
 const (
 	// sharedFrom is the number of stores from which routers share out the asking.
@@ -92,7 +92,8 @@ func (h *hearsay) ask(rt sched.Runtime, key string, own bool, call func() map[st
 	rt.Go(func() {
 		pledges := call()
 		h.mu.Lock()
-		if addPledges(h.arrived, pledges); own {
+		addPledges(h.arrived, pledges)
+		if own {
 			addPledges(h.share, pledges)
 		}
 		delete(h.asking, key)

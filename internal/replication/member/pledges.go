@@ -129,7 +129,8 @@ func (a *Agent) keepPledges(pledges map[string]cluster.Pledge) {
 	if len(pledges)+len(a.pledges) == 0 {
 		return
 	}
-	if addPledges(a.pledges, pledges); pledges == nil {
+	addPledges(a.pledges, pledges)
+	if pledges == nil {
 		maps.DeleteFunc(a.pledges, func(_ string, p cluster.Pledge) bool { return p.Below <= view.Clock.Horizon })
 	}
 	a.install(view)

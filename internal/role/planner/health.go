@@ -17,7 +17,8 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	var cpu, stores float64
 	for i := range view.Nodes {
 		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
-		if state.down.note(now, node.Down); node.Has(cluster.Store) && !node.Down {
+		state.down.note(now, node.Down)
+		if node.Has(cluster.Store) && !node.Down {
 			cpu, stores = cpu+state.cpu, stores+1
 		}
 	}

@@ -81,7 +81,8 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		a.release = a.freeMemory
 		req := request{op: op, sel: q.Selector}
 		req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
-		if a.steps.width = int64(view.Settings.ColdBucket); op.stepped() {
+		a.steps.width = int64(view.Settings.ColdBucket)
+		if op.stepped() {
 			a.steps = g.steps(a.Extent, req.sel.From)
 			req.steps = a.steps
 		}
@@ -132,7 +133,8 @@ func (a *Answer) start(req request, wanted int, grain int64) ([]*stream, error) 
 	streams := make([]*stream, len(groups))
 	for i, group := range groups {
 		s := newStream(a, group, req)
-		if streams[i] = s; len(groups) > 1 {
+		streams[i] = s
+		if len(groups) > 1 {
 			s.req.sel = shareOf(group, a.partitions, req.sel, grain)
 		}
 		// The caller's own task makes the last call, so a read of one group hands nothing over.

@@ -60,7 +60,8 @@ func (r *Rows) reset(meter []byte, fields int) {
 func (r *Rows) copyRow(src *Rows, i int) {
 	r.reset(src.Meter, len(src.Fields))
 	r.Values, r.mixed = column.Resized(r.Values, len(src.Values)), src.mixed
-	if r.appendPoint(src, i); !src.Raw() {
+	r.appendPoint(src, i)
+	if !src.Raw() {
 		r.Counts = append(r.Counts, src.Counts[i])
 		for f := range src.Fields {
 			d, s := &r.Fields[f], &src.Fields[f]

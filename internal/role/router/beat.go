@@ -42,7 +42,8 @@ func (b *beat) arrive(now time.Duration) {
 	if now >= b.judgeAt && (b.trying || busy) {
 		b.judge(now)
 	}
-	if b.arrivals++; now%longestBeat >= longestBeat*3/4 {
+	b.arrivals++
+	if now%longestBeat >= longestBeat*3/4 {
 		b.late++
 	}
 	b.unhurried.Store(b.trying && now-b.lastAt < longestBeat)
@@ -54,7 +55,8 @@ func (b *beat) arrive(now time.Duration) {
 func (b *beat) judge(now time.Duration) {
 	steady := b.judgeAt > 0 && now < b.judgeAt+trialPause
 	b.trying = steady && (!b.trying || b.arrivals >= trialRequests && 10*b.late >= b.arrivals)
-	if b.judgeAt, b.arrivals, b.late = now+trialPause, 0, 0; b.trying {
+	b.judgeAt, b.arrivals, b.late = now+trialPause, 0, 0
+	if b.trying {
 		b.judgeAt = now + trial
 	}
 }

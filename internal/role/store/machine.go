@@ -100,8 +100,9 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 // Apply returns, for points, nothing if all were accepted and otherwise each one's outcome. It counts those stored.
 func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	kind, body := entry[0], entry[1:]
-	switch m.atFlush = kind == entryFlush; {
-	case m.atFlush:
+	m.atFlush = kind == entryFlush
+	switch {
+	case kind == entryFlush:
 		return nil, 0, nil
 	case kind == entryPoints:
 		return m.applyPoints(body)
@@ -160,11 +161,20 @@ func (m *machine) WantsCheckpoint() bool {
 		return true
 	}
 	urge := m.engine.Urge()
-	if urge == hot.Due && m.Leading() && !m.flushProposed.Swap(true) &&
-		m.replica.Propose([]byte{entryFlush}, func([]byte, error) { m.flushProposed.Store(false) }) != nil {
-		m.flushProposed.Store(false)
+	if urge == hot.Due && m.Leading() {
+		m.proposeFlush()
 	}
 	return urge == hot.Pressing
+}
+
+// proposeFlush does nothing while its last proposal is open.
+func (m *machine) proposeFlush() {
+	if m.flushProposed.Swap(true) {
+		return
+	}
+	if m.replica.Propose([]byte{entryFlush}, func([]byte, error) { m.flushProposed.Store(false) }) != nil {
+		m.flushProposed.Store(false)
+	}
 }
 
 func (m *machine) Crowded() bool { return m.engine.Crowded() }

@@ -139,7 +139,8 @@ func (s *Store) Stats() Stats {
 			total.MemoryBytes += stats.MemoryBytes
 			total.Meters += stats.Meters
 			total.TieringLag = max(total.TieringLag, m.tieringLag(view))
-			if usage := m.Catalog().Usage(); m.Leading() {
+			if m.Leading() {
+				usage := m.Catalog().Usage()
 				total.ColdBytes += usage.SummaryBytes + usage.RawBytes
 				total.ColdDamaged += usage.Damaged
 			}

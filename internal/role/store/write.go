@@ -73,7 +73,8 @@ func (s *Store) decode(w *write) error {
 
 // conclude proposes a write, or answers it with an error.
 func (s *Store) conclude(w *write, err error) {
-	if decoded.Put(w.points); err == nil {
+	decoded.Put(w.points)
+	if err == nil {
 		err = s.propose(w.replica, w.entry, w.request)
 	}
 	if err != nil {

@@ -113,9 +113,10 @@ func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
 }
 
 func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	// CSV has no way to say that there are more, so it is cut only where the caller asks.
+	f.idsOnly = true
 	limit := defaultMeterPage
-	if f.idsOnly = true; f.csv {
+	if f.csv {
+		// CSV has no way to say that there are more, so it is cut only where the caller asks.
 		limit = math.MaxInt
 	}
 	return latest(reader, f, limit, func(*query.Answer) {})

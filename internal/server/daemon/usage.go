@@ -66,7 +66,8 @@ func (m *usageMeter) machineCPU() float64 {
 		}
 	}
 	idled, passed := idle-m.lastIdle, total-m.lastTotal
-	if m.lastIdle, m.lastTotal = idle, total; passed <= 0 {
+	m.lastIdle, m.lastTotal = idle, total
+	if passed <= 0 {
 		return 0
 	}
 	return min(1, max(0, 1-idled/passed))

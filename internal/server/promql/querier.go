@@ -134,7 +134,8 @@ func (l *loader) read(ctx context.Context, q query.Query) (*query.Answer, error)
 	if l.statistic == query.Mean {
 		reduce = l.reader.Sampled
 	}
-	if l.cellWidth >= minSummedCell && (hot || l.statistic != query.Mean && cells.Lag > 0 && cells.Step > settings.ColdBucket) {
+	coldFits := l.statistic != query.Mean && cells.Lag > 0 && cells.Step > settings.ColdBucket
+	if l.cellWidth >= minSummedCell && (hot || coldFits) {
 		if answer, err := reduce(ctx, q, cells); rpc.CodeOf(err) != rpc.Invalid {
 			return answer, err
 		}

@@ -12,7 +12,7 @@ var smallThresholds = []edit{
 	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},
 	{"replication/consensus/log.go", "cacheBytes = 8 << 20", "cacheBytes = 1 << 10"},
 	{"replication/consensus/serve.go", "chunkBytes = 1 << 20", "chunkBytes = 1 << 9"},
-	{"replication/consensus/status.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
+	{"replication/consensus/standing.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
 }
 
 func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {

@@ -125,7 +125,8 @@ func (c *Catalog) Apply(encoded []byte) (*Catalog, error) {
 		Below: max(old.Below, o.Below), RetainedFrom: max(old.RetainedFrom, o.RetainedFrom),
 	}
 	for _, s := range old.Segments {
-		if s.Damaged = s.Name == o.Damaged || s.Damaged && s.Name != o.Sound; s.To > next.RetainedFrom {
+		s.Damaged = s.Name == o.Damaged || s.Damaged && s.Name != o.Sound
+		if s.To > next.RetainedFrom {
 			next.Segments = append(next.Segments, s)
 		}
 	}
@@ -204,7 +205,7 @@ func Decode(encoded []byte) (*Catalog, error) {
 	return checked(m)
 }
 
-// formatVersion 1 is version 2 without ranges of ids and marks of damage.
+// formatVersion is what is written. Version 1 is also read: it has no ranges of ids and no marks of damage.
 const formatVersion = 2
 
 // envelope carries a catalog or an op as JSON, so that a person can read a manifest in the bucket.

@@ -99,7 +99,8 @@ func windowsOf(segments []segment) (windows [][]segment) {
 // uploadMerged fills s from the inputs, and ends it early at the first meter after so many summaries.
 func (k *Keeper) uploadMerged(s *segment, inputs []segment, rows int64) error {
 	info, rest, err := uploadJoined[point.Summaries](k, *s, inputs, rows)
-	if s.Rows, s.SummaryBytes = info.Rows, info.Size; rest != "" {
+	s.Rows, s.SummaryBytes = info.Rows, info.Size
+	if rest != "" {
 		s.End = rest
 	}
 	if err == nil && inputs[0].RawBytes > 0 {

@@ -77,7 +77,8 @@ func (w *windowCursor[T]) Next() (*T, error) {
 				return piece, err
 			}
 		}
-		if w.Close(); len(w.later) == 0 {
+		w.Close()
+		if len(w.later) == 0 {
 			return nil, nil
 		}
 		r, err := cachedReader[T](w.scan.tier, w.later[0])

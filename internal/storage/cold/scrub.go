@@ -78,7 +78,8 @@ func (t *Tier) verify(s segment) error {
 
 // noteHealth records in the catalog what reading a segment back has shown, so that every later leader knows it.
 func (k *Keeper) noteHealth(s segment, outcome error) error {
-	switch k.catalog = k.group.Catalog(); {
+	k.catalog = k.group.Catalog()
+	switch {
 	case !s.Damaged && errors.Is(outcome, ErrDamaged):
 		return k.commit(op{Damaged: s.Name})
 	case s.Damaged && outcome == nil:

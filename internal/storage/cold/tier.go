@@ -35,8 +35,8 @@ type Tier struct {
 	readers *block.LRU[string, any] // a *block.Reader for each file name
 	uploads *sched.Semaphore
 	wide    *sched.Semaphore
-	// This starts as the constant, and tests lower it.
-	minMergeRows int64
+
+	minMergeRows int64 // the constant, which tests lower
 }
 
 // NewTier returns a Tier whose caches of indexes hold about cacheBytes at most.

@@ -116,13 +116,14 @@ func joinLowBits(list []uint64, quotients, in []byte, at, low uint) {
 	}
 }
 
-// unaryCodes decodes a byte: the zeros before each of its ones, a byte each, how many ones it has, and the zeros
-// after the last.
-var unaryCodes = func() (table [256]struct {
-	quotients   uint64
-	ones, spare uint32
-},
-) {
+// unaryByte is what one byte of unary codes holds.
+type unaryByte struct {
+	quotients uint64 // the zeros before each of its ones, a byte each
+	ones      uint32
+	spare     uint32 // the zeros after the last one
+}
+
+var unaryCodes = func() (table [256]unaryByte) {
 	for b := range table {
 		for e, bit := &table[b], 0; bit < 8; bit++ {
 			if e.spare++; b>>bit&1 == 1 {

@@ -17,8 +17,8 @@ type applier struct {
 	numbers [meters.Group]uint32
 	rows    run.Rows
 	finder  run.Finder
-	novel   []int32
-	added   int64 // the points of this call, less those found to be too old or known
+	novel   []int32 // see Engine.Novel
+	added   int64   // the points of this call, less those found to be too old or known
 }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
@@ -55,8 +55,9 @@ func (e *Engine) Novel() []int32 { return e.applier.novel }
 // untilTurn returns how long it is until the engine's next turn to flush. Turns go by the wall clock, so that
 // they are apart even for groups that different nodes lead. Steps of the golden ratio spread any number of them.
 func (e *Engine) untilTurn() time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 2^64
 	period := uint64(e.limits.flushPeriod)
-	offset, _ := bits.Mul64(e.cfg.Turn*0x9e3779b97f4a7c15, period)
+	offset, _ := bits.Mul64(e.cfg.Turn*goldenRatio, period)
 	return time.Duration(period - (uint64(e.cfg.Runtime.Now())+offset)%period)
 }
 

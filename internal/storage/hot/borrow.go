@@ -26,7 +26,8 @@ func (f *flush) borrow() bool {
 		}
 		runs = append(runs, r)
 	}
-	if f.runs = runs; len(f.meters.Lists) > maxLists {
+	f.runs = runs
+	if len(f.meters.Lists) > maxLists {
 		f.formCohorts()
 	}
 	return true
@@ -36,10 +37,11 @@ func (f *flush) borrow() bool {
 func (f *flush) fetchRun(name, rosterName string, fetched contents) *runFile {
 	roster := cmp.Or(f.frozen.roster(rosterName), fetched.roster(rosterName))
 	if roster == nil {
-		var err error
 		if !f.fetch(rosterName) {
 			return nil
-		} else if roster, err = f.files.roster(rosterName); err != nil {
+		}
+		var err error
+		if roster, err = f.files.roster(rosterName); err != nil {
 			return nil
 		}
 		f.engine.written.Add(roster.size)

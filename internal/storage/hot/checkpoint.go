@@ -43,6 +43,7 @@ func (e *Engine) Urge() Urge {
 	defer e.mu.Unlock()
 	switch now, live := e.cfg.Runtime.Elapsed(), e.current.live(); {
 	case e.flushDue == 0 && !e.filesChanged && !e.tableStale:
+		return Content
 	case e.flushDue == 0 || now >= e.filled+2*e.limits.flushPeriod || live.outgrown(2):
 		return Pressing
 	case now >= e.flushDue || live.outgrown(1):
@@ -77,7 +78,7 @@ type Checkpoint struct {
 	frozen  *version
 	meters  meters.View
 	figures manifest
-	asked   bool // the peers for its runs
+	asked   bool // the leader has been asked for its runs
 	state   []byte
 	files   []string // sorted
 }

@@ -35,7 +35,7 @@ type Shared struct {
 	chunks    region.Pool  // for memtables
 	unflushed atomic.Int64 // bytes in memtables
 	replacing atomic.Bool  // an engine holds two tables; only one may at a time
-	resting   atomic.Int64 // engines that pause between two steps of upkeep
+	pausing   atomic.Int64 // engines that pause between two steps of upkeep
 }
 
 // NewShared returns the Shared for one process.

@@ -13,8 +13,8 @@ import (
 //
 // The meters fall into at most two cohorts, each with a roster: the main one, and the newcomers since it was
 // written. So a trickle of new meters rewrites only a small roster, until those rewrites have cost as much as one
-// of the main roster would. Each cohort gets a run of the points that
-// came on time and one of the late points, so that most runs cover only a short time.
+// of the main roster would. Each cohort gets a run of the points that came on time and one of the late points, so
+// that most runs cover only a short time.
 type flush struct {
 	*Checkpoint
 	cells     cellReader
@@ -43,7 +43,8 @@ func (f *flush) write() error {
 
 func (f *flush) formCohorts() {
 	lists, known := f.meters.Lists, f.cells.table.rosters
-	if f.rewritten = f.cells.table.rewritten; len(lists) == len(known) {
+	f.rewritten = f.cells.table.rewritten
+	if len(lists) == len(known) {
 		f.cohorts, f.rosters = lists, slices.Clone(known)
 		return
 	}

@@ -4,13 +4,13 @@ import "time"
 
 // Group is what an engine asks about its replica group. No answer changes an outcome or what a scan finds.
 //
-// A block depends only on the points of its span, and the runs of a
-// checkpoint only on its entries. So the leader makes them, and the others copy them if they come in time.
+// A block depends only on the points of its span, and the runs of a checkpoint only on its entries. So the leader
+// makes them, and the others copy them if they come in time.
 type Group interface {
 	Leading() bool
 	// Behind reports whether many committed entries wait to be applied.
 	Behind() bool
-	// Moved is that of a meters.Need. It must not call the engine.
+	// Moved reports whether a meter's new points go to another group, as meters.Need asks. It must not call the engine.
 	Moved(id []byte, partition uint32) bool
 	// Borrow copies a peer's sealed file with the label into Dir, and returns its name, or "" if it cannot.
 	Borrow(label string) string

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxRest bounds the pause after one step of upkeep.
-	maxRest = 100 * time.Millisecond
+	// maxPause bounds the pause after one step of upkeep.
+	maxPause = 100 * time.Millisecond
 	// A table is replaced once more than maxIdleShare of its meters have left or moved. That costs about as much as
 	// a fleet that is all new.
 	maxIdleShare = 0.25
@@ -81,7 +81,7 @@ func (e *Engine) inherit() (worked bool, err error) {
 	if finished != nil {
 		e.dismiss(finished)
 	} else if worked {
-		e.rest(start, 1)
+		e.pause(start, 1)
 	}
 	return worked, err
 }
@@ -145,24 +145,24 @@ func (e *Engine) buildBlocks() (bool, error) {
 }
 
 // paced takes a step of a build. Builds come in bursts, on all stores at once, so they start on a third of a core.
-// They get a whole one when half a span late, which is before followers stop waiting, and rest no more when a span late.
+// They get a whole one when half a span late, which is before followers stop waiting, and pause no more when a span late.
 func (e *Engine) paced(b *build) (done bool, err error) {
 	start := e.cfg.Runtime.Elapsed()
 	done, err = b.step()
 	switch late, span := e.Floor()-b.to, b.to-b.from; {
 	case done || err != nil:
 	case late < span/2:
-		e.rest(start, 3)
+		e.pause(start, 3)
 	case late < span:
-		e.rest(start, 1)
+		e.pause(start, 1)
 	}
 	return done, err
 }
 
-// rest follows a step that began at start. It lasts long enough that such steps of all engines together use less
+// pause follows a step that began at start. It lasts long enough that such steps of all engines together use less
 // than one part of a core.
-func (e *Engine) rest(start time.Duration, parts int) {
-	rt, resting := e.cfg.Runtime, &e.cfg.Shared.resting
-	defer resting.Add(-1)
-	e.changed.Await(rt, min((rt.Elapsed()-start)*time.Duration(parts*int(resting.Add(1))), maxRest), e.closed.Load)
+func (e *Engine) pause(start time.Duration, parts int) {
+	rt, pausing := e.cfg.Runtime, &e.cfg.Shared.pausing
+	defer pausing.Add(-1)
+	e.changed.Await(rt, min((rt.Elapsed()-start)*time.Duration(parts*int(pausing.Add(1))), maxPause), e.closed.Load)
 }

@@ -153,7 +153,8 @@ func (m *memtable) find(dst *run.Rows, meter uint32, time int64) {
 	for range maxSpills {
 		if parcel == 0 {
 			return
-		} else if m.copyParcel(dst, parcel, time, time+1); dst.Len() > 0 {
+		}
+		if m.copyParcel(dst, parcel, time, time+1); dst.Len() > 0 {
 			return
 		}
 		parcel = m.link(parcel)

@@ -33,23 +33,18 @@ func (e *Engine) warmingSuits() bool {
 	return !e.cfg.Group.Behind() && float64(e.Stats().Meters) >= filledShare*float64(e.openedWith)
 }
 
-func (e *Engine) warmUp() (bool, error) {
+func (e *Engine) warmUp() (worked bool, err error) {
 	w := &e.upkeep.warming
 	if w.cursor == nil {
 		if e.warmFrom <= e.Floor() || !e.warmingPressed() && !e.warmingSuits() {
 			return false, nil
 		}
-		w.length = max(4*w.length, int64(e.limits.flushPeriod/2))
-		w.from = max(e.warmFrom-w.length, e.Floor())
-		e.mu.Lock()
-		runs := e.current.runsOf(w.from, e.warmFrom).hold()
-		e.mu.Unlock()
-		w.cursor = &heldCursor{newWindowCursor(e, runs, point.Selector{From: w.from, To: e.warmFrom}, 0), runs}
+		e.beginPass(w)
 	}
-	more, err, start := true, error(nil), e.cfg.Runtime.Elapsed()
+	more, start := true, e.cfg.Runtime.Elapsed()
 	for rows := 0; rows < e.limits.stepRows && more && err == nil; rows += len(w.times) {
 		if more, err = w.read(); err == nil {
-			err = e.note(w, more)
+			err = e.recall(w, more)
 		}
 	}
 	if !more || err != nil {
@@ -57,9 +52,18 @@ func (e *Engine) warmUp() (bool, error) {
 		w.cursor = nil
 		e.coldLookUps.Store(0)
 	} else if !e.warmingPressed() {
-		e.rest(start, 1)
+		e.pause(start, 1)
 	}
 	return true, err
+}
+
+func (e *Engine) beginPass(w *warming) {
+	w.length = max(4*w.length, int64(e.limits.flushPeriod/2))
+	w.from = max(e.warmFrom-w.length, e.Floor())
+	e.mu.Lock()
+	runs := e.current.runsOf(w.from, e.warmFrom).hold()
+	e.mu.Unlock()
+	w.cursor = &heldCursor{newWindowCursor(e, runs, point.Selector{From: w.from, To: e.warmFrom}, 0), runs}
 }
 
 // read takes the next Group of meters, and reports whether more may follow.
@@ -78,7 +82,8 @@ func (w *warming) read() (bool, error) {
 	return true, nil
 }
 
-func (e *Engine) note(w *warming, more bool) error {
+// recall gives the table the times that were read. With the last of a pass, it knows all from w.from on.
+func (e *Engine) recall(w *warming, more bool) error {
 	return e.withTable(func(t *table) error {
 		refs := e.applier.refs[:w.meters.Len()]
 		if err := t.Resolve(&w.meters, 0, 0, refs); err != nil {

@@ -130,7 +130,8 @@ func (n *Network) link(r route) *link {
 
 func (n *Network) welcome(conn net.Conn) {
 	socket := newCork(conn)
-	if conn = socket; n.tls != nil {
+	conn = socket
+	if n.tls != nil {
 		conn = tls.Server(socket, n.tls)
 	}
 	if peer, err := greet(conn, hello{addr: n.addr}); err == nil {
@@ -145,7 +146,8 @@ func (n *Network) dial(r route) (*connection, error) {
 		return nil, err
 	}
 	socket := newCork(conn)
-	if conn = socket; n.tls != nil {
+	conn = socket
+	if n.tls != nil {
 		config := n.tls.Clone()
 		host, _, _ := net.SplitHostPort(r.peer)
 		config.ServerName = cmp.Or(config.ServerName, host)
