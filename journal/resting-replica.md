@@ -25,7 +25,7 @@ serve at once. That gives the rule for every number of replicas: two of three ap
 
 A replica could already vote with its machine closed, copy a peer's checkpoint by file name, and replay from a checkpoint. Resting is those three in a loop.
 The machine stays open as a view of the last copy, so sizes, floors and the scrub need no second path. When followers also began to
-[copy the leader's runs](block-shipping.md), all replicas came to hold the same files, and a change of leader costs the resting one no new copy.
+[copy the leader's runs](run-shipping.md), all replicas came to hold the same files, and a change of leader costs the resting one no new copy.
 
 Nothing that a client is told depends on it. Whether to rest rides on Raft's own messages, as four numbers, so there is no polling and no new state in control.
 A wrong decision costs time only.
@@ -46,7 +46,7 @@ We considered resting only under heavy load. It is always on, since a path that 
   message now says whether its sender could serve.
 - **A log that never shrank.** A spare that could get no copy woke, replayed, and rested again before its next checkpoint, which dropped the work. My
   test of that passed over 10 simulated minutes and failed when I cut it to 6 to save time. It now rests only on a checkpoint that covers its replay.
-- **The same, for large files.** An independent reader saw that a block of 22 GB can be neither copied nor merged within those limits. [The review](review.md) has that and three more.
+- **The same, for large files.** A block of 22 GB can be neither copied nor merged within those limits. [The review](review.md) found that and three more.
 - **Readiness.** Counting a roused replica as catching up would have made both surviving nodes fail `/ready` at the moment when a third died.
 - **`points_applied`** is a public count of points stored. A resting replica would have counted in lumps of 45 s, so it takes the leader's tally for entries that it has logged.
 

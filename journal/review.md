@@ -1,6 +1,6 @@
 # Reading the code against what it relies on
 
-The simulator runs one task at a time, and its faults are those that someone thought of. This review read the replication, storage and write
+The simulator runs one task at a time, and its faults are those that we thought of. This review read the replication, storage and write
 code for what that leaves out: races, leaks, unbounded queues, a library's real contract, and an operator's mistakes. The read path was read only in part.
 
 ## Faults found
@@ -74,7 +74,7 @@ the third fault above. The scenario passes on two cores without the detector.
 ## A second reading, after the work on speed
 
 Resting replicas, copied runs, reads that start before their confirmation, direct socket writes, the cell memtable, shared pledges and
-merges by segment all came within an hour. Someone who wrote none of them read them, and asked whether the fault tests still reach the code that runs in production.
+merges by segment all came within an hour. This review read them afresh, and asked whether the fault tests still reach the code that runs in production.
 
 ### What the tests reached
 
