@@ -17,6 +17,10 @@ const (
 	suspectAfter = 500 * time.Millisecond
 	// checkTimeout is how long a running router may take to say anything at all.
 	checkTimeout = time.Second
+	// A router's silence stands out only if another answers within promptly.
+	promptly = 150 * time.Millisecond
+	// A request is suspect only after slowFactor times the last one's wait, so a slow cluster is seldom checked.
+	slowFactor = 4
 	// A router that has failed is asked at most this often whether it is back.
 	recheckEvery = time.Second
 	// witnesses is how many other routers are checked at once, since a whole zone of them may be silent.
@@ -46,6 +50,8 @@ type routers struct {
 	list    []*router
 	inOrder bool
 	turn    atomic.Uint64
+	// lastWait is how long the last answer took to begin.
+	lastWait atomic.Int64
 }
 
 func newRouters(client *http.Client, bases []string, inOrder bool) *routers {
@@ -108,7 +114,7 @@ func (r *routers) answers(to *router) bool {
 	return to.answered
 }
 
-// silentAlone reports whether a router does not answer while another does. If none does, the cause is more
+// silentAlone reports whether a router does not answer while another does so promptly. If none does, the cause is more
 // likely an overload or the client's own network, and sending the request again would make either worse.
 func (r *routers) silentAlone(suspect *router) bool {
 	if r.answers(suspect) {
@@ -121,9 +127,14 @@ func (r *routers) silentAlone(suspect *router) bool {
 			go func() { answers <- r.answers(other) }()
 		}
 	}
-	for range asked {
-		if <-answers {
-			return true
+	for late := time.After(promptly); asked > 0; asked-- {
+		select {
+		case answered := <-answers:
+			if answered {
+				return true
+			}
+		case <-late:
+			return false
 		}
 	}
 	return false
@@ -133,7 +144,8 @@ func (r *routers) silentAlone(suspect *router) bool {
 func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(req.Context())
 	var begun atomic.Bool
-	watch := time.AfterFunc(suspectAfter, func() {
+	start := time.Now()
+	watch := time.AfterFunc(max(suspectAfter, slowFactor*time.Duration(r.lastWait.Load())), func() {
 		for pause := 2 * suspectAfter; len(r.list) > 1 && !begun.Load(); pause = min(2*pause, attemptTimeout) {
 			if r.silentAlone(to) && !begun.Load() {
 				cancel(errSilent)
@@ -149,6 +161,7 @@ func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
 		cancel(nil)
 		return nil, err
 	}
+	r.lastWait.Store(int64(time.Since(start)))
 	resp.Body = cancelingBody{resp.Body, cancel}
 	return resp, nil
 }
