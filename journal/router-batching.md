@@ -122,7 +122,7 @@ in 200 ms, the sender runs the relay's code itself and leaves it out for 10 s. T
 other groups. Fewer leading nodes, the third option, was not built: it concentrates the leaders' work, and changes placement for all traffic.
 
 With 150 stores and 8 routers as real processes, at 100,000 points/s, the audit was clean with relays and without. The machine was too busy for
-its waits to mean anything, so the gain is shown only in simulation.
+its waits to mean anything, so the gain is shown only in simulation. [Later runs](scaling.md#scattered-ids-at-a-light-load) compare the options by their processor time.
 
 ## Points that are not yet sure
 

@@ -1,6 +1,6 @@
 # What breaks on many small nodes
 
-The target is 1,000 nodes of one core. Only a handful of separate machines could be had, so most of this was found with
+The target is 1,000 nodes of one core. At most 12 separate machines could be had, so most of this was found with
 processes on one machine. The current figures are in
 [the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them.
 
@@ -61,12 +61,57 @@ same load that had a p99 of 54 to 129 ms on loopback had 223 ms, and 260 ms at a
 time understates how near it is. The autopilot was given that same figure, so it could never see 90%. It now gets the busy share of the CPUs
 that the process may use. Stores that share a machine then all report the same high figure, so a store is spared only if it is also 10 points above the mean.
 
-## Seen, and left
+Twelve machines, 9 stores and 3 routers, then missed the gate at 150,000 points/s a core with no machine over 76% busy. The p99 of successive 10 s was 79, 148, 199 and
+341 ms while the median stayed under 50. So a full core is not the only limit. I had one run on those machines, and did not find the other.
 
-- **Scattered ids at a light load.** With 38 stores and 300,000 points/s, a point cost five times what it did with regional ids on 9 stores, and
-  44% of a store's samples were system calls. A router with few requests open keeps no beat, so each request becomes a small call, and a sync, for
-  every group. Calls should grow as the load does, but I could not run that many nodes near their limit. The ways to fan out are compared,
-  in simulation, under [router batching](router-batching.md#scattered-ids-and-hundreds-of-groups).
+## Scattered ids at a light load
+
+I had written down that scattered ids cost five times as much, from 38 stores against 9 at different loads. Most of that was the size of the cluster. On the same 38 stores
+and 12 routers, at the same 117,000 points/s, it is 1.9 times. The options were built as variants of the router and run for 35 s each, once, as processes on 4 CPUs.
+All audits were clean.
+
+| Option | 5,000 points a request: points a CPU-second | CPU-seconds, routers + stores | p50 | 500 a request: points a CPU-second | CPU-seconds | p50 |
+|---|---|---|---|---|---|---|
+| Regional ids, for comparison | 121,000 | 4 + 25 | 7 ms | 76,000 | 8 + 39 | 4 ms |
+| Straight to the groups | 65,000 | 5 + 49 | 22 ms | 30,000 | 16 + 105 | 125 ms |
+| All routers call at the same moments, every 20 ms | | | | 31,000 | 16 + 102 | 137 ms |
+| … every 40 ms | | | | 33,000 | 15 + 93 | 76 ms |
+| … every 80 ms | 78,000 | 5 + 40 | 70 ms | | | |
+| Relays in teams of 4 routers, which gather for 10 ms | 56,000 | 8 + 55 | 33 ms | | | |
+| All routers relay, and gather for 10 ms | | | | 31,000 | 24 + 94 | 79 ms |
+| … for 40 ms | 70,000 | 9 + 42 | 59 ms | 47,000 | 21 + 55 | 90 ms |
+
+The runs with 500 points a request nearly filled the 4 CPUs, so their waits say little.
+
+I expected a beat shared by all routers to be nearly free and to save most of the syncs. It saved a tenth. The stores pay for each call, and at 23 requests a second in the
+whole cluster there is nothing to join without waiting for most of the 250 ms. With large requests, relays cost the routers nearly as much as they saved the stores. Only a long wait at a
+relay helped, and only for small requests. It costs the routers a third more, and on real machines they were the busier nodes. So I changed nothing below 128 groups:
+the waste is of cores that would otherwise idle. Whether it lasts near the limit of separate machines is not measured.
+
+## Too few relays
+
+A relay served at least 8 groups, so with 50 routers and 150 groups, 18 routers carried every point a second time. Simulated, at 4 M points/s:
+
+| | Bytes to the busiest relay | Calls a group and second | Exchanges a router and second, mean | p99 |
+|---|---|---|---|---|
+| No relays | | 786 | 2,358 | 34 ms |
+| 18 relays | 1.24 MB/s | 91 | 835 | 17 ms |
+| 3 teams, each of which relays for itself (`da1b3bf`) | 0.42 MB/s | 232 | 1,196 | 17 ms |
+| Teams of the square root of half the groups | 0.37 MB/s | 409 | 1,424 | 17 ms |
+| All 50 relay (`c2972d1`) | 0.44 MB/s | 91 | 1,833 | 28 ms |
+
+I built teams to minimize the routers' messages, but the table above says that a call to a group is the dearer one. Lowering one constant spreads the bytes as well,
+and adds no such call. With 150 stores and 24 routers as real processes, of which one of each was killed, the audit was clean.
+
+## A lost zone was copied twice
+
+Repair waits ten times as long when over a quarter of the stores are down. In a rehearsal, 10 stores of a zone had already been replaced, so the rest of it was 14 of 62.
+When it was paused, control rebuilt its replicas in the other two zones, and moved them back as soon as it returned. With five zones that would happen
+at every outage. The rule had a second hole: once a returning zone fell below the quarter, its last stores had been down for long enough to be replaced at once.
+
+A whole zone now counts as an outage whatever its size, and an outage counts for one wait after it ends (`18a5d84`). The next rehearsals copied only the 30 replicas of the killed stores.
+
+The same run logged 1,762 damaged files. All that I traced were of replicas that had just been removed, whose list of files the scrub was still going through (`8c34124`).
 
 ## Pledges were all to all
 
@@ -95,7 +140,7 @@ a second, a router meets each group about once a minute, so a cut-off zone would
 A call now starts at a member that is up (`13af1c4`).
 
 **Clients** waited 10 s for a paused router, and sent it another write 5 s later. A shorter timeout cannot be the cure, since a healthy router may take 4 s.
-Sending a second copy after a delay would add load just when the cluster is slow. So after 250 ms the client asks the router for `/ready`, and moves on only if that
+Sending a second copy after a delay would add load just when the cluster is slow. So after a short wait the client asks the router for `/ready`, and moves on only if that
 router stays silent for a second *and another answers*. A failed router is then tried again by checks, never by writes.
 
 | Longest write wait, processes on one machine | One router paused | A third of all nodes paused |
@@ -104,6 +149,30 @@ router stays silent for a second *and another answers*. A failed router is then 
 | Checks, with one other router as witness | 1.3 s | 8.0 s |
 
 The 8 s were my mistake: the witness was often silent too, and each such draw cost 2.25 s. Five are now asked at once (`db77098`).
+
+With that, a paused zone cost 2.4 to 2.7 s.
+
+### The checks made a slow cluster slower
+
+I had reasoned that a witness made this safe under overload. With three routers that refused most of what they were sent, it was: goodput was 444,000 to 517,000
+points/s with checks and 458,000 to 471,000 without. But there the routers still answer. With 84 processes and the load generator on *one* CPU, any process can be
+silent for a second, and requests were given up and sent again.
+
+| p99 of a 60 s run, one figure for each run | |
+|---|---|
+| No checks | 3.6, 5.5, 7.6, 10.8, 11.0 s |
+| A check after 250 ms, and every 250 ms | 25.1 s |
+| After 500 ms, and ever less often (`29e899f`) | 15.7 s |
+| … only if the request is 4 times slower than the last, and the witness answers in 150 ms (`a0559d7`) | 2.8, 11.1, 17.4, 26.7 s |
+
+The runs vary too much to show that the harm is gone, and I think that some remains. In the worst run of the last row, and in a like run with the first rule, about 3,000 points
+were still unacknowledged when the client's 30 s ran out. All audits were clean. I kept the checks, since a cluster in that state misses every goal either way, and a paused router now costs
+1.5 s in place of 10.
+
+## Rehearsals that measured something else
+
+- Twelve points were refused as too old, rightly. The bench let a report be late by two thirds of the late window, and forgot that its batch is gathered, and may be replayed, later still (`db77098`).
+- Two rehearsals ended with waits of 9 s while the servers used only 2 of their 4 CPUs. I suspected the disk. In a third run `perf` showed another program on those CPUs.
 
 ## A gate that could not fail
 

@@ -188,5 +188,5 @@ role. Messages are those sent and received in a second.
 | 1,000 | 106 | 6 | 2,790 | 6 | 326 | 3,187 |
 
 A store's idle cost is flat, at 9 kB and 71 wake-ups a second. The busiest control member handles 1.25 MB/s at 1,000 nodes. While control is
-away every router polls every store for pledges, so a store's cost then grows with the number of routers. Computing takes no simulated time,
+away every router polled every store for pledges, so a store's cost then grew with the number of routers; they [now share that](scaling.md#pledges-were-all-to-all). Computing takes no simulated time,
 so these runs say nothing about how long a large cluster takes to form.
