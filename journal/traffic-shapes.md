@@ -34,9 +34,57 @@ The row now costs what ordinary traffic does. Segments of under 16 points, and b
 We guessed that a small heap was collected far too often. Marking and sweeping were under 1% of the servers' profile. With 100 points a request,
 `GOGC=400` gave 104 k points a CPU-second and 3.3 GiB, against 104 and 114 k and 2.3 GiB without it. So the daemon sets nothing.
 
-## What is left
+## What was left after the first pass
 
 - One point a request is the worst row by a factor of 30. Only another HTTP server would change the router's part of it.
 - Long ids and long decimals miss the latency gate. They put the most bytes in the log, and clusters that shared a disk with them stalled at the same
   moments. The disk's write rate is the likely cause; we did not confirm it. Packing four clusters onto one disk was a mistake, and eight rows had to be run again.
 - A store that returned at the peak needed 36 s to catch up on 20 s. Waits rose to seconds while it led no data group, so the leaders were slowed by feeding it.
+
+## Before and after the cheaper write path
+
+"Before" is from `ac1aaf3` to `0833379`, with up to four clusters at once. "After" is `29e899f`, with three at once. All are single runs, and company
+alone moved `scattered` from 442 to 481 k (alone, at `7d20600`) down to 384 k, so trust the direction more than any one ratio.
+
+| Row | k points a CPU-second, before | After | Worst window's p99 in ms, before | After |
+|---|--:|--:|--:|--:|
+| `regional` | 354 | 512 | 36 | 20 |
+| `scattered` | 316 | 384 | 41 | 97 |
+| `shuffled` | 300 | 440 | 75 | 24 |
+| `ids-10` | 322 | 477 | 54 | 21 |
+| `ids-96` | 288 | 392 | 564 | 182 |
+| `gzip` | 310 | 418 | 68 | 136 |
+| `batch-1` | 3 | 5 | 40 | 390; 16 alone |
+| `batch-100` | 104 | 188 | 18 | 19 |
+| `batch-20000` | 468 | 668 | 60 | 41 |
+| `connections` | 251 | 418 | 36 | 26 |
+| `jitter` | 321 | 490 | 50 | 61 |
+| `decimals` | 289 | 404 | 302 | 38 |
+| `backlog` | 402 | 515 | 559 | 29 |
+| `replays` | 322 | 462 | 125 | 58 |
+| `all-new` | 344 | 460 | 94 | 34 |
+| `secure` | 317 | 460 | 162 | 55 |
+| `sealing` | 285 | 335 | 78 | 105 |
+| `cold` | 274 | 304 | 237 | 222 |
+| `half`, on 16 CPUs and then on 8 | 376 | 571 | 20 | 25 |
+| `peak`, likewise | 394 | 738, 726, 760 | 1,449 | 375, 572, 468 |
+| `reshape`, likewise | 381, 370 | 666 | 495, 1,517 | 382 |
+| `kill`, likewise | 455, 420 | 706, 673 | | 2,006, 880 |
+
+| | Before | After |
+|---|--:|--:|
+| `saturate`, k points/s on 2 CPUs | 856 | 1,721 |
+| `overload`, and the load offered | 903 at 3.6 times | 1,982 at 1.7 times; 1,866 at 3.1 with 1,000 connections |
+| `storm` | 630 at 15 times | 1,528 at 5.6 times |
+| A killed store is ready after | Over 30 s, and 36 s | 14.0 and 14.7 s |
+| Settled points a CPU-second over ClickHouse's, 500,000 meters | 0.94, 1.19, 1.46 | 1.45, 1.38, 1.31 (`7d20600`) |
+
+- `ids-96`, `decimals` and `backlog` now pass the gate, even in company. The three clusters that included `ids-96` still all waited longer than
+  usual, and `batch-1` missed the gate there, so the shared disk is still the suspect.
+- `sealing` and `cold` gained least. They were also in the slowest company.
+- We expected 1.6 to 1.8 times ClickHouse. That held in two of three rounds with 2,000,000 meters, and in none with 500,000. While writing, the ratio
+  of the medians is 1.9 at both sizes. Sealing and idling afterwards take the rest, and ClickHouse defers little.
+- We had noted that the virtual CPUs waited 146 s for their host in the first `peak`, as if that explained its miss. These three runs waited 0.5 to
+  4 s and still miss. Two have their windows on record, from the 20th second on: 35, 42, 107, 572, 27, 27, 84, 27 ms and 29, 31, 68, 468, 28, 29, 77,
+  25 ms. `reshape` was slow in the same fourth and seventh windows. So something recurs every 30 s, with cores to spare, and at 3 M points/s it does
+  not show at all. Flushes meeting a limit of the disk would fit, but we did not confirm it.

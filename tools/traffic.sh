@@ -8,6 +8,7 @@
 set -u
 
 shape="--meters 10000000 --duration 75s --warmup 15s --heat-at 30s --heat-for 30s"
+# These rows are for servers on eight CPUs.
 peak="--meters 40000000 --duration 100s --warmup 20s --heat-at 30s --heat-for 70s --scattered"
 # These rows are for servers on two CPUs. A refused batch comes again, so the connections set the offered load.
 flood="--meters 21000000 --interval 6s --duration 18s --heat-for 0s --scattered"
