@@ -52,7 +52,7 @@ Two cheap tricks, in three alternating runs of `tools/peers` on a quiet machine:
 | 64 MiB of untouched heap, so that the collector runs less | 635, 676, 662 k, and a fifth more memory | No |
 | The same, built with a processor profile | 708, 714, 729 k | The profile alone |
 
-The profile had given 3% on the hot tier alone, and we had dropped it. Across the whole path, with its many small calls between packages, it gives 6 to 10%.
+The profile had given 3% on the hot tier alone, and we had dropped it. Across the whole path, with its many small calls between packages, it gives 6 to 11%.
 
 ## What remains
 
@@ -80,7 +80,7 @@ for safety. Neither reaches 0.38 ms, so neither is built.
 ## The first 15 seconds
 
 When all 40 M meters are new at once, the stores touch 0.4 GB of fresh memory a second. This virtual machine gives free memory back to its host, so that took 3 of the 8 cores.
-The first window's p99 has ranged from 88 to 288 ms, and it alone spoiled one 30-minute run, by 8 ms. The meter index splits all its segments at about the same size, which showed as
+The first window's p99 has ranged from under 100 to 288 ms, and it alone spoiled one 30-minute run, by 8 ms. The meter index splits all its segments at about the same size, which showed as
 waves of 0.6 cores. Staggering the splits gave no gain that we could tell from noise in two runs each, and was dropped.
 
 ## Wrong guesses
