@@ -89,7 +89,7 @@ What it still cannot see:
 
 - **That waiting for deferred work is free.** Wattshed seals a point 15 to 20 minutes after its stamp. Waiting for that after a 13 s load took its
   figure from 512,000 points a CPU-second to 113,000, nearly all of it the cost of idling. The side-by-side benchmark can now shrink the interval
-  and the late window together, which gave 582,000 and 391,000 on a quiet machine. [Both are published](../docs/benchmarks-peers.md).
+  and the late window together, which gave 582,000 and 391,000 on a quiet machine.
 - **That the demo's heatwave would make the autopilot act.** With 24 partitions dealt across the groups, it made no change in 120 s: the layout had
   already spread the hot region. The demo now starts with six, and the first split comes 6 s into the heatwave.
 - **That bytes a point could be read from a short run.** It came out at 1.01 in an 11 s saturating run and at 6.18 in a 90 s one. Points still

@@ -32,7 +32,7 @@ type offer struct {
 type copier struct {
 	offer      *offer
 	installing checkpoint // the copy that the library is being asked to restore
-	verified   []string   // files outside the checkpoint that are known to be whole
+	verified   []string   // files that were found whole since the machine last opened, and not reported since
 }
 
 // takeOffer keeps a snapshot message until its checkpoint has been copied. It returns false for one that the
@@ -140,6 +140,7 @@ func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
 	r.mu.Lock()
 	own, damaged := r.note.Checkpoint.Files, slices.Clone(r.damaged)
 	r.mu.Unlock()
+	r.verified = slices.DeleteFunc(r.verified, func(name string) bool { return slices.Contains(damaged, name) })
 	for _, name := range cp.Files {
 		trusted := slices.Contains(r.verified, name) || slices.Contains(own, name) && !slices.Contains(damaged, name)
 		switch {

@@ -293,3 +293,15 @@ func TestAfterBothFollowersRestartOneIsCurrentBeforeBothAreCaughtUp(t *testing.T
 		}
 	})
 }
+
+func TestACopyThatIsDamagedBeforeItOpensIsMended(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.unopened[2] = errors.New("not yet")
+		g.write(70 * time.Second)
+		g.machines[2].Disk.FlipBit("groups/1/"+g.replica(2).note.Checkpoint.State, 0)
+		g.unopened[2] = nil
+		if g.write(5 * time.Second); !g.replica(2).Report().CaughtUp || g.read(2) != g.acked {
+			t.Errorf("the spare is not whole again: %+v", g.replica(2).Report())
+		}
+	})
+}
