@@ -80,6 +80,35 @@ Batches, reports, the copying of blocks and the reading of the log for a lagging
 | 25 | `-small-disks -longest 6s -hot-retention 10s -cold-retention 20s` | All | 59 | 197,322 |
 | 26 | `-controls 0 -stores 4 -longest 30s` | All but power and full disks | 19 | 151,903 |
 
+## The last check, at 5f74b95 and 6ccf44d
+
+Resting replicas had come since. Thirteen runs with new seeds went two at a time on 4 cores, with their files and disk images in
+memory. Each was run once, and no promise was broken. `test/conformance` passed at both commits. The second differs by one line, for a fault that the
+simulator found meanwhile and these runs did not: a copy that was damaged before it opened was never mended.
+
+| Commit | Seed | Seconds | Flags of `faultrun run` | Rounds | Power cuts, full disks | Lines acknowledged |
+|---|---|---|---|---|---|---|
+| `5f74b95` | 7101 | 240 | `-small-disks` | 32 | 3, 2 | 195,534 |
+| | 7102 | 240 | `-restful` | 28 | | 201,878 |
+| | 7103 | 240 | `-restful -small-disks` | 26 | 2, 1 | 194,328 |
+| | 7104 | 240 | | 35 | | 198,450 |
+| | 7105 | 240 | `-small-disks -controls 0 -stores 3 -longest 8s` | 53 | 6, 3 | 189,607 |
+| | 7106 | 240 | `-restful -controls 0 -stores 3 -longest 8s` | 34 | | 194,592 |
+| | 7107 | 240 | `-small-disks -longest 6s -hot-retention 10s -cold-retention 20s` | 64 | 7, 3 | 200,116 |
+| | 7108 | 240 | `-longest 6s -feeders 30` | 64 | | 613,634 |
+| | 7109 | 240 | `-restful -small-disks -longest 6s` | 49 | 2, 2 | 200,271 |
+| | 7110 | 240 | `-controls 0 -stores 4 -longest 30s` | 27 | | 175,989 |
+| | 7111 | 75 | `-small-disks -only power -longest 6s`, ended early to change commits | 23 | 23, 0 | 53,550 |
+| `6ccf44d` | 7112 | 210 | `-restful -small-disks -longest 6s` | 46 | 3, 1 | 172,120 |
+| | 7113 | 210 | `-only damage -longest 6s` | 51 | | 177,733 |
+
+That is 532 rounds and 2,767,802 lines. In 11 rounds a fault found nothing to strike.
+
+**The runs on separate machines were not repeated**, because none could be had. The two above predate resting replicas. For this code, partitions and power cuts
+have been tried only through proxies and loop devices on one machine, and in the simulator.
+
+Holding the manual against the tests left a few claims that nothing checks, which [Promises](../docs/promises.md#what-is-not-checked) lists.
+
 ## Can it fail?
 
 The test plants 19 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,
