@@ -88,3 +88,9 @@ alone moved `scattered` from 442 to 481 k (alone, at `7d20600`) down to 384 k, s
   4 s and still miss. Two have their windows on record, from the 20th second on: 35, 42, 107, 572, 27, 27, 84, 27 ms and 29, 31, 68, 468, 28, 29, 77,
   25 ms. `reshape` was slow in the same fourth and seventh windows. So something recurs every 30 s, with cores to spare, and at 3 M points/s it does
   not show at all. Flushes meeting a limit of the disk would fit, but we did not confirm it.
+
+## The stall at the scattered peak
+
+Twice it came 20 s into the heatwave, with an echo 30 s later, so we suspected a flush or some other period of ours. Three more runs stalled at other moments. Moving
+the data to memory, in alternate runs, removed it: worst windows of 212, 897 and 1,232 ms became 164, 27 and 27. In the one stall that `vmstat` caught, up to six tasks were blocked on the disk while
+its writes fell from 380 to 270 MB/s. Three logs of 26 B a point share that disk. Sending a meter's number in place of its id would halve them, and is not built.
