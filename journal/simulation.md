@@ -91,6 +91,10 @@ Ten of the eleven tripped the old guard against bursts, and pass when replayed w
 Followers have since come to copy the leader's blocks, and batches and reports have new formats. That code has had 1,500 seeds, at 34a5104, with no failure.
 Seeds 200001 to 200600 passed at 9dcba57, with the stricter checks below.
 
+The third ran the same 20,000 seeds and 6,000 restful ones at 5f74b95, with resting replicas, in 25 minutes on 16 cores. Nothing was lost, doubled, changed or
+misplaced. Seeds 104866 and 1000102010 failed, both since a replica never became whole. A file that had been copied and verified was trusted until the machine next
+opened, even once it was reported damaged, and the damage was what kept the machine from opening. Both pass at 6ccf44d, which forgets such a file.
+
 ## Three changes to the trials, checked afterwards
 
 A fault test may be replaced only by one as strict. Three changes were made while seeds were failing, so each was checked again by experiment.
