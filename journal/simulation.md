@@ -93,7 +93,8 @@ Seeds 200001 to 200600 passed at 9dcba57, with the stricter checks below.
 
 The third ran the same 20,000 seeds and 6,000 restful ones at 5f74b95, with resting replicas, in 25 minutes on 16 cores. Nothing was lost, doubled, changed or
 misplaced. Seeds 104866 and 1000102010 failed, both since a replica never became whole. A file that had been copied and verified was trusted until the machine next
-opened, even once it was reported damaged, and the damage was what kept the machine from opening. Both pass at 6ccf44d, which forgets such a file.
+opened, even once it was reported damaged, and the damage was what kept the machine from opening. Both pass at 6ccf44d, which forgets such a file,
+and so did 4,000 new seeds from 300000 and 1,200 restful ones.
 
 ## Three changes to the trials, checked afterwards
 
