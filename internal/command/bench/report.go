@@ -12,7 +12,7 @@ import (
 )
 
 // ReportVersion is the version of a Report's JSON.
-const ReportVersion = 1
+const ReportVersion = 2
 
 // The gates that a run must pass to count.
 const (
@@ -72,10 +72,25 @@ func (r *Report) judge() {
 	r.judgeGates()
 	// One shard's points say nothing about the whole cluster's cost.
 	if r.Config.Shard.Count == 1 {
+		r.dropSamples()
 		r.PointsPerCPUSecond = ratio(float64(r.Writes.Points), r.Servers.CPUSeconds)
 		if r.Err() == nil && !r.Config.Saturate && r.Config.Fleet.Interval == fleet.Defaults().Interval {
 			r.Number = ratio(r.Rate, r.Config.Cores)
 		}
+	}
+}
+
+func (r *Report) dropSamples() {
+	r.Writes.Waits.Samples = nil
+	for i := range r.Writes.Windows {
+		r.Writes.Windows[i].Samples = nil
+	}
+	for i := range r.Cutovers {
+		r.Cutovers[i].Waits.Samples = nil
+	}
+	for name, waits := range r.Queries.Waits {
+		waits.Samples = nil
+		r.Queries.Waits[name] = waits
 	}
 }
 
@@ -130,8 +145,7 @@ func (r *Report) judgeGates() {
 	miss(r.Config.Cores > 0 && s.PeakResident > maxBytesPerCore*r.Config.Cores, "the servers held %s, over 4 GiB a core", size(s.PeakResident))
 }
 
-// Merge joins the reports of all the shards of one run. Each percentile becomes
-// the worst shard's, which is never below that of all the waits together.
+// Merge joins the reports of all the shards of one run.
 func Merge(shards []*Report) (*Report, error) {
 	slices.SortFunc(shards, func(a, b *Report) int { return a.Config.Shard.Index - b.Config.Shard.Index })
 	whole := shards[0]
@@ -158,11 +172,11 @@ func (r *Report) add(shard *Report) {
 	r.Writes.add(&shard.Writes)
 	for _, theirs := range shard.Cutovers {
 		if i := slices.IndexFunc(r.Cutovers, func(c Cutover) bool { return c.Version == theirs.Version }); i >= 0 {
-			r.Cutovers[i].Waits = r.Cutovers[i].Waits.worst(theirs.Waits)
+			r.Cutovers[i].Waits = r.Cutovers[i].Waits.join(theirs.Waits)
 		}
 	}
 	for name, waits := range shard.Queries.Waits {
-		r.Queries.Waits[name] = r.Queries.Waits[name].worst(waits)
+		r.Queries.Waits[name] = r.Queries.Waits[name].join(waits)
 	}
 	r.Queries.Failed += shard.Queries.Failed
 	r.Queries.FirstFailure = cmp.Or(r.Queries.FirstFailure, shard.Queries.FirstFailure)
@@ -190,12 +204,8 @@ func (w *Writes) add(shard *Writes) {
 	for reason, n := range shard.Refused {
 		w.Refused[reason] += n
 	}
-	w.Waits = w.Waits.worst(shard.Waits)
+	w.Waits = w.Waits.join(shard.Waits)
 	for i, window := range shard.Windows {
-		w.Windows[i] = w.Windows[i].worst(window)
+		w.Windows[i] = w.Windows[i].join(window)
 	}
-}
-
-func (p Percentiles) worst(q Percentiles) Percentiles {
-	return Percentiles{p.Count + q.Count, max(p.P50, q.P50), max(p.P99, q.P99), max(p.Max, q.Max)}
 }

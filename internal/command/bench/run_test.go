@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -128,6 +129,24 @@ func TestShardsAddUpToTheWholeFleet(t *testing.T) {
 	merged, err := Merge(shards)
 	if err != nil || merged.Writes.Points != want || merged.Audit.Queries.RawPoints != want || merged.Audit.Replicas.Placed != want || len(merged.Broken) > 0 {
 		t.Errorf("want %d points, got %+v, %v", want, merged, err)
+	}
+}
+
+func TestMergedPercentilesAreThoseOfAllTheWaits(t *testing.T) {
+	var shards []*Report
+	for i, slow := range []int{2, 0, 0} {
+		waits := slices.Concat(slices.Repeat([]time.Duration{time.Second}, slow), slices.Repeat([]time.Duration{time.Millisecond}, 100-slow))
+		shards = append(shards, &Report{
+			Version: ReportVersion, Config: Config{Shard: fleet.Shard{Index: i, Count: 3}},
+			Writes: Writes{Windows: []Percentiles{PercentilesOf(waits)}},
+		})
+	}
+	merged, err := Merge(shards)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, want := merged.Writes.Windows[0], (Percentiles{Count: 300, P50: 1, P99: 1, Max: 1000}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v with no samples", got, want)
 	}
 }
 

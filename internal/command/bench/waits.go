@@ -20,16 +20,22 @@ type Percentiles struct {
 	P50   float64 `json:"p50_ms"`
 	P99   float64 `json:"p99_ms"`
 	Max   float64 `json:"max_ms"`
+	// Samples are the waits themselves. Only a shard's report keeps them, for Merge.
+	Samples []time.Duration `json:"samples_ns,omitempty"`
 }
 
-// PercentilesOf sorts the waits, and describes them by nearest rank.
+// PercentilesOf describes the waits by nearest rank.
 func PercentilesOf(waits []time.Duration) Percentiles {
 	if len(waits) == 0 {
 		return Percentiles{}
 	}
-	slices.Sort(waits)
-	at := func(q float64) float64 { return milliseconds(waits[int(math.Ceil(q*float64(len(waits))))-1]) }
-	return Percentiles{Count: len(waits), P50: at(0.5), P99: at(0.99), Max: at(1)}
+	sorted := slices.Sorted(slices.Values(waits))
+	at := func(q float64) float64 { return milliseconds(sorted[int(math.Ceil(q*float64(len(sorted))))-1]) }
+	return Percentiles{Count: len(waits), P50: at(0.5), P99: at(0.99), Max: at(1), Samples: waits}
+}
+
+func (p Percentiles) join(q Percentiles) Percentiles {
+	return PercentilesOf(slices.Concat(p.Samples, q.Samples))
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
