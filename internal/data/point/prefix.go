@@ -22,3 +22,17 @@ func SharedPrefix(a, b []byte) int {
 		}
 	}
 }
+
+// LeadBytes is how many bytes of an id a LeadKey holds.
+const LeadBytes = 7
+
+// LeadKey orders ids by their first LeadBytes. Its lowest byte is the id's length, up to LeadBytes+1, which tells a
+// short id from one that goes on with zero bytes. So different ids with the same key are both longer than LeadBytes.
+func LeadKey(id []byte) uint64 {
+	if len(id) > LeadBytes {
+		return binary.BigEndian.Uint64(id)&^0xff | (LeadBytes + 1)
+	}
+	var word [8]byte
+	word[LeadBytes] = byte(copy(word[:], id))
+	return binary.BigEndian.Uint64(word[:])
+}

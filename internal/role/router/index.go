@@ -1,15 +1,16 @@
 package router
 
 import (
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 const (
-	stride = 7 // how many bytes of an id one level of an index looks at
-	fanOut = 8 // keys in a node, which fill a cache line
+	stride = point.LeadBytes // how many bytes of an id one level of an index looks at
+	fanOut = 8               // keys in a node, which fill a cache line
 )
 
 // index finds the value for the range that holds an id. Each level compares a few bytes of the id as one
@@ -36,8 +37,8 @@ func newIndex[T any](starts []string, values []T) *index[T] {
 func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] {
 	x, keys := &index[T]{values: []T{below}, deeper: []*index[T]{nil}}, []uint64{0}
 	for from, to := 0, 0; from < len(starts); from = to {
-		key := levelKey([]byte(starts[from][depth:]))
-		for to < len(starts) && levelKey([]byte(starts[to][depth:])) == key {
+		key := point.LeadKey([]byte(starts[from][depth:]))
+		for to < len(starts) && point.LeadKey([]byte(starts[to][depth:])) == key {
 			to++
 		}
 		var deeper *index[T]
@@ -58,19 +59,6 @@ func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] 
 	return x
 }
 
-// levelKey orders ids by their first stride bytes. Its lowest byte is the id's length, up to stride+1, which
-// tells a short id from one that goes on with zero bytes.
-func levelKey(id []byte) uint64 {
-	if len(id) > stride {
-		return binary.BigEndian.Uint64(id)&^0xff | (stride + 1)
-	}
-	key := uint64(len(id))
-	for i, c := range id {
-		key |= uint64(c) << (56 - 8*i)
-	}
-	return key
-}
-
 // A trail is the way from the top of one index to the level that the last look-up reached. A collector's ids
 // usually share a prefix, so the next look-up can follow it without a search.
 type trail[T any] []turn[T]
@@ -83,7 +71,7 @@ type turn[T any] struct {
 // find returns the value of the range that holds id, without reading it.
 func (x *index[T]) find(id []byte, t *trail[T]) *T {
 	for depth := 0; ; depth, id = depth+1, id[stride:] {
-		key, at := levelKey(id), uint64(0)
+		key, at := point.LeadKey(id), uint64(0)
 		if depth < len(*t) && (*t)[depth].key == key {
 			x = (*t)[depth].deeper
 			continue

@@ -101,7 +101,7 @@ func (w *walker) load(v View) {
 	}
 	end := 1 + int(w.copied[0])
 	w.id, w.copied = w.copied[1:end], w.copied[end:]
-	w.key = leading(w.id)
+	w.key = point.LeadKey(w.id)
 }
 
 func (w *walker) before(other *walker) bool {

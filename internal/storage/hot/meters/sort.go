@@ -2,7 +2,6 @@ package meters
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -35,21 +34,10 @@ func (v View) unlisted(keys point.KeyRange) []uint32 {
 	return list
 }
 
-// leading returns the first seven bytes of an id, and then how many it has of those. Ids whose results differ are
-// in the order of their results.
-func leading(id []byte) uint64 {
-	if len(id) >= 8 {
-		return binary.BigEndian.Uint64(id)&^0xff | 7
-	}
-	word := [8]byte{7: byte(len(id))}
-	copy(word[:], id)
-	return binary.BigEndian.Uint64(word[:])
-}
-
-// sort orders meters whose ids agree up to depth, seven bytes at a time.
+// sort orders meters whose ids agree up to depth, a few bytes at a time.
 func (v View) sort(keys, spare []sortKey, depth int) {
 	for i := range keys {
-		keys[i].bytes = leading(v.id(keys[i].number)[depth:])
+		keys[i].bytes = point.LeadKey(v.id(keys[i].number)[depth:])
 	}
 	if len(keys) < minRadixKeys {
 		slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.bytes, b.bytes) })
@@ -62,7 +50,7 @@ func (v View) sort(keys, spare []sortKey, depth int) {
 			equal++
 		}
 		if equal > 1 {
-			v.sort(keys[:equal], spare, depth+7)
+			v.sort(keys[:equal], spare, depth+point.LeadBytes)
 		}
 		keys = keys[equal:]
 	}
