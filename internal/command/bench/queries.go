@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/bench/audit"
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 const (
@@ -141,7 +142,7 @@ func (q *queries) ask(ctx context.Context, k kind, first int) (audit.Findings, e
 }
 
 func alignDown(t time.Time, step time.Duration) time.Time {
-	return t.Add(-time.Duration(t.UnixNano()) % step)
+	return time.Unix(0, point.AlignDown(t.UnixNano(), int64(step)))
 }
 
 func (q *queries) check(ctx context.Context, k kind, query client.Query, meters fleet.Roster) (audit.Findings, error) {
