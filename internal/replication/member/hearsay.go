@@ -110,9 +110,7 @@ func (a *Agent) askShare(addr string, view *cluster.View) map[string]cluster.Ple
 	for _, pledge := range pledges {
 		newest = max(newest, pledge.Revision)
 	}
-	if newest > a.View().Revision {
-		_ = a.Pull(addr, deadline.Left()) // until then those pledges count for nothing
-	}
+	a.catchUp(addr, newest, deadline)
 	return pledges
 }
 

@@ -105,10 +105,15 @@ func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duratio
 func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) cluster.Pledge {
 	deadline := sched.After(a.Runtime, timeout)
 	pledge, _ := rpc.CallJSON[cluster.Pledge](a.Endpoint, addr, rpc.KindPledge, timeout, wanted)
-	if pledge.Revision > a.View().Revision {
-		_ = a.Pull(addr, deadline.Left()) // until then the pledge counts for nothing
-	}
+	a.catchUp(addr, pledge.Revision, deadline)
 	return pledge
+}
+
+// catchUp pulls a peer's view if its pledges need a newer one. Until that has come, they count for nothing.
+func (a *Agent) catchUp(addr string, revision uint64, deadline sched.Deadline) {
+	if revision > a.View().Revision {
+		_ = a.Pull(addr, deadline.Left())
+	}
 }
 
 // addPledges keeps the higher of two pledges from one disk, since one that was passed on may be the older.
