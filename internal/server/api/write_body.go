@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"net/http"
 	"strings"
 	"sync"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/gzip"
+
+	"github.com/veltra-grid/wattshed/internal/data/buffer"
 )
 
 const (
@@ -30,7 +31,6 @@ const (
 	// Buffers come in sizes that double from smallestBuffer. Only those up to usualBody are pooled, since a
 	// pool keeps an idle buffer of each size for every processor.
 	smallestBuffer = 4 << 10
-	pooledSizes    = 10
 )
 
 // A bodyError is a fault in a body that no retry will mend.
@@ -45,7 +45,7 @@ var (
 	errNoRoom   = errors.New("this router is reading as many requests as it has memory for")
 	errTooLarge = &bodyError{http.StatusRequestEntityTooLarge, fmt.Sprintf("a request may hold %d MB once decompressed; send smaller batches", maxBodyBytes>>20)}
 
-	bodyBuffers [pooledSizes]sync.Pool
+	bodyBuffers buffer.Pool
 	gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
 )
 
@@ -144,8 +144,7 @@ func expectEnd(from io.Reader) error {
 
 // grow moves text to a buffer of at least the given size.
 func (b *writeBody) grow(size int) error {
-	class := sizeClass(size)
-	size = smallestBuffer << class
+	size = buffer.Size(size)
 	limit := int64(maxBodyMemory)
 	if size > usualBody {
 		limit = maxBodyMemory / 2
@@ -154,27 +153,19 @@ func (b *writeBody) grow(size int) error {
 		b.budget.used.Add(-int64(size))
 		return errNoRoom
 	}
-	var buffer *[]byte
-	if class < pooledSizes {
-		buffer, _ = bodyBuffers[class].Get().(*[]byte)
-	}
-	if buffer == nil {
-		buffer = new(make([]byte, 0, size))
-	}
-	text := append(*buffer, b.text...)
+	larger := bodyBuffers.Get(size)
+	text := append((*larger)[:0], b.text...)
 	b.release()
-	b.buffer, b.text = buffer, text
+	b.buffer, b.text = larger, text
 	return nil
 }
-
-func sizeClass(size int) int { return bits.Len(uint(size-1) / smallestBuffer) }
 
 // release gives up the body's memory.
 func (b *writeBody) release() {
 	if b.buffer != nil {
 		b.budget.used.Add(-int64(cap(b.text)))
-		if class := sizeClass(cap(b.text)); class < pooledSizes {
-			bodyBuffers[class].Put(b.buffer)
+		if cap(b.text) <= usualBody {
+			bodyBuffers.Put(b.buffer)
 		}
 		b.buffer, b.text = nil, nil
 	}

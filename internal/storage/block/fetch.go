@@ -2,9 +2,8 @@ package block
 
 import (
 	"math"
-	"math/bits"
-	"sync"
 
+	"github.com/veltra-grid/wattshed/internal/data/buffer"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -42,23 +41,19 @@ type pageFetcher struct {
 	buffer  *[]byte // nil until the first round
 }
 
-// bufferPools holds buffers by the logarithm of their size. In one pool, every scan would come to hold the largest.
-var bufferPools [64]sync.Pool
+var buffers buffer.Pool
 
 func (p *pageFetcher) reserve(size int64) {
 	if p.buffer != nil && int64(len(*p.buffer)) >= size {
 		return
 	}
 	p.release()
-	class := bits.Len64(uint64(size - 1))
-	if p.buffer, _ = bufferPools[class].Get().(*[]byte); p.buffer == nil {
-		p.buffer = new(make([]byte, 1<<class))
-	}
+	p.buffer = buffers.Get(int(size))
 }
 
 func (p *pageFetcher) release() {
 	if p.buffer != nil {
-		bufferPools[bits.Len(uint(len(*p.buffer)-1))].Put(p.buffer)
+		buffers.Put(p.buffer)
 		p.buffer = nil
 	}
 }
