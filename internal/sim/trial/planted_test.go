@@ -62,9 +62,6 @@ var plantedBugs = map[string][]edit{
 	"read from a stale timeline": {
 		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
 	},
-	"read from a deposed leader": {
-		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},
-	},
 	"acknowledge before the commit": {
 		{"role/store/write.go", "return r.Propose(entry, req.Reply)",
 			"err := r.Propose(entry, func([]byte, error) {})\nif err == nil {\nreq.Reply(nil, nil)\n}\nreturn err"},
@@ -125,7 +122,12 @@ var restingBugs = map[string][]edit{
 	},
 }
 
+// deposedRead gives a wrong answer only in the moment between a new leader's first write and the old one's stepping
+// down. The trials meet that too seldom to be relied on, so a test that sets the moment up has to catch it.
+var deposedRead = edit{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"}
+
 func TestPlantedBugsStillFitTheSources(t *testing.T) {
+	deposedRead.apply(t)
 	for _, edits := range slices.AppendSeq(slices.Collect(maps.Values(plantedBugs)), maps.Values(restingBugs)) {
 		for _, e := range edits {
 			e.apply(t)
@@ -139,23 +141,40 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	requireCaught(t, plantedBugs, *firstSeed)
 	requireCaught(t, restingBugs, firstRestfulSeed-1+*firstSeed)
+	t.Run("read from a deposed leader", func(t *testing.T) {
+		const judge = "TestALeaderThatIsCutOffConfirmsNoRead"
+		program := buildWith(t, "../../replication/consensus", deposedRead)
+		if output, _ := exec.Command(program, "-test.run", judge).CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+judge)) {
+			t.Errorf("%s missed it:\n%s", judge, output)
+		}
+		caught(t, *firstSeed, deposedRead)
+	})
 }
 
 func requireCaught(t *testing.T, bugs map[string][]edit, first uint64) {
 	for _, name := range slices.Sorted(maps.Keys(bugs)) {
 		t.Run(name, func(t *testing.T) {
-			failed, _ := runSeeds(buildWith(t, bugs[name]), first, plantedSeeds, 1)
-			if len(failed) == 0 {
-				t.Fatalf("%d seeds missed it", plantedSeeds)
+			if !caught(t, first, bugs[name]...) {
+				t.Fail()
 			}
-			reason, _, _ := strings.Cut(failed[0].Failure, "\n")
-			t.Logf("seed %d %s", failed[0].Seed, reason)
 		})
 	}
 }
 
-// buildWith compiles this package's tests with the edits made, and returns the program.
-func buildWith(t *testing.T, edits []edit) string {
+// caught reports whether some seed fails with the edits made, and logs the first that does.
+func caught(t *testing.T, first uint64, edits ...edit) bool {
+	failed, _ := runSeeds(buildWith(t, ".", edits...), first, plantedSeeds, 1)
+	if len(failed) == 0 {
+		t.Logf("%d seeds missed it", plantedSeeds)
+		return false
+	}
+	reason, _, _ := strings.Cut(failed[0].Failure, "\n")
+	t.Logf("seed %d %s", failed[0].Seed, reason)
+	return true
+}
+
+// buildWith compiles the tests of the package in a folder with the edits made, and returns the program.
+func buildWith(t *testing.T, folder string, edits ...edit) string {
 	dir, replace := t.TempDir(), map[string]string{}
 	write := func(name string, content []byte) string {
 		if err := os.WriteFile(filepath.Join(dir, name), content, 0o600); err != nil {
@@ -168,7 +187,7 @@ func buildWith(t *testing.T, edits []edit) string {
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
 	program := filepath.Join(dir, "trial.test")
-	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", write("overlay.json", overlay), "-o", program)
+	build := exec.Command("go", "test", "-c", "-vet=off", "-overlay", write("overlay.json", overlay), "-o", program, folder)
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}

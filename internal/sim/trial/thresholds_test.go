@@ -22,7 +22,7 @@ func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {
 	if !*plant {
 		t.Skip("it builds the tests again; ask for it with -planted")
 	}
-	program := buildWith(t, smallThresholds)
+	program := buildWith(t, ".", smallThresholds...)
 	for _, first := range []uint64{*firstSeed, firstRestfulSeed - 1 + *firstSeed} {
 		failed, _ := runSeeds(program, first, *seedCount/4, *maxFailures)
 		for _, result := range failed {
