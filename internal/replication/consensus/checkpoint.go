@@ -6,6 +6,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -19,7 +20,8 @@ const (
 	// checkpointsHeld is how many checkpoints back a leader keeps its log for a follower that lags.
 	checkpointsHeld = 3
 
-	stateLabel = "state"
+	stateLabel  = "state"
+	strayPrefix = "stray-"
 )
 
 type checkpointer struct {
@@ -134,16 +136,32 @@ func (r *Replica) compactLog() (segment uint64) {
 	return r.log.slots[0].pos.Segment
 }
 
-// openMachine removes the files that the checkpoint does not name, and opens the machine from the rest.
+// discardStrays renames the files that a checkpoint does not name, so that the machine may make them again, and
+// removes them in the background. Removing them gently can take seconds, which a roused replica cannot spare.
+func (r *Replica) discardStrays(cp checkpoint) error {
+	names, err := r.host.FS.List(r.dir)
+	strays := slices.DeleteFunc(names, func(name string) bool { return slices.Contains(cp.Files, name) })
+	for i, name := range strays {
+		if !strings.HasPrefix(name, strayPrefix) {
+			strays[i] = strayPrefix + name
+			err = errors.Join(err, r.host.FS.Rename(path.Join(r.dir, name), path.Join(r.dir, strays[i])))
+		}
+	}
+	if len(strays) > 0 {
+		r.host.Runtime.Go(func() {
+			for i := 0; i < len(strays) && !r.await(0, r.isStopped); i++ {
+				_ = disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, strays[i])) // else the next opening does
+			}
+		})
+	}
+	return err
+}
+
+// openMachine opens the machine from the checkpoint's files, and discards all others.
 func (r *Replica) openMachine() error {
 	var cp checkpoint
 	r.locked(func() { cp = r.note.Checkpoint })
-	names, err := r.host.FS.List(r.dir)
-	for _, name := range names {
-		if !slices.Contains(cp.Files, name) {
-			err = errors.Join(err, disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, name)))
-		}
-	}
+	err := r.discardStrays(cp)
 	var state bytes.Buffer
 	if err == nil && cp.State != "" {
 		err = disk.ReadSealed(r.host.FS, path.Join(r.dir, cp.State), &state)

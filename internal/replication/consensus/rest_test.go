@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -303,5 +305,28 @@ func TestACopyThatIsDamagedBeforeItOpensIsMended(t *testing.T) {
 		if g.write(5 * time.Second); !g.replica(2).Report().CaughtUp || g.read(2) != g.acked {
 			t.Errorf("the spare is not whole again: %+v", g.replica(2).Report())
 		}
+	})
+}
+
+func TestLargeStrayFilesDoNotDelayAReplica(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(time.Second)
+		c := g.replica(2)
+		g.processes[2].Go(func() {
+			for _, label := range []string{"a", "b", "c", "d"} {
+				w, _ := disk.CreateSealed(c.host.FS, c.dir, label)
+				_, _ = w.Write(make([]byte, 3<<20))
+				_, _ = w.Seal()
+			}
+			start := g.w.Elapsed()
+			if err := c.discardStrays(c.note.Checkpoint); err != nil || g.w.Elapsed() > start+3*time.Millisecond {
+				t.Errorf("discarding took %v: %v", g.w.Elapsed()-start, err)
+			}
+			sched.Sleep(c.host.Runtime, time.Second)
+			if names, _ := c.host.FS.List(c.dir); !slices.Equal(names, c.note.Checkpoint.Files) {
+				t.Errorf("the folder has %v, and the checkpoint %v", names, c.note.Checkpoint.Files)
+			}
+		})
+		g.w.Sleep(10 * time.Second)
 	})
 }
