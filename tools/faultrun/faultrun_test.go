@@ -53,11 +53,11 @@ func TestEveryPromiseHoldsWhileReplicasRest(t *testing.T) {
 	}
 }
 
-// lastRow returns the last complete answer of a kind that has a wanted row, and that row's index.
+// lastRow returns the last complete readings, of a router or a replica, that have a wanted row, and that row's index.
 func lastRow(r *record.Record, replica bool, wanted func(record.Row) bool) (*record.Read, int) {
 	for i := range slices.Backward(r.Reads) {
 		read := &r.Reads[i]
-		if row := slices.IndexFunc(read.Rows, wanted); row >= 0 && read.Complete && !read.Asked.Aggregate && replica == (read.Asked.Partition != 0) {
+		if row := slices.IndexFunc(read.Rows, wanted); row >= 0 && read.Complete && read.Asked.Kind == record.Readings && replica == (read.Asked.Partition != 0) {
 			return read, row
 		}
 	}
@@ -81,6 +81,19 @@ func editRow(replica bool, wanted func(record.Row) bool, edit func(*record.Row))
 	}
 }
 
+// editAnswers changes every answer of a kind that has rows. In any one, the row may be about points that it need not show.
+func editAnswers(kind record.Kind, edit func(*record.Read)) func(*record.Record) {
+	return func(r *record.Record) {
+		for i := range r.Reads {
+			if read := &r.Reads[i]; read.Asked.Kind == kind && len(read.Rows) > 0 {
+				edit(read)
+			}
+		}
+	}
+}
+
+func dropFirst(read *record.Read) { read.Rows = read.Rows[1:] }
+
 // lastWrite is a fresh point from every meter, which was acknowledged and then read.
 func lastWrite(r *record.Record) *record.Write { return &r.Writes[len(r.Writes)-1] }
 
@@ -103,6 +116,17 @@ var plants = []struct {
 		read, _ := lastRow(r, true, func(row record.Row) bool { return row.Time == lastWrite(r).Lines[0].Time })
 		read.Rows = nil
 	}},
+	{"a meter missing from a band", check.Durable, editAnswers(record.Band, dropFirst)},
+	{"a meter within its band", check.Once, editAnswers(record.Band, func(read *record.Read) { read.Rows[0].Voltage.Max = 230 })},
+	{"a ranking without its first", check.Durable, editAnswers(record.Top, dropFirst)},
+	{"a ranking upside down", check.Once, editAnswers(record.Top, func(read *record.Read) { slices.Reverse(read.Rows) })},
+	{"a reading that is not the latest", check.Durable, editAnswers(record.Latest, func(read *record.Read) { read.Rows[0].Time, read.Rows[0].End = 1, 0 })},
+	{"a silent meter left out", check.Durable, editAnswers(record.Silent, func(read *record.Read) { read.Rows, read.Asked.Since = nil, 2*read.To })},
+	{"a silent meter that was heard", check.Once, editAnswers(record.Silent, func(read *record.Read) { read.Asked.Since = read.Rows[0].Time })},
+	{"an unlisted meter", check.Durable, editAnswers(record.Meters, dropFirst)},
+	{"a listed meter that never reported", check.OnlySent, editAnswers(record.Meters, func(read *record.Read) { read.Rows[0].Meter += "x" })},
+	{"a lost series", check.Durable, editAnswers(record.Prometheus, dropFirst)},
+	{"a sum over time that is off", check.Summaries, editAnswers(record.Prometheus, func(read *record.Read) { read.Rows[0].Load.Sum *= 2 })},
 	{"a doubled point", check.Once, func(r *record.Record) {
 		read, i := lastRow(r, false, raw)
 		read.Rows = slices.Insert(read.Rows, i, read.Rows[i])

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func issueAndLoad(t *testing.T, dir string, names ...string) *Credentials {
@@ -75,4 +77,16 @@ func TestMistakesAreRefused(t *testing.T) {
 	if _, err := Issue(filepath.Join(dir, HostsDir, "db1"), []string{"db2"}); err == nil {
 		t.Error("a second authority was made in a host's folder")
 	}
+}
+
+func TestAnExpiredCertificateIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	// The fake clock lets the test sleep through a certificate's life.
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(issueAndLoad(t, dir, "db1").Expiry()) + time.Second)
+		if _, err := Load(filepath.Join(dir, HostsDir, "db1")); err == nil || !strings.Contains(err.Error(), "expired") {
+			t.Errorf("loading an expired certificate gave %v", err)
+		}
+		issueAndLoad(t, dir, "db1")
+	})
 }

@@ -53,10 +53,14 @@ func (c *checker) checkRead(read *record.Read) {
 		return
 	}
 	c.Seen["answers complete"]++
+	c.Seen["rows of "+string(read.Asked.Kind)] += len(read.Rows)
 	shown := map[*point]bool{}
 	for i, row := range read.Rows {
-		if i > 0 && !follows(read.Rows[i-1], row) {
+		if i > 0 && !follows(read.Asked.Kind, read.Rows[i-1], row) {
 			c.fail(Once, "%+v follows %+v in %s", row, read.Rows[i-1], about(read))
+		}
+		if !isAskedFor(read, i) {
+			c.fail(Once, "%+v is not asked for in %s", row, about(read))
 		}
 		for _, p := range c.checkRow(read, row) {
 			shown[p] = true
@@ -67,14 +71,10 @@ func (c *checker) checkRead(read *record.Read) {
 		owed = c.owedByReplica
 	}
 	for _, p := range owed(read) {
-		if p.mustExist(read.Start) && !shown[p] {
+		if p.mustExist(read.Start) && !shown[p] && !c.mayOmit(read, p) {
 			c.fail(Durable, "%v is missing from %s", p, about(read))
 		}
 	}
-}
-
-func follows(before, row record.Row) bool {
-	return before.Meter < row.Meter || before.Meter == row.Meter && max(before.End, before.Time+1) <= row.Time
 }
 
 // owedByRouter checks the range that an answer states, and returns the points in it.
@@ -111,6 +111,13 @@ func (c *checker) pointsOf(prefix string, from, to int64) (points []*point) {
 
 // checkRow returns the points that the row answers for.
 func (c *checker) checkRow(read *record.Read, row record.Row) []*point {
+	kind := read.Asked.Kind
+	switch kind {
+	case record.Meters:
+		return c.checkListed(read, row)
+	case record.Prometheus:
+		return c.checkMarkSum(read, row)
+	}
 	from, to := max(row.Time, read.From, read.RetainedFrom), min(max(row.End, row.Time+1), read.To)
 	if id := read.Asked.Partition; id != 0 {
 		if from, to = row.Time, row.Time+1; !holds(c.partitions[id], row.Meter, row.Time) {
@@ -118,7 +125,7 @@ func (c *checker) checkRow(read *record.Read, row record.Row) []*point {
 		}
 	}
 	points := c.ledger.between(row.Meter, from, to)
-	if read.Asked.Aggregate && !read.Asked.ByMeter {
+	if kind == record.Aggregate && !read.Asked.ByMeter {
 		points = c.pointsOf(read.Asked.Prefix, from, to)
 	} else if from >= to || !strings.HasPrefix(row.Meter, read.Asked.Prefix) {
 		c.fail(Once, "%+v is outside %s", row, about(read))
@@ -128,7 +135,7 @@ func (c *checker) checkRow(read *record.Read, row record.Row) []*point {
 		c.Seen["rows raw"]++
 		c.checkRaw(read, row, points)
 		return points
-	case read.Asked.Aggregate:
+	case kind == record.Aggregate, kind == record.Band, kind == record.Top:
 		c.Seen["rows aggregated"]++
 	default:
 		if c.Seen["rows cold"]++; row.End > read.End-int64(c.Settings.HotRetention)+clockSlack {

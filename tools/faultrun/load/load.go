@@ -79,6 +79,9 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 		}
 	}
 	start(1500*time.Millisecond, c.changeScheme)
+	for range c.Routers {
+		start(150*time.Millisecond, c.askSomething)
+	}
 	clients.Wait()
 	c.finish()
 	return &c.record
@@ -94,8 +97,8 @@ func (c *Clients) finish() {
 	c.require(deadline, "every replica is read", c.auditAll)
 	for _, router := range c.Routers {
 		c.require(deadline, "everything is read through "+router, func() error {
-			everything := record.Question{Prefix: c.record.Prefix, From: c.began.Add(-time.Hour).UnixNano(), To: time.Now().Add(2 * time.Hour).UnixNano()}
-			return c.read(router, everything)
+			from, to := c.began.Add(-time.Hour).UnixNano(), time.Now().Add(2*time.Hour).UnixNano()
+			return c.read(router, record.Question{Kind: record.Readings, Prefix: c.record.Prefix, From: from, To: to})
 		})
 		c.require(deadline, "the schemes are read from "+router, func() error { return c.copySchemes(router) })
 	}

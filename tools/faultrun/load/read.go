@@ -9,19 +9,23 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
-// readSomething asks about one feeder, one meter or the whole run, over a range that may reach
-// into the future, across the tiers or past the cold retention.
-func (c *Clients) readSomething(random *rand.Rand) {
+// anyRange draws a range that may reach into the future, across the tiers or past the cold retention.
+func (c *Clients) anyRange(random *rand.Rand) record.Question {
 	s := c.Settings
 	reach := Pick(random, []time.Duration{time.Second, s.LateWindow, 2 * s.HotRetention, s.ColdRetention * 5 / 4})
 	from := time.Now().UnixNano() - random.Int64N(int64(reach))
-	q := record.Question{From: from, To: from + 1 + random.Int64N(int64(2*reach))}
-	feeder := random.IntN(c.Feeders)
+	return record.Question{Kind: record.Readings, From: from, To: from + 1 + random.Int64N(int64(2*reach))}
+}
+
+// readSomething asks for the readings or an aggregate of one feeder, one meter or the whole run.
+func (c *Clients) readSomething(random *rand.Rand) {
+	q, feeder := c.anyRange(random), random.IntN(c.Feeders)
 	q.Prefix = Pick(random, []string{c.feederPrefix(feeder), c.meterID(feeder, random.IntN(metersPerFeeder))})
-	if q.Aggregate = random.IntN(3) == 0; q.Aggregate {
-		q.ByMeter, q.Step = random.IntN(2) == 0, time.Duration(random.IntN(3))*s.ColdBucket
+	if random.IntN(3) == 0 {
+		q.Kind, q.ByMeter, q.Step = record.Aggregate, random.IntN(2) == 0, time.Duration(random.IntN(3))*c.Settings.ColdBucket
 	}
-	if (reach == time.Second || q.Aggregate && !q.ByMeter) && random.IntN(2) == 0 {
+	// Only a question with few rows for each meter goes to all of them, to keep the record small.
+	if (q.To-q.From <= int64(2*time.Second) || q.Kind == record.Aggregate && !q.ByMeter) && random.IntN(2) == 0 {
 		q.Prefix = c.record.Prefix
 	}
 	// A failed read is in the record, and is no fault while faults are under way.
@@ -32,17 +36,22 @@ func path(q record.Question) string {
 	if q.Partition != 0 {
 		return fmt.Sprintf("/v1/replicas/%d/readings?precision=ns", q.Partition)
 	}
-	parameters := fmt.Sprintf("?precision=ns&prefix=%s&from=%d&to=%d", q.Prefix, q.From, q.To)
-	if !q.Aggregate {
-		return "/v1/readings" + parameters
-	}
+	path := fmt.Sprintf("/v1/%s?precision=ns&prefix=%s&from=%d&to=%d", q.Kind, q.Prefix, q.From, q.To)
 	if q.Step != 0 {
-		parameters += "&step=" + q.Step.String()
+		path += "&step=" + q.Step.String()
 	}
 	if q.ByMeter {
-		parameters += "&by=meter"
+		path += "&by=meter"
 	}
-	return "/v1/aggregate" + parameters
+	switch q.Kind {
+	case record.Band:
+		path += fmt.Sprintf("&field=voltage&max=%v", record.BandMax)
+	case record.Top:
+		path += fmt.Sprintf("&field=voltage&rank=max&n=%d", record.TopRows)
+	case record.Silent:
+		path += fmt.Sprintf("&since=%d", q.Since)
+	}
+	return path
 }
 
 func (c *Clients) read(base string, q record.Question) (err error) {
@@ -83,7 +92,7 @@ func (c *Clients) Audit(router string, partitions ...record.Partition) error {
 	}
 	for _, partition := range partitions {
 		for _, replica := range partition.Replicas {
-			err = errors.Join(err, c.read(urls[replica], record.Question{Prefix: c.record.Prefix, Partition: partition.ID}))
+			err = errors.Join(err, c.read(urls[replica], record.Question{Kind: record.Readings, Prefix: c.record.Prefix, Partition: partition.ID}))
 		}
 	}
 	return err

@@ -8,7 +8,7 @@ import (
 	"os"
 )
 
-const version = 1
+const version = 2
 
 // Cell is one field of a row: Value in a point, and the rest in a summary.
 type Cell struct {

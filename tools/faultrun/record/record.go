@@ -14,6 +14,9 @@ const (
 	MarkBits  = 32
 )
 
+// VoltageField is the field that the questions Band and Top judge.
+const VoltageField = 0
+
 // Values has one number for each field. The load sends only positive numbers, and 0 stands for none.
 type Values [len(Fields)]float64
 
@@ -105,13 +108,39 @@ func Final(outcome string) bool {
 	return outcome == Acknowledged || outcome == "invalid" || outcome == "conflict" || outcome == "too_old" || outcome == "future"
 }
 
+// Kind names a call that reads.
+type Kind string
+
+// The kinds of reads. All but Prometheus are paths under /v1/.
+const (
+	Readings  Kind = "readings"
+	Aggregate Kind = "aggregate"
+	// Band asks for the meters whose voltage rose above BandMax.
+	Band Kind = "band"
+	// Top asks for the TopRows meters with the highest voltage.
+	Top    Kind = "top"
+	Latest Kind = "latest"
+	Silent Kind = "silent"
+	Meters Kind = "meters"
+	// Prometheus asks for each meter's sum of marks in PromQL.
+	Prometheus Kind = "prometheus"
+
+	BandMax = 239.5
+	TopRows = 5
+)
+
+// Questions are the kinds that leave out some of the points, or of what is known about them.
+var Questions = []Kind{Band, Top, Latest, Silent, Meters, Prometheus}
+
 // Question is what a read asked for.
 type Question struct {
+	Kind     Kind
 	Prefix   string
 	From, To int64
-	// Aggregate asks /v1/aggregate, with Step and ByMeter, in place of /v1/readings.
-	Aggregate, ByMeter bool
-	Step               time.Duration
+	// ByMeter goes with Aggregate, Step with Aggregate and Band, and Since with Silent.
+	ByMeter bool
+	Step    time.Duration
+	Since   int64
 	// Partition, if set, asks one store for its replica of that partition.
 	Partition int
 }

@@ -1,0 +1,57 @@
+package load
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+// askSomething puts one of the operators' questions to a feeder.
+func (c *Clients) askSomething(random *rand.Rand) {
+	q := c.anyRange(random)
+	q.Kind, q.Prefix = Pick(random, record.Questions), c.feederPrefix(random.IntN(c.Feeders))
+	bucket := c.Settings.ColdBucket
+	switch q.Kind {
+	case record.Band:
+		q.Step = time.Duration(random.IntN(2)) * bucket
+	case record.Silent:
+		q.Since = min(q.To, time.Now().UnixNano()) - random.Int64N(int64(2*c.reportInterval()))
+	case record.Prometheus:
+		// A window of one whole bucket holds the same points in either tier, and seldom two with one mark.
+		q.From -= q.From % int64(bucket)
+		q.To = q.From + int64(bucket)
+		c.askPrometheus(c.anyRouter(random), q)
+		return
+	}
+	_ = c.read(c.anyRouter(random), q)
+}
+
+// askPrometheus records each meter's sum of marks as a row that has nothing else.
+func (c *Clients) askPrometheus(router string, q record.Question) {
+	form := url.Values{
+		"query": {fmt.Sprintf(`sum_over_time(%s{meter=~"%s.*"}[%dms])`, record.Fields[record.MarkField], q.Prefix, (q.To-q.From)/1e6)},
+		"time":  {time.Unix(0, q.To).UTC().Format(time.RFC3339Nano)},
+	}
+	var answer struct {
+		Status string
+		Data   struct {
+			Result []struct {
+				Metric struct{ Meter string }
+				Value  [2]any
+			}
+		}
+	}
+	read := record.Read{Asked: q}
+	read.Call, _ = c.call(router, "/api/v1/query?"+form.Encode(), "", &answer)
+	read.From, read.To, read.Complete = q.From, q.To, answer.Status == "success"
+	for _, series := range answer.Data.Result {
+		// What is no number becomes 0, which the checker takes for a wrong sum.
+		sum, _ := strconv.ParseFloat(fmt.Sprint(series.Value[1]), 64)
+		read.Rows = append(read.Rows, record.Row{Meter: series.Metric.Meter, Time: q.From, End: q.To, Load: record.Cell{Sum: sum}})
+	}
+	c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
+}
