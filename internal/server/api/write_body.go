@@ -154,7 +154,7 @@ func (b *writeBody) grow(size int) error {
 		return errNoRoom
 	}
 	larger := bodyBuffers.Get(size)
-	text := append((*larger)[:0], b.text...)
+	text := (*larger)[:copy(*larger, b.text)]
 	b.release()
 	b.buffer, b.text = larger, text
 	return nil
