@@ -18,8 +18,8 @@ const (
 	cellsInPage = 64
 	// maxSpills is how many spills a search reads before it indexes them instead.
 	maxSpills = 16
-	// readGroup is how many meters are read at a time.
-	readGroup = 64
+	// readGroup is how many meters are read at a time, and loadedSpills how many of the spills of each.
+	readGroup, loadedSpills = 64, 4
 	// sampleEvery is how many points there are for each sampled time.
 	sampleEvery = 1 << 10
 )
@@ -31,12 +31,16 @@ const (
 // therefore gathers its entries in a cell, a parcel of one cache line. Cells lie in order of number, which is how
 // meters tend to report, and a flush misses once for a meter's several points. A cell that would overflow is
 // moved to a spill, a parcel of just its own length.
+//
+// A meter that is newer than the memtable has a cell with no room, so each of its entries spills. When a whole fleet is
+// new, that spreads the taking of fresh memory over the memtable's life, where full cells would take it all at once.
 type memtable struct {
 	counted
 	arena
 	table   *table
 	fields  int
 	pages   []uint32 // the address of each page of cells, or 0
+	roomy   uint32   // how many of the pages have cells with room
 	base    int64    // the time of the first entry
 	count   int
 	touched byte // takes the results of loads that are made only to fill the cache
@@ -55,6 +59,7 @@ type spillIndex struct {
 
 func newMemtable(cfg *Config, t *table) *memtable {
 	m := &memtable{arena: newArena(cfg.Shared), table: t, fields: cfg.Fields, busy: map[uint32]*spillIndex{}}
+	m.roomy = uint32(t.Len()+cellsInPage-1) / cellsInPage
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
 	t.retain()
@@ -69,19 +74,28 @@ func (m *memtable) overlaps(from, to int64) bool {
 	return m.oldest.Load() < to && m.last.Load() >= from
 }
 
+// width returns the size of a meter's cell.
+func (m *memtable) width(meter uint32) uint32 {
+	if meter/cellsInPage < m.roomy {
+		return cellBytes
+	}
+	return parcelHead
+}
+
 // cell returns the address of a meter's cell, or 0 if it has none.
 func (m *memtable) cell(meter uint32) uint32 {
 	if page := meter / cellsInPage; int(page) < len(m.pages) && m.pages[page] != 0 {
-		return m.pages[page] + meter%cellsInPage*cellBytes
+		return m.pages[page] + meter%cellsInPage*m.width(meter)
 	}
 	return 0
 }
 
-func (m *memtable) addPage(page int) error {
+func (m *memtable) addPage(meter uint32) error {
+	page, size := int(meter/cellsInPage), cellsInPage*int(m.width(meter))
 	m.pages = append(m.pages, make([]uint32, max(page+1-len(m.pages), 0))...)
-	address, err := m.take(cellsInPage*cellBytes, cellBytes)
+	address, err := m.take(size, cellBytes)
 	if m.pages[page] = address; err == nil {
-		clear(m.at(address)[:cellsInPage*cellBytes])
+		clear(m.at(address)[:size])
 	}
 	return err
 }
@@ -97,7 +111,7 @@ func (m *memtable) cache(numbers []uint32) (touched byte) {
 func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) error {
 	address := m.cell(meter)
 	if address == 0 {
-		if err := m.addPage(int(meter / cellsInPage)); err != nil {
+		if err := m.addPage(meter); err != nil {
 			return err
 		}
 		address = m.cell(meter)
@@ -108,9 +122,9 @@ func (m *memtable) add(meter uint32, time int64, partition uint32, values []poin
 	}
 	m.count++
 	entry := m.scratch[:putEntry(m.scratch[:], time-m.base, partition, values)]
-	cell := m.at(address)[:cellBytes]
+	cell := m.at(address)[:m.width(meter)]
 	used := parcelHead + int(cell[linkBytes])
-	if used+len(entry) > cellBytes {
+	if used+len(entry) > len(cell) {
 		return m.spill(address, used, entry)
 	}
 	cell[linkBytes] += byte(copy(cell[used:], entry))
@@ -198,17 +212,20 @@ type cellReader struct {
 // load brings the cells of at most a readGroup of meters into the processor's cache, and their latest spills. It
 // does so in stages, so that the misses of each overlap.
 func (r *cellReader) load(numbers []uint32) {
-	cells, touched := r.cells[:len(numbers)], r.touched
+	var all [readGroup]uint32
+	parcels, touched := all[:len(numbers)], r.touched
 	for i, meter := range numbers {
-		cells[i] = r.cell(meter)
+		parcels[i] = r.cell(meter)
 	}
-	var spills [readGroup]uint32
-	for i, cell := range cells {
-		spills[i] = r.link(cell)
-	}
-	for _, spill := range spills[:len(cells)] {
-		bytes := r.at(spill)
-		touched += bytes[0] + bytes[cellBytes]
+	copy(r.cells[:], parcels)
+	for stage, links := 0, uint32(1); stage <= loadedSpills && links != 0; stage++ {
+		links = 0
+		for i, parcel := range parcels {
+			bytes := r.at(parcel)
+			touched += bytes[min(stage, 1)*cellBytes]
+			parcels[i] = binary.LittleEndian.Uint32(bytes)
+			links |= parcels[i]
+		}
 	}
 	r.touched = touched
 }
