@@ -88,7 +88,7 @@ var plantedBugs = map[string][]edit{
 		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
 	},
 	"forget the times of a meter that moved": {
-		{"storage/hot/meters/table.go", "rec.history = t.forgotten; ", ""},
+		{"storage/hot/meters/table.go", "rec.until = t.forgotten; ", ""},
 	},
 	"serve a block that fails its checksum": {
 		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},

@@ -70,11 +70,7 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 	if err := m.table.Resolve(pts, first, e.Floor(), refs); err != nil {
 		return err
 	}
-	for i, ref := range refs {
-		if ref != 0 {
-			a.numbers[i] = m.table.Number(ref)
-		}
-	}
+	m.table.Numbers(refs, a.numbers[:])
 	m.touched += m.cache(a.numbers[:len(refs)])
 	oldest, last := m.oldest.Load(), m.last.Load()
 	for i, ref := range refs {

@@ -1,48 +1,74 @@
 package meters
 
-import "math/bits"
+import "github.com/veltra-grid/wattshed/internal/storage/hot/region"
 
 const (
-	historyWords = 3
-	historySlots = historyWords * 64
+	historyWords    = 3
+	historySlots    = historyWords * 64
+	historiesInPage = 64
+	pageWords       = historiesInPage * historyWords
 )
 
-// history is what a meter's record knows of the times of its points: the newest exactly, and of the others
-// which slots they fell in. The slots cover one late window back from the newest point.
-type history struct {
-	until uint64               // just past the newest time; 0 if there is none
-	slots [historyWords]uint64 // bit i stands for the slot that lies i before the newest point's
-}
+// history tells in which slots of time a meter has had points. Bit i stands for the slot that lies i before the
+// newest point's, so the slots cover one late window. Bit 0 counts as set, whatever it holds.
+type history [historyWords]uint64
 
 // slotScale returns the factor that turns a time into its slot, as the high half of their product.
 func slotScale(lateWindow int64) uint64 {
 	return (1<<64 - 1) / uint64(lateWindow/(historySlots-2)+1)
 }
 
-// note adds a time, and reports whether it may have been there already.
-func (h *history) note(time int64, scale uint64) bool {
-	until := uint64(time) + 1
-	slot, _ := bits.Mul64(until, scale)
-	newest, _ := bits.Mul64(h.until, scale)
-	if until > h.until {
-		h.until = until
-		h.advance(slot - newest)
-		return false
-	}
-	age := newest - slot
-	if age >= historySlots {
+// mark sets the slot of an age, and reports whether it may have been set already.
+func (h *history) mark(age uint64) bool {
+	if age == 0 || age >= historySlots {
 		return true
 	}
-	word, bit := &h.slots[age/64], uint64(1)<<(age%64)
+	word, bit := &h[age/64], uint64(1)<<(age%64)
 	seen := *word&bit != 0
 	*word |= bit
 	return seen
 }
 
 func (h *history) advance(by uint64) {
-	low, middle, high := h.slots[0], h.slots[1], h.slots[2]
+	low, middle, high := h[0]|1, h[1], h[2]
 	for by = min(by, historySlots); by >= 64; by -= 64 {
 		low, middle, high = 0, low, middle
 	}
-	h.slots = [historyWords]uint64{low<<by | 1, middle<<by | low>>(64-by), high<<by | middle>>(64-by)}
+	*h = history{low << by, middle<<by | low>>(64-by), high<<by | middle>>(64-by)}
 }
+
+// histories holds a history for each meter number. A page of them is touched only once one of its meters has a second
+// point, so a new fleet takes this memory an interval later than the rest.
+type histories struct {
+	words region.Array[uint64] // the first page stays empty
+	pages []uint32             // where each page starts in words, or 0
+	used  int
+}
+
+// reserve makes sure that a page can be found for the meter with the next number.
+func (x *histories) reserve(number int) error {
+	if number/historiesInPage < len(x.pages) {
+		return nil
+	}
+	err := x.words.Extend((len(x.pages) + 2) * pageWords)
+	if err == nil {
+		x.pages = append(x.pages, 0)
+	}
+	return err
+}
+
+// read returns a meter's history, which must not be changed.
+func (x *histories) read(number uint32) *history {
+	return (*history)(x.words.Items[x.pages[number/historiesInPage]+number%historiesInPage*historyWords:])
+}
+
+// edit returns a meter's history.
+func (x *histories) edit(number uint32) *history {
+	if page := &x.pages[number/historiesInPage]; *page == 0 {
+		x.used += pageWords
+		*page = uint32(x.used)
+	}
+	return x.read(number)
+}
+
+func (x *histories) bytes() int64 { return int64(8*x.used + 4*len(x.pages)) }

@@ -1,7 +1,5 @@
 package meters
 
-import "math"
-
 // censusSample is about how many meters a census looks at.
 const censusSample = 1 << 10
 
@@ -48,8 +46,8 @@ func (t *Table) Inherit(need Need) (done bool, err error) {
 	for _, ref := range t.parent.refs.Items[t.visited:end] {
 		if t.parent.needed(Ref(ref), need) {
 			pts.Add(0, records(t.parent.records.Items).id(Ref(ref)), 0, nil)
-		} else if until := t.parent.at(Ref(ref)).until; until > t.forgotten.until {
-			t.forgotten = history{until, [historyWords]uint64{math.MaxUint64, math.MaxUint64, math.MaxUint64}}
+		} else {
+			t.forgotten = max(t.forgotten, t.parent.at(Ref(ref)).until)
 		}
 	}
 	var refs [Group]Ref

@@ -5,6 +5,8 @@ package meters
 
 import (
 	"hash/maphash"
+	"math"
+	"math/bits"
 	"time"
 	"unsafe"
 
@@ -26,7 +28,7 @@ type Ref uint32
 
 // record is the fixed part of a meter's entry. The id follows idLen at once.
 type record struct {
-	history
+	until  uint64 // just past the newest time; 0 if there is none
 	number uint32
 	placed uint32 // one more than the partition of the newest point, or 0 if that is not known
 	idLen  uint8
@@ -55,14 +57,15 @@ type Table struct {
 	index     index
 	records   region.Array[uint64]
 	refs      region.Array[uint32] // by number
-	lists     [][]uint32           // see View.Lists
-	listed    int                  // the meters numbered below this are in lists
-	parent    *Table               // see Successor
-	visited   int                  // how many of the parent's meters Inherit has looked at
-	heirs     batch.Points         // the scratch space of Inherit
-	forgotten history              // what a meter that is in no table may have had
-	expected  Ref                  // the record after the one that was guessed last
-	touched   uint64               // takes the results of loads that are made only to fill the cache
+	histories histories
+	lists     [][]uint32   // see View.Lists
+	listed    int          // the meters numbered below this are in lists
+	parent    *Table       // see Successor
+	visited   int          // how many of the parent's meters Inherit has looked at
+	heirs     batch.Points // the scratch space of Inherit
+	forgotten uint64       // a meter that is in no table may have had any time below this
+	expected  Ref          // the record after the one that was guessed last
+	touched   uint64       // takes the results of loads that are made only to fill the cache
 }
 
 // New returns an empty table.
@@ -72,6 +75,7 @@ func newTable(scale uint64) *Table {
 	return &Table{
 		seed: maphash.MakeSeed(), scale: scale, index: newIndex(), expected: 1,
 		records: region.New[uint64](1 << 31), refs: region.New[uint32](maxMeters),
+		histories: histories{words: region.New[uint64](maxMeters*historyWords + pageWords)},
 	}
 }
 
@@ -80,7 +84,7 @@ func (t *Table) Len() int { return len(t.refs.Items) }
 
 // Bytes returns the memory in use.
 func (t *Table) Bytes() int64 {
-	return t.index.slots.Bytes() + t.records.Bytes() + t.refs.Bytes() + 4*int64(t.listed)
+	return t.index.slots.Bytes() + t.records.Bytes() + t.refs.Bytes() + t.histories.bytes() + 4*int64(t.listed)
 }
 
 // Free gives the memory back, that of every View included.
@@ -88,6 +92,7 @@ func (t *Table) Free() {
 	t.index.slots.Free()
 	t.records.Free()
 	t.refs.Free()
+	t.histories.words.Free()
 }
 
 func (t *Table) hash(id []byte) uint32 { return uint32(maphash.Bytes(t.seed, id)) }
@@ -118,6 +123,9 @@ func (t *Table) intern(id []byte, hash, slot uint32) (Ref, error) {
 	ref, number := Ref(max(1, len(t.records.Items))), t.Len()
 	slot, err := t.index.makeRoom(hash, slot)
 	if err == nil {
+		err = t.histories.reserve(number)
+	}
+	if err == nil {
 		err = t.records.Extend(int(ref) + recordWords(len(id)))
 	}
 	if err == nil {
@@ -130,11 +138,7 @@ func (t *Table) intern(id []byte, hash, slot uint32) (Ref, error) {
 	rec := all.at(ref)
 	rec.number, rec.idLen = uint32(number), uint8(len(id))
 	copy(all.id(ref), id)
-	if rec.history = t.forgotten; t.parent != nil {
-		if old := t.parent.find(id, hash); old != 0 {
-			rec.history = t.parent.at(old).history
-		}
-	}
+	t.remember(rec, id, hash)
 	t.refs.Items[number] = uint32(ref)
 	t.index.set(slot, hash, ref)
 	if t.Len()-t.listed >= maxUnlisted {
@@ -143,14 +147,53 @@ func (t *Table) intern(id []byte, hash, slot uint32) (Ref, error) {
 	return ref, nil
 }
 
+// remember gives a new record the times that earlier tables knew of its meter, or may have known.
+func (t *Table) remember(rec *record, id []byte, hash uint32) {
+	if t.parent != nil {
+		if ref := t.parent.find(id, hash); ref != 0 {
+			old := t.parent.at(ref)
+			rec.until, *t.histories.edit(rec.number) = old.until, *t.parent.histories.read(old.number)
+			return
+		}
+	}
+	if rec.until = t.forgotten; rec.until != 0 {
+		*t.histories.edit(rec.number) = history{math.MaxUint64, math.MaxUint64, math.MaxUint64}
+	}
+}
+
 func (t *Table) at(ref Ref) *record { return records(t.records.Items).at(ref) }
 
 // Number returns a meter's number.
 func (t *Table) Number(ref Ref) uint32 { return t.at(ref).number }
 
+// Numbers sets the number of each Ref that is not 0, and brings what Note needs into the processor's cache.
+func (t *Table) Numbers(refs []Ref, numbers []uint32) {
+	for i, ref := range refs {
+		if ref != 0 {
+			numbers[i] = t.Number(ref)
+			t.touched += t.histories.read(numbers[i])[1]
+		}
+	}
+}
+
 // Note records that a meter has a point at a time, which must not be negative. It returns false only if no
 // earlier call named that meter and time.
-func (t *Table) Note(ref Ref, time int64) bool { return t.at(ref).note(time, t.scale) }
+func (t *Table) Note(ref Ref, time int64) bool {
+	rec, until := t.at(ref), uint64(time)+1
+	if rec.until == 0 {
+		rec.until = until
+		return false
+	}
+	slot, _ := bits.Mul64(until, t.scale)
+	newest, _ := bits.Mul64(rec.until, t.scale)
+	past := t.histories.edit(rec.number)
+	if until <= rec.until {
+		return past.mark(newest - slot)
+	}
+	rec.until = until
+	past.advance(slot - newest)
+	return false
+}
 
 // Place must come before the Note of a point that has a partition. It returns false only if an earlier call named
 // that meter and partition, and a time in the same Era.
@@ -165,7 +208,6 @@ func (t *Table) Place(ref Ref, time int64, partition uint32) bool {
 
 // Recall is Note for a point whose partition is not known.
 func (t *Table) Recall(ref Ref, time int64) {
-	rec := t.at(ref)
-	rec.note(time, t.scale)
-	rec.placed = 0
+	t.Note(ref, time)
+	t.at(ref).placed = 0
 }

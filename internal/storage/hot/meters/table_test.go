@@ -60,17 +60,44 @@ func TestEachMeterIsFoundOnceAndInOrder(t *testing.T) {
 }
 
 func TestHistoryAdmitsLatePointsAndForgetsNone(t *testing.T) {
-	random, scale := rand.New(rand.NewPCG(3, 4)), slotScale(int64(15*time.Minute))
-	var h history
+	random, table := rand.New(rand.NewPCG(3, 4)), New(15*time.Minute)
+	defer table.Free()
+	ref := resolve(t, table, []string{"m"})[0]
 	var sent []int64
 	for window := range int64(50) {
 		for _, i := range random.Perm(170) {
 			stamp := 19e17 + (window*200+int64(i))*5e9 + random.Int64N(80e6)
-			if h.note(stamp, scale) {
+			if table.Note(ref, stamp) {
 				t.Fatalf("a new point of a meter that reports every 5 s is suspect in window %d", window)
 			}
-			if sent = append(sent, stamp); !h.note(sent[len(sent)-1-random.IntN(min(len(sent), 400))], scale) {
+			if sent = append(sent, stamp); !table.Note(ref, sent[len(sent)-1-random.IntN(min(len(sent), 400))]) {
 				t.Fatalf("a repeat passes as new in window %d", window)
+			}
+		}
+	}
+}
+
+func TestHistoriesTakeMemoryOnlyWithASecondPointAndStayApart(t *testing.T) {
+	const second = int64(time.Second)
+	table, ids := New(time.Minute), make([]string, 1000)
+	defer table.Free()
+	for i := range ids {
+		ids[i] = fmt.Sprint(i)
+	}
+	refs := resolve(t, table, ids)
+	for i, ref := range refs {
+		table.Note(ref, int64(i%7)*second)
+	}
+	if table.histories.used != 0 {
+		t.Errorf("first points took %d words", table.histories.used)
+	}
+	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(refs)) {
+		table.Note(refs[i], 10*second)
+	}
+	for i, ref := range refs {
+		for at := range 7 {
+			if table.Note(ref, int64(at)*second) != (at == i%7) {
+				t.Fatalf("meter %d is wrong about second %d", i, at)
 			}
 		}
 	}
