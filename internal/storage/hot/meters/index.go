@@ -1,6 +1,10 @@
 package meters
 
-import "github.com/veltra-grid/wattshed/internal/storage/hot/region"
+import (
+	"math/bits"
+
+	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
+)
 
 const (
 	segmentSlots = 1 << 10
@@ -27,6 +31,13 @@ func newIndex() index {
 	x := index{slots: region.New[uint64](4 * maxMeters), directory: []uint32{0}, segments: []segment{{}}}
 	_ = x.slots.Extend(segmentSlots) // so little comes from the heap, and cannot fail
 	return x
+}
+
+// skew turns an even hash into one whose highest values are twice as common as its lowest. Segments then fill at
+// different speeds and split at a steady rate, where even ones would all split together.
+func skew(even uint64) uint32 {
+	square, _ := bits.Mul64(even, even)
+	return uint32((even - square/4) / 3 >> 30)
 }
 
 func (x *index) prefix(hash uint32) uint32 { return uint32(uint64(hash) << x.depth >> 32) }

@@ -95,7 +95,7 @@ func (t *Table) Free() {
 	t.histories.words.Free()
 }
 
-func (t *Table) hash(id []byte) uint32 { return uint32(maphash.Bytes(t.seed, id)) }
+func (t *Table) hash(id []byte) uint32 { return skew(maphash.Bytes(t.seed, id)) }
 
 // Find returns a meter's Ref, or 0.
 func (t *Table) Find(id []byte) Ref { return t.find(id, t.hash(id)) }
