@@ -115,8 +115,9 @@ func (r *Replica) applyUntilTrouble() error {
 		if leave {
 			return nil
 		}
-		for _, entry := range batch {
-			if err := r.apply(entry); err != nil {
+		// Resting drops what was applied, and the first entries after an opening are slow.
+		for i := 0; i < len(batch) && !r.Resting(); i++ {
+			if err := r.apply(batch[i]); err != nil {
 				return err
 			}
 			r.maybeCheckpoint()

@@ -154,8 +154,10 @@ func (r *Replica) rouse() {
 	}
 }
 
+// copyDue lets a replica that skips fill its log first, since its group lacks a member until then.
 func (r *Replica) copyDue() bool {
-	return r.heard[r.leader].saved > r.note.Checkpoint.Index && r.ticks-r.savedAt >= copyTicks
+	return (r.skipTo == 0 || !r.lags(r.committed)) &&
+		r.heard[r.leader].saved > r.note.Checkpoint.Index && r.ticks-r.savedAt >= copyTicks
 }
 
 func (r *Replica) copyOverdue() bool {

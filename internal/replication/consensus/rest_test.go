@@ -296,6 +296,22 @@ func TestAfterBothFollowersRestartOneIsCurrentBeforeBothAreCaughtUp(t *testing.T
 	})
 }
 
+func TestARestartedFollowerWastesNoWorkBeforeItSkips(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		view := g.hosts[0].view.Load()
+		g.write(5 * time.Second)
+		g.processes[1].Kill()
+		g.write(10 * time.Second)
+		g.drag[1], g.work[1] = 200*time.Millisecond, 0
+		g.processes[1] = g.machines[1].Boot()
+		g.processes[1].Go(func() { g.start(1, "b", view) })
+		g.w.Sleep(10 * time.Second)
+		if b := g.replica(1); !b.Resting() || !b.Report().CaughtUp || g.work[1] > 3 {
+			t.Errorf("it applied %d entries, and reports %+v", g.work[1], b.Report())
+		}
+	})
+}
+
 func TestACopyThatIsDamagedBeforeItOpensIsMended(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.unopened[2] = errors.New("not yet")
