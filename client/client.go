@@ -15,6 +15,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -54,6 +55,8 @@ type Config struct {
 type Client struct {
 	config  Config
 	routers *routers
+	// waryUntil is when large writes may again be sent without asking first, in Unix nanoseconds.
+	waryUntil atomic.Int64
 }
 
 // New checks the configuration. It makes no request.
@@ -127,9 +130,8 @@ type request struct {
 	body         []byte
 }
 
-// send makes one attempt at the next router. Any status but 2xx is an *Error.
-func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
-	router := c.routers.pick()
+// send makes one attempt at a router. Any status but 2xx is an *Error.
+func (c *Client) send(ctx context.Context, router *router, r request) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, r.method, router.base+r.path, bytes.NewReader(r.body))
 	if err != nil {
 		return nil, err
@@ -161,7 +163,7 @@ func (c *Client) send(ctx context.Context, r request) (*http.Response, error) {
 func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
 	pause := newBackoff(c.config.RetryFor)
 	for {
-		resp, err := c.send(ctx, r)
+		resp, err := c.send(ctx, c.routers.pick(), r)
 		if err == nil {
 			return resp.Body, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -16,8 +17,16 @@ import (
 	"github.com/klauspost/compress/gzip"
 )
 
-// attemptTimeout is well above the 4 s within which a running router answers a write.
-const attemptTimeout = 10 * time.Second
+const (
+	// attemptTimeout is well above the 4 s within which a running router answers a write.
+	attemptTimeout = 10 * time.Second
+	// For waryFor after a write has failed, a body of largeBody or more is sent only to a router that has agreed to
+	// take it. Bodies that are sent in vain can fill a router's link, and so keep it overloaded.
+	waryFor   = 10 * time.Second
+	largeBody = 32 << 10
+)
+
+var xKnock = os.Getenv("X_KNOCK") != ""
 
 // Reason says why a point was refused.
 type Reason string
@@ -105,6 +114,7 @@ func (c *Client) WriteLines(ctx context.Context, body []byte, precision Precisio
 			result.Refused = append(result.Refused, retry...)
 			return result, err
 		}
+		c.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
 		if result.Retried == nil {
 			result.Retried = map[Reason]int{}
 		}
@@ -137,10 +147,21 @@ func (c *Client) post(ctx context.Context, body []byte, precision Precision) err
 	if c.config.Gzip {
 		body = compress(body)
 	}
-	resp, err := c.send(ctx, request{
+	to := c.routers.pick()
+	if xKnock && len(body) >= largeBody && time.Now().UnixNano() < c.waryUntil.Load() {
+		if err := c.confirm(ctx, to, request{method: http.MethodPost, path: "/v1/admit?bytes=" + strconv.Itoa(len(body))}); err != nil && retryable(err) {
+			return err
+		}
+	}
+	return c.confirm(ctx, to, request{
 		method: http.MethodPost, path: "/api/v2/write?precision=" + string(precision),
 		contentType: "text/plain; charset=utf-8", gzipped: c.config.Gzip, body: body,
 	})
+}
+
+// confirm sends a request whose only good answer is an empty one.
+func (c *Client) confirm(ctx context.Context, to *router, r request) error {
+	resp, err := c.send(ctx, to, r)
 	if err != nil {
 		return err
 	}

@@ -34,13 +34,13 @@ func (r *Router) newRequest(timeout time.Duration) *Request {
 }
 
 // Start parses a body and sends the points that it can place, unless it refuses the body whole. It does not
-// block, and keeps no reference to body. The caller must then call Wait.
-func (r *Router) Start(body []byte, unit time.Duration) *Request {
+// block, and keeps no reference to body. The caller must then call Wait, which returns within the timeout.
+func (r *Router) Start(body []byte, unit, timeout time.Duration) *Request {
 	// Thousands of requests can pass their callers' Admit together, before any of their points is in a lane.
 	if result, admitted := r.Admit(); !admitted {
 		return &Request{shed: result}
 	}
-	q := r.newRequest(AnswerWithin)
+	q := r.newRequest(timeout)
 	q.unit = unit
 	p := q.newPass()
 	defer p.finish()

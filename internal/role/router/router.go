@@ -65,7 +65,7 @@ func New(rt sched.Runtime, agent Agent) *Router {
 
 // Write stores a body of line protocol whose timestamps count the given unit.
 func (r *Router) Write(body []byte, unit time.Duration) Result {
-	return r.Start(body, unit).Wait()
+	return r.Start(body, unit, AnswerWithin).Wait()
 }
 
 // Stats counts what a Router has done since it started, and what it holds now.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+"os"
 	"strconv"
 	"strings"
 	"time"
@@ -18,10 +19,11 @@ import (
 
 // WriteRoutes returns the endpoints that InfluxDB's clients write through.
 func WriteRoutes(r *router.Router) []Route {
-	h := &writeHandler{router: r}
+	h := &writeHandler{router: r, intake: newIntake()}
 	return []Route{
 		{"POST /api/v2/write", auth.Write, h.write},
 		{"POST /write", auth.Write, h.write},
+		{"POST /v1/admit", auth.Write, h.admit},
 		{"GET /ping", auth.Public, influxPing},
 		{"GET /health", auth.Public, influxHealth},
 		{"GET /query", auth.Write, influxQuery},
@@ -29,45 +31,83 @@ func WriteRoutes(r *router.Router) []Route {
 	}
 }
 
+const routerBehind = "requests arrive faster than this router can take them in"
+
 type writeHandler struct {
 	router *router.Router
 	bodies bodyBudget
+	intake *intake
 }
 
 func (h *writeHandler) write(w http.ResponseWriter, req *http.Request) {
 	body := h.bodies.open(w, req)
+	h.intake.begin(min(req.ContentLength, maxBodyBytes))
 	unit, err := parsePrecision(req.URL.Query().Get("precision"))
 	if err != nil {
 		body.discard()
 		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}
+	result, arrived, fault := h.store(req, &body, cmp.Or(time.Duration(unit), time.Nanosecond))
+	if fault != nil {
+		writeError(w, fault.status, fault.message+"; nothing was stored")
+		return
+	}
+	if xHold && result.Accepted == 0 && len(result.Refused) == 1 && result.Refused[0].Reason == point.Overloaded {
+		h.intake.holdRefusal(req.Context(), req.ContentLength, arrived.Add(router.AnswerWithin))
+	}
+	h.answer(w, result)
+}
+
+var xHold = os.Getenv("X_HOLD") != ""
+
+// store takes in a body, and returns its result and when its last byte arrived.
+func (h *writeHandler) store(req *http.Request, body *writeBody, unit time.Duration) (result router.Result, arrived time.Time, fault *bodyError) {
 	result, admitted := h.router.Admit()
 	if !admitted {
 		body.discard()
-		h.answer(w, result)
-		return
+		return result, time.Now(), nil
 	}
 	if err := body.read(); err != nil {
 		body.discard()
-		h.answerUnread(w, err)
-		return
+		result, fault = h.unread(err)
+		return result, time.Now(), fault
 	}
-	request := h.router.Start(body.text, cmp.Or(time.Duration(unit), time.Nanosecond))
-	body.release()
-	h.answer(w, request.Wait())
+	arrived = time.Now()
+	var request *router.Request
+	h.intake.inTurn(req.Context(), len(body.text), func() {
+		request = h.router.Start(body.text, unit, router.AnswerWithin-time.Since(arrived))
+	})
+	if body.release(); request == nil {
+		return h.router.Shed(point.Overloaded, routerBehind), arrived, nil
+	}
+	return request.Wait(), arrived, nil
 }
 
-// answerUnread answers a request whose body could not be read whole.
-func (h *writeHandler) answerUnread(w http.ResponseWriter, err error) {
+// unread explains a body that could not be read whole.
+func (h *writeHandler) unread(err error) (router.Result, *bodyError) {
 	if final, ok := errors.AsType[*bodyError](err); ok {
-		writeError(w, final.status, final.message+"; nothing was stored")
-	} else if errors.Is(err, errNoRoom) {
-		h.answer(w, h.router.Shed(point.Overloaded, err.Error()))
-	} else {
-		// Clients drop a batch on most 4xx answers, and a slow link is no reason to lose it.
-		h.answer(w, h.router.Shed(point.Unavailable, "the body broke off or arrived too slowly; nothing was stored"))
+		return router.Result{}, final
 	}
+	if errors.Is(err, errNoRoom) {
+		return h.router.Shed(point.Overloaded, err.Error()), nil
+	}
+	// Clients drop a batch on most 4xx answers, and a slow link is no reason to lose it.
+	return h.router.Shed(point.Unavailable, "the body broke off or arrived too slowly; nothing was stored"), nil
+}
+
+// admit answers as a write would that is refused whole, but before its body is sent.
+func (h *writeHandler) admit(w http.ResponseWriter, req *http.Request) {
+	bytes, err := strconv.ParseUint(req.URL.Query().Get("bytes"), 10, 32)
+	if err != nil {
+		writeError(w, http.StatusBadRequest, "bytes must be the size of the body that is to be sent")
+		return
+	}
+	result, admitted := h.router.Admit()
+	if admitted && !h.intake.invite(int64(bytes)) {
+		result = h.router.Shed(point.Overloaded, routerBehind)
+	}
+	h.answer(w, result)
 }
 
 func (h *writeHandler) answer(w http.ResponseWriter, result router.Result) {
