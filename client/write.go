@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -25,8 +24,6 @@ const (
 	waryFor   = 10 * time.Second
 	largeBody = 32 << 10
 )
-
-var xKnock = os.Getenv("X_KNOCK") != ""
 
 // Reason says why a point was refused.
 type Reason string
@@ -148,7 +145,7 @@ func (c *Client) post(ctx context.Context, body []byte, precision Precision) err
 		body = compress(body)
 	}
 	to := c.routers.pick()
-	if xKnock && len(body) >= largeBody && time.Now().UnixNano() < c.waryUntil.Load() {
+	if len(body) >= largeBody && time.Now().UnixNano() < c.waryUntil.Load() {
 		if err := c.confirm(ctx, to, request{method: http.MethodPost, path: "/v1/admit?bytes=" + strconv.Itoa(len(body))}); err != nil && retryable(err) {
 			return err
 		}

@@ -138,3 +138,19 @@ func TestWriterSendsAnUnfilledBatch(t *testing.T) {
 	assertEqual(t, <-results, Result{Accepted: 1})
 	assertEqual(t, w.Close(), nil)
 }
+
+func TestAfterARefusalALargeBodyWaitsForARoutersConsent(t *testing.T) {
+	full := answer{503, `{"refused":[{"reason":"overloaded","retryable":true}]}`}
+	s := newScript(t, full, full, full, answer{status: 204})
+	c, large := mustNew(t, Config{URLs: []string{s.url}}), strings.Repeat("point\n", largeBody)
+	for _, body := range []string{large, "small", large} {
+		if result, err := c.WriteLines(t.Context(), []byte(body), Seconds); err != nil || result.Accepted != countPoints([]byte(body)) {
+			t.Fatalf("accepted %d points: %v", result.Accepted, err)
+		}
+	}
+	var sizes []int
+	for _, body := range s.bodies {
+		sizes = append(sizes, len(body))
+	}
+	assertEqual(t, sizes, []int{len(large), 0, 0, 0, len(large), len("small"), 0, len(large)})
+}

@@ -6,6 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Receiving a body costs a router more than parsing it. So a router that is itself the bottleneck gains little by
@@ -67,18 +71,20 @@ func (in *intake) invite(bytes int64) bool {
 // begin records that a body has begun to arrive.
 func (in *intake) begin(bytes int64) {
 	if bytes >= largeBody {
-		in.invited.add(-bytes, time.Hour)
+		in.invited.add(-min(bytes, usualBody), sched.Forever)
 	}
 }
 
-// holdRefusal delays the refusal of a body, until the deadline at most, while many bytes are being refused. That
-// slows the senders that retry at once.
-func (in *intake) holdRefusal(ctx context.Context, bytes int64, deadline time.Time) {
-	if limit := time.Until(deadline); bytes >= largeBody {
-		select {
-		case <-time.After(min(in.refused.add(bytes, limit), limit)):
-		case <-ctx.Done():
-		}
+// holdRefusal delays the answer to a body that was refused whole for overload, while many bytes are. That slows the
+// senders that retry at once. Other refusals are prompt, since another router may do better.
+func (in *intake) holdRefusal(ctx context.Context, result router.Result, bytes int64, arrived time.Time) {
+	if bytes < largeBody || result.Accepted > 0 || len(result.Refused) != 1 || result.Refused[0].Reason != point.Overloaded {
+		return
+	}
+	limit := router.AnswerWithin - time.Since(arrived)
+	select {
+	case <-time.After(min(in.refused.add(min(bytes, usualBody), limit), limit)):
+	case <-ctx.Done():
 	}
 }
 

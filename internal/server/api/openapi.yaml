@@ -28,6 +28,16 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         default: &error {$ref: "#/components/responses/Error"}
   /write: *write
+  /v1/admit:
+    post:
+      tags: [router]
+      summary: Ask whether a large write is worth sending now
+      x-scope: write
+      parameters: [{name: bytes, in: query, required: true, description: Size of the body, schema: {type: integer}, example: 500000}]
+      responses:
+        "204": {description: The router expects the body. It may still refuse it}
+        "503": {$ref: "#/components/responses/Refused"}
+        default: *error
   /ping:
     get: {tags: [router], summary: InfluxDB's liveness check, x-scope: public, security: [], responses: {"204": {description: The router runs}, default: *error}}
   /health:

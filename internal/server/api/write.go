@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-"os"
 	"strconv"
 	"strings"
 	"time"
@@ -41,7 +40,7 @@ type writeHandler struct {
 
 func (h *writeHandler) write(w http.ResponseWriter, req *http.Request) {
 	body := h.bodies.open(w, req)
-	h.intake.begin(min(req.ContentLength, maxBodyBytes))
+	h.intake.begin(req.ContentLength)
 	unit, err := parsePrecision(req.URL.Query().Get("precision"))
 	if err != nil {
 		body.discard()
@@ -53,13 +52,9 @@ func (h *writeHandler) write(w http.ResponseWriter, req *http.Request) {
 		writeError(w, fault.status, fault.message+"; nothing was stored")
 		return
 	}
-	if xHold && result.Accepted == 0 && len(result.Refused) == 1 && result.Refused[0].Reason == point.Overloaded {
-		h.intake.holdRefusal(req.Context(), req.ContentLength, arrived.Add(router.AnswerWithin))
-	}
+	h.intake.holdRefusal(req.Context(), result, req.ContentLength, arrived)
 	h.answer(w, result)
 }
-
-var xHold = os.Getenv("X_HOLD") != ""
 
 // store takes in a body, and returns its result and when its last byte arrived.
 func (h *writeHandler) store(req *http.Request, body *writeBody, unit time.Duration) (result router.Result, arrived time.Time, fault *bodyError) {
@@ -107,6 +102,7 @@ func (h *writeHandler) admit(w http.ResponseWriter, req *http.Request) {
 	if admitted && !h.intake.invite(int64(bytes)) {
 		result = h.router.Shed(point.Overloaded, routerBehind)
 	}
+	h.intake.holdRefusal(req.Context(), result, int64(bytes), time.Now())
 	h.answer(w, result)
 }
 
