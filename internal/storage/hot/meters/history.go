@@ -45,6 +45,12 @@ type histories struct {
 	used  int
 }
 
+func newHistories() histories {
+	x := histories{words: region.New[uint64](maxMeters*historyWords + pageWords)}
+	_ = x.words.Extend(pageWords) // so little comes from the heap, and cannot fail
+	return x
+}
+
 // reserve makes sure that a page can be found for the meter with the next number.
 func (x *histories) reserve(number int) error {
 	if number/historiesInPage < len(x.pages) {
@@ -57,10 +63,13 @@ func (x *histories) reserve(number int) error {
 	return err
 }
 
-// read returns a meter's history, which must not be changed.
-func (x *histories) read(number uint32) *history {
-	return (*history)(x.words.Items[x.pages[number/historiesInPage]+number%historiesInPage*historyWords:])
+// start returns where in words a meter's history is.
+func (x *histories) start(number uint32) uint32 {
+	return x.pages[number/historiesInPage] + number%historiesInPage*historyWords
 }
+
+// read returns a meter's history, which must not be changed.
+func (x *histories) read(number uint32) *history { return (*history)(x.words.Items[x.start(number):]) }
 
 // edit returns a meter's history.
 func (x *histories) edit(number uint32) *history {

@@ -73,9 +73,8 @@ func New(lateWindow time.Duration) *Table { return newTable(slotScale(int64(late
 
 func newTable(scale uint64) *Table {
 	return &Table{
-		seed: maphash.MakeSeed(), scale: scale, index: newIndex(), expected: 1,
+		seed: maphash.MakeSeed(), scale: scale, index: newIndex(), histories: newHistories(), expected: 1,
 		records: region.New[uint64](1 << 31), refs: region.New[uint32](maxMeters),
-		histories: histories{words: region.New[uint64](maxMeters*historyWords + pageWords)},
 	}
 }
 
@@ -168,12 +167,18 @@ func (t *Table) Number(ref Ref) uint32 { return t.at(ref).number }
 
 // Numbers sets the number of each Ref that is not 0, and brings what Note needs into the processor's cache.
 func (t *Table) Numbers(refs []Ref, numbers []uint32) {
+	var starts [Group]uint32
 	for i, ref := range refs {
 		if ref != 0 {
 			numbers[i] = t.Number(ref)
-			t.touched += t.histories.read(numbers[i])[1]
+			starts[i] = t.histories.start(numbers[i])
 		}
 	}
+	words, touched := t.histories.words.Items, uint64(0)
+	for _, start := range starts[:len(refs)] {
+		touched += words[start] + words[start+historyWords-1]
+	}
+	t.touched = touched
 }
 
 // Note records that a meter has a point at a time, which must not be negative. It returns false only if no
