@@ -58,6 +58,8 @@ func parse(args []string) (o options) {
 	flags.IntVar(&o.Cluster.Controls, "controls", 3, "run: nodes that take only the control role; with 0, three stores take it")
 	flags.DurationVar(&o.Longest, "longest", 20*time.Second, "run: the longest that a fault lasts")
 	flags.BoolVar(&o.SmallDisks, "small-disks", false, "run: give each process an ext4 loop mount, to fill and to cut power to; needs root")
+	flags.Int64Var(&o.DiskMiB, "disk-mib", 256, "run: the size of each small disk")
+	flags.IntVar(&o.Load.Fleet, "fleet", 0, "run: meters that the benchmark drives beside the recorded load, and then audits")
 	flags.BoolVar(&o.Load.Restful, "restful", false, "audit replicas only after a fault, so that they rest; run: aim half of the faults at them")
 	flags.StringVar(&o.Only, "only", "", "run: draw only the faults whose names contain this")
 	_ = flags.Parse(args) // It exits on an error.

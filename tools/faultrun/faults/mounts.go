@@ -16,11 +16,8 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 )
 
-const (
-	smallDiskBytes = 256 << 20
-	// These are ext4's EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH, which drop all that was not synced.
-	shutdownRequest, withoutFlush = 0x8004587d, 2
-)
+// These are ext4's EXT4_IOC_SHUTDOWN and EXT4_GOING_FLAGS_NOLOGFLUSH, which drop all that was not synced.
+const shutdownRequest, withoutFlush = 0x8004587d, 2
 
 func command(name string, args ...string) error {
 	if output, err := exec.Command(name, args...).CombinedOutput(); err != nil {
@@ -52,7 +49,7 @@ func (b *breaker) mountDisks() (unmount func(), err error) {
 	}
 	for _, name := range all {
 		dir := filepath.Join(b.Cluster.Dir, name)
-		err := errors.Join(os.MkdirAll(dir, 0o700), command("mkfs.ext4", "-q", "-m", "0", "-b", "4096", image(dir), fmt.Sprint(smallDiskBytes>>10, "k")))
+		err := errors.Join(os.MkdirAll(dir, 0o700), command("mkfs.ext4", "-q", "-m", "0", "-b", "4096", image(dir), fmt.Sprint(b.DiskMiB, "m")))
 		if err == nil {
 			err = mount(dir)
 		}
@@ -96,13 +93,13 @@ func (b *breaker) fillDisks() string {
 	ctx, stop := context.WithCancel(context.Background())
 	var fillers sync.WaitGroup
 	for _, p := range nodes {
-		fillers.Go(func() { b.must(keepFull(ctx, p.Dir())) })
+		fillers.Go(func() { b.must(b.keepFull(ctx, p.Dir())) })
 	}
 	b.undo = append(b.undo, stop, fillers.Wait)
 	return names(nodes)
 }
 
-func keepFull(ctx context.Context, dir string) error {
+func (b *breaker) keepFull(ctx context.Context, dir string) error {
 	root, err := openMount(dir)
 	if err != nil {
 		return err
@@ -114,7 +111,7 @@ func keepFull(ctx context.Context, dir string) error {
 	}
 	for load.Sleep(ctx, stallPoll) {
 		// It fails, having taken all the room that there is.
-		_ = unix.Fallocate(int(ballast.Fd()), 0, 0, smallDiskBytes)
+		_ = unix.Fallocate(int(ballast.Fd()), 0, 0, b.DiskMiB<<20)
 	}
 	return errors.Join(ballast.Close(), os.Remove(ballast.Name()))
 }

@@ -31,6 +31,7 @@ type Config struct {
 	Duration, Longest time.Duration
 	// SmallDisks gives each process a file system of its own, which can be filled, or lose power.
 	SmallDisks bool
+	DiskMiB    int64
 	// Only limits the faults to those whose names contain it.
 	Only string
 	// Log gets a line for each fault.
@@ -84,7 +85,12 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		defer cancel()
 		b.breakUntilDone(ctx, kinds)
 	}()
+	var fleet sync.WaitGroup
+	if config.Load.Fleet > 0 {
+		fleet.Go(func() { b.must(b.runFleet(ctx)) })
+	}
 	r := b.clients.Run(loading)
+	fleet.Wait()
 	b.noteExits()
 	return r, nil
 }

@@ -32,6 +32,8 @@ type Config struct {
 	Feeders int
 	// Restful leaves out the regular audits, which keep replicas from resting.
 	Restful bool
+	// Fleet is how many meters the benchmark drives beside this load. The audits of replicas are then left to it.
+	Fleet int
 }
 
 // Clients is the load on one cluster.

@@ -82,6 +82,9 @@ func (c *Clients) auditAll() error {
 
 // Audit reads, and records, what each replica of the partitions holds.
 func (c *Clients) Audit(router string, partitions ...record.Partition) error {
+	if c.Fleet > 0 {
+		return nil
+	}
 	status, err := c.Status(router)
 	if err != nil {
 		return err
