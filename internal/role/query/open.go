@@ -127,9 +127,18 @@ func (a *Answer) start(req request, wanted int, grain int64) ([]*stream, error) 
 	if wanted > 0 {
 		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
 	}
+	if err := a.awaitGroups(groups); err != nil {
+		return nil, err
+	}
 	if err := a.reserveStreams(len(groups), req.pageBytes); err != nil {
 		return nil, err
 	}
+	a.reader.silences.hold(a.reserved)
+	defer a.reader.silences.hold(-a.reserved)
+	return a.firstPages(req, groups, grain)
+}
+
+func (a *Answer) firstPages(req request, groups []timeline.GroupID, grain int64) ([]*stream, error) {
 	streams := make([]*stream, len(groups))
 	for i, group := range groups {
 		s := newStream(a, group, req)

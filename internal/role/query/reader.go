@@ -38,16 +38,20 @@ type Agent interface {
 // Reader answers queries on a router. An error with the code rpc.Invalid blames the query; any other may
 // pass if the query is asked again.
 type Reader struct {
-	rt     sched.Runtime
-	agent  Agent
-	memory *sched.Semaphore
+	rt       sched.Runtime
+	agent    Agent
+	memory   *sched.Semaphore
+	silences silences
 	// These start as the constants, and tests lower them.
 	pageBytes, forkRows int
 }
 
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
-	return &Reader{rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), pageBytes: maxPageBytes, forkRows: forkRows}
+	return &Reader{
+		rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), silences: silences{since: map[timeline.GroupID]time.Duration{}},
+		pageBytes: maxPageBytes, forkRows: forkRows,
+	}
 }
 
 // View returns the router's newest view.

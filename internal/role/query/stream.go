@@ -48,7 +48,10 @@ func (s *stream) prepare() func() {
 	f, timeout := &fetch{done: reader.rt.NewSignal()}, min(pageTimeout, s.answer.deadline.Left())
 	s.ahead = f
 	return func() {
-		f.reply, f.err = reader.agent.CallGroup(group, rpc.KindQuery, timeout, message)
+		reader.silences.called(group, reader.rt.Elapsed())
+		if f.reply, f.err = reader.agent.CallGroup(group, rpc.KindQuery, timeout, message); rpc.CodeOf(f.err) != rpc.Unavailable {
+			reader.silences.answered(group)
+		}
 		f.done.Notify()
 	}
 }

@@ -1,0 +1,77 @@
+package query
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// silentAfter is how long a group may leave every call unanswered before it counts as silent.
+	silentAfter = 250 * time.Millisecond
+	// stalledMemory is how much the queries that wait for their first pages may hold before no more may join a silent group's.
+	stalledMemory = routerMemory / 2
+)
+
+// silences keeps the queries that wait for a dead group from taking the memory that queries of other groups need.
+type silences struct {
+	mu sync.Mutex
+	// since has, for each group that was called after its last answer, the time of the first such call.
+	since map[timeline.GroupID]time.Duration
+	// held is the memory of the queries that wait for their first pages.
+	held int
+}
+
+func (s *silences) called(group timeline.GroupID, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, unanswered := s.since[group]; !unanswered {
+		s.since[group] = now
+	}
+}
+
+func (s *silences) answered(group timeline.GroupID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.since, group)
+}
+
+func (s *silences) hold(bytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.held += bytes
+}
+
+// blocking returns the index of a group for which no further query may wait with memory in hand, or -1.
+func (s *silences) blocking(groups []timeline.GroupID, now time.Duration) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.held < stalledMemory {
+		return -1
+	}
+	return slices.IndexFunc(groups, func(group timeline.GroupID) bool {
+		since, unanswered := s.since[group]
+		return unanswered && now-since > silentAfter
+	})
+}
+
+// awaitGroups waits, with no memory in hand, until the query may call its groups.
+func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
+	rt := a.reader.rt
+	for patience := sched.After(rt, admissionTimeout); ; sched.Sleep(rt, pollInterval) {
+		i := a.reader.silences.blocking(groups, rt.Elapsed())
+		if i < 0 {
+			return nil
+		}
+		if patience.Left() <= 0 {
+			return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: it has stopped answering", groups[i])
+		}
+		if err := a.interrupted(); err != nil {
+			return err
+		}
+	}
+}

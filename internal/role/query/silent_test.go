@@ -1,0 +1,69 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// outage is a cluster whose group 1 answers nothing until its end.
+type outage struct {
+	*querytest.Cluster
+	rt  sched.Runtime
+	end sched.Deadline
+}
+
+func (o outage) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if left := o.end.Left(); group == 1 && left > 0 {
+		if sched.Sleep(o.rt, min(left, timeout)); left > timeout {
+			return nil, rpc.Errorf(rpc.Unavailable, "no leader")
+		}
+	}
+	return o.Cluster.CallGroup(group, kind, timeout, body...)
+}
+
+// readThrough asks 100 times a second of group 1, of group 2 and of both, and counts the failures of each kind.
+func readThrough(t *testing.T, length time.Duration) (failed [3]int) {
+	cluster, _ := moved(t, somePoints)
+	err := sim.Run(1, func(w *sim.World) {
+		rt := w.NewMachine("router").Boot()
+		reader := query.NewReader(rt, outage{cluster, rt, sched.After(rt, length)})
+		for range (length + time.Second) / (10 * time.Millisecond) {
+			for i, from := range []int64{begin, begin + 110*second, begin + 104*second} {
+				rt.Go(func() {
+					answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{Meters: ids[:1], From: from, To: from + 2*second}})
+					if err != nil {
+						failed[i]++
+						return
+					}
+					answer.Close()
+				})
+			}
+			w.Sleep(10 * time.Millisecond)
+		}
+		w.Sleep(time.Minute)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return failed
+}
+
+func TestReadsOfADeadGroupHoldUpNoOthers(t *testing.T) {
+	if failed := readThrough(t, 20*time.Second); failed[0] == 0 || failed[1] > 0 || failed[2] == 0 {
+		t.Errorf("%d reads of the dead group failed, %d of the other, and %d of both", failed[0], failed[1], failed[2])
+	}
+}
+
+func TestAnElectionFailsNoRead(t *testing.T) {
+	if failed := readThrough(t, 1500*time.Millisecond); failed != [3]int{} {
+		t.Errorf("these reads failed: %v", failed)
+	}
+}
