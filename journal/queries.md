@@ -129,6 +129,31 @@ I read the query path and both codecs for time zones, edges, paging, overflow an
 | The Go client wrapped a bound after 2262 into another time | It saturates |
 | A meter that had moved cost each of its groups a read of every month | Each group is asked only for the span of its partitions |
 
+## Reads that wait take the places of reads that could go on
+
+A fault run beside a fleet showed routers refusing queries for want of memory while only one group was away. A query reserves 2.5 MiB before its first
+call, and waits up to 8 s for it. So 25 queries a second for a dead group fill the router's 512 MiB. Trying a paused cold store next showed the same thing one
+layer down, in the store's 256 places for pages.
+
+Each row has seven stores and 100 reads a second of each kind for 12 s, without retries.
+
+| Fault | Reads that do not need what is away | Failed before | After |
+|---|---|---|---|
+| Two stores of a group killed | 1,200 of another group | 715, and 242 more took 1 to 2 s | 0 |
+| The cold store paused | 1,200 of hot data | 958 | 0 |
+| The cold store killed | 1,200 of hot data | 0, since a refused connection fails soon | |
+
+| Option for the router | Why not, or why |
+|---|---|
+| Refuse at once for a silent group, with a trial now and then, as writes do | Reads would fail in every election. And with a hanging cold store, cold reads would take the trials from hot ones |
+| Ask for a small first page, and reserve the rest afterwards | It adds a round trip to middling reads, and forks are planned from the first page |
+| **Once waiting queries hold half the memory, those for a silent group wait without any** | Nothing changes until half of the memory is stuck |
+
+Only the last was built. In the store, a page takes one of 128 further places when it first opens a cold scan.
+
+One gap is left. A group whose hot reads are answered is not silent, so hanging cold reads on two or more stores can still fill a router for the 8 s that
+they wait. By the code, the stores' cold places stay taken after that and further cold reads are refused at once; I did not measure it.
+
 ## Does the metamorphic test bite?
 
 Its groups were one block each, summarized on the fly, so no merge ever ran under it. A second test now runs the real hot engine, keeper and catalog on a simulated clock, with random spans and

@@ -25,7 +25,7 @@ const (
 
 var errClosed = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state")
 
-// snapshot is both tiers of a replica at one position in its log. It is a query.Source.
+// snapshot is both tiers of a replica at one position in its log.
 type snapshot struct {
 	*hot.Snapshot
 	catalog  *cold.Catalog
@@ -52,14 +52,6 @@ func (s *snapshot) ColdBelow() int64 { return s.catalog.Below() }
 func (s *snapshot) RetainedFrom() int64 { return s.catalog.RetainedFrom() }
 
 func (s *snapshot) Hot(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
-
-func (s *snapshot) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
-	return s.tier.Summaries(s.catalog, sel)
-}
-
-func (s *snapshot) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
-	return s.tier.Raw(s.catalog, sel)
-}
 
 func (s *snapshot) oldest() int64 {
 	if oldest, ok := s.Oldest(); ok {
@@ -108,8 +100,9 @@ func (s *Store) readPage(r *consensus.Replica, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	page, err := query.Serve(s.rt, snap, request)
-	snap.Release()
+	source := &pageSource{snapshot: snap, coldPages: s.coldPages}
+	page, err := query.Serve(s.rt, source, request)
+	source.release()
 	damaged := r.Damage(err)
 	if deposed := confirm(); deposed != nil {
 		return nil, deposed
