@@ -29,6 +29,7 @@ fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
 load=()       # the other flags of `wattshed bench`; with none, the cluster stays idle
 faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, and a pattern of names or such as zone-c
 pause=5       # seconds from that threshold to the start of the load
+patience=300  # seconds that the cluster has to form
 # shellcheck source=/dev/null
 source "$1"
 
@@ -48,7 +49,10 @@ router_urls() { for ((r = first_router; r < first_generator; r++)); do http_url 
 # load_start waits until the node on a line knows scheme 2, and prints when the load begins, in Unix seconds.
 load_start() {
   local threshold
-  until threshold=$(curl -sf -m 5 "$(http_url "$1")/v1/schemes" | jq -er '.schemes[1].effective'); do sleep 1; done
+  until threshold=$(curl -sf -m 5 "$(http_url "$1")/v1/schemes" | jq -er '.schemes[1].effective'); do
+    ((SECONDS < patience)) || { echo "the cluster did not form in $patience s" >&2 && return 1; }
+    sleep 1
+  done
   echo $(($(date -d "$threshold" +%s) + pause))
 }
 

@@ -64,13 +64,15 @@ func dataGroups(view *cluster.View) []cluster.Group { return view.Groups[min(1, 
 // A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
 // share of the load holds still, which keeps load from swinging back once it has been shed.
 const (
-	cpuHigh, cpuLow       = 0.90, 0.60
+	cpuHigh, cpuLow       = 0.65, 0.45
 	memoryHigh, memoryLow = 0.90, 0.75
 	diskHigh, diskLow     = 0.95, 0.90
 
-	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. When all are busy, as
-	// they are when they share a machine, moving load gains nothing.
-	cpuMargin = 0.10
+	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. Meters that move cost
+	// their new stores extra at first, so without that much room a move only passes the trouble on.
+	cpuMargin = 0.20
+	// cpuMemory is about how long a node's CPU is averaged over, which evens out its flushes.
+	cpuMemory = 8 * time.Second
 
 	strainDelay    = 10 * time.Second
 	shedPerSecond  = 0.02
@@ -82,14 +84,14 @@ const (
 // strain lowers the share of the load that a node is given while it is short of CPU, memory or disk.
 type strain struct {
 	pressed spell
-	cpu     float64 // in the last report
+	cpu     float64 // a moving average
 	shed    float64 // the part of an equal share that the node is spared
 	short   string  // the resource that it was last short of
 }
 
 func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
-	s.cpu = u.CPU
 	elapsed := min(now-s.pressed.last, maxStrainSteps).Seconds()
+	s.cpu += (u.CPU - s.cpu) * elapsed / cpuMemory.Seconds()
 	memory, disk := fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)
 	short := ""
 	switch {
@@ -97,9 +99,9 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 		short = "disk"
 	case memory > memoryHigh:
 		short = "memory"
-	case u.CPU > max(cpuHigh, meanCPU+cpuMargin):
+	case s.cpu > max(cpuHigh, meanCPU+cpuMargin):
 		short = "CPU"
-	case u.CPU < cpuLow && memory < memoryLow && disk < diskLow:
+	case s.cpu < cpuLow && memory < memoryLow && disk < diskLow:
 		s.shed = max(0, s.shed-easePerSecond*elapsed)
 	}
 	if s.pressed.note(now, short != ""); s.pressed.lasted(strainDelay) {

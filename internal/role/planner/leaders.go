@@ -37,10 +37,11 @@ func (r *roster) spreadLeaders() {
 
 func (h *host) canLead() bool { return h.wanted() && !h.Down }
 
-// burden counts the groups that h leads, and two more if it is short of CPU.
+// burden counts the groups that h leads, and two more if it is short of CPU. That holds only where stores lead
+// several groups each: a store that led one would have its work doubled by another.
 func (r *roster) burden(h *host) int {
 	node := r.planner.nodes[h.Name]
-	return h.leads + 2*oneIf(node.shed >= sparedFrom && node.short == "CPU")
+	return h.leads + 2*oneIf(node.shed >= sparedFrom && node.short == "CPU" && len(r.teams) >= 2*len(r.ready))
 }
 
 // passOn finds the shortest chain of handovers from a store with the given burden to one with at least two

@@ -3,6 +3,7 @@ package router
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -36,7 +37,7 @@ func BenchmarkWrite(b *testing.B) {
 			cuts[i] = shape.id(rng.IntN(800))
 		}
 		slices.Sort(cuts)
-		r := New(sched.Real{}, sink{routertest.New(sched.Real{}, 3, slices.Compact(cuts)...)})
+		r := New(sched.Real{}, sink{routertest.New(sched.Real{}, 3, slices.Compact(cuts)...)}, runtime.GOMAXPROCS(0))
 		var texts [bodies][]byte
 		for i := range points * bodies {
 			texts[i%bodies] = fmt.Appendf(texts[i%bodies], "reading,meter=%s voltage=%.1f,load=%.3f,temperature=%.1f %d\n", shape.id(i%bodies*97),

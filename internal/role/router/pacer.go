@@ -2,6 +2,7 @@ package router
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -10,27 +11,36 @@ import (
 const (
 	// smallCall is the size below which a call costs more as a message than for its points.
 	smallCall = 16 << 10
-	// A router makes one small call in each smallCallGap, and may catch up on pacerBurst of idle time.
-	smallCallGap = 200 * time.Microsecond
-	pacerBurst   = 50 * time.Millisecond
+	// A router with one core makes a small call in each slowGap, which leaves that core to the points. While lanes wait
+	// for over longestTurn it makes one in each fastGap. It may catch up on pacerBurst of idle time.
+	slowGap, fastGap = 1400 * time.Microsecond, 450 * time.Microsecond
+	longestTurn      = 40 * time.Millisecond
+	pacerBurst       = 50 * time.Millisecond
 )
 
 // pacer shares out a router's small calls among its lanes, in turn. A lane gathers more parcels while it
 // waits, so the more groups are busy, the larger their calls, and the number of messages stays level.
 type pacer struct {
+	cores   int
+	waiting atomic.Int64 // lanes
+
 	mu   sync.Mutex
 	next time.Duration // the earliest turn that is free
 }
 
 // awaitTurn waits until the router may make a small call that counts for the given number of turns.
 func (r *Router) awaitTurn(turns int) {
-	p, now := &r.pacer, r.rt.Elapsed()
+	p, now, gap := &r.pacer, r.rt.Elapsed(), slowGap
 	p.mu.Lock()
 	turn := max(p.next, now-pacerBurst)
-	p.next = turn + time.Duration(turns)*smallCallGap
+	if turn > now+longestTurn {
+		gap = fastGap
+	}
+	p.next = turn + gap*time.Duration(turns)/time.Duration(p.cores)
 	p.mu.Unlock()
 	if turn > now {
-		r.relays.noteCrowd(int((turn-now)/smallCallGap), now)
+		r.relays.noteCrowd(int(p.waiting.Add(1)), now)
 		sched.Sleep(r.rt, turn-now)
+		p.waiting.Add(-1)
 	}
 }

@@ -2,6 +2,9 @@ package router
 
 import (
 	"bytes"
+	"math"
+	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,20 +25,28 @@ import (
 
 const (
 	// A router relays while it calls at least this many groups at once, and for crowdedFor afterwards.
-	crowdedGroups = 128
-	crowdedFor    = 5 * time.Second
+	crowdedFor = 5 * time.Second
 	// groupsPerRelay is the fewest groups that a relay serves. It is low so that the bytes spread over all routers.
 	groupsPerRelay = 2
 	// relayLinger is how long a relay gathers the routers' points for a group.
-	relayLinger = 10 * time.Millisecond
 	// A relay that has not answered within relayPatience is left out for shunFor.
-	relayPatience = 200 * time.Millisecond
+	relayPatience = 800 * time.Millisecond
 	shunFor       = 10 * time.Second
 
-	// relayTurns counts a call to a relay twice, since a router gets about as many such calls as it makes.
-	relayTurns = 2
-
 	relayVersion = 1
+)
+
+func knob(name string, otherwise int) int {
+	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return n
+	}
+	return otherwise
+}
+
+var (
+	crowdedGroups = knob("X_CROWD", 128)
+	relayLinger   = time.Duration(knob("X_LINGER", 10)) * time.Millisecond
+	inTeams       = knob("X_TEAMS", 0) > 0
 )
 
 // A relay is another router, as a destination for points.
@@ -90,9 +101,20 @@ func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration)
 	defer s.mu.Unlock()
 	if view.Revision > s.revision {
 		s.revision, s.list = view.Revision, nil
+		own := 0
 		for i := range view.Nodes {
 			if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
+				if node.Addr == s.endpoint.Addr() {
+					own = len(s.list)
+				}
 				s.list = append(s.list, r.relayOnLocked(node))
+			}
+		}
+		if teams := len(s.list) / int(math.Ceil(math.Sqrt(float64(groups)/2))); inTeams && teams > 1 {
+			all := s.list
+			s.list = nil
+			for i := own % teams; i < len(all); i += teams {
+				s.list = append(s.list, all[i])
 			}
 		}
 	}
@@ -106,7 +128,7 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 	}
 	if s.byAddr[addr] == nil {
 		via := &relay{}
-		via.destination = r.newDestination(relayTurns, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		via.destination = r.newDestination(1, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
 			if !via.usable(start) {
 				return r.forward(bytes.Join(segments, nil), timeout)

@@ -34,7 +34,7 @@ func (r *rig) newCrowd(routers, groups int, relaying bool) *crowd {
 	for i := range routers {
 		addrs = append(addrs, fmt.Sprintf("r%02d", i))
 		p := r.NewMachine(addrs[i]).Boot()
-		c.processes, c.routers = append(c.processes, p), append(c.routers, New(p, r.cluster))
+		c.processes, c.routers = append(c.processes, p), append(c.routers, New(p, r.cluster, 8))
 		if relaying {
 			c.routers[i].JoinRelays(rpc.NewEndpoint(p, p.Network()))
 		}
@@ -89,7 +89,7 @@ func TestALoneRouterPacesItsCalls(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		c := r.newCrowd(1, 400, true)
 		waits := c.run(1, 50, 1000, 2*time.Second)
-		if slices.Max(waits) > 2*400*smallCallGap || c.groupCalls > int(2500*time.Millisecond/smallCallGap) {
+		if slices.Max(waits) > 2*400*fastGap || c.groupCalls > int(2500*time.Millisecond/fastGap) {
 			t.Errorf("%d calls, and waits up to %v", c.groupCalls, slices.Max(waits))
 		}
 	})

@@ -56,9 +56,9 @@ type Router struct {
 	refused                  [point.Outcomes]atomic.Int64
 }
 
-// New returns a Router that reaches the cluster through agent.
-func New(rt sched.Runtime, agent Agent) *Router {
-	r := &Router{rt: rt, agent: agent}
+// New returns a Router that reaches the cluster through agent, and sends as many messages as suit its cores.
+func New(rt sched.Runtime, agent Agent, cores int) *Router {
+	r := &Router{rt: rt, agent: agent, pacer: pacer{cores: cores}}
 	r.layout.Store(&layout{})
 	return r
 }

@@ -34,7 +34,7 @@ func simulate(t testing.TB, seed uint64, script func(*rig)) {
 				c.Pulse()
 			}
 		})
-		r := &rig{World: w, Router: New(w, c), t: t, cluster: c}
+		r := &rig{World: w, Router: New(w, c, 8), t: t, cluster: c}
 		w.Sleep(time.Second)
 		script(r)
 		if w.Sleep(2 * AnswerWithin); r.Stats().HeldBytes != 0 {
@@ -286,7 +286,7 @@ func TestParallelWriters(t *testing.T) {
 	const writers, rounds = 16, 100
 	rt := sched.Real{}
 	c := routertest.New(rt, 3, "h", "p")
-	r, now := New(rt, c), rt.Now()
+	r, now := New(rt, c, 8), rt.Now()
 	err := sched.Parallel(rt, writers, writers, func(writer int) error {
 		for round := range rounds {
 			id := fmt.Sprint(writer, "/", round)

@@ -36,12 +36,13 @@ type state struct {
 
 // machine is the state machine of one data replica. What it holds depends on the log alone.
 type machine struct {
-	store   *Store
-	replica *consensus.Replica
-	fields  int
-	engine  *hot.Engine
-	tier    *cold.Tier // nil if the cluster has no cold tier
-	load    loadMeter
+	store    *Store
+	replica  *consensus.Replica
+	fields   int
+	engine   *hot.Engine
+	tier     *cold.Tier // nil if the cluster has no cold tier
+	load     loadMeter
+	gatherer gatherer
 
 	// mu makes the tiers' boundary move in one step for readers.
 	mu      sync.Mutex
@@ -77,6 +78,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	}
 	settings := &view.Settings
 	m := &machine{store: s, replica: r, fields: len(settings.Fields), maintained: s.rt.NewSignal()}
+	m.gatherer.rt, m.gatherer.propose = s.rt, r.Propose
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
 	var err error

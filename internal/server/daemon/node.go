@@ -115,7 +115,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role) []api.Route {
 		routes = append(routes, api.ReplicaRoutes(n.Store.ReplicaScan, n.Agent.View)...)
 	}
 	if slices.Contains(roles, cluster.Router) {
-		writer, reader := router.New(n.Agent.Runtime, n.Agent), query.NewReader(n.Agent.Runtime, n.Agent)
+		writer, reader := router.New(n.Agent.Runtime, n.Agent, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), query.NewReader(n.Agent.Runtime, n.Agent)
 		writer.JoinRelays(n.Agent.Endpoint)
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = slices.Concat(routes, api.WriteRoutes(writer), api.ReadRoutes(reader), console.Routes())

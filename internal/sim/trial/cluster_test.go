@@ -105,7 +105,7 @@ func (s *site) boot(h *host) {
 			return
 		}
 		if h.node = n; h.Has(cluster.Router) {
-			h.router, h.reader = router.New(p, n.Agent), query.NewReader(p, n.Agent)
+			h.router, h.reader = router.New(p, n.Agent, 1), query.NewReader(p, n.Agent)
 			h.router.JoinRelays(n.Agent.Endpoint)
 		}
 	})

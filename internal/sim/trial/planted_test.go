@@ -63,8 +63,8 @@ var plantedBugs = map[string][]edit{
 		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
 	},
 	"acknowledge before the commit": {
-		{"role/store/write.go", "return r.Propose(entry, req.Reply)",
-			"err := r.Propose(entry, func([]byte, error) {})\nif err == nil {\nreq.Reply(nil, nil)\n}\nreturn err"},
+		{"role/store/gather.go", "if err := g.propose(joinEntries(calls), answer); err != nil {\n\t\tanswer(nil, err)\n\t}",
+			"answer(nil, g.propose(joinEntries(calls), func([]byte, error) {}))"},
 	},
 	"an old copy of a disk votes": {
 		{"replication/consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
