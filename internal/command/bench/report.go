@@ -62,6 +62,7 @@ func (r *Report) judge() {
 	r.Version, r.Broken, r.Missed, r.Number = ReportVersion, []string{}, []string{}, 0
 	r.Rate = cmp.Or(r.Writes.HeatRate, ratio(float64(r.Writes.Points), r.Writes.Seconds))
 	r.HotBytesPerPoint = ratio(r.Servers.HotBytes, r.Servers.HotPoints)
+	r.WorstWindowP99, r.WorstCutoverP99 = 0, 0
 	for _, window := range r.Writes.Windows {
 		r.WorstWindowP99 = max(r.WorstWindowP99, window.P99)
 	}

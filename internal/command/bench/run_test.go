@@ -140,13 +140,14 @@ func TestMergedPercentilesAreThoseOfAllTheWaits(t *testing.T) {
 			Version: ReportVersion, Config: Config{Shard: fleet.Shard{Index: i, Count: 3}},
 			Writes: Writes{Windows: []Percentiles{PercentilesOf(waits)}},
 		})
+		shards[i].judge()
 	}
 	merged, err := Merge(shards)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got, want := merged.Writes.Windows[0], (Percentiles{Count: 300, P50: 1, P99: 1, Max: 1000}); !reflect.DeepEqual(got, want) {
-		t.Errorf("got %v, want %v with no samples", got, want)
+	if got, want := merged.Writes.Windows[0], (Percentiles{Count: 300, P50: 1, P99: 1, Max: 1000}); !reflect.DeepEqual(got, want) || merged.WorstWindowP99 != 1 {
+		t.Errorf("got %v and a worst p99 of %v, want %v with no samples", got, merged.WorstWindowP99, want)
 	}
 }
 

@@ -62,7 +62,7 @@ func (l *lane) awaitMoment() {
 		sched.Sleep(rt, yieldAfter)
 	}
 	if bytes < smallCall {
-		l.router.awaitTurn(l.turns)
+		l.router.awaitTurn()
 	}
 }
 

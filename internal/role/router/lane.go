@@ -53,12 +53,11 @@ type destination struct {
 	router *Router
 	// send makes one call. It returns an outcome for each point, or none if all were accepted.
 	send           func(timeout time.Duration, segments [][]byte) ([]byte, error)
-	turns          int // of the pacer's, for each small call
 	live, backfill lane
 }
 
-func (r *Router) newDestination(turns int, send func(time.Duration, [][]byte) ([]byte, error)) *destination {
-	d := &destination{router: r, send: send, turns: turns}
+func (r *Router) newDestination(send func(time.Duration, [][]byte) ([]byte, error)) *destination {
+	d := &destination{router: r, send: send}
 	d.live = lane{destination: d, maxCalls: liveCalls, window: newWindow(liveTarget), changed: r.rt.NewSignal()}
 	d.backfill = lane{destination: d, maxCalls: backfillCalls, window: newWindow(backfillTarget), changed: r.rt.NewSignal()}
 	return d

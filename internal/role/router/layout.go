@@ -65,7 +65,7 @@ func (r *Router) newLayout(line *timeline.Timeline, groups []*destination) *layo
 }
 
 func (r *Router) newGroup(id timeline.GroupID) *destination {
-	return r.newDestination(1, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+	return r.newDestination(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
 		return r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
 	})
 }

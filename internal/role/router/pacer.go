@@ -28,15 +28,15 @@ type pacer struct {
 	next time.Duration // the earliest turn that is free
 }
 
-// awaitTurn waits until the router may make a small call that counts for the given number of turns.
-func (r *Router) awaitTurn(turns int) {
+// awaitTurn waits until the router may make a small call.
+func (r *Router) awaitTurn() {
 	p, now, gap := &r.pacer, r.rt.Elapsed(), slowGap
 	p.mu.Lock()
 	turn := max(p.next, now-pacerBurst)
 	if turn > now+longestTurn {
 		gap = fastGap
 	}
-	p.next = turn + gap*time.Duration(turns)/time.Duration(p.cores)
+	p.next = turn + gap/time.Duration(p.cores)
 	p.mu.Unlock()
 	if turn > now {
 		r.relays.noteCrowd(int(p.waiting.Add(1)), now)

@@ -3,8 +3,7 @@ package router
 import (
 	"bytes"
 	"math"
-	"os"
-	"strconv"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,37 +15,25 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// With scattered ids and hundreds of groups, a request has only a few points for each group. The routers then
-// share out the groups among themselves. Each sends its points for a group to that group's relay, in one message
-// with those for the relay's other groups, and the relay joins what all routers have for a group into one call.
+// With scattered ids and many groups, a request has only a few points for each group. The routers then form teams,
+// and each team shares out the groups among its members. A router sends its points for a group to its team's relay for
+// that group, in one message with those for the relay's other groups. The relay joins the team's points into one call.
 //
 // A relay is only a shortcut. It holds nothing that its sender does not, and if it is slow the sender makes
 // the calls itself, since a point that arrives twice is stored once.
 
 const (
 	// A router relays while it calls at least this many groups at once, and for crowdedFor afterwards.
-	crowdedFor = 5 * time.Second
-	// groupsPerRelay is the fewest groups that a relay serves. It is low so that the bytes spread over all routers.
-	groupsPerRelay = 2
+	crowdedGroups = 64
+	crowdedFor    = 5 * time.Second
 	// relayLinger is how long a relay gathers the routers' points for a group.
-	// A relay that has not answered within relayPatience is left out for shunFor.
+	relayLinger = 25 * time.Millisecond
+	// A relay that has not answered within relayPatience is left out for shunFor. It waits for its slowest group, so
+	// less patience would turn the relays off just when the stores are busy.
 	relayPatience = 800 * time.Millisecond
 	shunFor       = 10 * time.Second
 
 	relayVersion = 1
-)
-
-func knob(name string, otherwise int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return otherwise
-}
-
-var (
-	crowdedGroups = knob("X_CROWD", 128)
-	relayLinger   = time.Duration(knob("X_LINGER", 10)) * time.Millisecond
-	inTeams       = knob("X_TEAMS", 0) > 0
 )
 
 // A relay is another router, as a destination for points.
@@ -62,7 +49,7 @@ type relays struct {
 
 	mu       sync.Mutex
 	revision uint64
-	list     []*relay // the same on every router, with nil for this one and for those that are down
+	team     []*relay // the same on each of its members, with nil for this one and for those that are down
 	byAddr   map[string]*relay
 }
 
@@ -100,25 +87,29 @@ func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if view.Revision > s.revision {
-		s.revision, s.list = view.Revision, nil
-		own := 0
-		for i := range view.Nodes {
-			if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
-				if node.Addr == s.endpoint.Addr() {
-					own = len(s.list)
-				}
-				s.list = append(s.list, r.relayOnLocked(node))
-			}
-		}
-		if teams := len(s.list) / int(math.Ceil(math.Sqrt(float64(groups)/2))); inTeams && teams > 1 {
-			all := s.list
-			s.list = nil
-			for i := own % teams; i < len(all); i += teams {
-				s.list = append(s.list, all[i])
-			}
+		s.revision, s.team = view.Revision, nil
+		for _, node := range teamOf(s.endpoint.Addr(), view, groups) {
+			s.team = append(s.team, r.relayOnLocked(node))
 		}
 	}
-	return s.list[:min(len(s.list), groups/groupsPerRelay)]
+	return s.team
+}
+
+// teamOf returns the routers of one router's team. In a team of n a router makes n calls, answers n, and calls
+// one nth of the groups, which comes to the fewest messages when n is the square root of half the groups.
+func teamOf(addr string, view *cluster.View, groups int) (team []*cluster.Node) {
+	var routers []*cluster.Node
+	for i := range view.Nodes {
+		if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
+			routers = append(routers, node)
+		}
+	}
+	own := max(0, slices.IndexFunc(routers, func(node *cluster.Node) bool { return node.Addr == addr }))
+	teams := max(1, len(routers)/int(math.Ceil(math.Sqrt(float64(max(groups, 1))/2))))
+	for i := own % teams; i < len(routers); i += teams {
+		team = append(team, routers[i])
+	}
+	return team
 }
 
 func (r *Router) relayOnLocked(node *cluster.Node) *relay {
@@ -128,7 +119,7 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 	}
 	if s.byAddr[addr] == nil {
 		via := &relay{}
-		via.destination = r.newDestination(1, func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		via.destination = r.newDestination(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
 			if !via.usable(start) {
 				return r.forward(bytes.Join(segments, nil), timeout)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -88,6 +89,7 @@ func (c *crowd) mostRelayed() (most int64) {
 func TestALoneRouterPacesItsCalls(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		c := r.newCrowd(1, 400, true)
+		c.routers[0].pacer.cores = 1
 		waits := c.run(1, 50, 1000, 2*time.Second)
 		if slices.Max(waits) > 2*400*fastGap || c.groupCalls > int(2500*time.Millisecond/fastGap) {
 			t.Errorf("%d calls, and waits up to %v", c.groupCalls, slices.Max(waits))
@@ -106,6 +108,24 @@ func TestRelaysCutCallsAndWaits(t *testing.T) {
 				t.Errorf("%d points a request: %d calls, and waits up to %v", points, c.groupCalls, slices.Max(waits))
 			}
 		})
+	}
+}
+
+func TestTeamsAreDisjointAndAgreedOn(t *testing.T) {
+	view := &cluster.View{}
+	for i := range 50 {
+		view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Addr: fmt.Sprint(i), Roles: []cluster.Role{cluster.Router}}})
+	}
+	for i := range view.Nodes {
+		team := teamOf(view.Nodes[i].Addr, view, 150)
+		if len(team) != 10 || !slices.Contains(team, &view.Nodes[i]) {
+			t.Fatalf("router %d has a team of %d, or is not in it", i, len(team))
+		}
+		for _, mate := range team {
+			if !slices.Equal(teamOf(mate.Addr, view, 150), team) {
+				t.Fatalf("routers %d and %s differ on their team", i, mate.Addr)
+			}
+		}
 	}
 }
 
