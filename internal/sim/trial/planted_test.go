@@ -147,30 +147,20 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		if output, _ := exec.Command(program, "-test.run", judge).CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+judge)) {
 			t.Errorf("%s missed it:\n%s", judge, output)
 		}
-		caught(t, *firstSeed, deposedRead)
 	})
 }
 
 func requireCaught(t *testing.T, bugs map[string][]edit, first uint64) {
 	for _, name := range slices.Sorted(maps.Keys(bugs)) {
 		t.Run(name, func(t *testing.T) {
-			if !caught(t, first, bugs[name]...) {
-				t.Fail()
+			failed, _ := runSeeds(buildWith(t, ".", bugs[name]...), first, plantedSeeds, 1)
+			if len(failed) == 0 {
+				t.Fatalf("%d seeds missed it", plantedSeeds)
 			}
+			reason, _, _ := strings.Cut(failed[0].Failure, "\n")
+			t.Logf("seed %d %s", failed[0].Seed, reason)
 		})
 	}
-}
-
-// caught reports whether some seed fails with the edits made, and logs the first that does.
-func caught(t *testing.T, first uint64, edits ...edit) bool {
-	failed, _ := runSeeds(buildWith(t, ".", edits...), first, plantedSeeds, 1)
-	if len(failed) == 0 {
-		t.Logf("%d seeds missed it", plantedSeeds)
-		return false
-	}
-	reason, _, _ := strings.Cut(failed[0].Failure, "\n")
-	t.Logf("seed %d %s", failed[0].Seed, reason)
-	return true
 }
 
 // buildWith compiles the tests of the package in a folder with the edits made, and returns the program.
