@@ -3,12 +3,7 @@ package hot
 import (
 	"fmt"
 	"math"
-	"os"
-	"runtime"
 	"slices"
-	"strconv"
-	"syscall"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
@@ -35,18 +30,7 @@ func newFlush(c *Checkpoint) *flush {
 	return &flush{Checkpoint: c, cells: cellReader{memtable: m}, files: opener{cfg: &c.engine.cfg}}
 }
 
-var xPace, _ = strconv.Atoi(os.Getenv("X_PACE"))
-var xNice, _ = strconv.Atoi(os.Getenv("X_NICE"))
-
 func (f *flush) write() error {
-	if xNice > 0 {
-		runtime.LockOSThread()
-		syscall.Setpriority(syscall.PRIO_PROCESS, syscall.Gettid(), xNice)
-	}
-	t0 := time.Now()
-	defer func() {
-		println(t0.Format("15:04:05.000"), "FLUSH ms", time.Since(t0).Milliseconds(), "points", f.cells.count)
-	}()
 	f.formCohorts()
 	lateBelow := f.lateBelow()
 	for cohort := 0; cohort < len(f.cohorts) && f.cells.count > 0; cohort++ {
@@ -135,17 +119,10 @@ func (f *flush) writeCohort(cohort int, lateBelow int64) error {
 func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err error) {
 	cfg := &f.engine.cfg
 	rows := run.NewRows(cfg.Fields)
-	began := cfg.Runtime.Elapsed()
 	for rank := range list {
 		if rank%readGroup == 0 {
 			if f.engine.closed.Load() {
 				return ErrClosed
-			}
-			if xPace > 0 {
-				if d := cfg.Runtime.Elapsed() - began; d > 2*time.Millisecond {
-					time.Sleep(min(d, 5*time.Millisecond) * time.Duration(xPace))
-					began = cfg.Runtime.Elapsed()
-				}
 			}
 			f.cells.load(list[rank:min(rank+readGroup, len(list))])
 		}
