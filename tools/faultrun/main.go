@@ -57,6 +57,7 @@ func parse(args []string) (o options) {
 	flags.IntVar(&o.Cluster.Routers, "routers", 3, "run: routers")
 	flags.IntVar(&o.Cluster.Controls, "controls", 3, "run: nodes that take only the control role; with 0, three stores take it")
 	flags.DurationVar(&o.Longest, "longest", 20*time.Second, "run: the longest that a fault lasts")
+	flags.DurationVar(&o.Rest, "rest", 0, "run: the least time between faults, in which a fleet can catch up")
 	flags.BoolVar(&o.SmallDisks, "small-disks", false, "run: give each process an ext4 loop mount, to fill and to cut power to; needs root")
 	flags.Int64Var(&o.DiskMiB, "disk-mib", 256, "run: the size of each small disk")
 	flags.IntVar(&o.Load.Fleet, "fleet", 0, "run: meters that the benchmark drives beside the recorded load, and then audits")

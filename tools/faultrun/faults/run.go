@@ -19,7 +19,7 @@ import (
 
 const (
 	shortestFault = time.Second
-	longestRest   = 2 * time.Second
+	restSpread    = 2 * time.Second
 	// coldDelay stretches each handover, so that a fault can land within it.
 	coldDelay = 30 * time.Millisecond
 )
@@ -29,6 +29,8 @@ type Config struct {
 	Cluster           local.Config
 	Load              load.Config
 	Duration, Longest time.Duration
+	// Rest is the least time between two rounds of faults.
+	Rest time.Duration
 	// SmallDisks gives each process a file system of its own, which can be filled, or lose power.
 	SmallDisks bool
 	DiskMiB    int64
@@ -107,7 +109,7 @@ func (b *breaker) clusterConfig() local.Config {
 func (b *breaker) breakUntilDone(ctx context.Context, kinds []kind) {
 	for {
 		for _, i := range b.random.Perm(len(kinds)) {
-			if !load.Sleep(ctx, b.upTo(longestRest)) {
+			if !load.Sleep(ctx, b.Rest+b.upTo(restSpread)) {
 				return
 			}
 			round := []kind{kinds[i]}
