@@ -122,14 +122,27 @@ var restingBugs = map[string][]edit{
 	},
 }
 
+// crowdedBugs are judged by crowded trials.
+var crowdedBugs = map[string][]edit{
+	"gathered calls all get the first one's outcomes": {
+		{"role/store/gather.go", "outcomes = outcomes[n:]", ""},
+	},
+	"only the first gathered call hears of a failure": {
+		{"role/store/gather.go", "outcomes = outcomes[n:]", "outcomes, err = outcomes[n:], nil"},
+	},
+	"a gathered entry lacks its last call": {
+		{"role/store/gather.go", "entryPoints)\n\tfor _, c := range calls {", "entryPoints)\n\tfor _, c := range calls[:len(calls)-1] {"},
+	},
+}
+
 // deposedRead gives a wrong answer only in the moment between a new leader's first write and the old one's stepping
 // down. The trials meet that too seldom to be relied on, so a test that sets the moment up has to catch it.
 var deposedRead = edit{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"}
 
 func TestPlantedBugsStillFitTheSources(t *testing.T) {
 	deposedRead.apply(t)
-	for _, edits := range slices.AppendSeq(slices.Collect(maps.Values(plantedBugs)), maps.Values(restingBugs)) {
-		for _, e := range edits {
+	for _, bugs := range []map[string][]edit{plantedBugs, restingBugs, crowdedBugs} {
+		for _, e := range slices.Concat(slices.Collect(maps.Values(bugs))...) {
 			e.apply(t)
 		}
 	}
@@ -141,6 +154,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	requireCaught(t, plantedBugs, *firstSeed)
 	requireCaught(t, restingBugs, firstRestfulSeed-1+*firstSeed)
+	requireCaught(t, crowdedBugs, firstCrowdedSeed-1+*firstSeed)
 	t.Run("read from a deposed leader", func(t *testing.T) {
 		const judge = "TestALeaderThatIsCutOffConfirmsNoRead"
 		program := buildWith(t, "../../replication/consensus", deposedRead)

@@ -16,7 +16,7 @@ import (
 // audits only after a fault, and aims its faults at groups that have a resting replica.
 
 const (
-	// firstRestfulSeed and all seeds above it give restful trials.
+	// The seeds from firstRestfulSeed up to firstCrowdedSeed give restful trials.
 	firstRestfulSeed = 1_000_000_001
 	restfulSeeds     = 60
 	// copyWait is longer than the time between two copies of a busy group's checkpoint.

@@ -10,6 +10,8 @@ var smallThresholds = []edit{
 	{"storage/hot/limits.go", "smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15", "smallTable: 2, smallFlush: 2, stepRows: 16"},
 	{"storage/hot/borrow.go", "maxLists = 512", "maxLists = 2"},
 	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},
+	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
+	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},
 	{"replication/consensus/log.go", "cacheBytes = 8 << 20", "cacheBytes = 1 << 10"},
 	{"replication/consensus/serve.go", "chunkBytes = 1 << 20", "chunkBytes = 1 << 9"},
 	{"replication/consensus/standing.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
@@ -23,7 +25,7 @@ func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {
 		t.Skip("it builds the tests again; ask for it with -planted")
 	}
 	program := buildWith(t, ".", smallThresholds...)
-	for _, first := range []uint64{*firstSeed, firstRestfulSeed - 1 + *firstSeed} {
+	for _, first := range []uint64{*firstSeed, firstRestfulSeed - 1 + *firstSeed, firstCrowdedSeed - 1 + *firstSeed} {
 		failed, _ := runSeeds(program, first, *seedCount/4, *maxFailures)
 		for _, result := range failed {
 			t.Errorf("seed %d: %s", result.Seed, result.Failure)

@@ -36,6 +36,7 @@ type trial struct {
 	changeEvery time.Duration
 	maxBatch    int
 	restful     bool
+	crowded     bool
 
 	ledger  *ledger
 	history history
@@ -65,7 +66,8 @@ type outcome struct {
 func runTrial(seed uint64, log io.Writer) outcome {
 	result := outcome{Seed: seed, Counts: map[string]int{}}
 	err := sim.Run(seed, func(w *sim.World) {
-		t := &trial{site: newSite(w, log), counts: result.Counts, restful: seed >= firstRestfulSeed}
+		t := &trial{site: newSite(w, log), counts: result.Counts, crowded: seed >= firstCrowdedSeed}
+		t.restful = seed >= firstRestfulSeed && !t.crowded
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		t.build()
 		t.configure()
@@ -109,11 +111,13 @@ func (t *trial) build() {
 	for len(t.with(cluster.Router)) < 2 {
 		t.addHost("", cluster.Router)
 	}
+	if t.crowded {
+		t.addCrowd()
+	}
 	for _, h := range t.hosts {
 		h.machine.Disk.MaxSync = pick(w, time.Millisecond, time.Millisecond, 20*time.Millisecond)
 	}
 	t.Preemption = pick(w, 0, 0.01, 0.2)
-
 }
 
 // configure draws the cluster's settings and its workload.

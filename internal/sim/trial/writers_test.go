@@ -26,18 +26,24 @@ func (t *trial) keepWriting() {
 		if t.resting {
 			continue
 		}
-		var lines []line
-		for range 1 + t.Random.IntN(t.maxBatch) {
-			if e := t.nextPoint(); e != nil {
-				lines = append(lines, line{entry: e, warm: t.Chance(0.5)})
-				if t.Chance(0.03) {
-					lines[len(lines)-1].voltage = 1
-				}
+		if t.sendBatch(); t.crowded {
+			t.sendBurst()
+		}
+	}
+}
+
+func (t *trial) sendBatch() {
+	var lines []line
+	for range 1 + t.Random.IntN(t.maxBatch) {
+		if e := t.nextPoint(); e != nil {
+			lines = append(lines, line{entry: e, warm: t.Chance(0.5)})
+			if t.Chance(0.03) {
+				lines[len(lines)-1].voltage = 1
 			}
 		}
-		h := pick(t.World, t.with(cluster.Router)...)
-		h.spawn(func() { _ = t.write(h, lines) })
 	}
+	h := pick(t.World, t.with(cluster.Router)...)
+	h.spawn(func() { _ = t.write(h, lines) })
 }
 
 // nextPoint draws a live, late, early or resent point, or one that lies right at a threshold.
