@@ -14,8 +14,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// commitTime is how long a group takes to answer: two round trips and a sync on small machines.
-const commitTime = 4 * time.Millisecond
+const (
+	// commitTime is how long a group takes to answer: two round trips and a sync on small machines.
+	commitTime = 4 * time.Millisecond
+	// The limits are written out, so that a change of the router's constants cannot loosen them unseen.
+	relayedWait, lostRelayWait = 45 * time.Millisecond, 800 * time.Millisecond
+	relayedCalls               = 45 // for each group and second
+)
 
 // crowd is many routers in front of many groups, each of which has the meters that start with its number.
 type crowd struct {
@@ -87,14 +92,18 @@ func (c *crowd) mostRelayed() (most int64) {
 }
 
 func TestALoneRouterPacesItsCalls(t *testing.T) {
-	simulate(t, 1, func(r *rig) {
-		c := r.newCrowd(1, 400, true)
-		c.routers[0].pacer.cores = 1
-		waits := c.run(1, 50, 1000, 2*time.Second)
-		if slices.Max(waits) > 2*400*fastGap || c.groupCalls > int(2500*time.Millisecond/fastGap) {
-			t.Errorf("%d calls, and waits up to %v", c.groupCalls, slices.Max(waits))
-		}
-	})
+	for _, limit := range []struct {
+		cores, calls int
+		wait         time.Duration
+	}{{1, 5500, 240 * time.Millisecond}, {4, 12_500, 160 * time.Millisecond}} {
+		simulate(t, 1, func(r *rig) {
+			c := r.newCrowd(1, 400, true)
+			c.routers[0].pacer.cores = limit.cores
+			if waits := c.run(1, 50, 1000, 2*time.Second); slices.Max(waits) > limit.wait || c.groupCalls > limit.calls {
+				t.Errorf("%d cores: %d calls, and waits up to %v", limit.cores, c.groupCalls, slices.Max(waits))
+			}
+		})
+	}
 }
 
 func TestRelaysCutCallsAndWaits(t *testing.T) {
@@ -104,7 +113,7 @@ func TestRelaysCutCallsAndWaits(t *testing.T) {
 			c := r.newCrowd(8, 200, true)
 			c.run(8, 15_000/points, points, time.Second)
 			c.groupCalls = 0
-			if waits := c.run(8, 15_000/points, points, time.Second); slices.Max(waits) > 3*relayLinger || c.groupCalls > 200*105 {
+			if waits := c.run(8, 15_000/points, points, time.Second); slices.Max(waits) > relayedWait || c.groupCalls > 200*relayedCalls {
 				t.Errorf("%d points a request: %d calls, and waits up to %v", points, c.groupCalls, slices.Max(waits))
 			}
 		})
@@ -142,7 +151,7 @@ func TestRelayedLinesKeepTheirOutcomes(t *testing.T) {
 				conflicts = append(conflicts, 600+i+1)
 			}
 		}
-		r.expect(first+second, fmt.Sprintf("%d conflict%v", 1200-len(conflicts), conflicts), 3*relayLinger)
+		r.expect(first+second, fmt.Sprintf("%d conflict%v", 1200-len(conflicts), conflicts), relayedWait)
 		if calls := r.Stats().Calls; calls != 200/8+7 {
 			t.Errorf("the router made %d calls", calls)
 		}
@@ -155,10 +164,10 @@ func TestALostRelayCostsOneShortWait(t *testing.T) {
 			c := r.newCrowd(8, 200, true)
 			c.run(4, 5, 1000, time.Second)
 			fail(c.processes[7])
-			if waits := c.run(4, 5, 1000, time.Second); slices.Max(waits) > relayPatience+3*relayLinger {
+			if waits := c.run(4, 5, 1000, time.Second); slices.Max(waits) > lostRelayWait+relayedWait {
 				t.Errorf("%s: a request waited %v", name, slices.Max(waits))
 			}
-			if waits := c.run(4, 5, 1000, time.Second); slices.Max(waits) > 3*relayLinger {
+			if waits := c.run(4, 5, 1000, time.Second); slices.Max(waits) > relayedWait {
 				t.Errorf("%s: a later request waited %v", name, slices.Max(waits))
 			}
 			c.processes[7].Resume()
