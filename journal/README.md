@@ -27,6 +27,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [open-window](open-window.md) | Are the last 15 minutes kept in memory, or in sorted runs on disk? |
 | [hot-path](hot-path.md) | Where do a point's nanoseconds go in the hot tier? |
 | [memtable](memtable.md) | Do fresh points lie by partition, by arrival or by meter? |
+| [fresh-memory](fresh-memory.md) | What does a fleet that is all new cost, and how much of that can wait? |
 | [run-shipping](run-shipping.md) | Does every replica flush, or copy the leader's runs, and what do those files do to the log's syncs? |
 | [meter-table](meter-table.md) | What does a replica remember of meters that moved, or after a restart? |
 | [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |

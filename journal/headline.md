@@ -82,6 +82,7 @@ for safety. Neither reaches 0.38 ms, so neither is built.
 When all 40 M meters are new at once, the stores touch 0.4 GB of fresh memory a second. This virtual machine gives free memory back to its host, so that took 3 of the 8 cores.
 The first window's p99 has ranged from under 100 to 288 ms, and it alone spoiled one 30-minute run, by 8 ms. The next passed by 1 ms. The meter index splits all its segments at about the same size, which showed as
 waves of 0.6 cores. Staggering the splits gave no gain that we could tell from noise in two runs each, and was dropped.
+[A later entry](fresh-memory.md) puts off 40% of those bytes, and then staggering did help.
 
 ## Wrong guesses
 

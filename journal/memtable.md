@@ -44,6 +44,11 @@ were 106 and 128 ms in two runs. A third, on a busier host, reached 649 ms. Fres
 Meters that report faster than the table's slots [are looked up](traffic-shapes.md) when out of order, which now reads a line for four points. With 3.6 M meters every 0.9 s on 2 CPUs, a storm of retries keeps 81% of the
 peak, where it kept 60%, and raises the stores' time by 15%, not 47%.
 
+## Decoding once on the leader
+
+A leader decodes a batch to check its placement, and again to apply it. At the peak the second decoding is 4.9 of 217 CPU-seconds, or 2%, where alike runs differ by 5%. Keeping the first result would hold several times
+the entry's bytes until the commit, to be read cold on another core, and give the leader a path that its followers lack. It is not built.
+
 ## What remains
 
 Coding. Flush and seal are now flat profiles of arithmetic, and by our estimate fusing their loops would save about 50 ns together. Sealing 15 minutes at a time would halve the cost of a block's chunks, but keep

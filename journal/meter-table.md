@@ -41,3 +41,25 @@ The rows differ in more than the code, so only the last one's kind of gain is su
 
 So "ready" now means less: the store logs and votes, and each of its groups has a current majority without it. In that run it led its two groups again 12 and 49 s after its restart. While the others are not current it is not ready, which keeps a rolling restart from
 stopping the only member that applies. The simulator's restarts take this path in 58 of 60 seeds.
+
+## Where the time to be ready goes
+
+With 40 M scattered meters at 4 M points/s, and a store away for 20 s, we logged each replica's state every second:
+
+| Seconds | What happens |
+|--:|---|
+| About 1.5 | The store reads and checks its own log |
+| 6 to 11 | The leaders send the 2,400 to 2,900 entries that each of six groups has missed, at 300 to 600 a second, while 120 a second more arrive |
+
+Two things competed with the second row. A replica began to apply before its first tick told it to rest, and finished that batch of 64 entries. Those are slow, about 10 a second, since their times overlap the checkpoint's
+and every point is looked up. That took up to 2 cores for 5 s, and was then thrown away. And it copied checkpoints that were too old to end its skip. It now stops at the next entry, and copies once its log is full (`ca612d6`).
+
+| Ids | Ready after, before | After |
+|---|--:|--:|
+| Regional | 6.3 s, and 6.3 s with only [the changes to memory](fresh-memory.md) | 4.3 s |
+| Scattered | 15.8 and 13.7 s, and 12.7 s with only those | 11.7, **20.0**, 11.0 and 11.0 s |
+
+Other work shared the disk, and the run of 20 s was not logged. So the goal of 10 s is met with regional ids, and missed with scattered ones, whose entries are twice as large.
+
+We guessed that the leader's 256 KiB for each read was the limit, and let a read go on for a millisecond. That gave 12.1 s, and was dropped. By our estimate the one disk then carries over 900 MB/s: two leaders read what the third store
+writes, beside three live logs. We did not try it with a disk for each store.

@@ -195,3 +195,8 @@ role. Messages are those sent and received in a second.
 A store's idle cost is flat, at 9 kB and 71 wake-ups a second. The busiest control member handles 1.25 MB/s at 1,000 nodes. While control is
 away every router polled every store for pledges, so a store's cost then grew with the number of routers; they [now share that](scaling.md#pledges-were-all-to-all). Computing takes no simulated time,
 so these runs say nothing about how long a large cluster takes to form.
+
+## A planted bug that the trials stopped catching
+
+The read from a deposed leader, which seed 4 once caught, later took 557 seeds, and after a few more changes of schedule 1,000 missed it. It needs a new leader's write and a read from the old one before that steps down. A directed test sets up
+that moment, and is now what must fail with the bug planted (`83ed1e5`). So the trials are no evidence for that part of the read path.
