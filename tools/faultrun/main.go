@@ -30,6 +30,7 @@ var shortSettings = record.Settings{
 type options struct {
 	faults.Config
 	urls, file string
+	pauses     []record.Fault
 }
 
 func main() {
@@ -63,8 +64,18 @@ func parse(args []string) (o options) {
 	flags.IntVar(&o.Load.Fleet, "fleet", 0, "run: meters that the benchmark drives beside the recorded load, and then audits")
 	flags.BoolVar(&o.Load.Restful, "restful", false, "audit replicas only after a fault, so that they rest; run: aim half of the faults at them")
 	flags.StringVar(&o.Only, "only", "", "run: draw only the faults whose names contain this")
+	flags.Func("paused", "check: `URL,FROM,TO` of a router that you paused, in Unix milliseconds; may be repeated", o.addPause)
 	_ = flags.Parse(args) // It exits on an error.
 	return o
+}
+
+// addPause notes a time in which a router could not answer promptly.
+func (o *options) addPause(text string) error {
+	var url string
+	var from, to int64
+	_, err := fmt.Sscan(strings.ReplaceAll(text, ",", " "), &url, &from, &to)
+	o.pauses = append(o.pauses, record.Fault{What: "pause", Frozen: []string{url}, Start: time.UnixMilli(from).UnixNano(), End: time.UnixMilli(to).UnixNano()})
+	return err
 }
 
 func run(args []string) error {
@@ -96,6 +107,7 @@ func run(args []string) error {
 	if err != nil {
 		return err
 	}
+	r.Faults = append(r.Faults, o.pauses...)
 	report := check.Check(r)
 	if report.Print(os.Stdout); len(report.Broken) > 0 {
 		return fmt.Errorf("%s shows broken promises", o.file)
