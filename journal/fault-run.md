@@ -109,9 +109,50 @@ have been tried only through proxies and loop devices on one machine, and in the
 
 Holding the manual against the tests left a few claims that nothing checks, which [Promises](../docs/promises.md#what-is-not-checked) lists.
 
+## Other reads, and a fleet beside them
+
+The clients now also ask `band`, `top`, `latest`, `silent`, `meters` and a PromQL sum. Each answer is held against the same ledger, with a rule for
+which points its question may leave out.
+
+| Commit | Seed | Flags of `faultrun run` | Rounds | Lines acknowledged | Broken |
+|---|---|---|---|---|---|
+| `4790b39` | 8101 | `-for 5m -longest 6s` | 75 | 252,007 | **8 writes answered after more than 4 s** |
+| | 8102 | `-for 5m -longest 6s -restful -hot-retention 10s -cold-retention 20s` | 56 | 248,561 | None |
+| `b0f501f` | 8101 | As above, with its CPUs nearly to itself | 76 | 253,641 | None |
+| | 8104 | `-for 3m -controls 0 -stores 4 -routers 2 -feeders 4 -longest 6s`, three nodes on arm64 | 51 | 60,925 | None |
+| | 8105 | `-for 4m -small-disks -controls 0 -stores 4 -routers 2 -longest 8s`, 10 s hot and 20 s cold | 56 | 187,624 | None |
+
+The eight late answers took up to 4.13 s. They began within 20 ms of each other, on all three routers, while both runs and a compiler shared six CPUs. A router's
+wait ends at one deadline of 3.5 s, so I put them down to starved processes. The second run of that seed agrees with this, but does not prove it.
+
+`-fleet` then put the benchmark's load on the same cluster: three stores with ext4 loop disks on one real disk, and two routers.
+
+| Commit | Seed | Fleet and CPUs | Faults | Fleet's points acknowledged | Audit of a tenth |
+|---|---|---|---|---|---|
+| `f0193be` | 8103 | 10 M meters on 6 | 56 of all kinds, back to back | 132 M | Clean |
+| `e877107` | 8106 | 30 M on 12 | 45 of all kinds, back to back. The generator gave up after 90 s | 19 M | Clean |
+| | 8107 | The same | 10 network and power cuts, 20 s apart | 142 M | **Did not finish**: a group was still catching up |
+| | 8107 | The same | The first three of those | 167 M | Clean |
+
+The recorded load's own checks held in all four. The first showed that [reads of a dead group starved the others](queries.md#reads-that-wait-take-the-places-of-reads-that-could-go-on).
+
+**Recovery from a power cut of all is far too slow at 2 M points a second. This is not fixed.** In the last run, the ten-second windows after the cut stored
+382, 1,102, 410, 179, 156, 131 and 117 thousand points a second, with no further fault and about six cores busy. In the run before it, the fleet stored nothing
+from the first such cut until its generator gave up. After the last, one group's leader stayed for 127 s before the cluster settled, and further power cuts had kept
+restarting the work. Both network partitions were made up within 35 s.
+
+```sh
+faultrun run -seed 8107 -for 85s -rest 20s -only cut -fleet 30000000 -small-disks -disk-mib 7500 -controls 0 -stores 3 -routers 2 \
+  -longest 6s -late-window 90s -hot-retention 100s -cold-bucket 20s -cold-retention 1h
+```
+
+I have only two profiles, from 10 and 20 s after the cut, before the worst of it. Looking points up in runs (`applier.lookUp`) was 47% and 29% of applying.
+My guess is that resent batches arrive behind newer ones, so each of their points needs that look-up, which slows the group and makes more resends. The short late
+window, which has blocks being sealed meanwhile, may add to it. Neither is confirmed.
+
 ## Can it fail?
 
-The test plants 19 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,
+The test plants 30 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,
 a build whose file sync does nothing went through it. That run failed, though not as I had guessed, with lost points. Nodes found that peers had
 seen their disks further along, would not trust them, and the cluster stayed down.
 
@@ -123,5 +164,5 @@ the router was frozen with requests in hand, and not recorded as paused. The pro
 
 ## What it does not show
 
-The load is small, a few thousand points a second at most, so nothing here tests overload, relays among routers, or large files. Only one node's disk is
+Without `-fleet` the load is small, a few thousand points a second at most, and does not test overload, relays among routers, or large files. Only one node's disk is
 harmed at a time. While faults last, any read or write may fail without counting against the system: availability is required only afterwards.
