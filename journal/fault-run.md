@@ -139,7 +139,7 @@ The recorded load's own checks held in all four. The first showed that [reads of
 **Recovery from a power cut of all is far too slow at 2 M points a second. This is not fixed.** In the last run, the ten-second windows after the cut stored
 382, 1,102, 410, 179, 156, 131 and 117 thousand points a second, with no further fault and about six cores busy. In the run before it, the fleet stored nothing
 from the first such cut until its generator gave up. After the last, one group's leader stayed for 127 s before the cluster settled, and further power cuts had kept
-restarting the work. Both network partitions were made up within 35 s.
+restarting the work. The backlog from the two network partitions before the cut was gone within 25 s of the second.
 
 ```sh
 faultrun run -seed 8107 -for 85s -rest 20s -only cut -fleet 30000000 -small-disks -disk-mib 7500 -controls 0 -stores 3 -routers 2 \
