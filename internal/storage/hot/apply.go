@@ -13,12 +13,13 @@ import (
 
 // applier is the scratch space of Apply.
 type applier struct {
-	refs    [meters.Group]meters.Ref
-	numbers [meters.Group]uint32
-	rows    run.Rows
-	finder  run.Finder
-	novel   []int32 // see Engine.Novel
-	added   int64   // the points of this call, less those found to be too old or known
+	refs     [meters.Group]meters.Ref
+	numbers  [meters.Group]uint32
+	rows     run.Rows
+	finder   run.Finder
+	searched bool    // the last look-up went to the disk
+	novel    []int32 // see Engine.Novel
+	added    int64   // the points of this call, less those found to be too old or known
 }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
@@ -34,6 +35,9 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	e.applier.added, e.applier.novel = int64(pts.Len()), e.applier.novel[:0]
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
 		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
+	}
+	for _, r := range v.runs {
+		r.settleDebt(pts.Len())
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -86,11 +90,11 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 			a.novel = append(a.novel, int32(at))
 		}
 		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
-			if stamp < e.warmFrom {
-				e.coldLookUps.Add(1)
-			}
 			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
 				return err
+			}
+			if a.searched && stamp < e.warmFrom {
+				e.coldLookUps.Add(1)
 			}
 			if a.rows.Len() > 0 {
 				stored := a.rows.Row(0)
@@ -116,7 +120,7 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 // every field of values, since a field never changes.
 func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, values []point.Value) error {
 	a.rows.Reset()
-	end := stamp + 1
+	a.searched = false
 	for _, m := range slices.Backward(v.memtables) {
 		if m.table != v.live().table {
 			ref := m.table.Find(id)
@@ -131,15 +135,26 @@ func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, valu
 			return nil
 		}
 	}
+	return a.searchRuns(v.runs, id, stamp, values)
+}
+
+func (a *applier) searchRuns(runs []*runFile, id []byte, stamp int64, values []point.Value) error {
 	a.finder.Choose(id)
-	for _, r := range v.runs {
+	end := stamp + 1
+	for _, r := range runs {
 		if !r.Overlaps(stamp, end) {
 			continue
 		}
-		if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
-			return err
+		before := a.rows.Len()
+		if !a.finder.Lacks(r.sieve.Load(), stamp) {
+			a.searched = true
+			if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
+				return err
+			}
 		}
-		if a.rows.Settle(); a.rows.Len() > 0 && compare(a.rows.Row(0).Values(), values) != point.Stored {
+		if a.rows.Len() == before {
+			r.debt += vainCost
+		} else if a.rows.Settle(); compare(a.rows.Row(0).Values(), values) != point.Stored {
 			break
 		}
 	}

@@ -66,7 +66,7 @@ type Engine struct {
 	written atomic.Int64
 
 	openedWith  int          // about how many meters the runs had at Open
-	coldLookUps atomic.Int64 // of times below warmFrom, since the last pass of warming
+	coldLookUps atomic.Int64 // that read runs for times below warmFrom, since the last pass of warming
 
 	// window guards the live memtable and its table, and these fields. It is taken before mu.
 	window    sync.RWMutex
@@ -200,6 +200,9 @@ func (e *Engine) Stats() Stats {
 	}
 	for _, m := range e.current.memtables {
 		s.MemoryBytes += int64(4*len(m.pages) + m.size)
+	}
+	for _, r := range e.current.runs {
+		s.MemoryBytes += r.sieve.Load().Memory()
 	}
 	for _, b := range e.current.blocks {
 		s.Points += b.Info().Rows

@@ -32,6 +32,7 @@ type runFile struct {
 	*file
 	*run.Run
 	roster *rosterFile
+	sifting
 }
 
 // opener opens files, and holds them until it is released.
@@ -82,7 +83,7 @@ func (o *opener) run(name string, roster *rosterFile) (*runFile, error) {
 	f, reader, err := openFile(o, name, func(source io.ReaderAt, size int64, where string) (*run.Run, error) {
 		return run.Open(source, size, where, roster.Roster, o.cfg.Fields)
 	})
-	return &runFile{f, reader, roster}, err
+	return &runFile{file: f, Run: reader, roster: roster}, err
 }
 
 // bytes returns the size of a file, which is 0 for one that could not be opened.

@@ -10,11 +10,15 @@ type filter []uint64
 
 func newFilter(keys []uint64) filter {
 	f := make(filter, (len(keys)+filterKeysPerWord-1)/filterKeysPerWord)
+	f.add(keys)
+	return f
+}
+
+func (f filter) add(keys []uint64) {
 	for _, key := range keys {
 		word, mask := f.locate(key)
 		f[word] |= mask
 	}
-	return f
 }
 
 func (f filter) locate(key uint64) (word, mask uint64) {

@@ -138,6 +138,36 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 	}
 }
 
+func TestASieveAdmitsEveryPointOfItsRunAndFewOthers(t *testing.T) {
+	var finder Finder
+	var others, admitted int
+	for seed := range uint64(40) {
+		s := drawSample(t, seed, 1+int(seed*seed))
+		r, err := s.open()
+		var sieve *Sieve
+		for maker := NewSieveMaker(r); sieve == nil && err == nil; {
+			sieve, err = maker.Step(1 + int(seed))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		for id, rows := range s.rows {
+			for i := range rows.Len() {
+				if finder.Choose([]byte(id)); finder.Lacks(sieve, rows.time(i)) {
+					t.Fatalf("seed %d: the sieve lacks row %d of %s", seed, i, id)
+				}
+				finder.Choose([]byte(id + "x"))
+				if others++; !finder.Lacks(sieve, rows.time(i)) {
+					admitted++
+				}
+			}
+		}
+	}
+	if admitted > others/100 {
+		t.Errorf("%d of %d other points were admitted", admitted, others)
+	}
+}
+
 func TestAllDamageIsReported(t *testing.T) {
 	s := drawSample(t, 3, 12)
 	for _, file := range []*[]byte{&s.roster, &s.run} {
