@@ -90,6 +90,9 @@ var plantedBugs = map[string][]edit{
 	"forget the times of a meter that moved": {
 		{"storage/hot/meters/table.go", "rec.until = t.forgotten; ", ""},
 	},
+	"a sieve lacks its last points": {
+		{"storage/hot/run/sieve.go", "m.addWaiting()\n\t\t\treturn", "return"},
+	},
 	"serve a block that fails its checksum": {
 		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
 	},
