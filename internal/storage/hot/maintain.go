@@ -96,10 +96,11 @@ func (e *Engine) dismiss(parent *table) {
 
 func (e *Engine) need() meters.Need { return meters.Need{Floor: e.Floor(), Moved: e.cfg.Group.Moved} }
 
-// countIdle finds out, about twice between flushes, whether the table should be replaced.
+// countIdle finds out, about twice between flushes, whether the table should be replaced. A follower that is behind
+// waits: meters that have moved by now still report in the entries ahead of it, and a new table would slow it further.
 func (e *Engine) countIdle() (worked bool, err error) {
 	need := e.need()
-	if need.Floor-e.upkeep.counted < int64(e.limits.flushPeriod/2) {
+	if need.Floor-e.upkeep.counted < int64(e.limits.flushPeriod/2) || !e.cfg.Group.Leading() && e.cfg.Group.Behind() {
 		return false, nil
 	}
 	err = e.withTable(func(t *table) error {
