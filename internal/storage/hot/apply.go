@@ -17,9 +17,11 @@ type applier struct {
 	numbers  [meters.Group]uint32
 	rows     run.Rows
 	finder   run.Finder
-	searched bool    // the last look-up went to the disk
-	novel    []int32 // see Engine.Novel
-	added    int64   // the points of this call, less those found to be too old or known
+	sieved   []*runFile // the runs that had sieves when the last call ended
+	touched  uint64     // takes the results of loads that are made only to fill the cache
+	searched bool       // the last look-up went to the disk
+	novel    []int32    // see Engine.Novel
+	added    int64      // the points of this call, less those found to be too old or known
 }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
@@ -36,9 +38,7 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
 		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
 	}
-	for _, r := range v.runs {
-		r.settleDebt(pts.Len())
-	}
+	e.applier.settleDebts(v.runs, pts.Len())
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.unsealedPoints += e.applier.added
@@ -76,6 +76,7 @@ func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes [
 	}
 	m.table.Numbers(refs, a.numbers[:])
 	m.touched += m.cache(a.numbers[:len(refs)])
+	a.cacheSieves(pts, first, len(refs))
 	oldest, last := m.oldest.Load(), m.last.Load()
 	for i, ref := range refs {
 		if ref == 0 {
@@ -140,13 +141,13 @@ func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, valu
 
 func (a *applier) searchRuns(runs []*runFile, id []byte, stamp int64, values []point.Value) error {
 	a.finder.Choose(id)
-	end := stamp + 1
+	end, key := stamp+1, run.KeyOf(id, stamp)
 	for _, r := range runs {
 		if !r.Overlaps(stamp, end) {
 			continue
 		}
 		before := a.rows.Len()
-		if !a.finder.Lacks(r.sieve.Load(), stamp) {
+		if !r.sieve.Load().Lacks(key) {
 			a.searched = true
 			if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
 				return err

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
 )
 
@@ -22,17 +24,44 @@ type sifting struct {
 	sieve  atomic.Pointer[run.Sieve]
 }
 
-// settleDebt follows the applying of some points.
-func (r *runFile) settleDebt(points int) {
-	if r.debt == 0 && r.sieve.Load() == nil {
+// settleDebts follows the applying of some points.
+func (a *applier) settleDebts(runs []*runFile, points int) {
+	clear(a.sieved)
+	a.sieved = a.sieved[:0]
+	for _, r := range runs {
+		if r.debt == 0 && r.sieve.Load() == nil {
+			continue
+		}
+		cost := r.SieveCost()
+		r.debt = min(max(r.debt-int64(points), 0), 2*cost)
+		if r.wanted.Store(r.debt >= cost); r.debt == 0 {
+			r.sieve.Store(nil)
+		} else if r.sieve.Load() != nil {
+			a.sieved = append(a.sieved, r)
+		}
+	}
+}
+
+// cacheSieves brings what some points may ask of the sieves into the processor's cache. These loads do not wait
+// for each other.
+func (a *applier) cacheSieves(pts *batch.Points, first, count int) {
+	if len(a.sieved) == 0 {
 		return
 	}
-	cost := r.SieveCost()
-	r.debt = min(max(r.debt-int64(points), 0), 2*cost)
-	r.wanted.Store(r.debt >= cost)
-	if r.debt == 0 {
-		r.sieve.Store(nil)
+	var keys [meters.Group]run.Key
+	times, touched := pts.Times[first:first+count], a.touched
+	for i, stamp := range times {
+		keys[i] = run.KeyOf(pts.Meter(first+i), stamp)
 	}
+	for _, r := range a.sieved {
+		sieve := r.sieve.Load()
+		for i, stamp := range times {
+			if sieve != nil && r.Overlaps(stamp, stamp+1) {
+				touched += sieve.Touch(keys[i])
+			}
+		}
+	}
+	a.touched = touched
 }
 
 func (r *runFile) needsSieve() bool { return r.wanted.Load() && r.sieve.Load() == nil }

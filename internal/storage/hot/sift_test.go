@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -32,9 +33,10 @@ func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
 // lagging is the group of a replica that is behind, and whose meters may all have moved.
 type lagging struct {
 	alone
-	moved bool
+	moved, follows bool
 }
 
+func (g *lagging) Leading() bool             { return !g.follows }
 func (*lagging) Behind() bool                { return true }
 func (g *lagging) Moved([]byte, uint32) bool { return g.moved }
 
@@ -72,6 +74,13 @@ func (b *onDisk) applyInBatches(rows []row, want point.Outcome) {
 	}
 }
 
+// scattered returns a round in which neighbours share no page.
+func scattered(second int) []row {
+	rows := round(second, siftedMeters)
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
+	return rows
+}
+
 func (b *onDisk) hasSieve() bool {
 	return slices.ContainsFunc(b.current.runs, func(r *runFile) bool { return r.sieve.Load() != nil })
 }
@@ -84,12 +93,12 @@ func TestABacklogThatTheTableCannotVouchForIsNotLookedUpPointByPoint(t *testing.
 			blind(b)
 			fsys.reads = 0
 			for second := 1; second <= seconds; second++ {
-				b.applyInBatches(round(second, siftedMeters), point.Stored)
+				b.applyInBatches(scattered(second), point.Stored)
 				if second%4 == 0 {
 					b.checkpoint()
 				}
 			}
-			if points := seconds * siftedMeters; fsys.reads > points/25 {
+			if points := seconds * siftedMeters; fsys.reads > points/50 {
 				t.Errorf("%d points took %d reads", points, fsys.reads)
 			}
 			for _, second := range []int{0, newestSecond, 1, 7, seconds} {
@@ -116,6 +125,18 @@ func TestATrickleOfLatePointsMakesNoSieve(t *testing.T) {
 			if late = late[1:]; b.hasSieve() {
 				t.Fatal("one late point in a batch made a sieve")
 			}
+		}
+	}
+}
+
+func TestAFollowerThatIsBehindKeepsItsTable(t *testing.T) {
+	b, _ := newLagging(t)
+	group := b.cfg.Group.(*lagging)
+	b.RaiseFloor(1e9)
+	for _, follows := range []bool{true, false} {
+		group.moved, group.follows = true, follows
+		if check(b.maintain()); b.tableStale == follows {
+			t.Errorf("following is %v, and so is the wish for a new table", follows)
 		}
 	}
 }

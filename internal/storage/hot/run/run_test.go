@@ -139,7 +139,6 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 }
 
 func TestASieveAdmitsEveryPointOfItsRunAndFewOthers(t *testing.T) {
-	var finder Finder
 	var others, admitted int
 	for seed := range uint64(40) {
 		s := drawSample(t, seed, 1+int(seed*seed))
@@ -153,11 +152,10 @@ func TestASieveAdmitsEveryPointOfItsRunAndFewOthers(t *testing.T) {
 		}
 		for id, rows := range s.rows {
 			for i := range rows.Len() {
-				if finder.Choose([]byte(id)); finder.Lacks(sieve, rows.time(i)) {
+				if sieve.Lacks(KeyOf([]byte(id), rows.time(i))) {
 					t.Fatalf("seed %d: the sieve lacks row %d of %s", seed, i, id)
 				}
-				finder.Choose([]byte(id + "x"))
-				if others++; !finder.Lacks(sieve, rows.time(i)) {
+				if others++; !sieve.Lacks(KeyOf([]byte(id+"x"), rows.time(i))) {
 					admitted++
 				}
 			}

@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// sieveKeysPerWord takes two bytes a point, and gives about one false answer in two hundred.
+	// sieveKeysPerWord takes two bytes a point, and gives about one false answer in two hundred. A sparse run's sieve
+	// has up to a word for each point: the runs of late points are small but many, and their false answers add up.
 	sieveKeysPerWord = 4
 	// A scan passes over idsPerPoint ids of a roster in the time that it takes for one point.
 	idsPerPoint = 4
@@ -20,7 +21,20 @@ const (
 // Sieve tells, with no read, that a run lacks a point. It is made in memory by one scan of the run.
 type Sieve struct{ keys filter }
 
-func pointKey(meterHash uint64, time int64) uint64 { return meterHash + uint64(time) }
+// A Key stands for a meter and a time.
+type Key = uint64
+
+// KeyOf returns the Key of a point.
+func KeyOf(id []byte, time int64) Key { return xxhash.Sum64(id) + uint64(time) }
+
+// Lacks reports whether the run surely has no such point. A nil Sieve is never sure.
+func (s *Sieve) Lacks(key Key) bool { return s != nil && !s.keys.admits(key) }
+
+// Touch brings what Lacks needs into the processor's cache. The result means nothing.
+func (s *Sieve) Touch(key Key) uint64 {
+	word, _ := s.keys.locate(key)
+	return s.keys[word]
+}
 
 // Memory returns how many bytes the Sieve holds. A nil one holds none.
 func (s *Sieve) Memory() int64 {
@@ -28,11 +42,6 @@ func (s *Sieve) Memory() int64 {
 		return 0
 	}
 	return 8 * int64(len(s.keys))
-}
-
-// Lacks reports whether the sieve's run surely has no point of the chosen meter at a time. A nil sieve is never sure.
-func (f *Finder) Lacks(s *Sieve, time int64) bool {
-	return s != nil && !s.keys.admits(pointKey(f.hash, time))
 }
 
 // SieveCost returns the work of making the run's Sieve, as a number of points.
@@ -43,14 +52,14 @@ type SieveMaker struct {
 	scan    *Scan
 	keys    filter
 	rows    Rows
-	waiting []uint64
+	waiting []Key
 }
 
 // NewSieveMaker starts on a run, which must stay open.
 func NewSieveMaker(r *Run) *SieveMaker {
 	return &SieveMaker{
 		scan: NewScan([]*Run{r}, point.Selector{To: math.MaxInt64}),
-		keys: make(filter, r.pages()*pageRows/sieveKeysPerWord), rows: NewRows(0),
+		keys: make(filter, min(r.pages()*pageRows, int(r.SieveCost()/sieveKeysPerWord))), rows: NewRows(0),
 	}
 }
 
@@ -69,9 +78,8 @@ func (m *SieveMaker) Step(points int) (*Sieve, error) {
 		if err := m.scan.Collect(&m.rows); err != nil {
 			return nil, err
 		}
-		hash := xxhash.Sum64(id)
 		for i := range m.rows.Len() {
-			m.waiting = append(m.waiting, pointKey(hash, m.rows.time(i)))
+			m.waiting = append(m.waiting, KeyOf(id, m.rows.time(i)))
 		}
 		if len(m.waiting) >= sieveGroup {
 			m.addWaiting()
