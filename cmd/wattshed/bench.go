@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/bench"
 	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
 )
@@ -42,7 +43,7 @@ func newBenchCommand() *cobra.Command {
 		}
 		return show(report)
 	}
-	cmd.AddCommand(newBenchIDsCommand(), newBenchMergeCommand())
+	cmd.AddCommand(newBenchIDsCommand(), newBenchMergeCommand(), newBenchAuditCommand())
 	return cmd
 }
 
@@ -127,13 +128,9 @@ func newBenchMergeCommand() *cobra.Command {
 	cmd.RunE = func(_ *cobra.Command, paths []string) error {
 		shards := make([]*bench.Report, len(paths))
 		for i, path := range paths {
-			text, err := os.ReadFile(path)
-			if err != nil {
+			var err error
+			if shards[i], err = readReport(path); err != nil {
 				return err
-			}
-			shards[i] = new(bench.Report)
-			if err := json.Unmarshal(text, shards[i]); err != nil {
-				return fmt.Errorf("%s is not a JSON report: %w", path, err)
 			}
 		}
 		whole, err := bench.Merge(shards)
@@ -141,6 +138,43 @@ func newBenchMergeCommand() *cobra.Command {
 			return err
 		}
 		return show(whole)
+	}
+	return cmd
+}
+
+func readReport(path string) (*bench.Report, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	report := new(bench.Report)
+	if err := json.Unmarshal(text, report); err != nil {
+		return nil, fmt.Errorf("%s is not a JSON report: %w", path, err)
+	}
+	return report, nil
+}
+
+func newBenchAuditCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "audit REPORT",
+		Short:   "Read a run's points back again, from a cluster that still has them",
+		Args:    positional(1, 1, "the report of a run or of one shard"),
+		Example: "  wattshed bench audit shard-3.json --url http://r1:8086 --report shard-3.json",
+	}
+	connection, show := addConnectionFlags(cmd), addReportFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		var cluster client.Config
+		if err := connection.configure(&cluster); err != nil {
+			return err
+		}
+		report, err := readReport(paths[0])
+		if err != nil {
+			return err
+		}
+		if err := bench.AuditAgain(cmd.Context(), cluster, report, cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		return show(report)
 	}
 	return cmd
 }

@@ -113,11 +113,8 @@ func prepare(ctx context.Context, config Config) (r *run, err error) {
 		return nil, err
 	}
 	r = &run{Config: config}
-	if r.client, err = client.New(config.Client); err != nil {
+	if err := r.connect(ctx); err != nil {
 		return nil, err
-	}
-	if err := r.client.Call(ctx, http.MethodGet, "/v1/settings", nil, &r.settings); err != nil {
-		return nil, fmt.Errorf("reading the cluster's settings: %w", err)
 	}
 	if err := r.fitCluster(); err != nil {
 		return nil, err
@@ -134,6 +131,16 @@ func prepare(ctx context.Context, config Config) (r *run, err error) {
 		return nil, err
 	}
 	return r, r.chooseStart(ctx)
+}
+
+func (r *run) connect(ctx context.Context) (err error) {
+	if r.client, err = client.New(r.Client); err != nil {
+		return err
+	}
+	if err := r.client.Call(ctx, http.MethodGet, "/v1/settings", nil, &r.settings); err != nil {
+		return fmt.Errorf("reading the cluster's settings: %w", err)
+	}
+	return nil
 }
 
 // fitCluster shortens the delays of late points to what the cluster must accept.
@@ -232,15 +239,23 @@ func (r *run) audit(ctx context.Context, report *Report) {
 	}
 	r.queries.idle(ctx)
 	report.Queries = r.queries.summarize()
-	var cutoverErr, auditErr error
-	report.Cutovers, cutoverErr = r.load.cutovers(ctx)
+	cutovers, err := r.load.cutovers(ctx)
+	if report.Cutovers = cutovers; err != nil {
+		report.AuditError = err.Error()
+		return
+	}
+	r.readBack(ctx, report)
+}
+
+func (r *run) readBack(ctx context.Context, report *Report) {
 	began := time.Now()
-	report.Audit, auditErr = audit.Final{
+	var err error
+	report.Audit, err = audit.Final{
 		Client: r.client, Ledger: r.ledger, Meters: r.roster, Shard: r.Shard, Share: r.AuditShare,
 		HotRetention: r.settings.HotRetention, ColdRetention: r.settings.ColdRetention,
 	}.Run(ctx)
 	r.say("The audit took %.1f s.", time.Since(began).Seconds())
-	if err := errors.Join(cutoverErr, auditErr); err != nil {
+	if report.AuditError = ""; err != nil {
 		report.AuditError = err.Error()
 	}
 }
