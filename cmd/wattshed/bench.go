@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -162,6 +163,7 @@ func newBenchAuditCommand() *cobra.Command {
 		Example: "  wattshed bench audit shard-3.json --url http://r1:8086 --report shard-3.json",
 	}
 	connection, show := addConnectionFlags(cmd), addReportFlags(cmd)
+	share := cmd.Flags().Float64("audit-share", 0, "share of the meters and partitions that are read back (default the run's)")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		var cluster client.Config
 		if err := connection.configure(&cluster); err != nil {
@@ -171,6 +173,7 @@ func newBenchAuditCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		report.Config.AuditShare = cmp.Or(*share, report.Config.AuditShare)
 		if err := bench.AuditAgain(cmd.Context(), cluster, report, cmd.ErrOrStderr()); err != nil {
 			return err
 		}

@@ -16,6 +16,9 @@ func AuditAgain(ctx context.Context, cluster client.Config, report *Report, prog
 	if report.Version != ReportVersion || len(report.Writes.Refused) > 0 || report.Writes.UnsentBatches > 0 {
 		return errors.New("only a report of this version, of a run whose points were all acknowledged, can be audited again")
 	}
+	if err := report.Config.Check(); err != nil {
+		return err
+	}
 	r := &run{Config: report.Config}
 	r.Client, r.Progress = cluster, progress
 	err := r.connect(ctx)

@@ -232,7 +232,10 @@ func (r *run) drive(ctx context.Context, report *Report) {
 
 func (r *run) audit(ctx context.Context, report *Report) {
 	r.say("Auditing %d meters.", r.roster.Len())
-	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && ctx.Err() == nil; Sleep(ctx, pollEvery) {
+	// All the shards together ask no more often than one would. The status of a large cluster is dear to control.
+	pause := pollEvery * time.Duration(r.Shard.Count)
+	Sleep(ctx, pollEvery*time.Duration(r.Shard.Index))
+	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline) && ctx.Err() == nil; Sleep(ctx, pause) {
 		if status, err := r.client.Status(ctx); err == nil && status.Settled {
 			break
 		}

@@ -101,6 +101,31 @@ func TestTheAuditFindsEachPlantedFaultAndNoOther(t *testing.T) {
 	}
 }
 
+func TestAnAuditCanBeMadeAgainFromTheReport(t *testing.T) {
+	for name, c := range map[string]struct {
+		cluster *fake
+		lost    bool
+	}{"whole": {&fake{}, false}, "lost": {&fake{tamper: plant("/v1/readings", drop)}, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config, report := smallRun(c.cluster.serve(t)), new(Report)
+			text, _ := json.Marshal(mustRun(t, config))
+			_ = json.Unmarshal(text, report)
+			report.Audit, report.Queries.Findings, report.AuditError = audit.Report{}, audit.Findings{}, "no answer"
+			if err := AuditAgain(t.Context(), config.Client, report, nil); err != nil {
+				t.Fatal(err)
+			}
+			if lost := report.Findings().Faults[audit.Lost] > 0; lost != c.lost || !lost && (len(report.Broken) > 0 || report.Audit.Queries.RawPoints != report.Writes.Points) {
+				t.Errorf("%q, and %+v read of %d points", report.Broken, report.Audit.Queries, report.Writes.Points)
+			}
+			report.Writes.UnsentBatches = 1
+			if AuditAgain(t.Context(), config.Client, report, nil) == nil {
+				t.Error("a run with unsent batches was audited as if all were acknowledged")
+			}
+		})
+	}
+}
+
 func TestShardsAddUpToTheWholeFleet(t *testing.T) {
 	t.Parallel()
 	whole := smallRun(new(fake).serve(t))

@@ -126,7 +126,7 @@ func (r *Replica) outrun() bool {
 }
 
 // spare reports whether the replica is outside the majority that starts at the preferred leader and goes on in
-// order of name. That spreads the resting replicas about as evenly as the leaders.
+// order of name. That needs no agreement, but leaves some stores of a large cluster with more awake than others.
 func (r *Replica) spare(group *cluster.Group) bool {
 	if r.Group == cluster.ControlGroup || group == nil {
 		return false
