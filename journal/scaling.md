@@ -1,8 +1,8 @@
 # What breaks on many small nodes
 
-The target is 1,000 nodes of one core. At most 12 separate machines could be had, so most of this was found with
-processes on one machine. The current figures are in
-[the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them.
+The target is 1,000 nodes of one core. The first half of this was found with processes on one machine, before separate ones could be had. The current figures are in
+[the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them. Two have entries of their own:
+[a saturated router](saturated-router.md) and [scattered ids](fan-out.md).
 
 ## An idle store
 
@@ -62,7 +62,7 @@ time understates how near it is. The autopilot was given that same figure, so it
 that the process may use. Stores that share a machine then all report the same high figure, so a store is spared only if it is also 10 points above the mean.
 
 Twelve machines, 9 stores and 3 routers, then missed the gate at 150,000 points/s a core with no machine over 76% busy. The p99 of successive 10 s was 79, 148, 199 and
-341 ms while the median stayed under 50. So a full core is not the only limit. I had one run on those machines, and did not find the other.
+341 ms while the median stayed under 50. So a full core is not the only limit. I had one run on those machines, and found the likely cause [only later](#the-generators-were-the-bottleneck).
 
 ## Scattered ids at a light load
 
@@ -86,7 +86,7 @@ The runs with 500 points a request nearly filled the 4 CPUs, so their waits say 
 I expected a beat shared by all routers to be nearly free and to save most of the syncs. It saved a tenth. The stores pay for each call, and at 23 requests a second in the
 whole cluster there is nothing to join without waiting for most of the 250 ms. With large requests, relays cost the routers nearly as much as they saved the stores. Only a long wait at a
 relay helped, and only for small requests. It costs the routers a third more, and on real machines they were the busier nodes. So I changed nothing below 128 groups:
-the waste is of cores that would otherwise idle. Whether it lasts near the limit of separate machines is not measured.
+the waste is of cores that would otherwise idle. Near the limit of separate machines that was [wrong](fan-out.md).
 
 ## Too few relays
 
@@ -178,3 +178,51 @@ were still unacknowledged when the client's 30 s ran out. All audits were clean.
 
 Reading the bench before trusting it, I found that its gate on unapplied log entries read a metric under a name that no process gave
 (`e239bf4`). Runs before that commit were not held to that gate.
+
+## The generators were the bottleneck
+
+With machines again, 8 stores and 4 routers had waits of 3 to 7 s while no server was over 76% busy. Plotting each generator's waits apart showed that they stalled one at a time: each made 550,000 points/s on one core,
+and was up to 97% busy. The earlier 12-machine miss had three generators at 600,000 each, so I take that to have been the same. At 380,000 or less they have not stalled since.
+
+`bench merge` also took the worst shard's p99 for the whole. With 36 shards that is nearer the p99.9, so it held large clusters to a stricter gate than small ones. Shards now report their waits (`fc4adbd`).
+
+## Flushes were not the bottleneck
+
+A flush fills a store's one core for 2 to 6 s, and the first bad window that I saw had one in it. So I tried pausing after each 2 ms of a flush, and running it on a thread of the lowest priority (`b7a3268`).
+Nine stores and seven routers at 3.0 M points/s, each run on machines of its own:
+
+| | Worst 10 s p99 | Cutovers that the autopilot made |
+|---|---|---|
+| As it was | 205 and 503 ms | 0 and 6 |
+| Pauses of twice the work | 932 and 1,036 ms | 2 and 2 |
+| Low priority | 3,781 ms | 11 |
+
+Neither helped, and the flushes took two or three times as long with pauses. The machines differed more than the options did, but the last column showed something else.
+
+## Relief that made things worse
+
+The autopilot spared a store that was over 90% busy and 10 points above the mean. With a mean of 75%, the meters that it moved were new to their next stores, and tipped those over in turn. It also handed the store's one
+group to a neighbour, which then led two. In one run three stores were relieved one after the other, and the waits went from 0.7 to 9 s.
+
+At 200 nodes the opposite happened. The median store was 45% busy and the slowest 88%, so there was room, and nothing moved. Now a store is spared from 65%, averaged over 8 s so that a flush does not count, but only if it is
+20 points above the mean. Leadership moves for CPU only where stores lead several groups each (`e877107`).
+
+The next run at the same load had a worst window of 208 ms, where it had been 340. But it also had 12 more routers, so I cannot credit the change alone. And a cutover that takes meters off a slow store is judged
+by those meters' waits, so the relief itself now fails the gate for cutovers first: 467 ms in that run.
+
+## Spares are not spread evenly
+
+Each group's spare is the member before its leader in order of name. I had assumed that this spreads them as evenly as the leaders, and on 9 stores it does. Stores' memory at 200 nodes fell into three bands, and the control log
+explained it: of 126 stores, 23 had one replica awake, 80 had two and 23 had three. The planner could name each group's standby, as it names the leader, and even them out. I found this after the large runs, and did not build it.
+
+## A thousand machines
+
+The rehearsal, on 310 machines, kept its rate through every fault. Its audit did not finish, because the cold store had one core. I gave that 8 cores for the real run, which was not enough: its network tunnel still ran on one.
+
+What I had not seen at any smaller size:
+
+- **A sampled audit of cold data reads far more than it returns.** Each sampled meter lies in a page of its own in each object. Two percent of the meters came to over 60 GB, from 8.8 GB of objects. I first blamed the stores' uploads, and
+  lost a second attempt to that guess. `wattshed bench audit` was written during the run, and finished with a tenth of a percent.
+- **Status is dear.** Thirty-six generators asked for it ten times a second each, and control changed leader. They now share one rate. Control itself still answers every such request, and should not.
+- **The control leader's process is a quarter of its machine's load.** My estimate of 29% for the process was near enough, at 22%. But 3,100 messages a second cost the network three times that again. Most are the nodes' reports, once a second
+  each, and their answers. Reports that the other members gather and pass on would remove most of them.
