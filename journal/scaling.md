@@ -212,8 +212,11 @@ by those meters' waits, so the relief itself now fails the gate for cutovers fir
 
 ## Spares are not spread evenly
 
-Each group's spare is the member before its leader in order of name. I had assumed that this spreads them as evenly as the leaders, and on 9 stores it does. Stores' memory at 200 nodes fell into three bands, and the control log
-explained it: of 126 stores, 23 had one replica awake, 80 had two and 23 had three. The planner could name each group's standby, as it names the leader, and even them out. I found this after the large runs, and did not build it.
+Each group's spare was the member before its leader in order of name. I had assumed that this spreads them as evenly as the leaders, and on 9 stores it does. Stores' memory at 200 nodes fell into three bands, and the control log
+explained it: of 126 stores, 23 had one replica awake, 80 had two and 23 had three. 
+
+The order is now that of the group's list of members, so no format changed. The planner lays new groups out by walking from one to the next: the store that rests in one stands by in the next. A replacement takes
+the place of the member that it replaces. I found this after the large runs, so the counts are tested and the gain is not measured.
 
 ## A thousand machines
 
@@ -223,6 +226,6 @@ What I had not seen at any smaller size:
 
 - **A sampled audit of cold data reads far more than it returns.** Each sampled meter lies in a page of its own in each object. Two percent of the meters came to over 60 GB, from 8.8 GB of objects. I first blamed the stores' uploads, and
   lost a second attempt to that guess. `wattshed bench audit` was written during the run, and finished with a tenth of a percent.
-- **Status is dear.** Thirty-six generators asked for it ten times a second each, and control changed leader. They now share one rate. Control itself still answers every such request, and should not.
+- **Status is dear.** Thirty-six generators asked for it ten times a second each, and control changed leader. They now share one rate, and control gives at most ten a second at that size. Both came after the run.
 - **The control leader's process is a quarter of its machine's load.** My estimate of 29% for the process was near enough, at 22%. But 3,100 messages a second cost the network three times that again. Most are the nodes' reports, once a second
   each, and their answers. Reports that the other members gather and pass on would remove most of them.

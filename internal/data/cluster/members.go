@@ -81,3 +81,13 @@ func (g *Group) On(disk uint64) *Member {
 	}
 	return nil
 }
+
+// Spare reports whether a node is a member outside the majority that starts at the preferred leader, and goes on
+// round the list of members.
+func (g *Group) Spare(node string) bool {
+	place := func(name string) int {
+		return slices.IndexFunc(g.Members, func(m Member) bool { return m.Node == name })
+	}
+	leader, own, n := place(g.Leader), place(node), len(g.Members)
+	return min(leader, own) >= 0 && (own-leader+n)%n > n/2
+}

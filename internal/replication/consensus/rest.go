@@ -125,23 +125,14 @@ func (r *Replica) outrun() bool {
 	return r.ticks-r.targetAt > checkpointTicks && r.Group != cluster.ControlGroup
 }
 
-// spare reports whether the replica is outside the majority that starts at the preferred leader and goes on in
-// order of name. That needs no agreement, but leaves some stores of a large cluster with more awake than others.
+// spare reports whether the replica is a spare of a group whose members all vote.
 func (r *Replica) spare(group *cluster.Group) bool {
-	if r.Group == cluster.ControlGroup || group == nil {
+	if r.Group == cluster.ControlGroup || group == nil ||
+		slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Leaving || !r.isVoter(m.Replica) }) {
 		return false
 	}
-	var names []string
-	for _, m := range group.Members {
-		if m.Leaving || !r.isVoter(m.Replica) {
-			return false
-		}
-		names = append(names, m.Node)
-	}
-	slices.Sort(names)
-	leader, own, n := slices.Index(names, group.Leader), slices.Index(names, r.host.Name), len(names)
 	// A copy needs room beside the files that it replaces.
-	return min(leader, own) >= 0 && (own-leader+n)%n > n/2 && !r.host.view.Load().Node(r.host.Name).Full
+	return group.Spare(r.host.Name) && !r.host.view.Load().Node(r.host.Name).Full
 }
 
 // rouse makes the replica apply its log, for at least restTicks.

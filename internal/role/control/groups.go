@@ -72,9 +72,11 @@ func (l *leader) planGroups(d *draft) error {
 
 func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.GroupChange) cluster.Group {
 	g.Members = slices.Clone(g.Members)
+	// A newcomer takes the place after the member that it replaces, since the order decides which of them rests.
+	place := len(g.Members)
 	for i, m := range g.Members {
 		if !m.Leaving && slices.Contains(change.Remove, m.Replica) {
-			g.Members[i].Leaving, g.Members[i].Since = true, view.Revision+1
+			g.Members[i].Leaving, g.Members[i].Since, place = true, view.Revision+1, i+1
 		}
 	}
 	for _, name := range change.Add {
@@ -85,7 +87,7 @@ func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.Gr
 		} else if g.ID != cluster.ControlGroup {
 			m.WitnessFrom = timeline.Open
 		}
-		g.Members = append(g.Members, m)
+		g.Members, place = slices.Insert(g.Members, place, m), place+1
 	}
 	if change.Leader != "" {
 		g.Leader = change.Leader

@@ -6,12 +6,42 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// currentFor is how long a report vouches for its replicas: a little over the time between two.
-const currentFor = 1500 * time.Millisecond
+const (
+	// currentFor is how long a report vouches for its replicas: a little over the time between two.
+	currentFor = 1500 * time.Millisecond
+	// A status is given at most once in statusGap for each node that it lists, or a crowd of callers could keep the
+	// leader from its heartbeats. A caller waits for its turn for up to maxStatusWait.
+	statusGap     = 100 * time.Microsecond
+	maxStatusWait = time.Second
+)
+
+func (l *leader) awaitStatusTurn() error {
+	l.mu.Lock()
+	now := l.rt.Elapsed()
+	wait := max(0, l.nextStatus-now)
+	if wait <= maxStatusWait {
+		l.nextStatus = now + wait + statusGap*time.Duration(len(l.view().Nodes))
+	}
+	l.mu.Unlock()
+	if wait > maxStatusWait {
+		return rpc.Errorf(rpc.Overloaded, "too many callers are asking for the cluster's status")
+	}
+	if wait == 0 {
+		return nil
+	}
+	if sched.Sleep(l.rt, wait); !l.leads() {
+		return &rpc.Error{Code: rpc.NotLeader}
+	}
+	return nil
+}
 
 func (l *leader) status(none) (*cluster.Status, error) {
+	if err := l.awaitStatusTurn(); err != nil {
+		return nil, err
+	}
 	view, reports, current := l.view(), l.fresh(downAfter), l.fresh(currentFor)
 	if l.rt.Elapsed()-l.since < currentFor &&
 		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Down && reports[n.Name] == nil }) {

@@ -79,6 +79,23 @@ func TestPlacementDoesNotGrowWithTheCluster(t *testing.T) {
 	}
 }
 
+func TestStoresHaveEquallyManySpares(t *testing.T) {
+	for _, stores := range []int{3, 6, 9, 33, 126} {
+		for _, zones := range [][]string{nil, {"a", "b", "c"}} {
+			w := newWorld(t, 1, stores, zones...).form(1)
+			c, spares := w.census(), map[string]int{}
+			for _, g := range dataGroups(w.view) {
+				for _, m := range g.Members {
+					spares[m.Node] += oneIf(g.Spare(m.Node))
+				}
+			}
+			if least, most := c.spread(func(node string) int { return spares[node] }); least != most {
+				t.Errorf("%d stores in the zones %v have %d to %d spares", stores, zones, least, most)
+			}
+		}
+	}
+}
+
 func TestEveryNumberOfReplicas(t *testing.T) {
 	for replicas := 1; replicas <= 7; replicas++ {
 		for _, stores := range []int{replicas, replicas + 1, 20} {

@@ -34,6 +34,7 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	r.repair()
 	r.grow()
 	r.spreadLeaders()
+	r.spreadStandbys()
 	for _, t := range r.teams {
 		if t.change.Reason != "" {
 			changes = append(changes, t.change)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -115,6 +116,29 @@ func measure(t *testing.T, nodes int) (store cost) {
 		t.Fatal(err)
 	}
 	return store
+}
+
+func TestControlPacesACrowdThatAsksForStatus(t *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		s := newSite(w, nil)
+		s.grow(smallSize)
+		h, start := s.with(cluster.Router)[0], w.Elapsed()
+		codes := map[rpc.Code]int{}
+		_ = s.ask(h, func() error {
+			return sched.Parallel(h.process, 400, 400, func(int) error {
+				_, err := h.node.Agent.Status()
+				codes[rpc.CodeOf(err)]++
+				return nil
+			})
+		})
+		// Forty nodes allow 250 a second, and a caller waits for a second at most.
+		if took := w.Elapsed() - start; codes[0] < 250 || codes[0] > 260 || codes[0]+codes[rpc.Overloaded] != 400 || took < 900*time.Millisecond {
+			t.Errorf("the answers had the codes %v, and took %v", codes, took)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestAStoresCostsDoNotGrowWithTheCluster(t *testing.T) {
