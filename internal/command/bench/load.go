@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -49,6 +50,9 @@ func newLoad(r *run) (*load, error) {
 		config := r.Client
 		first := (i + r.Shard.Index*r.Connections) % len(config.URLs)
 		config.URLs, config.InOrder = slices.Concat(config.URLs[first:], config.URLs[:first]), true
+		// With the same fallback, all the collectors of a router that stops would crowd onto one other.
+		rest := config.URLs[1:]
+		rand.Shuffle(len(rest), func(a, b int) { rest[a], rest[b] = rest[b], rest[a] })
 		collector, err := client.New(config)
 		if err != nil {
 			return nil, err
