@@ -136,7 +136,7 @@ wait ends at one deadline of 3.5 s, so I put them down to starved processes. The
 
 The recorded load's own checks held in all four. The first showed that [reads of a dead group starved the others](queries.md#reads-that-wait-take-the-places-of-reads-that-could-go-on).
 
-**Recovery from a power cut of all is far too slow at 2 M points a second. This is not fixed.** In the last run, the ten-second windows after the cut stored
+**Recovery from a power cut of all was far too slow at 2 M points a second.** In the last run, the ten-second windows after the cut stored
 382, 1,102, 410, 179, 156, 131 and 117 thousand points a second, with no further fault and about six cores busy. In the run before it, the fleet stored nothing
 from the first such cut until its generator gave up. After the last, one group's leader stayed for 127 s before the cluster settled, and further power cuts had kept
 restarting the work. The backlog from the two network partitions before the cut was gone within 25 s of the second.
@@ -146,9 +146,57 @@ faultrun run -seed 8107 -for 85s -rest 20s -only cut -fleet 30000000 -small-disk
   -longest 6s -late-window 90s -hot-retention 100s -cold-bucket 20s -cold-retention 1h
 ```
 
-I have only two profiles, from 10 and 20 s after the cut, before the worst of it. Looking points up in runs (`applier.lookUp`) was 47% and 29% of applying.
-My guess is that resent batches arrive behind newer ones, so each of their points needs that look-up, which slows the group and makes more resends. The short late
-window, which has blocks being sealed meanwhile, may add to it. Neither is confirmed.
+Two early profiles suggested that resent batches were being looked up point by point. The look-ups were real, but the resends were not their cause.
+
+## A backlog was looked up point by point
+
+Killing everything shows the fault as well as a power cut does, in half the time and with no loop disks:
+
+```sh
+faultrun run -seed 8107 -for 55s -rest 45s -only "kill everything" -fleet 30000000 -controls 0 -stores 3 -routers 2 \
+  -longest 6s -late-window 90s -hot-retention 100s -cold-bucket 20s -cold-retention 1h
+```
+
+A temporary counter sorted each replica's look-ups by their reason. Hardly any found a point, so they were not repeats. There were two reasons:
+
+- **After a restart** the table vouches for no time below the newest in its runs. The log's first 2.3 M points were older, and took 18 s at 8 µs each.
+  Warming had not begun, since it waits for look-ups of an eighth of the meters. A group that was behind when it died has far more such points.
+- **After a table is replaced**, a meter that it forgot is suspected of every earlier time. Meters move by the clock, while their backlog is still to come.
+  One replica applied 100 to 250 thousand points a second from then on. This needs no restart, and it feeds itself: the slower the group, the older its points.
+
+The run's random merges and moves had also put nearly the whole fleet on one group. So the rate of one task's look-ups was the rate of the cluster.
+
+| Option | Verdict |
+|---|---|
+| Warm the table at once | Not built. It leaves the second reason, and fills the table [in the wrong order](meter-table.md#after-a-restart) |
+| Let a batch's look-ups share pages | Not built. Neighbouring ids already do, and scattered ones cannot |
+| Give every run a filter of its points on disk | Not built. Every flush would pay for a rare event |
+| Make that filter in memory, once a run has been searched in vain for as long as a scan takes | Chosen (`b6cb320`). It works whatever the table's reason was |
+
+That **sieve** takes 2 to 8 bytes a point, and is dropped when the searches stop. It depends only on its run, so it changes no outcome.
+The directed test offers 200,000 old points. They take 2,460 reads, against 23,882 without sieves after a restart and 397,254 after a move.
+Its first version passed without the fix, because its ids came in order and shared pages.
+
+A point can overlap a dozen runs of late points. With 14 sieves it cost 1.4 to 1.5 µs. Sparser sieves for small runs, and loading 256 points' words together,
+made that 1.1 to 1.2 (`21bfc00`). A follower that is behind also keeps its table now, since one replaced it twice and fell a minute behind. That was not timed alone.
+
+These are the windows after the kill, in thousands of points a second, on 12 CPUs with files in memory. Another benchmark shared the machine from the second run on.
+The layout differs from run to run, and so does the backlog at the kill.
+
+| Version | Longest wait before the kill | Ten-second windows after it | End |
+|---|--:|---|---|
+| Before | 2.0 s | 0, 0, 381, 997, 1,440, 1,638, 4,380, 3,679 | Still behind. The audit did not finish |
+| `b6cb320` | 0.4 s | 118, 1,295, 2,404, 2,689, 3,893, 2,519 | Caught up. The audit was clean |
+| Before | 19 s | 0, 0, 1, 0, 0, 1 | The generator gave up |
+| `21bfc00` | 12 s | 0, 188, 432, 1,051, 1,098, 2,215, 3,189, 2,846, 1,404, 1,892 | Still behind |
+| `21bfc00` | 21 s | 0, 247, 321, 672 | The generator gave up |
+
+A fleet that is spread over all groups, with the default settings, never had the fault. Under `wattshed bench --meters 30000000 --scattered --heat-for 0s`, every server was killed for 5 s.
+The longest wait was 20.8, 25.3 and 24.7 s before the change, and 24.9, 18.5 and 19.0 s after it. All six runs were above 3 M points a second, working off the backlog, within 35 s of the restart.
+
+**One group that carries the whole fleet still recovers slowly.** On that busy machine it took 1.1 to 1.5 M new meters a second with no fault at all, and after a restart every
+meter is new. With 13 to 23 sieves it applied 400 to 800 thousand points a second. A leader still forgets moved meters whose backlog is to come, and handing the lead back
+makes a second replica fill its table. The first command above, run once with `b6cb320` and the follower's change, was 40 s behind before the power was cut, and its generator gave up. Its audit was clean.
 
 ## Can it fail?
 
