@@ -55,7 +55,8 @@ type checker struct {
 
 // Check holds a record against every promise.
 func Check(r *record.Record) Report {
-	c := checker{Record: r, Report: Report{map[Promise]int{}, map[string]int{"faults": len(r.Faults)}, map[Promise][]string{}}}
+	c := checker{Record: r, Report: newReport()}
+	c.Seen["faults"] = len(r.Faults)
 	for _, trouble := range r.Troubles {
 		c.fail(Heals, "%s", trouble)
 	}
@@ -69,6 +70,19 @@ func Check(r *record.Record) Report {
 		c.fail(Heals, "the record has no acknowledged point, or no complete answer")
 	}
 	return c.Report
+}
+
+func newReport() Report { return Report{map[Promise]int{}, map[string]int{}, map[Promise][]string{}} }
+
+func (r *Report) add(part Report) {
+	for name, n := range part.Seen {
+		r.Seen[name] += n
+	}
+	for promise, n := range part.Broken {
+		examples := slices.Concat(r.examples[promise], part.examples[promise])
+		r.Broken[promise] += n
+		r.examples[promise] = examples[:min(len(examples), maxExamples)]
+	}
 }
 
 func (r *Report) fail(promise Promise, format string, args ...any) {

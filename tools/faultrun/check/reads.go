@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
@@ -24,8 +26,20 @@ func (c *checker) checkReads() {
 			}
 		}
 	}
-	for i := range c.Reads {
-		c.checkRead(&c.Reads[i])
+	// The ledger no longer changes, so the reads can be shared out.
+	var working sync.WaitGroup
+	parts := make([]checker, runtime.GOMAXPROCS(0))
+	for n := range parts {
+		parts[n] = checker{c.Record, newReport(), c.ledger, c.partitions}
+		working.Go(func() {
+			for i := n; i < len(c.Reads); i += len(parts) {
+				parts[n].checkRead(&c.Reads[i])
+			}
+		})
+	}
+	working.Wait()
+	for _, part := range parts {
+		c.add(part.Report)
 	}
 }
 
