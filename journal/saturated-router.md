@@ -40,6 +40,8 @@ The rows from "Wait in line" to "Asking first" are the switches of `c4a1b98`, an
 - **Delaying refusals** did the most, and needs nothing from the client. It begins only above 16 MiB of refusals a second and core, so a mild overload is still answered at once.
 - **Asking first** makes a refusal cost one small exchange in place of 500 kB.
 
+It also helped over loopback, where I had expected it to cost. With 2,000 connections to two cores, three alternating runs stored 829, 1,243 and 1,387 thousand points a second before, and 1,630, 1,678 and 1,639 after.
+
 ## Wrong guesses
 
 - I thought that a question was free. 2,000 connections asked 1,500 times a second, which alone filled the core. So a refused question is delayed as its body would have been.
