@@ -80,7 +80,7 @@ Batches, reports, the copying of blocks and the reading of the log for a lagging
 | 25 | `-small-disks -longest 6s -hot-retention 10s -cold-retention 20s` | All | 59 | 197,322 |
 | 26 | `-controls 0 -stores 4 -longest 30s` | All but power and full disks | 19 | 151,903 |
 
-## The last check, at 5f74b95 and 6ccf44d
+## With resting replicas, at 5f74b95 and 6ccf44d
 
 Resting replicas had come since. Thirteen runs with new seeds went two at a time on 4 cores, with their files and disk images in
 memory. Each was run once, and no promise was broken. `test/conformance` passed at both commits. The second differs by one line, for a fault that the
@@ -104,8 +104,7 @@ simulator found meanwhile and these runs did not: a copy that was damaged before
 
 That is 532 rounds and 2,767,802 lines. In 11 rounds a fault found nothing to strike.
 
-**The runs on separate machines were not repeated**, because none could be had. The two above predate resting replicas. For this code, partitions and power cuts
-have been tried only through proxies and loop devices on one machine, and in the simulator.
+No separate machines could be had then. Those runs were [repeated later](#on-separate-machines-again).
 
 Holding the manual against the tests left a few claims that nothing checks, which [Promises](../docs/promises.md#what-is-not-checked) lists.
 
@@ -197,6 +196,37 @@ The longest wait was 20.8, 25.3 and 24.7 s before the change, and 24.9, 18.5 and
 **One group that carries the whole fleet still recovers slowly.** On that busy machine it took 1.1 to 1.5 M new meters a second with no fault at all, and after a restart every
 meter is new. With 13 to 23 sieves it applied 400 to 800 thousand points a second. A leader still forgets moved meters whose backlog is to come, and handing the lead back
 makes a second replica fill its table. The first command above, run once with `b6cb320` and the follower's change, was 40 s behind before the power was cut, and its generator gave up. Its audit was clean.
+
+## On separate machines again
+
+Seven one-core machines held five stores in three zones, three of them in control, with five routers on three machines and the cold store on one of those.
+`faultrun load` ran on an eighth, whose links had no faults. A power loss dropped all that was not synced. Each run was made once, and the faults followed a fixed list.
+
+| | Seed 9101 | Seed 9102 | Seed 9103 |
+|---|---|---|---|
+| Commit | `c3a0c42` | `c3a0c42` | `010ad7f` |
+| Seconds | 450 | 540 | 140 |
+| Load | `-feeders 20` | `-feeders 30 -restful`, and `wattshed bench` with 200,000 meters | `-feeders 20` |
+| Late window, hot and cold retention | 8 s, 12 s, 100 s | 60 s, 60 s, 1 h | 8 s, 12 s, 100 s |
+| Power lost on one machine, three, all | 3, 1, 4 | 3, 1, 2 | 1, 1, 1 |
+| Partitions both ways, one way | 3, 2 | 1, 2 | 1, 1 |
+| Pauses, kills, planned stops | 3, 2, 1 | 2, 2, 0 | 1, 1, 0 |
+| Emptied disks, slow disks, lossy links | 1, 1, 1 | 1, 1, 2 | 1, 1, 1 |
+| Schemes | 212 | 284 | 71 |
+| Lines acknowledged | 689,535 | 260,980 | 231,539 |
+| Answers complete, failed | 20,803, 967 | 17,172, 1,637 | 7,558, 301 |
+| Replicas audited | 4,169 | 1,185 | 1,507 |
+| Cold rows checked | 169,497 | 110,765 | 77,942 |
+| Broken | None | None | None |
+
+One pause in the first run stopped two routers for 30 s. The load could not know that, and counted 765 answers later than 4 s. Checked again with `-paused` and the times that
+were noted at the pause, no late answer was left. That record took one core over five minutes to check, so the reads are now shared out over the cores.
+
+In the second run the benchmark wrote 7.2 M points, and its audit of a tenth was clean. Its longest wait was 23 s, after the power loss on three machines.
+
+**Its queries fell minutes behind, and I do not know why.** 2,023 failed, and the longest ended 239 s after it was due, against a median of about 20 ms. The first failure was a
+store's limit on reads of cold data. The random moves had by then spread the fleet's history over some 20 groups, whose cold store shared one core with two routers. My guess is that
+the queries came faster than that could serve. With no load afterwards, a read of one meter took 47 ms.
 
 ## Can it fail?
 
