@@ -297,7 +297,7 @@ func TestANewStoreEvensOutWhereverItsNameSorts(t *testing.T) {
 	}
 }
 
-func TestASlowStoreIsSparedBeforeItIsFullButNotForAFlush(t *testing.T) {
+func TestAStoreIsSparedForAFullCoreButNotForFlushesOrSealing(t *testing.T) {
 	w := newWorld(t, 1, 10).addCollectors(100, false).form(40)
 	for _, node := range w.view.Nodes {
 		w.usage[node.Name] = cluster.Usage{CPU: 0.4}
@@ -309,7 +309,9 @@ func TestASlowStoreIsSparedBeforeItIsFullButNotForAFlush(t *testing.T) {
 		w.usage["s0004"] = cluster.Usage{CPU: 0.4}
 		w.quiet(39 * time.Second)
 	}
-	w.usage["s0004"] = cluster.Usage{CPU: 0.75}
+	w.usage["s0004"] = cluster.Usage{CPU: 0.85}
+	w.quiet(time.Minute)
+	w.usage["s0004"] = cluster.Usage{CPU: 0.99}
 	w.until(time.Minute, "relief", func() bool { return w.share("s0004") < 0.75 })
 	if leads := slices.IndexFunc(dataGroups(w.view), func(g cluster.Group) bool { return g.Leader == "s0004" }); leads < 0 {
 		t.Error("the store's one group was handed to a store that had its own")

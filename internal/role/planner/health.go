@@ -64,13 +64,13 @@ func dataGroups(view *cluster.View) []cluster.Group { return view.Groups[min(1, 
 // A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
 // share of the load holds still, which keeps load from swinging back once it has been shed.
 const (
-	cpuHigh, cpuLow       = 0.65, 0.45
+	cpuHigh, cpuLow       = 0.90, 0.60
 	memoryHigh, memoryLow = 0.90, 0.75
 	diskHigh, diskLow     = 0.95, 0.90
 
 	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. Meters that move cost
 	// their new stores extra at first, so without that much room a move only passes the trouble on.
-	cpuMargin = 0.20
+	cpuMargin = 0.25
 	// cpuMemory is about how long a node's CPU is averaged over, which evens out its flushes.
 	cpuMemory = 8 * time.Second
 
