@@ -262,6 +262,11 @@ func TestTheControlGroupFollowsTheRole(t *testing.T) {
 	expect("c0", "c1", "c2") // without c0 there would be no majority
 	w.addNode("c3", "", cluster.Control)
 	expect("c1", "c2", "c3")
+	// Control still runs, so these two cannot have been voters.
+	w.view.Node("c2").Down = false
+	w.view.Node("c2").Disk++
+	w.view.Node("c3").Disk++
+	expect("c1", "c2", "c3")
 }
 
 func TestAStoreThatIsLeavingAGroupIsNotPickedToJoinIt(t *testing.T) {
