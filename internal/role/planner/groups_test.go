@@ -290,3 +290,24 @@ func TestARecoveredGroupIsFilled(t *testing.T) {
 		t.Fatalf("%+v", w.view.Groups[2])
 	}
 }
+
+func TestWipedMembersAreReplacedOnlyIfTheirGroupIsStillLed(t *testing.T) {
+	for _, led := range []bool{false, true} {
+		w := newWorld(t, 1, 3).form(1)
+		made, g := len(w.changes), w.view.Groups[1]
+		for _, m := range g.Members {
+			w.view.Node(m.Node).Disk += uint64(oneIf(m.Node != g.Leader))
+		}
+		for range 20 {
+			if w.run(time.Second); led {
+				w.Observe(w.clock, &cluster.Report{
+					Identity: w.view.Node(g.Leader).Identity, Replicas: []cluster.ReplicaReport{{Group: g.ID, Leads: true, Term: 1}},
+				})
+			}
+		}
+		mended := func(c GroupChange) bool { return len(c.Add) > 0 && c.Group == g.ID }
+		if slices.ContainsFunc(w.changes[made:], mended) != led {
+			t.Errorf("with led %v: %+v", led, w.changes[made:])
+		}
+	}
+}

@@ -47,6 +47,14 @@ func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
 	return living > len(g.Members)/2 || living > staying/2 && led.on && p.now-led.last < leaderSilence
 }
 
+// outlivesItsDisks reports whether a group still has a leader well after most of its members lost their disks. They
+// cannot have come to vote, as when a recovered group's newcomers are wiped, so the group can replace them.
+func (p *Planner) outlivesItsDisks(view *cluster.View, g *cluster.Group) bool {
+	state := peek(p.groups, g.ID)
+	return g.Live && state.lost.lasted(2*leaderSilence) && state.led.on && p.now-state.led.last < leaderSilence &&
+		!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down })
+}
+
 // whole reports whether every member that is to stay is alive.
 func whole(view *cluster.View, g *cluster.Group) bool {
 	return !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !m.Leaving && !alive(view, m) })
