@@ -204,11 +204,16 @@ Neither helped, and the flushes took two or three times as long with pauses. The
 The autopilot spared a store that was over 90% busy and 10 points above the mean. With a mean of 75%, the meters that it moved were new to their next stores, and tipped those over in turn. It also handed the store's one
 group to a neighbour, which then led two. In one run three stores were relieved one after the other, and the waits went from 0.7 to 9 s.
 
-At 200 nodes the opposite happened. The median store was 45% busy and the slowest 88%, so there was room, and nothing moved. Now a store is spared from 65%, averaged over 8 s so that a flush does not count, but only if it is
+At 200 nodes the opposite happened. The median store was 45% busy and the slowest 88%, so there was room, and nothing moved. So I had a store spared from 65%, averaged over 8 s so that a flush does not count, but only if it was
 20 points above the mean. Leadership moves for CPU only where stores lead several groups each (`e877107`).
 
 The next run at the same load had a worst window of 208 ms, where it had been 340. But it also had 12 more routers, so I cannot credit the change alone. And a cutover that takes meters off a slow store is judged
 by those meters' waits, so the relief itself now fails the gate for cutovers first: 467 ms in that run.
+
+**That threshold was a mistake, and only a long run showed it.** Every run so far had lasted under six minutes. In 23 minutes on 15 stores and 9 routers, the autopilot made 95 schemes. A moved meter costs its new store extra, so each
+relief made another store look slow. A spared store got its share back only under 45%, which none reached, so the load gathered on ever fewer. From minute 12 the waits grew, to 72 s in the heatwave. The audit was clean.
+
+The threshold is 90% again, now averaged and with a margin of 25 points (`739f257`). That moves less than the first rule did, so a slow machine in a large cluster is again left alone until it is full.
 
 ## Spares are not spread evenly
 

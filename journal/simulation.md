@@ -200,3 +200,11 @@ so these runs say nothing about how long a large cluster takes to form.
 
 The read from a deposed leader, which seed 4 once caught, later took 557 seeds, and after a few more changes of schedule 1,000 missed it. It needs a new leader's write and a read from the old one before that steps down. A directed test sets up
 that moment, and is now what must fail with the bug planted (`83ed1e5`). So the trials are no evidence for that part of the read path.
+
+## Newcomers that were wiped before they voted
+
+One resting seed of 2,400, 1000301490 at `04c62c4`, never recovered. Control had been rebuilt from one member, and both newcomers lost their disks while they were still learners. The view does not say who votes, so it showed
+one living member of three, and the planner left the group alone for want of a majority that it had. Nothing was lost, but control stayed on one node.
+
+Control now replaces a member that lost its disk whatever the view shows, since the change counts only if it commits (`eea16d9`). A data group after `recover` had the same hole. There the proof is a leader that still reports
+6 s after the loss.
