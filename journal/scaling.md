@@ -215,6 +215,9 @@ relief made another store look slow. A spared store got its share back only unde
 
 The threshold is 90% again, now averaged and with a margin of 25 points (`739f257`). That moves less than the first rule did, so a slow machine in a large cluster is again left alone until it is full.
 
+The next long run, of 11 minutes with a late window of 5, made no scheme at all. It still missed, with the median store 90% busy and a worst window of 5.2 s. So the relief had made a shortage much worse, and had not caused it:
+sealing and 500 queries a second take the room that the short steps show.
+
 ## Spares are not spread evenly
 
 Each group's spare was the member before its leader in order of name. I had assumed that this spreads them as evenly as the leaders, and on 9 stores it does. Stores' memory at 200 nodes fell into three bands, and the control log
