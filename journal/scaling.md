@@ -224,7 +224,7 @@ Each group's spare was the member before its leader in order of name. I had assu
 explained it: of 126 stores, 23 had one replica awake, 80 had two and 23 had three. 
 
 The order is now that of the group's list of members, so no format changed. The planner lays new groups out by walking from one to the next: the store that rests in one stands by in the next. A replacement takes
-the place of the member that it replaces. I found this after the large runs, so the counts are tested and the gain is not measured.
+the place of the member that it replaces. I found this after the large runs, so the gain is not measured. On 21 stores, memory has since been 737 to 820 MB on all of them.
 
 ## A thousand machines
 
