@@ -37,7 +37,7 @@ func AuditAgain(ctx context.Context, cluster client.Config, report *Report, prog
 		}
 	}
 	first := report.Audit
-	r.readBack(ctx, report)
+	r.readBack(ctx, report, nil)
 	report.Audit.Replicas.Add(first.Replicas)
 	report.Audit.ReplicasRead += first.ReplicasRead
 	report.Audit.Queries.Add(audit.Findings{Faults: first.Queries.Faults})

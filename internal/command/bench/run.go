@@ -242,15 +242,13 @@ func (r *run) audit(ctx context.Context, report *Report) {
 	}
 	r.queries.idle(ctx)
 	report.Queries = r.queries.summarize()
-	cutovers, err := r.load.cutovers(ctx)
-	if report.Cutovers = cutovers; err != nil {
-		report.AuditError = err.Error()
-		return
-	}
-	r.readBack(ctx, report)
+	var err error
+	report.Cutovers, err = r.load.cutovers(ctx)
+	r.readBack(ctx, report, err)
 }
 
-func (r *run) readBack(ctx context.Context, report *Report) {
+// readBack audits the points. Its error joins an earlier one, which may be nil, in the report.
+func (r *run) readBack(ctx context.Context, report *Report, earlier error) {
 	began := time.Now()
 	var err error
 	report.Audit, err = audit.Final{
@@ -258,7 +256,8 @@ func (r *run) readBack(ctx context.Context, report *Report) {
 		HotRetention: r.settings.HotRetention, ColdRetention: r.settings.ColdRetention,
 	}.Run(ctx)
 	r.say("The audit took %.1f s.", time.Since(began).Seconds())
-	if report.AuditError = ""; err != nil {
+	report.AuditError = ""
+	if err := errors.Join(earlier, err); err != nil {
 		report.AuditError = err.Error()
 	}
 }
