@@ -43,15 +43,19 @@ func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
 		}
 	}
 	// While a member is being replaced the view does not say who votes, but a leader proves a majority.
+	return living > len(g.Members)/2 || living > staying/2 && p.isLed(g)
+}
+
+// isLed reports whether a leader of the group has reported lately.
+func (p *Planner) isLed(g *cluster.Group) bool {
 	led := peek(p.groups, g.ID).led
-	return living > len(g.Members)/2 || living > staying/2 && led.on && p.now-led.last < leaderSilence
+	return led.on && p.now-led.last < leaderSilence
 }
 
 // outlivesItsDisks reports whether a group still has a leader well after most of its members lost their disks. They
 // cannot have come to vote, as when a recovered group's newcomers are wiped, so the group can replace them.
 func (p *Planner) outlivesItsDisks(view *cluster.View, g *cluster.Group) bool {
-	state := peek(p.groups, g.ID)
-	return g.Live && state.lost.lasted(2*leaderSilence) && state.led.on && p.now-state.led.last < leaderSilence &&
+	return g.Live && peek(p.groups, g.ID).lost.lasted(2*leaderSilence) && p.isLed(g) &&
 		!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down })
 }
 
