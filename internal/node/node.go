@@ -19,12 +19,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-const (
-	reportPause = time.Second
-	// eagerPause replaces reportPause while a node starts, and for as long as control waits on its word.
-	eagerPause = 200 * time.Millisecond
-)
-
 // Config is what a Node is and runs on.
 type Config struct {
 	Identity cluster.Identity // its Disk is the node's to set
@@ -67,7 +61,7 @@ func Start(cfg Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	cfg.Runtime.Go(n.reportLoop)
+	cfg.Runtime.Go(func() { agent.KeepReporting(n.report) })
 	return n, nil
 }
 
@@ -121,30 +115,16 @@ func (n *Node) identity() cluster.Identity {
 	return id
 }
 
-func (n *Node) reportLoop() {
-	var complaint string
-	for sleep := n.cfg.Runtime.NewSignal(); ; {
-		report, pause := n.report(), reportPause
-		if !report.Ready {
-			pause = eagerPause
-		}
-		next := sched.After(n.cfg.Runtime, pause)
-		if n.Host == nil || report.Disk != 0 {
-			if err := n.Agent.Report(report); rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
-				complaint = err.Error()
-				n.cfg.Log.Error("control refuses this node", "error", err)
-			}
-		}
-		sleep.Wait(next.Left())
-	}
-}
-
+// report returns nil until the disk is cleared.
 func (n *Node) report() *cluster.Report {
 	report := &cluster.Report{
 		Identity: n.identity(), Position: n.Agent.View().Position(), Clock: n.cfg.Runtime.Now(),
 		Usage: n.cfg.Usage(), Ready: n.Ready() == nil,
 	}
 	if n.Host != nil {
+		if report.Disk == 0 {
+			return nil
+		}
 		report.Mark = n.Host.Mark()
 		for _, r := range n.Host.Replicas() {
 			report.Replicas = append(report.Replicas, r.Report())

@@ -61,3 +61,16 @@ func FuzzDecodeReport(f *testing.F) {
 		}
 	})
 }
+
+func TestBundlesSurviveEncodingAndACutOneIsRefused(t *testing.T) {
+	sent := [][]byte{randomReport(1).Encode(), randomReport(2).Encode()}
+	data := EncodeBundle(sent)
+	if got, err := DecodeBundle(data); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("got %d reports, %v", len(got), err)
+	}
+	for _, bad := range [][]byte{nil, data[:len(data)-1], append([]byte{reportVersion + 1}, data[1:]...)} {
+		if _, err := DecodeBundle(bad); err == nil {
+			t.Errorf("%d bad bytes passed for a bundle", len(bad))
+		}
+	}
+}

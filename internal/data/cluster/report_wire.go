@@ -37,6 +37,30 @@ func DecodeReport(data []byte) (*Report, error) {
 	return r, nil
 }
 
+// EncodeBundle joins encoded reports into one message.
+func EncodeBundle(reports [][]byte) []byte {
+	data := []byte{reportVersion}
+	for _, report := range reports {
+		data = append(binary.AppendUvarint(data, uint64(len(report))), report...)
+	}
+	return data
+}
+
+// DecodeBundle reverses EncodeBundle.
+func DecodeBundle(data []byte) (reports [][]byte, err error) {
+	if len(data) == 0 || data[0] != reportVersion {
+		return nil, errBadReport
+	}
+	in := varint.Reader{Rest: data[1:]}
+	for len(in.Rest) > 0 {
+		reports = append(reports, in.Bytes())
+	}
+	if in.Bad {
+		return nil, errBadReport
+	}
+	return reports, nil
+}
+
 func (r *Report) code(c *coder) {
 	texts(c, &r.Name, &r.Zone, &r.Addr, &r.HTTP, &r.Position.Cluster)
 	list(c, &r.Roles, func(role *Role) { texts(c, role) })

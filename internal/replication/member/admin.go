@@ -86,12 +86,3 @@ func (a *Agent) History(line *timeline.Timeline, from, to int64) (all timeline.V
 func (a *Agent) Plan() (*timeline.Scheme, error) {
 	return callControl[*timeline.Scheme](a, rpc.KindPlan, statusTimeout, struct{}{})
 }
-
-// Report tells the control leader how the node is.
-func (a *Agent) Report(report *cluster.Report) error {
-	body := report.Encode()
-	return a.callLeader(cluster.ControlGroup, statusTimeout, func(addr string, timeout time.Duration) error {
-		_, err := a.Endpoint.Call(addr, rpc.KindReport, timeout, body)
-		return err
-	})
-}

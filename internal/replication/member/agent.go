@@ -46,11 +46,12 @@ type Agent struct {
 	horizonOffset int64         // the most that a horizon has been ahead of Elapsed
 	pledges       map[string]cluster.Pledge
 
-	pulling atomic.Bool
-	leaders leaders
-	hearsay hearsay
-	fresh   rounds
-	present atomic.Int64 // from the last round
+	pulling  atomic.Bool
+	deputies deputies
+	leaders  leaders
+	hearsay  hearsay
+	fresh    rounds
+	present  atomic.Int64 // from the last round
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.
@@ -71,6 +72,7 @@ func Start(cfg Config) (*Agent, error) {
 	a.view.Store(view)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.hearsay.serveShare)
+	cfg.Endpoint.Handle(rpc.KindPassReport, a.servePassReport)
 	cfg.Runtime.Go(a.followLoop)
 	cfg.Runtime.Go(a.saveLoop)
 	cfg.Runtime.Go(a.pledgeLoop)
@@ -145,16 +147,22 @@ func (a *Agent) serveView(from string, req viewRequest) (*cluster.Update, error)
 	return view.Since(req.Have), nil
 }
 
-// followLoop polls one control member for as long as it has news, and then the next. Nodes start at random
-// members. The leader has the reports to read, so a node leaves it once, and stays only if it comes back for
-// want of news elsewhere.
+// followLoop polls the node's deputy or else one control member, for as long as that has news, and then the next.
+// Nodes start at random members. The leader has the reports to read, so a node leaves it once, and stays only if
+// it comes back for want of news elsewhere.
 func (a *Agent) followLoop() {
 	var complained bool
 	var spared string
 	for turn := a.Runtime.Rand() >> 1; ; {
 		before := a.View()
-		sources := slices.DeleteFunc(a.controlAddrs(before), func(addr string) bool { return addr == a.Endpoint.Addr() })
 		wait := 2 * before.Settings.Pulse()
+		if deputy := a.viewDeputy(); deputy != "" {
+			if a.poll(deputy, wait, wait+pollSlack) != nil {
+				a.trust(deputy, false)
+			}
+			continue
+		}
+		sources := slices.DeleteFunc(a.controlAddrs(before), func(addr string) bool { return addr == a.Endpoint.Addr() })
 		if len(sources) == 0 {
 			sched.Sleep(a.Runtime, wait)
 			continue

@@ -17,6 +17,8 @@ const (
 	chorePause = 500 * time.Millisecond
 	// hurryPause replaces the pauses while the cluster is forming, or the leader cannot yet tell the time.
 	hurryPause = 20 * time.Millisecond
+	// pausePerNode slows the hurry as nodes join, since each of them fetches every revision.
+	pausePerNode = 2 * time.Millisecond
 )
 
 // leader is one term of leadership. All that it knows beyond the view is soft, and comes again with the
@@ -84,10 +86,10 @@ func (l *leader) choreLoop() {
 		if err := l.chores(); err != nil && l.leads() {
 			l.log.Warn("control could not make a change", "error", err)
 		}
-		if l.view().Formed() {
+		if view := l.view(); view.Formed() {
 			sched.Sleep(l.rt, chorePause)
 		} else {
-			sched.Sleep(l.rt, hurryPause)
+			sched.Sleep(l.rt, min(chorePause, hurryPause+pausePerNode*time.Duration(len(view.Nodes))))
 		}
 	}
 }

@@ -5,61 +5,10 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
-
-// downAfter is how long a node may be silent before it counts as down.
-const downAfter = 3 * time.Second
-
-// heard is a node's last report.
-type heard struct {
-	*cluster.Report
-	at time.Duration
-}
-
-func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
-	l, err := s.leading()
-	if err != nil {
-		return nil, err
-	}
-	report, err := cluster.DecodeReport(req.Body)
-	if err != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
-	}
-	return nil, l.takeReport(report)
-}
-
-func (l *leader) takeReport(report *cluster.Report) error {
-	if id := report.Position.Cluster; id != "" && id != l.view().Cluster {
-		return rpc.Errorf(rpc.Conflict, "this node's folder belongs to another cluster; give it an empty one")
-	}
-	l.host.Witness(report.Mark)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	now := l.rt.Elapsed()
-	if old, ok := l.reports[report.Name]; ok && old.Addr != report.Addr && now-old.at < downAfter {
-		return rpc.Errorf(rpc.Conflict, "the name %s is in use by the node at %s", report.Name, old.Addr)
-	}
-	l.reports[report.Name] = heard{report, now}
-	l.planner.Observe(now, report)
-	return nil
-}
-
-// fresh returns the reports that are younger than age, by node.
-func (l *leader) fresh(age time.Duration) map[string]*cluster.Report {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	reports, now := map[string]*cluster.Report{}, l.rt.Elapsed()
-	for name, h := range l.reports {
-		if now-h.at < age {
-			reports[name] = h.Report
-		}
-	}
-	return reports
-}
 
 func (l *leader) chores() error {
 	return errors.Join(l.amend(l.recordNodes), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes))

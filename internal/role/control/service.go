@@ -47,6 +47,7 @@ func (s *Service) Start() {
 	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
 	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
 	endpoint.HandleBlocking(rpc.KindReport, s.serveReport)
+	endpoint.HandleBlocking(rpc.KindReports, s.serveReports)
 	handle(s, rpc.KindStatus, (*leader).status)
 	handle(s, rpc.KindChange, (*leader).change)
 	handle(s, rpc.KindPlan, (*leader).plan)

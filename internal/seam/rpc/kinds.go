@@ -32,9 +32,11 @@ const (
 	KindToken
 	KindRelay // points for another router to pass on
 	KindHistory
-	KindLabel   // have you a sealed file with this label?
-	KindState   // what is the state of your checkpoint of these entries?
-	KindPledges // what has your share of the stores pledged?
+	KindLabel      // have you a sealed file with this label?
+	KindState      // what is the state of your checkpoint of these entries?
+	KindPledges    // what has your share of the stores pledged?
+	KindPassReport // a report for a deputy to pass on
+	KindReports    // a deputy's bundle of them
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

@@ -37,6 +37,11 @@ func spent(p *sim.Process) cost {
 // grow forms a cluster with the default settings and the target's proportions: three zones, six routers in
 // a hundred nodes, and two partitions a node.
 func (s *site) grow(nodes int) {
+	s.addHosts(nodes)
+	s.formLarge()
+}
+
+func (s *site) addHosts(nodes int) {
 	for i := range nodes {
 		switch zone := fmt.Sprint("zone", i%3); {
 		case i < 3:
@@ -47,7 +52,10 @@ func (s *site) grow(nodes int) {
 			s.addHost(zone, cluster.Store)
 		}
 	}
-	cuts := make([]string, 2*nodes-1)
+}
+
+func (s *site) formLarge() {
+	cuts := make([]string, 2*len(s.hosts)-1)
 	for i := range cuts {
 		cuts[i] = fmt.Sprintf("m%05d", i)
 	}

@@ -1,0 +1,122 @@
+package member
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// In a large cluster the nodes form sections. A section's deputy passes its reports on to the control leader in one
+// bundle, and the view on to its stores. No node depends on its deputy: one whose report is not confirmed goes to
+// control itself. Nor need nodes agree on the sections, since any node is a deputy to whoever asks.
+
+const (
+	// bundleWait is how long a deputy waits after one report for others.
+	bundleWait    = 100 * time.Millisecond
+	bundleTimeout = 500 * time.Millisecond
+	// deputyTimeout leaves a node over a second to reach the leader itself before it would count as down.
+	deputyTimeout = bundleWait + bundleTimeout + 100*time.Millisecond
+	maxBundle     = 256
+)
+
+var errNotPassed = rpc.Errorf(rpc.Failed, "the deputy could not pass the report on")
+
+// section is a node's place in one revision of the view.
+type section struct {
+	revision uint64
+	deputy   string        // its address, or "" if the node has none
+	phase    time.Duration // when in each second of the wall clock the section reports
+}
+
+// untilBeat returns the time to the section's next reports. Wrong clocks only make for more bundles.
+func (s section) untilBeat(now int64) time.Duration {
+	// A node that wakes a little early must not take this beat for the next.
+	const early = bundleWait / 2
+	return reportPause + early - (time.Duration(now)+early-s.phase)%reportPause
+}
+
+// deputies is a node's dealings with its deputy, and its own work as one.
+type deputies struct {
+	mu      sync.Mutex
+	section section
+	failed  string // a deputy that has not done its job since
+	bundle  []*rpc.Request
+}
+
+func (a *Agent) section() section {
+	d, view := &a.deputies, a.View()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.section.revision != view.Revision {
+		d.section = section{revision: view.Revision}
+		if deputy, place := view.Deputy(a.Identity.Name); deputy != nil {
+			d.section.deputy, d.section.phase = deputy.Addr, time.Duration(place*float64(reportPause))
+		}
+	}
+	return d.section
+}
+
+func (a *Agent) trust(deputy string, works bool) {
+	a.deputies.mu.Lock()
+	defer a.deputies.mu.Unlock()
+	if a.deputies.failed = deputy; works {
+		a.deputies.failed = ""
+	}
+}
+
+// viewDeputy returns the deputy to poll for views, or "" if the node should poll control. Routers always do, so that no
+// other node can keep a scheme from them.
+func (a *Agent) viewDeputy() string {
+	deputy := a.section().deputy
+	if deputy == a.Endpoint.Addr() || a.Identity.Has(cluster.Router) || a.View().Formed() && a.overdue() {
+		return ""
+	}
+	a.deputies.mu.Lock()
+	defer a.deputies.mu.Unlock()
+	if deputy == a.deputies.failed {
+		return ""
+	}
+	return deputy
+}
+
+// servePassReport adds a report to the next bundle.
+func (a *Agent) servePassReport(req *rpc.Request) {
+	d := &a.deputies
+	d.mu.Lock()
+	held := len(d.bundle)
+	if held < maxBundle {
+		d.bundle = append(d.bundle, req)
+	}
+	d.mu.Unlock()
+	switch held {
+	case 0:
+		a.Runtime.Go(a.passBundle)
+	case maxBundle:
+		req.Reply(nil, errNotPassed)
+	}
+}
+
+// passBundle confirms each report that the leader says it has taken.
+func (a *Agent) passBundle() {
+	sched.Sleep(a.Runtime, bundleWait)
+	d := &a.deputies
+	d.mu.Lock()
+	requests := d.bundle
+	d.bundle = nil
+	d.mu.Unlock()
+	reports := make([][]byte, len(requests))
+	for i, req := range requests {
+		reports[i] = req.Body
+	}
+	taken, _ := a.tellLeader(rpc.KindReports, bundleTimeout, cluster.EncodeBundle(reports))
+	for i, req := range requests {
+		if i < len(taken) && taken[i] == 1 {
+			req.Reply(nil, nil)
+		} else {
+			req.Reply(nil, errNotPassed)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package member
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	reportPause = time.Second
+	// eagerPause replaces reportPause while a node with no deputy starts, and for as long as control waits on its word.
+	eagerPause = 200 * time.Millisecond
+	// After an attempt that found no leader, a report waits this long for each node of the cluster. All nodes search
+	// at once, and must leave the members time for their election.
+	searchPausePerNode = 250 * time.Microsecond
+)
+
+// KeepReporting tells the control leader how the node is, for as long as it runs. It skips a report that is nil.
+func (a *Agent) KeepReporting(describe func() *cluster.Report) {
+	if !a.Identity.Has(cluster.Control) {
+		// Until control has committed something, there is no leader to find.
+		a.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > 1 })
+	}
+	var complaint string
+	for sleep := a.Runtime.NewSignal(); ; {
+		report, section := describe(), a.section()
+		pause := reportPause
+		if section.deputy != "" {
+			pause = section.untilBeat(a.Runtime.Now())
+		} else if report == nil || !report.Ready {
+			pause = eagerPause
+		}
+		next := sched.After(a.Runtime, pause)
+		if report != nil {
+			if err := a.report(section.deputy, report.Encode()); rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
+				complaint = err.Error()
+				a.Log.Error("control refuses this node", "error", err)
+			}
+		}
+		sleep.Wait(next.Left())
+	}
+}
+
+// report goes to the leader itself unless a deputy brings word that the leader has the report.
+func (a *Agent) report(deputy string, body []byte) error {
+	if deputy != "" {
+		_, err := a.Endpoint.Call(deputy, rpc.KindPassReport, deputyTimeout, body)
+		if a.trust(deputy, err == nil); err == nil {
+			return nil
+		}
+	}
+	_, err := a.tellLeader(rpc.KindReport, statusTimeout, body)
+	return err
+}
+
+func (a *Agent) tellLeader(kind rpc.Kind, timeout time.Duration, body []byte) (reply []byte, err error) {
+	err = a.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+		allowed := sched.After(a.Runtime, timeout)
+		reply, err = a.Endpoint.Call(addr, kind, timeout, body)
+		// The members do not wait, since a new leader needs their clocks.
+		if err != nil && rpc.LeaderOf(err) == "" && !a.Identity.Has(cluster.Control) {
+			sched.Sleep(a.Runtime, min(allowed.Left(), searchPausePerNode*time.Duration(len(a.View().Nodes))))
+		}
+		return err
+	})
+	return reply, err
+}

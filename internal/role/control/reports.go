@@ -1,0 +1,91 @@
+package control
+
+import (
+	"reflect"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// downAfter is how long a node may be silent before it counts as down.
+const downAfter = 3 * time.Second
+
+// heard is a node's last report.
+type heard struct {
+	*cluster.Report
+	at time.Duration
+}
+
+func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
+	l, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	return nil, l.takeReport(req.Body, false)
+}
+
+// serveReports takes a deputy's bundle, and answers with a byte for each report: 1 if it was taken. The node
+// brings any other itself, and then learns what is wrong.
+func (s *Service) serveReports(req *rpc.Request) ([]byte, error) {
+	l, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	reports, err := cluster.DecodeBundle(req.Body)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	taken := make([]byte, len(reports))
+	for i, report := range reports {
+		if l.takeReport(report, true) == nil {
+			taken[i] = 1
+		}
+	}
+	return taken, nil
+}
+
+func (l *leader) takeReport(encoded []byte, passedOn bool) error {
+	report, err := cluster.DecodeReport(encoded)
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	view := l.view()
+	if id := report.Position.Cluster; id != "" && id != view.Cluster {
+		return rpc.Errorf(rpc.Conflict, "this node's folder belongs to another cluster; give it an empty one")
+	}
+	l.host.Witness(report.Mark)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now, old := l.rt.Elapsed(), l.reports[report.Name]
+	if passedOn && !continues(report, view.Node(report.Name), old.Report) {
+		return rpc.Errorf(rpc.Failed, "the node must bring this report itself")
+	}
+	if old.Report != nil && old.Addr != report.Addr && now-old.at < downAfter {
+		return rpc.Errorf(rpc.Conflict, "the name %s is in use by the node at %s", report.Name, old.Addr)
+	}
+	l.reports[report.Name] = heard{report, now}
+	l.planner.Observe(now, report)
+	return nil
+}
+
+// continues reports whether a report only carries on from a node's record and its last report, either of which may
+// be nil. A deputy may have held it for any time, so it must not raise a node from the dead, bring back an
+// earlier disk, or replace a later report.
+func continues(report *cluster.Report, record *cluster.Node, last *cluster.Report) bool {
+	return record != nil && !record.Down && reflect.DeepEqual(record.Identity, report.Identity) &&
+		(last == nil || reflect.DeepEqual(last.Identity, report.Identity) && last.Clock < report.Clock)
+}
+
+// fresh returns the reports that are younger than age, by node.
+func (l *leader) fresh(age time.Duration) map[string]*cluster.Report {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	reports, now := map[string]*cluster.Report{}, l.rt.Elapsed()
+	for name, h := range l.reports {
+		if now-h.at < age {
+			reports[name] = h.Report
+		}
+	}
+	return reports
+}
