@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ import (
 const (
 	// pageTimeout leaves room for an election and a slow cold store.
 	pageTimeout = 8 * time.Second
+	// These bound the pause before a busy store is asked again.
+	minBusyPause, maxBusyPause = 20 * time.Millisecond, 400 * time.Millisecond
 	// pollInterval is how soon a waiting query notices that its client has left.
 	pollInterval = 50 * time.Millisecond
 	// farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
@@ -48,11 +51,24 @@ func (s *stream) prepare() func() {
 	f, timeout := &fetch{done: reader.rt.NewSignal()}, min(pageTimeout, s.answer.deadline.Left())
 	s.ahead = f
 	return func() {
-		reader.silences.called(group, reader.rt.Elapsed())
-		if f.reply, f.err = reader.agent.CallGroup(group, rpc.KindQuery, timeout, message); rpc.CodeOf(f.err) != rpc.Unavailable {
-			reader.silences.answered(group)
-		}
+		f.reply, f.err = reader.callForPage(s.answer.ctx, group, message, sched.After(reader.rt, timeout))
 		f.done.Notify()
+	}
+}
+
+// callForPage asks again while the store has no place for another read. The wait is here since a store cannot bound
+// how many would wait there.
+func (r *Reader) callForPage(ctx context.Context, group timeline.GroupID, message []byte, deadline sched.Deadline) ([]byte, error) {
+	for pause := minBusyPause; ; pause = min(2*pause, maxBusyPause) {
+		r.silences.called(group, r.rt.Elapsed())
+		reply, err := r.agent.CallGroup(group, rpc.KindQuery, deadline.Left(), message)
+		if rpc.CodeOf(err) != rpc.Unavailable {
+			r.silences.answered(group)
+		}
+		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() < 2*maxBusyPause || ctx.Err() != nil {
+			return reply, err
+		}
+		sched.Sleep(r.rt, pause/2+time.Duration(r.rt.Rand()%uint64(pause/2)))
 	}
 }
 

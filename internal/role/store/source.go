@@ -1,51 +1,84 @@
 package store
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// maxColdPages leaves room for hot reads while the cold store hangs.
-const maxColdPages = maxPages / 2
+const (
+	// maxColdPages leaves room for hot reads while the cold store hangs.
+	maxColdPages = maxPages / 2
+	// coldHangsAfter is how long every place may stay taken before the cold store counts as hanging.
+	coldHangsAfter = time.Second
+)
 
-var errColdBusy = rpc.Errorf(rpc.Overloaded, "the store has too many reads of cold data in progress")
+var (
+	// A router asks again after errColdBusy. It must not while the cold store hangs, or those queries would take its memory.
+	errColdBusy  = rpc.Errorf(rpc.Overloaded, "the store has too many reads of cold data in progress")
+	errColdHangs = rpc.Errorf(rpc.Failed, "%v, and the cold store is answering none", errColdBusy)
+)
 
-// pageSource is the query.Source of one page. It takes one of the cold pages' places when it first reads that tier.
+// coldPlaces bounds the pages that read the cold tier.
+type coldPlaces struct {
+	rt        sched.Runtime
+	free      *sched.Semaphore
+	lastTaken atomic.Int64 // an Elapsed time
+}
+
+func (c *coldPlaces) take() error {
+	now := c.rt.Elapsed()
+	switch {
+	case c.free.Acquire(1, 0):
+		c.lastTaken.Store(int64(now))
+		return nil
+	case now-time.Duration(c.lastTaken.Load()) < coldHangsAfter:
+		return errColdBusy
+	}
+	return errColdHangs
+}
+
+// pageSource is the query.Source of one page. It takes one of the cold places when it first reads that tier.
 type pageSource struct {
 	*snapshot
-	coldPages *sched.Semaphore
+	coldPages *coldPlaces
 	admitted  bool
 }
 
-func (p *pageSource) admit() bool {
-	p.admitted = p.admitted || p.coldPages.Acquire(1, 0)
-	return p.admitted
+func (p *pageSource) admit() (err error) {
+	if !p.admitted {
+		err = p.coldPages.take()
+		p.admitted = err == nil
+	}
+	return err
 }
 
 func (p *pageSource) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
-	if !p.admit() {
-		return coldBusy[point.Summaries]{}
+	if err := p.admit(); err != nil {
+		return coldBusy[point.Summaries]{err}
 	}
 	return p.tier.Summaries(p.catalog, sel)
 }
 
 func (p *pageSource) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
-	if !p.admit() {
-		return coldBusy[point.Series]{}
+	if err := p.admit(); err != nil {
+		return coldBusy[point.Series]{err}
 	}
 	return p.tier.Raw(p.catalog, sel)
 }
 
 func (p *pageSource) release() {
 	if p.Release(); p.admitted {
-		p.coldPages.Release(1)
+		p.coldPages.free.Release(1)
 	}
 }
 
 // coldBusy is a cursor that fails.
-type coldBusy[T any] struct{}
+type coldBusy[T any] struct{ err error }
 
-func (coldBusy[T]) Next() (*T, error) { return nil, errColdBusy }
+func (c coldBusy[T]) Next() (*T, error) { return nil, c.err }
 
 func (coldBusy[T]) Close() {}

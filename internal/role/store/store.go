@@ -33,7 +33,7 @@ type Store struct {
 
 	checking  *sched.Semaphore // bytes of writes that wait for a newer view
 	reading   *sched.Semaphore // pages being read
-	coldPages *sched.Semaphore // those of them that read the cold tier
+	coldPages *coldPlaces      // those of them that read the cold tier
 
 	tierMu sync.Mutex
 	tier   *cold.Tier
@@ -49,7 +49,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s := &Store{
 		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(), openBucket: openBucket,
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), reading: sched.NewSemaphore(rt, maxPages),
-		coldPages: sched.NewSemaphore(rt, maxColdPages),
+		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
