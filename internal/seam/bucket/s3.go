@@ -21,9 +21,12 @@ import (
 )
 
 const (
-	maxAttempts     = 4
-	idleConnections = 64
-	connectTimeout  = 3 * time.Second
+	maxAttempts = 4
+	// Further requests wait for a connection.
+	maxConnections = 256
+	// A scan opens about idleConnections at once. They are kept only briefly, since every store has as many.
+	idleConnections, idleTimeout = 64, 5 * time.Second
+	connectTimeout               = 3 * time.Second
 	// A call, with its retries, gets callTimeout and the time that its bytes take at slowestRate.
 	callTimeout = 20 * time.Second
 	slowestRate = 1 << 20 // bytes a second
@@ -70,9 +73,10 @@ func newTransport(roots *x509.CertPool) *http.Transport {
 		Proxy:                 http.ProxyFromEnvironment,
 		DialContext:           (&net.Dialer{Timeout: connectTimeout}).DialContext,
 		TLSClientConfig:       &tls.Config{RootCAs: roots},
-		TLSHandshakeTimeout:   connectTimeout,
+		TLSHandshakeTimeout:   callTimeout, // a busy service leaves connections in its queue
 		ResponseHeaderTimeout: time.Minute,
-		IdleConnTimeout:       time.Minute,
+		IdleConnTimeout:       idleTimeout,
+		MaxConnsPerHost:       maxConnections,
 		MaxIdleConnsPerHost:   idleConnections,
 		DisableCompression:    true,
 	}

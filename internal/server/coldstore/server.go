@@ -44,17 +44,23 @@ type Config struct {
 
 // Server is an http.Handler for paths of the form /BUCKET and /BUCKET/KEY.
 type Server struct {
-	config Config
-	dir    *directory
+	config       Config
+	dir          *directory
+	places       chan struct{} // holds one value for each connection
+	stallTimeout time.Duration // the constant, which tests lower
 }
 
 // Open prepares to serve the directory.
 func Open(config Config) (*Server, error) {
+	connections, err := connectionLimit()
+	if err != nil {
+		return nil, err
+	}
 	dir, err := openDirectory(config.Dir)
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, dir: dir}, nil
+	return &Server{config: config, dir: dir, places: make(chan struct{}, connections), stallTimeout: stallTimeout}, nil
 }
 
 // Close releases the directory.
@@ -64,6 +70,8 @@ func (s *Server) Close() error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(s.config.Delay)
+	s.shareConnections(w)
+	s.allowTime(w, min(r.ContentLength, maxObjectBytes))
 	err := s.serve(w, r)
 	if err == nil {
 		return
@@ -137,6 +145,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error 
 		return err
 	}
 	defer file.Close()
+	s.allowTime(w, info.Size())
 	w.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeContent(w, r, "", info.ModTime(), file)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +16,10 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltra-grid/wattshed/internal/server/api"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 func openServer(t *testing.T, dir string, key Key) *Server {
@@ -132,5 +137,27 @@ func TestOnlyRequestsSignedWithTheKeyAreServed(t *testing.T) {
 
 	if err := key.verify(signed(request("GET", "/cold/c", ""), key), time.Now().Add(time.Hour)); err == nil {
 		t.Error("a request was accepted an hour after it was signed")
+	}
+}
+
+func TestAClientThatStallsLosesItsPlace(t *testing.T) {
+	server := openServer(t, t.TempDir(), Key{})
+	server.places, server.stallTimeout = make(chan struct{}, 1), 50*time.Millisecond
+	front := httptest.NewUnstartedServer(api.NewHandler([]api.Route{{Pattern: "/", Scope: auth.Public, Handler: server.ServeHTTP}}, &auth.Guard{}, prometheus.NewRegistry()))
+	front.Listener = server.Admit(front.Listener)
+	front.Start()
+	defer front.Close()
+	stalled, err := net.Dial("tcp", front.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stalled.Close()
+	fmt.Fprintf(stalled, "PUT /cold/a HTTP/1.1\r\nHost: cold\r\nContent-Length: 2\r\nContent-MD5: %s\r\n\r\nx", digestOf("xy"))
+	answer, err := (&http.Client{Timeout: 30 * time.Second}).Get(front.URL + "/cold/a")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if answer.Body.Close(); answer.StatusCode != http.StatusNotFound {
+		t.Errorf("the next client got %s", answer.Status)
 	}
 }

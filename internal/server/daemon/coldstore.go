@@ -37,6 +37,7 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 		return err
 	}
 	defer store.Close()
+	p.admit = store.Admit
 	// The store checks S3 signatures itself, so its route asks for no token.
 	objects := api.Route{Pattern: "/", Scope: auth.Public, Handler: store.ServeHTTP}
 	return p.serveHTTP(ctx, config.Listen, append(api.ProcessRoutes(func() error { return nil }, p.registry), objects))

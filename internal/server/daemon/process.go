@@ -48,6 +48,8 @@ type process struct {
 	guard    auth.Guard
 	registry *prometheus.Registry
 	lock     io.Closer
+	// admit, if set, stands between the HTTP server and its TCP listener.
+	admit func(net.Listener) net.Listener
 }
 
 // openProcess checks that the addresses are safe to listen on, and takes the folder.
@@ -93,6 +95,9 @@ func (p *process) serveHTTP(ctx context.Context, address string, routes []api.Ro
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return err
+	}
+	if p.admit != nil {
+		listener = p.admit(listener)
 	}
 	if p.guard.Credentials != nil {
 		listener = tls.NewListener(listener, p.guard.Credentials.ServerTLS())
