@@ -65,6 +65,16 @@ func searchNodes(nodes []Node, name string) (int, bool) {
 	return slices.BinarySearchFunc(nodes, name, func(n Node, name string) int { return strings.Compare(n.Name, name) })
 }
 
+// Routers returns the routers that are not retiring, up or down, in order of name.
+func (v *View) Routers() (routers []*Node) {
+	for i := range v.Nodes {
+		if node := &v.Nodes[i]; node.Has(Router) && !node.Retiring {
+			routers = append(routers, node)
+		}
+	}
+	return routers
+}
+
 // Intact reports whether the member's node still has the disk that the member lives on.
 func (v *View) Intact(m Member) bool { return v.Node(m.Node).Disk == m.Disk }
 

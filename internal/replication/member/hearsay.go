@@ -33,8 +33,8 @@ type hearsay struct {
 // sharers returns the routers that share out the stores, and this node's place among them. There are none
 // unless sharing saves messages.
 func (a *Agent) sharers(view *cluster.View, stores int) (addrs []string, self int) {
-	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Down && !node.Retiring {
+	for _, node := range view.Routers() {
+		if !node.Down {
 			addrs = append(addrs, node.Addr)
 		}
 	}

@@ -34,10 +34,11 @@ type leader struct {
 	turn  *sched.Semaphore
 	clock timekeeper // guarded by turn
 
-	mu         sync.Mutex
-	reports    map[string]heard
-	nextStatus time.Duration // the earliest turn that is free
-	planner    *planner.Planner
+	statusTurns sched.Pacer
+
+	mu      sync.Mutex
+	reports map[string]heard
+	planner *planner.Planner
 	// agreedOffset is the most that a majority's time has been ahead of the monotonic clock.
 	agreedOffset int64
 	forming      bool // an init request has seen enough stores

@@ -19,14 +19,8 @@ const (
 )
 
 func (l *leader) awaitStatusTurn() error {
-	l.mu.Lock()
-	now := l.rt.Elapsed()
-	wait := max(0, l.nextStatus-now)
-	if wait <= maxStatusWait {
-		l.nextStatus = now + wait + statusGap*time.Duration(len(l.view().Nodes))
-	}
-	l.mu.Unlock()
-	if wait > maxStatusWait {
+	wait, booked := l.statusTurns.Book(l.rt.Elapsed(), statusGap*time.Duration(len(l.view().Nodes)), maxStatusWait)
+	if !booked {
 		return rpc.Errorf(rpc.Overloaded, "too many callers are asking for the cluster's status")
 	}
 	if wait == 0 {

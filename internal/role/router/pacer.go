@@ -1,7 +1,6 @@
 package router
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,22 +22,18 @@ const (
 type pacer struct {
 	cores   int
 	waiting atomic.Int64 // lanes
-
-	mu   sync.Mutex
-	next time.Duration // the earliest turn that is free
+	turns   sched.Pacer
 }
 
 // awaitTurn waits until the router may make a small call.
 func (r *Router) awaitTurn() {
-	p, now, gap := &r.pacer, r.rt.Elapsed(), slowGap
-	p.mu.Lock()
-	turn := max(p.next, now-pacerBurst)
-	if turn > now+longestTurn {
-		gap = fastGap
+	p, now := &r.pacer, r.rt.Elapsed()
+	from := now - pacerBurst
+	wait, booked := p.turns.Book(from, slowGap/time.Duration(p.cores), pacerBurst+longestTurn)
+	if !booked {
+		wait, _ = p.turns.Book(from, fastGap/time.Duration(p.cores), sched.Forever)
 	}
-	p.next = turn + gap/time.Duration(p.cores)
-	p.mu.Unlock()
-	if turn > now {
+	if turn := from + wait; turn > now {
 		r.relays.noteCrowd(int(p.waiting.Add(1)), now)
 		sched.Sleep(r.rt, turn-now)
 		p.waiting.Add(-1)

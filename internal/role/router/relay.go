@@ -98,12 +98,7 @@ func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration)
 // teamOf returns the routers of one router's team. In a team of n a router makes n calls, answers n, and calls
 // one nth of the groups, which comes to the fewest messages when n is the square root of half the groups.
 func teamOf(addr string, view *cluster.View, groups int) (team []*cluster.Node) {
-	var routers []*cluster.Node
-	for i := range view.Nodes {
-		if node := &view.Nodes[i]; node.Has(cluster.Router) && !node.Retiring {
-			routers = append(routers, node)
-		}
-	}
+	routers := view.Routers()
 	own := max(0, slices.IndexFunc(routers, func(node *cluster.Node) bool { return node.Addr == addr }))
 	teams := max(1, len(routers)/int(math.Ceil(math.Sqrt(float64(max(groups, 1))/2))))
 	for i := own % teams; i < len(routers); i += teams {

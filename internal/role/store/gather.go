@@ -41,13 +41,7 @@ type gatherer struct {
 }
 
 func gatherPeriod(view *cluster.View) time.Duration {
-	period := -gatherPerRouter
-	for i := range view.Nodes {
-		if view.Nodes[i].Has(cluster.Router) {
-			period += gatherPerRouter
-		}
-	}
-	return min(period, maxGather)
+	return min(gatherPerRouter*time.Duration(len(view.Routers())-1), maxGather)
 }
 
 // offer proposes a call, now or at the end of the period, and sees that it is answered.

@@ -30,3 +30,15 @@ func TestParallelRunsEveryJobWithinASemaphore(t *testing.T) {
 		t.Error("the semaphore's capacity changed")
 	}
 }
+
+func TestAPacerBooksTurnsInOrderUpToItsLimit(t *testing.T) {
+	var p Pacer
+	for i, step := range []struct {
+		from, length, wait time.Duration
+		booked             bool
+	}{{-50, 4, 0, true}, {10, 4, 0, true}, {10, 4, 4, true}, {11, 4, 7, false}, {14, -3, 4, true}, {14, 4, 1, true}, {100, 4, 0, true}} {
+		if wait, booked := p.Book(step.from, step.length, 5); wait != step.wait || booked != step.booked {
+			t.Errorf("step %d: got %d, %v", i, wait, booked)
+		}
+	}
+}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"runtime"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -93,19 +92,10 @@ func spareTime(bytes int64) time.Duration {
 }
 
 // A debt is a count of bytes that melts away at the spare rate.
-type debt struct {
-	mu     sync.Mutex
-	paidAt time.Time
-}
+type debt struct{ sched.Pacer }
 
 // add returns how long the debt would take to melt, and adds the bytes if that is under the limit.
 func (d *debt) add(bytes int64, limit time.Duration) time.Duration {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := time.Now()
-	left := max(0, d.paidAt.Sub(now))
-	if left < limit {
-		d.paidAt = now.Add(left + spareTime(bytes))
-	}
+	left, _ := d.Book(sched.Real{}.Elapsed(), spareTime(bytes), limit)
 	return left
 }
