@@ -291,23 +291,30 @@ func TestARecoveredGroupIsFilled(t *testing.T) {
 	}
 }
 
-func TestWipedMembersAreReplacedOnlyIfTheirGroupIsStillLed(t *testing.T) {
-	for _, led := range []bool{false, true} {
-		w := newWorld(t, 1, 3).form(1)
-		made, g := len(w.changes), w.view.Groups[1]
-		for _, m := range g.Members {
-			w.view.Node(m.Node).Disk += uint64(oneIf(m.Node != g.Leader))
-		}
-		for range 20 {
-			if w.run(time.Second); led {
-				w.Observe(w.clock, &cluster.Report{
-					Identity: w.view.Node(g.Leader).Identity, Replicas: []cluster.ReplicaReport{{Group: g.ID, Leads: true, Term: 1}},
-				})
+func TestLostMembersAreReplacedOnlyIfALeaderOutlastsThem(t *testing.T) {
+	for name, lose := range map[string]func(*cluster.Node){
+		"wiped": func(n *cluster.Node) { n.Disk++ },
+		"down":  func(n *cluster.Node) { n.Down = true },
+	} {
+		for ledFor, want := range map[time.Duration]bool{0: false, time.Second: false, time.Hour: true} {
+			w := newWorld(t, 1, 12).form(1)
+			made, g, lostAt := len(w.changes), w.view.Groups[1], w.clock
+			for _, m := range g.Members {
+				if m.Node != g.Leader {
+					lose(w.view.Node(m.Node))
+				}
 			}
-		}
-		mended := func(c GroupChange) bool { return len(c.Add) > 0 && c.Group == g.ID }
-		if slices.ContainsFunc(w.changes[made:], mended) != led {
-			t.Errorf("with led %v: %+v", led, w.changes[made:])
+			for range 90 {
+				if w.run(time.Second); w.clock-lostAt <= ledFor {
+					w.Observe(w.clock, &cluster.Report{
+						Identity: w.view.Node(g.Leader).Identity, Replicas: []cluster.ReplicaReport{{Group: g.ID, Leads: true, Term: 1}},
+					})
+				}
+			}
+			mended := func(c GroupChange) bool { return len(c.Add) > 0 && c.Group == g.ID }
+			if slices.ContainsFunc(w.changes[made:], mended) != want {
+				t.Errorf("%s, and led for %v: %+v", name, ledFor, w.changes[made:])
+			}
 		}
 	}
 }

@@ -187,6 +187,8 @@ func (w *world) send() {
 }
 
 func (w *world) report() {
+	// The planner runs only while control has a leader.
+	w.Observe(w.clock, &cluster.Report{Replicas: []cluster.ReplicaReport{{Group: cluster.ControlGroup, Leads: true, Term: 1}}})
 	for name, usage := range w.usage {
 		w.Observe(w.clock, &cluster.Report{Identity: w.view.Node(name).Identity, Usage: usage})
 	}

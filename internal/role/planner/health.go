@@ -8,8 +8,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// leaderSilence is how long a leader's report vouches for its group.
-const leaderSilence = 3 * time.Second
+const (
+	// leaderSilence is how long a leader's report vouches for its group.
+	leaderSilence = 3 * time.Second
+	// stepDownTime is how long after losing its majority a leader may still be heard to say that it leads.
+	stepDownTime = 1500 * time.Millisecond
+)
 
 // watch notes which nodes are down and which groups cannot take writes.
 func (p *Planner) watch(view *cluster.View, now time.Duration) {
@@ -24,7 +28,9 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	}
 	p.meanCPU = cpu / max(stores, 1)
 	for i := range view.Groups {
-		entry(p.groups, view.Groups[i].ID).lost.note(now, !view.Groups[i].Live || !p.hasMajority(view, &view.Groups[i]))
+		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)
+		state.short.note(now, !mostAlive(view, g))
+		state.lost.note(now, !g.Live || !p.hasMajority(view, g))
 	}
 }
 
@@ -32,31 +38,19 @@ func alive(view *cluster.View, m cluster.Member) bool {
 	return view.Intact(m) && !view.Node(m.Node).Down
 }
 
-func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
-	living, staying := 0, 0
+func mostAlive(view *cluster.View, g *cluster.Group) bool {
+	living := 0
 	for _, m := range g.Members {
-		if alive(view, m) {
-			living++
-		}
-		if !m.Leaving {
-			staying++
-		}
+		living += oneIf(alive(view, m))
 	}
-	// While a member is being replaced the view does not say who votes, but a leader proves a majority.
-	return living > len(g.Members)/2 || living > staying/2 && p.isLed(g)
+	return living > len(g.Members)/2
 }
 
-// isLed reports whether a leader of the group has reported lately.
-func (p *Planner) isLed(g *cluster.Group) bool {
-	led := peek(p.groups, g.ID).led
-	return led.on && p.now-led.last < leaderSilence
-}
-
-// outlivesItsDisks reports whether a group still has a leader well after most of its members lost their disks. They
-// cannot have come to vote, as when a recovered group's newcomers are wiped, so the group can replace them.
-func (p *Planner) outlivesItsDisks(view *cluster.View, g *cluster.Group) bool {
-	return g.Live && peek(p.groups, g.ID).lost.lasted(2*leaderSilence) && p.isLed(g) &&
-		!slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down })
+// hasMajority reports whether a group can commit. The view does not say which members vote: a newcomer may not yet, and
+// one that is leaving may no longer. So where most members are gone, a leader that has outlasted their loss decides.
+func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
+	state := peek(p.groups, g.ID)
+	return mostAlive(view, g) || state.short.on && state.led >= state.short.first+stepDownTime && p.now-state.led < leaderSilence
 }
 
 // whole reports whether every member that is to stay is alive.

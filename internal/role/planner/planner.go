@@ -32,8 +32,9 @@ type nodeState struct {
 
 type groupState struct {
 	term    uint64
-	led     spell // how long a leader has been reporting
-	lost    spell // how long the group has been unable to take writes
+	led     time.Duration // when a leader last reported
+	short   spell         // how long most of its members have been down or without their disks
+	lost    spell         // how long the group has been unable to take writes
 	history history
 }
 
@@ -67,8 +68,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		if !replica.Leads || replica.Term < g.term {
 			continue
 		}
-		g.term = replica.Term
-		g.led.note(now, true)
+		g.term, g.led = replica.Term, now
 		if replica.Load != nil && g.history.add(now, replica.Load) {
 			if now-p.traffic.last > remembered {
 				p.traffic.on = false

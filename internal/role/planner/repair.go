@@ -48,9 +48,7 @@ func (r *roster) outage() bool {
 // repair replaces at most one member of each group that has a majority. Missing members come first, so
 // that planned moves cannot use up the allowance of copies.
 func (r *roster) repair() {
-	able := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool {
-		return !r.planner.hasMajority(r.view, t.record) && !r.planner.outlivesItsDisks(r.view, t.record)
-	})
+	able := slices.DeleteFunc(slices.Clone(r.teams), func(t *team) bool { return !r.planner.hasMajority(r.view, t.record) })
 	for _, t := range able {
 		for _, m := range t.members {
 			m.copies += oneIf(t.changing())

@@ -25,12 +25,8 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watch(view, now)
 	p.survey(view)
 	var changes []GroupChange
-	if len(view.Groups) > 0 {
-		// A member that lost its disk is replaced even if the view shows no majority. Those that are gone may never
-		// have come to vote, and the change takes effect only if control can commit it.
-		change := controlChange(view)
-		replaces := len(change.Add) > 0 && len(change.Remove) > 0
-		if replaces || change.Reason != "" && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
+	if len(view.Groups) > 0 && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
+		if change := controlChange(view); change.Reason != "" {
 			changes = append(changes, change)
 		}
 	}
