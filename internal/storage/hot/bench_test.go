@@ -131,6 +131,19 @@ func (l *life) report() {
 	l.ReportMetric(l.query(30*time.Minute, func(sel *point.Selector, id string) {
 		sel.Keys = point.PrefixRange(id[:max(l.fleet.idBytes-18, 0)+4])
 	}), "prefix-µs")
+	ids := make([]string, l.fleet.meters)
+	for i := range ids {
+		ids[i] = string(l.fleet.id(nil, int32(i)))
+	}
+	slices.Sort(ids)
+	for name, gap := range map[string]int{"100-near-µs": 1, "100-far-µs": len(ids) / 200} {
+		l.ReportMetric(l.query(15*time.Minute, func(sel *point.Selector, id string) {
+			first, _ := slices.BinarySearch(ids, id)
+			for i := range 100 {
+				sel.Meters = append(sel.Meters, ids[first/2+i*gap])
+			}
+		}), name)
+	}
 }
 
 // BenchmarkLife follows an engine from its first point through sealing and merging to a restart.

@@ -45,6 +45,7 @@ func newWindowCursor(e *Engine, v *version, sel point.Selector, fields int) *win
 	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs}
 	if len(sel.Meters) > 0 {
 		c.finder = finders.Get().(*run.Finder)
+		c.finder.Reset(len(sel.Meters) > 1)
 	}
 	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
 	for _, m := range v.memtables {
@@ -57,6 +58,7 @@ func newWindowCursor(e *Engine, v *version, sel point.Selector, fields int) *win
 
 func (c *windowCursor) Close() {
 	if c.finder != nil {
+		c.finder.Reset(false)
 		finders.Put(c.finder)
 	}
 }

@@ -57,7 +57,18 @@ func (c *cursor) moveTo(piece int) error {
 
 // seek moves to the first piece of a run whose rank is not below the given one. It may pass over rows of that
 // rank stamped below from.
-func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
+func (c *cursor) seek(r *Run, rank uint32, from int64) error {
+	if c.run != r || c.rank == End || rank <= c.page.ranks[0] || rank > c.page.ranks[c.page.pieces-1] {
+		if err := c.loadBefore(r, rank, from); err != nil {
+			return err
+		}
+	}
+	piece, _ := slices.BinarySearch(c.page.ranks[:c.page.pieces], rank)
+	return c.moveTo(piece)
+}
+
+// loadBefore loads the last page that begins before a rank's rows from a time on, or else the first page.
+func (c *cursor) loadBefore(r *Run, rank uint32, from int64) (err error) {
 	c.run, c.ahead = r, 0
 	first, _ := slices.BinarySearch(r.firstRanks, rank)
 	if first+1 < r.pages() && r.firstRanks[first+1] == rank { // a very busy meter, with pages to itself
@@ -69,14 +80,10 @@ func (c *cursor) seek(r *Run, rank uint32, from int64) (err error) {
 			return err != nil || int64(c.page.timeBase) > from
 		})
 	}
-	if err == nil {
-		err = c.load(max(first-1, 0))
-	}
 	if err != nil {
 		return err
 	}
-	piece, _ := slices.BinarySearch(c.page.ranks[:c.page.pieces], rank)
-	return c.moveTo(piece)
+	return c.load(max(first-1, 0))
 }
 
 // take appends the meter's rows in [from, to) to dst, and moves to the next meter. If it may stop early, it
@@ -86,7 +93,7 @@ func (c *cursor) take(dst *Rows, from, to int64, mayStop bool) (err error) {
 		if from > c.run.Last {
 			continue
 		}
-		if c.at >= c.to {
+		if c.at < c.from || c.at >= c.to || c.decoded.width != dst.width {
 			c.decode(dst.width)
 		}
 		starts := &c.page.starts

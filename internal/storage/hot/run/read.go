@@ -14,13 +14,40 @@ type Finder struct {
 	hash    uint64
 	ranks   []ranked
 	roster  rosterCursor
-	cursor  cursor
+	several bool
+	runs    []*Run    // those that the first cursors are kept for
+	cursors []*cursor // each is large, and outlives a Reset
 	scratch scratch
 }
 
 type ranked struct {
 	roster *Roster
 	rank   uint32 // End if the meter is not there
+}
+
+// Reset forgets the files that were read. If several meters are to come, the Finder then keeps a page of each run,
+// since a list of meters tends to have neighbours in it.
+func (f *Finder) Reset(several bool) {
+	for _, c := range f.cursors[:len(f.runs)] {
+		c.run, c.pages.file = nil, nil
+	}
+	clear(f.runs)
+	clear(f.ranks[:cap(f.ranks)])
+	f.several, f.runs, f.roster.roster, f.roster.pages.file = several, f.runs[:0], nil, nil
+}
+
+func (f *Finder) cursorFor(r *Run) *cursor {
+	if !f.several {
+		f.runs = append(f.runs[:0], r)
+	}
+	i := slices.Index(f.runs, r)
+	if i < 0 {
+		i, f.runs = len(f.runs), append(f.runs, r)
+	}
+	if i == len(f.cursors) {
+		f.cursors = append(f.cursors, &cursor{scratch: &f.scratch})
+	}
+	return f.cursors[i]
 }
 
 // Choose names the meter that Collect reads. The id must stay unchanged until the next call.
@@ -52,11 +79,11 @@ func (f *Finder) Collect(dst *Rows, r *Run, from, to int64) error {
 	if err != nil || rank == End || !r.keys.admits(uint64(rank)) {
 		return err
 	}
-	f.cursor.scratch = &f.scratch
-	if err := f.cursor.seek(r, rank, from); err != nil || f.cursor.rank != rank {
+	c := f.cursorFor(r)
+	if err := c.seek(r, rank, from); err != nil || c.rank != rank {
 		return err
 	}
-	return f.cursor.take(dst, from, to, true)
+	return c.take(dst, from, to, true)
 }
 
 // Scan reads a range of meters from runs that share a roster.

@@ -124,7 +124,11 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		r, _ := s.open()
-		for _, id := range append(s.ids, "0", "000001", "z") {
+		finder.Reset(seed%3 > 0)
+		ids := append(s.ids, "0", "000001", "z")
+		ids = append(ids, ids...)
+		slices.Reverse(ids[len(ids)/2:])
+		for _, id := range ids {
 			from, to, rows := int64(0), int64(math.MaxInt64), NewRows(s.fields)
 			if all := s.rows[id]; all != nil && seed%2 == 0 {
 				from, to = all.time(all.Len()/2), all.time(all.Len()*3/4)+1
