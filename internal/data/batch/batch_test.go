@@ -78,6 +78,40 @@ func TestMorePointsThanOneSegmentHolds(t *testing.T) {
 	}
 }
 
+// serials returns points whose ids are a prefix and then a few of the given letters, each of which is used.
+func serials(rng *rand.Rand, prefix, letters string, n int) *Points {
+	p, used := &Points{Fields: 1}, 0
+	for range n {
+		meter := []byte(prefix)
+		for range 1 + rng.IntN(24) {
+			meter, used = append(meter, letters[used%len(letters)]), used+1
+		}
+		p.Add(1, meter, 1, []point.Value{point.FromDecimal(1, 0)})
+	}
+	return p
+}
+
+func TestIDsOfFewLettersTakeHalfTheBytes(t *testing.T) {
+	const letters = "0123456789abcdef-"
+	var got Points
+	for seed := range uint64(600) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		prefix, kinds := []string{"", "north/é/"}[rng.IntN(2)], 1+rng.IntN(len(letters))
+		want := serials(rng, prefix, letters[:kinds], 1+rng.IntN(maxSegmentPoints))
+		data := want.Encode(nil)
+		if err := got.Decode(data, 1); err != nil || !equal(&got, want) {
+			t.Fatalf("seed %d: the points differ; error %v", seed, err)
+		}
+		text := len(want.IDs) - want.Len()*len(prefix)
+		if packed := len(data) < text*3/4; want.Len() > 100 && packed != (kinds <= alphabetLen) {
+			t.Fatalf("seed %d: %d bytes of %d letters took %d", seed, text, kinds, len(data))
+		}
+		if err := got.Decode(data[:rng.IntN(len(data)-1)+1], 1); err == nil {
+			t.Fatalf("seed %d: a part of a segment was accepted", seed)
+		}
+	}
+}
+
 func TestDecodeRefuses(t *testing.T) {
 	one := point.FromDecimal(1, 0)
 	encode := func(v point.Value, meters ...string) []byte {
@@ -90,6 +124,7 @@ func TestDecodeRefuses(t *testing.T) {
 	good := encode(one, "a", "b")
 	cases := map[string][]byte{
 		"unknown version":       append([]byte{version + 1}, good[1:]...),
+		"version 1":             append([]byte{1}, good[1:]...),
 		"other fields":          append([]byte{version, 2}, good[2:]...),
 		"empty id":              encode(one, ""),
 		"long id":               encode(one, strings.Repeat("a", point.MaxMeterLen+1)),
@@ -118,6 +153,8 @@ func FuzzDecode(f *testing.F) {
 	for seed := range uint64(8) {
 		f.Add(randomPoints(rand.New(rand.NewPCG(seed, 2)), 3, 5).Encode(nil))
 	}
+	f.Add(fleet(20, true).Encode(nil))
+	f.Add(fleet(40, false).Encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var p, again Points
 		if p.Decode(data, 3) != nil {

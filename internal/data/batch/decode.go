@@ -70,7 +70,7 @@ func (p *Points) AddSegment(data []byte) ([]byte, error) {
 	switch {
 	case len(data) < headerLen:
 		return nil, errTruncated
-	case data[0] != version:
+	case data[0] < oldestVersion || data[0] > version:
 		return nil, fmt.Errorf("batch: unknown version %d", data[0])
 	case int(data[1]) != p.Fields || p.Fields > point.MaxFields:
 		return nil, fmt.Errorf("batch: a segment has %d fields, not %d", data[1], p.Fields)
@@ -94,10 +94,11 @@ func (p *Points) AddSegment(data []byte) ([]byte, error) {
 	for field := range p.Fields {
 		data = readValues(data, p.Values[first*p.Fields+field:], p.Fields, numbers)
 	}
-	if data, _ = readColumn(data, numbers); data == nil {
+	data, packed := readColumn(data, numbers)
+	if data == nil {
 		return nil, errTruncated
 	}
-	return p.decodeMeters(data, prefixLen, numbers)
+	return p.decodeMeters(data, prefixLen, numbers, packed)
 }
 
 // readValues reads a column into every stride-th value.
@@ -116,7 +117,7 @@ func readValues(data []byte, values []point.Value, stride int, numbers []int64) 
 }
 
 // decodeMeters appends the ids of the given lengths, and returns what follows the segment.
-func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64) ([]byte, error) {
+func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64, packed bool) ([]byte, error) {
 	first, start := len(p.IDEnds), len(p.IDs)
 	p.IDEnds = extend(p.IDEnds, len(lengths))
 	end := start
@@ -127,22 +128,36 @@ func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64) ([]by
 		end += int(length)
 		p.IDEnds[first+i] = uint32(end)
 	}
-	size := end - start - (len(lengths)-1)*prefixLen
+	textLen := end - start - len(lengths)*prefixLen
+	size := prefixLen + textLen
+	if packed {
+		size = prefixLen + packedLen(textLen)
+	}
 	if len(data) < size+padLen {
 		return nil, errTruncated
 	}
-	if prefixLen == 0 {
-		p.IDs = append(p.IDs, data[:size]...)
-	} else {
-		prefix, suffixes := data[:prefixLen], data[prefixLen:]
-		ids := p.IDs
-		for _, length := range lengths {
-			n := int(length) - prefixLen
-			ids, suffixes = appendShort(appendShort(ids, prefix), suffixes[:n]), suffixes[n:]
-		}
-		p.IDs = ids
+	prefix, text := data[:prefixLen], data[prefixLen:size]
+	switch {
+	case prefixLen == 0 && packed:
+		p.IDs = appendUnpacked(p.IDs, text, textLen)
+	case prefixLen == 0:
+		p.IDs = append(p.IDs, text...)
+	case packed:
+		p.text = appendUnpacked(p.text[:0], text, textLen)
+		p.IDs = appendPrefixed(p.IDs, prefix, p.text, lengths)
+	default:
+		p.IDs = appendPrefixed(p.IDs, prefix, text, lengths)
 	}
 	return data[size+padLen:], nil
+}
+
+// appendPrefixed appends ids of the given lengths, each of which is the prefix and then the next part of text.
+func appendPrefixed(ids, prefix, text []byte, lengths []int64) []byte {
+	for _, length := range lengths {
+		n := int(length) - len(prefix)
+		ids, text = appendShort(appendShort(ids, prefix), text[:n]), text[n:]
+	}
+	return ids
 }
 
 // canonical reports whether v is finite, and the one Value that stands for its float.

@@ -60,13 +60,19 @@ func appendSegment(dst []byte, p *Points) []byte {
 	for i, end := range p.IDEnds {
 		numbers[i], start = int64(end-start), end
 	}
+	flagAt := len(dst)
 	dst = append(appendColumn(dst, numbers, false), prefix...)
+	textAt := len(dst)
 	if len(prefix) == 0 {
 		dst = append(dst, p.IDs...)
 	} else {
 		for i := range numbers {
 			dst = appendShort(dst, p.Meter(i)[len(prefix):])
 		}
+	}
+	if text := dst[textAt:]; pack(text) {
+		dst = dst[:textAt+packedLen(len(text))]
+		dst[flagAt] |= flagBit
 	}
 	return append(dst, make([]byte, padLen)...)
 }

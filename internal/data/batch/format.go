@@ -9,13 +9,16 @@ import (
 // The layout of a segment, which docs/formats/batch.md draws. Every column has one width, so no row depends on
 // the one before it and decoding does not branch on the data.
 const (
-	version = 2
+	// Version 2 differs only in that it never packs its ids.
+	version, oldestVersion = 3, 2
 	// maxSegmentPoints keeps a segment's columns in the processor's first cache.
 	maxSegmentPoints = 256
 	headerLen        = 4 // version, fields, rows less one, and the length of the ids' common prefix
 	// padLen bytes end a segment, so that a whole word can be read at any number in it.
 	padLen = 7
 
+	// flagBit is the flag in a column's first byte.
+	flagBit = 1
 	// A column of values holds decimals as mantissa<<scaleBits | scale, or else the bits of each point.Value.
 	scaleBits    = 4
 	missingScale = 1<<scaleBits - 1
@@ -50,7 +53,7 @@ func readColumn(data []byte, numbers []int64) (rest []byte, flag bool) {
 	if len(data) == 0 {
 		return nil, false
 	}
-	width, flag := int(data[0]>>1), data[0]&1 == 1
+	width, flag := int(data[0]>>1), data[0]&flagBit != 0
 	lowest, n := binary.Varint(data[1:])
 	if n <= 0 || width > 8 || len(data) < 1+n+len(numbers)*width+padLen {
 		return nil, false

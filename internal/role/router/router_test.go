@@ -178,7 +178,7 @@ func TestTheFirstLineForAPointStands(t *testing.T) {
 				r.Sleep(time.Duration(points)*time.Microsecond + r.Between(0, time.Millisecond))
 				return nil
 			}
-			const between = 90_000 // enough for two parcels
+			const between = 130_000 // enough for two parcels
 			stamp := r.Now() + int64(seed)*int64(2500*time.Millisecond)
 			body := line("a", stamp, 1) + r.lines(between, "a", 0) + line("a", stamp, 2)
 			r.expect(body, fmt.Sprintf("%d conflict[%d]", between+1, between+2), AnswerWithin)
