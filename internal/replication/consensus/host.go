@@ -91,6 +91,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, fmt.Errorf("opening the write-ahead log: %w", err)
 	}
 	h.Endpoint.Handle(rpc.KindRaft, h.receive)
+	h.Endpoint.OnBroken(h.lostTouch)
 	h.Endpoint.Handle(rpc.KindFile, h.serveFile)
 	rpc.HandleJSON(h.Endpoint, rpc.KindImage, h.serveImage)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLabel, h.serveLabel)

@@ -45,6 +45,7 @@ func (r *Replica) tick(hostUnfit bool) {
 			r.lead(group)
 		} else {
 			r.claim(group)
+			r.succeed(group)
 		}
 	})
 }
@@ -74,19 +75,34 @@ func (r *Replica) lead(group *cluster.Group) {
 			}
 		}
 	}
-	known := group != nil && group.Revision >= r.conf().Revision
-	leaving := r.standing() == unfit || known && !staying(group, r.ID)
-	// A replica that was resting can win an election, and would then keep its group waiting for its replay.
-	replaying := r.applied+caughtUpEntries < r.termStart || r.stirring
-	if leaving || replaying {
-		if heir := r.heir(group); heir != 0 && (leaving || r.standingOf(heir) == current) {
-			r.node.TransferLeader(heir)
-			return
-		}
-	}
-	if known && r.termStart != 0 && r.committed >= max(r.termStart, r.confProposed) {
+	if !r.handOver(group) && r.knows(group) && r.termStart != 0 && r.committed >= max(r.termStart, r.confProposed) {
 		r.reconcile(group)
 	}
+}
+
+// knows reports whether the node's record of the group is as new as the replica's membership.
+func (r *Replica) knows(group *cluster.Group) bool {
+	return group != nil && group.Revision >= r.conf().Revision
+}
+
+// replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won
+// its election at rest.
+func (r *Replica) replaying() bool {
+	return r.applied+caughtUpEntries < r.termStart || r.resting || r.stirring
+}
+
+// handOver reports whether the leader should give way, and has a member to give way to.
+func (r *Replica) handOver(group *cluster.Group) bool {
+	leaving := r.standing() == unfit || r.knows(group) && !staying(group, r.ID)
+	if !leaving && !r.replaying() {
+		return false
+	}
+	heir := r.heir(group)
+	if heir == 0 || !leaving && r.standingOf(heir) != current {
+		return false
+	}
+	r.node.TransferLeader(heir)
+	return true
 }
 
 // followers yields the progress of the other members, in order of id.

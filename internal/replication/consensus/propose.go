@@ -43,7 +43,8 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 		switch {
 		case !r.leading:
 			err = r.notLeader()
-		case r.machine == nil:
+		case r.machine == nil || r.replaying():
+			// The answer would wait for the whole replay, even if another member led long before that.
 		case len(r.pending) > 0 && (r.pendingBytes+size > maxPendingBytes || r.pending[0].waited >= behindTicks):
 			err = errBusy
 		case r.node.Propose(data) == nil: // it fails while leadership is being handed over

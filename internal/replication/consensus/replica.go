@@ -64,6 +64,7 @@ type Replica struct {
 	applier
 	rester
 	leadership
+	succession
 }
 
 type confAt struct {
@@ -130,6 +131,7 @@ func (r *Replica) step(m *pb.Message, a aside, from string) {
 			return
 		}
 		r.hear(m.GetFrom(), a)
+		r.reviewLoss(m)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
@@ -137,7 +139,10 @@ func (r *Replica) step(m *pb.Message, a aside, from string) {
 			return
 		}
 		_ = r.node.Step(m) // it refuses only messages from strangers
-		r.processReady(m.GetType() == pb.MsgAppResp && !m.GetReject())
+		acked := m.GetType() == pb.MsgAppResp && !m.GetReject()
+		if r.processReady(acked); acked && r.leading && r.replaying() {
+			r.handOver(r.host.group(r.Group)) // writes wait for this, so it does not wait for a tick
+		}
 	})
 }
 

@@ -16,6 +16,7 @@ type Endpoint struct {
 	rt       sched.Runtime
 	net      Network
 	handlers [1 << 8]atomic.Pointer[func(*Request)]
+	onBroken atomic.Pointer[func(peer string)]
 
 	mu       sync.Mutex
 	lastCall uint64
@@ -48,6 +49,10 @@ func (e *Endpoint) Stats() Stats { return e.net.Stats() }
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
 // the node calls itself, and must not block. Calls of a kind that has no handler fail as Unavailable.
 func (e *Endpoint) Handle(kind Kind, handler func(*Request)) { e.handlers[kind].Store(&handler) }
+
+// OnBroken sets what is called when a connection for other than bulk kinds ends, or cannot be made. Like a handler,
+// it must not block.
+func (e *Endpoint) OnBroken(notice func(peer string)) { e.onBroken.Store(&notice) }
 
 // Send sends a one-way message. It never blocks, and drops the message if the peer's queue is full. The parts
 // of the body must never change afterwards.
@@ -129,6 +134,9 @@ func (r *receiver) Broken(peer string, bulk bool, cause error) {
 	slices.Sort(lost)
 	for _, id := range lost {
 		e.finish(id, nil, Errorf(Unavailable, "no connection to %s: %v", peer, cause))
+	}
+	if notice := e.onBroken.Load(); notice != nil && !bulk {
+		(*notice)(peer)
 	}
 }
 
