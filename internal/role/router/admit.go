@@ -20,18 +20,26 @@ const (
 
 // Admit reports whether a request is worth reading at all, and if not, returns its Result.
 func (r *Router) Admit() (Result, bool) {
+	if reason, detail := r.Prospect(); reason != point.Stored {
+		return r.Shed(reason, detail), false
+	}
+	return Result{}, true
+}
+
+// Prospect returns Stored if a request would be admitted now, and otherwise why it would be refused whole.
+func (r *Router) Prospect() (reason point.Outcome, detail string) {
 	view, layout := r.current()
 	switch prospect := layout.prospect(r.rt.Elapsed()); {
 	case !view.Formed():
-		return r.Shed(point.SchemeUnsure, "this router has no scheme yet; the cluster may still need `wattshed init`"), false
+		return point.SchemeUnsure, "this router has no scheme yet; the cluster may still need `wattshed init`"
 	case r.parcelBytes.Load() > maxParcelBytes:
-		return r.Shed(point.Overloaded, "this router holds as many unanswered points as it may"), false
+		return point.Overloaded, "this router holds as many unanswered points as it may"
 	case prospect == point.Unavailable:
-		return r.Shed(prospect, "no replica group answers"), false
+		return prospect, "no replica group answers"
 	case prospect == point.Overloaded:
-		return r.Shed(prospect, tooFast), false
+		return prospect, tooFast
 	}
-	return Result{}, true
+	return point.Stored, ""
 }
 
 // Shed counts a request that is refused whole, and returns its Result.
@@ -42,6 +50,7 @@ func (r *Router) Shed(reason point.Outcome, detail string) Result {
 
 // hopeless reports whether half of a large body's points, going by a sample, are for lanes that are overloaded.
 // A dead group does not count, or the body's other points would be refused for as long as it stayed dead.
+// Nor does one that is changing its leader.
 func (p *pass) hopeless(body []byte, unit time.Duration) bool {
 	if len(body) < sampledBytes {
 		return false
@@ -54,7 +63,7 @@ func (p *pass) hopeless(body []byte, unit time.Duration) bool {
 			continue
 		}
 		to := p.rewind(*p.layout.index.find(line.Meter, &p.trail), line.Meter, line.Time)
-		if p.lane(p.layout.groups[to.group], line.Time).prospect(now) == point.Overloaded {
+		if l := p.lane(p.layout.groups[to.group], line.Time); l.prospect(now) == point.Overloaded && !l.interrupted(now) {
 			overloaded++
 		}
 	}

@@ -159,3 +159,22 @@ func TestBackfillYieldsToLiveWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
+	for _, letters := range []string{"a", "amx"} {
+		simulate(t, 1, func(r *rig) {
+			const perSecond, seconds, points = 50, 4, 2000
+			r.limit(3 * perSecond * points)
+			store, from := r.cluster.Before, r.Elapsed()+time.Second
+			r.cluster.Before = func(g timeline.GroupID, points int, timeout time.Duration) error {
+				if g == 1 && r.Elapsed() >= from {
+					r.Sleep(max(0, from+1200*time.Millisecond-r.Elapsed()))
+				}
+				return store(g, points, timeout)
+			}
+			if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(points, letters, 0) }); got.whole != perSecond*seconds {
+				t.Errorf("meters %q: got %+v", letters, got)
+			}
+		})
+	}
+}
