@@ -96,9 +96,9 @@ func (c *Client) Write(ctx context.Context, points []Point) (Result, error) {
 func (c *Client) WriteLines(ctx context.Context, body []byte, precision Precision) (Result, error) {
 	var result Result
 	pending := pendingLines{body: body}
-	pause := newBackoff(c.config.RetryFor)
+	pause, start := newBackoff(c.config.RetryFor), time.Now()
 	for {
-		err := c.post(ctx, pending.body, precision)
+		err := c.post(ctx, pending.body, precision, start)
 		if err == nil {
 			result.Accepted += countPoints(pending.body)
 			return result, nil
@@ -138,7 +138,8 @@ func compress(body []byte) []byte {
 	return out.Bytes()
 }
 
-func (c *Client) post(ctx context.Context, body []byte, precision Precision) error {
+// post makes one attempt at a write that was first tried at start.
+func (c *Client) post(ctx context.Context, body []byte, precision Precision, start time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 	defer cancel()
 	if c.config.Gzip {
@@ -146,7 +147,8 @@ func (c *Client) post(ctx context.Context, body []byte, precision Precision) err
 	}
 	to := c.routers.pick()
 	if len(body) >= largeBody && time.Now().UnixNano() < c.waryUntil.Load() {
-		if err := c.confirm(ctx, to, request{method: http.MethodPost, path: "/v1/admit?bytes=" + strconv.Itoa(len(body))}); err != nil && retryable(err) {
+		question := fmt.Sprintf("/v1/admit?bytes=%d&waited_ms=%d", len(body), time.Since(start).Milliseconds())
+		if err := c.confirm(ctx, to, request{method: http.MethodPost, path: question}); err != nil && retryable(err) {
 			return err
 		}
 	}

@@ -39,6 +39,8 @@ func TestAdmitAnswersAsAWriteDoes(t *testing.T) {
 	}
 	ask("bytes=500000", http.StatusNoContent)
 	ask("bytes=-1", http.StatusBadRequest)
+	ask("bytes=500000&waited_ms=1200", http.StatusNoContent)
+	ask("bytes=500000&waited_ms=long", http.StatusBadRequest)
 	ask("", http.StatusBadRequest)
 	r.intake.waitingBytes.Add(int64(spareRate * runtime.NumCPU()))
 	ask("bytes=500000", http.StatusServiceUnavailable)

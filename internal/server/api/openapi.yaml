@@ -33,7 +33,9 @@ paths:
       tags: [router]
       summary: Ask whether a large write is worth sending now
       x-scope: write
-      parameters: [{name: bytes, in: query, required: true, description: Size of the body, schema: {type: integer}, example: 500000}]
+      parameters:
+        - {name: bytes, in: query, required: true, description: Size of the body, schema: {type: integer}, example: 500000}
+        - {name: waited_ms, in: query, description: Time since the batch was first tried. Under overload the oldest goes first, schema: {type: integer}, example: 0}
       responses:
         "204": {description: The router expects the body. It may still refuse it}
         "503": {$ref: "#/components/responses/Refused"}

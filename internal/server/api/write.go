@@ -18,7 +18,7 @@ import (
 
 // WriteRoutes returns the endpoints that InfluxDB's clients write through.
 func WriteRoutes(r *router.Router) []Route {
-	h := &writeHandler{router: r, intake: newIntake()}
+	h := newWriteHandler(r)
 	return []Route{
 		{"POST /api/v2/write", auth.Write, h.write},
 		{"POST /write", auth.Write, h.write},
@@ -36,6 +36,16 @@ type writeHandler struct {
 	router *router.Router
 	bodies bodyBudget
 	intake *intake
+	askers line
+}
+
+func newWriteHandler(r *router.Router) *writeHandler {
+	h := &writeHandler{router: r, intake: newIntake()}
+	h.askers.invite = func(bytes int64) bool {
+		reason, _ := r.Prospect()
+		return reason == point.Stored && h.intake.invite(bytes)
+	}
+	return h
 }
 
 func (h *writeHandler) write(w http.ResponseWriter, req *http.Request) {
@@ -91,18 +101,22 @@ func (h *writeHandler) unread(err error) (router.Result, *bodyError) {
 	return h.router.Shed(point.Unavailable, "the body broke off or arrived too slowly; nothing was stored"), nil
 }
 
-// admit answers as a write would that is refused whole, but before its body is sent.
+// admit answers as a write would that is refused whole, but before its body is sent. Under overload it waits for room.
 func (h *writeHandler) admit(w http.ResponseWriter, req *http.Request) {
-	bytes, err := strconv.ParseUint(req.URL.Query().Get("bytes"), 10, 32)
-	if err != nil {
-		writeError(w, http.StatusBadRequest, "bytes must be the size of the body that is to be sent")
+	query, arrived := req.URL.Query(), time.Now()
+	bytes, err := strconv.ParseUint(query.Get("bytes"), 10, 32)
+	waited, waitedErr := strconv.ParseUint(cmp.Or(query.Get("waited_ms"), "0"), 10, 32)
+	if err != nil || waitedErr != nil {
+		writeError(w, http.StatusBadRequest, "bytes must be the size of the body that is to be sent, and waited_ms a whole number")
 		return
 	}
-	result, admitted := h.router.Admit()
-	if admitted && !h.intake.invite(int64(bytes)) {
-		result = h.router.Shed(point.Overloaded, routerBehind)
+	var result router.Result
+	if reason, detail := h.router.Prospect(); reason != point.Stored && reason != point.Overloaded {
+		result = h.router.Shed(reason, detail)
+	} else if !h.askers.await(req.Context(), int64(bytes), time.Duration(waited)*time.Millisecond) {
+		result = h.router.Shed(point.Overloaded, cmp.Or(detail, routerBehind))
 	}
-	h.intake.holdRefusal(req.Context(), result, int64(bytes), time.Now())
+	h.intake.holdRefusal(req.Context(), result, int64(bytes), arrived)
 	h.answer(w, result)
 }
 

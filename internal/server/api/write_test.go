@@ -23,7 +23,7 @@ import (
 
 // writeRig is a write handler in front of two groups, which hold the meters below and from m.
 type writeRig struct {
-	writeHandler
+	*writeHandler
 	t       *testing.T
 	cluster *routertest.Cluster
 	now     time.Time
@@ -31,7 +31,7 @@ type writeRig struct {
 
 func newWriteRig(t *testing.T) *writeRig {
 	c := routertest.New(sched.Real{}, 2, "m")
-	r := &writeRig{writeHandler{router: router.New(sched.Real{}, c, 1), intake: newIntake()}, t, c, time.Now()}
+	r := &writeRig{newWriteHandler(router.New(sched.Real{}, c, 1)), t, c, time.Now()}
 	t.Cleanup(func() {
 		if used := r.bodies.used.Load(); used != 0 {
 			t.Errorf("bodies still count %d bytes", used)
