@@ -36,7 +36,8 @@ const (
 type Config struct {
 	// URLs are the routers, such as http://127.0.0.1:8086. Requests take turns among them.
 	URLs []string
-	// InOrder instead keeps requests on one router, the first at the start, until it fails.
+	// InOrder instead keeps requests on one router: the first, and after a refusal the next. While that router is
+	// away they go to the one after it, and they return when it is ready.
 	InOrder bool
 	// Token is sent with every request.
 	Token string
@@ -151,8 +152,8 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	}
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
-		if c.routers.inOrder && resp.StatusCode >= http.StatusInternalServerError {
-			c.routers.next()
+		if resp.StatusCode >= http.StatusInternalServerError {
+			c.routers.moveOn(router)
 		}
 		return nil, readError(resp)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,8 @@ const (
 	witnesses = 5
 	// maxCheckBytes is more than a router's answer to a check.
 	maxCheckBytes = 4 << 10
+	// stoppingHeader is on the answers of a router that is about to close its port.
+	stoppingHeader = "Wattshed-Stopping"
 )
 
 var errSilent = errors.New("the router has stopped answering, and another answers")
@@ -34,15 +37,24 @@ var errSilent = errors.New("the router has stopped answering, and another answer
 // A router is one of a Config's URLs.
 type router struct {
 	base string
-	// failed keeps requests away until the router answers a check, or a request that had nowhere else to go.
+	// failed keeps requests away until a check finds the router ready, or it answers one that had nowhere else to go.
 	failed    atomic.Bool
 	recheckAt atomic.Int64
 
 	// checking is held during a check, whose outcome then serves all who wait for it.
 	checking sync.Mutex
 	checked  time.Time
-	answered bool
+	health   health
 }
+
+// health is what a check finds.
+type health int
+
+const (
+	silent  health = iota
+	unready        // it runs, but is starting, stopping or cut off
+	ready
+)
 
 // routers deals requests among the routers that answer.
 type routers struct {
@@ -50,6 +62,9 @@ type routers struct {
 	list    []*router
 	inOrder bool
 	turn    atomic.Uint64
+	// home is where requests in order go whenever they can. If they did not return to it, a restart of each router in
+	// turn would herd them all onto the last.
+	home atomic.Int64
 	// lastWait is how long the last answer took to begin.
 	lastWait atomic.Int64
 }
@@ -66,11 +81,14 @@ func newRouters(client *http.Client, bases []string, inOrder bool) *routers {
 }
 
 func (r *routers) pick() *router {
-	if current := r.list[r.turn.Load()%uint64(len(r.list))]; len(r.list) == 1 || r.inOrder && !current.failed.Load() {
-		return current
+	if len(r.list) == 1 {
+		return r.list[0]
 	}
-	for range r.list {
-		candidate := r.next()
+	for i := range r.list {
+		candidate := r.list[(int(r.home.Load())+i)%len(r.list)]
+		if !r.inOrder {
+			candidate = r.next()
+		}
 		if !candidate.failed.Load() {
 			return candidate
 		}
@@ -81,50 +99,54 @@ func (r *routers) pick() *router {
 
 func (r *routers) next() *router { return r.list[r.turn.Add(1)%uint64(len(r.list))] }
 
+// moveOn makes a home of the router after one that has refused. Going back would only add to that one's load.
+func (r *routers) moveOn(from *router) { r.home.Store(int64(slices.Index(r.list, from) + 1)) }
+
 // recheck finds out in the background whether a failed router is back, so that no request has to.
 func (r *routers) recheck(to *router) {
 	now, due := time.Now(), to.recheckAt.Load()
 	if now.UnixNano() >= due && to.recheckAt.CompareAndSwap(due, now.Add(recheckEvery).UnixNano()) {
 		go func() {
-			if r.answers(to) {
+			if r.check(to) == ready {
 				to.failed.Store(false)
 			}
 		}()
 	}
 }
 
-// answers reports whether a router is running. One that is busy or not ready still answers.
-func (r *routers) answers(to *router) bool {
+func (r *routers) check(to *router) health {
 	to.checking.Lock()
 	defer to.checking.Unlock()
 	if time.Since(to.checked) < suspectAfter {
-		return to.answered
+		return to.health
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
 	defer cancel()
-	to.answered = false
+	to.health = silent
 	if req, err := http.NewRequestWithContext(ctx, http.MethodGet, to.base+"/ready", nil); err == nil {
 		if resp, err := r.http.Do(req); err == nil {
 			_, _ = io.CopyN(io.Discard, resp.Body, maxCheckBytes) // so that the connection can be used again
 			resp.Body.Close()
-			to.answered = true
+			if to.health = unready; resp.StatusCode/100 == 2 {
+				to.health = ready
+			}
 		}
 	}
 	to.checked = time.Now()
-	return to.answered
+	return to.health
 }
 
 // silentAlone reports whether a router does not answer while another does so promptly. If none does, the cause is more
 // likely an overload or the client's own network, and sending the request again would make either worse.
 func (r *routers) silentAlone(suspect *router) bool {
-	if r.answers(suspect) {
+	if r.check(suspect) != silent {
 		return false
 	}
 	answers, asked := make(chan bool, witnesses), 0
 	for _, i := range rand.Perm(len(r.list)) {
 		if other := r.list[i]; asked < witnesses && other != suspect && !other.failed.Load() {
 			asked++
-			go func() { answers <- r.answers(other) }()
+			go func() { answers <- r.check(other) != silent }()
 		}
 	}
 	for late := time.After(promptly); asked > 0; asked-- {
@@ -156,7 +178,7 @@ func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
 	resp, err := r.http.Do(req.WithContext(ctx))
 	begun.Store(true)
 	watch.Stop()
-	to.failed.Store(err != nil)
+	to.failed.Store(err != nil || resp.Header.Get(stoppingHeader) != "")
 	if err != nil {
 		cancel(nil)
 		return nil, err

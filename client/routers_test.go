@@ -73,3 +73,70 @@ func TestAWriteStaysUnlessItsRouterAloneIsSilent(t *testing.T) {
 		})
 	}
 }
+
+// switchedRouter answers checks and writes as it is told to, and counts them.
+type switchedRouter struct {
+	url                        string
+	stopping, unready, refuses atomic.Bool
+	writes, checks             atomic.Int64
+}
+
+func newSwitchedRouter(t *testing.T) *switchedRouter {
+	s := &switchedRouter{}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.stopping.Load() {
+			w.Header().Set(stoppingHeader, "true")
+		}
+		fails, count := s.refuses.Load(), &s.writes
+		if r.URL.Path == "/ready" {
+			fails, count = s.stopping.Load() || s.unready.Load(), &s.checks
+		}
+		if count.Add(1); fails {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		} else {
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+	t.Cleanup(server.Close)
+	s.url = server.URL
+	return s
+}
+
+// writeUntil goes on writing, with no retry, until done.
+func writeUntil(t *testing.T, c *Client, what string, done func() bool) {
+	t.Helper()
+	for tries := 0; !done(); tries++ {
+		if assertEqual(t, writeLine(t, c), 0); tries == 300 {
+			t.Fatalf("it never happens that %s", what)
+		}
+		time.Sleep(recheckEvery / 10)
+	}
+}
+
+func TestAClientLeavesARouterThatStopsAndReturnsOnceItIsReady(t *testing.T) {
+	t.Parallel()
+	home, other := newSwitchedRouter(t), newSwitchedRouter(t)
+	c := mustNew(t, Config{URLs: []string{home.url, other.url}, InOrder: true})
+	home.stopping.Store(true)
+	writeUntil(t, c, "the stopping router is checked", func() bool { return home.checks.Load() >= 1 })
+	home.unready.Store(true)
+	home.stopping.Store(false)
+	writeUntil(t, c, "the starting router is checked", func() bool { return home.checks.Load() >= 3 })
+	assertEqual(t, home.writes.Load(), int64(1))
+	home.unready.Store(false)
+	writeUntil(t, c, "the client returns", func() bool { return home.writes.Load() > 1 })
+	away := other.writes.Load()
+	writeUntil(t, c, "it stays", func() bool { return home.writes.Load() > 5 })
+	assertEqual(t, other.writes.Load(), away)
+}
+
+func TestAClientDoesNotReturnToARouterThatRefused(t *testing.T) {
+	t.Parallel()
+	full, other := newSwitchedRouter(t), newSwitchedRouter(t)
+	full.refuses.Store(true)
+	c := mustNew(t, Config{URLs: []string{full.url, other.url}, InOrder: true})
+	assertEqual(t, writeLine(t, c), 1)
+	full.refuses.Store(false)
+	writeUntil(t, c, "the other router is used", func() bool { return other.writes.Load() > 20 })
+	assertEqual(t, []int64{full.writes.Load(), full.checks.Load()}, []int64{1, 0})
+}

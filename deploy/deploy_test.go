@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,18 +101,25 @@ func fakeSSH(t *testing.T, processes []*local.Process, restarts *atomic.Int64) s
 	return dir
 }
 
+// post writes a body. Only the error of a request that got no answer is a *url.Error.
+func post(collector *http.Client, router, body string) error {
+	response, err := collector.Post(router+"/write", "text/plain", strings.NewReader(body))
+	if err != nil {
+		return err
+	}
+	answer, _ := io.ReadAll(response.Body)
+	if response.Body.Close(); response.StatusCode != http.StatusNoContent {
+		return fmt.Errorf("%s: %s", response.Status, answer)
+	}
+	return nil
+}
+
 // writeOnce tries the next router only if one cannot be reached, as a load balancer would.
 func writeOnce(routers []string, body string) (err error) {
 	for _, router := range routers {
-		var response *http.Response
-		if response, err = http.Post(router+"/write", "text/plain", strings.NewReader(body)); err != nil {
-			continue
+		if err = post(http.DefaultClient, router, body); !errors.As(err, new(*url.Error)) {
+			break
 		}
-		answer, _ := io.ReadAll(response.Body)
-		if response.Body.Close(); response.StatusCode != http.StatusNoContent {
-			return fmt.Errorf("%s: %s", response.Status, answer)
-		}
-		return nil
 	}
 	return err
 }

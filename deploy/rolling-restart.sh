@@ -13,18 +13,27 @@ if [ $# -eq 0 ]; then
   exit 2
 fi
 patience=${PATIENCE:-600}
+ask=(curl --silent --fail --output /dev/null ${WATTSHED_CA:+--cacert "$WATTSHED_CA"})
+# A restarted router has its share again once a load balancer has noticed it, and the others have
+# ended their connections, which last 10 s. Until then they have no room for the next one's load.
+rebalance=15 balanced_at=0
 
 for url in "$@"; do
   host=${url#*://}
   host=${host%:*}
+  router=false
+  if "${ask[@]}" "$url/ping"; then
+    router=true
+    sleep $((balanced_at > SECONDS ? balanced_at - SECONDS : 0))
+  fi
   wattshed status --url "$url" --wait "${patience}s" >/dev/null
   echo "Restarting $url"
   ssh "${host//[][]/}" sudo systemctl restart wattshed
   # Control can lag a quick restart by a second, so the node itself must say that it is ready.
-  curl --silent --fail --output /dev/null ${WATTSHED_CA:+--cacert "$WATTSHED_CA"} \
-    --retry "$patience" --retry-max-time "$patience" --retry-delay 1 --retry-all-errors "$url/ready" || {
+  "${ask[@]}" --retry "$patience" --retry-max-time "$patience" --retry-delay 1 --retry-all-errors "$url/ready" || {
     echo "$url is not ready after $patience s; no other node was restarted after it" >&2
     exit 1
   }
+  if $router; then balanced_at=$((SECONDS + rebalance)); fi
 done
 wattshed status --url "$1" --wait "${patience}s"

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -72,7 +73,8 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	}
 	p.guard.Tokens = tokensOf(n.Agent)
 	// HTTP opens only now, so that clients go to another router while this one reads its disk.
-	err = p.serveHTTP(ctx, config.HTTP, p.nodeRoutes(n, config.Roles))
+	door := &door{stop: ctx}
+	err = p.serveHTTP(door.closing(), config.HTTP, p.nodeRoutes(n, config.Roles, door))
 	n.Drain(drainTimeout)
 	runtime.KeepAlive(p.lock)
 	return err
@@ -103,9 +105,9 @@ func (p *process) startNode(config NodeConfig) (*node.Node, error) {
 }
 
 // nodeRoutes starts what the roles serve over HTTP, and registers its metrics.
-func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role) []api.Route {
+func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []api.Route {
 	p.collect(func(m metrics) { nodeMetrics(m, n) })
-	routes := slices.Concat(api.ProcessRoutes(n.Ready, p.registry),
+	routes := slices.Concat(api.ProcessRoutes(func() error { return cmp.Or(door.ready(), n.Ready()) }, p.registry),
 		api.LayoutRoutes(n.Agent), api.ManageRoutes(n.Agent, p.createBucket), api.TokenRoutes(n.Agent))
 	if slices.Contains(roles, cluster.Control) {
 		p.collect(func(m metrics) { controlMetrics(m, n.Agent.View()) })
@@ -118,7 +120,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role) []api.Route {
 		writer, reader := router.New(n.Agent.Runtime, n.Agent, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), query.NewReader(n.Agent.Runtime, n.Agent)
 		writer.JoinRelays(n.Agent.Endpoint)
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
-		routes = slices.Concat(routes, api.WriteRoutes(writer), api.ReadRoutes(reader), console.Routes())
+		routes = door.keep(slices.Concat(routes, api.WriteRoutes(writer), api.ReadRoutes(reader), console.Routes()))
 	}
 	return routes
 }

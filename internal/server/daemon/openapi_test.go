@@ -120,7 +120,7 @@ func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 	p := &process{Options: Options{Log: slog.Default()}, registry: prometheus.NewRegistry()}
 	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}, Endpoint: new(rpc.Endpoint)}}, Store: new(store.Store)}
 	served := map[string]auth.Scope{}
-	for _, route := range p.nodeRoutes(idle, []cluster.Role{cluster.Control, cluster.Store, cluster.Router}) {
+	for _, route := range p.nodeRoutes(idle, []cluster.Role{cluster.Control, cluster.Store, cluster.Router}, &door{stop: t.Context()}) {
 		served[strings.TrimSuffix(route.Pattern, "{$}")] = route.Scope
 	}
 	for _, o := range describedOperations(t) {
