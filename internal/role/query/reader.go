@@ -41,7 +41,7 @@ type Reader struct {
 	rt       sched.Runtime
 	agent    Agent
 	memory   *sched.Semaphore
-	silences silences
+	silences *silences
 	// These start as the constants, and tests lower them.
 	pageBytes, forkRows int
 }
@@ -49,7 +49,7 @@ type Reader struct {
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
-		rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), silences: silences{since: map[timeline.GroupID]time.Duration{}},
+		rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), silences: newSilences(),
 		pageBytes: maxPageBytes, forkRows: forkRows,
 	}
 }

@@ -22,22 +22,31 @@ type silences struct {
 	mu sync.Mutex
 	// since has, for each group that was called after its last answer, the time of the first such call.
 	since map[timeline.GroupID]time.Duration
+	// open counts each group's calls. Only an answer ends a silence, so a group with no call open may always be called.
+	open map[timeline.GroupID]int
 	// held is the memory of the queries that wait for their first pages.
 	held int
+}
+
+func newSilences() *silences {
+	return &silences{since: map[timeline.GroupID]time.Duration{}, open: map[timeline.GroupID]int{}}
 }
 
 func (s *silences) called(group timeline.GroupID, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.open[group]++
 	if _, unanswered := s.since[group]; !unanswered {
 		s.since[group] = now
 	}
 }
 
-func (s *silences) answered(group timeline.GroupID) {
+func (s *silences) returned(group timeline.GroupID, answered bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.since, group)
+	if s.open[group]--; answered {
+		delete(s.since, group)
+	}
 }
 
 func (s *silences) hold(bytes int) {
@@ -55,7 +64,7 @@ func (s *silences) blocking(groups []timeline.GroupID, now time.Duration) int {
 	}
 	return slices.IndexFunc(groups, func(group timeline.GroupID) bool {
 		since, unanswered := s.since[group]
-		return unanswered && now-since > silentAfter
+		return unanswered && s.open[group] > 0 && now-since > silentAfter
 	})
 }
 

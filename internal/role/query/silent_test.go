@@ -13,15 +13,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// outage is a cluster whose group 1 answers nothing until its end.
+// outage is a cluster in which one group answers nothing until its end.
 type outage struct {
 	*querytest.Cluster
-	rt  sched.Runtime
-	end sched.Deadline
+	rt    sched.Runtime
+	group timeline.GroupID
+	end   sched.Deadline
 }
 
-func (o outage) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if left := o.end.Left(); group == 1 && left > 0 {
+func (o *outage) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if left := o.end.Left(); group == o.group && left > 0 {
 		if sched.Sleep(o.rt, min(left, timeout)); left > timeout {
 			return nil, rpc.Errorf(rpc.Unavailable, "no leader")
 		}
@@ -29,21 +30,26 @@ func (o outage) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	return o.Cluster.CallGroup(group, kind, timeout, body...)
 }
 
+func readFrom(t *testing.T, reader *query.Reader, from int64) error {
+	answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{Meters: ids[:1], From: from, To: from + 2*second}})
+	if err == nil {
+		answer.Close()
+	}
+	return err
+}
+
 // readThrough asks 100 times a second of group 1, of group 2 and of both, and counts the failures of each kind.
 func readThrough(t *testing.T, length time.Duration) (failed [3]int) {
 	cluster, _ := moved(t, somePoints)
 	err := sim.Run(1, func(w *sim.World) {
 		rt := w.NewMachine("router").Boot()
-		reader := query.NewReader(rt, outage{cluster, rt, sched.After(rt, length)})
+		reader := query.NewReader(rt, &outage{cluster, rt, 1, sched.After(rt, length)})
 		for range (length + time.Second) / (10 * time.Millisecond) {
 			for i, from := range []int64{begin, begin + 110*second, begin + 104*second} {
 				rt.Go(func() {
-					answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{Meters: ids[:1], From: from, To: from + 2*second}})
-					if err != nil {
+					if readFrom(t, reader, from) != nil {
 						failed[i]++
-						return
 					}
-					answer.Close()
 				})
 			}
 			w.Sleep(10 * time.Millisecond)
@@ -65,5 +71,32 @@ func TestReadsOfADeadGroupHoldUpNoOthers(t *testing.T) {
 func TestAnElectionFailsNoRead(t *testing.T) {
 	if failed := readThrough(t, 1500*time.Millisecond); failed != [3]int{} {
 		t.Errorf("these reads failed: %v", failed)
+	}
+}
+
+func TestAGroupThatIsBackIsReadWhileAnotherIsDead(t *testing.T) {
+	cluster, _ := moved(t, somePoints)
+	err := sim.Run(1, func(w *sim.World) {
+		rt := w.NewMachine("router").Boot()
+		o := &outage{cluster, rt, 2, sched.After(rt, 10*time.Second)}
+		reader := query.NewReader(rt, o)
+		rt.Go(func() { _ = readFrom(t, reader, begin+110*second) }) // the last that the router hears of group 2
+		w.Sleep(time.Hour)
+		o.group, o.end = 1, sched.After(rt, time.Minute)
+		for i := range 2000 {
+			rt.Go(func() { _ = readFrom(t, reader, begin) })
+			if i >= 400 && i%100 == 0 {
+				rt.Go(func() {
+					if err := readFrom(t, reader, begin+110*second); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			w.Sleep(10 * time.Millisecond)
+		}
+		w.Sleep(time.Minute)
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -62,9 +62,7 @@ func (r *Reader) callForPage(ctx context.Context, group timeline.GroupID, messag
 	for pause := minBusyPause; ; pause = min(2*pause, maxBusyPause) {
 		r.silences.called(group, r.rt.Elapsed())
 		reply, err := r.agent.CallGroup(group, rpc.KindQuery, deadline.Left(), message)
-		if rpc.CodeOf(err) != rpc.Unavailable {
-			r.silences.answered(group)
-		}
+		r.silences.returned(group, rpc.CodeOf(err) != rpc.Unavailable)
 		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() < 2*maxBusyPause || ctx.Err() != nil {
 			return reply, err
 		}
