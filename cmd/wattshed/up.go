@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -38,7 +39,7 @@ func newUpCommand() *cobra.Command {
 		if err := checkAddress("http", config.RouterAddress); err != nil {
 			return err
 		}
-		config.Settings = settings.arguments()
+		config.Settings, config.Check = settings.arguments(), settings.checkLocal
 		running, err := local.Start(cmd.Context(), config)
 		if err != nil {
 			return err
@@ -49,6 +50,17 @@ func newUpCommand() *cobra.Command {
 		return nil
 	}
 	return cmd
+}
+
+// checkLocal finds the mistakes that init would, given what a local cluster adds to the settings.
+func (f *clusterFlags) checkLocal(stores int) error {
+	given := *f
+	given.settings.ColdURL = cmp.Or(f.settings.ColdURL, local.ColdStore)
+	if !f.set.Changed("replicas") {
+		given.settings.Replicas = min(f.settings.Replicas, stores)
+	}
+	_, err := given.request(stores)
+	return err
 }
 
 func describeLocal(out io.Writer, running *local.Cluster, dir string) {

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,6 +69,17 @@ func TestAMixedUpCommandLineSaysWhatToTry(t *testing.T) {
 		"token delete a":                     "create, list and revoke",
 	} {
 		expect(t, line, "", exitUsage, says, "--help")
+	}
+}
+
+// A folder keeps its first control members, so two stores would stay the whole of control after a third was added.
+func TestUpRefusesWrongSettingsBeforeItLaysOutACluster(t *testing.T) {
+	dir := t.TempDir()
+	up := exec.CommandContext(t.Context(), localtest.Binary(t), "up", "--dir", dir, "--keep-raw", "--stores", "2", "--replicas", "3")
+	output, _ := up.CombinedOutput()
+	localtest.Must(t, localtest.Contains(string(output), "3 replicas need"))
+	if _, err := os.Stat(filepath.Join(dir, "cluster.json")); err == nil || up.ProcessState.ExitCode() != 2 {
+		t.Errorf("up ended with %v, and looking for its plan gave %v", up.ProcessState, err)
 	}
 }
 

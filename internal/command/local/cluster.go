@@ -49,6 +49,8 @@ type Config struct {
 	RouterAddress string
 	// Settings are flags for `wattshed init`. With --cold-url among them, no cold store is started.
 	Settings []string
+	// Check, if set, may refuse a new cluster of so many stores before the folder remembers anything of it.
+	Check func(stores int) error
 	// CPUs, if set, are the only ones that the processes run on.
 	CPUs []int
 	// ColdDelay is added to each request to the cold store.
@@ -117,13 +119,19 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 	}
 	if len(c.plan.Processes) == 0 {
 		c.config.Stores, c.config.Routers = cmp.Or(c.config.Stores, 3), cmp.Or(c.config.Routers, 1)
+		if c.config.Check != nil {
+			if err := c.config.Check(c.config.Stores); err != nil {
+				return err
+			}
+		}
 	} else if c.config.Secure && !c.plan.Secure {
 		return fmt.Errorf("the cluster in %s has no credentials; a secure one needs another --dir", c.config.Dir)
 	}
 	if !c.plan.Formed {
 		c.plan.Settings = c.config.Settings
 	} else if len(c.config.Settings) > 0 && !slices.Equal(c.config.Settings, c.plan.Settings) {
-		return fmt.Errorf("the cluster in %s was formed with the settings %q; leave them out to resume it, change it with `wattshed settings`, or give another --dir", c.config.Dir, c.plan.Settings)
+		return fmt.Errorf("the cluster in %s was formed with %s; leave the settings out to resume it, change it with `wattshed settings`, or give another --dir",
+			c.config.Dir, cmp.Or(strings.Join(c.plan.Settings, " "), "the default settings"))
 	}
 	if err := c.plan.extend(c.config); err != nil {
 		return err

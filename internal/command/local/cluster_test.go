@@ -56,6 +56,19 @@ func TestAFailedStartSaysWhyAndCanBeRepeated(t *testing.T) {
 	localtest.Start(t, local.Config{Dir: dir})
 }
 
+func TestAMistypedColdURLDoesNotCostTheNextStartItsColdStore(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	expectRefusal(t, local.Config{Dir: dir, Stores: 1, Settings: []string{"--cold-url=bucket"}}, "should look like")
+	var settings struct {
+		ColdURL string `json:"cold_url"`
+	}
+	must(t, localtest.Client(t, localtest.Start(t, local.Config{Dir: dir})).Call(t.Context(), "GET", "/v1/settings", nil, &settings))
+	if settings.ColdURL == "" {
+		t.Error("the cluster has no cold store")
+	}
+}
+
 func TestProcessesArePinnedPausedKilledAndRestarted(t *testing.T) {
 	t.Parallel()
 	var allowed unix.CPUSet

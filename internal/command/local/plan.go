@@ -141,15 +141,15 @@ func checkFree(address string) error {
 }
 
 // extend adds the processes that the configuration asks for and the plan lacks. The control members
-// and the cold store are chosen once, with the first plan.
+// are chosen once, with the first plan, and the cold store until the cluster is formed.
 func (p *plan) extend(config Config) error {
 	var wanted [][]cluster.Role
 	sharedControls := 0
+	if !p.Formed && p.count(coldRole) == 0 && !config.sets("--cold-url") {
+		wanted = append(wanted, []cluster.Role{coldRole})
+	}
 	if len(p.Processes) == 0 {
 		p.Secure = config.Secure
-		if !config.sets("--cold-url") {
-			wanted = append(wanted, []cluster.Role{coldRole})
-		}
 		wanted = append(wanted, slices.Repeat([][]cluster.Role{{cluster.Control}}, config.Controls)...)
 		if config.Controls == 0 {
 			sharedControls = min(config.Stores, 3)
