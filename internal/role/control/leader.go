@@ -34,7 +34,7 @@ type leader struct {
 	turn  *sched.Semaphore
 	clock timekeeper // guarded by turn
 
-	statusTurns sched.Pacer
+	statusTurns, steerTurns sched.Pacer
 
 	mu      sync.Mutex
 	reports map[string]heard

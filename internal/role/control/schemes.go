@@ -14,6 +14,8 @@ const (
 	maxRequestID = 256
 	// A split that is to halve the load waits up to loadWait for the stores to report points that have just come.
 	loadWait, loadPoll = 1500 * time.Millisecond, 100 * time.Millisecond
+	// The autopilot thinks at most once in steerGap for each node, since a thought costs more the more there are.
+	steerGap = time.Millisecond
 )
 
 var errNotFormed = rpc.Errorf(rpc.Failed, "the cluster is not formed yet; run `wattshed init`")
@@ -61,6 +63,9 @@ func (l *leader) blind(changes []cluster.Change) bool {
 
 // steer commits the autopilot's next scheme.
 func (l *leader) steer() error {
+	if _, due := l.steerTurns.Book(l.rt.Elapsed(), steerGap*time.Duration(len(l.view().Nodes)), 1); !due {
+		return nil
+	}
 	return l.amend(func(d *draft) error {
 		if !d.view.Settings.Autopilot {
 			return nil
