@@ -47,6 +47,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [outside-programs](outside-programs.md) | Do Telegraf, the units, arm64 and other S3 services work as the manual says? |
 | [review](review.md) | What did reading the code find that no simulation had? |
 | [scaling](scaling.md) | What breaks on many small nodes? |
+| [deputies](deputies.md) | How do a thousand nodes report to a control leader with one core? |
 | [local-cluster](local-cluster.md) | How are a local cluster's processes started, and sure to end? |
 
 ## Using it

@@ -224,9 +224,13 @@ were noted at the pause, no late answer was left. That record took one core over
 
 In the second run the benchmark wrote 7.2 M points, and its audit of a tenth was clean. Its longest wait was 23 s, after the power loss on three machines.
 
-**Its queries fell minutes behind, and I do not know why.** 2,023 failed, and the longest ended 239 s after it was due, against a median of about 20 ms. The first failure was a
+**Its queries fell minutes behind.** 2,023 failed, and the longest ended 239 s after it was due, against a median of about 20 ms. The first failure was a
 store's limit on reads of cold data. The random moves had by then spread the fleet's history over some 20 groups, whose cold store shared one core with two routers. My guess is that
 the queries came faster than that could serve. With no load afterwards, a read of one meter took 47 ms.
+
+That is still a guess, but the failures needed no slow cold store. A store refused the 129th cold page at once, and the router then failed the whole query. The benchmark keeps up to 256 queries open, and a fault lets them pile up and
+go together. In a healthy simulated cluster, 322 of 450 queries that began at once failed that way. The router now asks a busy store again, and all 450 are answered in 83 ms (`ffea46c`). I did not make them wait at the store, where
+they would take the places of hot reads. While the cold store hangs the refusal is still final, since waiting queries would fill the router's memory.
 
 ## Can it fail?
 

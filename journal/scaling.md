@@ -236,4 +236,12 @@ What I had not seen at any smaller size:
   lost a second attempt to that guess. `wattshed bench audit` was written during the run, and finished with a tenth of a percent.
 - **Status is dear.** Thirty-six generators asked for it ten times a second each, and control changed leader. They now share one rate, and control gives at most ten a second at that size. Both came after the run.
 - **The control leader's process is a quarter of its machine's load.** My estimate of 29% for the process was near enough, at 22%. But 3,100 messages a second cost the network three times that again. Most are the nodes' reports, once a second
-  each, and their answers. Reports that the other members gather and pass on would remove most of them.
+  each, and their answers. I thought that the other members should gather them; [deputies](deputies.md) do.
+
+### The cold store's open files
+
+Each store kept up to 64 idle connections for a minute, which for 900 stores is nearly three times the limit of 20,000. On one machine, with a limit of 200 and 400 callers at a time, 796 of 800 calls failed. Connections took
+every file, so the requests on them could not open their objects. In the second round the idle connections of the first shut out all the rest.
+
+A bound on connections alone would keep that second fault. Closing idle connections to make room races with their next request. So the server says `Connection: close` while over half of its places are taken,
+and idle connections can never hold more than the other half (`841f816`). No call of the 800 fails now. It has not been tried with 900 real stores.

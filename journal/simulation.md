@@ -208,3 +208,6 @@ one living member of three, and the planner left the group alone for want of a m
 
 Control now replaces a member that lost its disk whatever the view shows, since the change counts only if it commits (`eea16d9`). A data group after `recover` had the same hole. There the proof is a leader that still reports
 6 s after the loss.
+
+Those two cases, and an older one for a member that is being replaced, are now one rule: a leader that outlasts the loss of most members proves a majority (`e59fa5e`). It also covers newcomers that died, which neither case did.
+Leaders could have reported their voters instead, but that changes the report's format, and the list is stale just when a newcomer is promoted and lost.
