@@ -44,7 +44,7 @@ I considered one-way reports, with the leader asking any node that falls silent.
 
 A section reports at one moment of the wall clock's second, so that one bundle a second is enough. Wrong clocks make more bundles, up to ten a second for a section, and do nothing else.
 
-An ordinary trial is too small to have deputies, except a crowded one with 15 routers. So I also ran the trials with `sectionSize` set to 3: 1,500 ordinary, 1,200 restful and 600 crowded seeds. None failed.
+An ordinary trial is too small to have deputies, except a crowded one with 15 routers. So I also ran the trials with `sectionSize` set to 3: 1,500 ordinary, 1,200 restful and 600 crowded seeds. None failed. `TestPlantedSmallThresholdsBreakNothing` now does the same.
 With the fallback removed, or the rule for old reports, the tests in `deputies_test.go` fail.
 
 ## Forming

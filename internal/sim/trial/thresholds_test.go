@@ -6,6 +6,7 @@ import "testing"
 // a large cluster.
 var smallThresholds = []edit{
 	{"replication/member/hearsay.go", " || stores < max(sharedFrom, 2*len(addrs))", ""},
+	{"data/cluster/section.go", "sectionSize = 16", "sectionSize = 3"},
 	{"storage/cold/merge.go", "minMergeRows = 1 << 26", "minMergeRows = 4"},
 	{"storage/hot/limits.go", "smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15", "smallTable: 2, smallFlush: 2, stepRows: 16"},
 	{"storage/hot/borrow.go", "maxLists = 512", "maxLists = 2"},
