@@ -30,7 +30,7 @@ const (
 	// itself only after the longer refuseAfter, and then only the points for that group.
 	shedAfter   = 300 * time.Millisecond
 	refuseAfter = 900 * time.Millisecond
-	// Backfill is neither taken nor sent while live points wait for longer than any beat makes them.
+	// Backfill is not sent while live points wait for longer than any beat makes them, and after shedAfter not taken.
 	yieldAfter = 2 * longestBeat
 	// A group that has not answered for this long is silent.
 	silence = 500 * time.Millisecond
@@ -114,7 +114,7 @@ func (l *lane) shutLocked(now time.Duration) bool {
 // prospect returns what a new point could expect: to be stored promptly, or a reason to refuse it. Silence is no
 // excuse for a flood here. When all groups seem silent, the likely cause is a router too busy to hear them.
 func (l *lane) prospect(now time.Duration) point.Outcome {
-	if l.yielding(now) {
+	if l.crowdedOut(now) {
 		return point.Overloaded
 	}
 	l.mu.Lock()
@@ -140,9 +140,19 @@ func (l *lane) yielding(now time.Duration) bool {
 	return now < l.live.overloadedEnd || l.live.behindLocked(now, yieldAfter)
 }
 
+// crowdedOut reports whether backfill has had to yield for so long that more is not worth taking.
+func (l *lane) crowdedOut(now time.Duration) bool {
+	if !l.yielding(now) || l.live.interrupted(now) {
+		return false
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.queue) > 0 && now-l.queue[0].queued > shedAfter
+}
+
 // offer queues the first parcel of a chain, or says why not.
 func (l *lane) offer(p *parcel, now time.Duration) *failure {
-	if l.yielding(now) {
+	if l.crowdedOut(now) {
 		return laneYields
 	}
 	l.mu.Lock()

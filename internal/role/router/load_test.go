@@ -172,8 +172,13 @@ func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
 				}
 				return store(g, points, timeout)
 			}
-			if got := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(points, letters, 0) }); got.whole != perSecond*seconds {
-				t.Errorf("meters %q: got %+v", letters, got)
+			var late tally
+			r.Go(func() {
+				late = r.offer(perSecond, seconds*time.Second, func() string { return r.lines(30, letters, 10*time.Minute) })
+			})
+			live := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(points, letters, 0) })
+			if r.Sleep(AnswerWithin); live.whole != perSecond*seconds || late.whole != live.whole {
+				t.Errorf("meters %q: live %+v, late %+v", letters, live, late)
 			}
 		})
 	}
