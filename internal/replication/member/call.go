@@ -29,10 +29,10 @@ const (
 
 var errNoLeader = errors.New("it has no leader")
 
-// leaders remembers which node to try first for each group.
+// leaders remembers for each group which node to try first, and which last answered as its leader.
 type leaders struct {
-	mu    sync.Mutex
-	addrs map[timeline.GroupID]string
+	mu              sync.Mutex
+	addrs, answered map[timeline.GroupID]string
 }
 
 func (l *leaders) get(group timeline.GroupID) string {
@@ -41,13 +41,22 @@ func (l *leaders) get(group timeline.GroupID) string {
 	return l.addrs[group]
 }
 
-func (l *leaders) set(group timeline.GroupID, addr string) {
+func (l *leaders) set(group timeline.GroupID, addr string, answered bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.addrs == nil {
-		l.addrs = map[timeline.GroupID]string{}
+		l.addrs, l.answered = map[timeline.GroupID]string{}, map[timeline.GroupID]string{}
 	}
-	l.addrs[group] = addr
+	if l.addrs[group] = addr; answered {
+		l.answered[group] = addr
+	}
+}
+
+// Leader returns the address of the member that last answered a call as the group's leader, or "".
+func (a *Agent) Leader(group timeline.GroupID) string {
+	a.leaders.mu.Lock()
+	defer a.leaders.mu.Unlock()
+	return a.leaders.answered[group]
 }
 
 // CallGroup sends a request to the leader of a data group, and retries across changes of leader until the
@@ -112,14 +121,14 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 	}
 	if up := a.unlessDown(group, addr); up != addr {
 		addr = up
-		a.leaders.set(group, up)
+		a.leaders.set(group, up, false)
 	}
 	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
 		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
 		err := attempt(addr, allowed.Left())
 		switch code := rpc.CodeOf(err); {
 		case code != rpc.Unavailable && code != rpc.NotLeader:
-			a.leaders.set(group, addr)
+			a.leaders.set(group, addr, true)
 			return err
 		case code == rpc.Unavailable:
 			failure = err
@@ -134,7 +143,7 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 		}
 		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
 		if a.leaders.get(group) == addr || a.leaders.get(group) == "" {
-			a.leaders.set(group, next)
+			a.leaders.set(group, next, false)
 		}
 		if redirect == "" || tries > 2 {
 			sched.Sleep(a.Runtime, min(pause, deadline.Left()))

@@ -3,6 +3,7 @@ package router
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -34,9 +35,8 @@ const (
 	yieldAfter = 2 * longestBeat
 	// A group that has not answered for this long is silent.
 	silence = 500 * time.Millisecond
-	// A group that has given no answer for shedAfter then has catchUp to work off its queue, before that counts against
-	// new requests. A second such gap within recurring earns no patience, since it shows a group that is slow.
-	catchUp, recurring = time.Second, 5 * time.Second
+	// A new leader has catchUp to work off the queue, before that counts against new requests.
+	catchUp = time.Second
 	// A group that says that it is overloaded counts as behind for this long.
 	overloadMemory = 20 * time.Millisecond
 	// After a call has timed out, one parcel in each probeGap is let through, and its request waits for only
@@ -57,6 +57,7 @@ type destination struct {
 	// send makes one call. It returns an outcome for each point, or none if all were accepted.
 	send           func(timeout time.Duration, segments [][]byte) ([]byte, error)
 	live, backfill lane
+	newLeaderAt    atomic.Int64 // when a call last ended under another leader than it began under, or 0
 }
 
 func (r *Router) newDestination(send func(time.Duration, [][]byte) ([]byte, error)) *destination {
@@ -81,7 +82,6 @@ type lane struct {
 	lastCall      time.Duration
 	lastAnswer    time.Duration
 	resumed       time.Duration // the first answer after the last silence
-	recovered     time.Duration // when the last catchUp began, or 0
 	overloadedEnd time.Duration
 	failing       bool // a call has failed, and none has been answered since it began
 }
@@ -99,11 +99,12 @@ func (l *lane) floodedLocked(now, limit time.Duration) bool {
 	return len(l.queue) > 0 && now-l.queue[0].queued > yieldAfter && l.window.timeFor(l.bytes) > limit
 }
 
-// interrupted reports whether the lane's queue is owed to a gap in its group's answers, and says nothing of the load.
+// interrupted reports whether the lane's queue is owed to a silent or a new leader, and says nothing of the load.
 func (l *lane) interrupted(now time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.calls > 0 && now-l.lastAnswer >= shedAfter || l.recovered > 0 && now-l.recovered < catchUp
+	changed := time.Duration(l.newLeaderAt.Load())
+	return l.calls > 0 && now-l.lastAnswer >= shedAfter || changed > 0 && now-changed < catchUp
 }
 
 // shutLocked reports whether the group has stopped answering, and is not due another probe.
@@ -244,11 +245,8 @@ func (l *lane) learn(c call, code rpc.Code) {
 	now := l.router.rt.Elapsed()
 	switch code {
 	case 0:
-		if now-max(l.lastAnswer, c.start) >= shedAfter && (l.recovered == 0 || now-l.recovered >= recurring) {
-			l.recovered = now
-		}
 		// A call that waited out an election would shrink the window just when a queue has to pass through it.
-		if c.start >= l.recovered {
+		if int64(c.start) >= l.newLeaderAt.Load() {
 			least := c.flight <= minWindow || c.flight == c.bytes && len(c.parcels) == 1
 			l.window.observe(c.flight, least, now-c.start)
 		}

@@ -65,9 +65,16 @@ func (r *Router) newLayout(line *timeline.Timeline, groups []*destination) *layo
 }
 
 func (r *Router) newGroup(id timeline.GroupID) *destination {
-	return r.newDestination(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
-		return r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
+	var group *destination
+	group = r.newDestination(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		before := r.agent.Leader(id)
+		outcomes, err := r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
+		if before != "" && before != r.agent.Leader(id) {
+			group.newLeaderAt.Store(int64(r.rt.Elapsed()))
+		}
+		return outcomes, err
 	})
+	return group
 }
 
 // prospect returns Stored if any group could store a new point promptly, and otherwise the reason why none can.

@@ -161,24 +161,35 @@ func TestBackfillYieldsToLiveWrites(t *testing.T) {
 }
 
 func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
-	for _, letters := range []string{"a", "amx"} {
+	for _, c := range []struct {
+		letters         string
+		gap             time.Duration
+		perSecond, size int
+	}{
+		{"a", 1200 * time.Millisecond, 50, 2000},
+		{"amx", 1200 * time.Millisecond, 50, 2000},
+		{"a", 200 * time.Millisecond, 500, 800},
+	} {
 		simulate(t, 1, func(r *rig) {
-			const perSecond, seconds, points = 50, 4, 2000
-			r.limit(3 * perSecond * points)
+			const seconds = 3
+			r.limit(5 * c.perSecond * c.size)
+			r.cluster.Leaders = map[timeline.GroupID]string{1: "old"}
 			store, from := r.cluster.Before, r.Elapsed()+time.Second
 			r.cluster.Before = func(g timeline.GroupID, points int, timeout time.Duration) error {
-				if g == 1 && r.Elapsed() >= from {
-					r.Sleep(max(0, from+1200*time.Millisecond-r.Elapsed()))
+				// The calls that wait find the new leader one by one.
+				if since := r.Elapsed() - from; g == 1 && since >= 0 && since < c.gap {
+					r.Sleep(c.gap - since + min(4*since, 100*time.Millisecond))
+					r.cluster.Leaders[1] = "new"
 				}
 				return store(g, points, timeout)
 			}
 			var late tally
 			r.Go(func() {
-				late = r.offer(perSecond, seconds*time.Second, func() string { return r.lines(30, letters, 10*time.Minute) })
+				late = r.offer(50, seconds*time.Second, func() string { return r.lines(30, c.letters, 10*time.Minute) })
 			})
-			live := r.offer(perSecond, seconds*time.Second, func() string { return r.lines(points, letters, 0) })
-			if r.Sleep(AnswerWithin); live.whole != perSecond*seconds || late.whole != live.whole {
-				t.Errorf("meters %q: live %+v, late %+v", letters, live, late)
+			live := r.offer(c.perSecond, seconds*time.Second, func() string { return r.lines(c.size, c.letters, 0) })
+			if r.Sleep(AnswerWithin); live.whole != c.perSecond*seconds || late.whole != 50*seconds {
+				t.Errorf("%+v: live %+v, late %+v", c, live, late)
 			}
 		})
 	}

@@ -36,6 +36,8 @@ type Agent interface {
 	// CallGroup calls the group's leader, and retries across changes of leader until the timeout. It keeps
 	// no reference to the body.
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+	// Leader returns the address of the member that last answered a call as the group's leader, or "".
+	Leader(group timeline.GroupID) string
 }
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.

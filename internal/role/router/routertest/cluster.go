@@ -20,6 +20,8 @@ import (
 type Cluster struct {
 	// Before, if set, runs at the start of each call to a group. It may wait, and its error is the call's.
 	Before func(group timeline.GroupID, points int, timeout time.Duration) error
+	// Leaders names the leader of any group whose leader a test changes.
+	Leaders map[timeline.GroupID]string
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
@@ -106,6 +108,9 @@ func (c *Cluster) Pledge(groups ...timeline.GroupID) {
 	}
 	c.known.Store(view.WithPledges(pledges))
 }
+
+// Leader implements router.Agent.
+func (c *Cluster) Leader(group timeline.GroupID) string { return c.Leaders[group] }
 
 // View implements router.Agent.
 func (c *Cluster) View() *cluster.View { return c.known.Load() }
