@@ -139,3 +139,44 @@ it for 5 minutes. They now pass over a port that they cannot bind.
 - With no writes, a follower that lags gets 256 KiB of old log for each heartbeat if its acknowledgment comes during the leader's rest.
 - A replica in mid-copy from a leader that falls silent cannot apply until that call ends, after at most 5 s. The other follower leads meanwhile.
 - The codecs, the Prometheus changes and the exports were not read, and the query path only in part.
+
+## A third reading, after the work on overload and scale
+
+This one read every change to the product since c6d9b6e: admission, joined entries, sieves, packed ids, quick succession and deputies. It then used real
+processes as a newcomer would. It found nothing that loses a point or gives a wrong answer.
+
+### Faults found
+
+Each has a test that failed before the fix.
+
+| Fault | Evidence before the fix | Fix |
+|---|---|---|
+| Only an answer ended a group's silence, and a silent group was not called while another's outage held half of the router's memory for queries | A healthy group whose last call had timed out an hour before failed 2 of 16 reads | A group with no call open may always be called (aa2e6c7) |
+| A failed first `up` left its plan in the folder, and the next start kept it | After `--stores 2 --replicas 3`, the advised `--stores 3` had two control members. After a mistyped `--cold-url`, a plain `up` had no cold store | Settings are checked before the plan is made, and the cold store is chosen until the cluster is formed (fb25535) |
+
+### Runs
+
+The first two compared each line's outcome, and reads of listed meters, with a map. Their points were up to 12 minutes late and often in conflict, and their
+ids had zero bytes, long shared prefixes and alphabets of 2 to 17 letters.
+
+| Run | Result |
+|---|---|
+| 60 M points through three routers, with 31 kills and stops | No difference. Three reads got a 503 around restarts of all the stores |
+| 41 M points of 16 fields on five stores, with kills, pauses and 37 changes of scheme | No difference |
+| 25 nodes: a deputy paused, on an old disk and with a slow clock; control paused, killed and wiped | No write refused, and the count was exact |
+| 24 gzipped bodies of 700,000 points at once, on three cores | Every answer came within 3.7 s, and the count was exact |
+| 106 variants of two CSV files | None was misread |
+
+### Wrong guesses
+
+| Guess | Why it is safe |
+|---|---|
+| A send that finds its connection broken tells the replicas while one of them holds its lock | The connection is always dropped on another task |
+| A report that a deputy held back lowers a disk's mark | A witness keeps the highest |
+| A stray file is lent to a follower under its old label | The prefix is part of the label |
+| A cursor that is kept for a run serves another meter's decoded rows | It decodes again outside the pieces that it holds, and after each new page |
+
+### Left as it is
+
+- A control leader that wakes from a pause of over 3 s, and still leads, marks nearly every node down until their next reports. No write failed for it.
+- `retire` is accepted when too few stores would remain. The node stays `retiring`, with its replicas.
