@@ -125,7 +125,7 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 		}
 		r, _ := s.open()
 		finder.Reset(seed%3 > 0)
-		ids := append(s.ids, "0", "000001", "z")
+		ids := slices.Concat(s.ids, []string{"0", "000001", "z"})
 		ids = append(ids, ids...)
 		slices.Reverse(ids[len(ids)/2:])
 		for _, id := range ids {
