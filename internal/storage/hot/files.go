@@ -55,6 +55,7 @@ func openFile[R indexed](o *opener, name string, index func(io.ReaderAt, int64, 
 	if err != nil {
 		return nil, reader, err
 	}
+	disk.StopReadAhead(source)
 	f = &file{name: name, counted: counted{free: func() { _ = source.Close() }}}
 	f.retain()
 	o.held = append(o.held, f)

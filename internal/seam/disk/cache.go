@@ -22,6 +22,14 @@ func SetDirect(file File, direct bool) {
 	}
 }
 
+// StopReadAhead makes the kernel read only what is asked of a real file, for a reader that fetches ahead by itself.
+// The kernel takes look-ups near cached pages for a scan, and what it then reads pushes wanted pages out of memory.
+func StopReadAhead(file File) {
+	if f, ok := file.(osFile); ok {
+		_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM)
+	}
+}
+
 // WholeBlocks rounds n up to a multiple of BlockBytes.
 func WholeBlocks(n int) int { return (n + BlockBytes - 1) &^ (BlockBytes - 1) }
 
