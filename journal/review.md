@@ -153,6 +153,7 @@ Each has a test that failed before the fix.
 |---|---|---|
 | Only an answer ended a group's silence, and a silent group was not called while another's outage held half of the router's memory for queries | A healthy group whose last call had timed out an hour before failed 2 of 16 reads | A group with no call open may always be called (aa2e6c7) |
 | A failed first `up` left its plan in the folder, and the next start kept it | After `--stores 2 --replicas 3`, the advised `--stores 3` had two control members. After a mistyped `--cold-url`, a plain `up` had no cold store | Settings are checked before the plan is made, and the cold store is chosen until the cluster is formed (fb25535) |
+| A control leader that woke from a pause of over 3 s, and still led, took its pause for the nodes' silence | It marked nearly every node down until their next reports. `recover` judges by the same silence | Silence counts only while the leader hears some node, if only its own |
 
 ### Runs
 
@@ -178,5 +179,4 @@ ids had zero bytes, long shared prefixes and alphabets of 2 to 17 letters.
 
 ### Left as it is
 
-- A control leader that wakes from a pause of over 3 s, and still leads, marks nearly every node down until their next reports. No write failed for it.
 - `retire` is accepted when too few stores would remain. The node stays `retiring`, with its replicas.

@@ -28,7 +28,6 @@ type leader struct {
 	replica *consensus.Replica
 	machine *machine
 	term    uint64
-	since   time.Duration
 
 	// turn is held from reading the view until the update drafted against it is applied.
 	turn  *sched.Semaphore
@@ -38,7 +37,9 @@ type leader struct {
 
 	mu      sync.Mutex
 	reports map[string]heard
-	planner *planner.Planner
+	// listeningSince is when the leader began to hear reports without a break, and lastHeard when the last came.
+	listeningSince, lastHeard time.Duration
+	planner                   *planner.Planner
 	// agreedOffset is the most that a majority's time has been ahead of the monotonic clock.
 	agreedOffset int64
 	forming      bool // an init request has seen enough stores
@@ -51,15 +52,16 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 	if term == 0 || m == nil {
 		return nil
 	}
+	now := s.rt.Elapsed()
 	l := &leader{
-		Service: s, replica: r, machine: m, term: term, since: s.rt.Elapsed(),
+		Service: s, replica: r, machine: m, term: term, listeningSince: now, lastHeard: now,
 		turn: sched.NewSemaphore(s.rt, 1), reports: map[string]heard{}, planner: planner.New(),
 	}
 	if l.view().Cluster == "" {
 		_ = l.commit(s.agent.View().Since(cluster.Position{}))
 		return nil
 	}
-	l.clock = newTimekeeper(l.view(), l.since)
+	l.clock = newTimekeeper(l.view(), now)
 	return l
 }
 

@@ -33,7 +33,7 @@ func (l *leader) recordNodes(d *draft) error {
 			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring})
 		}
 	}
-	if l.rt.Elapsed()-l.since < downAfter {
+	if l.listened() < downAfter {
 		return nil
 	}
 	for _, n := range d.view.Nodes {

@@ -34,7 +34,7 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) ([]cluster.
 	if err != nil {
 		return nil, err
 	}
-	if s.rt.Elapsed()-l.since < downAfter {
+	if l.listened() < downAfter {
 		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}
 	var losses []cluster.Loss

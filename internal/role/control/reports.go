@@ -8,8 +8,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// downAfter is how long a node may be silent before it counts as down.
-const downAfter = 3 * time.Second
+const (
+	// downAfter is how long a node may be silent before it counts as down.
+	downAfter = 3 * time.Second
+	// A leader that has no report for deafAfter, not even its own node's, has been paused.
+	deafAfter = 1500 * time.Millisecond
+)
 
 // heard is a node's last report.
 type heard struct {
@@ -58,6 +62,10 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, old := l.rt.Elapsed(), l.reports[report.Name]
+	if now-l.lastHeard >= deafAfter {
+		l.listeningSince = now
+	}
+	l.lastHeard = now
 	if passedOn && !continues(report, view.Node(report.Name), old.Report) {
 		return rpc.Errorf(rpc.Failed, "the node must bring this report itself")
 	}
@@ -75,6 +83,16 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 func continues(report *cluster.Report, record *cluster.Node, last *cluster.Report) bool {
 	return record != nil && !record.Down && reflect.DeepEqual(record.Identity, report.Identity) &&
 		(last == nil || reflect.DeepEqual(last.Identity, report.Identity) && last.Clock < report.Clock)
+}
+
+// listened returns for how long the leader would have heard any node that reported.
+func (l *leader) listened() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now := l.rt.Elapsed(); now-l.lastHeard < deafAfter {
+		return now - l.listeningSince
+	}
+	return 0
 }
 
 // fresh returns the reports that are younger than age, by node.

@@ -37,7 +37,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		return nil, err
 	}
 	view, reports, current := l.view(), l.fresh(downAfter), l.fresh(currentFor)
-	if l.rt.Elapsed()-l.since < currentFor &&
+	if l.listened() < currentFor &&
 		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Down && reports[n.Name] == nil }) {
 		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}

@@ -194,3 +194,25 @@ func TestReportsThatWaitedAtADeputyDoNotRaiseTheDead(t *testing.T) {
 		}
 	})
 }
+
+func TestControlDoesNotTakeItsOwnPauseForTheSilenceOfOthers(t *testing.T) {
+	for delay := time.Duration(0); delay < time.Second; delay += 130 * time.Millisecond {
+		simulate(t, func(s *site) {
+			s.grow(smallSize)
+			s.Sleep(4*time.Second + delay)
+			_, store := s.aSection()
+			for _, h := range s.with(cluster.Control) {
+				h.process.Pause()
+			}
+			store.keptDown++
+			store.process.Kill()
+			s.Sleep(10 * time.Second)
+			for _, h := range s.with(cluster.Control) {
+				h.process.Resume()
+			}
+			if down := s.downIn(countFor); !slices.Equal(down, []string{store.Name}) {
+				t.Errorf("after a pause, these were down: %v", down)
+			}
+		})
+	}
+}
