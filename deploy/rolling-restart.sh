@@ -15,8 +15,8 @@ fi
 patience=${PATIENCE:-600}
 ask=(curl --silent --fail --output /dev/null ${WATTSHED_CA:+--cacert "$WATTSHED_CA"})
 # A restarted router has its share again once a load balancer has noticed it, and the others have
-# ended their connections, which last 10 s. Until then they have no room for the next one's load.
-rebalance=15 balanced_at=0
+# ended their connections, which last up to 20 s. Until then they have no room for the next one's load.
+rebalance=25 balanced_at=0
 
 for url in "$@"; do
   host=${url#*://}

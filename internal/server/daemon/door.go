@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -14,8 +15,9 @@ import (
 
 const (
 	// A load balancer that deals connections can give a new or restarted router its share only as others end. So
-	// a router ends a connection with its first answer after connectionLife.
-	connectionLife = 10 * time.Second
+	// a router ends a connection with its first answer after a life that is drawn from this range. Connections that
+	// began together would otherwise repeat their handshakes together.
+	shortestLife, longestLife = 10 * time.Second, 20 * time.Second
 	// A router that is told to stop serves on until no write has come for quietFor, and for noticeFor at most.
 	// That is the time that load balancers and clients have to turn elsewhere.
 	quietFor, noticeFor = time.Second, 5 * time.Second
@@ -31,11 +33,11 @@ type door struct {
 	lastWrite atomic.Pointer[time.Time]
 }
 
-type openedKey struct{}
+type lifeKey struct{}
 
-// noteOpening lets a connection's requests know its age.
-func noteOpening(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, openedKey{}, time.Now())
+// drawLife lets a new connection's requests know when its life ends.
+func drawLife(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, lifeKey{}, time.Now().Add(shortestLife+rand.N(longestLife-shortestLife)))
 }
 
 // keep puts the routes behind the door.
@@ -49,7 +51,7 @@ func (d *door) keep(routes []api.Route) []api.Route {
 			if stopping {
 				w.Header().Set(stoppingHeader, "true")
 			}
-			if opened, _ := r.Context().Value(openedKey{}).(time.Time); stopping || now.Sub(opened) >= connectionLife {
+			if end, _ := r.Context().Value(lifeKey{}).(time.Time); stopping || now.After(end) {
 				w.Header().Set("Connection", "close")
 			}
 			route.Handler(w, r)

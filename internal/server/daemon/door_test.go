@@ -14,7 +14,7 @@ import (
 
 // connect returns what sends a request of the scope over one connection, and gives the answer's header.
 func connect(t *testing.T, d *door, scope auth.Scope) func() http.Header {
-	conn := noteOpening(t.Context(), nil)
+	conn := drawLife(t.Context(), nil)
 	route := d.keep([]api.Route{{Scope: scope, Handler: func(http.ResponseWriter, *http.Request) {}}})[0]
 	return func() http.Header {
 		answer := httptest.NewRecorder()
@@ -27,7 +27,7 @@ func TestOnlyAnOldConnectionIsEnded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &door{stop: t.Context()}
 		old := connect(t, d, auth.Write)
-		time.Sleep(connectionLife)
+		time.Sleep(longestLife)
 		if header := connect(t, d, auth.Write)(); len(header) > 0 {
 			t.Errorf("a new connection got %v", header)
 		}

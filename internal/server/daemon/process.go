@@ -104,7 +104,7 @@ func (p *process) serveHTTP(ctx context.Context, address string, routes []api.Ro
 	}
 	server := &http.Server{
 		Handler:           api.NewHandler(routes, &p.guard, p.registry),
-		ConnContext:       noteOpening,
+		ConnContext:       drawLife,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
