@@ -20,6 +20,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [line-parser](line-parser.md) | A library's parser or our own, and rows or columns in a batch? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
+| [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |
 | [fan-out](fan-out.md) | How do scattered ids reach hundreds of groups from small machines? |
 | [replica-host](replica-host.md) | How does a node host its Raft groups, and survive an empty, old or damaged disk? |
 | [resting-replica](resting-replica.md) | How many replicas should apply the log? |
