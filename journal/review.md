@@ -180,3 +180,4 @@ ids had zero bytes, long shared prefixes and alphabets of 2 to 17 letters.
 ### Left as it is
 
 - `retire` is accepted when too few stores would remain. The node stays `retiring`, with its replicas.
+- With the control leader and a deputy paused together, the status listed healthy nodes as `down` in 2 of 8 tries. A new leader calls a node so after 1.5 s without its report. No write failed.
