@@ -78,10 +78,14 @@ func (b *onDisk) read(sel point.Selector) ([]row, error) {
 // round returns one point, at the given second, for each of some meters.
 func round(second, meters int) (rows []row) {
 	for meter := range meters {
-		value := point.FromDecimal(int64(meter%1000+second), 1)
-		rows = append(rows, row{pointKey{fmt.Sprintf("m%06d", meter), int64(second) * 1e9}, uint32(meter / 9000), [...]point.Value{value, value, value}})
+		rows = append(rows, reading(second, meter))
 	}
 	return rows
+}
+
+func reading(second, meter int) row {
+	value := point.FromDecimal(int64(meter%1000+second), 1)
+	return row{pointKey{fmt.Sprintf("m%06d", meter), int64(second) * 1e9}, uint32(meter / 9000), [...]point.Value{value, value, value}}
 }
 
 func TestReadersAndUpkeepRunBesideApplyAndClose(t *testing.T) {
