@@ -204,8 +204,6 @@ func (e *Engine) Stats() Stats {
 	for _, r := range e.current.runs {
 		s.MemoryBytes += r.sieve.Load().Memory()
 	}
-	size, memory := braidBytes(e.current.runs)
-	s.DiskBytes, s.MemoryBytes = size, s.MemoryBytes+memory
 	for _, b := range e.current.blocks {
 		s.Points += b.Info().Rows
 	}

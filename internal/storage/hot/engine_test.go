@@ -68,7 +68,7 @@ func (r *replica) boot() {
 	check(err)
 	random := r.world.Random
 	e.limits.smallTable, e.limits.smallFlush, e.limits.stepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)
-	e.limits.spans, e.limits.braidRuns = []int64{1e9, 3e9, 9e9}, 2+random.IntN(4)
+	e.limits.spans = []int64{1e9, 3e9, 9e9}
 	r.engine, r.applied, r.writing = e, r.index, false
 	pause := r.world.Between(0, 100*time.Millisecond)
 	p.Go(func() {
@@ -135,9 +135,6 @@ func (r *replica) settle() {
 }
 
 func (r *replica) verify(m *model, sel point.Selector) {
-	for _, costly := range r.engine.current.runs {
-		costly.lookUpCost.Add(costly.ScanCost() * int64(r.world.Random.IntN(3)))
-	}
 	snapshot, want, offered := r.engine.Snapshot(), m.scan(sel), m.offered
 	oldest, some := snapshot.Oldest()
 	if slices.ContainsFunc(want, func(r row) bool { return !some || r.time < oldest }) {

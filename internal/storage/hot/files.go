@@ -33,7 +33,6 @@ type runFile struct {
 	*run.Run
 	roster *rosterFile
 	sifting
-	braiding
 }
 
 // opener opens files, and holds them until it is released.

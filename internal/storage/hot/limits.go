@@ -24,8 +24,6 @@ type limits struct {
 	smallTable int
 	// A memtable with more points than smallFlush keeps its late points in runs of their own.
 	smallFlush int
-	// braidRuns is how many runs make a braid.
-	braidRuns int
 	// stepRows is about how many points, or meters, one step of Maintain works on.
 	stepRows int
 }
@@ -33,7 +31,6 @@ type limits struct {
 func defaultLimits(cfg Config) limits {
 	l := limits{
 		flushPeriod: min(cfg.LateWindow/flushesPerWindow, maxFlushPeriod), smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15,
-		braidRuns: 6,
 	}
 	for span, fanIn := int64(cfg.LateWindow/sealsPerWindow), int64(minFanIn); fanIn >= minFanIn; span *= fanIn {
 		l.spans = append(l.spans, span)

@@ -19,16 +19,14 @@ const (
 
 // upkeep is the unfinished work of Maintain.
 type upkeep struct {
-	sieving  sieveWork
-	braiding braidWork
-	warming  warming
-	counted  int64    // the floor at the last census
-	builds   []*build // by level; nil where none is under way
+	sieving sieveWork
+	warming warming
+	counted int64    // the floor at the last census
+	builds  []*build // by level; nil where none is under way
 }
 
 func (u *upkeep) abandon() {
 	u.sieving.close()
-	u.braiding.close()
 	if u.warming.cursor != nil {
 		u.warming.cursor.Close()
 	}
@@ -46,7 +44,7 @@ func (e *Engine) Maintain() (worked bool, err error) {
 		return false, nil
 	}
 	defer e.leave()
-	for _, step := range []func() (bool, error){e.makeSieves, e.warmUp, e.inherit, e.countIdle, e.buildBlocks, e.makeBraids} {
+	for _, step := range []func() (bool, error){e.makeSieves, e.warmUp, e.inherit, e.countIdle, e.buildBlocks} {
 		if worked, err = step(); worked || err != nil {
 			break
 		}

@@ -78,14 +78,10 @@ func (b *onDisk) read(sel point.Selector) ([]row, error) {
 // round returns one point, at the given second, for each of some meters.
 func round(second, meters int) (rows []row) {
 	for meter := range meters {
-		rows = append(rows, reading(second, meter))
+		value := point.FromDecimal(int64(meter%1000+second), 1)
+		rows = append(rows, row{pointKey{fmt.Sprintf("m%06d", meter), int64(second) * 1e9}, uint32(meter / 9000), [...]point.Value{value, value, value}})
 	}
 	return rows
-}
-
-func reading(second, meter int) row {
-	value := point.FromDecimal(int64(meter%1000+second), 1)
-	return row{pointKey{fmt.Sprintf("m%06d", meter), int64(second) * 1e9}, uint32(meter / 9000), [...]point.Value{value, value, value}}
 }
 
 func TestReadersAndUpkeepRunBesideApplyAndClose(t *testing.T) {

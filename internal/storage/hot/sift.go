@@ -32,7 +32,7 @@ func (a *applier) settleDebts(runs []*runFile, points int) {
 		if r.debt == 0 && r.sieve.Load() == nil {
 			continue
 		}
-		cost := r.ScanCost()
+		cost := r.SieveCost()
 		r.debt = min(max(r.debt-int64(points), 0), 2*cost)
 		if r.wanted.Store(r.debt >= cost); r.debt == 0 {
 			r.sieve.Store(nil)

@@ -3,50 +3,31 @@ package hot
 import (
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
-// countingFS counts the files that it has open, and their reads.
+// countingFS counts the reads of the files that it opens.
 type countingFS struct {
 	disk.FS
-	reads, open int
-	// delay runs at each read, and the files whose names hold broken give garbled bytes.
-	delay  func()
-	broken string
+	reads int
 }
 
 type countedFile struct {
 	disk.File
-	fs   *countingFS
-	path string
+	fs *countingFS
 }
 
 func (c *countingFS) Open(path string) (disk.File, error) {
 	f, err := c.FS.Open(path)
-	if err == nil {
-		c.open++
-	}
-	return countedFile{f, c, path}, err
-}
-
-func (f countedFile) Close() error {
-	f.fs.open--
-	return f.File.Close()
+	return countedFile{f, c}, err
 }
 
 func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
-	if f.fs.reads++; f.fs.delay != nil {
-		f.fs.delay()
-	}
-	n, err := f.File.ReadAt(into, offset)
-	if f.fs.broken != "" && strings.Contains(f.path, f.fs.broken) {
-		into[0]++
-	}
-	return n, err
+	f.fs.reads++
+	return f.File.ReadAt(into, offset)
 }
 
 // lagging is the group of a replica that is behind, and whose meters may all have moved.

@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
 )
@@ -24,9 +23,7 @@ type source interface {
 type windowCursor struct {
 	sel    point.Selector
 	window *sync.RWMutex
-	rt     sched.Runtime
 	runs   []*runFile
-	fewer  []*runFile // the same, with braids in the place of their parts; only for listed meters
 	cells  []cellReader
 	finder *run.Finder // for listed meters; nil if a range is read, from sources
 	heads  []head      // nil until the sources are opened
@@ -45,9 +42,9 @@ type head struct {
 
 // newWindowCursor reads only the given number of fields. The version must be held until it is closed.
 func newWindowCursor(e *Engine, v *version, sel point.Selector, fields int) *windowCursor {
-	c := &windowCursor{sel: sel, window: &e.window, rt: e.cfg.Runtime, runs: v.runs}
+	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs}
 	if len(sel.Meters) > 0 {
-		c.finder, c.fewer = finders.Get().(*run.Finder), braided(v.runs)
+		c.finder = finders.Get().(*run.Finder)
 		c.finder.Reset(len(sel.Meters) > 1)
 	}
 	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
@@ -98,11 +95,14 @@ func (c *windowCursor) gatherListed() (bool, error) {
 	}
 	c.series.Meter, c.sel.Meters = append(c.series.Meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:]
 	id := c.series.Meter
-	for failed, err := c.lookUp(id); err != nil; failed, err = c.lookUp(id) {
-		if !spoil(failed, c.runs) {
+	c.finder.Choose(id)
+	for i := range c.runs {
+		if c.sel.Newest {
+			i = len(c.runs) - 1 - i
+		}
+		if err := c.finder.Collect(&c.rows, c.runs[i].Run, c.rows.WantedFrom(&c.sel), c.sel.To); err != nil {
 			return false, err
 		}
-		c.fewer = braided(c.runs)
 	}
 	readLocked(c.window, func() {
 		for i := range c.cells {
@@ -114,33 +114,6 @@ func (c *windowCursor) gatherListed() (bool, error) {
 		}
 	})
 	return true, nil
-}
-
-// lookUp sets the rows to those that the runs have of a meter. With an error it returns the run that failed.
-func (c *windowCursor) lookUp(id []byte) (*runFile, error) {
-	c.rows.Reset()
-	c.finder.Choose(id)
-	last := c.rt.Elapsed()
-	for i := range c.fewer {
-		if c.sel.Newest {
-			i = len(c.fewer) - 1 - i
-		}
-		r, from := c.fewer[i], c.rows.WantedFrom(&c.sel)
-		if !r.Overlaps(from, c.sel.To) {
-			continue
-		}
-		before := c.rows.Len()
-		if err := c.finder.Collect(&c.rows, r.Run, from, c.sel.To); err != nil {
-			return r, err
-		}
-		// A run that has nothing of the meter is mostly not read at all.
-		if c.rows.Len() > before {
-			now := c.rt.Elapsed()
-			r.noteLookUp(now - last)
-			last = now
-		}
-	}
-	return nil, nil
 }
 
 // gatherNext gathers the rows of the range's next meter, and reports whether there was one.

@@ -13,8 +13,6 @@ const (
 	runMagic = "WSRU"
 	// A run has a filter if it holds at most one in sparseShare of its roster's meters.
 	sparseShare = 4
-	// A scan passes over idsPerPoint ids of a roster in the time that it takes for one point.
-	idsPerPoint = 4
 )
 
 // Writer writes a run. Errors of the underlying writer are reported by Close.
@@ -99,12 +97,6 @@ func Open(source io.ReaderAt, size int64, name string, roster *Roster, fields in
 
 // Overlaps reports whether the run may hold points stamped in [from, to).
 func (r *Run) Overlaps(from, to int64) bool { return r.First < to && r.Last >= from }
-
-// Sparse reports whether the run has so few of its roster's meters that a filter tells which.
-func (r *Run) Sparse() bool { return len(r.keys) > 0 }
-
-// ScanCost returns the work of reading the whole run, as a number of points.
-func (r *Run) ScanCost() int64 { return int64(r.pages()*pageRows + r.Roster.Len()/idsPerPoint) }
 
 // Memory returns about how many bytes the Run holds.
 func (r *Run) Memory() int64 { return r.memory() + 4*int64(len(r.firstRanks)) }

@@ -12,6 +12,8 @@ const (
 	// sieveKeysPerWord takes two bytes a point, and gives about one false answer in two hundred. A sparse run's sieve
 	// has up to a word for each point: the runs of late points are small but many, and their false answers add up.
 	sieveKeysPerWord = 4
+	// A scan passes over idsPerPoint ids of a roster in the time that it takes for one point.
+	idsPerPoint = 4
 	// sieveGroup is how many keys are added at a time, so that their cache misses overlap.
 	sieveGroup = 256
 )
@@ -42,6 +44,9 @@ func (s *Sieve) Memory() int64 {
 	return 8 * int64(len(s.keys))
 }
 
+// SieveCost returns the work of making the run's Sieve, as a number of points.
+func (r *Run) SieveCost() int64 { return int64(r.pages()*pageRows + r.Roster.Len()/idsPerPoint) }
+
 // SieveMaker makes a Sieve in steps.
 type SieveMaker struct {
 	scan    *Scan
@@ -54,7 +59,7 @@ type SieveMaker struct {
 func NewSieveMaker(r *Run) *SieveMaker {
 	return &SieveMaker{
 		scan: NewScan([]*Run{r}, point.Selector{To: math.MaxInt64}),
-		keys: make(filter, min(r.pages()*pageRows, int(r.ScanCost()/sieveKeysPerWord))), rows: NewRows(0),
+		keys: make(filter, min(r.pages()*pageRows, int(r.SieveCost()/sieveKeysPerWord))), rows: NewRows(0),
 	}
 }
 
