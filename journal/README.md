@@ -18,6 +18,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | Entry | Question |
 |---|---|
 | [line-parser](line-parser.md) | A library's parser or our own, and rows or columns in a batch? |
+| [packed-ids](packed-ids.md) | How few bytes can a scattered id take in the log? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
 | [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |
@@ -35,6 +36,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [block-shipping](block-shipping.md) | Does every replica build its blocks, or copy the leader's? |
 | [cold-tier](cold-tier.md) | How does data go cold exactly once while leaders change? |
 | [queries](queries.md) | How does a query return each point once while groups change under it? |
+| [small-memory](small-memory.md) | What does a query cost when memory cannot cache the window, and do fewer runs pay? |
 
 ## Measuring and checking
 
