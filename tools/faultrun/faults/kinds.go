@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
@@ -41,6 +42,7 @@ func (b *breaker) kinds() []kind {
 		{name: "stop the cold store", joins: true, inject: func() string { return b.killOrPause(b.cluster.Process(local.ColdStore)) }},
 		{name: "stop all of control", joins: true, inject: func() string { return b.killOrPause(b.cluster.WithRole(cluster.Control)...) }},
 		{name: "kill everything", inject: func() string { return b.kill(b.cluster.Processes()...) }},
+		{name: "ask to stop", inject: func() string { return b.stop(b.some(3)...) }},
 		{name: "kill the control leader in mid-change", inject: b.killInMidChange},
 		{name: "stop the uploader in mid-handover", inject: b.stopUploader},
 		{name: "set clocks wrong", inject: b.skewClocks},
@@ -52,6 +54,11 @@ func (b *breaker) kinds() []kind {
 	}
 	if b.Load.Restful {
 		kinds = slices.Concat(kinds, b.raids(), b.raids(), b.raids())
+	}
+	if len(b.deputies()) > 0 {
+		kinds = append(kinds,
+			kind{name: "stop the deputies", joins: true, inject: func() string { return b.killOrPause(b.deputies()...) }},
+			kind{name: "cut the deputies off control", joins: true, inject: b.cutDeputies})
 	}
 	if b.SmallDisks {
 		kinds = append(kinds,
@@ -84,15 +91,46 @@ func (b *breaker) addCuts(links map[link]bool) {
 }
 
 func (b *breaker) cut(bothWays bool) string {
-	nodes, links := b.nodes(), map[link]bool{}
+	nodes := b.nodes()
 	border := 1 + b.random.IntN(len(nodes)-1)
-	for _, from := range nodes[:border] {
-		for _, to := range nodes[border:] {
+	return b.cutBetween(nodes[:border], nodes[border:], bothWays)
+}
+
+func (b *breaker) cutBetween(senders, receivers []*local.Process, bothWays bool) string {
+	links := map[link]bool{}
+	for _, from := range senders {
+		for _, to := range receivers {
 			links[link{from.Name, to.Name}], links[link{to.Name, from.Name}] = true, bothWays
 		}
 	}
 	b.addCuts(links)
-	return fmt.Sprintf("from %s to %s", names(nodes[:border]), names(nodes[border:]))
+	return fmt.Sprintf("from %s to %s", names(senders), names(receivers))
+}
+
+// deputies returns the nodes that are deputies while all are up. A small cluster has none.
+func (b *breaker) deputies() (deputies []*local.Process) {
+	var view cluster.View
+	for _, p := range b.cluster.Processes() {
+		if p.Name != local.ColdStore {
+			view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: p.Name, Roles: p.Roles}})
+		}
+	}
+	slices.SortFunc(view.Nodes, func(a, b cluster.Node) int { return strings.Compare(a.Name, b.Name) })
+	for _, node := range view.Nodes {
+		if deputy, _ := view.Deputy(node.Name); deputy != nil && deputy.Name == node.Name {
+			deputies = append(deputies, b.cluster.Process(node.Name))
+		}
+	}
+	return deputies
+}
+
+// cutDeputies leaves them to take their sections' reports, which they cannot pass on, or not have confirmed.
+func (b *breaker) cutDeputies() string {
+	senders, receivers := b.deputies(), b.cluster.WithRole(cluster.Control)
+	if b.random.IntN(2) == 0 {
+		senders, receivers = receivers, senders
+	}
+	return b.cutBetween(senders, receivers, false)
 }
 
 // cutLinks leaves nodes that reach each other only by way of a third.

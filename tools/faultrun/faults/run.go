@@ -63,10 +63,6 @@ type breaker struct {
 func Run(ctx context.Context, config Config) (*record.Record, error) {
 	b := &breaker{Config: config, network: newNetwork(), random: rand.New(rand.NewPCG(config.Load.Seed, 2)), killed: map[*local.Process]bool{}}
 	defer b.network.close()
-	kinds := slices.DeleteFunc(b.kinds(), func(k kind) bool { return !strings.Contains(k.name, config.Only) })
-	if len(kinds) == 0 {
-		return nil, fmt.Errorf("no fault has %q in its name", config.Only)
-	}
 	unmount, err := b.mountDisks()
 	defer unmount()
 	if err != nil {
@@ -76,6 +72,10 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		return nil, err
 	}
 	defer b.cluster.Close()
+	kinds := slices.DeleteFunc(b.kinds(), func(k kind) bool { return !strings.Contains(k.name, config.Only) })
+	if len(kinds) == 0 {
+		return nil, fmt.Errorf("no fault has %q in its name", config.Only)
+	}
 	b.network.cluster, config.Load.Routers = b.cluster, b.cluster.RouterURLs()
 	b.clients = load.New(config.Load)
 	b.clients.Note(func(r *record.Record) { r.Supervised = true })
@@ -192,11 +192,20 @@ func (b *breaker) kill(processes ...*local.Process) string {
 		// Freezing them all first makes them die at one moment.
 		p.Pause()
 	}
+	return b.end(processes, (*local.Process).Kill)
+}
+
+func (b *breaker) stop(processes ...*local.Process) string {
+	b.noteExits()
+	return b.end(processes, (*local.Process).Stop)
+}
+
+func (b *breaker) end(processes []*local.Process, how func(*local.Process)) string {
 	// A process in a slow sync takes long to die, and the others must not stay frozen meanwhile.
 	var dying sync.WaitGroup
 	for _, p := range processes {
 		b.killed[p] = true
-		dying.Go(p.Kill)
+		dying.Go(func() { how(p) })
 	}
 	dying.Wait()
 	return names(processes)
