@@ -1,12 +1,8 @@
 package faults
 
 import (
-	"fmt"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +21,7 @@ type network struct {
 	proxies map[string]net.Listener
 	cut     map[link]bool
 	cluster *local.Cluster
+	callers callers
 }
 
 func newNetwork() *network { return &network{proxies: map[string]net.Listener{}, cut: map[link]bool{}} }
@@ -55,7 +52,8 @@ func (n *network) relay(caller net.Conn, node local.Spec) {
 		return
 	}
 	// The caller is looked up only once there is a cut, by when the cluster's processes are known.
-	name := sync.OnceValue(func() string { return n.owner(caller.RemoteAddr(), caller.LocalAddr()) })
+	accepted := time.Now()
+	name := sync.OnceValue(func() string { return n.callers.find(n.cluster, caller, accepted) })
 	go n.carry(caller, callee, func() link { return link{node.Name, name()} })
 	n.carry(callee, caller, func() link { return link{name(), node.Name} })
 }
@@ -85,27 +83,6 @@ func (n *network) setCuts(cut map[link]bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cut = cut
-}
-
-// owner names the node that holds the socket between two loopback addresses, or is "" if it has gone.
-func (n *network) owner(from, to net.Addr) string {
-	table, _ := os.ReadFile("/proc/self/net/tcp")
-	_, row, _ := strings.Cut(string(table), fmt.Sprintf(":%04X 0100007F:%04X ", from.(*net.TCPAddr).Port, to.(*net.TCPAddr).Port))
-	row, _, _ = strings.Cut(row, "\n")
-	const inodeColumn = 6
-	columns := strings.Fields(row)
-	if len(columns) <= inodeColumn {
-		return ""
-	}
-	for _, p := range n.cluster.Processes() {
-		descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", p.PID()))
-		for _, descriptor := range descriptors {
-			if target, _ := os.Readlink(descriptor); target == "socket:["+columns[inodeColumn]+"]" {
-				return p.Name
-			}
-		}
-	}
-	return ""
 }
 
 func (n *network) close() {
