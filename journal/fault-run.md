@@ -232,6 +232,44 @@ That is still a guess, but the failures needed no slow cold store. A store refus
 go together. In a healthy simulated cluster, 322 of 450 queries that began at once failed that way. The router now asks a busy store again, and all 450 are answered in 83 ms (`ffea46c`). I did not make them wait at the store, where
 they would take the places of hot reads. While the cold store hangs the refusal is still final, since waiting queries would fill the router's memory.
 
+## Deputies and planned stops, at ba47c3f
+
+Deputies, quick succession, packed ids and a stopping router's notice had come since. No fault sent SIGTERM or aimed at a deputy, so `c00175b` adds both kinds, from seed 10104 on.
+Two or three runs shared 8 CPUs, with their files in memory. F stands for `-fleet 6000000 -longest 6s -late-window 90s -hot-retention 100s -cold-bucket 20s -cold-retention 1h`.
+
+| Seed | Flags of `faultrun run` | Rounds | Lines acknowledged | Broken |
+|---|---|--:|--:|---|
+| 10101 | `-for 4m -longest 6s` | 64 | 202,833 | None |
+| 10102 | `-for 4m -small-disks -longest 8s` | 60 | 200,390 | None |
+| 10103 | `-for 4m -restful -longest 6s` | 51 | 202,714 | None |
+| 10104 | `-for 5m -stores 20 -longest 6s -feeders 20` | 79 | 504,147 | None |
+| 10105 | F `-for 4m -rest 6s` | 24 | 39,481, and the fleet's 120 M | None |
+| 10106 | `-for 5m -stores 34 -routers 2 -small-disks -disk-mib 128 -longest 15s` | 51 | 238,541 | **2 writes answered after 4.04 and 4.23 s** |
+| 10107 | `-for 4m -controls 0 -stores 3 -routers 2 -restful -small-disks -longest 4s -feeders 30` | 48 | 606,778 | None |
+| 10108 | `-for 50s -stores 34 -routers 2 -only "cut both" -rest 12s -longest 8s` | 3 | 41,774 | None |
+| | With the tool of `f572570` from here on | | | |
+| 10108 | As above | 3 | 42,000 | None |
+| 10106 | As above | 51 | 241,676 | None |
+| 10109 | `-for 4m -controls 0 -stores 4 -routers 2 -longest 30s -hot-retention 10s -cold-retention 20s` | 21 | 146,943 | None |
+| 10110 | F `-for 3m -only cut -rest 12s -small-disks -disk-mib 2500 -controls 0 -stores 4 -routers 2` | 11 | 28,721, and the fleet's 96 M | None |
+| 10111 | `-for 3m -stores 20 -only deputies -longest 15s` | 28 | 148,497 | None |
+| 10112 | `-for 3m -only "ask to stop" -controls 0 -stores 4 -longest 3s -feeders 30` | 22 | 414,992 | None |
+
+**The late answers point to the tool.** Both fell in a network cut, as did the other answers that came well after the router's deadline of 3.5 s. At a cut the proxies searched `/proc` once for each new connection.
+Seed 10108 measured that: with 39 nodes, the tool took 6.4 and 7.0 of the 8 CPUs in the two seconds after the first cut. One search now serves all connections, and the same cuts took at most 0.8.
+The failed run's own CPU use was not recorded, and the second run of its seed had a lighter neighbour. The limit of 4 s is unchanged.
+
+In seed 10111 control called only the two deputies down. The two routers that were not deputies failed no read, and gave no write a 503.
+
+**A rolling restart refused nothing.** A program written for the purpose sent 200,000 points a second to five stores and three routers with default settings, and tried each request once. Half went through the Go client.
+The others left a router after two failed checks of `/ready`, and half of those first asked `/v1/admit`. Every node got SIGTERM in turn, at the pace of `deploy/rolling-restart.sh`.
+Afterwards every meter's count and sum were exact, and so was each point of a tenth of the meters.
+
+| Control members | Requests | Failed | Points | Longest wait |
+|---|--:|--:|--:|--:|
+| Separate | 9,083 | 0 | 22.7 M | 120 ms |
+| On three of the stores | 8,841 | 0 | 22.1 M | 60 ms |
+
 ## Can it fail?
 
 The test plants 30 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,
