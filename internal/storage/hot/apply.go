@@ -7,12 +7,14 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
 )
 
 // applier is the scratch space of Apply.
 type applier struct {
+	rt       sched.Runtime
 	refs     [meters.Group]meters.Ref
 	numbers  [meters.Group]uint32
 	rows     run.Rows
@@ -148,10 +150,12 @@ func (a *applier) searchRuns(runs []*runFile, id []byte, stamp int64, values []p
 		}
 		before := a.rows.Len()
 		if !r.sieve.Load().Lacks(key) {
+			start := a.rt.Elapsed()
 			a.searched = true
 			if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
 				return err
 			}
+			r.noteSearch(a.rt.Elapsed() - start)
 		}
 		if a.rows.Len() == before {
 			r.debt += vainCost

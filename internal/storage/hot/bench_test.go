@@ -3,6 +3,8 @@ package hot
 import (
 	"flag"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -37,11 +39,29 @@ type life struct {
 	*testing.B
 	clock  fastForward
 	fleet  benchFleet
+	dir    string
+	cfg    Config
 	engine *Engine
 	state  []byte
 
 	points, peakMemory, peakDisk  int64
 	apply, flush, upkeep, slowest time.Duration
+}
+
+func newLife(b *testing.B, s shape) *life {
+	l := &life{B: b, dir: b.TempDir(), fleet: benchFleet{
+		shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
+		late: map[int64][]report{}, replays: map[int64][][]report{},
+	}}
+	l.cfg = Config{&l.clock, disk.OS(l.dir), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), alone{}, 0}
+	l.open()
+	return l
+}
+
+func (l *life) open() {
+	var err error
+	l.engine, err = Open(l.cfg, l.state)
+	check(err)
 }
 
 func threadTime(work func()) time.Duration {
@@ -160,24 +180,44 @@ func BenchmarkLife(b *testing.B) {
 		b.Run(s.name, func(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
-			l := &life{B: b, fleet: benchFleet{
-				shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
-				late: map[int64][]report{}, replays: map[int64][][]report{},
-			}}
-			cfg := Config{&l.clock, disk.OS(b.TempDir()), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), alone{}, 0}
-			open := func() {
-				var err error
-				l.engine, err = Open(cfg, l.state)
-				check(err)
-			}
-			open()
+			l := newLife(b, s)
 			l.live()
 			l.report()
 			l.engine.Close()
-			b.ReportMetric(threadTime(open).Seconds()*1e3, "open-ms")
+			b.ReportMetric(threadTime(l.open).Seconds()*1e3, "open-ms")
 			l.engine.openedWith = 0 // no points will come to fill the table
 			b.ReportMetric(float64(l.maintain())/float64(l.fleet.meters), "warm-ns/meter")
 			l.engine.Close()
 		})
 	}
+}
+
+// BenchmarkColdReplay applies a flush period of points to an engine that has just opened, and whose files are not in the
+// page cache, as a replica does that has been resting. The temporary folder must be on a disk.
+func BenchmarkColdReplay(b *testing.B) {
+	l := newLife(b, shape{idBytes: 19, inOrder: true, replayAge: 5 * time.Second})
+	l.live()
+	l.checkpoint()
+	l.engine.Close()
+	names, _ := filepath.Glob(filepath.Join(l.dir, "*"))
+	for _, name := range names {
+		f, err := os.Open(name)
+		check(err)
+		check(unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED))
+		check(f.Close())
+	}
+	l.cfg.Runtime, l.points = sched.Real{}, 0
+	l.open()
+	defer l.engine.Close()
+	var waited time.Duration
+	for tick := range int64(maxFlushPeriod / benchTick) {
+		clear(l.fleet.replays) // a store knows those by their digests
+		l.fleet.tick(int64(*benchLength/benchTick)+tick, func(pts *batch.Points) {
+			start := time.Now()
+			l.send(pts)
+			waited += time.Since(start)
+		})
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(waited)/float64(l.points), "ns/point")
 }

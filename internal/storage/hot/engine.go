@@ -112,7 +112,7 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	held.memtables = []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))}
 	e.current, e.unsealedPoints, e.flushes = held.hold(), saved.UnsealedPoints, saved.Flushes
 	e.floor.Store(saved.Floor)
-	e.applier.rows, e.owned = run.NewRows(cfg.Fields), map[string]bool{}
+	e.applier.rt, e.applier.rows, e.owned = cfg.Runtime, run.NewRows(cfg.Fields), map[string]bool{}
 	for name := range held.files() {
 		e.owned[name] = true
 	}

@@ -3,6 +3,7 @@ package hot
 import (
 	"io"
 	"path"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -13,6 +14,7 @@ import (
 // file is an open sealed file. Its holders can read it even after it has been removed.
 type file struct {
 	counted
+	source disk.File
 	name   string
 	size   int64
 	memory int64 // of its index
@@ -33,6 +35,20 @@ type runFile struct {
 	*run.Run
 	roster *rosterFile
 	sifting
+	searchTime time.Duration // of Apply, since the run was last preloaded
+}
+
+// A disk reads about this many bytes in sequence in a microsecond.
+const bytesPerMicrosecond = 1000
+
+// noteSearch loads the whole run into the cache once Apply's searches in it have taken as long as that would. They wait for the
+// disk one after another, and a replica that replays its log makes one for each late point, in runs that it has never read.
+func (r *runFile) noteSearch(took time.Duration) {
+	if r.searchTime += took; r.searchTime.Microseconds()*bytesPerMicrosecond > r.size+r.roster.size {
+		r.searchTime = 0
+		disk.Preload(r.source, r.size)
+		disk.Preload(r.roster.source, r.roster.size)
+	}
 }
 
 // opener opens files, and holds them until it is released.
@@ -56,7 +72,7 @@ func openFile[R indexed](o *opener, name string, index func(io.ReaderAt, int64, 
 		return nil, reader, err
 	}
 	disk.StopReadAhead(source)
-	f = &file{name: name, counted: counted{free: func() { _ = source.Close() }}}
+	f = &file{source: source, name: name, counted: counted{free: func() { _ = source.Close() }}}
 	f.retain()
 	o.held = append(o.held, f)
 	if f.size, err = source.Size(); err == nil {
