@@ -107,9 +107,9 @@ func (n *Network) Stats() rpc.Stats {
 	}
 }
 
-// Close stops listening and ends every connection.
+// Close stops listening and then ends every connection, so the port is free by the time that a peer notices.
 func (n *Network) Close() error {
-	n.end()
+	defer n.end()
 	return n.listener.Close()
 }
 
