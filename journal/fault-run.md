@@ -270,6 +270,10 @@ Afterwards every meter's count and sum were exact, and so was each point of a te
 | Separate | 9,083 | 0 | 22.7 M | 120 ms |
 | On three of the stores | 8,841 | 0 | 22.1 M | 60 ms |
 
+**On separate machines**, once, at `ba47c3f`: five one-core stores in three zones, three of them in control and three routers, with `faultrun load -seed 11101 -feeders 15 -for 320s` and the cold store on a sixth.
+Power was lost three times on one machine and twice on all. There were five partitions, two of them one way, two kills, an emptied disk, a pause and a lossy link. No promise was broken in 386,466 acknowledged lines, 10,841 complete
+answers, 166 schemes and 2,202 audits of replicas.
+
 ## Can it fail?
 
 The test plants 30 faults in a good record, and the checker must name the right promise for each. To see whether the local power cut has teeth,

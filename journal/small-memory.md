@@ -41,6 +41,23 @@ Taking the newest first would save more, and I did not try it, since braiding co
 A second coding of every point is too dear for 500 queries a second. Sealing early would give the same few reads with no second coding, and shrink the window by a third. It changes what a checkpoint holds, how a repeat is found and what
 followers copy, so it needs its own round of simulation. It is what I would build next.
 
+## A replay that waited for the disk
+
+The next whole run, on 8 cores and 32 GiB (`ba47c3f`), met every gate on waits: a worst window of 72 ms, and 9.2 ms at p99 for one meter. Then its audit failed. It woke a resting replica, which was still replaying when the 30 s of retries ran out.
+
+A replica that has just opened searches a run for each late point, some 300,000 in a group's 45 s of log. It has never read those copies, so each search waited for the disk, one after another. The same would slow a failover that needs the spare,
+and a restart. I reproduced it with one engine whose files were dropped from the cache, which is now `BenchmarkColdReplay`. Single runs with 700,000 meters:
+
+| | ns a point | For a group's 20 M points |
+|---|--:|--:|
+| Files cached | 310 to 490 | 6 to 10 s |
+| Not cached, as at `ba47c3f` | 1,380 and 1,480 | 28 and 30 s |
+| … with the kernel's read-ahead, as before `4b46856` | 970 | 19 s |
+| … with sieves that count a search by the time it took | 1,300 | 26 s |
+| … and a run is loaded whole once its searches have taken as long as that would (`f7671a6`) | 550 | 11 s |
+
+So the fault was old, and turning off read-ahead had made it worse by half. I had checked that change against queries alone. The sieves were a throwaway edit: making one decodes the whole run, where loading it only reads it.
+
 ## Wrong guesses
 
 - That the benchmark's "100 meters" were neighbours. They are neighbours in the audit's sample, 500 apart, so the first option does nothing for the headline. It helps a query that lists a feeder's meters.
