@@ -56,6 +56,8 @@ and a restart. I reproduced it with one engine whose files were dropped from the
 | … with sieves that count a search by the time it took | 1,300 | 26 s |
 | … and a run is loaded whole once its searches have taken as long as that would (`f7671a6`) | 550 | 11 s |
 
+A run of 23 minutes with the fix then passed its audit, in 29 s. I did not record how much of that was the replay, so the margin is unknown.
+
 So the fault was old, and turning off read-ahead had made it worse by half. I had checked that change against queries alone. The sieves were a throwaway edit: making one decodes the whole run, where loading it only reads it.
 
 ## Wrong guesses
