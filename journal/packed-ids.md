@@ -26,5 +26,5 @@ Looking up each half of a byte took 17.8 ns for the first row. A table of all 25
 
 Side by side at 1.25 M points/s, twice, the builds stored 714 and 673 k points a CPU-second without packing, and 694 and 712 k with it. So the coding and the smaller copies about cancel on loopback.
 
-One `peak` run of each wrote about 450 and 340 MB/s in the heatwave. Both passed the gate, with worst windows of 28 and 27 ms, and three later runs with packing passed too. So the disk was quicker than on the day of the misses, and I cannot credit
+One `peak` run of each wrote about 450 and 340 MB/s in the heatwave. Those are from `vmstat`, so they include the lighter work of other clusters. Both passed the gate, with worst windows of 28 and 27 ms, and three later runs with packing passed too. So the disk was quicker than on the day of the misses, and I cannot credit
 the passes to this change. It leaves a quarter more room on such a disk. Its gain on separate machines is not measured.
