@@ -58,6 +58,6 @@ func (f *flush) fetchRun(name, rosterName string, fetched contents) *runFile {
 }
 
 func (f *flush) fetch(name string) bool {
-	f.own(name) // even a copy that fails may leave the file
+	f.engine.own(name) // even a copy that fails may leave the file
 	return f.engine.cfg.Group.Fetch(name)
 }

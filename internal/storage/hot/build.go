@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -97,7 +98,10 @@ func (b *build) borrow() (settled, borrowed bool, err error) {
 		return false, false, nil
 	}
 	if name := e.cfg.Group.Borrow(b.label()); name != "" {
-		return true, true, b.open(name)
+		if err := b.open(name); !errors.Is(err, errOtherPoints) {
+			return true, true, err
+		}
+		return false, false, nil // the peer merged other blocks, as it may once the retention has changed
 	}
 	patient := e.Floor()-b.to < (b.to-b.from)*3/4
 	return patient && !e.cfg.Group.Leading(), false, nil
@@ -182,33 +186,53 @@ func (b *build) finish() error {
 	return b.open(name)
 }
 
+var errOtherPoints = errors.New("a merged block does not hold the points of its sources")
+
 func (b *build) open(name string) error {
+	defer b.engine.own(name) // not before it is installed, or a Commit could remove it
 	files := opener{cfg: &b.engine.cfg}
 	defer files.release()
 	built, err := files.block(name)
-	if err == nil {
-		b.rows = built.Info().Rows
-		b.install(built)
+	if err != nil {
+		return err
 	}
-	return err
+	if len(b.sources.blocks) > 0 && !replaces(built, b.sources.blocks) {
+		return errOtherPoints
+	}
+	b.rows = built.Info().Rows
+	b.install(built)
+	return nil
 }
 
-// install puts the built block, if there is one, in the place of all that its span holds. That may be more
-// than its sources, if a smaller merge has finished meanwhile.
+// replaces reports whether a block has the times of some neighbouring blocks, and as many points.
+func replaces(built *blockFile, sources []*blockFile) bool {
+	var rows int64
+	for _, source := range sources {
+		rows += source.Info().Rows
+	}
+	info := built.Info()
+	return info.Rows == rows && info.From == sources[0].Info().From && info.To == sources[len(sources)-1].Info().To
+}
+
+// install puts the built block, if there is one, in the place of exactly its sources. A merge is void if one of
+// them has left meanwhile.
 func (b *build) install(built *blockFile) {
 	e := b.engine
 	e.update(func(next *contents) {
-		next.sealed = max(next.sealed, b.to)
 		if len(b.sources.blocks) == 0 {
+			next.sealed = max(next.sealed, b.to)
 			e.unsealedPoints -= b.rows
 		}
 		if built == nil {
 			return
 		}
-		blocks := keep(next.blocks, func(old *blockFile) bool { return old.Info().To <= b.from || old.Info().From >= b.to })
-		at := len(keep(blocks, func(old *blockFile) bool { return old.Info().From < b.from }))
-		next.blocks = slices.Insert(blocks, at, built)
-		e.owned[built.name], e.filesChanged = true, true
+		e.filesChanged = true
+		others := keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.sources.blocks, old) })
+		if len(others)+len(b.sources.blocks) != len(next.blocks) {
+			return
+		}
+		at := len(keep(others, func(old *blockFile) bool { return old.Info().From < built.Info().From }))
+		next.blocks = slices.Insert(others, at, built)
 		e.written.Add(built.size)
 	})
 }

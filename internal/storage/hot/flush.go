@@ -195,13 +195,14 @@ func (f *flush) seal(out *disk.SealedWriter, failure error) (string, error) {
 	}
 	name, err := out.Seal()
 	if name != "" {
-		f.own(name)
+		f.engine.own(name)
 	}
 	return name, err
 }
 
-func (f *flush) own(name string) {
-	f.engine.mu.Lock()
-	defer f.engine.mu.Unlock()
-	f.engine.owned[name] = true
+// own makes a file one that Commit removes once nothing needs it.
+func (e *Engine) own(name string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.owned[name] = true
 }
