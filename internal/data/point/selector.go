@@ -35,7 +35,21 @@ type Selector struct {
 	From, To int64
 	// Newest is a hint: a cursor may leave out any row but each meter's newest in the range.
 	Newest bool
+	// Skip is a hint: these fields will not be read. Their columns keep their length, but may hold anything.
+	Skip FieldSet
 }
+
+// FieldSet is some of the fields, by their index.
+type FieldSet uint16
+
+// AllFields holds every field that a point can have.
+const AllFields FieldSet = 1<<MaxFields - 1
+
+// Has reports whether the field is in s.
+func (s FieldSet) Has(field int) bool { return s>>field&1 != 0 }
+
+// With returns s with the field in it.
+func (s FieldSet) With(field int) FieldSet { return s | 1<<field }
 
 // Touches reports whether the selector may choose a meter in keys.
 func (s Selector) Touches(keys KeyRange) bool {

@@ -40,6 +40,11 @@ func (c *compensated) add(f float64) {
 	c.sum, c.lost = sum, c.lost+((c.sum-(sum-part))+(f-part))
 }
 
+func (c *compensated) join(other compensated) {
+	c.add(other.sum)
+	c.lost += other.lost
+}
+
 // rank orders values as unsigned integers, with -0 below 0.
 func rank(v point.Value) uint64 {
 	b := math.Float64bits(v.Float())
@@ -50,7 +55,7 @@ func rank(v point.Value) uint64 {
 func (t *Total) Add(values []point.Value) {
 	if len(values) >= batchFrom {
 		if least, greatest, sum, ok := addUpShort(values); ok {
-			t.addBatch(int64(len(values)), least, greatest, sum)
+			t.AddScaled(int64(len(values)), least, greatest, sum, batchScale)
 			return
 		}
 	}
@@ -83,13 +88,41 @@ func (t *Total) AddSummaries(f *point.FieldSummaries, from, to int) {
 			for _, n := range f.Counts[from:to] {
 				count += n
 			}
-			t.addBatch(count, least, greatest, sum)
+			t.AddScaled(count, least, greatest, sum, batchScale)
 			return
 		}
 	}
 	for i := from; i < to; i++ {
 		t.AddSummary(f.Counts[i], f.Min[i], f.Max[i], f.Sum[i])
 	}
+}
+
+// AddScaled adds count decimals, given by their extremes and their sum in units of 10^-scale. With a count of 0 it
+// does nothing.
+func (t *Total) AddScaled(count, least, greatest, sum int64, scale int) {
+	if count == 0 {
+		return
+	}
+	t.addDecimal(sum, scale)
+	if scale <= batchScale {
+		t.addBatch(count, least*batchUnits[scale], greatest*batchUnits[scale])
+		return
+	}
+	low, high := point.FromDecimal(least, scale), point.FromDecimal(greatest, scale)
+	t.count += count
+	t.widen(low, rank(low), high, rank(high))
+}
+
+// Join adds all that another Total holds, with no rounding of its decimals.
+func (t *Total) Join(other *Total) {
+	if other.batched {
+		t.addBatch(0, other.batchLeast, other.batchGreatest)
+	}
+	t.widen(other.min, ^other.lowest, other.max, other.above)
+	low, carry := bits.Add64(t.low, other.low, 0)
+	t.count, t.high, t.low, t.scale = t.count+other.count, t.high+other.high+int64(carry), low, max(t.scale, other.scale)
+	t.small.join(other.small)
+	t.huge.join(other.huge)
 }
 
 // A batch of at least batchFrom short decimals is added up in plain integers, in units of 10^-batchScale.
@@ -115,12 +148,11 @@ func addUpShort(values []point.Value) (least, greatest, sum int64, ok bool) {
 	return least, greatest, sum, bits.Len64(uint64(max(greatest, -least)))+bits.Len(uint(len(values))) < 64
 }
 
-func (t *Total) addBatch(count, least, greatest, sum int64) {
+func (t *Total) addBatch(count, least, greatest int64) {
 	if t.batched {
 		least, greatest = min(least, t.batchLeast), max(greatest, t.batchGreatest)
 	}
 	t.count, t.batched, t.batchLeast, t.batchGreatest = t.count+count, true, least, greatest
-	t.addDecimal(sum, batchScale)
 }
 
 func (t *Total) widen(least point.Value, leastRank uint64, greatest point.Value, greatestRank uint64) {
@@ -155,7 +187,7 @@ func (t *Total) addDecimal(mantissa int64, scale int) {
 
 // Result returns the figures, which are Missing if count is 0. A sum of decimals is exact if a Value can
 // hold it as a decimal. Any other is right to 1 part in 10^12 of the sum of magnitudes, or is infinite if it
-// or a sum that was added lies beyond the range of a float64.
+// lies beyond the range of a float64 or if mayCancelOverflow.
 func (t *Total) Result() (count int64, least, greatest, sum point.Value) {
 	if t.count == 0 {
 		return 0, point.Missing, point.Missing, point.Missing
@@ -163,6 +195,9 @@ func (t *Total) Result() (count int64, least, greatest, sum point.Value) {
 	if t.batched {
 		low, high := point.FromDecimal(t.batchLeast, batchScale), point.FromDecimal(t.batchGreatest, batchScale)
 		t.widen(low, rank(low), high, rank(high))
+	}
+	if t.mayCancelOverflow() {
+		return t.count, t.min, t.max, point.FromFloat(math.Inf(1))
 	}
 	sum = t.decimalSum()
 	if t.small != (compensated{}) || t.huge != (compensated{}) {
@@ -175,6 +210,17 @@ func (t *Total) Result() (count int64, least, greatest, sum point.Value) {
 		sum = point.FromFloat(f)
 	}
 	return t.count, t.min, t.max, sum
+}
+
+// mayCancelOverflow reports whether the sum of some of the values could overflow while the sum of all does not. A
+// summary cannot hold such a part, so the whole is given up too. The rule uses only the count and the extremes,
+// which every summary keeps, and so gives the same answer however the values were grouped.
+func (t *Total) mayCancelOverflow() bool {
+	if _, _, ok := t.max.Decimal(); ok {
+		return false
+	}
+	least, greatest := t.min.Float(), t.max.Float()
+	return least <= -hugeValue && greatest >= hugeValue && math.IsInf(float64(t.count-1)*max(greatest, -least), 0)
 }
 
 func (t *Total) decimalSum() point.Value {

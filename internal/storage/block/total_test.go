@@ -16,10 +16,13 @@ func totalInGroups(rng *rand.Rand, values []point.Value) (total Total) {
 	for len(values) > 0 {
 		var group Total
 		n := 1 + rng.IntN(min(len(values), 1<<rng.IntN(9)))
-		if rng.IntN(4) == 0 {
+		group.Add(values[:n])
+		switch rng.IntN(5) {
+		case 0:
 			total.Add(values[:n])
-		} else {
-			group.Add(values[:n])
+		case 1:
+			total.Join(&group)
+		default:
 			group.AppendTo(&groups)
 		}
 		values = values[n:]
@@ -71,13 +74,29 @@ func TestTotalsAreRightHoweverTheyAreGrouped(t *testing.T) {
 	}
 }
 
-func TestOnlyASumBeyondTheFloatsIsInfinite(t *testing.T) {
-	most, least := point.FromFloat(math.MaxFloat64), point.FromFloat(-math.MaxFloat64)
-	for want, values := range map[float64][]point.Value{math.MaxFloat64: {most, most, least}, math.Inf(-1): {least, least}} {
-		var total Total
-		total.Add(values)
-		if _, _, _, sum := total.Result(); sum.Float() != want {
-			t.Errorf("got %v, want %v", sum.Float(), want)
+func TestASumOverflowsAlikeHoweverItIsGrouped(t *testing.T) {
+	const most = math.MaxFloat64
+	rng := rand.New(rand.NewPCG(3, 5))
+	for _, c := range []struct {
+		floats []float64
+		want   float64
+	}{
+		{[]float64{most}, most},
+		{[]float64{most, 5, -5}, most},
+		{[]float64{most, -most}, 0},
+		{[]float64{1e300, 1e300, -1e300}, 1e300},
+		{[]float64{-most, -most}, math.Inf(1)},
+		{[]float64{1.5e308, 1.5e308, -1.5e308, -1.5e308, 5}, math.Inf(1)},
+	} {
+		var values []point.Value
+		for _, f := range c.floats {
+			values = append(values, point.FromFloat(f))
+		}
+		for range 50 {
+			total := totalInGroups(rng, values)
+			if _, _, _, sum := total.Result(); math.Abs(sum.Float()) != c.want {
+				t.Fatalf("the sum of %v is %v, want a size of %v", c.floats, sum.Float(), c.want)
+			}
 		}
 	}
 }
