@@ -30,6 +30,9 @@ type Config struct {
 
 	OpenBucket func(url string) (bucket.Bucket, error)
 	Usage      func() cluster.Usage
+	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. No cores count as one.
+	Cores int
+	Idle  func() time.Duration
 	// Fatal ends the process. It is called when a sync of the log fails.
 	Fatal func(error)
 }
@@ -67,9 +70,10 @@ func Start(cfg Config) (*Node, error) {
 
 func (n *Node) startReplicas() (err error) {
 	cfg := n.cfg
+	machine := sched.Machine{Cores: max(cfg.Cores, 1), Idle: cfg.Idle, Writes: func() int64 { return n.Host.Tally() }}
 	n.Host, err = consensus.Open(consensus.Config{
 		Name: cfg.Identity.Name, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Fatal: cfg.Fatal,
-		OpenMachine: n.openMachine,
+		Scheduler: sched.NewScheduler(cfg.Runtime, machine), OpenMachine: n.openMachine,
 	})
 	if err != nil {
 		return err

@@ -45,6 +45,8 @@ type Config struct {
 	Endpoint *rpc.Endpoint
 	Log      *slog.Logger
 	Fatal    func(error)
+	// Scheduler grants processor time to all that is not a live write.
+	Scheduler *sched.Scheduler
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/role/store"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // metrics takes the samples of one scrape. The parts of a node keep plain counters, which are read
@@ -105,6 +106,14 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.gauge("cold_damaged_segments", "Cold segments of those groups that are missing or corrupt.", s.ColdDamaged)
 	m.counter("cold_written_bytes", "Bytes written to the cold tier, merges included.", s.ColdBytesWritten)
 	m.counter("cold_reads", "Range reads of the cold tier, by queries, merges and the scrub.", s.ColdReads)
+}
+
+func schedulerMetrics(m metrics, stats [sched.Classes]sched.ClassStats) {
+	for class, s := range stats {
+		labels := prometheus.Labels{"class": sched.Class(class).String()}
+		m.add(prometheus.CounterValue, "work_seconds_total", "Time granted to work other than live writes, by class.", s.Used.Seconds(), labels)
+		m.add(prometheus.GaugeValue, "work_arrears_seconds", "How far the latest job of a class is overdue.", s.Arrears.Seconds(), labels)
+	}
 }
 
 func routerMetrics(m metrics, s router.Stats) {

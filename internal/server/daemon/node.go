@@ -58,10 +58,10 @@ func (c *NodeConfig) identity() cluster.Identity {
 // until the process exits, which the caller must see to.
 func RunNode(ctx context.Context, config NodeConfig) error {
 	config.Log = config.Log.With("node", config.Name)
-	// With one thread, Go reads the network only every 10 ms while a flush or a sync runs, and a write pays that
-	// at each of its steps. With two, the kernel lets the reader in at once.
-	if runtime.NumCPU() == 1 && os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(2)
+	// The scheduler's jobs may fill every core. Go reads the network only every 10 ms while all its threads are busy,
+	// and a write would pay that at each of its steps. With one thread more, the kernel lets the reader in at once.
+	if cores == 1 || slices.Contains(config.Roles, cluster.Store) {
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), cores+1))
 	}
 	p, err := openProcess(config.Options, config.Listen, config.HTTP)
 	if err != nil {
@@ -96,6 +96,7 @@ func (p *process) startNode(config NodeConfig) (*node.Node, error) {
 	return node.Start(node.Config{
 		Identity: config.identity(), Control: config.Control, Runtime: rt, FS: files,
 		Endpoint: rpc.NewEndpoint(rt, network), Log: p.Log, Usage: newUsageMeter(files).read,
+		Cores: cores, Idle: idleTime,
 		OpenBucket: func(url string) (bucket.Bucket, error) { return bucket.OpenS3(url, p.roots()) },
 		Fatal: func(err error) {
 			p.Log.Error("the node cannot go on", "error", err)
@@ -114,10 +115,11 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	}
 	if n.Store != nil {
 		p.collect(func(m metrics) { storeMetrics(m, n.Store.Stats()) })
+		p.collect(func(m metrics) { schedulerMetrics(m, n.Host.Scheduler.Stats()) })
 		routes = append(routes, api.ReplicaRoutes(n.Store.ReplicaScan, n.Agent.View)...)
 	}
 	if slices.Contains(roles, cluster.Router) {
-		writer, reader := router.New(n.Agent.Runtime, n.Agent, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))), query.NewReader(n.Agent.Runtime, n.Agent)
+		writer, reader := router.New(n.Agent.Runtime, n.Agent, cores), query.NewReader(n.Agent.Runtime, n.Agent)
 		writer.JoinRelays(n.Agent.Endpoint)
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = door.keep(slices.Concat(routes, api.WriteRoutes(writer), api.ReadRoutes(reader), console.Routes()))

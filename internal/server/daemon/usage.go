@@ -15,6 +15,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
+// cores is how many the process may keep busy. Go has worked that out from its affinity, its container and GOMAXPROCS.
+var cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+
 // usageMeter measures how much of its machine the process takes. One task at a time may read it.
 type usageMeter struct {
 	files   disk.FS
@@ -32,7 +35,7 @@ func (m *usageMeter) read() cluster.Usage {
 	var self syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &self) == nil {
 		now, cpu := time.Now(), time.Duration(self.Utime.Nano()+self.Stime.Nano())
-		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(min(runtime.GOMAXPROCS(0), runtime.NumCPU())))
+		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(cores))
 		m.lastAt, m.lastCPU = now, cpu
 	}
 	usage.CPU = max(usage.CPU, m.machineCPU())
@@ -52,23 +55,34 @@ func (m *usageMeter) read() cluster.Usage {
 // machineCPU returns how busy the CPUs that the process may use have been since the last call. That counts what
 // the process's own time leaves out: the network's work, other programs, and time taken by a hypervisor.
 func (m *usageMeter) machineCPU() float64 {
-	var allowed unix.CPUSet
-	proc, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0
-	}
-	stat, _ := proc.Stat()
-	var idle, total float64
-	for id, c := range stat.CPU {
-		if allowed.IsSet(int(id)) {
-			idle += c.Idle + c.Iowait
-			total += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
-		}
-	}
+	idle, total := cpuSeconds()
 	idled, passed := idle-m.lastIdle, total-m.lastTotal
 	m.lastIdle, m.lastTotal = idle, total
 	if passed <= 0 {
 		return 0
 	}
 	return min(1, max(0, 1-idled/passed))
+}
+
+// idleTime returns how long the CPUs that the process may use have been idle in all.
+func idleTime() time.Duration {
+	idle, _ := cpuSeconds()
+	return time.Duration(idle * float64(time.Second))
+}
+
+// cpuSeconds adds up the time of the CPUs that the process may use, since the machine started.
+func cpuSeconds() (idle, total float64) {
+	var allowed unix.CPUSet
+	proc, err := procfs.NewDefaultFS()
+	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, 0
+	}
+	stat, _ := proc.Stat()
+	for id, c := range stat.CPU {
+		if allowed.IsSet(int(id)) {
+			idle += c.Idle + c.Iowait
+			total += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+		}
+	}
+	return idle, total
 }

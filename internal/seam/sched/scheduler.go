@@ -1,0 +1,257 @@
+package sched
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Class is a kind of work that gives way to live writes. An earlier class goes before a later one.
+type Class int
+
+const (
+	Query   Class = iota // a page that a caller waits for
+	Flush                // writing out the open window
+	CatchUp              // replaying the log, and copying files from a peer
+	Upkeep               // sealing, merging, going cold and scrubbing
+	Classes              // how many there are
+)
+
+func (c Class) String() string { return [Classes]string{"query", "flush", "catch_up", "upkeep"}[c] }
+
+const (
+	// slice is how long a Job runs before it asks again.
+	slice = time.Millisecond
+	// lease is how long a slice keeps its core. A Job that stays away for longer is taken to be waiting for a disk or a
+	// peer: others may run, and it is charged no more.
+	lease = 5 * slice
+	// longestWait bounds every wait for a slice, so that a Job notices in time that it should end.
+	longestWait = time.Second
+	// lateShare is the part of the cores that a class has whatever else runs, while one of its Jobs is overdue.
+	lateShare = 0.5
+	// queryAging is how far back in its queue a query falls for each moment that it has run, so short ones pass long ones.
+	queryAging = 20
+)
+
+// classRules ranks the classes. Each may take the room that lies up to ahead in the future, and so finds room where
+// a later class finds none. Each has share of the cores when there is no room at all.
+var classRules = [Classes]struct {
+	ahead time.Duration
+	share float64
+}{Query: {40 * slice, 0.2}, Flush: {20 * slice, 0.1}, CatchUp: {10 * slice, 0.05}, Upkeep: {0, 0.05}}
+
+// Scheduler shares the processor time that live writes leave among the other work of a store. Live writes never ask it.
+// It runs no more Jobs at once than there are cores, and keeps a part of the machine idle for the next write.
+// A nil Scheduler lets every Job run at once.
+type Scheduler struct {
+	rt Runtime
+
+	mu      sync.Mutex
+	room    room
+	classes [Classes]classState
+	running []*Job
+}
+
+type classState struct {
+	jobs    []*Job        // begun and not ended, by the time that they are due
+	waiting []*Job        // in the order in which they will run
+	shareAt time.Duration // when the class's own share allows its next slice
+	used    time.Duration
+}
+
+// NewScheduler returns the Scheduler of a process.
+func NewScheduler(rt Runtime, machine Machine) *Scheduler {
+	return &Scheduler{rt: rt, room: newRoom(machine)}
+}
+
+// Job is one piece of work of one task. A nil Job is valid, and never waits.
+type Job struct {
+	scheduler *Scheduler
+	class     Class
+	due       time.Duration
+	place     time.Duration // in its class's queue, where the lowest is first
+	since     time.Duration // when its present slice or wait began
+	signal    Signal
+}
+
+// Begin waits for a Job's first slice, and End must follow. The Job is overdue once within has passed, which may be negative
+// for work that is late already. A class other than Query runs the Job that is due first, and so finishes one before the next.
+func (s *Scheduler) Begin(class Class, within time.Duration) *Job {
+	if s == nil {
+		return nil
+	}
+	now := s.rt.Elapsed()
+	j := &Job{scheduler: s, class: class, due: now + within, place: now + within}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.classes[class]
+	c.jobs = insertBy(c.jobs, j, func(j *Job) time.Duration { return j.due })
+	s.await(j, now)
+	return j
+}
+
+// Yield must be called after each few hundred microseconds of work, with no mutex held. Within a slice it costs one reading
+// of the clock. After one it waits for the next, for a second at most.
+func (j *Job) Yield() {
+	if j == nil {
+		return
+	}
+	s := j.scheduler
+	now := s.rt.Elapsed()
+	if now-j.since < slice {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.charge(j, now)
+	s.await(j, now)
+}
+
+// Aside runs a wait for a peer or the cold store outside the Job's slices, and then waits for the next one.
+func (j *Job) Aside(wait func()) {
+	if j == nil {
+		wait()
+		return
+	}
+	s := j.scheduler
+	s.mu.Lock()
+	now := s.rt.Elapsed()
+	s.charge(j, now)
+	s.wakeNext(now)
+	s.mu.Unlock()
+	wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.await(j, s.rt.Elapsed())
+}
+
+// End finishes the Job.
+func (j *Job) End() {
+	if j == nil {
+		return
+	}
+	s := j.scheduler
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, c := s.rt.Elapsed(), &s.classes[j.class]
+	s.charge(j, now)
+	c.jobs = without(c.jobs, j)
+	s.wakeNext(now)
+}
+
+// charge ends a slice.
+func (s *Scheduler) charge(j *Job, now time.Duration) {
+	s.running = without(s.running, j)
+	c, ran, share := &s.classes[j.class], min(now-j.since, lease), classRules[j.class].share
+	if j.class == Query {
+		j.place += queryAging * ran
+	} else if c.jobs[0].due < now {
+		share = lateShare
+	}
+	cost := time.Duration(float64(ran) / (share * float64(s.room.machine.Cores)))
+	// Slices count against the share while the class has room too, but leave only a short debt.
+	c.shareAt = min(max(c.shareAt, now-ran-burst)+cost, now+max(cost, 2*burst))
+	c.used += ran
+	s.room.take(ran, now)
+}
+
+// await queues a Job until it may run. It unlocks mu while it waits.
+func (s *Scheduler) await(j *Job, now time.Duration) {
+	c := &s.classes[j.class]
+	j.since, c.waiting = now, insertBy(c.waiting, j, func(j *Job) time.Duration { return j.place })
+	s.room.measure(now)
+	waited := false
+	for s.next(now) != j && now < j.since+longestWait {
+		timeout := j.since + longestWait - now
+		if c.waiting[0] == j {
+			timeout = min(timeout, max(s.readyAt(j.class)-now+burst/2, burst/2))
+		}
+		s.wakeNext(now)
+		s.sleep(j, timeout)
+		now, waited = s.rt.Elapsed(), true
+		s.room.measure(now)
+	}
+	j.since, c.waiting, s.running = now, without(c.waiting, j), append(s.running, j)
+	if waited && len(c.waiting) > 0 {
+		c.waiting[0].signal.Notify() // only the first of a queue watches the clock
+	}
+	s.wakeNext(now)
+}
+
+func (s *Scheduler) sleep(j *Job, timeout time.Duration) {
+	if j.signal == nil {
+		j.signal = s.rt.NewSignal()
+	}
+	s.mu.Unlock()
+	defer s.mu.Lock() // the simulator ends a task by unwinding it
+	j.signal.Wait(timeout)
+}
+
+// readyAt returns when a class has time for its next slice.
+func (s *Scheduler) readyAt(class Class) time.Duration {
+	return min(s.classes[class].shareAt, s.room.freeAt-classRules[class].ahead)
+}
+
+// next returns the waiting Job that may run now, if any. A class that is short of its own share goes first.
+func (s *Scheduler) next(now time.Duration) (first *Job) {
+	busy := 0
+	for _, j := range s.running {
+		if now-j.since < lease {
+			busy++
+		}
+	}
+	if busy >= s.room.machine.Cores {
+		return nil
+	}
+	for class := range Classes {
+		c := &s.classes[class]
+		switch {
+		case len(c.waiting) == 0:
+		case c.shareAt <= now:
+			return c.waiting[0]
+		case first == nil && s.readyAt(class) <= now:
+			first = c.waiting[0]
+		}
+	}
+	return first
+}
+
+func (s *Scheduler) wakeNext(now time.Duration) {
+	if j := s.next(now); j != nil {
+		j.signal.Notify()
+	}
+}
+
+// ClassStats describes the work of one class.
+type ClassStats struct {
+	Used    time.Duration // the length of all its slices so far
+	Arrears time.Duration // how far its latest Job is overdue
+}
+
+// Stats returns the present figures.
+func (s *Scheduler) Stats() (stats [Classes]ClassStats) {
+	if s == nil {
+		return stats
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for class := range Classes {
+		c := &s.classes[class]
+		stats[class] = ClassStats{Used: c.used}
+		if len(c.jobs) > 0 {
+			stats[class].Arrears = max(0, s.rt.Elapsed()-c.jobs[0].due)
+		}
+	}
+	return stats
+}
+
+// insertBy adds j to a sorted list, behind its equals.
+func insertBy(jobs []*Job, j *Job, key func(*Job) time.Duration) []*Job {
+	i, _ := slices.BinarySearchFunc(jobs, key(j), func(other *Job, k time.Duration) int { return cmp.Or(cmp.Compare(key(other), k), -1) })
+	return slices.Insert(jobs, i, j)
+}
+
+func without(jobs []*Job, j *Job) []*Job {
+	return slices.DeleteFunc(jobs, func(other *Job) bool { return other == j })
+}

@@ -1,0 +1,167 @@
+package sched_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+const step = 250 * time.Microsecond
+
+// core is one simulated core, of which live writes take a share. A Job computes by sleeping.
+type core struct {
+	*sched.Scheduler
+	w    *sim.World
+	live float64
+	idle time.Duration
+	busy int // Jobs that are computing
+	most int
+}
+
+func onCore(t *testing.T, live float64, script func(*core)) {
+	t.Helper()
+	err := sim.Run(1, func(w *sim.World) {
+		c := &core{w: w, live: live}
+		var writes int64
+		c.Scheduler = sched.NewScheduler(w, sched.Machine{Cores: 1, Idle: func() time.Duration { return c.idle }, Writes: func() int64 { return writes }})
+		w.Go(func() {
+			for used := time.Duration(0); ; {
+				w.Sleep(20 * time.Millisecond)
+				before := used
+				used = c.used(sched.Query, sched.Flush, sched.CatchUp, sched.Upkeep)
+				c.idle += max(0, time.Duration((1-c.live)*float64(20*time.Millisecond))-(used-before))
+				if c.live > 0 {
+					writes++
+				}
+			}
+		})
+		script(c)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c *core) used(classes ...sched.Class) (sum time.Duration) {
+	for _, class := range classes {
+		sum += c.Stats()[class].Used
+	}
+	return sum
+}
+
+// work runs a Job that computes for the given length, and returns how long it took.
+func (c *core) work(class sched.Class, within, length time.Duration) time.Duration {
+	start := c.w.Elapsed()
+	j := c.Begin(class, within)
+	defer j.End()
+	for ; length > 0; length -= step {
+		c.busy++
+		c.most = max(c.most, c.busy)
+		c.w.Sleep(step)
+		c.busy--
+		j.Yield()
+	}
+	return c.w.Elapsed() - start
+}
+
+func (c *core) flood(class sched.Class, within time.Duration) {
+	c.w.Go(func() { c.work(class, within, time.Hour) })
+}
+
+// share returns the part of the core that the classes take, once they have had time to settle.
+func (c *core) share(classes ...sched.Class) float64 {
+	c.w.Sleep(2 * time.Second)
+	before := c.used(classes...)
+	c.w.Sleep(5 * time.Second)
+	return (c.used(classes...) - before).Seconds() / 5
+}
+
+func TestJobsTakeWhatLiveWritesLeaveButTheReserve(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		c.flood(sched.Upkeep, time.Hour)
+		for _, want := range []struct{ live, least, most float64 }{{0, 0.99, 1.01}, {0.6, 0.2, 0.3}, {0.2, 0.6, 0.7}, {1, 0.04, 0.06}, {0, 0.99, 1.01}} {
+			c.live = want.live
+			if got := c.share(sched.Upkeep); got < want.least || got > want.most {
+				t.Errorf("beside writes that take %v, a job took %.2f; want %v to %v", want.live, got, want.least, want.most)
+			}
+		}
+	})
+}
+
+func TestAFloodOfQueriesStarvesNoClass(t *testing.T) {
+	onCore(t, 0.3, func(c *core) {
+		for range 20 {
+			c.flood(sched.Query, time.Second)
+		}
+		for _, class := range []sched.Class{sched.Flush, sched.CatchUp, sched.Upkeep} {
+			c.flood(class, time.Hour)
+		}
+		for class, least := range [sched.Classes]float64{0.25, 0.09, 0.04, 0.04} {
+			if got := c.share(sched.Class(class)); got < least {
+				t.Errorf("%v got %.3f of the core; want at least %v", sched.Class(class), got, least)
+			}
+		}
+		if got := c.share(sched.Query, sched.Flush, sched.CatchUp, sched.Upkeep); got > 0.62 {
+			t.Errorf("the jobs took %.2f of a core of which writes need 0.3", got)
+		}
+	})
+}
+
+func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
+	onCore(t, 1, func(c *core) {
+		c.flood(sched.Upkeep, -time.Minute)
+		if got := c.share(sched.Upkeep); got < 0.45 || got > 0.55 {
+			t.Errorf("an overdue job got %.2f of the core", got)
+		}
+		if got := c.Stats()[sched.Upkeep].Arrears; got != time.Minute+7*time.Second {
+			t.Errorf("the arrears are %v", got)
+		}
+	})
+}
+
+func TestAShortQueryPassesLongWork(t *testing.T) {
+	onCore(t, 0.5, func(c *core) {
+		c.flood(sched.Upkeep, time.Hour)
+		c.flood(sched.Query, time.Second)
+		c.w.Sleep(2 * time.Second)
+		for range 100 {
+			c.w.Sleep(33 * time.Millisecond)
+			if took := c.work(sched.Query, time.Second, 2*step); took > 15*time.Millisecond {
+				t.Errorf("a query of %v took %v", 2*step, took)
+			}
+		}
+		if c.most != 1 {
+			t.Errorf("%d jobs ran at once on one core", c.most)
+		}
+	})
+}
+
+func TestFlushesFinishOneAfterTheOther(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		var second time.Duration
+		c.w.Go(func() { second = c.work(sched.Flush, 2*time.Minute, 300*time.Millisecond) })
+		first := c.work(sched.Flush, time.Minute, 300*time.Millisecond)
+		c.w.Sleep(time.Second)
+		if first > 310*time.Millisecond || second < 590*time.Millisecond || second > 620*time.Millisecond {
+			t.Errorf("two flushes of 300 ms took %v and %v", first, second)
+		}
+	})
+}
+
+func TestAJobThatBlocksHoldsNoOtherUp(t *testing.T) {
+	onCore(t, 0, func(c *core) {
+		c.w.Go(func() {
+			j := c.Begin(sched.Query, time.Second)
+			j.Aside(func() { c.w.Sleep(time.Second) })
+			c.w.Sleep(time.Hour)
+		})
+		for range 20 {
+			c.w.Sleep(100 * time.Millisecond)
+			if took := c.work(sched.Upkeep, time.Hour, 10*time.Millisecond); took > 20*time.Millisecond {
+				t.Errorf("10 ms of work took %v", took)
+			}
+		}
+	})
+}
