@@ -1,5 +1,5 @@
 #!/bin/bash
-# Runs rows of docs/benchmarks-traffic.md, one after another, and prints a line for each. It needs jq.
+# Runs rows of docs/benchmarks.md, one after another, and prints a line for each. It needs jq.
 #
 #   go build -o wattshed ./cmd/wattshed
 #   SERVERS=0-3 GENERATOR=4-7 tools/traffic.sh scattered gzip
@@ -7,14 +7,24 @@
 # Flags after -- go to every row, and override its own.
 set -u
 
-shape="--meters 10000000 --duration 75s --warmup 15s --heat-at 30s --heat-for 30s"
+shape="--batch 5000 --meters 10000000 --duration 75s --warmup 15s --heat-at 30s --heat-for 30s"
 # These rows are for servers on eight CPUs.
-peak="--meters 40000000 --duration 100s --warmup 20s --heat-at 30s --heat-for 70s --scattered"
+peak="--batch 5000 --meters 40000000 --duration 100s --warmup 20s --heat-at 30s --heat-for 70s --scattered"
 # These rows are for servers on two CPUs. A refused batch comes again, so the connections set the offered load.
-flood="--meters 21000000 --interval 6s --duration 18s --heat-for 0s --scattered"
+flood="--batch 5000 --meters 21000000 --interval 6s --duration 18s --heat-for 0s --scattered"
 brief="--interval 1500ms --meters 1000000 --late-window 30s --scattered"
+# These rows are for servers on 23 CPUs.
+collectors="--meters 12000000 --duration 90s --heat-at 30s --heat-for 60s --stores 16 --routers 6 --cpu-each --queries 150"
+# These rows are for servers on ten CPUs. They are 30 M meters at five times the speed, so that stores seal while one dies and returns.
+collapse="--batch 5000 --meters 6000000 --interval 3s --late-window 3m --max-delay 2m --partitions 570 --queries 400 --connections 528
+  --stores 6 --routers 3 --cpu-each --duration 7m --warmup 10s --heat-at 3m30s --heat-for 3m30s --kill-at 4m15s --kill-for 14s"
 
 declare -A rows=(
+  [collectors]="$collectors"
+  [collectors-secure]="$collectors --secure --clock-spread 50ms"
+  [collapse]="$collapse"
+  [collapse-moving]="$collapse --reshape-every 10s"
+  [resend]="$shape --scattered --heat-for 0s --duration 4m --backlog 150s --backlog-at 160s --backlog-drain 20s --backlog-resent"
   [regional]="$shape"
   [scattered]="$shape --scattered"
   [shuffled]="$shape --scattered --shuffle"
@@ -60,7 +70,7 @@ shift $(($# > 0))
 out=${OUT:-$(mktemp -d)}
 echo "Reports and logs go to $out." >&2
 for row in "${chosen[@]}"; do
-  read -ra flags <<<"${rows[$row]}"
+  read -ra flags <<<"${rows[$row]//$'\n'/ }"
   taskset -c "${GENERATOR:-4-7}" "${WATTSHED:-./wattshed}" bench --server-cpus "${SERVERS:-0-3}" --partitions 2000 \
     --audit-share 0.01 --report "$out/$row.json" "${flags[@]}" "$@" >"$out/$row.log" 2>&1
   echo "$row: $(jq -r "$summary" "$out/$row.json" || head -n 3 "$out/$row.log")"

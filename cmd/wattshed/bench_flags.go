@@ -36,7 +36,7 @@ func addFleetFlags(set *pflag.FlagSet) *fleet.Config {
 	set.BoolVar(&c.Scattered, "scattered", false, "use ids that say nothing about a meter's region")
 	set.IntVar(&c.IDBytes, "id-bytes", c.IDBytes, "length of an id")
 	set.StringVar(&c.IDPrefix, "id-prefix", "", "goes before every id, to keep runs on one cluster apart")
-	set.IntVar(&c.BatchPoints, "batch", c.BatchPoints, "points in a request")
+	set.IntVar(&c.BatchPoints, "batch", 0, "points in a request (default collectors' traffic: uneven senders that flush about 100 every second)")
 	set.Float64Var(&c.HeatShare, "heat-share", c.HeatShare, "share of the meters in the region that has the heatwave")
 	return c
 }
@@ -56,6 +56,7 @@ func addTrafficFlags(set *pflag.FlagSet, c *fleet.Config) {
 	set.DurationVar(&c.Backlog, "backlog", 0, "a tenth of the collectors deliver this much held-back data")
 	set.DurationVar(&c.BacklogAt, "backlog-at", 0, "when they start to (default a third of the duration)")
 	set.DurationVar(&c.BacklogDrain, "backlog-drain", time.Minute, "how long they take")
+	set.BoolVar(&c.BacklogResent, "backlog-resent", false, "they had delivered it, and send it again in other batches")
 	set.TimeVar(&c.Start, "start", time.Time{}, []string{time.RFC3339}, "when to start, in RFC 3339; all shards need the same")
 }
 
@@ -67,7 +68,7 @@ func addBenchFlags(cmd *cobra.Command) *benchFlags {
 	r := &f.run
 	set.Var(&r.Shard, "shard", "be generator i of n, counting from 0")
 	set.BoolVar(&r.Client.Gzip, "gzip", false, "compress the requests")
-	set.IntVar(&r.Connections, "connections", 0, "connections to the routers (default 256, or 16 with --saturate)")
+	set.IntVar(&r.Connections, "connections", 0, "connections to the routers (default one for each collector up to 8000, or 256 with --batch)")
 	set.BoolVar(&r.Saturate, "saturate", false, "send the last --duration of readings as fast as the cluster takes them")
 	set.DurationVar(&r.Warmup, "warmup", 0, "leave this much of the start out of the waits")
 	set.DurationVar(&r.Settle, "settle", 0, "count the servers' CPU time for this long after the writes")
@@ -87,9 +88,12 @@ func (f *benchFlags) addLocalFlags(cmd *cobra.Command) {
 	set := cmd.Flags()
 	f.localSet = pflag.NewFlagSet("local", pflag.ContinueOnError)
 	f.localSet.StringVar(&f.local.Dir, "dir", "", "existing `folder` under which the local cluster lives (default the temporary folder)")
+	f.localSet.StringVar(&f.local.Binary, "program", "", "another build of wattshed, which the local cluster runs (default this one)")
 	f.localSet.IntVar(&f.local.Stores, "stores", 3, "stores of the local cluster")
 	f.localSet.IntVar(&f.local.Routers, "routers", 1, "routers of the local cluster")
 	f.localSet.StringVar(&f.cpus, "server-cpus", "", "run the local cluster only on these CPUs, such as 0-7")
+	f.localSet.BoolVar(&f.local.CPUEach, "cpu-each", false, "deal those CPUs out, so that each process has one")
+	f.localSet.DurationVar(&f.local.ClockSpread, "clock-spread", 0, "let the clocks of the local cluster differ by up to this much")
 	f.localSet.BoolVar(&f.local.Secure, "secure", false, "give the local cluster TLS and tokens")
 	f.localSet.BoolVar(&f.unsampled, "unsampled", false, "start the local cluster with no sample of the fleet's ids")
 	f.localSet.DurationVar(&f.killAt, "kill-at", 0, "kill a store of the local cluster at this time")

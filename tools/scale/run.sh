@@ -149,4 +149,6 @@ for line in "${!hosts[@]}"; do
     start_cold_store
   fi
 done
-for pid in "${running[@]}"; do wait "$pid"; done
+failed=0
+for pid in "${running[@]}"; do wait "$pid" || failed=1; done
+exit $failed

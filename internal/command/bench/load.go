@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -91,6 +92,11 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 func (l *load) sendBatch(ctx context.Context, collector *client.Client, i int) {
 	batch, body := l.schedule[i], bodies.Get().(*[]byte)
 	*body = l.run.fleet.AppendLines((*body)[:0], batch.ID)
+	if batch.Reversed {
+		lines := slices.Collect(bytes.Lines(*body))
+		slices.Reverse(lines)
+		*body = bytes.Join(lines, nil)
+	}
 	since := l.run.Fleet.Start.Add(batch.Due)
 	if l.run.Saturate {
 		since = time.Now()

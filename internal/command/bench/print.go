@@ -38,6 +38,9 @@ func (r *Report) Print(out io.Writer) {
 		s.line("Servers", "%d processes, %.1f CPU-seconds, at most %.2f cores and %s", u.Processes, u.CPUSeconds, u.PeakCores, size(u.PeakResident))
 		s.line("", "%s points a CPU-second, %.0f bytes of memory a meter, %.2f hot bytes a point and replica",
 			count(r.PointsPerCPUSecond), u.PeakResident/float64(r.Config.Fleet.Meters), r.HotBytesPerPoint)
+		if u.PeakArrears > 0 {
+			s.line("", "background work was at most %.1f s overdue, and %.1f s at the end", u.PeakArrears, u.Arrears)
+		}
 		if u.FailedScrapes > 0 {
 			s.line("", "%d readings of metrics failed, so these may be too low", u.FailedScrapes)
 		}

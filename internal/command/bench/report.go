@@ -20,6 +20,7 @@ const (
 	maxBytesPerCore    = 4 << 30
 	// maxBacklogPerProcess allows for the entries that are in flight at any moment.
 	maxBacklogPerProcess = 500
+	maxArrearsSeconds    = 30
 )
 
 // Report is the result of a run, or of all the shards of one.
@@ -82,15 +83,15 @@ func (r *Report) judge() {
 }
 
 func (r *Report) dropSamples() {
-	r.Writes.Waits.Samples = nil
+	r.Writes.Waits.dropSamples()
 	for i := range r.Writes.Windows {
-		r.Writes.Windows[i].Samples = nil
+		r.Writes.Windows[i].dropSamples()
 	}
 	for i := range r.Cutovers {
-		r.Cutovers[i].Waits.Samples = nil
+		r.Cutovers[i].Waits.dropSamples()
 	}
 	for name, waits := range r.Queries.Waits {
-		waits.Samples = nil
+		waits.dropSamples()
 		r.Queries.Waits[name] = waits
 	}
 }
@@ -143,6 +144,7 @@ func (r *Report) judgeGates() {
 	miss(r.WorstWindowP99 >= maxP99Milliseconds, "a window's p99 wait was %.0f ms, not under %d", r.WorstWindowP99, maxP99Milliseconds)
 	miss(r.WorstCutoverP99 >= maxP99Milliseconds, "a cutover's p99 wait was %.0f ms, not under %d", r.WorstCutoverP99, maxP99Milliseconds)
 	miss(s.Backlog > maxBacklogPerProcess*float64(s.Processes), "%.0f log entries were waiting to be applied at the end", s.Backlog)
+	miss(s.Arrears > maxArrearsSeconds, "a store's background work was %.0f s overdue at the end", s.Arrears)
 	miss(r.Config.Cores > 0 && s.PeakResident > maxBytesPerCore*r.Config.Cores, "the servers held %s, over 4 GiB a core", size(s.PeakResident))
 }
 

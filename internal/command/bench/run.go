@@ -21,6 +21,8 @@ const (
 	// openConnections is enough that batches wait for the servers, not for a connection.
 	openConnections       = 256
 	saturatingConnections = 16
+	// maxCollectors bounds the connections of collectors' traffic, which otherwise has one for each collector.
+	maxCollectors = 8000
 	// settleTimeout bounds the wait for replicas to catch up before the audit.
 	settleTimeout = time.Minute
 	pollEvery     = 100 * time.Millisecond
@@ -122,7 +124,8 @@ func prepare(ctx context.Context, config Config) (r *run, err error) {
 	if r.fleet, err = fleet.New(r.Fleet); err != nil {
 		return nil, err
 	}
-	if r.roster = r.fleet.Roster(r.Shard, r.AuditShare); r.roster.Len() == 0 {
+	r.Connections, r.roster = cmp.Or(r.Connections, r.usualConnections()), r.fleet.Roster(r.Shard, r.AuditShare)
+	if r.roster.Len() == 0 {
 		return nil, errors.New("no meter is left to audit; use more meters, a larger audited share or fewer shards")
 	}
 	r.ledger = audit.NewLedger(r.fleet)
@@ -150,16 +153,24 @@ func (r *run) fitCluster() error {
 	// A late report waits up to an interval for its batch, and that batch may be sent again later still.
 	r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, r.settings.LateWindow*2/3, max(0, usable-r.Fleet.Interval-r.Fleet.ReplayWithin()))
 	if r.Saturate {
-		r.Connections = cmp.Or(r.Connections, saturatingConnections)
 		r.Fleet.MaxDelay = min(r.Fleet.MaxDelay, usable-r.Fleet.Duration)
 		oldest = r.Fleet.Backlog + r.Fleet.Duration
 	}
-	r.Connections = cmp.Or(r.Connections, openConnections)
 	// A busy meter's reports wait up to an interval for their batch.
 	if oldest = max(oldest, r.Fleet.Interval) + r.Fleet.Interval/10; oldest > usable {
 		return fmt.Errorf("some points would be %s old, too near the cluster's late window of %s; shorten the interval, the backlog or a saturating run", oldest, r.settings.LateWindow)
 	}
 	return nil
+}
+
+func (r *run) usualConnections() int {
+	switch {
+	case r.Saturate && r.Fleet.BatchPoints > 0:
+		return saturatingConnections
+	case r.Saturate || r.Fleet.BatchPoints > 0:
+		return openConnections
+	}
+	return min(max(r.fleet.Collectors()/r.Shard.Count, openConnections), maxCollectors)
 }
 
 func (r *run) chooseStart(ctx context.Context) error {
@@ -219,7 +230,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	r.load.send(ctx)
 	report.Writes = r.load.summarize()
 	report.Writes.GeneratorCores = (cpuTime() - ownCPU).Seconds() / report.Writes.Seconds
-	backlog := r.servers.standingBacklog(ctx)
+	backlog, arrears := r.servers.standing(ctx)
 	stopWriting()
 	beside.Wait()
 	Sleep(ctx, r.Settle)
@@ -227,7 +238,7 @@ func (r *run) drive(ctx context.Context, report *Report) {
 	watcher.Wait()
 	r.servers.sample(ctx)
 	report.Servers = r.servers.usage
-	report.Servers.Backlog = backlog
+	report.Servers.Backlog, report.Servers.Arrears = backlog, arrears
 }
 
 func (r *run) audit(ctx context.Context, report *Report) {

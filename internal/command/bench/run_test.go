@@ -176,12 +176,24 @@ func TestMergedPercentilesAreThoseOfAllTheWaits(t *testing.T) {
 	}
 }
 
+func TestShardsWithManyWaitsMergeByTheirCounts(t *testing.T) {
+	var many []time.Duration
+	for i := range 99_900 {
+		many = append(many, time.Duration(i)*time.Microsecond)
+	}
+	got := PercentilesOf(many).join(PercentilesOf(slices.Repeat([]time.Duration{time.Second}, 100)))
+	if got.Count != 100_000 || got.P50 < 49.999 || got.P50 > 50.05 || got.P99 < 98.999 || got.P99 > 99.05 || got.Max != 1000 {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestGates(t *testing.T) {
 	for want, spoil := range map[string]func(*Report){
 		"250 points a second for each of 4 cores": func(*Report) {},
 		"window's p99 wait was 250":               func(r *Report) { r.Writes.Windows = []Percentiles{{P99: 1}, {P99: 250}} },
 		"cutover's p99":                           func(r *Report) { r.Cutovers = []Cutover{{Waits: Percentiles{P99: 300}}} },
 		"waiting to be applied":                   func(r *Report) { r.Servers.Backlog = 1e6 },
+		"31 s overdue":                            func(r *Report) { r.Servers.Arrears = 31 },
 		"over 4 GiB a core":                       func(r *Report) { r.Servers.PeakResident = 17 << 30 },
 		"no queries":                              func(r *Report) { r.Config.QueryRate = 0 },
 		"no server reported":                      func(r *Report) { r.Servers.Unreported = []string{backlogMetric} },

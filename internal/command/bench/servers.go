@@ -28,6 +28,7 @@ const (
 	hotBytesMetric  = "wattshed_hot_bytes"
 	hotPointsMetric = "wattshed_hot_points"
 	backlogMetric   = "wattshed_backlog_entries"
+	arrearsMetric   = "wattshed_work_arrears_seconds"
 )
 
 // Servers is what the servers' metrics showed, summed over all their processes.
@@ -41,7 +42,10 @@ type Servers struct {
 	HotBytes  float64 `json:"hot_bytes"`
 	HotPoints float64 `json:"hot_points"`
 	// Backlog is the committed log entries that were waiting to be applied when the writes ended.
-	Backlog       float64 `json:"backlog_entries"`
+	Backlog float64 `json:"backlog_entries"`
+	// Arrears is how far the background work of the latest store was overdue at the end, in seconds, and PeakArrears at any sample.
+	Arrears       float64 `json:"arrears_seconds"`
+	PeakArrears   float64 `json:"peak_arrears_seconds"`
 	FailedScrapes int     `json:"failed_scrapes"`
 	// Unreported lists the metrics that no process had, whose gates therefore could not fail.
 	Unreported []string `json:"unreported,omitempty"`
@@ -79,11 +83,12 @@ func (s *servers) watch(ctx context.Context) {
 	}
 }
 
-func (s *servers) standingBacklog(ctx context.Context) float64 {
+// standing returns the work that waits now.
+func (s *servers) standing(ctx context.Context) (backlog, arrears float64) {
 	s.sample(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.usage.Backlog
+	return s.usage.Backlog, s.usage.Arrears
 }
 
 func (s *servers) sample(ctx context.Context) {
@@ -140,7 +145,7 @@ func (s *servers) add(addresses []string, scraped []map[string]float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	u, before := &s.usage, s.usage.CPUSeconds
-	u.Processes, u.HotBytes, u.HotPoints, u.Backlog, s.resident = len(addresses), 0, 0, 0, 0
+	u.Processes, u.HotBytes, u.HotPoints, u.Backlog, u.Arrears, s.resident = len(addresses), 0, 0, 0, 0, 0
 	for i, metrics := range scraped {
 		if metrics == nil {
 			u.FailedScrapes++
@@ -164,6 +169,7 @@ func (s *servers) add(addresses []string, scraped []map[string]float64) {
 		u.HotBytes += metrics[hotBytesMetric]
 		u.HotPoints += metrics[hotPointsMetric]
 		u.Backlog += metrics[backlogMetric]
+		u.Arrears, u.PeakArrears = max(u.Arrears, metrics[arrearsMetric]), max(u.PeakArrears, metrics[arrearsMetric])
 	}
 	// CPU time comes in coarse ticks, so a short gap says little about the rate.
 	if gap := time.Since(s.sampled); gap > sampleEvery/2 {
@@ -178,7 +184,11 @@ func (s *servers) describe() string {
 	if s.resident == 0 {
 		return ""
 	}
-	return fmt.Sprintf("  servers %5.2f cores, %s", s.cores, humanize.IBytes(uint64(s.resident)))
+	text := fmt.Sprintf("  servers %5.2f cores, %s", s.cores, humanize.IBytes(uint64(s.resident)))
+	if s.usage.Arrears >= 1 {
+		text += fmt.Sprintf(", %.0f s in arrears", s.usage.Arrears)
+	}
+	return text
 }
 
 // cpuTime is what this process has used.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -14,29 +15,73 @@ import (
 // Window is the stretch of time over which each p99 is judged.
 const Window = 10 * time.Second
 
-// Percentiles describes a set of waits exactly, in milliseconds.
+// maxSamples bounds the waits that a shard's report keeps of one set. A merged rank is then right to one part in so many.
+const maxSamples = 2000
+
+// Percentiles describes a set of waits, in milliseconds.
 type Percentiles struct {
 	Count int     `json:"count"`
 	P50   float64 `json:"p50_ms"`
 	P99   float64 `json:"p99_ms"`
 	Max   float64 `json:"max_ms"`
-	// Samples are the waits themselves. Only a shard's report keeps them, for Merge.
+	// Samples are the waits themselves, or the longest of each of maxSamples equal parts. Only a shard's report keeps them, for Merge.
 	Samples []time.Duration `json:"samples_ns,omitempty"`
+
+	// joined are the samples of several shards.
+	joined []sample
 }
 
-// PercentilesOf describes the waits by nearest rank.
+// sample stands for so many waits.
+type sample struct {
+	wait  time.Duration
+	count int
+}
+
+// rank counts from 1.
+func rank(quantile float64, count int) int { return int(math.Ceil(quantile * float64(count))) }
+
+// PercentilesOf describes the waits exactly, by nearest rank.
 func PercentilesOf(waits []time.Duration) Percentiles {
 	if len(waits) == 0 {
 		return Percentiles{}
 	}
 	sorted := slices.Sorted(slices.Values(waits))
-	at := func(q float64) float64 { return milliseconds(sorted[int(math.Ceil(q*float64(len(sorted))))-1]) }
-	return Percentiles{Count: len(waits), P50: at(0.5), P99: at(0.99), Max: at(1), Samples: waits}
+	at := func(q float64) float64 { return milliseconds(sorted[rank(q, len(sorted))-1]) }
+	p := Percentiles{Count: len(waits), P50: at(0.5), P99: at(0.99), Max: at(1), Samples: make([]time.Duration, min(len(waits), maxSamples))}
+	for i := range p.Samples {
+		p.Samples[i] = sorted[p.partEnd(i+1)-1]
+	}
+	return p
+}
+
+// partEnd returns how many waits the first n Samples stand for.
+func (p Percentiles) partEnd(n int) int { return n * p.Count / len(p.Samples) }
+
+func (p Percentiles) samples() []sample {
+	all := slices.Clone(p.joined)
+	for i, wait := range p.Samples {
+		all = append(all, sample{wait, p.partEnd(i+1) - p.partEnd(i)})
+	}
+	return all
 }
 
 func (p Percentiles) join(q Percentiles) Percentiles {
-	return PercentilesOf(slices.Concat(p.Samples, q.Samples))
+	all, count := append(p.samples(), q.samples()...), p.Count+q.Count
+	slices.SortFunc(all, func(a, b sample) int { return cmp.Compare(a.wait, b.wait) })
+	at := func(q float64) float64 {
+		left := rank(q, count)
+		for _, s := range all {
+			left -= s.count
+			if left <= 0 {
+				return milliseconds(s.wait)
+			}
+		}
+		return 0
+	}
+	return Percentiles{Count: count, P50: at(0.5), P99: at(0.99), Max: at(1), joined: all}
 }
+
+func (p *Percentiles) dropSamples() { p.Samples, p.joined = nil, nil }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
 

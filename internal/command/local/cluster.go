@@ -53,10 +53,12 @@ type Config struct {
 	Check func(stores int) error
 	// CPUs, if set, are the only ones that the processes run on.
 	CPUs []int
+	// CPUEach gives each process one of the CPUs, in turn.
+	CPUEach bool
 	// ColdDelay is added to each request to the cold store.
 	ColdDelay time.Duration
-	// ClockOffset shifts the wall clock of every node.
-	ClockOffset time.Duration
+	// ClockOffset shifts the wall clock of every node, and each is shifted further by a random part of ClockSpread.
+	ClockOffset, ClockSpread time.Duration
 	// Secure issues credentials to a new cluster, which then needs TLS and tokens everywhere.
 	Secure bool
 	// Advertise, if set, gives the address at which the other nodes reach a node, such as that of a
@@ -188,7 +190,10 @@ func (c *Cluster) startPlanned(context.Context) error {
 		return err
 	}
 	for _, spec := range c.plan.Processes[len(c.processes):] {
-		p := &Process{Spec: spec, cluster: c}
+		p := &Process{Spec: spec, cluster: c, cpus: c.config.CPUs}
+		if c.config.CPUEach && len(p.cpus) > 0 {
+			p.cpus = []int{p.cpus[len(c.processes)%len(p.cpus)]}
+		}
 		if err := p.Start(); err != nil {
 			return err
 		}

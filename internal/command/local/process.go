@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,6 +31,7 @@ const (
 type Process struct {
 	Spec
 	cluster *Cluster
+	cpus    []int
 
 	mu  sync.Mutex
 	run *run
@@ -81,7 +83,8 @@ func (p *Process) arguments() []string {
 	args := []string{"cold-store", "--listen", p.HTTP, "--delay", p.cluster.config.ColdDelay.String()}
 	if !p.Has(coldRole) {
 		args = []string{"node", "--name", p.Name, "--listen", p.Listen, "--http", p.HTTP, "--control", p.cluster.control}
-		args = append(args, "--advertise", p.cluster.config.advertised(p.Spec), "--clock-offset", p.cluster.config.ClockOffset.String())
+		offset := p.cluster.config.ClockOffset + rand.N(p.cluster.config.ClockSpread+1)
+		args = append(args, "--advertise", p.cluster.config.advertised(p.Spec), "--clock-offset", offset.String())
 		for _, role := range p.Roles {
 			args = append(args, "--roles", string(role))
 		}
@@ -102,7 +105,7 @@ func (p *Process) Start(flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.cluster.config.Binary, slices.Concat(p.arguments(), flags)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = p.cluster.environment, log, log
-	next, err := spawn(cmd, p.cluster.config.CPUs)
+	next, err := spawn(cmd, p.cpus)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)
 	}

@@ -22,7 +22,7 @@ const (
 // The benchmark's other gates do not count, since faults delay writes and fail queries.
 func (b *breaker) runFleet(ctx context.Context) error {
 	file := filepath.Join(b.Cluster.Dir, "fleet.json")
-	flags := fmt.Sprintf("bench --url %s --meters %d --duration %v --max-delay %v --heat-for 0s --audit-share %v",
+	flags := fmt.Sprintf("bench --url %s --batch 5000 --meters %d --duration %v --max-delay %v --heat-for 0s --audit-share %v",
 		strings.Join(b.cluster.RouterURLs(), ","), b.Load.Fleet, b.Duration+fleetOverrun, b.Load.Settings.LateWindow/2, fleetAuditShare)
 	bench := exec.CommandContext(ctx, b.Cluster.Binary, append(strings.Fields(flags), "--report", file)...)
 	bench.Stdout, bench.Stderr = b.Log, b.Log

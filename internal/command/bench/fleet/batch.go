@@ -1,11 +1,9 @@
 package fleet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -24,8 +22,8 @@ type Batch struct {
 	ID BatchID
 	// Due counts from the fleet's start.
 	Due time.Duration
-	// Replay marks the second sending of a batch.
-	Replay bool
+	// Replay marks the second sending of a batch, and Reversed one whose lines must go in the opposite order.
+	Replay, Reversed bool
 }
 
 // Shard is one of Count equal parts of a fleet. Every region is dealt among all parts.
@@ -63,33 +61,59 @@ func (f *Fleet) locate(id BatchID) (*squad, int64) {
 
 // Schedule lists a shard's batches in the order in which they are due.
 func (f *Fleet) Schedule(shard Shard) []Batch {
-	var schedule []Batch
-	replayWithin := f.config.ReplayWithin()
-	for i := shard.Index; i < len(f.squads); i += shard.Count {
-		s := &f.squads[i]
-		for tick := s.firstTick; tick < s.endTick; tick++ {
-			if !f.sends(s, tick) {
-				continue
-			}
-			batch := Batch{ID: f.batchID(s, tick), Due: f.due(s, tick)}
-			schedule = append(schedule, batch)
-			chance := draw(f.config.Seed, saltReplay, int64(batch.ID))
-			batch.Due, batch.Replay = batch.Due+time.Duration(1+below(chance<<32, int64(replayWithin))), true
-			if fraction(chance) < f.config.ReplayShare && batch.Due < f.config.Duration {
-				schedule = append(schedule, batch)
-			}
-		}
+	// A long run has tens of millions, so they are sorted by counting those of each millisecond.
+	next := make([]int, f.config.Duration/time.Millisecond+2)
+	for batch := range f.batches(shard) {
+		next[batch.Due/time.Millisecond+1]++
 	}
-	slices.SortStableFunc(schedule, func(a, b Batch) int { return cmp.Compare(a.Due, b.Due) })
+	for i := 1; i < len(next); i++ {
+		next[i] += next[i-1]
+	}
+	schedule := make([]Batch, next[len(next)-1])
+	for batch := range f.batches(shard) {
+		place := &next[batch.Due/time.Millisecond]
+		schedule[*place] = batch
+		*place++
+	}
 	return schedule
 }
 
-func (f *Fleet) due(s *squad, tick int64) time.Duration {
-	c, at := &f.config, f.offset(s, tick)
-	if held := at - (c.BacklogAt - c.Backlog); s.backlogged && held >= 0 && at < c.BacklogAt {
-		return c.BacklogAt + time.Duration(float64(held)/float64(c.Backlog)*float64(c.BacklogDrain))
+// batches yields a shard's batches squad by squad, each due at a whole millisecond of the run.
+func (f *Fleet) batches(shard Shard) iter.Seq[Batch] {
+	return func(yield func(Batch) bool) {
+		for i := shard.Index; i < len(f.squads); i += shard.Count {
+			s := &f.squads[i]
+			for tick := s.firstTick; tick < s.endTick; tick++ {
+				if !f.sends(s, tick) {
+					continue
+				}
+				first, again := f.sendings(s, tick)
+				if !yield(first) || again.Replay && !yield(again) {
+					return
+				}
+			}
+		}
 	}
-	return at
+}
+
+// sendings returns the first sending of a batch, and the second or else a zero Batch.
+func (f *Fleet) sendings(s *squad, tick int64) (first, again Batch) {
+	c := &f.config
+	first = Batch{ID: f.batchID(s, tick), Due: f.offset(s, tick)}
+	if held := first.Due - (c.BacklogAt - c.Backlog); s.backlogged && held >= 0 && first.Due < c.BacklogAt {
+		drained := c.BacklogAt + time.Duration(float64(held)/float64(c.Backlog)*float64(c.BacklogDrain))
+		drained = drained.Truncate(time.Millisecond)
+		if c.BacklogResent {
+			return first, Batch{ID: first.ID, Due: drained, Replay: true, Reversed: true}
+		}
+		first.Due = drained
+	}
+	chance := draw(c.Seed, saltReplay, int64(first.ID))
+	due := first.Due + time.Duration(1+below(chance<<32, c.ReplayWithin().Milliseconds()))*time.Millisecond
+	if fraction(chance) < c.ReplayShare && due < c.Duration {
+		again = Batch{ID: first.ID, Due: due, Replay: true}
+	}
+	return first, again
 }
 
 // Reports yields the reports of a batch, in the order of its lines. A report's

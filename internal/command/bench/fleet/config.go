@@ -4,6 +4,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -17,7 +18,7 @@ const (
 	MaxIDBytes     = 128
 	MaxBatchPoints = 100_000
 	// maxBatches bounds the schedule, which is held in memory.
-	maxBatches = 50_000_000
+	maxBatches = 100_000_000
 )
 
 // Config describes a fleet and its traffic. Offsets count from Start.
@@ -34,6 +35,8 @@ type Config struct {
 	IDBytes   int    `json:"id_bytes"`
 	IDPrefix  string `json:"id_prefix"`
 
+	// BatchPoints is the size of a request. Zero gives collectors' traffic: uneven senders that each flush 15 times an
+	// interval, on average 100 points.
 	BatchPoints int `json:"batch_points"`
 	// Shuffle gives each batch an order of its own. Otherwise batches are in time order.
 	Shuffle bool `json:"shuffle"`
@@ -59,9 +62,11 @@ type Config struct {
 	Backlog      time.Duration `json:"backlog_ns"`
 	BacklogAt    time.Duration `json:"backlog_at_ns"`
 	BacklogDrain time.Duration `json:"backlog_drain_ns"`
+	// BacklogResent has them deliver it on time as well, so that the backlog is all repeats, in requests that differ from the first.
+	BacklogResent bool `json:"backlog_resent"`
 }
 
-// Defaults is the traffic of a real fleet, with no heatwave.
+// Defaults is the traffic of a real fleet in large requests, with no heatwave.
 func Defaults() Config {
 	return Config{
 		Seed: 1, Meters: 1_000_000, Duration: 90 * time.Second, Interval: 15 * time.Second,
@@ -84,8 +89,10 @@ func (c Config) Check() error {
 		return fmt.Errorf("an id must have at least %d bytes, and at most %d with its prefix", MinIDBytes, MaxIDBytes)
 	case strings.ContainsAny(c.IDPrefix, ", =\\\r\n\t"):
 		return errors.New("the id prefix may hold no white space, comma, backslash or equals sign")
-	case c.BatchPoints < 1 || c.BatchPoints > MaxBatchPoints:
-		return fmt.Errorf("a batch must have 1 to %d points", MaxBatchPoints)
+	case c.BatchPoints < 0 || c.BatchPoints > MaxBatchPoints:
+		return fmt.Errorf("a batch must have 1 to %d points, or 0 for collectors' traffic", MaxBatchPoints)
+	case c.BacklogResent && (c.Backlog == 0 || c.Backlog > c.BacklogAt):
+		return errors.New("a resent backlog must lie within the run: give it a length, and start it at least that late")
 	case 2*c.Jitter >= c.Interval/slotsPerInterval:
 		return fmt.Errorf("the jitter must be under %s, to keep a meter's reports in order", c.Interval/slotsPerInterval/2)
 	case min(c.LateShare, c.ReplayShare, c.HeatShare) < 0 || max(c.LateShare, c.ReplayShare, c.HeatShare) > 1:
@@ -94,7 +101,7 @@ func (c Config) Check() error {
 		return errors.New("a time cannot be negative")
 	case c.HeatAt+c.HeatFor > c.Duration || c.SurgeAt > c.Duration || c.BacklogAt+c.BacklogDrain > c.Duration:
 		return errors.New("the heatwave, the surge and the backlog must end within the duration")
-	case float64(c.Meters/c.BatchPoints)*float64((c.Duration+c.Backlog)/c.Interval) > maxBatches:
+	case float64(c.Meters/cmp.Or(c.BatchPoints, meanFlush))*float64((c.Duration+c.Backlog)/c.Interval) > maxBatches:
 		return fmt.Errorf("that is over %d batches; use larger batches, fewer meters or a shorter run", maxBatches)
 	}
 	return nil

@@ -17,8 +17,12 @@ const (
 const (
 	regions    = 12
 	heatRegion = 4
-	// typicalCollectors is about how many collectors a large fleet has.
+	// typicalCollectors is about how many collectors a large fleet has, when its requests are of one size.
 	typicalCollectors = 1000
+	// In collectors' traffic a flush holds from leastFlush points up to as many above the mean.
+	leastFlush, meanFlush = 22, 100
+	// feeders is how many prefixes of ids collectors' traffic has at most.
+	feeders = 10_000
 	// Every backlogEvery-th collector takes part in a backlog.
 	backlogEvery = 10
 )
@@ -28,8 +32,9 @@ var Fields = [3]string{"voltage", "load", "temperature"}
 
 // Fleet is a simulated fleet. It is safe for concurrent use.
 type Fleet struct {
-	config Config
-	squads []squad
+	config     Config
+	squads     []squad
+	collectors int
 	// These are in milliseconds.
 	start, slot, tick, jitter int64
 
@@ -41,6 +46,7 @@ type Fleet struct {
 // collector serves the meters numbered [first, first+size).
 type collector struct {
 	first, size int
+	batch       int // meters in a request
 	prefix      string
 	seed        uint64
 	heated      bool
@@ -69,8 +75,9 @@ func New(config Config) (*Fleet, error) {
 	// A late report may also wait for its collector's next batch.
 	f.maxDelayTicks = max(0, config.MaxDelay.Milliseconds()/f.tick-(ticksPerInterval-1))
 	for _, c := range config.collectors() {
-		for first := c.first; first < c.first+c.size; first += config.BatchPoints {
-			f.addSquad(c, first, min(config.BatchPoints, c.first+c.size-first))
+		f.collectors++
+		for first := c.first; first < c.first+c.size; first += c.batch {
+			f.addSquad(c, first, min(c.batch, c.first+c.size-first))
 		}
 	}
 	return f, nil
@@ -83,6 +90,9 @@ func (f *Fleet) StartAt(start time.Time) {
 
 // Config returns the fleet's description.
 func (f *Fleet) Config() Config { return f.config }
+
+// Collectors returns how many senders the fleet has.
+func (f *Fleet) Collectors() int { return f.collectors }
 
 // Span returns a range that holds every stamp.
 func (f *Fleet) Span() (from, to time.Time) {
@@ -112,25 +122,42 @@ func (c Config) regionEnds() (ends [regions]int) {
 
 // collectors gives each region collectors whose sizes differ by up to eight times.
 func (c Config) collectors() (all []*collector) {
-	unit := c.BatchPoints * max(1, c.Meters/(4*typicalCollectors*c.BatchPoints))
 	first := 0
 	for region, end := range c.regionEnds() {
 		for first < end {
-			seed := draw(c.Seed, saltCollector, int64(len(all)))
-			size := min(unit*int(1+below(seed, 8)), end-first)
-			all = append(all, &collector{
-				first: first, size: size, seed: seed, prefix: fmt.Sprintf("r%02d/c%04d/", region, len(all)),
+			next := &collector{
+				first: first, seed: draw(c.Seed, saltCollector, int64(len(all))),
 				heated: region == heatRegion, backlogged: c.Backlog > 0 && len(all)%backlogEvery == 0,
-			})
-			first += size
+			}
+			feeder := len(all)
+			if c.BatchPoints == 0 {
+				next.batch = leastFlush + int(below(next.seed, 2*(meanFlush-leastFlush)+1))
+				next.size, feeder = next.batch*slotsPerInterval, first*feeders/c.Meters
+			} else {
+				next.batch = c.BatchPoints
+				next.size = c.BatchPoints * max(1, c.Meters/(4*typicalCollectors*c.BatchPoints)) * int(1+below(next.seed, 8))
+			}
+			next.size, next.prefix = min(next.size, end-first), fmt.Sprintf("r%02d/c%04d/", region, feeder)
+			all, first = append(all, next), first+next.size
 		}
 	}
 	return all
 }
 
+// phase returns when a squad's first batch is due. In collectors' traffic the squads of a collector take one slot each. Those
+// of different ticks are also a third of a slot apart, so that in a heatwave it flushes three times as often.
+func (f *Fleet) phase(s *squad) int64 {
+	interval := f.config.Interval.Milliseconds()
+	if f.config.BatchPoints > 0 {
+		return below(draw(f.config.Seed, saltPhase, int64(s.number)), interval)
+	}
+	turn := int64((s.first - s.collector.first) / s.batch)
+	return (below(draw(s.seed, saltPhase, 0), interval) + turn*f.slot + turn/slotsPerTick*f.slot/ticksPerInterval) % interval
+}
+
 func (f *Fleet) addSquad(c *collector, first, count int) {
 	s := squad{collector: c, number: len(f.squads), first: first, count: count}
-	s.phase = below(draw(f.config.Seed, saltPhase, int64(s.number)), f.config.Interval.Milliseconds())
+	s.phase = f.phase(&s)
 	var begin time.Duration
 	if c.backlogged {
 		begin = min(0, f.config.BacklogAt-f.config.Backlog)

@@ -24,6 +24,12 @@ var shapes = map[string]func(*Config){
 	"heatwave":  func(c *Config) { c.HeatAt, c.HeatFor, c.SurgeAt = 20*time.Second, 30*time.Second, 80*time.Second },
 	"scattered": func(c *Config) { c.Scattered, c.IDBytes, c.Jitter, c.Shuffle = true, 96, 400*time.Millisecond, true },
 	"short ids": func(c *Config) { c.IDBytes, c.IDPrefix, c.BatchPoints, c.LongDecimals = 10, "x/", 1, true },
+	"collectors": func(c *Config) {
+		c.Meters, c.BatchPoints, c.HeatAt, c.HeatFor = 20_000, 0, 20*time.Second, 30*time.Second
+	},
+	"resent": func(c *Config) {
+		c.Backlog, c.BacklogAt, c.BacklogDrain, c.BacklogResent = 30*time.Second, 40*time.Second, 10*time.Second, true
+	},
 	"backlog": func(c *Config) {
 		c.Backlog, c.BacklogAt, c.BacklogDrain, c.LateShare = 10*time.Minute, 30*time.Second, time.Minute, 0.3
 	},
@@ -92,6 +98,24 @@ func TestHeatwaveAddsHalfToTheLoad(t *testing.T) {
 	}
 	if ratio := points[1] / points[0]; math.Abs(ratio-1.5) > 0.05 {
 		t.Errorf("the load grows %.2f times", ratio)
+	}
+}
+
+func TestCollectorsFlushAboutAHundredPointsEverySecond(t *testing.T) {
+	f := build(t, func(c *Config) { c.Meters, c.BatchPoints, c.Duration, c.ReplayShare = 600_000, 0, 15*time.Second, 0 })
+	schedule, last := f.Schedule(Whole), map[*collector]time.Duration{}
+	if !slices.IsSortedFunc(schedule, func(a, b Batch) int { return int(a.Due - b.Due) }) {
+		t.Error("the schedule is out of order")
+	}
+	for _, batch := range schedule {
+		s, _ := f.locate(batch.ID)
+		if gap := batch.Due - last[s.collector]; gap > 1400*time.Millisecond && s.size == s.batch*slotsPerInterval {
+			t.Fatalf("a collector sent nothing for %v", gap)
+		}
+		last[s.collector] = batch.Due
+	}
+	if mean := f.config.Meters / len(schedule); mean < 90 || mean > 110 || len(last) != f.Collectors() {
+		t.Errorf("%d of %d collectors sent %d points a request", len(last), f.Collectors(), mean)
 	}
 }
 
