@@ -151,4 +151,4 @@ for line in "${!hosts[@]}"; do
 done
 failed=0
 for pid in "${running[@]}"; do wait "$pid" || failed=1; done
-exit $failed
+((!failed))
