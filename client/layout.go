@@ -64,6 +64,15 @@ type Status struct {
 	// Settled means that every partition has all its replicas, caught up.
 	Settled bool         `json:"settled"`
 	Nodes   []NodeStatus `json:"nodes"`
+	// Time is cluster time.
+	Time     time.Time `json:"time"`
+	Problems []Problem `json:"problems"`
+}
+
+// Problem is something that an operator should know of.
+type Problem struct {
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
 }
 
 // NodeStatus is the health of one node.

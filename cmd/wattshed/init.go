@@ -27,6 +27,9 @@ const (
 	initPause = 100 * time.Millisecond
 	// partitionsPerStore is how finely a sample is cut when --partitions does not say.
 	partitionsPerStore = 4
+
+	leadHelp      = "how far ahead the timeline is final, and so how long a scheme change waits"
+	maxFutureHelp = "points further ahead are refused; 0s stands for 3s, or half of a longer lead; a scheme change waits at least this long"
 )
 
 // clusterFlags are the settings that `init` and `up` take.
@@ -43,9 +46,9 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	set.IntVar(&s.Replicas, "replicas", s.Replicas, "copies of each partition")
 	set.IntVar(&f.partitions, "partitions", 0, "partitions in scheme 1, cut at the quantiles of --sample-meters")
 	set.StringVar(&f.sampleFile, "sample-meters", "", "`file` of meter ids, one a line; without it the cluster learns its cuts from traffic")
-	set.Var((*duration)(&s.Lead), "lead", "how far ahead the timeline is final, and so the longest that a change waits")
+	set.Var((*duration)(&s.Lead), "lead", leadHelp)
 	set.Var((*duration)(&s.LateWindow), "late-window", "older points may be refused")
-	set.Var((*duration)(&s.MaxFuture), "max-future", "points further ahead are refused; 0s stands for "+s.FutureLimit().String()+", or half of a longer lead")
+	set.Var((*duration)(&s.MaxFuture), "max-future", maxFutureHelp)
 	set.Var((*duration)(&s.HotRetention), "hot-retention", "full resolution is kept at least this long")
 	set.Var((*duration)(&s.ColdBucket), "cold-bucket", "resolution of the cold tier")
 	set.Var((*duration)(&s.ColdRetention), "cold-retention", "history is kept at least this long")

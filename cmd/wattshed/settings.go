@@ -20,23 +20,27 @@ import (
 func newSettingsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "settings",
-		Short:   "Show the cluster's settings, or change its retentions or autopilot",
+		Short:   "Show the cluster's settings, or change some of them",
 		Long:    "With no setting given, this shows them all. A shorter retention deletes data, so the command\nsays what would go and asks first.",
 		GroupID: groupManage,
 		Args:    noArguments,
 		Example: "  wattshed settings\n  wattshed settings --hot-retention 14d --autopilot=false",
 	}
 	flags := cmd.Flags()
-	var hot, cold time.Duration
+	var lead, future, hot, cold time.Duration
+	flags.Var((*duration)(&lead), "lead", leadHelp)
+	flags.Var((*duration)(&future), "max-future", maxFutureHelp)
 	flags.Var((*duration)(&hot), "hot-retention", "keep full resolution at least this long")
 	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
 	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "hot-retention", "cold-retention", "autopilot", "yes")
+	commandLineOnly(flags, "lead", "max-future", "hot-retention", "cold-retention", "autopilot", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
+			Lead:          ifGiven(cmd, "lead", &lead),
+			MaxFuture:     ifGiven(cmd, "max-future", &future),
 			HotRetention:  ifGiven(cmd, "hot-retention", &hot),
 			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
 			Autopilot:     ifGiven(cmd, "autopilot", autopilot),

@@ -70,6 +70,9 @@ func describeStatus(out io.Writer, status client.Status) {
 	} else {
 		fmt.Fprintln(out, "Not settled: some partition lacks a replica, or one is catching up.")
 	}
+	for _, problem := range status.Problems {
+		fmt.Fprintln(out, problem.Message)
+	}
 }
 
 func newRetireCommand() *cobra.Command {

@@ -78,14 +78,3 @@ func TestARangesFutureLeavesAGroupWithoutAMajority(t *testing.T) {
 	r.awaitStates("up", old.Replicas...)
 	r.audit()
 }
-
-func TestAMeterWhoseClockIsSecondsFastLosesNothing(t *testing.T) {
-	r := start(t, local.Config{})
-	r.must(r.send(r.via("r1"), spread(time.Now().Add(3*time.Second)))) // in one attempt
-	r.write(spread(time.Now().Add(9 * time.Second)))
-	result, err := r.api.WriteLines(t.Context(), lines(spread(time.Now().Add(time.Hour))), client.Nanoseconds)
-	if err != nil || len(result.Refused) != 1 || result.Refused[0].Reason != client.Future {
-		t.Errorf("points an hour ahead got %+v, %v", result, err)
-	}
-	r.audit()
-}

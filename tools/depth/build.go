@@ -55,22 +55,26 @@ func build(ctx context.Context, o options) error {
 	if step > lateWindow-10*time.Minute {
 		return fmt.Errorf("a step of %v does not fit the late window; ask for more changes", step)
 	}
-	// The cluster forms a little before its first point, since its time can never step back.
+	// The cluster forms a little before its first point, since a floor can never step back.
+	offset := time.Until(r.start()) - time.Hour
 	c, err := local.Start(ctx, local.Config{
-		Binary: o.binary, Dir: o.dir, Controls: 1, ClockOffset: time.Until(r.start()) - time.Hour,
+		Binary: o.binary, Dir: o.dir, Controls: 1, ClockOffset: offset,
 		Settings: strings.Fields(fmt.Sprintf("--late-window=%v --hot-retention=%v --autopilot=false %s", lateWindow, hotRetention, o.settings)),
 	})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	b := &builder{served: served{record: r, cluster: c}, clock: new(clock), rng: rand.New(rand.NewPCG(1, 2))}
-	b.clock.set(r.start())
+	b := &builder{served: served{record: r, cluster: c}, clock: &clock{Real: sched.Real{ClockOffset: offset}}, rng: rand.New(rand.NewPCG(1, 2))}
 	control, err := takeOverControl(c.WithRole(cluster.Control)[0], b.clock)
 	if err != nil {
 		return err
 	}
 	b.control = control.Agent
+	if _, err := b.control.Fresh(time.Minute); err != nil {
+		return err
+	}
+	b.clock.set(r.start())
 	if b.api, err = client.New(c.ClientConfig()); err != nil {
 		return err
 	}
@@ -118,16 +122,11 @@ func (b *builder) replay(ctx context.Context, step time.Duration) error {
 	})
 }
 
-// age lets retention catch up with the clock, which it does only as the monotonic clock moves, and then waits
-// for the stores to do the work. Control takes the leap for a silence of all nodes, until their next reports.
+// age waits for retention to reach the clock, and then for the stores to do the work. Control takes a leap for a
+// silence of all nodes, until their next reports.
 func (b *builder) age(ctx context.Context, now time.Time) error {
 	err := await("retention to catch up", func() (bool, error) {
-		if b.control.View().Clock.Aged >= now.UnixNano() {
-			return true, nil
-		}
-		b.clock.skipped.Add(int64(ageEvery))
-		time.Sleep(time.Second)
-		return false, nil
+		return b.control.View().Clock.Aged >= now.UnixNano(), nil
 	})
 	if err != nil {
 		return err

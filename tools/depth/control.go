@@ -16,18 +16,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// clock is a Runtime whose clocks can be put forward. Stores and routers follow cluster time alone, so giving
+// clock is a Runtime whose clocks can be put forward together, which control takes for time that has passed. Stores and routers follow cluster time alone, so giving
 // it to the only control member puts the whole cluster on it.
 type clock struct {
 	sched.Real
-	wall, skipped atomic.Int64
+	skipped atomic.Int64
 }
 
-func (c *clock) Now() int64 { return c.Real.Now() + c.wall.Load() }
+func (c *clock) Now() int64 { return c.Real.Now() + c.skipped.Load() }
 
 func (c *clock) Elapsed() time.Duration { return c.Real.Elapsed() + time.Duration(c.skipped.Load()) }
 
-func (c *clock) set(t time.Time) { c.wall.Store(t.UnixNano() - c.Real.Now()) }
+func (c *clock) set(t time.Time) { c.skipped.Store(t.UnixNano() - c.Real.Now()) }
 
 // takeOverControl stops the control member's process, and runs its node on the clock until this program ends.
 func takeOverControl(p *local.Process, c *clock) (*node.Node, error) {

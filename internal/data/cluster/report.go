@@ -12,11 +12,13 @@ type Report struct {
 	Position      Position
 	Mark          Mark
 	Clock         int64 // its wall clock
+	Reckoned      int64 // cluster time, counted on from the last that it heard
 	Usage         Usage
 	Ready         bool   // it can do the job of each of its roles
 	Pledge        Pledge // a store's standing pledge, without its fences
 	PointsApplied int64
 	Replicas      []ReplicaReport
+	Problems      []Problem // for the cluster's status
 }
 
 // Mark says how far a disk has come. Others remember it, so that an old copy of the disk can be told from it.

@@ -66,9 +66,10 @@ func (r *Report) code(c *coder) {
 	list(c, &r.Roles, func(role *Role) { texts(c, role) })
 	numbers(c, &r.Disk, &r.Position.Revision, &r.Mark.Disk, &r.Mark.Boot, &r.Mark.Nonce, &r.Mark.Synced, &r.Pledge.Disk, &r.Pledge.Revision)
 	numbers(c, &r.Position.Version)
-	numbers(c, &r.Clock, &r.Pledge.Below, &r.PointsApplied, &r.Usage.MemoryBytes, &r.Usage.MemoryLimit, &r.Usage.DiskFree, &r.Usage.DiskTotal)
+	numbers(c, &r.Clock, &r.Reckoned, &r.Pledge.Below, &r.PointsApplied, &r.Usage.MemoryBytes, &r.Usage.MemoryLimit, &r.Usage.DiskFree, &r.Usage.DiskTotal)
 	c.float(&r.Usage.CPU)
 	c.flag(&r.Ready)
+	list(c, &r.Problems, func(p *Problem) { texts(c, &p.Kind, &p.Message) })
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })
 }
 

@@ -59,7 +59,14 @@ type Status struct {
 	// Leaders names the node that leads each group, by group id; it is empty where none does.
 	Leaders []string `json:"leaders"`
 	// Rates holds the points a second that each partition is offered.
-	Rates map[timeline.PartitionID]float64 `json:"rates"`
+	Rates    map[timeline.PartitionID]float64 `json:"rates"`
+	Problems []Problem                        `json:"problems"`
+}
+
+// Problem is something that an operator should know of, in words.
+type Problem struct {
+	Kind    string `json:"kind"`
+	Message string `json:"message"`
 }
 
 // NodeStatus is one node's part of a Status.

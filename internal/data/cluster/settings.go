@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// Settings hold for a whole cluster. The retentions and Autopilot can change while it runs.
+// Settings hold for a whole cluster. Some can change while it runs.
 type Settings struct {
 	Replicas      int           `json:"replicas"`
 	Lead          time.Duration `json:"lead"`
@@ -43,10 +43,16 @@ func DefaultSettings() Settings {
 	}
 }
 
-// FutureLimit is how far ahead of cluster time a point may be stamped.
+// FutureLimit is how far ahead of the present a point may be stamped. The default lies within the horizon, unless
+// the lead is short, and then within the time that a write may wait for it.
 func (s *Settings) FutureLimit() time.Duration {
-	return cmp.Or(s.MaxFuture, max(10*time.Second, s.Lead/2))
+	const fastClock, longestWait = 3 * time.Second, 2 * time.Second
+	return cmp.Or(s.MaxFuture, max(min(fastClock, s.Lead+longestWait), s.Lead/2))
 }
+
+// Reach is how far ahead control sets the horizon. It covers a given MaxFuture between two pulses, since a point
+// that can be neither placed nor refused for good would make its sender repeat a whole batch.
+func (s *Settings) Reach() time.Duration { return max(s.Lead, s.MaxFuture+2*s.Pulse()) }
 
 // Pulse is how often control renews the horizon.
 func (s *Settings) Pulse() time.Duration { return min(s.Lead/8, time.Second) }

@@ -21,7 +21,7 @@ type View struct {
 	Groups   []Group // group n is at index n
 	Timeline *timeline.Timeline
 	Clock    Clock
-	// Present is set in a view that control has just confirmed: a time that a majority of its members' clocks had
+	// Present is set in a view that control has just confirmed: a time that live points had
 	// not passed. The Clock cannot tell that, since it stands still through an outage.
 	Present int64
 
@@ -32,19 +32,6 @@ type View struct {
 type Token struct {
 	Name, Scope string
 	Hash        [32]byte
-}
-
-// Clock is the part of a view that moves by itself. Each of its times only rises.
-type Clock struct {
-	// The timeline that ends at Version, with this Hash, is final for all timestamps below Horizon.
-	Version timeline.Version
-	Hash    uint64
-	Horizon int64
-	// Time is cluster time: a majority of the control members have seen their clocks reach it.
-	Time int64
-	// Aged follows Time, at no more than twice the speed of elapsed time. Retention is judged by it.
-	// It is 0 until the control members' clocks have first agreed.
-	Aged int64
 }
 
 // EmptyView returns the view of a node that has heard nothing yet.
@@ -78,14 +65,10 @@ func (v *View) Routers() (routers []*Node) {
 // Intact reports whether the member's node still has the disk that the member lives on.
 func (v *View) Intact(m Member) bool { return v.Node(m.Node).Disk == m.Disk }
 
-// Oldest returns the bound below which a point is too old. Any view, however stale, may refuse by it.
-func (v *View) Oldest() int64 { return v.Clock.Time - int64(v.Settings.LateWindow) }
-
 // Newest returns the bound above which a point is from the future. Only a view that control confirmed after
 // the point arrived may refuse by it.
 func (v *View) Newest() int64 {
-	now := max(v.Present, v.Clock.Time, v.Clock.Horizon-int64(v.Settings.Lead))
-	return now + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
+	return max(v.Present, v.Clock.Now()) + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
 }
 
 // Position says how much of the view a node holds.
@@ -202,19 +185,4 @@ func (u *Update) continueTimeline(line *timeline.Timeline) (*timeline.Timeline, 
 		err = fmt.Errorf("the timeline at version %d differs from this node's", u.Clock.Version)
 	}
 	return line, err
-}
-
-// WithClock returns v with its clock advanced to c, or v itself if c is no newer or is not for v's schemes.
-func (v *View) WithClock(c Clock) *View {
-	old := v.Clock
-	if c.Version != old.Version || c.Hash != old.Hash {
-		return v
-	}
-	c.Horizon, c.Time, c.Aged = max(c.Horizon, old.Horizon), max(c.Time, old.Time), max(c.Aged, old.Aged)
-	if c == old {
-		return v
-	}
-	next := *v
-	next.Clock = c
-	return &next
 }

@@ -49,7 +49,7 @@ func (a *Agent) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) 
 // Retire starts to move every replica off a node.
 func (a *Agent) Retire(name string) error { return order(a, rpc.KindRetire, name) }
 
-// Configure changes the retentions and the autopilot's switch, unless the settings are no longer from.
+// Configure changes the settings, unless they are no longer from.
 func (a *Agent) Configure(from, to cluster.Settings) error {
 	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
 }

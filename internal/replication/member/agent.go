@@ -40,11 +40,12 @@ type Agent struct {
 	changed sched.Watch
 
 	// adoptMu is held while the view is replaced, and guards the fields below. Moments are Elapsed times.
-	adoptMu       sync.Mutex
-	renewed       time.Duration // when control's horizon last rose
-	extended      time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
-	horizonOffset int64         // the most that a horizon has been ahead of Elapsed
-	pledges       map[string]cluster.Pledge
+	adoptMu   sync.Mutex
+	renewed   time.Duration // when control's horizon last rose
+	extended  time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
+	current   bool          // the horizon has been seen ahead of the present
+	reckoning reckoning
+	pledges   map[string]cluster.Pledge
 
 	pulling  atomic.Bool
 	deputies deputies
@@ -76,6 +77,9 @@ func Start(cfg Config) (*Agent, error) {
 	cfg.Runtime.Go(a.followLoop)
 	cfg.Runtime.Go(a.saveLoop)
 	cfg.Runtime.Go(a.pledgeLoop)
+	if cfg.Identity.Has(cluster.Router) {
+		cfg.Runtime.Go(a.awaitPresent)
+	}
 	return a, nil
 }
 
@@ -96,7 +100,8 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 	next, err := old.With(u)
 	if err == nil && next != old {
 		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
-			a.renewed, a.horizonOffset = now, max(a.horizonOffset, next.Clock.Horizon-int64(now))
+			a.renewed = now
+			a.reckoning.hear(next.Clock, now)
 		}
 		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
 			a.Log.Info("learned a scheme", "version", version)
@@ -114,13 +119,6 @@ func (a *Agent) install(view *cluster.View) {
 	}
 	a.view.Store(view)
 	a.changed.Changed()
-}
-
-// Live reports whether the horizon has risen within the last lead, so that live points can be placed.
-func (a *Agent) Live() bool {
-	a.adoptMu.Lock()
-	defer a.adoptMu.Unlock()
-	return a.extended != 0 && a.Runtime.Elapsed()-a.extended < a.View().Settings.Lead
 }
 
 // Pull brings the view up to that of another node.

@@ -18,6 +18,9 @@ const (
 	// controlPatience is how long a read waits for control before it turns to pledges.
 	controlPatience = 200 * time.Millisecond
 	pledgePatience  = time.Second
+	// One meter with a fast clock makes each of its requests ask control. A node's rounds start at least
+	// roundGapPerNode apart for each node of the cluster, up to maxRoundGap, so that they cannot swamp the leader.
+	roundGapPerNode, maxRoundGap = 250 * time.Microsecond, 100 * time.Millisecond
 )
 
 // rounds lets many callers share one call: each is served by the first round that starts after it came.
@@ -26,15 +29,16 @@ type rounds struct {
 	wanted, started, done uint64
 	err                   error // of round done
 	finished              sched.Watch
+	nextStart             time.Duration // used only by the task that runs the rounds
 }
 
-func (r *rounds) join(rt sched.Runtime, timeout time.Duration, call func() error) error {
+func (r *rounds) join(rt sched.Runtime, timeout, gap time.Duration, call func() error) error {
 	r.mu.Lock()
 	round, idle := r.started+1, r.wanted == r.done
 	r.wanted = round
 	r.mu.Unlock()
 	if idle {
-		rt.Go(func() { r.run(call) })
+		rt.Go(func() { r.run(rt, gap, call) })
 	}
 	err := rpc.Errorf(rpc.Unavailable, "the control group did not confirm the timeline in time")
 	r.finished.Await(rt, timeout, func() bool {
@@ -48,8 +52,12 @@ func (r *rounds) join(rt sched.Runtime, timeout time.Duration, call func() error
 	return err
 }
 
-func (r *rounds) run(call func() error) {
+func (r *rounds) run(rt sched.Runtime, gap time.Duration, call func() error) {
 	for more := true; more; r.finished.Changed() {
+		if wait := r.nextStart - rt.Elapsed(); wait > 0 {
+			sched.Sleep(rt, wait)
+		}
+		r.nextStart = rt.Elapsed() + gap
 		r.mu.Lock()
 		r.started++
 		r.mu.Unlock()
@@ -62,7 +70,8 @@ func (r *rounds) run(call func() error) {
 
 // Fresh returns a view that has all that control had committed when the call began.
 func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
-	err := a.fresh.join(a.Runtime, timeout, func() error {
+	gap := min(maxRoundGap, roundGapPerNode*time.Duration(len(a.View().Nodes)))
+	err := a.fresh.join(a.Runtime, timeout, gap, func() error {
 		confirmed, err := callControl[cluster.Confirmation](a, rpc.KindFreshView, freshTimeout, a.View().Position())
 		if err != nil {
 			return err

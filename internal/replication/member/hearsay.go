@@ -49,7 +49,7 @@ func (a *Agent) sharers(view *cluster.View, stores int) (addrs []string, self in
 // come later count for the next round, so a silent node holds nothing up.
 func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self int, deadline sched.Deadline) map[string]cluster.Pledge {
 	h, wanted := &a.hearsay, a.NextHorizon()
-	runsOut := wanted - int64(view.Settings.Lead-lastPulses*view.Settings.Pulse())
+	runsOut := wanted - int64(view.Settings.Reach()-lastPulses*view.Settings.Pulse())
 	for i, name := range stores {
 		own, addr := i%len(routers) == self, view.Node(name).Addr
 		if own || a.sureOf(name) < runsOut && !view.Node(name).Down {

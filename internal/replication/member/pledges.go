@@ -26,14 +26,6 @@ func (a *Agent) overdue() bool {
 	return a.Runtime.Elapsed()-a.renewed > overduePulses*a.View().Settings.Pulse()
 }
 
-// NextHorizon returns about where the horizon would be now if control were up. It serves progress alone.
-func (a *Agent) NextHorizon() int64 {
-	a.adoptMu.Lock()
-	defer a.adoptMu.Unlock()
-	byClock := a.Runtime.Now() + int64(a.View().Settings.Lead)
-	return max(byClock, a.horizonOffset+int64(a.Runtime.Elapsed()))
-}
-
 // pledgeLoop carries the view past a horizon that control has stopped renewing. While control is up, it sends
 // nothing.
 func (a *Agent) pledgeLoop() {
@@ -41,6 +33,7 @@ func (a *Agent) pledgeLoop() {
 		view := a.View()
 		pulse := view.Settings.Pulse()
 		next := sched.After(a.Runtime, pulse)
+		a.wallSteadyFor()
 		if view.Formed() && a.overdue() {
 			a.keepPledges(a.renewPledges(view, next))
 		} else {

@@ -34,6 +34,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		}
 		next := sched.After(a.Runtime, pause)
 		if report != nil {
+			report.Reckoned = a.Reckon()
 			if err := a.report(section.deputy, report.Encode()); rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
 				complaint = err.Error()
 				a.Log.Error("control refuses this node", "error", err)

@@ -8,16 +8,23 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// clocks is what the control members' wall clocks read now, as far as they have freshly reported.
-type clocks struct {
-	readings []int64
-	members  int
-	// passed is a time that a majority had reached earlier in this term, plus the time since.
-	passed int64
-}
+const (
+	// maxFoundingDoubt is how far apart the members' clocks may be when ages start to count.
+	maxFoundingDoubt = 10 * time.Second
+	// reckoningFor is how long a new leader takes the nodes' word for the time that has passed without one.
+	reckoningFor = 4 * time.Second
+	// A jump is still the same one while it varies by less than jumpNoise, or one part in jumpNoiseShare.
+	jumpNoise      = time.Second
+	jumpNoiseShare = 4
+)
 
-// driftShare is the share of elapsed time by which the monotonic clock may run fast: one part in this many.
-const driftShare = 100
+// clocks is what the nodes' clocks read now, as far as they have freshly reported.
+type clocks struct {
+	readings []int64 // the wall clocks of control's members, in order
+	members  int
+	// reckoned is the latest cluster time by any node's monotonic clock.
+	reckoned int64
+}
 
 // majority returns the highest time that a majority of all members have reached.
 func (c clocks) majority() (int64, bool) {
@@ -25,74 +32,117 @@ func (c clocks) majority() (int64, bool) {
 	if len(c.readings) < needed {
 		return 0, false
 	}
-	return slices.Sorted(slices.Values(c.readings))[len(c.readings)-needed], true
+	return c.readings[len(c.readings)-needed], true
 }
 
-// present returns the lowest time that a majority of all members are known not to have passed. The
-// readings alone could put it too early, since reports that waited out a pause of the leader look fresh.
+// present returns the lowest time that a majority of all members are known not to have passed.
 func (c clocks) present() int64 {
 	needed := c.members/2 + 1
 	if len(c.readings) < needed {
 		return math.MaxInt64 / 2
 	}
-	return max(c.passed, slices.Sorted(slices.Values(c.readings))[needed-1])
+	return c.readings[needed-1]
 }
 
 func (l *leader) memberClocks(view *cluster.View) clocks {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var names []string
-	for _, m := range view.Groups[cluster.ControlGroup].Staying() {
-		names = append(names, m.Node)
-	}
-	c, now := clocks{members: len(names)}, l.rt.Elapsed()
-	for _, name := range names {
-		if name == l.host.Name {
+	members := view.Groups[cluster.ControlGroup].Staying()
+	c, now := clocks{members: len(members)}, l.rt.Elapsed()
+	for _, m := range members {
+		if m.Node == l.host.Name {
 			c.readings = append(c.readings, l.rt.Now())
-		} else if h, ok := l.reports[name]; ok && now-h.at < downAfter {
+		} else if h, ok := l.reports[m.Node]; ok && now-h.at < downAfter {
 			c.readings = append(c.readings, h.Clock+int64(now-h.at))
 		}
 	}
-	steady := int64(now - now/driftShare)
-	if agreed, ok := c.majority(); ok {
-		l.agreedOffset = max(l.agreedOffset, agreed-steady)
+	slices.Sort(c.readings)
+	if now-l.clock.began < reckoningFor {
+		c.reckoned = l.agent.Reckon()
+		for _, h := range l.reports {
+			c.reckoned = max(c.reckoned, h.Reckoned+int64(now-h.at))
+		}
 	}
-	c.passed = l.agreedOffset + steady
 	return c
 }
 
-// maxFoundingDoubt is how far cluster time may be behind when ages start to follow it. They catch up only slowly, so
-// a start from one slow clock would keep data hot for as long as that clock was wrong by.
-const maxFoundingDoubt = 10 * time.Second
+// advanceClock moves a draft's clock on, by the settings that will hold with it.
+func (l *leader) advanceClock(d *draft) {
+	settings, members := &d.view.Settings, l.memberClocks(d.view)
+	if d.Settings != nil {
+		settings = d.Settings
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d.Clock = l.clock.advance(d.Clock, settings, members, l.rt.Elapsed())
+}
 
-// timekeeper turns the members' clocks into the view's.
+// present returns a time that live points have not passed. The members' clocks alone could put it too early: they
+// may have jumped back, and reports that waited out a pause of the leader look fresh.
+func (l *leader) present(view *cluster.View) int64 {
+	members := l.memberClocks(view)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return max(members.present(), max(l.clock.timeAt(l.rt.Elapsed()), members.reckoned)+int64(view.Clock.Followed))
+}
+
+// timekeeper keeps cluster time for one term. Its moments are read from the leader's monotonic clock.
 type timekeeper struct {
-	pace int64         // the time that the horizon is one lead ahead of
-	at   time.Duration // when pace was set
+	origin    int64 // cluster time at moment 0
+	began, at time.Duration
 }
 
-func newTimekeeper(view *cluster.View, now time.Duration) timekeeper {
-	return timekeeper{view.Clock.Horizon - int64(view.Settings.Lead), now}
+func newTimekeeper(c cluster.Clock, now time.Duration) timekeeper {
+	return timekeeper{origin: c.Time - int64(now), began: now, at: now}
 }
 
-// advance moves a clock on. Cluster time, which decides what is refused and deleted, follows a majority. The
-// horizon decides nothing of the kind, so it keeps pace with elapsed time even while a slow member holds
-// cluster time back, though never past the fastest member.
-func (k *timekeeper) advance(c cluster.Clock, lead time.Duration, members clocks, now time.Duration) cluster.Clock {
+func (k *timekeeper) timeAt(now time.Duration) int64 { return k.origin + int64(now) }
+
+// advance returns the clock that follows c, or c if too few members' clocks are known.
+func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, members clocks, now time.Duration) cluster.Clock {
 	agreed, ok := members.majority()
 	if !ok {
 		return c
 	}
-	elapsed := int64(now - k.at)
-	k.pace, k.at = max(agreed, min(k.pace+elapsed, slices.Max(members.readings))), now
-	c.Horizon = max(c.Horizon, floorMilli(k.pace+int64(lead)))
-	c.Time = max(c.Time, floorMilli(agreed))
-	if c.Aged != 0 {
-		c.Aged = min(c.Time, c.Aged+2*elapsed)
-	} else if members.present()-c.Time <= int64(maxFoundingDoubt) {
-		c.Aged = c.Time
+	present := members.present()
+	if c.Aged == 0 {
+		c.Time = max(c.Time, floorMilli(agreed))
+		k.origin = c.Time - int64(now)
+	} else {
+		k.origin = max(k.origin, members.reckoned-int64(now))
 	}
+	// While a member is missing, any time between the two may be the majority's.
+	steady := k.timeAt(now)
+	jump := time.Duration(min(max(steady, agreed), present) - steady)
+	// Time in which no clock was read does not show that a jump has lasted.
+	watched := min(now-k.at, 2*settings.Pulse())
+	k.at = now
+	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor+watched, jump)
+
+	if c.JumpFor >= cluster.HorizonPatience || (jump-c.Followed).Abs() <= cluster.SmallJump {
+		c.Followed = max(jump, 0)
+	}
+	if c.JumpFor >= settings.AgePatience() {
+		k.origin += int64(c.Jump)
+		c.Followed, c.Jump, c.JumpFor = max(jump-c.Jump, 0), 0, 0
+	}
+	c.Time = floorMilli(k.timeAt(now))
+	if c.Aged != 0 || present-agreed <= int64(maxFoundingDoubt) {
+		c.Aged = min(c.Time, floorMilli(agreed))
+	}
+	c.Horizon = max(c.Horizon+int64(time.Millisecond), floorMilli(c.Now()+int64(settings.Reach())))
 	return c
+}
+
+// lasting returns the jump that has held throughout, and for how long, given the one so far and a new reading.
+func lasting(old, lasted, read time.Duration) (jump, held time.Duration) {
+	switch {
+	case (read - old).Abs() > max(jumpNoise, old.Abs()/jumpNoiseShare):
+		return read, 0
+	case read.Abs() < old.Abs():
+		return read, lasted
+	}
+	return old, lasted
 }
 
 func floorMilli(t int64) int64 { return t - t%int64(time.Millisecond) }

@@ -48,29 +48,6 @@ func TestAThresholdIsCheckedWhenItCommits(t *testing.T) {
 	}
 }
 
-func TestOneWrongClockMovesNeitherTimeNorHorizon(t *testing.T) {
-	const now, hour, lead = 1000 * second, 3600 * second, 4 * time.Second
-	start := cluster.Clock{Horizon: now + 3*second, Time: now - second, Aged: now - second}
-	for name, c := range map[string]struct {
-		readings      []int64
-		time, horizon int64
-	}{
-		"one fast":               {[]int64{now, now + hour, now}, now, now + 4*second},
-		"one fast, another down": {[]int64{now + hour, now}, now, now + 4*second},
-		"one slow, another down": {[]int64{now, now - 20*second}, start.Time, now + 4*second},
-		"a lone fast member":     {[]int64{now + hour}, start.Time, start.Horizon},
-	} {
-		keeper := timekeeper{pace: now - second}
-		if got := keeper.advance(start, lead, clocks{readings: c.readings, members: 3}, time.Second); got.Time != c.time || got.Horizon != c.horizon {
-			t.Errorf("%s: the clock is %+v", name, got)
-		}
-	}
-	keeper := timekeeper{pace: now - second}
-	if got := keeper.advance(start, lead, clocks{readings: []int64{now + hour, now + hour}, members: 3}, time.Second); got.Aged != start.Aged+2*second {
-		t.Errorf("when a majority jumped an hour, ages moved by %v", time.Duration(got.Aged-start.Aged))
-	}
-}
-
 func TestWhoMayVouchForANewMember(t *testing.T) {
 	for name, c := range map[string]struct {
 		old    cluster.Member
@@ -90,15 +67,5 @@ func TestWhoMayVouchForANewMember(t *testing.T) {
 		if got := g.Members[1].WitnessFrom; got != c.want || waiting != (got == timeline.Open) {
 			t.Errorf("%s: the new member may fence from %d", name, got)
 		}
-	}
-}
-
-func TestOneSlowClockCannotStartAgesFarBehind(t *testing.T) {
-	const now, day = 1_000_000 * second, 86_400 * second
-	var keeper timekeeper
-	clock := keeper.advance(cluster.Clock{}, time.Second, clocks{readings: []int64{now - day, now}, members: 3}, 0)
-	clock = keeper.advance(clock, time.Second, clocks{readings: []int64{now - day, now, now}, members: 3}, time.Second)
-	if clock.Aged != now {
-		t.Errorf("ages are judged %v behind", time.Duration(now-clock.Aged))
 	}
 }

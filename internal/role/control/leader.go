@@ -30,8 +30,7 @@ type leader struct {
 	term    uint64
 
 	// turn is held from reading the view until the update drafted against it is applied.
-	turn  *sched.Semaphore
-	clock timekeeper // guarded by turn
+	turn *sched.Semaphore
 
 	statusTurns, steerTurns sched.Pacer
 
@@ -40,9 +39,8 @@ type leader struct {
 	// listeningSince is when the leader began to hear reports without a break, and lastHeard when the last came.
 	listeningSince, lastHeard time.Duration
 	planner                   *planner.Planner
-	// agreedOffset is the most that a majority's time has been ahead of the monotonic clock.
-	agreedOffset int64
-	forming      bool // an init request has seen enough stores
+	clock                     timekeeper
+	forming                   bool // an init request has seen enough stores
 }
 
 // newLeader returns nil unless the replica leads and the log holds the view that founded the cluster.
@@ -61,7 +59,7 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 		_ = l.commit(s.agent.View().Since(cluster.Position{}))
 		return nil
 	}
-	l.clock = newTimekeeper(l.view(), now)
+	l.clock = newTimekeeper(l.view().Clock, now)
 	return l
 }
 
@@ -146,7 +144,7 @@ func (l *leader) edit(fill func(*draft) error) error {
 		return err
 	}
 	if d.Clock.Version > 0 {
-		d.Clock = l.clock.advance(d.Clock, view.Settings.Lead, l.memberClocks(view), l.rt.Elapsed())
+		l.advanceClock(d)
 	}
 	if d.Revision == view.Revision && d.Clock == view.Clock {
 		return nil

@@ -114,5 +114,5 @@ func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Conf
 		return nil, err
 	}
 	view := m.(*machine).view.Load()
-	return &cluster.Confirmation{Update: view.Since(have), Present: l.memberClocks(view).present()}, nil
+	return &cluster.Confirmation{Update: view.Since(have), Present: l.present(view)}, nil
 }

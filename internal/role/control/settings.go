@@ -26,8 +26,9 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 			return rpc.Errorf(rpc.Conflict, "another request has just changed the settings; look at them, and ask again")
 		}
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
+		allowed.Lead, allowed.MaxFuture = settings.Lead, settings.MaxFuture
 		if !reflect.DeepEqual(allowed, settings) {
-			return rpc.Errorf(rpc.Invalid, "only hot-retention, cold-retention and autopilot can change on a running cluster")
+			return rpc.Errorf(rpc.Invalid, "only lead, max-future, hot-retention, cold-retention and autopilot can change on a running cluster")
 		}
 		d.revise()
 		d.Settings = &settings

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -67,6 +68,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Problems = problemsOf(view, reports)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.Rates = l.planner.Rates()
@@ -95,4 +97,18 @@ func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) clust
 		return cluster.CatchingUp
 	}
 	return cluster.Up
+}
+
+// problemsOf lists what control and the nodes have found wrong, each thing once.
+func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problems []cluster.Problem) {
+	for _, sentence := range view.ClockTrouble() {
+		problems = append(problems, cluster.Problem{Kind: "clock", Message: sentence})
+	}
+	for _, report := range reports {
+		problems = append(problems, report.Problems...)
+	}
+	slices.SortFunc(problems, func(a, b cluster.Problem) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Message, b.Message))
+	})
+	return slices.Compact(problems)
 }

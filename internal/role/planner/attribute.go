@@ -29,7 +29,7 @@ func (l *layout) attribute() []seconds {
 			if part == nil {
 				continue
 			}
-			traced := part.Until > l.view.Clock.Time-int64(remembered) || points.sum(0, keptSeconds) > trickle*total
+			traced := part.Until > l.view.Clock.Now()-int64(remembered) || points.sum(0, keptSeconds) > trickle*total
 			first, last := l.heirs(part.Keys)
 			if traced {
 				addSource(l.pieces[first:last], g.ID)

@@ -142,7 +142,7 @@ func (l *layout) unsettled() bool {
 
 // sinceLastScheme is negative until the last scheme is in force.
 func (l *layout) sinceLastScheme() time.Duration {
-	return time.Duration(l.view.Clock.Time - l.view.Timeline.LastThreshold())
+	return time.Duration(l.view.Clock.Now() - l.view.Timeline.LastThreshold())
 }
 
 // ebbing reports whether the load is still falling, so that its last period says little about its next.

@@ -68,7 +68,7 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 
 // age returns how long a partition has been in force.
 func (l *layout) age(part *timeline.Partition) time.Duration {
-	return time.Duration(l.view.Clock.Time - part.From)
+	return time.Duration(l.view.Clock.Now() - part.From)
 }
 
 // index returns the place of the current partition that holds the meter.

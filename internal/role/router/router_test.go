@@ -146,7 +146,9 @@ func TestPointsArePlacedByTheirOwnTimestamps(t *testing.T) {
 
 func TestAFastClockWaitsForTheHorizon(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
-		lead := r.cluster.View().Settings.Lead
+		const lead = time.Second
+		r.cluster.Settings().Lead = lead
+		r.cluster.Pulse()
 		r.Go(func() {
 			if r.Sleep(time.Millisecond); r.cluster.Stored() != 1 {
 				t.Error("the sure point waited for the other")
@@ -154,7 +156,7 @@ func TestAFastClockWaitsForTheHorizon(t *testing.T) {
 			r.cluster.Recut(3, "b")
 		})
 		r.expect(r.lines(1, "a", 0)+r.lines(1, "m", -lead-time.Second), "2", 2*time.Second)
-		r.expect(r.lines(1, "a", 0)+r.lines(1, "m", -lead-4*time.Second), "1 scheme_unsure[2]", 0)
+		r.expect(r.lines(1, "a", 0)+r.lines(1, "m", -lead-4*time.Second), "1 future[2]", 0)
 	})
 }
 
@@ -178,6 +180,8 @@ func TestTheFirstLineForAPointStands(t *testing.T) {
 				r.Sleep(time.Duration(points)*time.Microsecond + r.Between(0, time.Millisecond))
 				return nil
 			}
+			r.cluster.Settings().MaxFuture = 10 * time.Second
+			r.cluster.Pulse()
 			const between = 130_000 // enough for two parcels
 			stamp := r.Now() + int64(seed)*int64(2500*time.Millisecond)
 			body := line("a", stamp, 1) + r.lines(between, "a", 0) + line("a", stamp, 2)

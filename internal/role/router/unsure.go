@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ const (
 	// storeAllowance is the part of a request's time that is kept for the groups, however long it waits for a view.
 	storeAllowance = time.Second
 	// A request waits freshPatience for control. Once one has waited in vain the others wait only silentPatience,
-	// until cluster time moves again.
+	// until control is heard again.
 	freshPatience, silentPatience = time.Second, 10 * time.Millisecond
 	// maxUnsureBytes bounds the points that all requests together hold for a newer view. It has room for what
 	// piles up during a long pause, and is apart from maxParcelBytes so that fast clocks cannot crowd out other meters.
@@ -51,7 +52,16 @@ func (q *Request) resolveUnsure() {
 	for view := q.retry(fresh); held.Len() > 0 && slices.Min(held.Times) < q.reach(view); view = q.retry(fresh) {
 		r.agent.Await(q.viewTime(), func(newer *cluster.View) bool { return newer != view })
 	}
-	q.refuse(unsureView, held.lines)
+	q.refuse(whyUnsure(r.agent.View()), held.lines)
+}
+
+// whyUnsure gives cluster time if a jump of the clocks that the horizon has yet to follow is the likely cause.
+func whyUnsure(view *cluster.View) *failure {
+	if view.Clock.Jump-view.Clock.Followed <= cluster.SmallJump {
+		return unsureView
+	}
+	return &failure{point.SchemeUnsure, fmt.Sprintf("%s: cluster time is %s, and the clocks have only just jumped %v ahead of it",
+		unsureView.text, time.Unix(0, view.Clock.Time).UTC().Format(time.RFC3339), view.Clock.Jump.Round(time.Second))}
 }
 
 // viewTime is how much longer the request may wait for a view.
@@ -76,12 +86,12 @@ func (q *Request) renewView() *cluster.View {
 	if latest := slices.Max(q.unsure.Times); latest <= view.Newest() && latest < q.reach(view) {
 		return nil
 	}
-	if r.silentAt.Load() == view.Clock.Time {
+	if r.silentAt.Load() == view.Clock.Horizon {
 		patience = silentPatience
 	}
 	fresh, err := r.agent.Fresh(min(patience, q.viewTime()))
 	if err != nil {
-		r.silentAt.Store(view.Clock.Time)
+		r.silentAt.Store(view.Clock.Horizon)
 		return nil
 	}
 	return fresh

@@ -66,11 +66,15 @@ func (m *machine) maintain() (more bool, err error) {
 }
 
 // raiseFloor closes the time that has left the late window. It follows cluster time alone, so the floor
-// waits while control is away, and no store's own clock can make a point too old.
+// waits while control is away, and no store's own clock can make a point too old. A floor never falls, so a group
+// closes nothing before its first point: the cluster may have been formed with its clocks ahead.
 func (m *machine) raiseFloor(step time.Duration) error {
 	floor := m.store.agent.View().Oldest()
 	floor -= floor % int64(step)
 	if floor <= max(0, m.engine.Floor()) || !m.Leading() {
+		return nil
+	}
+	if m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 {
 		return nil
 	}
 	_, err := m.replica.Commit(binary.LittleEndian.AppendUint64([]byte{entryFloor}, uint64(floor)), commitTimeout)
@@ -96,10 +100,10 @@ func (m *machine) Behind() bool { return m.replica.Behind() }
 
 func (m *machine) Moved(id []byte, partition uint32) bool {
 	view := m.store.agent.View()
-	if p := view.Timeline.Partition(timeline.PartitionID(partition)); p != nil && p.Until > view.Clock.Time {
+	if p := view.Timeline.Partition(timeline.PartitionID(partition)); p != nil && p.Until > view.Clock.Now() {
 		return false
 	}
-	owner := view.Timeline.Place(id, view.Clock.Time)
+	owner := view.Timeline.Place(id, view.Clock.Now())
 	return owner != nil && owner.Group != m.replica.Group
 }
 

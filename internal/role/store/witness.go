@@ -67,7 +67,7 @@ func (w *witness) revise(change func(*cluster.Pledge) bool) (cluster.Pledge, err
 // for as long.
 func (w *witness) servePledge(from string, wanted int64) (cluster.Pledge, error) {
 	settings := &w.agent.View().Settings
-	below, step := min(wanted, w.agent.NextHorizon()), int64(settings.Pulse())
+	below, step := min(wanted, w.agent.PledgeLimit()), int64(settings.Pulse())
 	unseconded := from == w.agent.Endpoint.Addr() && settings.Replicas > 1
 	if pledge := w.pledge(); unseconded || below < pledge.Below+step {
 		return pledge, nil

@@ -49,7 +49,9 @@ func (m manager) status(*http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{"settled": status.Settled, "nodes": status.Nodes}, nil
+	view := m.control.View()
+	problems := append([]cluster.Problem{}, status.Problems...)
+	return map[string]any{"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(), "problems": problems}, nil
 }
 
 func (m manager) retire(r *http.Request) (any, error) {
@@ -84,6 +86,8 @@ func (m manager) settings(*http.Request) (any, error) {
 
 // SettingsChange holds the settings that can change on a running cluster. Nil leaves one as it is.
 type SettingsChange struct {
+	Lead          *time.Duration `json:"lead,omitempty"`
+	MaxFuture     *time.Duration `json:"max_future,omitempty"`
 	HotRetention  *time.Duration `json:"hot_retention,omitempty"`
 	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
 	Autopilot     *bool          `json:"autopilot,omitempty"`
@@ -93,6 +97,8 @@ type SettingsChange struct {
 
 // Apply returns the settings with the change made.
 func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
+	s.Lead = *cmp.Or(c.Lead, &s.Lead)
+	s.MaxFuture = *cmp.Or(c.MaxFuture, &s.MaxFuture)
 	s.HotRetention = *cmp.Or(c.HotRetention, &s.HotRetention)
 	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)

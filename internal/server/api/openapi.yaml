@@ -205,7 +205,7 @@ paths:
   /v1/settings:
     get: {summary: The cluster's settings, x-scope: read, responses: *settings}
     patch:
-      summary: Change the retentions or the autopilot. Shortening a retention is a 409 without allow_loss
+      summary: Change some settings. Shortening a retention is a 409 without allow_loss
       x-scope: admin
       requestBody:
         content:
@@ -445,12 +445,16 @@ components:
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {hot_retention: *duration, cold_retention: *duration, autopilot: *flag, allow_loss: *flag}
+      properties: {lead: *duration, max_future: *duration, hot_retention: *duration, cold_retention: *duration, autopilot: *flag, allow_loss: *flag}
     Status:
       type: object
       additionalProperties: false
-      required: [settled, nodes]
-      properties: {settled: *flag, nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}}
+      required: [settled, nodes, time, problems]
+      properties:
+        settled: *flag
+        nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        time: {type: string, format: date-time, description: Cluster time}
+        problems: {type: array, items: {type: object, required: [kind, message], properties: {kind: *text, message: *text}}}
     Node:
       type: object
       additionalProperties: false

@@ -31,6 +31,7 @@ var passingFaults = []fault{
 	{"cut links", (*trial).cutLinks},
 	{"bad network", (*trial).spoilNetwork},
 	{"clock jump", (*trial).jumpClock},
+	{"clock jump on all of control", (*trial).jumpControl},
 	{"full disk", func(t *trial, h *host) { t.raise(&h.machine.Disk.Full) }},
 	{"failed sync", func(t *trial, h *host) { t.raise(&h.machine.Disk.FailSync) }},
 	{"stalled disk", (*trial).stallDisk},

@@ -1,0 +1,81 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Cluster time runs by the monotonic clocks of the nodes. When the wall clocks of most control members part from
+// it, that is a jump, and each use of time follows a jump only once it has lasted: the horizon soon, since writes
+// need it, and whatever refuses or deletes for good much later.
+
+const (
+	// SmallJump is how far the horizon follows the clocks at once. A wrong one delays a scheme by no more.
+	SmallJump = 10 * time.Second
+	// HorizonPatience is how long a larger jump must last before the horizon and the pledges follow it.
+	HorizonPatience = 8 * time.Second
+	maxAgePatience  = time.Hour
+)
+
+// AgePatience is how long a jump must last before cluster time follows it.
+func (s *Settings) AgePatience() time.Duration {
+	return max(HorizonPatience, min(maxAgePatience, 2*s.HotRetention))
+}
+
+// Clock is the part of a view that moves by itself. Its Horizon rises with every change, so of two clocks the one
+// with the higher Horizon is the newer. The other times can fall.
+type Clock struct {
+	// The timeline that ends at Version, with this Hash, is final for all timestamps below Horizon.
+	Version timeline.Version
+	Hash    uint64
+	Horizon int64
+	// Time is cluster time.
+	Time int64
+	// Aged is Time, or the time that a majority of the clocks have reached if that is earlier. Ages are judged by
+	// it. It is 0 until the control members' clocks have first agreed.
+	Aged int64
+	// Jump is how far the clocks have been ahead of Time, or behind if it is negative, for the last JumpFor.
+	Jump    time.Duration `json:",omitempty"`
+	JumpFor time.Duration `json:",omitempty"`
+	// Followed is how far ahead of Time the horizon takes the present to be.
+	Followed time.Duration `json:",omitempty"`
+}
+
+// Now returns the time that live points are taken to bear. Nothing is deleted or refused as too old by it.
+func (c Clock) Now() int64 { return c.Time + int64(c.Followed) }
+
+// WithClock returns v with the clock c, or v itself if c is no newer or is not for v's schemes.
+func (v *View) WithClock(c Clock) *View {
+	if c.Version != v.Clock.Version || c.Hash != v.Clock.Hash || c.Horizon <= v.Clock.Horizon {
+		return v
+	}
+	next := *v
+	next.Clock = c
+	return &next
+}
+
+// Oldest returns the bound below which a point is too old. Any view, however stale, may refuse by it.
+func (v *View) Oldest() int64 {
+	return cmp.Or(v.Clock.Aged, v.Clock.Time) - int64(v.Settings.LateWindow)
+}
+
+// ClockTrouble returns a sentence for each way in which the cluster's time is out of step with the clocks.
+func (v *View) ClockTrouble() (sentences []string) {
+	c, stamp := v.Clock, func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339) }
+	if c.Jump.Abs() > SmallJump {
+		direction := "ahead of"
+		if c.Jump < 0 {
+			direction = "behind"
+		}
+		sentences = append(sentences, fmt.Sprintf("Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they stay so for %v more.",
+			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
+	}
+	if time.Duration(c.Horizon-c.Now()) > v.Settings.Reach()+SmallJump {
+		sentences = append(sentences, fmt.Sprintf("Cluster time is %s, and no scheme change can take effect before %s, because the clocks were ahead or the lead was longer.",
+			stamp(c.Time), stamp(c.Horizon)))
+	}
+	return sentences
+}

@@ -1,0 +1,107 @@
+package member
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// keepReckoning is how long a node keeps its own count of cluster time while control publishes an earlier one.
+	// A new control leader starts from the last time in its log, and needs that count to learn how long it was away.
+	keepReckoning = 5 * time.Second
+	// wallNoise is how far the wall clock may move against the monotonic one between two looks without a jump.
+	wallNoise = time.Second
+)
+
+// reckoning is cluster time by this node's monotonic clock, which no wrong wall clock can move. Moments are
+// Elapsed times.
+type reckoning struct {
+	origin int64 // cluster time at moment 0; 0 until a clock has come
+	// keptUntil is when origin gives way to control's earlier time, or 0 while control's is no earlier.
+	keptUntil time.Duration
+
+	wallOrigin  int64         // the wall clock at moment 0, by the last look
+	steadySince time.Duration // since when the wall clock has not jumped
+}
+
+// hear takes a new clock from control.
+func (r *reckoning) hear(c cluster.Clock, now time.Duration) {
+	switch origin := c.Time - int64(now); {
+	case origin >= r.origin || r.keptUntil != 0 && now >= r.keptUntil:
+		r.origin, r.keptUntil = origin, 0
+	case time.Duration(r.origin-origin) < wallNoise:
+		r.origin, r.keptUntil = max(origin, r.origin-int64(time.Millisecond)), 0 // a late message, or drift
+	case r.keptUntil == 0:
+		r.keptUntil = now + keepReckoning
+	}
+}
+
+// look notes whether the wall clock has jumped.
+func (r *reckoning) look(wall int64, now time.Duration) {
+	origin := wall - int64(now)
+	if time.Duration(origin-r.wallOrigin).Abs() > wallNoise {
+		r.steadySince = now
+	}
+	r.wallOrigin = origin
+}
+
+// Reckon returns cluster time, counted on from the last that this node heard.
+func (a *Agent) Reckon() int64 {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	return a.reckoning.origin + int64(a.Runtime.Elapsed())
+}
+
+// horizons returns where the horizon would be now if control were up: by the reckoning, and by the wall clock.
+func (a *Agent) horizons() (reckoned, byWall int64) {
+	view := a.View()
+	reach := int64(view.Settings.Reach())
+	return a.Reckon() + int64(view.Clock.Followed) + reach, a.Runtime.Now() + reach
+}
+
+// NextHorizon returns about where the horizon would be now if control were up. It serves progress alone.
+func (a *Agent) NextHorizon() int64 { return max(a.horizons()) }
+
+// PledgeLimit is NextHorizon for a pledge, which cannot be taken back. Like the horizon, it follows a large jump of
+// the wall clock only once that has lasted.
+func (a *Agent) PledgeLimit() int64 {
+	reckoned, byWall := a.horizons()
+	if time.Duration(byWall-reckoned) > cluster.SmallJump && a.wallSteadyFor() < cluster.HorizonPatience {
+		return reckoned
+	}
+	return max(reckoned, byWall)
+}
+
+// wallSteadyFor looks at the wall clock, and returns for how long it has run without a jump.
+func (a *Agent) wallSteadyFor() time.Duration {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	now := a.Runtime.Elapsed()
+	a.reckoning.look(a.Runtime.Now(), now)
+	return now - a.reckoning.steadySince
+}
+
+// Live reports whether the horizon has reached the present and is still rising, so that live points can be placed.
+func (a *Agent) Live() bool {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	view := a.View()
+	a.current = a.current || view.Horizon() > a.Runtime.Now()
+	return a.current && a.extended != 0 && a.Runtime.Elapsed()-a.extended < view.Settings.Lead
+}
+
+// awaitPresent ends once the horizon has reached the present. After a stop of the whole cluster that takes a while,
+// since the gap looks like a jump. A router whose own clock is ahead needs control to tell it.
+func (a *Agent) awaitPresent() {
+	for view := a.Await(sched.Forever, (*cluster.View).Formed); !a.Live(); {
+		if fresh, err := a.Fresh(freshTimeout); err == nil && fresh.Horizon() > fresh.Present {
+			a.adoptMu.Lock()
+			a.current = true
+			a.adoptMu.Unlock()
+			return
+		}
+		sched.Sleep(a.Runtime, view.Settings.Pulse())
+	}
+}

@@ -1,0 +1,93 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+const (
+	day     = 24 * time.Hour
+	missing = time.Duration(1) // in place of a member's error
+)
+
+// keeperRig runs a timekeeper of three members.
+type keeperRig struct {
+	*testing.T
+	settings cluster.Settings
+	keeper   timekeeper
+	clock    cluster.Clock
+	elapsed  time.Duration
+}
+
+func newKeeperRig(t *testing.T) *keeperRig {
+	return &keeperRig{T: t, settings: cluster.DefaultSettings()}
+}
+
+func (r *keeperRig) now() int64 { return int64(1000*day + r.elapsed) }
+
+// run lets time pass while each member's clock is wrong by so much.
+func (r *keeperRig) run(length time.Duration, errors ...time.Duration) *keeperRig {
+	for end := r.elapsed + length; r.elapsed < end; {
+		r.elapsed += r.settings.Pulse()
+		members := clocks{members: 3}
+		for _, wrongBy := range slices.Sorted(slices.Values(errors)) {
+			if wrongBy != missing {
+				members.readings = append(members.readings, r.now()+int64(wrongBy))
+			}
+		}
+		before := r.clock
+		if r.clock = r.keeper.advance(before, &r.settings, members, r.elapsed); r.clock != before && r.clock.Horizon <= before.Horizon {
+			r.Fatalf("the clock changed from %+v to %+v", before, r.clock)
+		}
+	}
+	return r
+}
+
+// expect compares how far ages and the horizon are from where they belong.
+func (r *keeperRig) expect(when string, aged, horizon time.Duration) {
+	r.Helper()
+	gotAged, gotHorizon := time.Duration(r.clock.Aged-r.now()), time.Duration(r.clock.Horizon-r.now())-r.settings.Lead
+	if gotAged != aged || gotHorizon != horizon {
+		r.Errorf("%s: ages are off by %v and the horizon by %v", when, gotAged, gotHorizon)
+	}
+}
+
+func TestOneWrongClockMovesNeitherTimeNorHorizon(t *testing.T) {
+	r := newKeeperRig(t).run(time.Second, 0, 0, 0)
+	r.run(2*time.Hour, 0, day, 0).expect("one fast", 0, 0)
+	r.run(2*time.Hour, 0, day, missing).expect("one fast, another down", 0, 0)
+	r.run(2*time.Hour, 0, -day, missing).expect("one slow, another down", -day, 0)
+	r.run(time.Second, 0, 0, 0).expect("all right again", 0, 0)
+	r.run(time.Minute, day, missing, missing).expect("a lone fast member", -time.Minute, -time.Minute)
+}
+
+func TestAJumpIsFollowedOnlyOnceItHasLasted(t *testing.T) {
+	r := newKeeperRig(t).run(50*time.Minute, 0, 0, 0)
+	r.run(7*time.Second, day, day, 0).expect("after seconds", 0, 0)
+	r.run(time.Second, 0, 0, 0).run(7*time.Second, day, day, 0).expect("after seconds again", 0, 0)
+	r.run(2*time.Second, day, day, 0).expect("after 9 s", 0, day)
+	r.run(59*time.Minute, day, day, 0).expect("within the hour", 0, day)
+	r.run(time.Minute, day, day, 0).expect("after the hour", day, day)
+}
+
+func TestAJumpBackHoldsAgesAndNotTheHorizon(t *testing.T) {
+	r := newKeeperRig(t).run(time.Second, 0, 0, 0)
+	r.run(59*time.Minute, -day, -day, -day).expect("while behind", -day, 0)
+	r.run(time.Second, 0, 0, 0).expect("once mended", 0, 0)
+}
+
+func TestAClusterFormedWithWrongClocksComesRight(t *testing.T) {
+	r := newKeeperRig(t)
+	r.settings.HotRetention = time.Minute
+	r.run(time.Minute, -day, -day, -day).run(2*time.Minute+time.Second, 0, 0, 0).expect("formed behind", 0, 0)
+	if r = newKeeperRig(t).run(time.Minute, day, day, day).run(time.Second, 0, 0, 0); r.clock.Aged != r.now() {
+		t.Errorf("formed ahead, ages are off by %v", time.Duration(r.clock.Aged-r.now()))
+	}
+}
+
+func TestOneSlowClockCannotStartAgesFarBehind(t *testing.T) {
+	newKeeperRig(t).run(time.Second, -day, 0, missing).run(time.Second, -day, 0, 0).expect("with all three", 0, 0)
+}

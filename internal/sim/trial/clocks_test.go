@@ -1,0 +1,129 @@
+package trial
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// jumpControl puts the clocks of all of control ahead, for less time than anything takes to follow them.
+func (t *trial) jumpControl(*host) {
+	aging := func(h *host) bool { return h.up() && h.node.Agent.View().Clock.Aged != 0 }
+	wrong := func(h *host) bool { return h.machine.ClockError != 0 }
+	if !slices.ContainsFunc(t.hosts, aging) || slices.ContainsFunc(t.hosts, wrong) {
+		return
+	}
+	members := t.with(cluster.Control)
+	setClocks(members, t.Between(5*time.Second, pick(t.World, time.Minute, 48*time.Hour)))
+	t.Sleep(t.Between(0, 3*time.Second))
+	setClocks(members, 0)
+}
+
+func setClocks(hosts []*host, wrongBy time.Duration) {
+	for _, h := range hosts {
+		h.machine.ClockError = wrongBy
+	}
+}
+
+func (t *trial) restart(hosts []*host, away time.Duration) {
+	for _, h := range hosts {
+		t.takeDown(h, true)
+	}
+	t.Sleep(away)
+	for _, h := range hosts {
+		h.keptDown--
+	}
+}
+
+func (t *trial) routersView() *cluster.View { return t.with(cluster.Router)[0].node.Agent.View() }
+
+func (t *trial) requireRightTime(within time.Duration) {
+	if c := t.routersView().Clock; time.Duration(c.Aged-t.Now()) > clockSlack || time.Duration(t.Now()-c.Aged) > within {
+		t.Fail(fmt.Errorf("ages are judged at %s, and it is %s", clock(c.Aged), clock(t.Now())))
+	}
+}
+
+func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
+	const day = 24 * time.Hour
+	for name, c := range map[string]struct {
+		by, length         time.Duration
+		restart, everyNode bool
+		delaysSchemes      bool
+	}{
+		"ahead for seconds":                  {by: day, length: 6 * time.Second},
+		"ahead for seconds, on every node":   {by: day, length: 6 * time.Second, everyNode: true},
+		"ahead for seconds, from a restart":  {by: day, length: 6 * time.Second, restart: true},
+		"behind for seconds":                 {by: -day, length: 6 * time.Second},
+		"behind for minutes, from a restart": {by: -day, length: 2 * time.Minute, restart: true},
+		"ahead for minutes":                  {by: day, length: 2 * time.Minute, delaysSchemes: true},
+	} {
+		test.Run(name, func(test *testing.T) {
+			var longest time.Duration
+			var refusals int
+			err := sim.Run(*firstSeed, func(w *sim.World) {
+				t := plainTrial(w, nil)
+				w.Go(func() { t.probe(&longest, &refusals) })
+				struck := t.with(cluster.Control)
+				if c.everyNode {
+					struck = t.hosts
+				}
+				w.Sleep(2 * time.Second)
+				if c.restart {
+					t.restart(struck, 5*time.Second)
+				}
+				setClocks(struck, c.by)
+				w.Sleep(c.length)
+				if trouble := strings.Join(t.routersView().ClockTrouble(), " "); !strings.Contains(trouble, "Cluster time is") {
+					w.Fail(fmt.Errorf("the trouble with the clocks is %q", trouble))
+				}
+				setClocks(struck, 0)
+				if c.restart {
+					t.restart(struck, time.Second)
+				}
+				w.Sleep(15 * time.Second)
+				t.requireRightTime(time.Second)
+				if ahead := time.Duration(t.routersView().Horizon() - w.Now()); (ahead > t.settings.Lead) != c.delaysSchemes {
+					w.Fail(fmt.Errorf("the horizon is %v ahead", ahead))
+				}
+				if err := t.with(cluster.Router)[0].node.Ready(); err != nil {
+					w.Fail(err)
+				}
+			})
+			if err != nil || refusals > 0 || longest > time.Second {
+				test.Errorf("%d refusals, and a wait of %v: %v", refusals, longest, err)
+			}
+		})
+	}
+}
+
+func TestTheTimeOfAStopOfAllNodesIsBelievedSlowly(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := plainTrial(w, nil)
+		longer := t.settings
+		longer.HotRetention = longer.LateWindow
+		t.await("shortening the hot retention", formLimit, func() error {
+			return t.ask(t.hosts[0], func() error { return t.hosts[0].node.Agent.Configure(t.settings, longer) })
+		})
+		t.restart(t.hosts, 10*time.Minute)
+		router := t.with(cluster.Router)[0]
+		t.await("a ready router", 15*time.Second, func() error { return t.ask(router, func() error { return router.node.Ready() }) })
+		t.check(router.Name, t.writeEverywhere())
+		if behind := time.Duration(w.Now() - t.routersView().Clock.Aged); behind < 10*time.Minute {
+			w.Fail(fmt.Errorf("ages are already judged only %v behind", behind))
+		}
+		// The wait goes on under a new leader.
+		w.Sleep(time.Minute)
+		t.restart([]*host{t.controlLeader()}, 5*time.Second)
+		if w.Sleep(5 * time.Second); t.routersView().Clock.JumpFor < time.Minute {
+			w.Fail(fmt.Errorf("the clock is %+v", t.routersView().Clock))
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
