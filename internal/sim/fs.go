@@ -99,6 +99,20 @@ func (f fileSystem) Rename(from, to string) error {
 	return nil
 }
 
+func (f fileSystem) Link(from, to string) error {
+	source, sourceErr := f.entry("link", from, true)
+	target, targetErr := f.entry("link", to, false)
+	if err := errors.Join(sourceErr, targetErr); err != nil {
+		return err
+	}
+	if target.node != nil {
+		return &fs.PathError{Op: "link", Path: to, Err: syscall.EEXIST}
+	}
+	target.node = source.node
+	f.change(target)
+	return nil
+}
+
 func (f fileSystem) MakeDir(name string) error {
 	if name = path.Clean(name); name == "." {
 		return nil

@@ -51,16 +51,24 @@ type Group struct {
 	Founders []uint64 // the replicas that the group started with
 	Leader   string   // the node that should lead when it can
 	Live     bool     // the group has committed an entry, so a scheme may name it
+
+	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
+	RebuiltAt int64 `json:",omitempty"`
+	Gaps      []Gap `json:",omitempty"`
+	// Accepted holds the ids of the last gaps that an operator gave up on. ReckonedAt is when a gap was last
+	// declared; it covered whatever had been acknowledged by then.
+	Accepted   []uint64 `json:",omitempty"`
+	ReckonedAt int64    `json:",omitempty"`
 }
 
 // Member is one replica of a group.
 type Member struct {
 	Replica uint64 // its Raft id, never used again
 	Node    string
-	Disk    uint64
+	Disk    uint64 // 0 once the replica has been set aside, though its disk goes on
 	Leaving bool   // it is to be removed once its replacement votes
 	Since   uint64 // the revision at which it joined or, if it is leaving, began to
-	// Inherits is set by an operator's recovery: the replica on the same disk whose log this one takes over.
+	// Inherits is set by a recovery: the replica, or the copy set aside, on the same disk whose log this one takes over.
 	Inherits uint64 `json:",omitempty"`
 	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
 	// until control knows a bound on all that the earlier members pledged.

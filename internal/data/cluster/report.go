@@ -19,6 +19,24 @@ type Report struct {
 	PointsApplied int64
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status
+	Aside         []AsideReport
+}
+
+// AsideReport describes a copy of a replica that the node has set aside.
+type AsideReport struct {
+	ID      uint64
+	Group   timeline.GroupID
+	Replica uint64
+	Disk    uint64 // the identity that the node's disk had then
+	Reason  string
+	// Whole is set unless the copy is known to have lost or forgotten entries.
+	Whole                       bool
+	LastTerm, LastIndex, Commit uint64
+	Floor                       int64 // it holds every point that its group accepted below this
+	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
+	Surplus Gap
+	// Closes holds the ids of the gaps that salvage has filled from the copy.
+	Closes []uint64
 }
 
 // Mark says how far a disk has come. Others remember it, so that an old copy of the disk can be told from it.
@@ -42,7 +60,8 @@ type ReplicaReport struct {
 	Replica             uint64
 	CaughtUp            bool   // it votes, knows its leader, and has applied nearly all that is committed
 	LastTerm, LastIndex uint64 // the end of its log
-	Floor               int64  // it holds every point that its group ever accepts below this
+	Commit              uint64
+	Floor               int64 // it holds every point that its group ever accepts below this
 	Meters              int64
 	HotBytes            int64
 	// The rest is set by the group's leader alone, once it has committed an entry in its term.
@@ -52,6 +71,9 @@ type ReplicaReport struct {
 	// ConfRevision is the revision of the group's record that Conf was last changed for.
 	ConfRevision uint64
 	Load         *Load
+	// Lacks is the gap that a router has shown, by an acknowledgment that the log does not hold. Its ID is 0 if
+	// there is none.
+	Lacks Gap
 }
 
 // Load is the traffic that was offered to a group's leader in some period, refused points included.

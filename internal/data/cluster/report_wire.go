@@ -14,7 +14,7 @@ import (
 // Reports are binary because the control leader decodes one from every node each second. Their layout is in
 // docs/formats/consensus.md.
 
-const reportVersion = 1
+const reportVersion = 2
 
 var errBadReport = errors.New("a report is malformed, or of a version that this program does not know")
 
@@ -71,11 +71,31 @@ func (r *Report) code(c *coder) {
 	c.flag(&r.Ready)
 	list(c, &r.Problems, func(p *Problem) { texts(c, &p.Kind, &p.Message) })
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })
+	list(c, &r.Aside, func(aside *AsideReport) { aside.code(c) })
+}
+
+func (a *AsideReport) code(c *coder) {
+	numbers(c, &a.Group)
+	numbers(c, &a.ID, &a.Replica, &a.Disk, &a.LastTerm, &a.LastIndex, &a.Commit)
+	numbers(c, &a.Floor)
+	texts(c, &a.Reason)
+	c.flag(&a.Whole)
+	a.Surplus.code(c)
+	list(c, &a.Closes, func(id *uint64) { numbers(c, id) })
+}
+
+func (g *Gap) code(c *coder) {
+	numbers(c, &g.ID)
+	if g.ID != 0 {
+		numbers(c, &g.From, &g.Until)
+		numbers(c, &g.Shown.Reign, &g.Shown.Index)
+	}
 }
 
 func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Group)
-	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Term, &r.ConfRevision)
+	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision)
+	r.Lacks.code(c)
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)

@@ -10,7 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A lost majority never heals by itself, since the missing members may hold acknowledged points. Only an
@@ -19,10 +18,6 @@ import (
 const (
 	// electionPatience is how long control may be without a leader before its majority counts as lost.
 	electionPatience = 3 * time.Second
-	gatherTimeout    = time.Second
-	gatherWidth      = 256
-	// revisionLeap puts a rebuilt view ahead of any that the old control group made and no one saw.
-	revisionLeap = 1 << 20
 )
 
 func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) ([]cluster.Loss, error) {
@@ -43,63 +38,6 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) ([]cluster.
 		return err
 	})
 	return losses, err
-}
-
-// recoverControl starts a new control group, of the members that answer, from the newest view that any node has.
-func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
-	s.founding.Acquire(1, sched.Forever)
-	defer s.founding.Release(1)
-	founders, _ := s.founders()
-	if len(founders) == 0 || founders[0].Name != s.host.Name {
-		return loss, &rpc.Error{Code: rpc.NotLeader}
-	}
-	s.gatherViews() // the first round may bring word of more nodes
-	loss = cluster.Loss{Missing: s.gatherViews(), Survivor: s.host.Name}
-	view := s.agent.View()
-	if !view.Formed() {
-		return loss, rpc.Errorf(rpc.Conflict, "no node that can be reached has a timeline to recover from")
-	}
-	loss.Effect = fmt.Sprintf("Control starts again from scheme %d, with %d members. No point is deleted. ", view.Timeline.Version(), len(founders))
-	if len(loss.Missing) == 0 {
-		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
-	} else {
-		loss.Effect += "A later scheme known only to the missing nodes is lost, with the points written under it; such a node must come back on an empty disk."
-	}
-	if folded := view.Timeline.Past().Version; folded > 0 {
-		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
-	}
-	if loss.Recovered = apply; !apply {
-		return loss, nil
-	}
-	leap := *view
-	leap.Revision += revisionLeap
-	d := &draft{view.Since(view.Position()), &leap}
-	group := planner.GroupChange{New: true, Leader: s.host.Name}
-	for _, f := range founders {
-		d.setNode(cluster.Node{Identity: f.Identity})
-		group.Add = append(group.Add, f.Name)
-	}
-	d.setGroup(s.changed(&cluster.View{Nodes: d.Nodes, Revision: leap.Revision}, cluster.Group{}, group))
-	// The old group may have published a horizon that none of these nodes saw.
-	d.Clock.Horizon = max(d.Clock.Horizon, floorMilli(s.agent.NextHorizon()))
-	s.log.Warn("rebuilding the control group", "version", view.Timeline.Version(), "missing", loss.Missing)
-	return loss, s.agent.Adopt(d.Update)
-}
-
-// gatherViews brings this node's view up to every other's, and returns the nodes that did not answer.
-func (s *Service) gatherViews() (missing []string) {
-	view := s.agent.View()
-	failed := make([]bool, len(view.Nodes))
-	_ = sched.Parallel(s.rt, len(view.Nodes), gatherWidth, func(i int) error {
-		failed[i] = s.agent.Pull(view.Nodes[i].Addr, gatherTimeout) != nil
-		return nil
-	})
-	for i, n := range view.Nodes {
-		if failed[i] && (!n.Retiring || holdsReplica(view, n.Name)) {
-			missing = append(missing, n.Name)
-		}
-	}
-	return missing
 }
 
 // recoverGroups describes every data group that has lost its majority, and drafts the recovery of the chosen.

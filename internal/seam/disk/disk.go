@@ -22,6 +22,8 @@ type FS interface {
 	Remove(path string) error
 	RemoveAll(path string) error
 	Rename(from, to string) error
+	// Link gives a file a second name, which must be free. Its bytes stay until both are removed.
+	Link(from, to string) error
 	// MakeDir creates a folder and its parents durably, if they are missing.
 	MakeDir(path string) error
 	// List returns the sorted names in a folder.
@@ -84,6 +86,9 @@ func (o OS) RemoveAll(path string) error { return os.RemoveAll(o.abs(path)) }
 
 // Rename implements FS.
 func (o OS) Rename(from, to string) error { return os.Rename(o.abs(from), o.abs(to)) }
+
+// Link implements FS.
+func (o OS) Link(from, to string) error { return os.Link(o.abs(from), o.abs(to)) }
 
 // MakeDir implements FS.
 func (o OS) MakeDir(path string) error {

@@ -1,0 +1,83 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Stamp names one entry of a group's log. The index alone does not: after a majority has forgotten, two histories
+// can hold different entries at it.
+type Stamp struct {
+	Reign uint64 // the random id of the leadership that made the entry
+	Index uint64
+}
+
+// Gap is a stretch of time in which a group is known to lack points that may have been acknowledged. It stands
+// until salvage has brought them back, or an operator accepts the loss.
+type Gap struct {
+	ID          uint64
+	From, Until int64
+	// Salvage closes the gap with any copy that holds the entry Shown, or with a whole copy of one of the replicas
+	// GivenUp.
+	Shown   Stamp    `json:",omitzero"`
+	GivenUp []uint64 `json:",omitempty"`
+}
+
+// LostSpan is the meters and the times, From up to Until, of which points may be missing.
+type LostSpan struct {
+	Keys        point.KeyRange
+	From, Until int64
+}
+
+// Lost returns the spans with gaps that a read touches, cut to its range of time, in order of meter and time. An
+// answer is complete only if there are none.
+func (v *View) Lost(sel point.Selector) (spans []LostSpan) {
+	for i := range v.Groups {
+		if g := &v.Groups[i]; len(g.Gaps) > 0 {
+			spans = append(spans, v.LostBy(g, sel)...)
+		}
+	}
+	return joinSpans(spans)
+}
+
+// LostBy is Lost for the gaps of one group.
+func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
+	for _, gap := range g.Gaps {
+		within := sel
+		within.From, within.To = max(sel.From, gap.From), min(sel.To, gap.Until)
+		if within.From >= within.To {
+			continue
+		}
+		// Members that were given up, and still took writes, never heard of the schemes since the rebuilding.
+		reach := within
+		reach.From = min(within.From, cmp.Or(g.RebuiltAt, within.From))
+		reach.To = max(within.To, reach.From+1)
+		for _, p := range v.Timeline.Touching(reach) {
+			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To)}
+			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && gap.From <= g.RebuiltAt {
+				span.Until = within.To
+			}
+			if p.Group == g.ID && span.From < span.Until {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return joinSpans(spans)
+}
+
+// joinSpans sorts spans, and makes one of those with the same meters whose times meet.
+func joinSpans(spans []LostSpan) (joined []LostSpan) {
+	slices.SortFunc(spans, func(a, b LostSpan) int {
+		return cmp.Or(cmp.Compare(a.Keys.Start, b.Keys.Start), cmp.Compare(a.Keys.End, b.Keys.End), cmp.Compare(a.From, b.From))
+	})
+	for _, s := range spans {
+		if last := len(joined) - 1; last >= 0 && joined[last].Keys == s.Keys && s.From <= joined[last].Until {
+			joined[last].Until = max(joined[last].Until, s.Until)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
+}
