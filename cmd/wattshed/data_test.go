@@ -34,7 +34,7 @@ func TestWriteThenQuery(t *testing.T) {
 
 	expect(t, "query --meter 007"+url, "", 0, formatInstant(at.Add(2*time.Second)), "233.29", "5.374")
 	expect(t, "query aggregate --prefix= --format json"+url, "", 0, `"count":3,`, `"complete":true`)
-	expect(t, "query top --prefix= --field load --n 1 --format csv"+url, "", 0, `"=""007"""`)
+	expect(t, "query top --prefix= --field load --n 1 --format csv"+url, "", 0, "\n007,")
 	expect(t, "query meters --prefix= --limit 1"+url, "", 0, "007", `--after "007"`)
 
 	exported := filepath.Join(t.TempDir(), "out.csv")

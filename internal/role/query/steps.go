@@ -84,7 +84,7 @@ func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
 	}
 	var bounds []int64
 	for end := time.Unix(0, math.MaxInt64); len(bounds) < 2 || bounds[len(bounds)-1] < to; {
-		start := dayStart(year, month, day, zone)
+		start := DayStart(year, month, day, zone)
 		if start.After(end) {
 			return steps{bounds: append(bounds, math.MaxInt64)}
 		}
@@ -99,9 +99,9 @@ func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
 	return steps{bounds: slices.Compact(bounds)}
 }
 
-// dayStart returns the first moment at which the zone's clocks show that date or a later one. Where clocks
+// DayStart returns the first moment at which the zone's clocks show that date or a later one. Where clocks
 // change at midnight, that hour is missing or repeated, and time.Date may pick either side.
-func dayStart(year int, month time.Month, day int, zone *time.Location) time.Time {
+func DayStart(year int, month time.Month, day int, zone *time.Location) time.Time {
 	midnight := time.Date(year, month, day, 0, 0, 0, 0, time.UTC)
 	for t := midnight.Add(-24 * time.Hour).In(zone); ; {
 		_, offset := t.Zone()

@@ -115,8 +115,8 @@ func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
 func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	f.idsOnly = true
 	limit := defaultMeterPage
-	if f.csv {
-		// CSV has no way to say that there are more, so it is cut only where the caller asks.
+	if f.format != "json" {
+		// A table has no way to say that there are more, so it is cut only where the caller asks.
 		limit = math.MaxInt
 	}
 	return latest(reader, f, limit, func(*query.Answer) {})
@@ -133,7 +133,12 @@ func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 // latest answers with the last row of each meter, narrowed and then paged.
 func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Answer)) (*query.Answer, error) {
 	q := f.query(f.timeOr("from", reader.HotFrom()), f.timeOr("to", math.MaxInt64))
-	if limit = f.count("limit", limit, maxMeterPage); f.err != nil {
+	if f.text("limit") == "all" {
+		limit = math.MaxInt
+	} else {
+		limit = f.count("limit", limit, maxMeterPage)
+	}
+	if f.err != nil {
 		return nil, f.err
 	}
 	if after := f.text("after"); after != "" {
@@ -164,6 +169,9 @@ func ReplicaRoutes(
 		id, err := strconv.ParseUint(r.PathValue("partition"), 10, 32)
 		if err != nil {
 			form.fail(fmt.Sprintf("partition %.20q is not a number", r.PathValue("partition")))
+		}
+		if form.format == "parquet" {
+			form.fail("a store answers in JSON or CSV, and only a router in Parquet")
 		}
 		if form.err != nil {
 			writeReadError(w, form.err)

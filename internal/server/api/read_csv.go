@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"regexp"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -21,11 +22,7 @@ type csvFormat struct {
 func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
 	c.times.precision = c.form.precision
 	header.Set("Content-Type", "text/csv; charset=utf-8")
-	header.Set("Wattshed-From", string(c.times.append(nil, c.answer.From)))
-	header.Set("Wattshed-To", string(c.times.append(nil, c.answer.To)))
-	if c.answer.RetainedFrom != 0 {
-		header.Set("Wattshed-Retained-From", string(c.times.append(nil, c.answer.RetainedFrom)))
-	}
+	setExtentHeaders(header, c.form, c.answer)
 	if c.form.idsOnly {
 		return append(dst, "meter\n"...)
 	}
@@ -39,14 +36,17 @@ func (c *csvFormat) begin(dst []byte, header http.Header) []byte {
 	return append(dst, '\n')
 }
 
-// notText matches the ids that a spreadsheet could take for a formula, a number, a date or a truth value.
-var notText = regexp.MustCompile(`^(?i:[^\pL]|(true|false)\s*$|` +
-	`(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[ ./-]*\d[\d ,./-]*$)`)
+var signedNumber = regexp.MustCompile(`^[-+](\d+\.?\d*|\.\d+)([eE][-+]?\d+)?$`)
+
+// isFormula reports whether a spreadsheet would run the cell.
+func isFormula(cell []byte) bool {
+	return len(cell) > 0 && strings.IndexByte("=+-@\t\r", cell[0]) >= 0 && !signedNumber.Match(cell)
+}
 
 func doubleQuotes(text []byte) []byte { return bytes.ReplaceAll(text, []byte(`"`), []byte(`""`)) }
 
 func (c *csvFormat) appendID(dst, id []byte) []byte {
-	if !c.form.exactIDs && notText.Match(id) {
+	if !c.form.exactIDs && isFormula(id) {
 		id = append(append([]byte(`="`), doubleQuotes(id)...), '"')
 	}
 	// Spreadsheets in many locales split cells at a semicolon or a tab.
@@ -104,10 +104,10 @@ func appendCSVSummary(dst []byte, r *query.Rows, i int) []byte {
 	return dst
 }
 
-// end breaks the connection after a failure, because CSV has no way to say that rows are missing.
+// end opens a quote after a failure and never closes it, so that a reader of CSV refuses the file.
 func (c *csvFormat) end(dst []byte, err error) []byte {
 	if err != nil {
-		panic(http.ErrAbortHandler)
+		dst = append(dst, `"THIS ANSWER IS INCOMPLETE: `+strings.ReplaceAll(err.Error(), `"`, "'")+"\n"...)
 	}
 	return dst
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -29,11 +30,13 @@ type readForm struct {
 	ctx    context.Context
 	values url.Values
 	fields []string
+	socket net.Conn // see closingSocket
 	err    error
 
 	precision precision
-	csv       bool
-	exactIDs  bool // leave ids in CSV as they are, even those that a spreadsheet would change
+	format    string
+	endMark   string // if set, it follows the answer, and then comes what a JSON answer ends with
+	exactIDs  bool   // leave ids in CSV as they are, even those that a spreadsheet would run
 	idsOnly   bool
 	explain   bool
 }
@@ -51,12 +54,13 @@ func parseReadForm(w http.ResponseWriter, r *http.Request) *readForm {
 // newReadForm also reads the parameters that say how to spell the answer.
 func newReadForm(w http.ResponseWriter, r *http.Request, fields []string) *readForm {
 	f := parseReadForm(w, r)
-	f.fields = fields
+	f.fields, f.socket = fields, closingSocket(r)
 	var err error
 	if f.precision, err = parsePrecision(f.text("precision")); err != nil {
 		f.fail(err.Error())
 	}
-	f.csv, f.exactIDs = f.choice("format", "json", "csv") == "csv", f.choice("ids", "text", "exact") == "exact"
+	f.format, f.endMark = f.choice("format", "json", "csv", "parquet"), f.text("end_mark")
+	f.exactIDs = f.choice("ids", "text", "exact") == "exact"
 	f.explain = f.choice("explain", "false", "true") == "true"
 	return f
 }

@@ -28,25 +28,37 @@ type rowFormat interface {
 
 // send streams the answer to the client.
 func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
-	format := newJSONFormat(f, answer)
-	if f.csv {
+	format, next := newJSONFormat(f, answer), answer.Next
+	switch f.format {
+	case "csv":
 		format = &csvFormat{form: f, answer: answer}
+	case "parquet":
+		table := newParquetFormat(f, answer)
+		format, next = table, table.next
+	}
+	if f.endMark != "" {
+		format = &markedFormat{rowFormat: format, ending: jsonFormat{form: f, answer: answer}}
 	}
 	out := newSender(w)
 	defer out.release()
 	out.bytes = format.begin(out.bytes, w.Header())
-	rows, err := answer.Next()
-	for ; rows != nil; rows, err = answer.Next() {
+	resetOnClose(f.socket, true)
+	rows, err := next()
+	for ; rows != nil; rows, err = next() {
 		if out.bytes = format.appendRows(out.bytes, rows); !out.sendIfFull() {
 			return
 		}
 	}
 	if err != nil && !out.begun {
 		writeReadError(w, err)
-		return
+	} else {
+		out.bytes = format.end(out.bytes, err)
+		out.finish()
 	}
-	out.bytes = format.end(out.bytes, err)
-	out.finish()
+	if err != nil && out.begun && f.format != "json" && f.endMark == "" {
+		breakOff(w, f.socket)
+	}
+	resetOnClose(f.socket, false)
 }
 
 // sender gathers the bytes of an answer and sends them in large parts.

@@ -117,18 +117,19 @@ func TestAnswersHaveThePublishedShape(t *testing.T) {
 	}
 }
 
-func TestCSVKeepsIdsAsText(t *testing.T) {
+func TestCSVHoldsIdsExactlyUnlessTheyAreFormulas(t *testing.T) {
 	rig := newReadRig(t, fewReports())
 	want := "meter,time,end,count,voltage,load,temperature," +
 		"voltage.count,voltage.min,voltage.max,voltage.sum,load.count,load.min,load.max,load.sum,temperature.count,temperature.min,temperature.max,temperature.sum\n" +
 		"007,60,120,2,229.5,,,2,228.9,230.1,459,0,,,,0,,,\n007,610,,1,231,-0.05,21.5,,,,,,,,,,,,\n"
-	if _, got, _ := rig.ask("/v1/readings?meter=007&from=0&to=700&precision=s&format=csv&ids=exact"); got != want {
+	if _, got, _ := rig.ask("/v1/readings?meter=007&from=0&to=700&precision=s&format=csv"); got != want {
 		t.Errorf("got\n%swant\n%s", got, want)
 	}
 	format := csvFormat{form: &readForm{}}
 	for id, want := range map[string]string{
 		"north/1": "north/1", "östra": "östra", "marina/7": "marina/7", "a,b": `"a,b"`, "a\"\n": "\"a\"\"\n\"",
-		"007": `"=""007"""`, "=1+1": `"=""=1+1"""`, `@"`: `"=""@"""""""`, "TRUE": `"=""TRUE"""`, "Mar-1": `"=""Mar-1"""`,
+		"007": "007", "871687120000000001": "871687120000000001", "TRUE": "TRUE", "Mar-1": "Mar-1", "-5.1": "-5.1", "+4412": "+4412",
+		"=1+1": `"=""=1+1"""`, `@"`: `"=""@"""""""`, "-1+1": `"=""-1+1"""`, "+a": `"=""+a"""`, "\t1": "\"=\"\"\t1\"\"\"",
 	} {
 		if got := string(format.appendID(nil, []byte(id))); got != want {
 			t.Errorf("%q was written as %s, want %s", id, got, want)

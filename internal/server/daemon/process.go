@@ -104,7 +104,7 @@ func (p *process) serveHTTP(ctx context.Context, address string, routes []api.Ro
 	}
 	server := &http.Server{
 		Handler:           api.NewHandler(routes, &p.guard, p.registry),
-		ConnContext:       drawLife,
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return api.WithConn(drawLife(ctx, c), c) },
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
