@@ -28,6 +28,7 @@ const (
 const (
 	dialTimeout        = 3 * time.Second
 	maxIdleConnections = 8192
+	maxRedirects       = 5
 	// maxErrorBytes leaves room for a refusal that lists every line of the largest request.
 	maxErrorBytes = 32 << 20
 )
@@ -46,7 +47,7 @@ type Config struct {
 	// Gzip compresses the bodies of writes.
 	Gzip bool
 	// RetryFor is how long after its start a call may begin another attempt.
-	// A negative value allows a single attempt.
+	// A negative value allows a single attempt. With zero, an open Writer has no limit.
 	RetryFor time.Duration
 	// MeterTag is the cluster's --meter-tag.
 	MeterTag string
@@ -58,6 +59,8 @@ type Client struct {
 	routers *routers
 	// waryUntil is when large writes may again be sent without asking first, in Unix nanoseconds.
 	waryUntil atomic.Int64
+	// bodyLimit is half the smallest write that was refused as too large, or 0 if none was.
+	bodyLimit atomic.Int64
 }
 
 // New checks the configuration. It makes no request.
@@ -73,7 +76,6 @@ func New(config Config) (*Client, error) {
 		}
 		bases[i] = strings.TrimRight(raw, "/")
 	}
-	config.RetryFor = cmp.Or(config.RetryFor, DefaultRetryFor)
 	config.MeterTag = cmp.Or(config.MeterTag, DefaultMeterTag)
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -83,8 +85,19 @@ func New(config Config) (*Client, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
-	return &Client{config: config, routers: newRouters(&http.Client{Transport: transport}, bases, config.InOrder)}, nil
+	web := &http.Client{Transport: transport, CheckRedirect: keepMethod}
+	return &Client{config: config, routers: newRouters(web, bases, config.InOrder)}, nil
 }
+
+// keepMethod follows only a redirect that repeats the request. One that turns it into a GET would succeed, and change nothing.
+func keepMethod(next *http.Request, earlier []*http.Request) error {
+	if next.Method != earlier[0].Method || len(earlier) > maxRedirects {
+		return http.ErrUseLastResponse
+	}
+	return nil
+}
+
+func (c *Client) retryFor() time.Duration { return cmp.Or(c.config.RetryFor, DefaultRetryFor) }
 
 // Node returns a client for the single process at an address that Status
 // lists. It shares this client's credentials, URL scheme and connections.
@@ -111,17 +124,31 @@ func (e *Error) Error() string {
 }
 
 func readError(resp *http.Response) *Error {
+	if to, err := resp.Location(); err == nil && resp.StatusCode/100 == 3 {
+		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("nothing was done: the URL redirects to %s://%s%s; give the router's final URL", to.Scheme, to.Host, to.Path)}
+	}
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
 	var answer struct {
 		Error
 		Accepted int       `json:"accepted"`
 		Refused  []Refusal `json:"refused"`
 	}
-	if json.Unmarshal(body, &answer) != nil {
+	if isPage(resp) {
+		return &Error{Status: resp.StatusCode, Message: "a proxy or another server answered: " + http.StatusText(resp.StatusCode)}
+	} else if json.Unmarshal(body, &answer) != nil {
 		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body))}
 	}
 	answer.Status, answer.accepted, answer.refused = resp.StatusCode, answer.Accepted, answer.Refused
 	return &answer.Error
+}
+
+func isPage(resp *http.Response) bool {
+	return strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html")
+}
+
+// notARouter is the error for a 2xx that no router would give, such as a proxy's page.
+func notARouter(status int) *Error {
+	return &Error{Status: status, Message: "the answer is not a router's; check the URL and any proxy"}
 }
 
 type request struct {
@@ -161,22 +188,23 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 }
 
 // open retries a request until its answer begins.
-func (c *Client) open(ctx context.Context, r request) (io.ReadCloser, error) {
-	pause := newBackoff(c.config.RetryFor)
+func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
+	pause := newBackoff(c.retryFor())
 	for {
 		resp, err := c.send(ctx, c.routers.pick(), r)
-		if err == nil {
-			return resp.Body, nil
-		}
-		if !retryable(err) || !pause.wait(ctx) {
-			return nil, err
+		if err == nil || !retryable(err) || !pause.wait(ctx) {
+			return resp, err
 		}
 	}
 }
 
 // Get returns the body of any endpoint, such as "/metrics". The caller closes it.
 func (c *Client) Get(ctx context.Context, path string) (io.ReadCloser, error) {
-	return c.open(ctx, request{method: http.MethodGet, path: path})
+	resp, err := c.open(ctx, request{method: http.MethodGet, path: path})
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
 }
 
 // Call sends in as JSON to any endpoint that is harmless to repeat, and decodes
@@ -190,15 +218,21 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 		}
 		r.body, r.contentType = body, "application/json"
 	}
-	body, err := c.open(ctx, r)
+	resp, err := c.open(ctx, r)
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	if out == nil {
+	defer resp.Body.Close()
+	if out == nil && (resp.StatusCode == http.StatusNoContent || method == http.MethodGet && !isPage(resp)) {
 		return nil
 	}
-	if err := json.NewDecoder(body).Decode(out); err != nil {
+	if out == nil {
+		out = new(struct{})
+	}
+	err = json.NewDecoder(resp.Body).Decode(out)
+	if errors.As(err, new(*json.SyntaxError)) || errors.Is(err, io.EOF) {
+		return notARouter(resp.StatusCode)
+	} else if err != nil {
 		return fmt.Errorf("reading the answer of %s: %w", path, err)
 	}
 	return nil

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// anyMeasurement is the name that a cluster takes whatever its --measurements, and that claims none.
+const anyMeasurement = "_"
+
 // Point is one report of one meter.
 type Point struct {
 	Meter  string
@@ -30,7 +33,7 @@ func (p Point) AppendLine(dst []byte, meterTag string) ([]byte, error) {
 	if len(p.Values) == 0 {
 		return dst, errors.New("the point has no values")
 	}
-	line := appendEscaped(append(dst, "reading,"...), meterTag)
+	line := appendEscaped(append(dst, anyMeasurement+","...), meterTag)
 	line = appendEscaped(append(line, '='), p.Meter)
 	if !spellable(p.Meter) {
 		return dst, fmt.Errorf("line protocol cannot carry the meter id %q", p.Meter)

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"maps"
@@ -22,6 +23,8 @@ type Query struct {
 	Step time.Duration
 	// ByMeter makes Aggregate keep the meters apart.
 	ByMeter bool
+	// Fields makes Aggregate compute only these.
+	Fields []string
 }
 
 // Values spells the query as the parameters of a request, with times in nanoseconds.
@@ -40,6 +43,9 @@ func (q Query) Values() url.Values {
 	}
 	if q.Step != 0 {
 		values.Set("step", q.Step.String())
+	}
+	if len(q.Fields) > 0 {
+		values["field"] = q.Fields
 	}
 	if q.ByMeter {
 		values.Set("by", "meter")
@@ -95,48 +101,76 @@ func (c *Client) ReplicaReadings(ctx context.Context, partition PartitionID) (*R
 // Ask puts any question whose answer is rows, such as "latest" for /v1/latest.
 // Times among the parameters are in nanoseconds, as Query.Values gives them.
 func (c *Client) Ask(ctx context.Context, question string, parameters url.Values) (*Rows, error) {
-	inNanoseconds := url.Values{}
-	maps.Copy(inNanoseconds, parameters)
-	inNanoseconds.Set("precision", string(Nanoseconds))
-	body, err := c.ask(ctx, question, inNanoseconds)
+	body, err := c.ask(ctx, question, parameters, "precision", string(Nanoseconds))
 	if err != nil {
 		return nil, err
 	}
 	return newRows(body), nil
 }
 
-// Export copies the router's own spelling of an answer to out: JSON, or CSV with
-// the parameter format=csv. After an error, what was written is not the whole answer.
+// Export copies the router's own spelling of an answer to out: JSON, or with the parameter
+// format CSV or Parquet. After an error, what was written is not the whole answer.
 func (c *Client) Export(ctx context.Context, out io.Writer, question string, parameters url.Values) error {
-	body, err := c.ask(ctx, question, parameters)
+	_, err := c.ExportWithExtent(ctx, out, question, parameters)
+	return err
+}
+
+// ExportWithExtent is Export, and returns what the answer says about itself.
+func (c *Client) ExportWithExtent(ctx context.Context, out io.Writer, question string, parameters url.Values) (Extent, error) {
+	// A proxy may end a cut answer as it would a whole one, so the router is asked to mark the end.
+	mark := rand.Text()
+	body, err := c.ask(ctx, question, parameters, "end_mark", mark)
 	if err != nil {
-		return err
+		return Extent{}, err
 	}
 	defer body.Close()
-	var last tail
-	if _, err := io.Copy(out, io.TeeReader(body, &last)); err != nil {
-		return fmt.Errorf("%w: %w", ErrIncomplete, err)
+	ending, err := copyUpTo(out, body, []byte(mark))
+	if err != nil {
+		return Extent{}, err
 	}
-	// A CSV answer that fails breaks its connection instead.
-	if parameters.Get("format") != "csv" && !bytes.HasSuffix(bytes.TrimSpace(last), []byte(`"complete":true}`)) {
-		return fmt.Errorf("%w: it ends in %s", ErrIncomplete, bytes.TrimSpace(last))
-	}
-	return nil
+	return readEnding(ending, Precision(parameters.Get("precision")))
 }
 
-// tail keeps the end of what is written to it.
-type tail []byte
-
-func (t *tail) Write(p []byte) (int, error) {
-	const kept = 200
-	*t = append(*t, p[max(0, len(p)-kept):]...)
-	*t = (*t)[max(0, len(*t)-kept):]
-	return len(p), nil
+// copyUpTo copies what comes before the mark, and returns what follows it.
+func copyUpTo(out io.Writer, in io.Reader, mark []byte) (io.Reader, error) {
+	window := windows.Get().(*[windowBytes]byte)
+	defer windows.Put(window)
+	for held := 0; ; {
+		n, readErr := in.Read(window[held:])
+		text := window[:held+n]
+		before, after, found := bytes.Cut(text, mark)
+		if !found && readErr == nil {
+			// The end may be the start of the mark.
+			before = text[:max(0, len(text)-len(mark))]
+		}
+		if _, err := out.Write(before); err != nil {
+			return nil, err
+		}
+		switch {
+		case found:
+			return io.MultiReader(bytes.NewReader(bytes.Clone(after)), in), nil
+		case readErr != nil:
+			return nil, fmt.Errorf("%w: it breaks off: %w", ErrIncomplete, readErr)
+		}
+		held = copy(window[:], text[len(before):])
+	}
 }
 
-func (c *Client) ask(ctx context.Context, question string, parameters url.Values) (io.ReadCloser, error) {
-	return c.open(ctx, request{
+// ask puts a question with one parameter added.
+func (c *Client) ask(ctx context.Context, question string, parameters url.Values, name, value string) (io.ReadCloser, error) {
+	form := url.Values{}
+	maps.Copy(form, parameters)
+	form.Set(name, value)
+	resp, err := c.open(ctx, request{
 		method: http.MethodPost, path: "/v1/" + question,
-		contentType: "application/x-www-form-urlencoded", body: []byte(parameters.Encode()),
+		contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()),
 	})
+	if err != nil {
+		return nil, err
+	}
+	if isPage(resp) {
+		resp.Body.Close()
+		return nil, notARouter(resp.StatusCode)
+	}
+	return resp.Body, nil
 }

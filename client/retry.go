@@ -17,7 +17,8 @@ const (
 // retryable reports whether another attempt may end differently.
 func retryable(err error) bool {
 	if answer, ok := errors.AsType[*Error](err); ok {
-		return answer.Status >= http.StatusInternalServerError || answer.Status == http.StatusTooManyRequests
+		return answer.Status >= http.StatusInternalServerError || answer.Status == http.StatusTooManyRequests ||
+			answer.Status == http.StatusRequestTimeout
 	}
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return !untrusted && !errors.Is(err, http.ErrSchemeMismatch)

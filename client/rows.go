@@ -2,17 +2,13 @@ package client
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 )
-
-// ErrIncomplete means that an answer ended before the server vouched for it.
-// The rows that came are right, but others are missing.
-var ErrIncomplete = errors.New("the answer is incomplete")
 
 const (
 	// maxRowBytes is far above the size of a row with a 128-byte id and 16 summaries.
@@ -33,17 +29,6 @@ type Rows struct {
 	row     Row
 	extent  Extent
 	err     error
-}
-
-// Extent is what a complete answer says about itself.
-type Extent struct {
-	// From and To are the range for which the answer is exact. Over cold data
-	// it is wider than the one asked for.
-	From, To time.Time
-	// RetainedFrom is set if the range reaches past the cold retention.
-	RetainedFrom time.Time
-	// Next is set if a limit cut a listing. As the parameter after, it asks for the next page.
-	Next string
 }
 
 func newRows(body io.ReadCloser) *Rows {
@@ -121,29 +106,12 @@ func (r *Rows) fill() {
 	r.scan.rest = r.window[:held]
 }
 
-func (r *Rows) parseEnd() error {
-	var end struct {
-		From, To     *int64
-		RetainedFrom *int64 `json:"retained_from"`
-		Complete     bool
-		Error, Next  string
+func (r *Rows) parseEnd() (err error) {
+	if r.scan.broken {
+		return fmt.Errorf("%w: it has no rows%s", ErrIncomplete, r.cause())
 	}
-	rest := io.MultiReader(bytes.NewReader([]byte(`{"rows":[]`)), bytes.NewReader(r.scan.rest), r.body)
-	if err := json.NewDecoder(io.LimitReader(rest, windowBytes)).Decode(&end); err != nil || r.scan.broken {
-		return fmt.Errorf("%w: it breaks off after its rows%s", ErrIncomplete, r.cause())
-	}
-	if !end.Complete {
-		return fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
-	}
-	r.extent = Extent{From: optionalTime(end.From), To: optionalTime(end.To), RetainedFrom: optionalTime(end.RetainedFrom), Next: end.Next}
-	return nil
-}
-
-func optionalTime(nanoseconds *int64) time.Time {
-	if nanoseconds == nil {
-		return time.Time{}
-	}
-	return time.Unix(0, *nanoseconds)
+	r.extent, err = readEnding(io.MultiReader(strings.NewReader(`{"rows":[]`), bytes.NewReader(r.scan.rest), r.body), Nanoseconds)
+	return err
 }
 
 func (r *Rows) parseRow() {

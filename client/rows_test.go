@@ -81,16 +81,6 @@ func BenchmarkRows(b *testing.B) {
 	}
 }
 
-func TestExportFailsUnlessTheAnswerIsComplete(t *testing.T) {
-	for text, want := range map[string]error{longAnswer(500) + "\n": nil, `{"rows":[],"error":"x"}`: ErrIncomplete} {
-		var out strings.Builder
-		err := mustNew(t, Config{URLs: []string{newScript(t, answer{200, text}).url}}).Export(t.Context(), &out, "latest", nil)
-		if !errors.Is(err, want) || out.String() != text {
-			t.Errorf("%.40q gave %v", text, err)
-		}
-	}
-}
-
 func TestBoundsBeyondAllTimestampsLeaveTheRangeOpen(t *testing.T) {
 	q := Query{From: time.Date(1000, 1, 1, 0, 0, 0, 0, time.UTC), To: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	assertEqual(t, q.Values().Encode(), "from=-9223372036854775808&prefix=&to=9223372036854775807")

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -69,7 +68,7 @@ type Result struct {
 	Retried map[Reason]int
 }
 
-// Write stores points in one request, and retries as WriteLines does.
+// Write stores points as WriteLines stores lines.
 func (c *Client) Write(ctx context.Context, points []Point) (Result, error) {
 	var body []byte
 	var unspellable []Refusal
@@ -87,39 +86,19 @@ func (c *Client) Write(ctx context.Context, points []Point) (Result, error) {
 
 // WriteLines stores a body of line protocol. It sends the lines that need a
 // retry to the next router, until each has a final outcome or RetryFor has
-// passed. A final refusal is reported in the Result and is no error. An error
+// passed. A body that a router or a proxy finds too large is sent in parts. A final refusal is reported in the Result and is no error. An error
 // means that some lines have no final outcome; the Result then lists them as
 // retryable, and they may or may not be stored.
 //
 // After an error or a retry an abandoned request may still be reading body, so
 // reuse its memory only if the error is nil and Retried is empty.
 func (c *Client) WriteLines(ctx context.Context, body []byte, precision Precision) (Result, error) {
-	var result Result
-	pending := pendingLines{body: body}
-	pause, start := newBackoff(c.config.RetryFor), time.Now()
-	for {
-		err := c.post(ctx, pending.body, precision, start)
-		if err == nil {
-			result.Accepted += countPoints(pending.body)
-			return result, nil
-		}
-		retry := pending.settle(err, &result)
-		if len(retry) == 0 {
-			return result, nil
-		}
-		if !retryable(err) || !pause.wait(ctx) {
-			result.Refused = append(result.Refused, retry...)
-			return result, err
-		}
-		c.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
-		if result.Retried == nil {
-			result.Retried = map[Reason]int{}
-		}
-		for _, refusal := range retry {
-			result.Retried[refusal.Reason] += len(refusal.Lines)
-		}
-		pending.keep(retry)
+	d, pause := c.newDelivery(body, precision), newBackoff(c.retryFor())
+	err := d.attempt(ctx)
+	for err != nil && retryable(err) && pause.wait(ctx) {
+		err = d.attempt(ctx)
 	}
+	return d.outcome(), err
 }
 
 var gzipWriters = sync.Pool{New: func() any {
@@ -166,104 +145,9 @@ func (c *Client) confirm(ctx context.Context, to *router, r request) error {
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusNoContent {
-		return &Error{Status: resp.StatusCode, Message: "the answer is not a router's acknowledgment; check the URL"}
+		return notARouter(resp.StatusCode)
 	}
 	return nil
-}
-
-// pendingLines are the lines of a write that have no final outcome yet.
-type pendingLines struct {
-	body []byte
-	// numbers maps each line of body to its line in the caller's. It is nil while they are the same.
-	numbers []int
-}
-
-func (p *pendingLines) original(line int) int {
-	if p.numbers == nil {
-		return line
-	}
-	return p.numbers[line-1]
-}
-
-// settle records in result what a failed attempt decided, and returns the rest.
-func (p *pendingLines) settle(err error, result *Result) (retry []Refusal) {
-	refused := []Refusal{{Reason: Unavailable, Retryable: true, Detail: err.Error()}}
-	if answer, ok := errors.AsType[*Error](err); ok && p.explainedBy(answer) {
-		refused = answer.refused
-		result.Accepted += answer.accepted
-	}
-	for _, refusal := range refused {
-		if len(refusal.Lines) == 0 {
-			refusal.Lines = pointLines(p.body)
-		}
-		refusal.renumber(p.original)
-		if refusal.Retryable {
-			retry = append(retry, refusal)
-		} else {
-			result.Refused = append(result.Refused, refusal)
-		}
-	}
-	return retry
-}
-
-// explainedBy reports whether an answer gives an outcome for each line. One
-// from a proxy, or one that names lines that were never sent, does not.
-func (p *pendingLines) explainedBy(answer *Error) bool {
-	if answer.Status != http.StatusUnprocessableEntity && answer.Status != http.StatusServiceUnavailable {
-		return false
-	}
-	lines := bytes.Count(bytes.TrimSuffix(p.body, []byte{'\n'}), []byte{'\n'}) + 1
-	return len(answer.refused) > 0 && !slices.ContainsFunc(answer.refused, func(r Refusal) bool {
-		return len(r.Lines) > 0 && (slices.Min(r.Lines) < 1 || slices.Max(r.Lines) > lines)
-	})
-}
-
-// keep drops all lines but the refused ones, and preserves their order.
-func (p *pendingLines) keep(retry []Refusal) {
-	var wanted []int
-	for _, refusal := range retry {
-		wanted = append(wanted, refusal.Lines...)
-	}
-	slices.Sort(wanted)
-	wanted = slices.Compact(wanted)
-	kept := pendingLines{numbers: wanted}
-	number := 0
-	for line := range bytes.Lines(p.body) {
-		number++
-		if len(wanted) > 0 && p.original(number) == wanted[0] {
-			kept.body, wanted = append(kept.body, line...), wanted[1:]
-		}
-	}
-	*p = kept
-}
-
-// isPoint reports whether a line is neither blank nor a comment.
-func isPoint(line []byte) bool {
-	for _, c := range line {
-		if c != ' ' && c != '\t' && c != '\r' && c != '\n' {
-			return c != '#'
-		}
-	}
-	return false
-}
-
-func countPoints(body []byte) (n int) {
-	for line := range bytes.Lines(body) {
-		if isPoint(line) {
-			n++
-		}
-	}
-	return n
-}
-
-func pointLines(body []byte) (numbers []int) {
-	number := 0
-	for line := range bytes.Lines(body) {
-		if number++; isPoint(line) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers
 }
 
 // mention is how a router's Detail names the first line that had each cause.

@@ -112,7 +112,7 @@ func TestWriteEscapesIdsAndRefusesWhatItCannotSpell(t *testing.T) {
 		{"a\nreading,meter=b", at, values}, {"a b,c=d", at, values}, {"a", time.Time{}, values}, {"a", at, nil},
 	})
 	assertEqual(t, err, nil)
-	assertEqual(t, strings.TrimSpace(s.bodies[0]), `reading,meter=a\ b\,c\=d load=1.25,voltage=-0 1000000005`)
+	assertEqual(t, strings.TrimSpace(s.bodies[0]), `_,meter=a\ b\,c\=d load=1.25,voltage=-0 1000000005`)
 	assertEqual(t, []int{result.Accepted, len(result.Refused), result.Refused[1].Lines[0]}, []int{1, 3, 3})
 }
 

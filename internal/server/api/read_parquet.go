@@ -40,7 +40,7 @@ const (
 type parquetFormat struct {
 	form   *readForm
 	answer *query.Answer
-	writer *parquet.Writer
+	writer *parquet.GenericWriter[any]
 	out    appender
 	err    error
 
@@ -72,7 +72,7 @@ func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	for name := range extent {
 		options = append(options, parquet.KeyValueMetadata(name, extent.Get(name)))
 	}
-	p.writer = parquet.NewWriter(&p.out, options...)
+	p.writer = parquet.NewGenericWriter[any](&p.out, options...)
 	p.batch = make([][]parquet.Value, len(p.writer.ColumnWriters()))
 	p.err = answer.Reserve(len(p.batch)*parquetColumnBytes + 2*parquetGroupBytes)
 	return p

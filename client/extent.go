@@ -1,0 +1,58 @@
+package client
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+)
+
+// ErrIncomplete means that an answer ended before the server vouched for it.
+// The rows that came are right, but others are missing.
+var ErrIncomplete = errors.New("the answer is incomplete")
+
+// Extent is what a complete answer says about itself.
+type Extent struct {
+	// From and To are the range for which the answer is exact. Over cold data
+	// it is wider than the one asked for.
+	From, To time.Time
+	// RetainedFrom is set if the range reaches past the cold retention.
+	RetainedFrom time.Time
+	// Next is set if a limit cut a listing. As the parameter after, it asks for the next page.
+	Next string
+}
+
+// readEnding reads a JSON answer that has no rows. Its times are in the unit, or else in RFC 3339.
+func readEnding(in io.Reader, unit Precision) (Extent, error) {
+	var end struct {
+		From, To     json.RawMessage
+		RetainedFrom json.RawMessage `json:"retained_from"`
+		Lost         json.RawMessage
+		Complete     bool
+		Error, Next  string
+	}
+	if err := json.NewDecoder(io.LimitReader(in, maxErrorBytes)).Decode(&end); err != nil {
+		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
+	}
+	if !end.Complete {
+		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, cmp.Or(end.Error, string(end.Lost)))
+	}
+	return Extent{From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom), Next: end.Next}, nil
+}
+
+// instant reads a time in an answer. It is zero if there is none.
+func (p Precision) instant(text json.RawMessage) (t time.Time) {
+	if count, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		// InfluxDB 1 spells the small units without their s.
+		unit, err := time.ParseDuration("1" + string(p))
+		if err != nil {
+			unit, _ = time.ParseDuration("1" + string(p) + "s")
+		}
+		return time.Unix(0, count*int64(unit))
+	}
+	_ = t.UnmarshalJSON(text)
+	return t
+}

@@ -1,0 +1,169 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+)
+
+// A Writer's batches take turns, so that points arrive in order. One that keeps failing for only some partitions
+// steps aside, since the other partitions would otherwise wait for those.
+const (
+	// asideAfter is long enough for a change of leader or of scheme.
+	asideAfter       = 2 * time.Second
+	maxAsideRequests = 16
+	// While any batch is aside, a new one keeps its turn for only passAfter, since a router waits seconds for an
+	// unavailable partition before it answers.
+	passAfter = 100 * time.Millisecond
+
+	// OnBacklog hears of trouble that has lasted tellAfter, and then every tellEvery.
+	tellAfter = 5 * time.Second
+	tellEvery = 10 * time.Second
+)
+
+// A batch is the lines of one request. The Writer's lock guards it until it is launched, and all but its lines afterwards.
+type batch struct {
+	body       []byte
+	references []int
+	flush      *time.Timer
+	due        bool
+	// bytes and points are what it counts for in the Writer's totals.
+	bytes, points int
+	inTurn        bool
+	trouble       trouble
+}
+
+type trouble int
+
+const (
+	untroubled trouble = iota
+	failing
+	failingAside
+)
+
+// launch sends the batches whose turn has come. The lock is held.
+func (w *Writer) launch() {
+	for len(w.queue) > 0 && w.inTurn < w.config.Parallel && (w.queue[0].due || w.closed || w.ctx.Err() != nil) {
+		b := w.queue[0]
+		w.queue[0], w.queue = nil, w.queue[1:]
+		b.flush.Stop()
+		if len(b.references) == 0 {
+			continue
+		}
+		w.lastSize.bytes, w.lastSize.lines = len(b.body), len(b.references)
+		w.live, w.inTurn, b.inTurn = w.live+1, w.inTurn+1, true
+		if w.aside > 0 {
+			time.AfterFunc(passAfter, func() { w.update(func() { w.endTurn(b) }) })
+		}
+		go w.deliver(b)
+	}
+}
+
+func (w *Writer) endTurn(b *batch) {
+	if b.inTurn {
+		w.inTurn, b.inTurn = w.inTurn-1, false
+	}
+}
+
+func (w *Writer) setTrouble(b *batch, to trouble) {
+	count := func(t trouble, n int) {
+		if t >= failing {
+			w.failing += n
+		}
+		if t == failingAside {
+			w.aside += n
+		}
+	}
+	count(b.trouble, -1)
+	count(to, 1)
+	b.trouble = to
+}
+
+// deliver sends a batch until each line has an outcome or the Writer stops, and reports it.
+func (w *Writer) deliver(b *batch) {
+	d, pause := w.client.newDelivery(b.body, w.config.Precision), newBackoff(cmp.Or(w.client.config.RetryFor, math.MaxInt64))
+	b.body = nil
+	var err error
+	for again := true; again; {
+		isAside := b.trouble == failingAside
+		if isAside {
+			w.asideTurns <- struct{}{}
+		}
+		err = d.attempt(w.ctx)
+		if again = err != nil && retryable(err) && w.ctx.Err() == nil; again {
+			w.hold(b, d, err)
+			again = pause.wait(w.ctx)
+		}
+		if isAside {
+			<-w.asideTurns
+		}
+	}
+	if err != nil {
+		w.stop(err)
+	}
+	result := d.outcome()
+	for i := range result.Refused {
+		result.Refused[i].renumber(func(line int) int { return b.references[line-1] })
+	}
+	w.report(result)
+	w.finish(b, err)
+}
+
+// hold notes that a batch is to be sent again.
+func (w *Writer) hold(b *batch, d *delivery, cause error) {
+	w.update(func() {
+		if w.failing == 0 {
+			w.backlog.Since = d.start
+		}
+		w.backlog.Cause = cause
+		w.account(b, len(d.pending.body)+referenceBytes*len(b.references), len(d.pending.numbers))
+		if d.partial && (w.aside > 0 || time.Since(d.start) > asideAfter) {
+			w.endTurn(b)
+		}
+		if b.inTurn {
+			w.setTrouble(b, failing)
+		} else {
+			w.setTrouble(b, failingAside)
+		}
+	})
+	w.tell()
+}
+
+func (w *Writer) finish(b *batch, err error) {
+	w.update(func() {
+		if err != nil {
+			w.err = context.Cause(w.ctx)
+		} else if w.giveUp != nil {
+			w.giveUp.Reset(DefaultRetryFor)
+		}
+		w.account(b, 0, 0)
+		w.endTurn(b)
+		w.setTrouble(b, untroubled)
+	})
+	if err == nil {
+		w.tell()
+	}
+	w.update(func() { w.live-- })
+}
+
+// tell calls OnBacklog if there is news.
+func (w *Writer) tell() {
+	if w.config.OnBacklog == nil {
+		return
+	}
+	w.mu.Lock()
+	backlog, over := w.backlog, w.failing == 0
+	backlog.Full = w.bytes >= w.config.BufferBytes
+	w.mu.Unlock()
+	w.reports.Lock()
+	defer w.reports.Unlock()
+	switch {
+	case over && !w.toldAt.IsZero():
+		w.toldAt = time.Time{}
+		w.config.OnBacklog(Backlog{Since: backlog.Since})
+	case !over && time.Since(backlog.Since) >= tellAfter && time.Since(w.toldAt) >= tellEvery:
+		w.toldAt = time.Now()
+		w.config.OnBacklog(backlog)
+	}
+}
