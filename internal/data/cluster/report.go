@@ -71,6 +71,7 @@ type ReplicaReport struct {
 	// ConfRevision is the revision of the group's record that Conf was last changed for.
 	ConfRevision uint64
 	Load         *Load
+	Bucket       BucketState
 	// Lacks is the gap that a router has shown, by an acknowledgment that the log does not hold. Its ID is 0 if
 	// there is none.
 	Lacks Gap

@@ -99,6 +99,7 @@ func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)
+	numbers(c, &r.Bucket)
 	list(c, &r.Conf, func(id *uint64) { numbers(c, id) })
 	loaded := r.Load != nil
 	if c.flag(&loaded); loaded {

@@ -17,6 +17,7 @@ type View struct {
 	Revision uint64 // rises with every change but the Clock's
 	Settings Settings
 	Tokens   []Token
+	Bucket   BucketState
 	Nodes    []Node  // in order of name
 	Groups   []Group // group n is at index n
 	Timeline *timeline.Timeline
@@ -89,6 +90,7 @@ type Update struct {
 	Clock    Clock
 	Settings *Settings         `json:",omitempty"`
 	Tokens   []Token           `json:",omitempty"`
+	Bucket   BucketState       `json:",omitempty"`
 	Nodes    []Node            `json:",omitempty"`
 	Groups   []Group           `json:",omitempty"`
 	Schemes  []timeline.Scheme `json:",omitempty"`
@@ -109,7 +111,7 @@ func (v *View) Since(have Position) *Update {
 	if have.Revision >= v.Revision {
 		return u
 	}
-	u.Settings, u.Tokens = &v.Settings, v.Tokens
+	u.Settings, u.Tokens, u.Bucket = &v.Settings, v.Tokens, v.Bucket
 	if u.Schemes = v.Timeline.After(have.Version); have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
 	}
@@ -147,7 +149,7 @@ func (v *View) With(u *Update) (*View, error) {
 	}
 	next := &View{
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
-		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups),
+		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 	}
 	for _, n := range u.Nodes {
 		if i, found := searchNodes(next.Nodes, n.Name); found {

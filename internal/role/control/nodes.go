@@ -11,7 +11,8 @@ import (
 )
 
 func (l *leader) chores() error {
-	return errors.Join(l.amend(l.recordNodes), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes))
+	return errors.Join(l.amend(l.recordNodes), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes),
+		l.amend(l.recordBucket))
 }
 
 // recordNodes brings the nodes' records in line with their reports, or their silence.

@@ -37,6 +37,7 @@ const (
 	KindPledges    // what has your share of the stores pledged?
 	KindPassReport // a report for a deputy to pass on
 	KindReports    // a deputy's bundle of them
+	KindCatalog    // what is your group's catalog?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
