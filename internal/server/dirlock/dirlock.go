@@ -31,7 +31,14 @@ func Take(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return file, nil
+	return lock{file}, nil
+}
+
+type lock struct{ file *os.File }
+
+// Close unlocks the file first. A child that is being started shares it for a moment, and would keep it locked.
+func (l lock) Close() error {
+	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
 }
 
 // create syncs only the parents that it adds to, since it may not be allowed to read the others.
