@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -24,7 +25,7 @@ const (
 	shunFor            = 400 * time.Millisecond
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
 
-	groupCallVersion = 1
+	groupCallVersion = 2
 )
 
 var errNoLeader = errors.New("it has no leader")
@@ -80,17 +81,18 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 
 // Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
 // stored the points, so no refusal may say that it did not. A conflict stands, since values never change.
-func Doubted(outcomes []byte, err error) ([]byte, error) {
+func Doubted(reply []byte, err error) ([]byte, error) {
 	if code := rpc.CodeOf(err); code == rpc.Overloaded || code == rpc.Unsure {
 		return nil, rpc.Errorf(rpc.Failed, "one attempt went unanswered, and the next was refused: %v", err)
 	}
-	outcomes = slices.Clone(outcomes)
-	for i, outcome := range outcomes {
+	reply = slices.Clone(reply)
+	answer, _ := batch.ReadAnswer(reply)
+	for i, outcome := range answer.Outcomes {
 		if o := point.Outcome(outcome); o == point.TooOld || o == point.SchemeUnsure || o == point.Overloaded {
-			outcomes[i] = byte(point.Unavailable)
+			answer.Outcomes[i] = byte(point.Unavailable)
 		}
 	}
-	return outcomes, err
+	return reply, err
 }
 
 // OpenGroupCall returns the group and the body of a request that CallGroup sent.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/router/routertest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -17,8 +18,10 @@ import (
 // sink is a cluster that accepts everything at no cost.
 type sink struct{ *routertest.Cluster }
 
-func (sink) CallGroup(timeline.GroupID, rpc.Kind, time.Duration, ...[]byte) ([]byte, error) {
-	return nil, nil
+func (sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
+	var points batch.Points
+	err := points.Decode(slices.Concat(body...), 3)
+	return batch.Answer{Points: points.Len()}.Append(nil), err
 }
 
 // BenchmarkWrite times all that a router does between HTTP and the network, with 2,000 partitions.

@@ -1,9 +1,9 @@
 package router
 
 import (
-	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -20,7 +20,7 @@ const (
 
 var (
 	stalled  = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
-	badReply = &failure{point.Unavailable, "the replicas gave an answer that this router cannot read"}
+	badReply = &failure{point.Unavailable, "the replicas' answer does not count the points that were sent; the point may or may not be stored"}
 )
 
 // A call is the parcels that go to a group in one message.
@@ -46,9 +46,10 @@ func (l *lane) dispatch() {
 		segments[i], points = p.points.Bytes(), points+len(p.lines)
 	}
 	l.router.calls.Add(1)
-	outcomes, err := l.send(c.deadline-c.start, segments)
+	reply, err := l.send(c.deadline-c.start, segments)
 	l.learn(c, rpc.CodeOf(err))
-	l.deliver(c.parcels, outcomes, explain(outcomes, points, err))
+	outcomes, failed := explain(reply, points, err)
+	l.deliver(c.parcels, outcomes, failed)
 }
 
 // awaitMoment waits until the lane should call.
@@ -66,19 +67,20 @@ func (l *lane) awaitMoment() {
 	}
 }
 
-// explain returns why a call failed as a whole, or nil if it has an outcome for each point or accepted all.
-func explain(outcomes []byte, points int, err error) *failure {
+// explain returns the outcomes in a call's reply, which are none if it accepts all the points, or why the call failed.
+func explain(reply []byte, points int, err error) ([]byte, *failure) {
+	answer, readable := batch.ReadAnswer(reply)
 	switch code := rpc.CodeOf(err); {
 	case code == rpc.Overloaded:
-		return groupFailures[point.Overloaded]
+		return nil, groupFailures[point.Overloaded]
 	case code == rpc.Unsure:
-		return groupFailures[point.SchemeUnsure]
+		return nil, groupFailures[point.SchemeUnsure]
 	case err != nil:
-		return &failure{point.Unavailable, "the point may or may not be stored: " + err.Error()}
-	case len(outcomes) > 0 && (len(outcomes) != points || slices.Max(outcomes) >= point.Outcomes):
-		return badReply
+		return nil, &failure{point.Unavailable, "the point may or may not be stored: " + err.Error()}
+	case !readable || answer.Points != points:
+		return nil, badReply
 	}
-	return nil
+	return answer.Outcomes, nil
 }
 
 // deliver gives each parcel its part of a call's answer, and queues the parcels that follow them.

@@ -54,7 +54,7 @@ var (
 // A destination is a replica group, or a relay that stands for several.
 type destination struct {
 	router *Router
-	// send makes one call. It returns an outcome for each point, or none if all were accepted.
+	// send makes one call. It returns an encoded batch.Answer.
 	send           func(timeout time.Duration, segments [][]byte) ([]byte, error)
 	live, backfill lane
 	newLeaderAt    atomic.Int64 // when a call last ended under another leader than it began under, or 0

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -33,7 +34,7 @@ const (
 	relayPatience = 800 * time.Millisecond
 	shunFor       = 10 * time.Second
 
-	relayVersion = 1
+	relayVersion = 2
 )
 
 // A relay is another router, as a destination for points.
@@ -120,8 +121,9 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 				return r.forward(bytes.Join(segments, nil), timeout)
 			}
 			body := append([][]byte{relayHeader(r.agent.View())}, segments...)
-			if outcomes, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...); err == nil {
-				return outcomes, nil
+			reply, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...)
+			if err == nil && reached(reply) {
+				return reply, nil
 			}
 			via.shunnedUntil.Store(int64(start + shunFor))
 			return member.Doubted(r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start)))
@@ -129,6 +131,13 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 		s.byAddr[addr] = via
 	}
 	return s.byAddr[addr]
+}
+
+// reached reports whether a relay's reply shows that it reached the leaders. One that is cut off from them refuses
+// at once, and the sender may well do better.
+func reached(reply []byte) bool {
+	answer, readable := batch.ReadAnswer(reply)
+	return readable && !slices.Contains(answer.Outcomes, byte(point.Unavailable))
 }
 
 func (via *relay) usable(now time.Duration) bool {
@@ -141,7 +150,7 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 	for _, c := range chains {
 		i := int(c.group) % len(relays)
 		switch into := &bundles[i]; {
-		case !relays[i].usable(now) || len(c.first.points.Bytes()) >= smallCall:
+		case !relays[i].usable(now) || c.first.next != nil || len(c.first.points.Bytes()) >= smallCall:
 			direct = append(direct, c)
 		case into.first == nil:
 			*into = c
@@ -170,16 +179,17 @@ func (r *Router) forward(segments []byte, timeout time.Duration) ([]byte, error)
 		return nil, err
 	}
 	result := q.collect()
-	if len(result.Refused) == 0 {
-		return nil, nil
+	answer := batch.Answer{Points: result.Accepted}
+	if len(result.Refused) > 0 {
+		answer.Outcomes = make([]byte, q.points)
 	}
-	outcomes := make([]byte, q.points)
 	for _, refusal := range result.Refused {
+		answer.Points += len(refusal.Lines)
 		for _, i := range refusal.Lines {
-			outcomes[i] = byte(refusal.Reason)
+			answer.Outcomes[i] = byte(refusal.Reason)
 		}
 	}
-	return outcomes, nil
+	return answer.Append(nil), nil
 }
 
 // sendPlaced sends the points of segments, with their indexes for line numbers.

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/router/routertest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -29,6 +30,21 @@ type crowd struct {
 	routers    []*Router
 	processes  []*sim.Process
 	groupCalls int
+	cutOff     map[int]bool // the routers that reach no group
+}
+
+// link is one router's way to the cluster.
+type link struct {
+	*routertest.Cluster
+	crowd  *crowd
+	router int
+}
+
+func (l link) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if l.crowd.cutOff[l.router] {
+		return nil, rpc.Errorf(rpc.Unavailable, "no connection")
+	}
+	return l.Cluster.CallGroup(group, kind, timeout, body...)
 }
 
 func (r *rig) newCrowd(routers, groups int, relaying bool) *crowd {
@@ -40,7 +56,7 @@ func (r *rig) newCrowd(routers, groups int, relaying bool) *crowd {
 	for i := range routers {
 		addrs = append(addrs, fmt.Sprintf("r%02d", i))
 		p := r.NewMachine(addrs[i]).Boot()
-		c.processes, c.routers = append(c.processes, p), append(c.routers, New(p, r.cluster, 8))
+		c.processes, c.routers = append(c.processes, p), append(c.routers, New(p, link{r.cluster, c, i}, 8))
 		if relaying {
 			c.routers[i].JoinRelays(rpc.NewEndpoint(p, p.Network()))
 		}
@@ -221,6 +237,14 @@ func TestADeadGroupDoesNotTakeItsRelaysOthers(t *testing.T) {
 			}
 			r.expect(body, "199 unavailable[3]", within)
 		}
+	})
+}
+
+func TestARelayThatReachesNoGroupCostsTheOthersNothing(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(8, 200, true)
+		c.cutOff = map[int]bool{7: true}
+		c.run(4, 5, 1000, 2*time.Second)
 	})
 }
 

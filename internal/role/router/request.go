@@ -21,6 +21,7 @@ type Request struct {
 	settled  sched.Signal
 
 	mu        sync.Mutex
+	accepted  int // lines that a leader's answer has counted
 	refusals  refusals
 	chains    []*parcel // for each chain the first parcel with no answer, or nil
 	open      int       // chains with no answer
@@ -90,8 +91,10 @@ func (q *Request) answer(p *parcel, outcomes []byte, failed *failure) *parcel {
 	if failed != nil || q.concluded {
 		q.dropLocked(p, failed)
 	} else {
+		q.accepted += len(p.lines)
 		for i, outcome := range outcomes {
 			if reason := point.Outcome(outcome); !reason.Accepted() {
+				q.accepted--
 				q.refusals.add(groupFailures[reason], p.lines[i:i+1])
 			}
 		}
@@ -158,5 +161,5 @@ func (q *Request) collect() Result {
 			q.refusals.add(noAnswer, p.lines)
 		}
 	}
-	return q.refusals.result(q.points)
+	return q.refusals.result(q.points, q.accepted)
 }

@@ -52,6 +52,9 @@ var (
 	}
 )
 
+// Miscounted is the Detail of a request that a fault in the router has left with lines that have no outcome.
+const Miscounted = "this router lost count of the lines, which may or may not be stored; please report this"
+
 // maxNotes bounds how many causes one reason's Detail names.
 const maxNotes = 8
 
@@ -92,14 +95,19 @@ func (r *refusals) add(f *failure, lines []uint32) {
 	}
 }
 
-func (r refusals) result(points int) Result {
-	result := Result{Accepted: points}
+// result makes the Result of a request with the given numbers of points. If the accepted and the refused do not add
+// up to all, there is no telling which lines are stored, so all are unavailable.
+func (r refusals) result(points, accepted int) Result {
+	result, counted := Result{Accepted: accepted}, accepted
 	for reason, of := range r {
 		if len(of.lines) > 0 {
 			slices.Sort(of.lines)
-			result.Accepted -= len(of.lines)
+			counted += len(of.lines)
 			result.Refused = append(result.Refused, Refusal{Reason: point.Outcome(reason), Lines: of.lines})
 		}
+	}
+	if counted != points {
+		return Result{Refused: []Refusal{{Reason: point.Unavailable, Detail: Miscounted}}}
 	}
 	for i, refusal := range result.Refused {
 		result.Refused[i].Detail = describe(r[refusal.Reason].notes, !result.Retryable())

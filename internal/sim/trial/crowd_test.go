@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	crowdedSeeds     = 30
 	// A burst is up to maxBurst requests within burstLength.
 	maxBurst, burstLength = 8, 5 * time.Millisecond
+	maxRepeats            = 700
 )
 
 func TestPromisesHoldWhileCallsAreGathered(t *testing.T) {
@@ -36,4 +38,24 @@ func (t *trial) sendBurst() {
 			t.sendBatch()
 		}
 	}
+	if !t.resting && !t.quiet && t.Chance(0.1) {
+		t.sendLopsided()
+	}
+}
+
+// sendLopsided sends a point of every meter, then one line hundreds of times, and then new points of that line's meter.
+func (t *trial) sendLopsided() {
+	lines := t.liveLines()
+	if len(lines) == 0 {
+		return
+	}
+	repeated := pick(t.World, lines...)
+	lines = append(lines, slices.Repeat([]line{repeated}, t.Random.IntN(maxRepeats))...)
+	for i := range int64(3) {
+		if e := t.newPoint(repeated.meter, repeated.time+1+i); e != nil {
+			lines = append(lines, line{entry: e})
+		}
+	}
+	h := pick(t.World, t.with(cluster.Router)...)
+	h.spawn(func() { _ = t.write(h, lines) })
 }

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -26,7 +27,12 @@ func (e edit) path() string { return filepath.Join("../..", e.file) }
 
 // apply returns the edited source.
 func (e edit) apply(t *testing.T) []byte {
-	source, err := os.ReadFile(e.path())
+	return e.applyTo(t, e.path())
+}
+
+// applyTo is apply for a copy of the source, which other edits may have changed.
+func (e edit) applyTo(t *testing.T, path string) []byte {
+	source, err := os.ReadFile(path)
 	if n := bytes.Count(source, []byte(e.old)); n != 1 {
 		t.Fatalf("%s has %q %d times, so the planted bug needs an update (%v)", e.file, e.old, n, err)
 	}
@@ -127,6 +133,10 @@ var restingBugs = map[string][]edit{
 
 // crowdedBugs are judged by crowded trials.
 var crowdedBugs = map[string][]edit{
+	"a relayed chain loses its later parcels": {relayAlways, smallParcels, forgetLaterParcels},
+	"what is not refused counts as accepted": {
+		relayAlways, smallParcels, forgetLaterParcels, {"role/router/result.go", "if counted != points {", "if false {"},
+	},
 	"gathered calls all get the first one's outcomes": {
 		{"role/store/gather.go", "outcomes = outcomes[n:]", ""},
 	},
@@ -137,6 +147,8 @@ var crowdedBugs = map[string][]edit{
 		{"role/store/gather.go", "entryPoints)\n\tfor _, c := range calls {", "entryPoints)\n\tfor _, c := range calls[:len(calls)-1] {"},
 	},
 }
+
+var forgetLaterParcels = edit{"role/router/relay.go", "|| c.first.next != nil ", ""}
 
 // deposedRead gives a wrong answer only in the moment between a new leader's first write and the old one's stepping
 // down. The trials meet that too seldom to be relied on, so a test that sets the moment up has to catch it.
@@ -190,7 +202,7 @@ func buildWith(t *testing.T, folder string, edits ...edit) string {
 		return filepath.Join(dir, name)
 	}
 	for i, e := range edits {
-		replace[e.path()] = write(fmt.Sprint(i, ".go"), e.apply(t))
+		replace[e.path()] = write(fmt.Sprint(i, ".go"), e.applyTo(t, cmp.Or(replace[e.path()], e.path())))
 	}
 	overlay, _ := json.Marshal(map[string]any{"Replace": replace})
 	program := filepath.Join(dir, "trial.test")

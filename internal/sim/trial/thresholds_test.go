@@ -12,11 +12,16 @@ var smallThresholds = []edit{
 	{"storage/hot/borrow.go", "maxLists = 512", "maxLists = 2"},
 	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},
 	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
-	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},
+	relayAlways, smallParcels,
 	{"replication/consensus/log.go", "cacheBytes = 8 << 20", "cacheBytes = 1 << 10"},
 	{"replication/consensus/serve.go", "chunkBytes = 1 << 20", "chunkBytes = 1 << 9"},
 	{"replication/consensus/standing.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
 }
+
+var (
+	relayAlways  = edit{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"}
+	smallParcels = edit{"role/router/parcel.go", "parcelLimit = 512 << 10", "parcelLimit = 1 << 10"}
+)
 
 func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {
 	for _, e := range smallThresholds {

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/router"
 )
 
 // heatwaveLength is how long the same few meters send most of the points.
@@ -88,6 +90,9 @@ func (t *trial) write(h *host, lines []line) (refused error) {
 	}
 	sent := t.Now()
 	result := h.router.Write(body, time.Nanosecond)
+	if len(result.Refused) > 0 && result.Refused[0].Detail == router.Miscounted {
+		t.check(h.Name, errors.New("lost: a router has lines with no outcome"))
+	}
 	for i, l := range lines {
 		outcome := point.Stored
 		for _, refusal := range result.Refused {

@@ -26,6 +26,8 @@ type Cluster struct {
 	CutOff, ControlDown bool
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
 	Floor int64
+	// Uncounted is how many points of each call the groups leave out of their answers.
+	Uncounted int
 
 	rt           sched.Runtime
 	truth, known atomic.Pointer[cluster.View]
@@ -151,9 +153,9 @@ func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Dur
 		outcomes[i] = byte(c.store(key{string(points.Meter(i)), time}, points.ValuesOf(i)))
 	}
 	if point.Outcome(slices.Max(outcomes)).Accepted() {
-		return nil, nil
+		outcomes = nil
 	}
-	return outcomes, nil
+	return batch.Answer{Points: points.Len() - c.Uncounted, Outcomes: outcomes}.Append(nil), nil
 }
 
 func (c *Cluster) store(k key, values []point.Value) point.Outcome {
