@@ -38,6 +38,7 @@ const (
 	KindPassReport // a report for a deputy to pass on
 	KindReports    // a deputy's bundle of them
 	KindCatalog    // what is your group's catalog?
+	KindLineage    // which leaderships made your group's log?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
