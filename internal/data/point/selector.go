@@ -37,6 +37,9 @@ type Selector struct {
 	Newest bool
 	// Skip is a hint: these fields will not be read. Their columns keep their length, but may hold anything.
 	Skip FieldSet
+	// Stopped, if set, fails once the rows are no longer wanted. A cursor that can work for long between two pieces
+	// calls it now and then, from any task, and ends with its error.
+	Stopped func() error
 }
 
 // FieldSet is some of the fields, by their index.

@@ -120,7 +120,7 @@ func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration,
 	g := w.groups[id]
 	tiers := bothTiers{g, g.engine.Snapshot(), g.catalog}
 	defer tiers.points.Release()
-	return query.Serve(w.sim, tiers, slices.Concat(body...))
+	return querytest.Serve(w.sim, tiers, slices.Concat(body...))
 }
 
 func (g *agingGroup) Prefix() string              { return fmt.Sprint("group", g.id) }

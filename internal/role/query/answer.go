@@ -35,6 +35,9 @@ type Answer struct {
 	ctx      context.Context
 	deadline sched.Deadline
 	codec    *rowCodec
+	calls    calls
+	// brief is set if the caller wants only the first few rows.
+	brief bool
 	// The answer holds reserved bytes of the router's memory, and needs used of them.
 	reserved, used int
 
@@ -63,22 +66,32 @@ func (a *Answer) End(start int64) int64 {
 	return end
 }
 
-// Close gives the answer's memory back. No rows may be read after it.
+// Close stops the stores' work for the answer, and gives its memory back. No rows may be read after it.
 func (a *Answer) Close() {
 	a.release()
 	a.release = func() {}
 }
 
-func (a *Answer) freeMemory() {
-	a.reader.memory.Release(int64(a.reserved))
-	rowCodecs.Put(a.codec)
+// begin ties the answer's calls to its context, and makes Close give up all that it holds.
+func (a *Answer) begin() {
+	a.calls.Reader, a.codec = a.reader, rowCodecs.Get().(*rowCodec)
+	untie := context.AfterFunc(a.ctx, a.calls.abandon)
+	a.release = func() {
+		untie()
+		a.calls.abandon()
+		a.reader.memory.Release(int64(a.reserved))
+		rowCodecs.Put(a.codec)
+	}
 }
+
+// ReadCold reports whether any page so far had a row from the cold tier.
+func (a *Answer) ReadCold() bool { return a.cost.flags&flagCold != 0 }
 
 // Unbounded returns an answer that yields a store's own cursor, whatever its times, and closes it.
 func Unbounded(points point.Cursor[point.Series], fields []string) *Answer {
 	return &Answer{
 		Extent: Extent{To: math.MaxInt64}, Fields: fields,
-		rows: adapt(points, (*Rows).setSeries), release: points.Close,
+		rows: adapt(points, 0, (*Rows).setSeries), release: points.Close,
 	}
 }
 

@@ -75,10 +75,10 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	grain := coldGrain(op, &view.Settings)
 	for range maxAttempts {
 		a := &Answer{
-			Extent: known.extent(q.From, q.To, grain), Fields: view.Settings.Fields,
-			reader: r, ctx: ctx, deadline: deadline, codec: rowCodecs.Get().(*rowCodec),
+			Extent: known.extent(q.From, q.To, grain), Fields: kept(nil, view.Settings.Fields, q.Skip),
+			reader: r, ctx: ctx, deadline: deadline, brief: q.Wanted > 0,
 		}
-		a.release = a.freeMemory
+		a.begin()
 		req := request{op: op, sel: q.Selector}
 		req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
 		a.steps.width = int64(view.Settings.ColdBucket)
@@ -170,7 +170,7 @@ func (a *Answer) reserveStreams(n, pageBytes int) error {
 func (a *Answer) combine(op operation, streams []*stream, grain int64) error {
 	// Only steps leave the stores with more work than the router.
 	if op.stepped() {
-		unfinished := slices.DeleteFunc(slices.Clone(streams), func(s *stream) bool { return s.page.next.meter == "" })
+		unfinished := slices.DeleteFunc(slices.Clone(streams), func(s *stream) bool { return !s.unfinished() })
 		for _, s := range unfinished {
 			forks := s.fork(min(maxForks, maxForkedStreams/len(unfinished)-1), grain)
 			if err := a.reserveStreams(len(forks), s.req.pageBytes); err != nil {

@@ -1,5 +1,5 @@
 // Package query is the read path. A group holds only the points that its partitions own, so the groups that
-// a range touches hold each of its points exactly once. Stores scan and aggregate in bounded pages (Serve),
+// a range touches hold each of its points exactly once. Stores scan and aggregate in bounded pages (Server),
 // and a router merges the pages into an answer (Reader).
 package query
 
@@ -65,6 +65,7 @@ func (r *Reader) HotFrom() int64 {
 
 // Query chooses the points of an answer.
 type Query struct {
+	// The answer has no columns for the fields in Skip, which must leave at least one.
 	point.Selector
 	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
 	Timeout time.Duration
@@ -139,9 +140,19 @@ func (r *Reader) Latest(ctx context.Context, q Query) (*Answer, error) {
 	return a, nil
 }
 
+// Meters returns one row for each meter that has a chosen point. Only its Meter has a meaning.
+func (r *Reader) Meters(ctx context.Context, q Query) (*Answer, error) {
+	q.Skip = point.AllFields &^ 1
+	a, err := r.open(ctx, q, opNewest, Grouping{})
+	if err == nil {
+		a.rows = newest(a.rows)
+	}
+	return a, err
+}
+
 // reread replaces the row with the last of its bucket's readings.
 func (r *Reader) reread(a *Answer, row *Rows) error {
-	sel := point.Selector{Meters: []string{string(row.Meter)}, From: row.Times[0], To: a.End(row.Times[0])}
+	sel := point.Selector{Meters: []string{string(row.Meter)}, From: row.Times[0], To: a.End(row.Times[0]), Skip: a.sel.Skip}
 	bucket, err := r.Readings(a.ctx, Query{Selector: sel, Timeout: max(1, a.deadline.Left())})
 	if err != nil {
 		return err

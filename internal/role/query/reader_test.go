@@ -207,10 +207,12 @@ func TestDenseMeter(t *testing.T) {
 // slowStores have a clock on which any scan takes too long.
 type slowStores struct {
 	sched.Real
-	seconds atomic.Int64
+	ticks atomic.Int64
 }
 
-func (s *slowStores) Elapsed() time.Duration { return time.Duration(s.seconds.Add(1)) * time.Second }
+func (s *slowStores) Elapsed() time.Duration {
+	return time.Duration(s.ticks.Add(1)) * 200 * time.Millisecond
+}
 
 func TestASlowScanEndsItsPageEarlyAndStillFinishes(t *testing.T) {
 	cluster, reader := moved(t, somePoints)

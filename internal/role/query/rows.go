@@ -25,8 +25,27 @@ type cursor func() (*Rows, error)
 func (r *Rows) Raw() bool { return len(r.Values) > 0 }
 
 // setSeries makes r share the points of s.
-func (r *Rows) setSeries(s *point.Series) {
-	*r = Rows{Summaries: point.Summaries{Meter: s.Meter, Times: s.Times}, Values: s.Values}
+func (r *Rows) setSeries(s *point.Series, skip point.FieldSet) {
+	r.Meter, r.Times, r.Values = s.Meter, s.Times, kept(r.Values, s.Values, skip)
+}
+
+// setSummaries makes r share the summaries of s.
+func (r *Rows) setSummaries(s *point.Summaries, skip point.FieldSet) {
+	r.Meter, r.Times, r.Counts, r.Fields = s.Meter, s.Times, s.Counts, kept(r.Fields, s.Fields, skip)
+}
+
+// kept returns the columns of the fields that are not skipped, in the memory of dst unless that is all of them.
+func kept[Column any](dst, columns []Column, skip point.FieldSet) []Column {
+	if skip == 0 {
+		return columns
+	}
+	dst = dst[:0]
+	for f := range columns {
+		if !skip.Has(f) {
+			dst = append(dst, columns[f])
+		}
+	}
+	return dst
 }
 
 // view makes r share the rows of src from index from up to to, and returns it.

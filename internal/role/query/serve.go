@@ -18,9 +18,10 @@ const (
 	// probeWork ends the first page of an aggregate over hot meters early, so that the router can fork it soon.
 	probeWork = 1 << 15
 	// maxPageTime counts from the first row. A few cold rows of each meter can cost any amount of reading, and
-	// a page that outlasts its call would be asked for again and again. The clock is read every timedRuns.
+	// a page that outlasts its call would be asked for again and again.
 	maxPageTime = 500 * time.Millisecond
-	timedRuns   = 8
+	// After each pauseWork a page looks at the clock, lets other work run, and stops if it is no longer wanted.
+	pauseWork = 1 << 10
 	// runWork is what finding and decoding a run costs, counted in rows.
 	runWork = 16
 	// maxOverdraft is how many more rows a full page may take in order to end between two buckets.
@@ -38,7 +39,8 @@ var pageScratches = sync.Pool{New: func() any { return new(pageScratch) }}
 
 // pager yields the rows that go into one page.
 type pager struct {
-	rt  sched.Runtime
+	*Call
+	job *sched.Job
 	src Source
 	req *request
 	*pageScratch
@@ -49,23 +51,33 @@ type pager struct {
 	meter     []byte           // of the last row
 	lastTime  int64
 	work      int
-	runs      int
+	pauseAt   int // in work
 	due       sched.Deadline
 	late      bool
 	overdrawn int
 	held      int // bytes that a stage holds back
 }
 
-// Serve answers a request for one page. It keeps nothing between pages, so any replica can serve the next.
-func Serve(rt sched.Runtime, src Source, message []byte) ([]byte, error) {
-	req, err := decodeRequest(message)
+// Serve returns the call's page.
+func (c *Call) Serve(src Source) ([]byte, error) {
+	req, err := decodeRequest(c.envelope.body)
 	if err != nil {
 		return nil, err
 	}
-	p := &pager{rt: rt, src: src, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
+	fields := len(kept(nil, src.Settings().Fields, req.sel.Skip))
+	if fields == 0 {
+		return nil, errMalformed
+	}
+	req.sel.Stopped = c.stopped
+	job := c.scheduler.Begin(sched.Query, maxPageTime)
+	defer job.End()
+	if err := c.stopped(); err != nil {
+		return nil, err
+	}
+	p := &pager{Call: c, job: job, src: src, req: req, pageScratch: pageScratches.Get().(*pageScratch), pending: req.remainder()}
 	defer pageScratches.Put(p.pageScratch)
 	defer p.tiers.close()
-	if err := p.fill(); errors.Is(err, errShifted) {
+	if err := p.fill(fields); errors.Is(err, errShifted) {
 		p.page = page{flags: flagShifted}
 	} else if err != nil {
 		return nil, err
@@ -76,12 +88,14 @@ func Serve(rt sched.Runtime, src Source, message []byte) ([]byte, error) {
 
 // remainder returns selectors for all that lies at or after the request's position, in order.
 func (r *request) remainder() (selectors []point.Selector) {
-	rest, first := r.sel, r.resume.meter
-	if first != "" && r.resume.time > rest.From {
-		selectors = append(selectors, point.Selector{Meters: []string{first}, From: r.resume.time, To: rest.To, Newest: rest.Newest})
+	first := r.resume.meter
+	if first != "" && r.resume.time > r.sel.From {
+		begun := r.sel
+		begun.Meters, begun.From = []string{first}, r.resume.time
+		selectors = append(selectors, begun)
 		first += "\x00"
 	}
-	if rest, some := StartingAt(rest, first); some {
+	if rest, some := StartingAt(r.sel, first); some {
 		selectors = append(selectors, rest)
 	}
 	return selectors
@@ -98,8 +112,8 @@ func StartingAt(sel point.Selector, first string) (point.Selector, bool) {
 	return sel, sel.Keys.End == "" || sel.Keys.Start < sel.Keys.End
 }
 
-func (p *pager) fill() error {
-	rows, fields := cursor(p.nextRows), len(p.src.Settings().Fields)
+func (p *pager) fill(fields int) error {
+	rows := cursor(p.nextRows)
 	switch p.req.op {
 	case opNewest:
 		rows = newest(rows)
@@ -144,7 +158,22 @@ func (p *pager) nextRows() (*Rows, error) {
 		p.flags |= flagCold
 	}
 	p.count(p.run.view(tier.rows, from, to))
+	// Any run of cold rows may have waited for the bucket.
+	if p.work >= p.pauseAt || tier == &p.tiers.cold {
+		if err := p.pause(); err != nil {
+			return nil, err
+		}
+	}
 	return &p.run, nil
+}
+
+func (p *pager) pause() error {
+	if p.pauseAt == 0 {
+		p.due = sched.After(p.rt, maxPageTime)
+	}
+	p.job.Yield()
+	p.pauseAt, p.late = p.work+pauseWork, p.due.Left() <= 0
+	return p.stopped()
 }
 
 func (p *pager) full() bool {
@@ -154,11 +183,6 @@ func (p *pager) full() bool {
 
 // count notes that the page has taken the rows.
 func (p *pager) count(r *Rows) {
-	if p.runs++; p.runs == 1 {
-		p.due = sched.After(p.rt, maxPageTime)
-	} else if p.runs%timedRuns == 0 {
-		p.late = p.due.Left() <= 0
-	}
 	if p.scanned == 0 || r.Times[0] < p.earliest {
 		p.earliest = r.Times[0]
 	}
@@ -181,7 +205,7 @@ func (p *pager) nextTier() (*lookahead, error) {
 		if len(p.pending) == 0 {
 			break
 		}
-		if err := p.tiers.open(p.src, p.req, p.pending[0]); err != nil {
+		if err := p.tiers.open(p.src, p.req, p.pending[0], p.job); err != nil {
 			return nil, err
 		}
 		p.pending = p.pending[1:]

@@ -1,7 +1,7 @@
 package query
 
 import (
-	"context"
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +13,8 @@ import (
 const (
 	// pageTimeout leaves room for an election and a slow cold store.
 	pageTimeout = 8 * time.Second
-	// These bound the pause before a busy store is asked again.
-	minBusyPause, maxBusyPause = 20 * time.Millisecond, 400 * time.Millisecond
+	// maxListed is how many of a query's listed meters one request names.
+	maxListed = 4096
 	// pollInterval is how soon a waiting query notices that its client has left.
 	pollInterval = 50 * time.Millisecond
 	// farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
@@ -28,7 +28,7 @@ type stream struct {
 	group   timeline.GroupID
 	req     request
 	page    page
-	ahead   *fetch // nil after the last page
+	ahead   *fetch // nil if no page has been asked for
 	decoded Rows
 }
 
@@ -43,30 +43,23 @@ type fetch struct {
 	done  sched.Signal
 	reply []byte
 	err   error
+	// unasked is where the listed meters go on that the request left out, if it left any.
+	unasked position
 }
 
 // prepare returns the task that fetches the stream's next page.
 func (s *stream) prepare() func() {
-	reader, group, message := s.answer.reader, s.group, s.req.encode()
-	f, timeout := &fetch{done: reader.rt.NewSignal()}, min(pageTimeout, s.answer.deadline.Left())
+	a, req := s.answer, s.req
+	f := &fetch{done: a.reader.rt.NewSignal()}
+	first, _ := slices.BinarySearch(req.sel.Meters, req.resume.meter)
+	if req.sel.Meters = req.sel.Meters[first:]; len(req.sel.Meters) > maxListed {
+		req.sel.Meters, f.unasked = req.sel.Meters[:maxListed], position{meter: req.sel.Meters[maxListed]}
+	}
+	request, deadline := req.encode(), sched.After(a.reader.rt, min(pageTimeout, a.deadline.Left()))
 	s.ahead = f
 	return func() {
-		f.reply, f.err = reader.callForPage(s.answer.ctx, group, message, sched.After(reader.rt, timeout))
+		f.reply, f.err = a.calls.page(s.group, request, deadline)
 		f.done.Notify()
-	}
-}
-
-// callForPage asks again while the store has no place for another read. The wait is here since a store cannot bound
-// how many would wait there.
-func (r *Reader) callForPage(ctx context.Context, group timeline.GroupID, message []byte, deadline sched.Deadline) ([]byte, error) {
-	for pause := minBusyPause; ; pause = min(2*pause, maxBusyPause) {
-		r.silences.called(group, r.rt.Elapsed())
-		reply, err := r.agent.CallGroup(group, rpc.KindQuery, deadline.Left(), message)
-		r.silences.returned(group, rpc.CodeOf(err) != rpc.Unavailable)
-		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() < 2*maxBusyPause || ctx.Err() != nil {
-			return reply, err
-		}
-		sched.Sleep(r.rt, pause/2+time.Duration(r.rt.Rand()%uint64(pause/2)))
 	}
 }
 
@@ -87,13 +80,17 @@ func (s *stream) receive() (err error) {
 		return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", s.group, err)
 	}
 	s.answer.cost.add(&s.page)
-	s.ahead, s.req.resume = nil, s.page.next
+	s.req.resume = cmp.Or(s.page.next, s.ahead.unasked)
+	s.ahead = nil
 	return nil
 }
 
-// readAhead starts to fetch the page after the one that was received, if there is one.
+// unfinished reports whether a page follows the one that was received.
+func (s *stream) unfinished() bool { return s.req.resume.meter != "" }
+
+// readAhead starts to fetch that page, unless the caller is likely to stop before it.
 func (s *stream) readAhead() {
-	if s.req.resume.meter != "" {
+	if s.unfinished() && !s.answer.brief {
 		s.answer.reader.rt.Go(s.prepare())
 	}
 }
@@ -135,8 +132,11 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 // nextRows is the stream's cursor.
 func (s *stream) nextRows() (*Rows, error) {
 	for len(s.page.body) == 0 {
-		if s.ahead == nil {
+		if s.ahead == nil && !s.unfinished() {
 			return nil, nil
+		}
+		if s.ahead == nil {
+			s.prepare()()
 		}
 		if err := s.receive(); err != nil {
 			return nil, err

@@ -2,12 +2,14 @@ package query
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 var errShifted = errors.New("the tiers have moved past a bound of the range")
@@ -16,6 +18,7 @@ var errShifted = errors.New("the tiers have moved past a bound of the range")
 type tiers struct {
 	hot, cold lookahead
 	closers   []func()
+	skip      point.FieldSet
 }
 
 // coldGrain returns the width of the cold rows that the operation reads, or 1 if it reads every point.
@@ -28,20 +31,22 @@ func coldGrain(op operation, s *cluster.Settings) int64 {
 
 // open fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
 // bound cuts.
-func (t *tiers) open(src Source, req *request, sel point.Selector) error {
+func (t *tiers) open(src Source, req *request, sel point.Selector, job *sched.Job) error {
 	hot, cold, grain := sel, sel, coldGrain(req.op, src.Settings())
 	hot.From, cold.To = max(sel.From, src.ColdBelow()), min(sel.To, src.ColdBelow())
-	t.hot, t.cold = lookahead{source: noRows}, lookahead{source: noRows}
+	t.hot, t.cold, t.skip = lookahead{source: noRows}, lookahead{source: noRows}, sel.Skip
 	switch {
 	case sel.From < src.RetainedFrom():
 		return errShifted
 	case cold.From >= cold.To:
 	case grain == 1:
 		t.cold.source = t.points(src.ColdRaw(cold))
+		job.Aside(func() { t.cold.more() })
 	case cold.From%grain != 0 || cold.To%grain != 0:
 		return errShifted
 	default:
 		t.cold.source = t.summaries(src.ColdSummaries(cold))
+		job.Aside(func() { t.cold.more() })
 		if req.op == opLastOfSteps && t.cold.more() {
 			return rpc.Errorf(rpc.Invalid, "the range has gone cold; ask again")
 		}
@@ -59,15 +64,15 @@ func noRows() (*Rows, error) { return nil, nil }
 
 func (t *tiers) points(source point.Cursor[point.Series]) cursor {
 	t.closers = append(t.closers, source.Close)
-	return adapt(source, (*Rows).setSeries)
+	return adapt(source, t.skip, (*Rows).setSeries)
 }
 
 func (t *tiers) summaries(source point.Cursor[point.Summaries]) cursor {
 	t.closers = append(t.closers, source.Close)
-	return adapt(source, func(r *Rows, s *point.Summaries) { r.Summaries = *s })
+	return adapt(source, t.skip, (*Rows).setSummaries)
 }
 
-func adapt[T any](source point.Cursor[T], set func(*Rows, *T)) cursor {
+func adapt[T any](source point.Cursor[T], skip point.FieldSet, set func(*Rows, *T, point.FieldSet)) cursor {
 	rows, ended := new(Rows), false
 	return func() (*Rows, error) {
 		if ended {
@@ -77,7 +82,7 @@ func adapt[T any](source point.Cursor[T], set func(*Rows, *T)) cursor {
 		if ended = piece == nil || err != nil; ended {
 			return nil, err
 		}
-		set(rows, piece)
+		set(rows, piece, skip)
 		return rows, nil
 	}
 }
@@ -85,7 +90,7 @@ func adapt[T any](source point.Cursor[T], set func(*Rows, *T)) cursor {
 // first returns the tier that holds the next row, or nil at the end.
 func (t *tiers) first() (*lookahead, error) {
 	cold, hot := t.cold.more(), t.hot.more()
-	switch err := errors.Join(t.cold.err, t.hot.err); {
+	switch err := cmp.Or(t.cold.err, t.hot.err); {
 	case err != nil:
 		return nil, err
 	case cold && (!hot || bytes.Compare(t.cold.rows.Meter, t.hot.rows.Meter) <= 0):

@@ -3,6 +3,7 @@ package query
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -10,7 +11,7 @@ import (
 )
 
 // wireVersion begins every request and page. docs/formats/query.md draws both.
-const wireVersion = 4
+const wireVersion = 5
 
 // operation says what a store makes of the points that it scans.
 type operation uint8
@@ -30,6 +31,33 @@ func (op operation) stepped() bool { return op != opReadings && op != opNewest }
 type position struct {
 	meter string
 	time  int64
+}
+
+// envelope is what a store reads of a message before it admits it.
+type envelope struct {
+	id     uint64        // the same in each attempt of one call
+	within time.Duration // how long the router will wait
+	body   []byte        // a request
+}
+
+// abandons reports whether the message withdraws the call with its id.
+func (e envelope) abandons() bool { return len(e.body) == 0 }
+
+func appendEnvelope(dst []byte, id uint64, within time.Duration) []byte {
+	return appendInts(append(dst, wireVersion), int64(id), int64(within))
+}
+
+func decodeEnvelope(message []byte) (envelope, error) {
+	p, err := newParser(message)
+	if err != nil {
+		return envelope{}, err
+	}
+	e := envelope{id: uint64(p.Int()), within: min(time.Duration(p.Int()), pageTimeout)}
+	if p.Bad {
+		return envelope{}, errMalformed
+	}
+	e.body = p.Rest
+	return e, nil
 }
 
 // request asks for the page that starts at resume.
@@ -97,8 +125,7 @@ func (p *parser) count() int {
 func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
-	out := append(make([]byte, 0, 256), wireVersion)
-	out = appendInts(out, int64(r.op), int64(r.pageBytes), r.sel.From, r.sel.To, r.resume.time)
+	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
 	for _, meter := range r.sel.Meters {
@@ -107,12 +134,10 @@ func (r *request) encode() []byte {
 	return appendInts(appendInts(out, r.steps.width, r.steps.offset, r.steps.lag, int64(len(r.steps.bounds))), r.steps.bounds...)
 }
 
-func decodeRequest(message []byte) (*request, error) {
-	p, err := newParser(message)
-	if err != nil {
-		return nil, err
-	}
+func decodeRequest(body []byte) (*request, error) {
+	p := parser{varint.Reader{Rest: body}}
 	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
+	r.sel.Skip = point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {

@@ -18,10 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-const (
-	maxPages    = 256
-	readTimeout = time.Second
-)
+const readTimeout = time.Second
 
 var errClosed = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state")
 
@@ -76,21 +73,17 @@ func (s *Store) current(r *consensus.Replica, timeout time.Duration) (*machine, 
 
 func (s *Store) serveQuery(req *rpc.Request) {
 	r, request, err := s.leaderFor(req)
-	if err == nil && !s.reading.Acquire(1, 0) {
-		err = rpc.Errorf(rpc.Overloaded, "the store has too many reads in progress")
-	}
 	if err != nil {
 		req.Reply(nil, err)
 		return
 	}
-	s.rt.Go(func() {
-		defer s.reading.Release(1)
-		req.Reply(s.readPage(r, request))
-	})
+	if call := s.pages.Admit(request, req.Reply); call != nil {
+		s.rt.Go(func() { call.Finish(s.readPage(r, call)) })
+	}
 }
 
 // readPage fails as Unavailable only where another replica could do better.
-func (s *Store) readPage(r *consensus.Replica, request []byte) ([]byte, error) {
+func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error) {
 	applied, confirm, err := r.ReadAhead(readTimeout)
 	if err != nil {
 		return nil, err
@@ -101,7 +94,7 @@ func (s *Store) readPage(r *consensus.Replica, request []byte) ([]byte, error) {
 		return nil, err
 	}
 	source := &pageSource{snapshot: snap, coldPages: s.coldPages}
-	page, err := query.Serve(s.rt, source, request)
+	page, err := call.Serve(source)
 	source.release()
 	damaged := r.Damage(err)
 	if deposed := confirm(); deposed != nil {

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
 	// maxColdPages leaves room for hot reads while the cold store hangs.
-	maxColdPages = maxPages / 2
+	maxColdPages = query.MaxPages / 2
 	// coldHangsAfter is how long every place may stay taken before the cold store counts as hanging.
 	coldHangsAfter = time.Second
 )

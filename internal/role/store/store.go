@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -32,8 +33,8 @@ type Store struct {
 	openBucket func(url string) (bucket.Bucket, error)
 
 	checking  *sched.Semaphore // bytes of writes that wait for a newer view
-	reading   *sched.Semaphore // pages being read
-	coldPages *coldPlaces      // those of them that read the cold tier
+	pages     *query.Server
+	coldPages *coldPlaces // for the pages that read the cold tier
 
 	tierMu sync.Mutex
 	tier   *cold.Tier
@@ -48,7 +49,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	rt := agent.Runtime
 	s := &Store{
 		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(), openBucket: openBucket,
-		checking: sched.NewSemaphore(rt, maxCheckingBytes), reading: sched.NewSemaphore(rt, maxPages),
+		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)

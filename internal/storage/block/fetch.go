@@ -86,6 +86,11 @@ func (p *pageFetcher) next(f *file) (page []byte, offset int64, err error) {
 }
 
 func (p *pageFetcher) fetch(f *file) error {
+	if stopped := p.walk.sel.Stopped; stopped != nil && p.end > 0 {
+		if err := stopped(); err != nil {
+			return err
+		}
+	}
 	p.pages, p.reads, p.visited = p.pages[:0], p.reads[:0], 0
 	var size int64
 	for !p.walk.done && size < p.ahead.First {

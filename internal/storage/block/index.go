@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"sort"
@@ -97,26 +98,33 @@ func (w *pageWalk) aim(k key) {
 
 // next returns the page that would hold the target, and aims past it. The walk must not be done.
 func (w *pageWalk) next(f *file) (span, error) {
-	var following key // the first key of the next data page
-	page, hasFollowing := f.root, false
-	for level := f.levels; ; level-- {
+	page, following, err := f.locate(w.target)
+	if w.sel.Newest && following.time < w.sel.To && bytes.Equal(following.meter, w.target.meter) {
+		// The meter has later rows, and may have thousands of pages of them.
+		w.target.time = w.sel.To - 1
+		page, following, err = f.locate(w.target)
+	}
+	if w.done = following.meter == nil; !w.done {
+		w.aim(following)
+	}
+	return page, err
+}
+
+// locate returns the data page that would hold k, and the first key of the next one, which has no meter at the end.
+func (f *file) locate(k key) (_ span, following key, err error) {
+	for page, level := f.root, f.levels; ; level-- {
 		if len(page.entries) == 0 {
-			return span{}, f.damaged(0, errMalformed)
+			return span{}, key{}, f.damaged(0, errMalformed)
 		}
-		i := page.find(w.target)
+		i := page.find(k)
 		if i+1 < len(page.entries) {
-			following, hasFollowing = page.key(i+1), true
+			following = page.key(i + 1)
 		}
-		child := page.entries[i].child
 		if level <= 1 {
-			if w.done = !hasFollowing; hasFollowing {
-				w.aim(following)
-			}
-			return child, nil
+			return page.entries[i].child, following, nil
 		}
-		var err error
-		if page, err = f.indexPage(child); err != nil {
-			return span{}, err
+		if page, err = f.indexPage(page.entries[i].child); err != nil {
+			return span{}, key{}, err
 		}
 	}
 }

@@ -128,7 +128,15 @@ func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, bo
 	if err != nil {
 		return nil, err
 	}
-	return query.Serve(c.Stores, &snapshot, slices.Concat(body...))
+	return Serve(c.Stores, &snapshot, slices.Concat(body...))
+}
+
+// Serve answers one message as a store would, on the caller's task.
+func Serve(rt sched.Runtime, src query.Source, message []byte) (page []byte, err error) {
+	if call := query.NewServer(rt, nil).Admit(message, func(p []byte, e error) { page, err = p, e }); call != nil {
+		call.Finish(call.Serve(src))
+	}
+	return page, err
 }
 
 func (g *group) Settings() *cluster.Settings { return g.settings }

@@ -1,0 +1,80 @@
+package query
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// These bound the pause before a busy store is asked again.
+	minBusyPause, maxBusyPause = 20 * time.Millisecond, 400 * time.Millisecond
+	// abandonTimeout is how long a router tries to tell a store that a page is not wanted.
+	abandonTimeout = time.Second
+)
+
+// calls makes one answer's calls for pages, and withdraws those that are open when the answer ends.
+type calls struct {
+	*Reader
+
+	mu    sync.Mutex
+	open  []openCall
+	ended bool
+}
+
+type openCall struct {
+	group timeline.GroupID
+	id    uint64
+}
+
+// page asks again while the store has no place for another read. The wait is here since a store cannot bound
+// how many would wait there.
+func (c *calls) page(group timeline.GroupID, request []byte, deadline sched.Deadline) ([]byte, error) {
+	call := openCall{group, c.rt.Rand()}
+	for pause := minBusyPause; c.begin(call); pause = min(2*pause, maxBusyPause) {
+		c.silences.called(group, c.rt.Elapsed())
+		reply, err := c.agent.CallGroup(group, rpc.KindQuery, deadline.Left(), appendEnvelope(nil, call.id, deadline.Left()), request)
+		c.silences.returned(group, rpc.CodeOf(err) != rpc.Unavailable)
+		c.end(call)
+		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() < 2*maxBusyPause {
+			return reply, err
+		}
+		sched.Sleep(c.rt, pause/2+time.Duration(c.rt.Rand()%uint64(pause/2)))
+	}
+	return nil, errAbandoned
+}
+
+func (c *calls) begin(call openCall) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.ended {
+		c.open = append(c.open, call)
+	}
+	return !c.ended
+}
+
+func (c *calls) end(call openCall) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if i := slices.Index(c.open, call); i >= 0 {
+		c.open = slices.Delete(c.open, i, i+1)
+	}
+}
+
+// abandon stops the stores' work on the open calls, and allows no more. Any task may call it, and it does not wait.
+func (c *calls) abandon() {
+	c.mu.Lock()
+	open := c.open
+	c.open, c.ended = nil, true
+	c.mu.Unlock()
+	for _, call := range open {
+		c.rt.Go(func() {
+			// A store that does not hear of it stops at the end of the page.
+			_, _ = c.agent.CallGroup(call.group, rpc.KindQuery, abandonTimeout, appendEnvelope(nil, call.id, 0))
+		})
+	}
+}
