@@ -120,10 +120,27 @@ func benchmarkFile[T Piece](b *testing.B, name string, pieces []T) {
 	})
 }
 
+// benchmarkQuestions times the sum of one field by steps that the file's totals do not fit, and each meter's newest row.
+func benchmarkQuestions(b *testing.B, name string, pieces []point.Series) {
+	r, sel := fileOf(b, &sliceCursor[point.Series]{pieces}), point.Selector{To: math.MaxInt64, Skip: 0b101}
+	timeRows(b, name+"/sum", r.Info(), func(*testing.B) error {
+		steps := stepsOf(int64(7*time.Minute), 0)
+		plan := &SumPlan{file: r, sel: sel}
+		return plan.AddStretch(sel.Keys, NewSums(3, sel.Skip, steps, func(int) error { return nil }))
+	})
+	timeRows(b, name+"/newest", r.Info(), func(*testing.B) error {
+		return Each(r.Scan(point.Selector{To: math.MaxInt64, Newest: true}), func(*point.Series) error { return nil })
+	})
+}
+
 func BenchmarkPoints(b *testing.B) {
 	for _, kind := range traffic {
 		for _, reports := range []int{4, 20, 60, 240, 5760} {
-			benchmarkFile(b, fmt.Sprint(kind.name, "/", reports), fleetSeries(b, kind.alter, 500_000/reports, reports))
+			b.Run(fmt.Sprint(kind.name, "/", reports), func(b *testing.B) {
+				pieces := fleetSeries(b, kind.alter, 500_000/reports, reports)
+				benchmarkFile(b, "all", pieces)
+				benchmarkQuestions(b, "one", pieces)
+			})
 		}
 	}
 }

@@ -97,11 +97,11 @@ func collect(cursor point.Cursor[point.Series]) (rows []row, err error) {
 
 type countedReads struct {
 	io.ReaderAt
-	reads int
+	reads, bytes int
 }
 
 func (c *countedReads) ReadAt(p []byte, offset int64) (int, error) {
-	c.reads++
+	c.reads, c.bytes = c.reads+1, c.bytes+len(p)
 	return c.ReaderAt.ReadAt(p, offset)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // Compaction joins files, each of whose times all lie before the next one's. The result is what a Writer makes
-// of their merged rows, byte for byte, but a chunk that the Writer would make again is copied without decoding.
+// of their merged rows, byte for byte but for the rounding in totals of long decimals. A chunk that the Writer would make again is copied without decoding.
 type Compaction[T Piece] struct {
 	writer *Writer[T]
 	inputs []compactInput[T]
@@ -33,6 +33,10 @@ func NewCompaction[T Piece](w *Writer[T], files []*Reader[T]) *Compaction[T] {
 
 func newCompaction[T Piece](w *Writer[T], files []*Reader[T], keys point.KeyRange) *Compaction[T] {
 	c, grain := &Compaction[T]{writer: w}, w.shape.grain()
+	w.compacting = true
+	if keys != (point.KeyRange{}) {
+		w.totals = nil
+	}
 	for _, r := range files {
 		if r.info.Rows == 0 {
 			continue
@@ -58,6 +62,9 @@ func (c *Compaction[T]) Step(rows int64) (done bool, err error) {
 	w := c.writer
 	for i := 0; c.meter == nil && i < len(c.inputs) && w.err == nil; i++ {
 		w.err = c.inputs[i].advance()
+		if f := c.inputs[i].chunks.file; w.err == nil && f.hasTotals() && w.keepsTotals() {
+			w.err = w.totals.addFile(f)
+		}
 	}
 	for before := w.info.Rows; w.err == nil && w.info.Rows-before < rows; {
 		if c.meter = leastMeter(c.meter, c.inputs); len(c.meter) == 0 {
@@ -86,8 +93,12 @@ func Compact[T Piece](out io.Writer, files []*Reader[T], keys point.KeyRange, ro
 	if _, err := c.Step(rows); err != nil {
 		return Info{}, "", err
 	}
+	rest = string(leastMeter(nil, c.inputs))
+	if rest != "" {
+		w.totals = nil
+	}
 	info, err = w.Close()
-	return info, string(leastMeter(nil, c.inputs)), err
+	return info, rest, err
 }
 
 func (in *compactInput[T]) advance() (err error) {
@@ -116,10 +127,20 @@ func (in *compactInput[T]) moveMeter(w *Writer[T], meter []byte) {
 		} else {
 			w.err = cmp.Or(err, in.chunks.file.damaged(in.chunks.page, errMalformed))
 		}
+		if w.err == nil && !in.chunks.file.hasTotals() && w.keepsTotals() {
+			w.err = in.addUp(w.totals.of(in.chunk.partition, meter, meter))
+		}
 		if w.err == nil {
 			w.err = in.advance()
 		}
 	}
+}
+
+func (in *compactInput[T]) addUp(cells *Sums) error {
+	if _, err := cells.addChunk(&in.codec, in.chunk, math.MinInt64, math.MaxInt64); err != nil {
+		return in.chunks.file.damaged(in.chunks.page, err)
+	}
+	return nil
 }
 
 // wouldCut reports whether the chunk's first row would begin a chunk in w too.

@@ -10,13 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 const (
-	magic   = "WSBK"
-	version = 1
+	magic = "WSBK"
+	// Version 1 has no totals and no packed chunks, and is read as it is.
+	version = 2
 
 	checksumBytes = 4
 	// trailerBytes is the footer's length, the version and the magic.
@@ -42,6 +44,7 @@ type footer struct {
 	Kind, Fields, Levels uint8
 	Rows, From, To       int64
 	RootSize             uint32
+	TotalsAt, TotalsSize int64
 }
 
 // key is a place in the order of a file.
@@ -95,8 +98,8 @@ func parseTail(tail []byte, fileSize int64) (f footer, root span, err error) {
 	if end < 0 || !bytes.HasSuffix(tail, []byte(magic)) {
 		return f, root, errors.New("it does not end as a block does")
 	}
-	if found := binary.LittleEndian.Uint16(tail[end+2:]); found != version {
-		return f, root, fmt.Errorf("it has format version %d, and this program reads version %d", found, version)
+	if found := binary.LittleEndian.Uint16(tail[end+2:]); found < 1 || found > version {
+		return f, root, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", found, version)
 	}
 	start := end - int(binary.LittleEndian.Uint16(tail[end:]))
 	if start < 0 {
@@ -107,7 +110,8 @@ func parseTail(tail []byte, fileSize int64) (f footer, root span, err error) {
 	if err != nil {
 		return f, root, err
 	}
-	_, err = binary.Decode(payload, binary.LittleEndian, &f)
+	// The footer of version 1 ends before the totals.
+	_, err = binary.Decode(slices.Concat(payload, make([]byte, 16)), binary.LittleEndian, &f)
 	if err != nil || int64(f.RootSize) > int64(start) || f.Fields > point.MaxFields || f.Levels > maxLevels {
 		return f, root, errMalformed
 	}

@@ -19,6 +19,7 @@ type file struct {
 	info   Info
 	root   *indexPage
 	levels int
+	totals span // of their list; empty if the file keeps none
 	cache  *Cache
 	id     uint64
 	ahead  ReadAhead
@@ -43,6 +44,7 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 		return nil, r.damaged(root.offset, err)
 	}
 	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)
+	r.totals = span{f.TotalsAt, f.TotalsSize}
 	return r, nil
 }
 

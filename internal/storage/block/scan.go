@@ -52,7 +52,7 @@ func (s *scan[T]) Next() (*T, error) {
 func (s *scan[T]) decode(chunk *record) (*T, error) {
 	f, sel := s.chunks.file, &s.chunks.sel
 	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, f.info.Fields)
-	if err := s.shape.decode(&s.codec, &s.decoded, chunk.body, chunk.key.time); err != nil {
+	if err := s.shape.decode(&s.codec, &s.decoded, chunk.body, chunk.key.time, sel); err != nil {
 		return nil, f.damaged(s.chunks.page, err)
 	}
 	times := s.shape.header(&s.decoded).times

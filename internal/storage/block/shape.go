@@ -35,7 +35,8 @@ type shape[T Piece] interface {
 	view(dst, src *T, from, to int)
 	extend(dst, src *T, from, to int)
 	encode(c *column.Codec, dst []byte, piece *T) []byte
-	decode(c *column.Codec, piece *T, chunk []byte, firstTime int64) error
+	// decode may leave out what the selector's hints allow.
+	decode(c *column.Codec, piece *T, chunk []byte, firstTime int64, sel *point.Selector) error
 }
 
 func shapeOf[T Piece]() shape[T] {
@@ -85,8 +86,26 @@ func (seriesShape) encode(c *column.Codec, dst []byte, s *point.Series) []byte {
 	return c.AppendSeries(dst, s)
 }
 
-func (seriesShape) decode(c *column.Codec, s *point.Series, chunk []byte, firstTime int64) error {
-	return c.DecodeSeries(s, chunk, firstTime)
+func (seriesShape) decode(c *column.Codec, s *point.Series, chunk []byte, firstTime int64, sel *point.Selector) error {
+	if !sel.Newest {
+		return c.DecodeSeries(s, chunk, firstTime, sel.Skip)
+	}
+	s.Times = c.Begin(s.Times, chunk, firstTime)
+	row := len(s.Times) - 1
+	for row > 0 && s.Times[row] >= sel.To {
+		row--
+	}
+	s.Times = append(s.Times[:0], s.Times[row])
+	wanted := column.WantedFields(len(s.Values), sel.Skip)
+	for f := range s.Values {
+		s.Values[f] = column.Resized(s.Values[f], 1)
+		if !sel.Skip.Has(f) {
+			s.Values[f][0] = c.ReadOne(row)
+		} else if f < wanted {
+			c.SkipField()
+		}
+	}
+	return c.Err()
 }
 
 type summariesShape struct{}
@@ -134,6 +153,6 @@ func (summariesShape) encode(c *column.Codec, dst []byte, s *point.Summaries) []
 	return c.AppendSummaries(dst, s)
 }
 
-func (summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []byte, firstTime int64) error {
+func (summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []byte, firstTime int64, _ *point.Selector) error {
 	return c.DecodeSummaries(s, chunk, firstTime)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // Sums adds up the points of any meters, in any order, by step of time. It is not safe for concurrent use.
@@ -17,6 +18,15 @@ type Sums struct {
 	steps   []*Step
 	byStart map[int64]*Step
 	last    *Step
+
+	times []int64
+	runs  []run
+}
+
+// run is the rows of a piece or a chunk that lie in one step.
+type run struct {
+	step     *Step
+	from, to int
 }
 
 // Step holds the totals of the points in [Start, End).
@@ -62,20 +72,77 @@ func (s *Sums) find(t int64) *Step {
 // sum is to be given up.
 func (s *Sums) Spent(rows int) error { return s.spent(rows) }
 
-// AddSeries adds the points of a piece, and calls Spent.
-func (s *Sums) AddSeries(piece *point.Series) error {
-	for from := 0; from < len(piece.Times); {
-		step := s.At(piece.Times[from])
-		n, _ := slices.BinarySearch(piece.Times[from:], step.End)
-		step.Count += int64(n)
-		for f := range step.Fields {
-			if !s.skip.Has(f) {
-				step.Fields[f].Add(piece.Values[f][from : from+n])
+// count counts the times from index from up to to, and leaves their runs in s.runs.
+func (s *Sums) count(times []int64, from, to int) {
+	for s.runs = s.runs[:0]; from < to; {
+		step, end := s.At(times[from]), to
+		if times[to-1] >= step.End {
+			for end = from + 1; times[end] < step.End; {
+				end++
 			}
 		}
-		from += n
+		step.Count += int64(end - from)
+		s.runs, from = append(s.runs, run{step, from, end}), end
 	}
+}
+
+func (s *Sums) addValues(field int, values []point.Value) {
+	for _, r := range s.runs {
+		r.step.Fields[field].Add(values[r.from:r.to])
+	}
+}
+
+func (s *Sums) addScaled(field int, scaled column.Scaled) {
+	for i := 0; i < len(s.runs) && len(scaled.Integers) > 0; i++ {
+		r := &s.runs[i]
+		r.step.Fields[field].addIntegers(scaled.Integers[r.from:r.to], scaled.Scale)
+	}
+}
+
+// AddSeries adds the points of a piece, and calls Spent.
+func (s *Sums) AddSeries(piece *point.Series) error {
+	s.addEncoded(piece, nil)
 	return s.Spent(len(piece.Times))
+}
+
+// addEncoded adds a piece, by its packed columns if it has them.
+func (s *Sums) addEncoded(piece *point.Series, packed []column.Scaled) {
+	s.count(piece.Times, 0, len(piece.Times))
+	for f := range s.fields {
+		switch {
+		case s.skip.Has(f):
+		case len(packed) > 0:
+			s.addScaled(f, packed[f])
+		default:
+			s.addValues(f, piece.Values[f])
+		}
+	}
+}
+
+// addChunk adds a chunk's points in [from, to), and returns how many rows it decoded.
+func (s *Sums) addChunk(c *column.Codec, chunk *record, from, to int64) (int, error) {
+	s.times = c.Begin(s.times, chunk.body, chunk.key.time)
+	first, end := 0, len(s.times)
+	for first < end && s.times[first] < from {
+		first++
+	}
+	for first < end && s.times[end-1] >= to {
+		end--
+	}
+	if err := c.Err(); err != nil || first == end {
+		return len(s.times), err
+	}
+	s.count(s.times, first, end)
+	for f := range column.WantedFields(s.fields, s.skip) {
+		if s.skip.Has(f) {
+			c.SkipField()
+		} else if scaled, values := c.ReadScaled(); values != nil {
+			s.addValues(f, values)
+		} else {
+			s.addScaled(f, scaled)
+		}
+	}
+	return len(s.times), c.Err()
 }
 
 // Join adds all that other Sums of the same steps hold.

@@ -113,6 +113,25 @@ func (t *Total) AddScaled(count, least, greatest, sum int64, scale int) {
 	t.widen(low, rank(low), high, rank(high))
 }
 
+// addIntegers adds decimals that are given in units of 10^-scale.
+func (t *Total) addIntegers(list []int64, scale int) {
+	least, greatest, sum := int64(math.MaxInt64), int64(math.MinInt64), int64(0)
+	for _, n := range list {
+		least, greatest, sum = min(least, n), max(greatest, n), sum+n
+	}
+	if sumFits(len(list), least, greatest) {
+		t.AddScaled(int64(len(list)), least, greatest, sum, scale)
+		return
+	}
+	for _, n := range list {
+		t.AddScaled(1, n, n, n, scale)
+	}
+}
+
+func sumFits(count int, least, greatest int64) bool {
+	return bits.Len64(uint64(max(greatest, -least)))+bits.Len(uint(count)) < 64
+}
+
 // Join adds all that another Total holds, with no rounding of its decimals.
 func (t *Total) Join(other *Total) {
 	if other.batched {
@@ -145,7 +164,7 @@ func addUpShort(values []point.Value) (least, greatest, sum int64, ok bool) {
 		n := mantissa * batchUnits[scale]
 		least, greatest, sum = min(least, n), max(greatest, n), sum+n
 	}
-	return least, greatest, sum, bits.Len64(uint64(max(greatest, -least)))+bits.Len(uint(len(values))) < 64
+	return least, greatest, sum, sumFits(len(values), least, greatest)
 }
 
 func (t *Total) addBatch(count, least, greatest int64) {

@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Writer writes one file in constant memory. Its bytes depend only on the rows, not on how they were cut
+// Writer writes one file in bounded memory. Its bytes depend only on the rows, not on how they were cut
 // into pieces. After an error, every call returns that error.
 type Writer[T Piece] struct {
 	out   io.Writer
@@ -25,11 +25,19 @@ type Writer[T Piece] struct {
 	last    int64 // the time of the last row
 	chunk   []byte
 	levels  []*pageBuilder // the open data page, then the open index page of each level
+
+	totals *totalsBuilder // nil if the file will keep none
+	// compacting is set if a Compaction gathers the totals.
+	compacting bool
 }
 
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
 func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
-	return &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, levels: []*pageBuilder{{}, {}}}
+	w := &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, levels: []*pageBuilder{{}, {}}}
+	if _, ofPoints := any(w).(*Writer[point.Series]); ofPoints {
+		w.totals = newTotalsBuilder(fields)
+	}
+	return w
 }
 
 // Add appends a piece, which it does not keep. Rows must rise strictly by meter, then time.
@@ -113,8 +121,19 @@ func (w *Writer[T]) cutChunk(next header) {
 	if h := w.shape.header(&w.pending); len(h.times) > 0 {
 		w.chunk = w.shape.encode(&w.codec, w.chunk[:0], &w.pending)
 		w.addRecord(0, record{h.first(), h.partition, w.chunk})
+		if w.keepsTotals() && !w.compacting {
+			w.totals.of(h.partition, h.meter, h.meter).addEncoded(any(&w.pending).(*point.Series), w.codec.Packed())
+		}
 	}
 	w.shape.reset(&w.pending, next.meter, next.partition, w.info.Fields)
+}
+
+// keepsTotals gives the totals up if they have grown too large.
+func (w *Writer[T]) keepsTotals() bool {
+	if w.totals != nil && w.totals.tooLarge() {
+		w.totals = nil
+	}
+	return w.totals != nil
 }
 
 func (w *Writer[T]) addRecord(level int, r record) {
@@ -161,10 +180,15 @@ func (w *Writer[T]) Close() (Info, error) {
 	for level := 0; level < len(w.levels)-1; level++ {
 		w.cutPage(level)
 	}
+	var totals span
+	if w.keepsTotals() && w.info.Rows > int64(w.totals.cells())*rowsPerCell {
+		totals = w.totals.write(func(payload []byte) span { return w.writePage(&pageBuilder{bytes: payload}) })
+	}
 	page := w.levels[len(w.levels)-1]
 	f := footer{
 		Kind: w.shape.kind(), Fields: uint8(w.info.Fields), Levels: uint8(len(w.levels) - 1),
 		Rows: w.info.Rows, From: w.info.From, To: w.info.To, RootSize: uint32(w.writePage(page).size),
+		TotalsAt: totals.offset, TotalsSize: totals.size,
 	}
 	page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, f) // It fails only for types of no fixed size.
 	w.write(appendTrailer(nil, int(w.writePage(page).size)))

@@ -17,6 +17,8 @@ const (
 	escapeBits = 7
 )
 
+var thousands = [4]int64{1, 1e3, 1e6, 1e9}
+
 func mask(width uint) uint64 { return 1<<width - 1 }
 
 // bitWriter appends bits, lowest first.
@@ -94,13 +96,20 @@ func (w *bitWriter) round(n int64) {
 
 // bitReader reads what a bitWriter wrote. Past the end, or after nonsense, it sets bad and yields zeros.
 type bitReader struct {
-	in       []byte // a copy of the input, with slack
+	in       []byte // the input, with slack
 	at, size uint   // in bits
 	bad      bool
+	copied   []byte
 }
 
+// begin uses the input's spare capacity as slack if it can. What lies there has no effect on a sound chunk.
 func (r *bitReader) begin(input []byte) {
-	*r = bitReader{in: append(append(r.in[:0], input...), make([]byte, slackBytes)...), size: 8 * uint(len(input))}
+	r.at, r.size, r.bad = 0, 8*uint(len(input)), false
+	if cap(input)-len(input) < slackBytes {
+		r.copied = append(slices.Grow(r.copied[:0], len(input)+slackBytes), input...)
+		input = r.copied
+	}
+	r.in = input[:len(input)+slackBytes]
 }
 
 func load(in []byte, at uint) uint64 { return binary.LittleEndian.Uint64(in[at>>3:]) >> (at & 7) }
@@ -145,6 +154,6 @@ func (r *bitReader) number() int64 {
 }
 
 func (r *bitReader) round() int64 {
-	unit := [4]int64{1, 1e3, 1e6, 1e9}[r.bits(2)]
+	unit := thousands[r.bits(2)]
 	return r.number() * unit
 }

@@ -6,9 +6,11 @@ package column
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
 const rowBits = 10
@@ -26,6 +28,15 @@ type Codec struct {
 	lists                [3][MaxRows]int64
 	codes, runs, escapes [MaxRows]uint64
 	quotients            [2*MaxRows + 8]byte // the room beyond MaxRows spares a check of bounds
+	mixed                [MaxRows]point.Value
+
+	// These describe the chunk of points that is being read.
+	rows      int
+	unpacking bool
+
+	packed       [point.MaxFields]Scaled
+	packedFields int
+	packedRoom   [point.MaxFields][packedRows]int64
 }
 
 // Rows returns how many rows a chunk holds, without decoding it.
@@ -38,6 +49,9 @@ func Rows(chunk []byte) int {
 
 // AppendSeries appends the chunk of s, which has 1 to MaxRows points. It may scribble on dst's spare capacity.
 func (c *Codec) AppendSeries(dst []byte, s *point.Series) []byte {
+	if chunk, ok := c.appendPacked(dst, s); ok {
+		return chunk
+	}
 	c.writeTimes(dst, s.Times)
 	for _, values := range s.Values {
 		c.writeValues(values)
@@ -45,14 +59,28 @@ func (c *Codec) AppendSeries(dst []byte, s *point.Series) []byte {
 	return c.writer.end()
 }
 
-// DecodeSeries fills the times and values of s, reusing their memory. s.Values must have one entry a field.
-func (c *Codec) DecodeSeries(s *point.Series, chunk []byte, firstTime int64) error {
-	s.Times = c.readTimes(s.Times, chunk, firstTime)
+// DecodeSeries fills the times and values of s, reusing their memory. s.Values must have one entry a field. The skipped
+// fields get their length and nothing else.
+func (c *Codec) DecodeSeries(s *point.Series, chunk []byte, firstTime int64, skip point.FieldSet) error {
+	s.Times = c.Begin(s.Times, chunk, firstTime)
+	wanted := WantedFields(len(s.Values), skip)
 	for f := range s.Values {
 		s.Values[f] = Resized(s.Values[f], len(s.Times))
-		c.readValues(s.Values[f])
+		if !skip.Has(f) {
+			c.ReadField(s.Values[f])
+		} else if f < wanted {
+			c.SkipField()
+		}
+	}
+	if wanted < len(s.Values) {
+		return c.Err()
 	}
 	return c.verdict()
+}
+
+// WantedFields returns how many fields there are up to the last that is not skipped.
+func WantedFields(fields int, skip point.FieldSet) int {
+	return bits.Len(uint(^skip) & (1<<fields - 1))
 }
 
 // writeTimes begins a chunk.
@@ -71,8 +99,23 @@ func (c *Codec) readTimes(times []int64, chunk []byte, first int64) []int64 {
 	c.reader.begin(chunk)
 	times = Resized(times, int(c.reader.bits(rowBits))+1)
 	times[0] = first
-	c.readLevel(times[1:])
-	accumulate(times)
+	if len(times) == 1 {
+		return times
+	}
+	level := c.reader.round()
+	codes, factor := c.readCodes(len(times) - 1)
+	steps := times[1:]
+	if factor == 0 {
+		for i := range steps {
+			first += level
+			steps[i] = first
+		}
+		return times
+	}
+	for i, code := range codes[:len(steps)] {
+		first += level + varint.Unzigzag(code)*factor
+		steps[i] = first
+	}
 	return times
 }
 
@@ -85,4 +128,9 @@ func (c *Codec) verdict() error {
 }
 
 // Resized returns a column of n elements with any content, in the memory of s if that has room.
-func Resized[E any](s []E, n int) []E { return slices.Grow(s[:0], n)[:n] }
+func Resized[E any](s []E, n int) []E {
+	if n <= cap(s) {
+		return s[:n]
+	}
+	return slices.Grow(s[:0], n)[:n]
+}

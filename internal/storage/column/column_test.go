@@ -41,13 +41,25 @@ func awkwardValues(rng *rand.Rand, n int) []point.Value {
 }
 
 func awkwardRows(rng *rand.Rand) int {
-	return []int{1, 2, MaxRows, 1 + rng.IntN(70), 1 + rng.IntN(MaxRows)}[rng.IntN(5)]
+	return []int{1, 2, MaxRows, 1 + rng.IntN(70), 1 + rng.IntN(packedRows), 1 + rng.IntN(MaxRows)}[rng.IntN(6)]
 }
 
 func awkwardSeries(rng *rand.Rand) *point.Series {
 	n := awkwardRows(rng)
 	s := &point.Series{Times: awkwardIntegers(rng, n), Values: [][]point.Value{awkwardValues(rng, n), awkwardValues(rng, n)}}
-	accumulate(s.Times)
+	for i := 1; i < n; i++ {
+		s.Times[i] += s.Times[i-1]
+	}
+	if n <= packedRows && rng.IntN(2) == 0 {
+		unit, jitter := thousands[rng.IntN(4)], 1+rng.Int64N(3)*5
+		for i := 1; i < n; i++ {
+			s.Times[i] = s.Times[i-1] + unit*(5+rng.Int64N(jitter))
+		}
+		for i, mantissa := range awkwardIntegers(rng, n) {
+			s.Values[0][i] = point.FromDecimal(mantissa%point.MantissaLimit, rng.IntN(1+n%4))
+			s.Values[1][i] = []point.Value{point.Missing, point.FromDecimal(rng.Int64N(1<<n), 1), s.Values[1][i]}[n%3]
+		}
+	}
 	return s
 }
 
@@ -60,7 +72,7 @@ func awkwardSummaries(rng *rand.Rand) *point.Summaries {
 func roundTrip(t *testing.T, c *Codec, rng *rand.Rand) {
 	series, gotSeries := awkwardSeries(rng), &point.Series{Values: make([][]point.Value, 2)}
 	chunk := c.AppendSeries([]byte("kept"), series)
-	err := c.DecodeSeries(gotSeries, chunk[4:], series.Times[0])
+	err := c.DecodeSeries(gotSeries, chunk[4:], series.Times[0], 0)
 	if err != nil || !reflect.DeepEqual(gotSeries, series) || string(chunk[:4]) != "kept" || Rows(chunk[4:]) != len(series.Times) {
 		t.Fatalf("%x came back as %x, %v", series, gotSeries, err)
 	}
@@ -75,6 +87,27 @@ func TestChunksComeBackBitForBit(t *testing.T) {
 	c, rng := new(Codec), rand.New(rand.NewPCG(1, 2))
 	for range 10_000 {
 		roundTrip(t, c, rng)
+	}
+}
+
+func TestAFieldReadsTheSameHoweverTheOthersArePassed(t *testing.T) {
+	c, rng, packed := new(Codec), rand.New(rand.NewPCG(9, 9)), 0
+	for range 10_000 {
+		s, got := awkwardSeries(rng), &point.Series{Values: make([][]point.Value, 2)}
+		chunk := c.AppendSeries(nil, s)
+		if isPacked(chunk) {
+			packed++
+		}
+		if err := c.DecodeSeries(got, chunk, s.Times[0], 1); err != nil || !slices.Equal(got.Values[1], s.Values[1]) {
+			t.Fatalf("%x came back as %x, %v", s, got, err)
+		}
+		row := rng.IntN(len(c.Begin(nil, chunk, 0)))
+		if c.ReadOne(row) != s.Values[0][row] || c.ReadOne(row) != s.Values[1][row] || c.verdict() != nil {
+			t.Fatalf("row %d of %x is misread", row, s)
+		}
+	}
+	if packed < 500 {
+		t.Errorf("only %d chunks were packed", packed)
 	}
 }
 
@@ -93,7 +126,7 @@ func TestAChunkThatIsCutShortIsRefused(t *testing.T) {
 	for range 2000 {
 		s := awkwardSeries(rng)
 		chunk := c.AppendSeries(nil, s)
-		if size := rng.IntN(len(chunk)); c.DecodeSeries(s, chunk[:size], 0) == nil {
+		if size := rng.IntN(len(chunk)); c.DecodeSeries(s, chunk[:size], 0, 0) == nil {
 			t.Fatalf("%d of %d bytes were accepted", size, len(chunk))
 		}
 	}
@@ -113,7 +146,8 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		series := &point.Series{Values: make([][]point.Value, 2)}
-		if c.DecodeSeries(series, chunk, 0) == nil {
+		_ = c.DecodeSeries(series, chunk, 0, 1)
+		if c.DecodeSeries(series, chunk, 0, 0) == nil {
 			for _, v := range slices.Concat(series.Values...) {
 				v.Float()
 			}

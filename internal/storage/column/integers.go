@@ -162,17 +162,13 @@ func (c *Codec) writeWalk(list []int64) {
 
 func (c *Codec) readWalk(list []int64) {
 	if len(list) > 0 {
-		list[0] = c.reader.number()
-		c.readResiduals(list[1:], 0)
-		accumulate(list)
-	}
-}
-
-func accumulate(list []int64) {
-	var sum int64
-	for i, step := range list {
-		sum += step
-		list[i] = sum
+		n := c.reader.number()
+		codes, factor := c.readCodes(len(list) - 1)
+		list[0], list = n, list[1:]
+		for i, code := range codes[:len(list)] {
+			n += varint.Unzigzag(code) * factor
+			list[i] = n
+		}
 	}
 }
 

@@ -1,0 +1,182 @@
+package block
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// cellWork is what adding a byte of cells costs, counted in rows.
+const cellWork = 1
+
+// SumPlan adds up the points of one file that a selector chooses by a range of ids. The file's totals give the partitions
+// that lie wholly in the range, and stretches of its pages are scanned for the rest. Its parts may run side by side.
+type SumPlan struct {
+	file    *Reader[point.Series]
+	sel     point.Selector
+	covered []partition // in order of id
+	scanned []point.KeyRange
+}
+
+// PlanSum plans a sum by the steps that span gives.
+func PlanSum(r *Reader[point.Series], sel point.Selector, span func(t int64) (start, end int64)) (*SumPlan, error) {
+	p := &SumPlan{file: r, sel: sel}
+	switch {
+	case max(sel.From, r.info.From) >= min(sel.To, r.info.To):
+		return p, nil
+	case !r.hasTotals() || !p.cellsFit(span):
+		p.scanned = []point.KeyRange{sel.Keys}
+		return p, nil
+	}
+	partitions, err := r.partitions()
+	for _, part := range partitions {
+		keys := point.KeyRange{Start: part.first, End: part.last + "\x00"}
+		if sel.Keys.Contains([]byte(part.first)) && sel.Keys.Contains([]byte(part.last)) {
+			p.covered = append(p.covered, part)
+		} else if sel.Keys.Overlaps(keys) {
+			p.scanned = append(p.scanned, point.KeyRange{Start: max(keys.Start, sel.Keys.Start), End: LowerEnd(keys.End, sel.Keys.End)})
+		}
+	}
+	p.scanned = union(p.scanned)
+	return p, err
+}
+
+// LowerEnd returns the lower of two ends of ranges of ids.
+func LowerEnd(a, b string) string {
+	if a == "" || b == "" {
+		return a + b
+	}
+	return min(a, b)
+}
+
+// union joins ranges, all of which have an end, so that they are disjoint and in order.
+func union(ranges []point.KeyRange) (joined []point.KeyRange) {
+	slices.SortFunc(ranges, func(a, b point.KeyRange) int { return strings.Compare(a.Start, b.Start) })
+	for _, r := range ranges {
+		if last := len(joined) - 1; last >= 0 && r.Start <= joined[last].End {
+			joined[last].End = max(joined[last].End, r.End)
+		} else {
+			joined = append(joined, r)
+		}
+	}
+	return joined
+}
+
+// cellsFit reports whether no bound of the range or of a step cuts the file's part of a cell.
+func (p *SumPlan) cellsFit(span func(t int64) (start, end int64)) bool {
+	info := p.file.info
+	for t := max(p.sel.From, info.From); t < info.To; {
+		if t > info.From && !IsCellEdge(t) {
+			return false
+		}
+		if t == p.sel.To {
+			break
+		}
+		_, end := span(t)
+		t = min(end, p.sel.To)
+	}
+	return true
+}
+
+// Scans reports whether any pages must be scanned.
+func (p *SumPlan) Scans() bool { return len(p.scanned) > 0 }
+
+// Stretches returns up to most of the ranges that must be scanned, in order and of about so many bytes each, and whether
+// there are more.
+func (p *SumPlan) Stretches(bytes int64, most int) (stretches []point.KeyRange, more bool, _ error) {
+	for _, rest := range p.scanned {
+		for whole := false; !whole; {
+			if len(stretches) == most {
+				return stretches, true, nil
+			}
+			end, err := p.file.meterAfter(rest.Start, bytes)
+			if err != nil {
+				return nil, false, err
+			}
+			end = LowerEnd(end, rest.End)
+			stretches = append(stretches, point.KeyRange{Start: rest.Start, End: end})
+			rest.Start, whole = end, end == rest.End
+		}
+	}
+	return stretches, false, nil
+}
+
+// meterAfter returns an id above start that lies about so many bytes further on, or "" if the file ends before.
+func (f *file) meterAfter(start string, bytes int64) (string, error) {
+	first, _, err := f.locate(key{[]byte(start), math.MinInt64})
+	var found key
+	for page, level := f.root, f.levels; err == nil; level-- {
+		// An index page lies after the pages that it points to.
+		i := sort.Search(len(page.entries), func(i int) bool { return page.entries[i].child.offset >= first.offset+bytes })
+		if i == len(page.entries) {
+			break
+		}
+		if level <= 1 {
+			found = page.key(i)
+			break
+		}
+		if i+1 < len(page.entries) {
+			found = page.key(i + 1)
+		}
+		page, err = f.indexPage(page.entries[i].child)
+	}
+	if found.meter == nil {
+		return "", err
+	}
+	return max(string(found.meter), start+"\x00"), err
+}
+
+// AddTotals adds what need not be scanned.
+func (p *SumPlan) AddTotals(into *Sums) error {
+	for i := range p.covered {
+		if err := p.file.addCells(&p.covered[i], p.sel.From, p.sel.To, into); err != nil {
+			return err
+		}
+		if err := into.Spent(int(p.covered[i].page.size) * cellWork); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AddStretch scans one of the stretches.
+func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
+	const pauseRows, chunkWork = 1 << 12, 8
+	sel := p.sel
+	sel.Keys = keys
+	s := newScan(p.file, sel)
+	defer s.Close()
+	for rows := 0; ; rows += chunkWork {
+		chunk, err := s.chunks.next()
+		if chunk == nil {
+			if err != nil {
+				return err
+			}
+			return into.Spent(rows)
+		}
+		if !p.covers(chunk.partition) {
+			n, err := into.addChunk(&s.codec, chunk, sel.From, sel.To)
+			if err != nil {
+				return p.file.damaged(s.chunks.page, err)
+			}
+			rows += n
+		}
+		if rows >= pauseRows {
+			if err := into.Spent(rows); err != nil {
+				return err
+			}
+			rows = 0
+		}
+	}
+}
+
+func (p *SumPlan) covers(id uint32) bool {
+	if len(p.covered) == 0 {
+		return false
+	}
+	_, found := slices.BinarySearchFunc(p.covered, id, func(part partition, id uint32) int { return int(part.id) - int(id) })
+	return found
+}

@@ -1,0 +1,197 @@
+package block
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// A file of points keeps the totals of each partition's cells of time, so that a sum over many meters need not read them.
+
+// TotalsGrain is the span of time at whose multiples cells end. The first nanosecond of each is a cell by itself, so that
+// windows which are open on the left fit too.
+const TotalsGrain = int64(5 * time.Minute)
+
+const (
+	// A file keeps totals only if it has rowsPerCell for each cell, which holds their cost under 0.05 bytes a point.
+	rowsPerCell = 1 << 12
+	// maxTotals bounds a Writer's memory, in cells times fields.
+	maxTotals = 1 << 19
+)
+
+// IsCellEdge reports whether a cell begins at t.
+func IsCellEdge(t int64) bool { return t-point.AlignDown(t, TotalsGrain) <= 1 }
+
+func cellAt(t int64) (start, end int64) {
+	start = min(t, point.AlignDown(t, TotalsGrain))
+	if t == start {
+		return t, t + 1
+	}
+	return start + 1, start + min(TotalsGrain, math.MaxInt64-max(0, start))
+}
+
+// partition is an entry of a file's list of totals.
+type partition struct {
+	id          uint32
+	first, last string // among its meters in the file
+	page        span   // of its cells
+}
+
+// totalsBuilder gathers the totals of a file that is being written.
+type totalsBuilder struct {
+	fields     int
+	partitions map[uint32]*partitionCells
+	current    *partitionCells
+	settled    int // the cells of all but the current partition
+}
+
+type partitionCells struct {
+	id          uint32
+	first, last []byte
+	cells       *Sums
+}
+
+func newTotalsBuilder(fields int) *totalsBuilder {
+	return &totalsBuilder{fields: fields, partitions: map[uint32]*partitionCells{}}
+}
+
+// of returns the cells of a partition, and notes that it has meters from first to last.
+func (b *totalsBuilder) of(id uint32, first, last []byte) *Sums {
+	if b.current == nil || b.current.id != id {
+		b.settled = b.cells()
+		if b.partitions[id] == nil {
+			b.partitions[id] = &partitionCells{id: id, first: slices.Clone(first), cells: NewSums(b.fields, 0, cellAt, nil)}
+		}
+		b.current = b.partitions[id]
+		b.settled -= b.current.cells.Len()
+	}
+	p := b.current
+	if string(first) < string(p.first) {
+		p.first = append(p.first[:0], first...)
+	}
+	if string(last) > string(p.last) {
+		p.last = append(p.last[:0], last...)
+	}
+	return p.cells
+}
+
+func (b *totalsBuilder) cells() int {
+	if b.current == nil {
+		return 0
+	}
+	return b.settled + b.current.cells.Len()
+}
+
+func (b *totalsBuilder) tooLarge() bool { return b.cells()*b.fields > maxTotals }
+
+// addFile adds the totals that a file keeps.
+func (b *totalsBuilder) addFile(f *file) error {
+	partitions, err := f.partitions()
+	for i := 0; i < len(partitions) && err == nil && !b.tooLarge(); i++ {
+		p := &partitions[i]
+		err = f.addCells(p, math.MinInt64, math.MaxInt64, b.of(p.id, []byte(p.first), []byte(p.last)))
+	}
+	return err
+}
+
+// write passes a page for each partition to writePage, and then their list, whose place it returns.
+func (b *totalsBuilder) write(writePage func(payload []byte) span) span {
+	var list, page []byte
+	for _, id := range slices.Sorted(maps.Keys(b.partitions)) {
+		p := b.partitions[id]
+		page = page[:0]
+		for _, cell := range p.cells.Steps() {
+			page = binary.AppendVarint(binary.AppendVarint(page, cell.Start), cell.Count)
+			for f := range cell.Fields {
+				page = cell.Fields[f].appendExact(page)
+			}
+		}
+		list = binary.AppendUvarint(list, uint64(id))
+		for _, meter := range [][]byte{p.first, p.last} {
+			list = append(binary.AppendUvarint(list, uint64(len(meter))), meter...)
+		}
+		list = appendSpan(list, writePage(page))
+	}
+	return writePage(list)
+}
+
+// appendExact appends the Total with nothing rounded.
+func (t *Total) appendExact(dst []byte) []byte {
+	count, least, greatest, _ := t.Result()
+	dst = binary.AppendVarint(dst, count)
+	for _, word := range [...]uint64{
+		uint64(least), uint64(greatest), varint.Zigzag(t.high), t.low,
+		math.Float64bits(t.small.sum), math.Float64bits(t.small.lost), math.Float64bits(t.huge.sum), math.Float64bits(t.huge.lost),
+	} {
+		dst = binary.AppendUvarint(dst, word)
+	}
+	return dst
+}
+
+func readExact(r *varint.Reader) Total {
+	t := Total{count: r.Int(), scale: point.MaxScale}
+	least, greatest := point.Value(r.Uint()), point.Value(r.Uint())
+	t.high, t.low = r.Int(), r.Uint()
+	for _, f := range [...]*float64{&t.small.sum, &t.small.lost, &t.huge.sum, &t.huge.lost} {
+		*f = math.Float64frombits(r.Uint())
+	}
+	if t.count > 0 {
+		t.widen(least, rank(least), greatest, rank(greatest))
+	}
+	return t
+}
+
+// payload reads and checks a page that is no part of the index.
+func (f *file) payload(at span) ([]byte, error) {
+	if at.offset < 0 || at.size < 0 || at.size > f.info.Size-at.offset {
+		return nil, f.damaged(at.offset, errMalformed)
+	}
+	page := make([]byte, at.size)
+	if err := f.read(page, at.offset); err != nil {
+		return nil, err
+	}
+	payload, err := checkedPayload(page, at.offset)
+	if err != nil {
+		return nil, f.damaged(at.offset, err)
+	}
+	return payload, nil
+}
+
+func (f *file) hasTotals() bool { return f.totals.size > 0 }
+
+// partitions lists the file's totals in order of id.
+func (f *file) partitions() (list []partition, _ error) {
+	payload, err := f.payload(f.totals)
+	r := varint.Reader{Rest: payload}
+	for len(r.Rest) > 0 {
+		list = append(list, partition{uint32(r.Uint()), string(r.Bytes()), string(r.Bytes()), span{int64(r.Uint()), int64(r.Uint())}})
+	}
+	if r.Bad {
+		return nil, f.damaged(f.totals.offset, errMalformed)
+	}
+	return list, err
+}
+
+// addCells adds the partition's cells between from and to. Neither these nor a step may cut the file's part of a cell.
+func (f *file) addCells(p *partition, from, to int64, into *Sums) error {
+	payload, err := f.payload(p.page)
+	r, cell := varint.Reader{Rest: payload}, Step{Fields: make([]Total, f.info.Fields)}
+	for len(r.Rest) > 0 {
+		cell.Start, cell.Count = max(r.Int(), f.info.From), r.Int()
+		for i := range cell.Fields {
+			cell.Fields[i] = readExact(&r)
+		}
+		if !r.Bad && from <= cell.Start && cell.Start < to {
+			into.At(cell.Start).join(&cell)
+		}
+	}
+	if r.Bad {
+		return f.damaged(p.page.offset, errMalformed)
+	}
+	return err
+}

@@ -1,0 +1,202 @@
+package column
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// A chunk of a few minutes is coded again by the first merge, so it is only packed: each column is its least member and
+// every member's excess in a fixed width. That takes half as many bytes again as Rice codes, and a fraction of the time.
+
+const (
+	packedRows = 32
+	packedSpan = int64(10 * time.Minute)
+	// packedMark follows the count of rows. In any other chunk those bits would be a 0 with trailing zeros.
+	packedMark = 3
+	// A column's first byte holds its scale or unit above its width. A field that no row has takes noWidth.
+	widthBits = 6
+	noWidth   = 1<<widthBits - 1
+	// packedColumnBytes is the most that a column takes, with the slack for storing a word.
+	packedColumnBytes = 1 + binary.MaxVarintLen64 + packedRows*wordBits/8 + 8
+)
+
+// scaleUnits[scale][own] turns a mantissa of one scale into an integer at another.
+var scaleUnits = [plainScale + 1][plainScale + 1]int64{{1}, {10, 1}, {100, 10, 1}, {1000, 100, 10, 1}}
+
+// Scaled is a column of decimals, as integers in units of 10^-Scale.
+type Scaled struct {
+	Integers []int64
+	Scale    int
+}
+
+func isPacked(chunk []byte) bool {
+	return len(chunk) >= 2 && chunk[1]>>(rowBits-8) == packedMark && Rows(chunk) > 1
+}
+
+// Packed returns the columns of the last series that was appended, if it was packed. A field that no row has is empty.
+func (c *Codec) Packed() []Scaled { return c.packed[:c.packedFields] }
+
+// appendPacked reports false if the series is too long to pack, or has a column of other than short decimals.
+func (c *Codec) appendPacked(dst []byte, s *point.Series) ([]byte, bool) {
+	rows := len(s.Times)
+	c.packedFields = 0
+	if rows < 2 || rows > packedRows || uint64(s.Times[rows-1]-s.Times[0]) >= uint64(packedSpan) {
+		return dst, false
+	}
+	out := slices.Grow(dst, 2+(1+len(s.Values))*packedColumnBytes)
+	out, ok := c.packTimes(binary.LittleEndian.AppendUint16(out, packedMark<<rowBits|uint16(rows-1)), s.Times)
+	for f := 0; ok && f < len(s.Values); f++ {
+		out, ok = c.packValues(out, s.Values[f], f)
+	}
+	if !ok {
+		return dst, false
+	}
+	c.packedFields = len(s.Values)
+	return out, true
+}
+
+func (c *Codec) packTimes(out []byte, times []int64) ([]byte, bool) {
+	steps, least, greatest, previous := c.lists[0][:len(times)-1], int64(math.MaxInt64), int64(math.MinInt64), times[0]
+	for i, t := range times[1:] {
+		step := t - previous
+		steps[i], previous, least, greatest = step, t, min(least, step), max(greatest, step)
+	}
+	if least < 0 || greatest >= packedSpan {
+		return out, false
+	}
+	if least == greatest {
+		steps = steps[:1]
+	}
+	unit := 0
+	for ; unit < len(thousands)-1 && !slices.ContainsFunc(steps, func(step int64) bool { return step%1000 != 0 }); unit++ {
+		for i := range steps {
+			steps[i] /= 1000
+		}
+		least, greatest = least/1000, greatest/1000
+	}
+	return pack(out, steps, least, greatest, unit)
+}
+
+func (c *Codec) packValues(out []byte, values []point.Value, field int) ([]byte, bool) {
+	column := &c.packed[field]
+	column.Integers = c.packedRoom[field][:len(values)]
+	// A field mostly has the scale that it had in the last chunk.
+	least, greatest, scale := scaleAll(column.Integers, values, column.Scale)
+	if scale > plainScale {
+		column.Integers = nil
+		return append(out, noWidth), !slices.ContainsFunc(values, func(v point.Value) bool { return v != point.Missing })
+	}
+	if int(scale) != column.Scale {
+		column.Scale = int(scale)
+		least, greatest, _ = scaleAll(column.Integers, values, column.Scale)
+	}
+	return pack(out, column.Integers, least, greatest, column.Scale)
+}
+
+// scaleAll fills the list, and returns its extremes. They are right if the values' largest scale, which it also returns,
+// is the given one.
+func scaleAll(list []int64, values []point.Value, scale int) (least, greatest int64, largest uint64) {
+	units := &scaleUnits[scale&plainScale]
+	least, greatest, list = math.MaxInt64, math.MinInt64, list[:len(values)]
+	for i, v := range values {
+		mantissa, own := v.Parts()
+		n := mantissa * units[own&plainScale]
+		list[i], least, greatest, largest = n, min(least, n), max(greatest, n), max(largest, own)
+	}
+	return least, greatest, largest
+}
+
+// pack appends a column, for which out has room.
+func pack(out []byte, list []int64, least, greatest int64, scale int) ([]byte, bool) {
+	width := uint(bits.Len64(uint64(greatest - least)))
+	out = binary.AppendUvarint(append(out, byte(scale<<widthBits)|byte(width)), varint.Zigzag(least))
+	if width == 0 || width > wordBits {
+		return out, width == 0
+	}
+	room, at, pending := out[:cap(out)], 8*uint(len(out)), uint64(0)
+	if width <= wordBits/4 {
+		// Multiplying is cheaper than shifting by a variable, and the four excesses are made in one subtraction.
+		one, two := int64(1)<<width, int64(1)<<(2*width)
+		base := least * (1 + one) * (1 + two)
+		for ; len(list) >= 4; list = list[4:] {
+			at, pending = store(room, at, pending, uint64(list[0]+list[1]*one+(list[2]+list[3]*one)*two-base), 4*width)
+		}
+	}
+	for _, n := range list {
+		at, pending = store(room, at, pending, uint64(n-least), width)
+	}
+	return room[:(at+7)/8], true
+}
+
+// packedColumn is where the members of a column lie.
+type packedColumn struct {
+	least     int64
+	at, width uint // in bits
+	scale     int
+}
+
+// packedColumn passes a column of n members. After a failure it returns one of zeros.
+func (r *bitReader) packedColumn(n int) packedColumn {
+	if !r.has(8) {
+		return packedColumn{}
+	}
+	head, rest := r.in[r.at/8], r.in[r.at/8+1:]
+	r.at += 8
+	p := packedColumn{width: uint(head & noWidth), scale: int(head >> widthBits)}
+	if p.width == noWidth {
+		return p
+	}
+	least, size := binary.Uvarint(rest)
+	p.least, p.at = varint.Unzigzag(least), r.at+8*uint(size)
+	r.at = (p.at + uint(n)*p.width + 7) &^ 7
+	if size <= 0 || p.width > wordBits || r.at > r.size {
+		r.bad, r.at = true, r.size
+		return packedColumn{}
+	}
+	return p
+}
+
+func (p *packedColumn) member(in []byte, i int) int64 {
+	return p.least + int64(load(in, p.at+uint(i)*p.width)&mask(p.width))
+}
+
+func (p *packedColumn) unpack(list []int64, in []byte) {
+	at, width, low, least := p.at, p.width&63, mask(p.width), p.least
+	for ; len(list) >= 4 && width <= wordBits/4; list, at = list[4:], at+4*width {
+		word := load(in, at)
+		list[0], word = least+int64(word&low), word>>width
+		list[1], word = least+int64(word&low), word>>width
+		list[2], word = least+int64(word&low), word>>width
+		list[3] = least + int64(word&low)
+	}
+	for i := range list {
+		list[i], at = least+int64(load(in, at)&low), at+width
+	}
+}
+
+// unpackTimes fills all but the first of the times.
+func (r *bitReader) unpackTimes(times []int64) {
+	p := r.packedColumn(len(times) - 1)
+	t, unit, steps := times[0], thousands[p.scale], times[1:]
+	switch p.width {
+	case noWidth:
+		r.bad = true
+	case 0:
+		for i, step := 0, p.least*unit; i < len(steps); i++ {
+			t += step
+			steps[i] = t
+		}
+	default:
+		p.unpack(steps, r.in)
+		for i, step := range steps {
+			t += step * unit
+			steps[i] = t
+		}
+	}
+}

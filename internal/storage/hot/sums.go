@@ -1,0 +1,43 @@
+package hot
+
+import (
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// Blocks returns the sealed files that touch the selector's time, and what of the selector may be read in them. They are
+// valid until Release.
+func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Series], _ point.Selector) {
+	if s.version == nil {
+		return nil, sel
+	}
+	sel.From = max(sel.From, s.version.dropped)
+	for _, b := range s.version.blocks {
+		if info := b.Info(); info.From < sel.To && info.To > sel.From {
+			files = append(files, b.Reader)
+		}
+	}
+	return files, sel
+}
+
+// OpenFrom returns a lower bound of the times that are in no sealed file.
+func (s *Snapshot) OpenFrom() int64 {
+	if s.version == nil {
+		return math.MinInt64
+	}
+	return max(s.version.sealed, s.version.oldestUnsealed())
+}
+
+// SumOpen adds one of so many shares of the selected points that are in no sealed file.
+func (s *Snapshot) SumOpen(sel point.Selector, share, _ int, into *block.Sums) error {
+	if s.version == nil {
+		return ErrClosed
+	}
+	if share > 0 {
+		return nil
+	}
+	sel.From = max(sel.From, s.version.sealed)
+	return block.Each(s.Scan(sel), into.AddSeries)
+}
