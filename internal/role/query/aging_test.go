@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -54,6 +55,8 @@ func newAgingWorld(s *sim.World, seed uint64) *agingWorld {
 	w.Current.Settings.HotRetention = s.Between(10*time.Second, 150*time.Second)
 	w.Current.Settings.ColdRetention = s.Between(600*time.Second, 1500*time.Second)
 	w.reader = query.NewReader(s, w)
+	w.Stores = query.NewServer(s, sched.NewScheduler(s, sched.Machine{Cores: 3}))
+	w.Stores.LimitStretches(1<<w.rng.IntN(16), 1<<w.rng.IntN(4))
 	w.reader.LimitPages(16 << w.rng.IntN(10))
 	for _, p := range w.Current.Timeline.Partitions() {
 		if w.groups[p.Group] == nil {
@@ -118,9 +121,9 @@ func (w *agingWorld) write(points []querytest.Point) {
 func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
 	w.sim.Sleep(w.sim.Between(0, 100*time.Millisecond))
 	g := w.groups[id]
-	tiers := bothTiers{g, g.engine.Snapshot(), g.catalog}
-	defer tiers.points.Release()
-	return querytest.Serve(w.sim, tiers, slices.Concat(body...))
+	tiers := bothTiers{g.engine.Snapshot(), g, g.catalog}
+	defer tiers.Release()
+	return querytest.Serve(w.Stores, tiers, slices.Concat(body...))
 }
 
 func (g *agingGroup) Prefix() string              { return fmt.Sprint("group", g.id) }
@@ -147,15 +150,15 @@ func (g *agingGroup) Commit(op []byte) error {
 
 // bothTiers is a query.Source.
 type bothTiers struct {
+	*hot.Snapshot
 	*agingGroup
-	points  *hot.Snapshot
 	catalog *cold.Catalog
 }
 
 func (b bothTiers) ColdBelow() int64    { return b.catalog.Below() }
 func (b bothTiers) RetainedFrom() int64 { return b.catalog.RetainedFrom() }
 
-func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.points.Scan(sel) }
+func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 
 func (b bothTiers) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 	return b.tier.Raw(b.catalog, sel)

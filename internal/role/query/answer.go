@@ -3,8 +3,10 @@ package query
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -23,6 +25,8 @@ type Extent struct {
 // Answer is a stream of rows. It is whole only if Next ends without an error. It must be closed.
 type Answer struct {
 	Extent
+	// Widened is set if the Extent is more than was asked for.
+	Widened bool
 	// Fields names the columns of the rows.
 	Fields []string
 	// More is set once Limit has held rows back.
@@ -38,14 +42,18 @@ type Answer struct {
 	calls    calls
 	// brief is set if the caller wants only the first few rows.
 	brief bool
-	// The answer holds reserved bytes of the router's memory, and needs used of them.
-	reserved, used int
+	// Time is divided among streams at multiples of grain, and each may have forksOfEach beside it.
+	grain       int64
+	forksOfEach int
+	// The answer holds reserved bytes of the router's memory, and needs used of them, streamBytes for its streams.
+	reserved, used, streamBytes int
 
 	// These say what is read: the partitions of the timeline that the selector touches.
 	line       *timeline.Timeline
 	sel        point.Selector
 	partitions []*timeline.Partition
 	cost       cost
+	lost       []cluster.LostSpan // as the answer began
 }
 
 var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}
@@ -53,11 +61,37 @@ var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}
 // Next returns the next run of rows, or nil at the end. It is valid until the next call.
 func (a *Answer) Next() (*Rows, error) {
 	rows, err := a.rows()
+	if rows == nil && err == nil {
+		err = a.losses()
+	}
 	if err != nil {
 		a.rows = func() (*Rows, error) { return nil, err }
 		return nil, err
 	}
 	return rows, nil
+}
+
+// LostError ends an answer that has given all the rows there are, but whose range is known to lack some.
+type LostError struct{ Spans []cluster.LostSpan }
+
+func (*LostError) Error() string {
+	return "points of this range are known to be missing; see `wattshed recover --dry-run`"
+}
+
+// losses counts a span that was lost at either end of the reading, since a page may have come before its points returned.
+func (a *Answer) losses() error {
+	if a.reader == nil {
+		return nil
+	}
+	for _, span := range a.reader.View().Lost(a.sel) {
+		if !slices.Contains(a.lost, span) {
+			a.lost = append(a.lost, span)
+		}
+	}
+	if len(a.lost) == 0 {
+		return nil
+	}
+	return &LostError{a.lost}
 }
 
 // End returns where the summary that begins at start ends.

@@ -90,7 +90,7 @@ func (m *merger) next() (*Rows, error) {
 // fold adds up the summary that comes first and all that starts before its end.
 func (m *merger) fold(top *stream) (_ *Rows, err error) {
 	start, end := m.steps.span(top.time())
-	m.out.reset(top.rows.Meter, len(m.sum.fields))
+	m.out.reset(top.rows.Meter, len(m.sum.Fields))
 	for top != nil && top.time() < end && bytes.Equal(top.rows.Meter, m.out.Meter) {
 		m.out.mixed = m.out.mixed || top.rows.Raw()
 		top.addBefore(end, m.sum)

@@ -29,6 +29,9 @@ const (
 	forkRows         = 480
 	// wantedRowBytes is a guess at what a page takes for a meter's only row.
 	wantedRowBytes = 64
+	// boundBytes is what the bound of a step takes in a list or a request.
+	boundBytes = 16
+	day        = int64(24 * time.Hour)
 )
 
 var errMoving = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
@@ -76,19 +79,14 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	for range maxAttempts {
 		a := &Answer{
 			Extent: known.extent(q.From, q.To, grain), Fields: kept(nil, view.Settings.Fields, q.Skip),
-			reader: r, ctx: ctx, deadline: deadline, brief: q.Wanted > 0,
+			reader: r, ctx: ctx, deadline: deadline, brief: q.Wanted > 0, grain: grain,
 		}
+		a.Widened = a.From != q.From || a.To != q.To
 		a.begin()
-		req := request{op: op, sel: q.Selector}
-		req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
 		a.steps.width = int64(view.Settings.ColdBucket)
-		if op.stepped() {
-			a.steps = g.steps(a.Extent, req.sel.From)
-			req.steps = a.steps
-		}
-		streams, err := a.start(req, q.Wanted, grain)
+		streams, err := a.start(request{op: op, sel: q.Selector}, g, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
-			if err = a.combine(op, streams, grain); err == nil {
+			if err = a.combine(op, streams); err == nil {
 				return a, nil
 			}
 		}
@@ -113,12 +111,26 @@ func (g Grouping) steps(x Extent, firstPoint int64) steps {
 }
 
 // start asks each group that the request touches for its first page, and waits for them all.
-func (a *Answer) start(req request, wanted int, grain int64) ([]*stream, error) {
+func (a *Answer) start(req request, g Grouping, wanted int) ([]*stream, error) {
+	req.sel.From, req.sel.To = max(a.From, a.RetainedFrom), a.To
+	if g.Period != 0 {
+		// There is a bound for each day at most, which may be 100,000.
+		if err := a.Reserve(boundBytes * int(req.sel.To/day-req.sel.From/day)); err != nil {
+			return nil, err
+		}
+	}
+	if req.op.stepped() {
+		req.steps = g.steps(a.Extent, req.sel.From)
+		// The rows that stores send lie in their steps already.
+		a.steps = req.steps
+		a.steps.lag = 0
+	}
 	view, err := a.reader.agent.Covering(req.sel, min(coveringTimeout, a.deadline.Left()))
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
 	}
 	a.line, a.sel, a.partitions = view.Timeline, req.sel, view.Timeline.Touching(req.sel)
+	a.lost = view.Lost(req.sel)
 	groups := groupsOf(a.partitions)
 	if len(groups) == 0 {
 		return nil, nil
@@ -135,16 +147,16 @@ func (a *Answer) start(req request, wanted int, grain int64) ([]*stream, error) 
 	}
 	a.reader.silences.hold(a.reserved)
 	defer a.reader.silences.hold(-a.reserved)
-	return a.firstPages(req, groups, grain)
+	return a.firstPages(req, groups)
 }
 
-func (a *Answer) firstPages(req request, groups []timeline.GroupID, grain int64) ([]*stream, error) {
+func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
 	streams := make([]*stream, len(groups))
 	for i, group := range groups {
 		s := newStream(a, group, req)
 		streams[i] = s
 		if len(groups) > 1 {
-			s.req.sel = shareOf(group, a.partitions, req.sel, grain)
+			s.req.sel = shareOf(group, a.partitions, req.sel, a.grain)
 		}
 		// The caller's own task makes the last call, so a read of one group hands nothing over.
 		if call := s.prepare(); i < len(groups)-1 {
@@ -161,26 +173,28 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID, grain int64)
 	return streams, nil
 }
 
-// reserveStreams takes the memory for two pages and one decoded run of each stream.
+// reserveStreams takes the memory for a request, two pages and one decoded run of each stream.
 func (a *Answer) reserveStreams(n, pageBytes int) error {
-	return a.Reserve(min(queryMemory/2, n*(2*pageBytes+column.MaxRows*8*(2+4*len(a.Fields)))))
+	// Hundreds of streams are never all at their largest.
+	bytes := min(queryMemory/2-a.streamBytes, n*(boundBytes*len(a.steps.bounds)+2*pageBytes+column.MaxRows*8*(2+4*len(a.Fields))))
+	a.streamBytes += bytes
+	return a.Reserve(bytes)
 }
 
 // combine makes the answer's rows out of streams that each hold a first page.
-func (a *Answer) combine(op operation, streams []*stream, grain int64) error {
-	// Only steps leave the stores with more work than the router.
-	if op.stepped() {
-		unfinished := slices.DeleteFunc(slices.Clone(streams), func(s *stream) bool { return !s.unfinished() })
-		for _, s := range unfinished {
-			forks := s.fork(min(maxForks, maxForkedStreams/len(unfinished)-1), grain)
-			if err := a.reserveStreams(len(forks), s.req.pageBytes); err != nil {
-				return err
-			}
-			streams = append(streams, forks...)
+func (a *Answer) combine(op operation, streams []*stream) error {
+	unfinished := 0
+	for _, s := range streams {
+		if s.unfinished() || len(s.page.cuts) > 0 {
+			unfinished++
 		}
 	}
+	a.forksOfEach = min(maxForks, maxForkedStreams/max(1, unfinished)-1)
 	for _, s := range streams {
-		s.readAhead()
+		if err := s.proceed(); err != nil {
+			return err
+		}
+		streams, s.parts = append(streams, s.parts...), nil
 	}
 	fields := len(a.Fields)
 	if op == opSumOverall {

@@ -80,7 +80,7 @@ type Grouping struct {
 	Period  Period
 	Zone    *time.Location // of the Period
 	ByMeter bool
-	// Lag, if set, lets a Step by meter cut cold buckets. Each counts whole in the step that holds its start plus
+	// Lag, if set, lets a Step cut cold buckets. Each counts whole in the step that holds its start plus
 	// Lag, which must be less than a bucket.
 	Lag time.Duration
 }
@@ -158,7 +158,7 @@ func (r *Reader) reread(a *Answer, row *Rows) error {
 		return err
 	}
 	defer bucket.Close()
-	last, err := newest(bucket.Next)()
+	last, err := newest(bucket.rows)()
 	if last == nil {
 		return cmp.Or(err, errMoving)
 	}

@@ -216,7 +216,7 @@ func (s *slowStores) Elapsed() time.Duration {
 
 func TestASlowScanEndsItsPageEarlyAndStillFinishes(t *testing.T) {
 	cluster, reader := moved(t, somePoints)
-	cluster.Stores = new(slowStores)
+	cluster.Stores = query.NewServer(new(slowStores), nil)
 	answer, err := reader.Readings(t.Context(), everything)
 	if rows, _ := whole(t)(answer, err); accountFor(rows, somePoints) != nil || answer.Explain().Pages <= 2 {
 		t.Errorf("got %d rows from %+v", len(rows), answer.Explain())

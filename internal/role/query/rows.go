@@ -105,35 +105,32 @@ func (r *Rows) reach(from int, t int64) int {
 }
 
 // tally adds up rows of either kind into one summary.
-type tally struct {
-	count  int64
-	fields []block.Total
-}
+type tally block.Step
 
-func newTally(fields int) *tally { return &tally{fields: make([]block.Total, fields)} }
+func newTally(fields int) *tally { return &tally{Fields: make([]block.Total, fields)} }
 
 func (t *tally) add(r *Rows, from, to int) {
 	if r.Raw() {
-		t.count += int64(to - from)
-		for f := range t.fields {
-			t.fields[f].Add(r.Values[f][from:to])
+		t.Count += int64(to - from)
+		for f := range t.Fields {
+			t.Fields[f].Add(r.Values[f][from:to])
 		}
 		return
 	}
 	for _, count := range r.Counts[from:to] {
-		t.count += count
+		t.Count += count
 	}
-	for f := range t.fields {
-		t.fields[f].AddSummaries(&r.Fields[f], from, to)
+	for f := range t.Fields {
+		t.Fields[f].AddSummaries(&r.Fields[f], from, to)
 	}
 }
 
 // moveTo appends the summary to r as a row that begins at start, and empties the tally.
 func (t *tally) moveTo(r *Rows, start int64) {
-	r.Times, r.Counts = append(r.Times, start), append(r.Counts, t.count)
-	for f := range t.fields {
-		t.fields[f].AppendTo(&r.Fields[f])
+	r.Times, r.Counts = append(r.Times, start), append(r.Counts, t.Count)
+	for f := range t.Fields {
+		t.Fields[f].AppendTo(&r.Fields[f])
 	}
-	t.count = 0
-	clear(t.fields)
+	t.Count = 0
+	clear(t.Fields)
 }

@@ -57,7 +57,7 @@ func (c *rowCodec) decodeRows(r *Rows, body []byte, fields int) ([]byte, error) 
 	case p.Bad:
 	case kind == runOfPoints:
 		series := point.Series{Times: r.Times, Values: column.Resized(r.Values, fields)}
-		err = c.DecodeSeries(&series, chunk, first)
+		err = c.DecodeSeries(&series, chunk, first, 0)
 		r.Times, r.Values = series.Times, series.Values
 	case kind == runOfSummaries:
 		err = c.DecodeSummaries(&r.Summaries, chunk, first)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
@@ -24,6 +25,8 @@ const (
 	pauseWork = 1 << 10
 	// runWork is what finding and decoding a run costs, counted in rows.
 	runWork = 16
+	// stepRowBytes is about what a page takes for one field of a step.
+	stepRowBytes = 8
 	// maxOverdraft is how many more rows a full page may take in order to end between two buckets.
 	maxOverdraft = 1 << 15
 )
@@ -55,7 +58,8 @@ type pager struct {
 	due       sched.Deadline
 	late      bool
 	overdrawn int
-	held      int // bytes that a stage holds back
+	unwritten int  // about the bytes of the rows that a stage holds back
+	starved   bool // of memory for more of them
 }
 
 // Serve returns the call's page.
@@ -122,10 +126,14 @@ func (p *pager) fill(fields int) error {
 	case opSumByMeter:
 		rows = sumByMeter(rows, &p.req.steps, fields)
 	case opSumOverall:
-		rows = sumOverall(rows, &p.req.steps, fields, func() error {
-			p.held += 8 * fields
-			return nil
-		})
+		switch sums, err := p.sumInAnyOrder(); {
+		case errors.Is(err, errInOrder):
+			rows = p.sumInOrder(fields)
+		case sums == nil:
+			return err
+		default:
+			rows = stepRows(p.countSums(sums), fields, p.req.sel.Skip)
+		}
 	}
 	for p.body = p.spare[:0]; ; {
 		r, err := rows()
@@ -135,6 +143,25 @@ func (p *pager) fill(fields int) error {
 		}
 		p.body = p.codec.appendRows(p.body, r)
 	}
+}
+
+func (p *pager) sumInOrder(fields int) cursor {
+	p.dropHeld()
+	p.page = page{flags: flagInOrder}
+	return sumOverall(p.nextRows, &p.req.steps, fields, func() error {
+		p.unwritten += stepRowBytes * fields
+		p.starved = !p.hold(stepBytes(fields))
+		return nil
+	})
+}
+
+// countSums notes that the page has taken the points of the sums, and returns their steps.
+func (p *pager) countSums(sums *block.Sums) []*block.Step {
+	steps := sums.Steps()
+	for _, step := range steps {
+		p.flags, p.scanned = p.flags|flagHot, p.scanned+step.Count
+	}
+	return steps
 }
 
 // nextRows is the cursor over the tiers. It ends early, and sets the page's next position, once the page is full.
@@ -177,8 +204,8 @@ func (p *pager) pause() error {
 }
 
 func (p *pager) full() bool {
-	probed := p.work >= probeWork && p.meters > 1 && p.flags == flagHot && p.req.op.stepped() && p.req.resume.meter == ""
-	return probed || p.late || p.work >= maxPageWork || len(p.body)+p.held >= p.req.pageBytes
+	probed := p.work >= probeWork && p.meters > 1 && p.flags&flagCold == 0 && p.req.op.stepped() && p.req.resume.meter == ""
+	return probed || p.late || p.starved || p.work >= maxPageWork || len(p.body)+p.unwritten >= p.req.pageBytes
 }
 
 // count notes that the page has taken the rows.

@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 // Source is one snapshot of one group's data. A scan closes every cursor that it opens, may have two open at
@@ -14,6 +15,11 @@ type Source interface {
 	// RetainedFrom is a multiple of the bucket. Earlier points may have been dropped.
 	RetainedFrom() int64
 	Hot(point.Selector) point.Cursor[point.Series]
+	// Blocks and SumOpen give the same points as Hot, for a range of ids and in no order: the sealed files with what of the
+	// selector may be read in them, and one of so many shares of the rest, none of which lies before OpenFrom.
+	Blocks(point.Selector) ([]*block.Reader[point.Series], point.Selector)
+	SumOpen(sel point.Selector, share, shares int, into *block.Sums) error
+	OpenFrom() int64
 	// ColdSummaries is given only bounds that are multiples of the bucket.
 	ColdSummaries(point.Selector) point.Cursor[point.Summaries]
 	// ColdRaw is called only if the cluster keeps raw points.

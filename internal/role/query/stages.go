@@ -2,7 +2,6 @@ package query
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"unsafe"
 
@@ -63,31 +62,43 @@ func sumByMeter(source cursor, s *steps, fields int) cursor {
 }
 
 // stepBytes is about the memory that sumOverall needs for each step that has a point.
-func stepBytes(fields int) int { return fields*int(unsafe.Sizeof(block.Total{})) + 80 }
+func stepBytes(fields int) int { return fields*int(unsafe.Sizeof(block.Total{})) + 112 }
 
 // sumOverall yields one summary for each step, over all meters. The source may come in any order. Each new
 // step is announced to grow, which may end the sum with an error.
 func sumOverall(source cursor, s *steps, fields int, grow func() error) cursor {
-	in, sums, out := lookahead{source: source}, map[int64]*tally{}, new(Rows)
-	var starts []int64
+	var out cursor
 	return func() (*Rows, error) {
+		if out != nil {
+			return out()
+		}
+		in, sums := lookahead{source: source}, block.NewSums(fields, 0, s.span, nil)
 		for in.more() {
-			start, end := s.span(in.time())
-			sum := sums[start]
-			if sum == nil {
-				sum, in.err = newTally(fields), grow()
-				sums[start] = sum
+			known, lag := sums.Len(), s.lagOf(in.rows)
+			step := sums.At(in.time() + lag)
+			in.addBefore(step.End-lag, (*tally)(step))
+			if sums.Len() > known {
+				in.err = grow()
 			}
-			in.addBefore(end, sum)
 		}
-		if starts == nil {
-			starts = slices.Sorted(maps.Keys(sums))
-		}
-		if in.err != nil || len(starts) == 0 {
+		if in.err != nil {
 			return nil, in.err
 		}
-		for out.reset(nil, fields); len(starts) > 0 && len(out.Times) < column.MaxRows; starts = starts[1:] {
-			sums[starts[0]].moveTo(out, starts[0])
+		out = stepRows(sums.Steps(), fields, 0)
+		return out()
+	}
+}
+
+// stepRows yields the steps as summaries of the fields that are not skipped, of which there are so many.
+func stepRows(steps []*block.Step, fields int, skip point.FieldSet) cursor {
+	out, sum := new(Rows), new(tally)
+	return func() (*Rows, error) {
+		if len(steps) == 0 {
+			return nil, nil
+		}
+		for out.reset(nil, fields); len(steps) > 0 && len(out.Times) < column.MaxRows; steps = steps[1:] {
+			sum.Count, sum.Fields = steps[0].Count, kept(sum.Fields, steps[0].Fields, skip)
+			sum.moveTo(out, steps[0].Start)
 		}
 		return out, nil
 	}

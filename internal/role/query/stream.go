@@ -30,6 +30,10 @@ type stream struct {
 	page    page
 	ahead   *fetch // nil if no page has been asked for
 	decoded Rows
+	// divided is set once the stream has had its chance to hand parts of its time to others.
+	divided bool
+	// parts are those streams, until a reader takes them over.
+	parts []*stream
 }
 
 func newStream(a *Answer, group timeline.GroupID, req request) *stream {
@@ -81,7 +85,7 @@ func (s *stream) receive() (err error) {
 	}
 	s.answer.cost.add(&s.page)
 	s.req.resume = cmp.Or(s.page.next, s.ahead.unasked)
-	s.ahead = nil
+	s.ahead, s.req.inOrder = nil, s.req.inOrder || s.page.flags&flagInOrder != 0
 	return nil
 }
 
@@ -93,6 +97,38 @@ func (s *stream) readAhead() {
 	if s.unfinished() && !s.answer.brief {
 		s.answer.reader.rt.Go(s.prepare())
 	}
+}
+
+// proceed follows a page that was received. After the first it may divide the stream's time, by the page's cuts or into
+// forks. Then it reads ahead.
+func (s *stream) proceed() error {
+	var parts []*stream
+	switch {
+	case len(s.page.cuts) > 0:
+		bounds := slices.Concat([]int64{s.req.sel.From}, s.page.cuts, []int64{s.req.sel.To})
+		for i, to := range bounds[1:] {
+			if bounds[i] >= to || s.divided || s.req.op != opSumOverall {
+				return errMalformed
+			}
+			part := newStream(s.answer, s.group, s.req)
+			part.req.sel.From, part.req.sel.To = bounds[i], to
+			part.req.pageBytes = max(min(s.req.pageBytes, minPageBytes), s.req.pageBytes/len(bounds))
+			parts = append(parts, part)
+		}
+	case !s.divided && s.unfinished() && s.req.op.stepped():
+		// Only steps leave the stores with more work than the router.
+		parts = s.fork(s.answer.forksOfEach, s.answer.grain)
+	}
+	s.divided = true
+	for _, part := range parts {
+		if err := s.answer.reserveStreams(1, part.req.pageBytes); err != nil {
+			return err
+		}
+		s.answer.reader.rt.Go(part.prepare())
+	}
+	s.parts = append(s.parts, parts...)
+	s.readAhead()
+	return nil
 }
 
 // fork hands parts of the stream's remaining time to at most n new streams, so that its store scans them side
@@ -123,7 +159,8 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 	for part := parts - 1; part > 0; part-- {
 		if cut := roundDown(from+width*part+grain/2, grain); s.req.sel.From < cut && cut < s.req.sel.To {
 			later := newStream(s.answer, s.group, s.req)
-			later.req.sel.From, s.req.sel.To, forks = cut, cut, append(forks, later)
+			later.req.sel.From, later.divided = cut, true
+			s.req.sel.To, forks = cut, append(forks, later)
 		}
 	}
 	return forks
@@ -144,7 +181,9 @@ func (s *stream) nextRows() (*Rows, error) {
 		if s.page.flags&flagShifted != 0 {
 			return nil, rpc.Errorf(rpc.Unavailable, "the start of the range went cold or expired while it was being read; ask again")
 		}
-		s.readAhead()
+		if err := s.proceed(); err != nil {
+			return nil, err
+		}
 	}
 	a, rows := s.answer, &s.decoded
 	rest, err := a.codec.decodeRows(rows, s.page.body, len(a.Fields))
@@ -161,6 +200,7 @@ func inTurn(streams []*stream) cursor {
 		for len(streams) > 0 {
 			s := streams[0]
 			rows, err := s.nextRows()
+			streams, s.parts = append(streams, s.parts...), nil
 			if rows == nil && err == nil {
 				streams = streams[1:]
 				continue

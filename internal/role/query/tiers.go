@@ -29,11 +29,22 @@ func coldGrain(op operation, s *cluster.Settings) int64 {
 	return int64(s.ColdBucket)
 }
 
-// open fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
-// bound cuts.
 func (t *tiers) open(src Source, req *request, sel point.Selector, job *sched.Job) error {
-	hot, cold, grain := sel, sel, coldGrain(req.op, src.Settings())
-	hot.From, cold.To = max(sel.From, src.ColdBelow()), min(sel.To, src.ColdBelow())
+	if err := t.openCold(src, req, sel, job); err != nil {
+		return err
+	}
+	sel.From = max(sel.From, src.ColdBelow())
+	if sel.From < sel.To {
+		t.hot.source = t.points(src.Hot(sel))
+	}
+	return nil
+}
+
+// openCold fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
+// bound cuts.
+func (t *tiers) openCold(src Source, req *request, sel point.Selector, job *sched.Job) error {
+	cold, grain := sel, coldGrain(req.op, src.Settings())
+	cold.To = min(sel.To, src.ColdBelow())
 	t.hot, t.cold, t.skip = lookahead{source: noRows}, lookahead{source: noRows}, sel.Skip
 	switch {
 	case sel.From < src.RetainedFrom():
@@ -53,9 +64,6 @@ func (t *tiers) open(src Source, req *request, sel point.Selector, job *sched.Jo
 		if req.op.stepped() && !req.steps.fits(grain, cold.From, cold.To) && t.cold.more() {
 			return rpc.Errorf(rpc.Invalid, "the range holds cold data, so each step must begin and end at a multiple of the cold bucket, %v", time.Duration(grain))
 		}
-	}
-	if hot.From < hot.To {
-		t.hot.source = t.points(src.Hot(hot))
 	}
 	return nil
 }

@@ -67,6 +67,8 @@ type request struct {
 	steps     steps
 	resume    position
 	pageBytes int
+	// inOrder is set once a page has had flagInOrder.
+	inOrder bool
 }
 
 // The flags of a page.
@@ -74,6 +76,7 @@ const (
 	flagHot = 1 << iota // it read the hot tier
 	flagCold
 	flagShifted // the group's tiers no longer allow an exact answer for the range, and the page has no rows
+	flagInOrder // it is a sum over meters that could not be made in any order
 )
 
 // page is a store's answer to a request.
@@ -83,6 +86,7 @@ type page struct {
 	scanned, meters         int64    // rows read from the tiers, and of how many meters
 	earliest, latest        int64    // among the times of those rows
 	next                    position // zero after the last page
+	cuts                    []int64  // if any, the page has no rows, and the times between them are to be asked for apart
 	body                    []byte   // runs of rows, as appendRows writes them
 }
 
@@ -125,7 +129,11 @@ func (p *parser) count() int {
 func (p *parser) text() []byte { return p.Take(p.count()) }
 
 func (r *request) encode() []byte {
-	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
+	var flags int64
+	if r.inOrder {
+		flags = flagInOrder
+	}
+	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
 	for _, meter := range r.sel.Meters {
@@ -137,7 +145,7 @@ func (r *request) encode() []byte {
 func decodeRequest(body []byte) (*request, error) {
 	p := parser{varint.Reader{Rest: body}}
 	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
-	r.sel.Skip = point.FieldSet(p.Int())
+	r.inOrder, r.sel.Skip = p.Int()&flagInOrder != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {
@@ -164,7 +172,8 @@ func (r *request) valid() bool {
 func (g *page) encode() []byte {
 	out := append(make([]byte, 0, len(g.next.meter)+len(g.body)+96), wireVersion)
 	out = appendInts(out, g.flags, g.coldBelow, g.retainedFrom, g.scanned, g.meters, g.earliest, g.latest, g.next.time)
-	return append(appendText(out, g.next.meter), g.body...)
+	out = appendInts(appendInts(appendText(out, g.next.meter), int64(len(g.cuts))), g.cuts...)
+	return append(out, g.body...)
 }
 
 func decodePage(message []byte) (page, error) {
@@ -175,6 +184,9 @@ func decodePage(message []byte) (page, error) {
 	g := page{flags: p.Int(), coldBelow: p.Int(), retainedFrom: p.Int(), scanned: p.Int(), meters: p.Int()}
 	g.earliest, g.latest, g.next.time = p.Int(), p.Int(), p.Int()
 	g.next.meter = string(p.text())
+	for range p.count() {
+		g.cuts = append(g.cuts, p.Int())
+	}
 	if g.body = p.Rest; p.Bad {
 		return page{}, errMalformed
 	}

@@ -65,6 +65,14 @@ func NewScheduler(rt Runtime, machine Machine) *Scheduler {
 	return &Scheduler{rt: rt, room: newRoom(machine)}
 }
 
+// Cores returns how many Jobs can run at once, and so into how many it pays to divide a piece of work.
+func (s *Scheduler) Cores() int {
+	if s == nil {
+		return 1
+	}
+	return s.room.machine.Cores
+}
+
 // Job is one piece of work of one task. A nil Job is valid, and never waits.
 type Job struct {
 	scheduler *Scheduler

@@ -13,7 +13,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 const (
@@ -31,13 +30,14 @@ type question func(*query.Reader, *readForm) (*query.Answer, error)
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
-	routes := prometheusRoutes(reader)
+	forms := newFormGate()
+	routes := prometheusRoutes(reader, forms)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
 		"/v1/silent": askSilent, "/v1/meters": askMeters, "/v1/band": askBand, "/v1/top": askTop,
 	} {
-		routes = append(routes, getOrPost(path, func(w http.ResponseWriter, r *http.Request) {
-			form := newReadForm(w, r, reader.View().Settings.Fields)
+		routes = append(routes, forms.routes(path, writeReadError, func(w http.ResponseWriter, r *http.Request) {
+			form := newReadForm(r, reader.View().Settings.Fields)
 			answer, err := ask(reader, form)
 			if err != nil {
 				writeReadError(w, err)
@@ -48,10 +48,6 @@ func ReadRoutes(reader *query.Reader) []Route {
 		})...)
 	}
 	return routes
-}
-
-func getOrPost(path string, handler http.HandlerFunc) []Route {
-	return []Route{{"GET " + path, auth.Read, handler}, {"POST " + path, auth.Read, handler}}
 }
 
 func readStatus(err error) int {
@@ -69,23 +65,24 @@ func askReadings(reader *query.Reader, f *readForm) (*query.Answer, error) {
 }
 
 func askAggregate(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	return aggregate(reader, f, f.choice("by", "", "meter") == "meter")
+	return aggregate(reader, f, f.choice("by", "", "meter") == "meter", f.skippedFields())
 }
 
-func aggregate(reader *query.Reader, f *readForm, byMeter bool) (*query.Answer, error) {
+func aggregate(reader *query.Reader, f *readForm, byMeter bool, skip point.FieldSet) (*query.Answer, error) {
 	q, grouping := f.query(f.time("from"), f.time("to")), f.grouping()
-	if grouping.ByMeter = byMeter; f.err != nil {
+	q.Skip, grouping.ByMeter = skip, byMeter
+	if f.err != nil {
 		return nil, f.err
 	}
 	return reader.Aggregate(f.ctx, q, grouping)
 }
 
 func askBand(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	field, low, high := f.field(), f.number("min", math.Inf(-1)), f.number("max", math.Inf(1))
+	field, low, high := f.field(f.text("field")), f.number("min", math.Inf(-1)), f.number("max", math.Inf(1))
 	if low > high || math.IsInf(low, 0) && math.IsInf(high, 0) {
 		f.fail("the band needs min, max or both, and min must not be above max")
 	}
-	answer, err := aggregate(reader, f, true)
+	answer, err := aggregate(reader, f, true, 0)
 	if err == nil {
 		answer.KeepOutside(field, low, high)
 	}
@@ -94,10 +91,10 @@ func askBand(reader *query.Reader, f *readForm) (*query.Answer, error) {
 
 func askTop(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	n, ranking := f.count("n", defaultTop, maxTop), query.Ranking{
-		Field: f.field(), By: query.Statistics[f.choice("rank", "mean", "min", "max", "sum", "count")],
+		Field: f.field(f.text("field")), By: query.Statistics[f.choice("rank", "mean", "min", "max", "sum", "count")],
 		Ascending: f.choice("order", "desc", "asc") == "asc",
 	}
-	answer, err := aggregate(reader, f, true)
+	answer, err := aggregate(reader, f, true, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +106,7 @@ func askTop(reader *query.Reader, f *readForm) (*query.Answer, error) {
 }
 
 func askLatest(reader *query.Reader, f *readForm) (*query.Answer, error) {
-	return latest(reader, f, math.MaxInt, func(*query.Answer) {})
+	return latest(reader, f, math.MaxInt, nil)
 }
 
 func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
@@ -119,7 +116,7 @@ func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
 		// A table has no way to say that there are more, so it is cut only where the caller asks.
 		limit = math.MaxInt
 	}
-	return latest(reader, f, limit, func(*query.Answer) {})
+	return latest(reader, f, limit, nil)
 }
 
 func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
@@ -130,7 +127,7 @@ func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	return latest(reader, f, math.MaxInt, func(a *query.Answer) { a.KeepSilent(since) })
 }
 
-// latest answers with the last row of each meter, narrowed and then paged.
+// latest answers with the last row of each meter, narrowed if narrow is set, and then paged.
 func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Answer)) (*query.Answer, error) {
 	q := f.query(f.timeOr("from", reader.HotFrom()), f.timeOr("to", math.MaxInt64))
 	if f.text("limit") == "all" {
@@ -148,15 +145,22 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 			q.To = q.From
 		}
 	}
-	if f.idsOnly && limit <= maxMeterPage {
+	if narrow == nil && limit <= maxMeterPage {
 		q.Wanted = limit + 1
 	}
-	answer, err := reader.Latest(f.ctx, q)
-	if err == nil {
-		narrow(answer)
-		answer.Limit(limit)
+	read := reader.Latest
+	if f.idsOnly {
+		read = reader.Meters
 	}
-	return answer, err
+	answer, err := read(f.ctx, q)
+	if err != nil {
+		return nil, err
+	}
+	if narrow != nil {
+		narrow(answer)
+	}
+	answer.Limit(limit)
+	return answer, nil
 }
 
 // ReplicaRoutes returns a store's endpoint for auditing placement. Scan yields all the points that the store
@@ -164,8 +168,8 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 func ReplicaRoutes(
 	scan func(timeline.PartitionID, time.Duration) (point.Cursor[point.Series], error), view func() *cluster.View,
 ) []Route {
-	return getOrPost("/v1/replicas/{partition}/readings", func(w http.ResponseWriter, r *http.Request) {
-		form := newReadForm(w, r, nil)
+	return newFormGate().routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
+		form := newReadForm(r, nil)
 		id, err := strconv.ParseUint(r.PathValue("partition"), 10, 32)
 		if err != nil {
 			form.fail(fmt.Sprintf("partition %.20q is not a number", r.PathValue("partition")))

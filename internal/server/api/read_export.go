@@ -22,6 +22,9 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	if answer.RetainedFrom != 0 {
 		set("Wattshed-Retained-From", answer.RetainedFrom)
 	}
+	for _, warning := range warningsOf(answer) {
+		header.Add("Wattshed-Warning", warning)
+	}
 }
 
 // markedFormat follows an answer with the caller's mark and a JSON answer that has no rows. That is proof of its end,

@@ -20,10 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-const (
-	maxReadFormBytes = 8 << 20
-	maxReadTimeout   = 24 * time.Hour
-)
+const maxReadTimeout = 24 * time.Hour
 
 // readForm holds the parameters of a read. Its methods note the first bad one in err.
 type readForm struct {
@@ -41,19 +38,12 @@ type readForm struct {
 	explain   bool
 }
 
-func parseReadForm(w http.ResponseWriter, r *http.Request) *readForm {
-	f := &readForm{ctx: r.Context()}
-	r.Body = http.MaxBytesReader(w, r.Body, maxReadFormBytes)
-	if err := r.ParseForm(); err != nil {
-		f.fail(fmt.Sprintf("the parameters cannot be read: %.200v", err))
-	}
-	f.values = r.Form
-	return f
-}
+// formOf returns the parameters of a request that a formGate has admitted.
+func formOf(r *http.Request) *readForm { return &readForm{ctx: r.Context(), values: r.Form} }
 
 // newReadForm also reads the parameters that say how to spell the answer.
-func newReadForm(w http.ResponseWriter, r *http.Request, fields []string) *readForm {
-	f := parseReadForm(w, r)
+func newReadForm(r *http.Request, fields []string) *readForm {
+	f := formOf(r)
 	f.fields, f.socket = fields, closingSocket(r)
 	var err error
 	if f.precision, err = parsePrecision(f.text("precision")); err != nil {
@@ -152,12 +142,24 @@ func (f *readForm) number(name string, fallback float64) float64 {
 	return n
 }
 
-func (f *readForm) field() int {
-	i := slices.Index(f.fields, f.text("field"))
+func (f *readForm) field(name string) int {
+	i := slices.Index(f.fields, name)
 	if i < 0 {
-		f.fail(fmt.Sprintf("field=%.70q is not one of %s", f.text("field"), strings.Join(f.fields, ", ")))
+		f.fail(fmt.Sprintf("field=%.70q is not one of %s", name, strings.Join(f.fields, ", ")))
 	}
-	return i
+	return max(i, 0)
+}
+
+// skippedFields returns the fields that are not named, if any is.
+func (f *readForm) skippedFields() point.FieldSet {
+	var named point.FieldSet
+	for _, name := range f.values["field"] {
+		named = named.With(f.field(name))
+	}
+	if named == 0 {
+		return 0
+	}
+	return ^named
 }
 
 // query returns the chosen meters over the range.

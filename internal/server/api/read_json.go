@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
 
@@ -103,7 +104,8 @@ func (j *jsonFormat) appendSummaries(dst []byte, r *query.Rows) []byte {
 
 func (j *jsonFormat) end(dst []byte, err error) []byte {
 	dst = append(dst, "\n]"...)
-	if err != nil {
+	lost, _ := errors.AsType[*query.LostError](err)
+	if err != nil && lost == nil {
 		// The error's own keys follow the rows, in place of its opening brace.
 		at := len(dst)
 		dst = appendJSON(dst, newErrorBody(readStatus(err), err.Error()))
@@ -122,5 +124,33 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	if j.form.explain {
 		dst = appendJSON(append(dst, `,"explain":`...), a.Explain())
 	}
+	if warnings := warningsOf(a); len(warnings) > 0 {
+		dst = appendJSON(append(dst, `,"warnings":`...), warnings)
+	}
+	if lost != nil {
+		return append(j.appendLost(dst, lost), `,"complete":false}`+"\n"...)
+	}
 	return append(dst, `,"complete":true}`+"\n"...)
+}
+
+// warningsOf says in words how the range of an answer differs from the one that was asked for.
+func warningsOf(a *query.Answer) (warnings []string) {
+	if a.Widened {
+		warnings = append(warnings, "the range was widened to whole cold buckets; from and to are those of the answer")
+	}
+	if a.RetainedFrom != 0 {
+		warnings = append(warnings, "the range reaches past the cold retention; points before retained_from have expired")
+	}
+	return warnings
+}
+
+func (j *jsonFormat) appendLost(dst []byte, lost *query.LostError) []byte {
+	dst = append(appendJSON(append(dst, `,"error":"lost","message":`...), lost.Error()), `,"lost":[`...)
+	for _, span := range lost.Spans {
+		dst = appendJSON(append(dst, `{"start":`...), span.Keys.Start)
+		dst = appendJSON(append(dst, `,"end":`...), span.Keys.End)
+		dst = j.form.precision.appendTime(append(dst, `,"from":`...), span.From)
+		dst = append(j.form.precision.appendTime(append(dst, `,"until":`...), span.Until), "},"...)
+	}
+	return append(dst[:len(dst)-1], ']')
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -31,6 +31,7 @@ const (
 type promAPI struct {
 	reader *query.Reader
 	engine *promql.Engine
+	forms  formGate
 }
 
 // promAnswer is the envelope of all of Prometheus's answers.
@@ -42,8 +43,8 @@ type promAnswer struct {
 	Warnings  []string `json:"warnings,omitempty"`
 }
 
-func prometheusRoutes(reader *query.Reader) []Route {
-	p := &promAPI{reader, promql.NewEngine(reader)}
+func prometheusRoutes(reader *query.Reader, forms formGate) []Route {
+	p := &promAPI{reader, promql.NewEngine(reader), forms}
 	return slices.Concat(
 		p.route("query", p.instant), p.route("query_range", p.overRange),
 		p.route("series", p.series), p.route("labels", p.labelNames), p.route("label/{name}/values", p.labelValues),
@@ -57,16 +58,20 @@ func prometheusRoutes(reader *query.Reader) []Route {
 type promHandler func(w http.ResponseWriter, r *http.Request, f *readForm) error
 
 func (p *promAPI) route(path string, handle promHandler) []Route {
-	return getOrPost("/api/v1/"+path, func(w http.ResponseWriter, r *http.Request) {
-		form := parseReadForm(w, r)
+	return p.forms.routes("/api/v1/"+path, writePromError, func(w http.ResponseWriter, r *http.Request) {
+		form := formOf(r)
 		var cancel context.CancelFunc
 		form.ctx, cancel = context.WithTimeout(form.ctx, form.promDuration("timeout", promql.Timeout))
 		defer cancel()
 		if err := handle(w, r, form); err != nil {
-			status, kind := promFailure(err)
-			writeJSON(w, status, promAnswer{Status: "error", ErrorType: kind, Error: err.Error()})
+			writePromError(w, err)
 		}
 	})
+}
+
+func writePromError(w http.ResponseWriter, err error) {
+	status, kind := promFailure(err)
+	writeJSON(w, status, promAnswer{Status: "error", ErrorType: kind, Error: err.Error()})
 }
 
 func promFailure(err error) (status int, kind string) {
@@ -144,7 +149,7 @@ func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request)
 	if r.Expr = f.text("query"); f.err != nil {
 		return f.err
 	}
-	return p.engine.Evaluate(f.ctx, r, func(result *prom.Result) { sendPromResult(w, result, limit) })
+	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) { sendPromResult(w, result, notes, limit) })
 }
 
 // promLimit reads limit, for which 0 means none.
@@ -172,12 +177,14 @@ func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, list fun
 		return f.err
 	}
 	items, err := list(f.ctx, listing)
-	if err != nil {
+	answer := promAnswer{Status: "success", Data: items}
+	if lost, ok := errors.AsType[*query.LostError](err); ok {
+		answer.Warnings = []string{promql.LostWarning(lost)}
+	} else if err != nil {
 		return err
 	}
-	answer := promAnswer{Status: "success", Data: items}
 	if len(items) > listing.Limit {
-		answer.Data, answer.Warnings = items[:listing.Limit], []string{truncatedWarning}
+		answer.Data, answer.Warnings = items[:listing.Limit], append(answer.Warnings, truncatedWarning)
 	}
 	writeJSON(w, http.StatusOK, answer)
 	return nil
@@ -203,7 +210,7 @@ func (p *promAPI) labelValues(w http.ResponseWriter, r *http.Request, f *readFor
 	case promql.MeterLabel:
 		return sendListing(p, w, f, p.engine.Meters)
 	case model.MetricNameLabel:
-		return sendListing(p, w, f, func(_ context.Context, l promql.Listing) ([]string, error) { return p.engine.Fields(l) })
+		return sendListing(p, w, f, p.engine.Fields)
 	}
 	return sendListing(p, w, f, constantList())
 }

@@ -7,20 +7,22 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/server/promql"
 )
 
 // sendPromResult writes at most limit series of the result. It spells vectors and matrices itself, because the
 // engine's own encoder takes several allocations for each sample.
-func sendPromResult(w http.ResponseWriter, result *prom.Result, limit int) {
-	warnings, infos := result.Warnings.AsStrings("", 0, 0)
+func sendPromResult(w http.ResponseWriter, result parser.Value, notes promql.Notes, limit int) {
+	warnings, infos := notes.Warnings, notes.Infos
 	w.Header().Set("Content-Type", "application/json")
 	out := newSender(w)
 	defer out.release()
-	out.bytes = append(out.bytes, `{"status":"success","data":{"resultType":"`+result.Value.Type()+`","result":`...)
+	out.bytes = append(out.bytes, `{"status":"success","data":{"resultType":"`+result.Type()+`","result":`...)
 	series := 0
-	switch value := result.Value.(type) {
+	switch value := result.(type) {
 	case prom.Vector:
 		series = sendPromSeries(out, value, limit, func(dst []byte, s *prom.Sample) []byte {
 			return appendPromSample(append(appendPromLabels(dst, s.Metric), `,"value":`...), s.T, s.F)

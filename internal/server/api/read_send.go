@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -49,10 +50,12 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 			return
 		}
 	}
-	if err != nil && !out.begun {
+	// An answer that touches a known loss still has all its rows.
+	if _, lost := errors.AsType[*query.LostError](err); err != nil && !lost && !out.begun {
 		writeReadError(w, err)
 	} else {
 		out.bytes = format.end(out.bytes, err)
+		out.begun = out.begun || err != nil // A length would pass the answer off as whole.
 		out.finish()
 	}
 	if err != nil && out.begun && f.format != "json" && f.endMark == "" {

@@ -10,10 +10,12 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -81,16 +83,20 @@ func TestAnswersHaveThePublishedShape(t *testing.T) {
 		hot   = `{"meter":"007","time":610,"voltage":231,"load":-0.05,"temperature":21.5}`
 		odd   = `{"meter":"b\"\n","time":640,"voltage":200,"load":-0.0,"temperature":0.30000000000000004}`
 		ever  = `"from":600,"to":9223372036,`
+		wider = `"warnings":["the range was widened to whole cold buckets; from and to are those of the answer"],`
 		ended = `"complete":true}`
 	)
 	rig := newReadRig(t, fewReports())
 	for target, want := range map[string]string{
-		"/v1/readings?meter=007&meter=007&meter=x&from=75&to=611": cold + "," + hot + `],"from":60,"to":611,`,
+		"/v1/readings?meter=007&meter=007&meter=x&from=75&to=611": cold + "," + hot + `],"from":60,"to":611,` + wider,
 		"/v1/readings?prefix=b&from=600&to=700":                   odd + `],"from":600,"to":700,`,
 		"/v1/readings?prefix=&from=75&to=75":                      `],"from":75,"to":75,`,
-		"/v1/readings?meter=a&from=0&to=1":                        `{"meter":"a","time":0,"end":60,"count":2,"voltage":{"count":2,"min":1.7976931348623157e+308,"max":1.7976931348623157e+308,"sum":null}}],"from":0,"to":60,`,
+		"/v1/readings?meter=a&from=0&to=1":                        `{"meter":"a","time":0,"end":60,"count":2,"voltage":{"count":2,"min":1.7976931348623157e+308,"max":1.7976931348623157e+308,"sum":null}}],"from":0,"to":60,` + wider,
 		"/v1/aggregate?meter=c&from=630&to=700":                   `{"time":630,"end":700,"count":1,"voltage":{"count":1,"min":242,"max":242,"sum":242}}],"from":630,"to":700,`,
-		"/v1/aggregate?prefix=0&from=0&to=600&step=1m&by=meter":   cold + `],"from":0,"to":600,`,
+		"/v1/aggregate?prefix=&from=600&to=630&field=temperature&field=load": `{"time":600,"end":630,"count":2,"load":{"count":2,"min":-0.05,"max":5e-324,"sum":-0.05},` +
+			`"temperature":{"count":1,"min":21.5,"max":21.5,"sum":21.5}}],"from":600,"to":630,`,
+		"/v1/aggregate?prefix=0&from=0&to=600&field=load&by=meter": `{"meter":"007","time":0,"end":600,"count":2}],"from":0,"to":600,`,
+		"/v1/aggregate?prefix=0&from=0&to=600&step=1m&by=meter":    cold + `],"from":0,"to":600,`,
 		"/v1/aggregate?prefix=0&from=0&to=600&step=day&tz=Asia/Kolkata": `{"time":-19800,"end":66600,"count":2,` +
 			`"voltage":{"count":2,"min":228.9,"max":230.1,"sum":459}}],"from":0,"to":600,`,
 		"/v1/band?prefix=&from=60&to=600&step=1m&field=voltage&min=229":     cold + `],"from":60,"to":600,`,
@@ -224,7 +230,7 @@ func TestPrometheusAnswersHaveItsShape(t *testing.T) {
 		"query?query=temperature&time=700.5&limit=1": `{"resultType":"vector","result":[` +
 			`{"metric":{"__name__":"temperature","meter":"007"},"value":[700.5,"21.5"]}]}` + cut,
 		"query?query=temperature&time=700.5&lookback_delta=1ms": `{"resultType":"vector","result":[]}`,
-		"query?query=voltage&time=5":                            `{"resultType":"vector","result":[]}`,
+		"query?query=voltage&time=5000":                         `{"resultType":"vector","result":[]}`,
 		`query_range?query=voltage{meter="c"}/0&start=600&end=660&step=30s`: `{"resultType":"matrix","result":[` +
 			`{"metric":{"meter":"c"},"values":[[630,"+Inf"],[660,"+Inf"]]}]}`,
 		"labels":                                    `["__name__","meter"]`,
@@ -252,5 +258,25 @@ func TestAListingInCSVIsNotCutUnasked(t *testing.T) {
 	}
 	if _, body, err := newReadRig(t, points).ask("/v1/meters?prefix=&format=csv"); err != nil || strings.Count(body, "\nm") != len(points) {
 		t.Errorf("%d of %d meters came: %v", strings.Count(body, "\nm"), len(points), err)
+	}
+}
+
+func TestAnAnswerThatTouchesAKnownLossHasItsRowsAndSaysSo(t *testing.T) {
+	rig := newReadRig(t, fewReports())
+	group := rig.Current.Timeline.Place([]byte("c"), 640e9).Group
+	rig.Current.Groups = []cluster.Group{{ID: group, Gaps: []cluster.Gap{{From: 640e9, Until: 645e9}}}}
+	for target, want := range map[string]string{
+		"/v1/readings?meter=c&from=600&to=640":            `"voltage":240,.*"complete":true`,
+		"/v1/readings?meter=c&from=600&to=700":            `"voltage":242.*"error":"lost".*"from":640,"until":645}],"complete":false`,
+		"/v1/top?prefix=&field=voltage&from=600&to=700":   `"meter":"c".*"complete":false`,
+		"/v1/meters?prefix=&limit=1":                      `"next":"007".*"complete":false`,
+		"/v1/readings?meter=c&from=600&to=700&format=csv": `c,650.*INCOMPLETE`,
+		"/api/v1/query?query=voltage&time=660":            `"242".*"warnings":.*known to be missing`,
+		"/api/v1/label/meter/values?start=600":            `"c".*"warnings":.*known to be missing`,
+	} {
+		status, body, err := rig.ask(target + "&precision=s")
+		if status != http.StatusOK || !regexp.MustCompile("(?s)"+want).MatchString(body) || (err != nil) != strings.HasSuffix(target, "csv") {
+			t.Errorf("%s: %d %s, %v", target, status, body, err)
+		}
 	}
 }

@@ -22,8 +22,6 @@ const (
 	// Timeout bounds every query.
 	Timeout = 2 * time.Minute
 
-	// maxSamples bounds what one query loads, and separately what the engine holds while it computes.
-	maxSamples = 4_000_000
 	// maxRunning is how many queries are evaluated at once. Others wait their turn.
 	maxRunning = 8
 	// lookback is how long a sample stays current, unless cold buckets lie further apart.
@@ -61,10 +59,26 @@ type Request struct {
 // ExecutionError is a fault of the query that showed only when it ran.
 type ExecutionError struct{ error }
 
+// takeTurn waits until fewer than maxRunning queries run. The turn ends with a call of endTurn.
+func (e *Engine) takeTurn(ctx context.Context) error {
+	select {
+	case e.running <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *Engine) endTurn() { <-e.running }
+
 // Evaluate runs the request and passes its result to use, during which alone the result is valid.
-func (e *Engine) Evaluate(ctx context.Context, r Request, use func(*prom.Result)) error {
+func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
+	if err := e.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer e.endTurn()
 	source := &querier{
 		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
 		lookback: cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket)),
@@ -74,19 +88,18 @@ func (e *Engine) Evaluate(ctx context.Context, r Request, use func(*prom.Result)
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	defer q.Close()
-	source.regular = !hasSubquery(q.Statement())
-	select {
-	case e.running <- struct{}{}:
-		defer func() { <-e.running }()
-	case <-ctx.Done():
-		return ctx.Err()
+	p := newPlan(q.Statement().(*parser.EvalStmt))
+	if err := p.cost.check(); err != nil {
+		return err
 	}
+	source.uses, source.budget.staticCost = p.uses, p.cost
 	result := q.Exec(ctx)
 	switch {
 	case source.err != nil:
 		return source.err
 	case result.Err == nil:
-		use(result)
+		warnings, infos := result.Warnings.AsStrings("", 0, 0)
+		use(result.Value, Notes{append(source.notes.Warnings, warnings...), append(source.notes.Infos, infos...)})
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
@@ -101,13 +114,4 @@ func (e *Engine) prepare(ctx context.Context, r Request, source storage.Querier,
 		return e.engine.NewInstantQuery(ctx, queryable, options, r.Expr, r.End)
 	}
 	return e.engine.NewRangeQuery(ctx, queryable, options, r.Expr, r.Start, r.End, r.Step)
-}
-
-func hasSubquery(root parser.Node) (found bool) {
-	parser.Inspect(root, func(node parser.Node, _ []parser.Node) error {
-		_, is := node.(*parser.SubqueryExpr)
-		found = found || is
-		return nil
-	})
-	return found
 }

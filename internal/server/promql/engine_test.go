@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	prom "github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -82,7 +83,7 @@ func compare(t *testing.T, points []querytest.Point, tiers querytest.Tiers, requ
 				t.Fatal(err)
 			}
 			var got, want map[string]float64 = nil, samplesOf(reference.Exec(t.Context()).Value)
-			err = engine.Evaluate(t.Context(), r, func(result *prom.Result) { got = samplesOf(result.Value) })
+			err = engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = samplesOf(result) })
 			near := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b)) }
 			if err != nil || len(want) == 0 || !maps.EqualFunc(got, want, near) {
 				t.Errorf("%s at steps of %v: %v\n got %.400v\nwant %.400v", expr, r.Step, err, fmt.Sprint(got), fmt.Sprint(want))
@@ -108,6 +109,10 @@ var overTime = []string{
 	`min_over_time(voltage[5m])`, `max_over_time((load{meter=~"north/.*"}[2m] offset 3m))`, `sum by (meter) (sum_over_time(load[10m]))`,
 	`count_over_time(temperature{meter!="007"}[1m])`, `2 / avg_over_time(voltage[7m]) ^ 2`, `avg_over_time(load[5m] @ 600)`,
 	`sum_over_time(load[5m]) - count_over_time(load[4m])`, `max_over_time(avg_over_time(load[2m])[10m:3m])`,
+	`sum(sum_over_time(load[5m])) / sum(count_over_time(load[5m]))`, `min(min_over_time(voltage{meter=~"north/.*|s.*"}[3m]))`,
+	`max(max_over_time(load{meter=~"north/.*",meter!="north/2"}[3m]))`, `sum(sum_over_time(load{meter=~"007|a.b|x"}[1m]))`,
+	`sum(count_over_time(load{meter=~"north/.*1"}[1m]))`, `sum_over_time(count_over_time(load[1m] offset 1m)[7m:2m] offset 13s)`,
+	`present_over_time(temperature[1m])`,
 }
 
 func TestHotAnswersEqualPrometheusOwn(t *testing.T) {
@@ -115,7 +120,9 @@ func TestHotAnswersEqualPrometheusOwn(t *testing.T) {
 	compare(t, reports(0), querytest.Tiers{}, requests, append([]string{
 		`voltage`, `timestamp(load offset 1m)`, `{meter="é"}`, `{__name__=~"load|voltage",job=""}`, `sum(deriv(load[3m]))`,
 		`voltage{meter=~"(a\\.b|007|north/A|north/a)"}`, `voltage{meter=~"north/[12]|s.*",meter!~".*2"}`, `voltage{meter=~"(?i)NORTH/a"}`,
-		`max_over_time(voltage[5m:17s])`, `quantile_over_time(0.9, voltage[5m])`, `absent(voltage{job="x"})`,
+		`max_over_time(voltage[5m:17s])`, `sum_over_time((load offset 7s)[5m:70s] offset 11s)`, `last_over_time(load[90s])`,
+		`max_over_time(sum_over_time(load[9m:2m])[11m:3m] @ 2000)`, `sum_over_time((load @ 777)[3m:1m])`,
+		`quantile_over_time(0.9, voltage[5m])`, `absent(voltage{job="x"})`,
 	}, overTime...)...)
 	compare(t, reports(0), querytest.Tiers{}, requests[:1], `voltage{meter="007"}[10m]`)
 }
@@ -125,18 +132,23 @@ func TestOverTimeFunctionsAreExactOverWholeColdBuckets(t *testing.T) {
 	compare(t, reports(time.Millisecond), querytest.Tiers{ColdBelow: hour / 2}, requests, overTime...)
 }
 
-// Stores reduce only steps of a minute or more, so a step of one second shows what the rows themselves give.
-func TestWhatStoresReduceEqualsTheRowsInEitherTier(t *testing.T) {
+// halfCold returns an engine on a cluster whose first half hour is cold, in buckets of a minute.
+func halfCold() (*Engine, *querytest.Cluster) {
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), reports(0))
 	cluster.SetTiers(querytest.Tiers{ColdBelow: hour / 2})
-	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	return NewEngine(query.NewReader(sched.Real{}, cluster)), cluster
+}
+
+// Stores reduce only steps of a minute or more, so a step of one second shows what the rows themselves give.
+func TestWhatStoresReduceEqualsTheRowsWhereverTheRouterThinksTheTiersMeet(t *testing.T) {
+	engine, cluster := halfCold()
 	for _, hotFrom := range []int64{0, hour / 2, hour} {
 		cluster.Current.Clock.Time = hotFrom + int64(cluster.Current.Settings.HotRetention)
-		for _, expr := range []string{`load`, `min_over_time(load[150s])`, `count_over_time(load[300s] offset 23s)`} {
+		for expr, start := range map[string]int64{`load`: 607, `min_over_time(load[150s])`: 1957, `count_over_time(load[300s] offset 23s)`: 2127} {
 			var results [2]map[string]float64
-			for i, r := range []Request{every(time.Second, 607, 3000), every(150*time.Second, 607, 3000)} {
+			for i, r := range []Request{every(time.Second, start, 3000), every(150*time.Second, start, 3000)} {
 				r.Expr = expr
-				if err := engine.Evaluate(t.Context(), r, func(result *prom.Result) { results[i] = samplesOf(result.Value) }); err != nil {
+				if err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { results[i] = samplesOf(result) }); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -145,6 +157,68 @@ func TestWhatStoresReduceEqualsTheRowsInEitherTier(t *testing.T) {
 					t.Fatalf("%s: %s is %v, and should be %v", expr, key, got, want)
 				}
 			}
+		}
+	}
+}
+
+// outcome returns the error or the warnings of a request.
+func outcome(t *testing.T, engine *Engine, r Request, expr string) (text string) {
+	r.Expr = expr
+	if err := engine.Evaluate(t.Context(), r, func(_ parser.Value, notes Notes) { text = fmt.Sprint("answered ", notes.Warnings) }); err != nil {
+		return "refused: " + err.Error()
+	}
+	return text
+}
+
+func TestAnAnswerOverSummariesIsExactOrWarnsOrIsRefused(t *testing.T) {
+	const exact, means = "answered []", "answered [cold data is shown as the mean of each 1m bucket"
+	engine, _ := halfCold()
+	for expr, want := range map[string]string{
+		`voltage`: means, `sum(load) * 1000`: means, `avg by (meter) (-load)`: means, `sum(load) / count(load)`: means,
+		`last_over_time(load[2m])`: means, `avg_over_time(load[5m:1m])`: means, `count(voltage) > 2`: means,
+		`load + 2 * voltage`: means, `max_over_time(load[1m]) and voltage`: means,
+		`min_over_time(voltage[1m]) < 207`: exact, `topk(3, max_over_time(load[5m]))`: exact, `absent_over_time(load[2m])`: exact,
+		`quantile_over_time(0.5, avg_over_time(load[1m])[10m:1m])`: exact, `voltage{meter="none"} < 207`: exact,
+		`voltage < 207`: `use min_over_time(voltage[1m])`, `253 < voltage offset 1m`: `use max_over_time(voltage[1m] offset 1m)`,
+		`sum(load) > 5`: `">" would be false`, `max(load)`: `use max_over_time(load[1m])`, `topk(3, load)`: `use max_over_time`,
+		`quantile_over_time(0.5, voltage[5m])`: `"quantile_over_time" would be false; use avg_over_time(voltage[1m])`,
+		`rate(load[5m])`:                       `"rate" would`, `voltage * load`: `"*" would`, `1 / load`: `"/" would`, `abs(load)`: `"abs" would`,
+		`count(voltage < 207)`: `use min_over_time`, `min_over_time(voltage[5m:1m])`: `use min_over_time(voltage[1m])`,
+		`timestamp(load)`: `"timestamp" would`, `stddev(load)`: `"stddev" would`,
+		`count_over_time(voltage[20s])`: `use voltage[1m]`, `avg_over_time(load[90s])`: `use load[2m]`,
+		`sum(sum_over_time(load[5m] offset 7s))`: `cuts the cold bucket`, `max_over_time(max_over_time(load[1m])[5m:30s])`: `cuts the cold bucket`,
+	} {
+		for _, r := range []Request{every(0, 0, 900), every(2*time.Minute, 600, 3000)} {
+			if got := outcome(t, engine, r, expr); !strings.Contains(got, want) {
+				t.Errorf("%s by %v: %s\nwant %s", expr, r.Step, got, want)
+			}
+		}
+		if got := outcome(t, engine, every(time.Minute, 2700, 3500), expr); got != exact {
+			t.Errorf("%s on hot data: %s", expr, got)
+		}
+	}
+	// A summary that lies within the lookback does no harm if a point follows it, and neither does an edge in an empty bucket.
+	for _, expr := range []string{`voltage{meter="007"} < 207`, `count_over_time(voltage[1h])`} {
+		if got := outcome(t, engine, every(0, 0, 1877), expr); got != exact {
+			t.Errorf("%s just after the cold data: %s", expr, got)
+		}
+	}
+}
+
+func TestAQueryThatWouldTakeTooMuchIsRefusedBeforeItRuns(t *testing.T) {
+	engine, _ := halfCold()
+	doubled := `label_replace(%s, "a", "` + strings.Repeat("$1", 100) + `", "a", "(.*)")`
+	for expr, want := range map[string]string{
+		`max_over_time(load[3y:1ms])`:                               "steps",
+		`max_over_time(max_over_time(vector(1)[1h:1ms])[1h:1h])`:    "steps",
+		`quantile_over_time(0.5, vector(1)[5d:1s])`:                 "million samples",
+		`sum(quantile_over_time(0.5, vector(1)[1h:10ms]))`:          "million samples",
+		strings.Repeat("(", 500_000) + "1":                          "names, numbers and signs",
+		`load{meter=~"` + strings.Repeat("[a-z]{999}", 2000) + `"}`: "patterns",
+		fmt.Sprintf(doubled, fmt.Sprintf(doubled, "load")):          "label",
+	} {
+		if got := outcome(t, engine, every(time.Second, 2000, 3600), expr); !strings.HasPrefix(got, "refused") || !strings.Contains(got, want) {
+			t.Errorf("%.60s: %.200s", expr, got)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package promql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -10,6 +11,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
+
+// maxListedSelectors bounds a listing's alternatives, each of which may find as many series as its limit.
+const maxListedSelectors = 32
 
 // Listing asks which series there are. A meter with any point in [From, To) counts as having every field.
 type Listing struct {
@@ -27,6 +31,12 @@ type Series struct {
 }
 
 func (e *Engine) choices(selectors []string) (choices []choice, _ error) {
+	if len(selectors) > maxListedSelectors {
+		return nil, rpc.Errorf(rpc.Invalid, "match[] is given more than %d times", maxListedSelectors)
+	}
+	if err := checkText(selectors...); err != nil {
+		return nil, err
+	}
 	sets, err := e.parser.ParseMetricSelectors(selectors)
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "match[]: %v", err)
@@ -47,7 +57,11 @@ func sortedSet(names []string, limit int) []string {
 }
 
 // Fields returns the names of the chosen metrics, in order. It reads no data.
-func (e *Engine) Fields(l Listing) ([]string, error) {
+func (e *Engine) Fields(ctx context.Context, l Listing) ([]string, error) {
+	if err := e.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	defer e.endTurn()
 	choices, err := e.choices(l.Selectors)
 	names := []string{}
 	for _, c := range choices {
@@ -72,15 +86,28 @@ func (e *Engine) Series(ctx context.Context, l Listing) ([]Series, error) {
 		for _, field := range fields {
 			series = append(series, Series{names[field], meter})
 		}
+		if len(series) > 2*(l.Limit+1) {
+			series = firstSeries(series, l.Limit+1)
+		}
 	})
-	slices.SortFunc(series, func(a, b Series) int { return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Field, b.Field)) })
-	series = slices.Compact(series)
-	return series[:min(len(series), l.Limit+1)], err
+	return firstSeries(series, l.Limit+1), err
 }
 
-// eachMeter visits the first meters of each selector, up to one more than the limit.
+func firstSeries(series []Series, n int) []Series {
+	slices.SortFunc(series, func(a, b Series) int { return cmp.Or(cmp.Compare(a.Meter, b.Meter), cmp.Compare(a.Field, b.Field)) })
+	series = slices.Compact(series)
+	return series[:min(len(series), n)]
+}
+
+// eachMeter visits the first meters of each selector, up to one more than the limit. It goes on after a
+// *query.LostError, and returns that at the end.
 func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter string, fields []int)) error {
+	if err := e.takeTurn(ctx); err != nil {
+		return err
+	}
+	defer e.endTurn()
 	choices, err := e.choices(l.Selectors)
+	var lost error
 	for _, c := range choices {
 		wanted := l.Limit + 1
 		for i := 0; i < len(c.places) && wanted > 0 && err == nil; i++ {
@@ -93,13 +120,16 @@ func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter stri
 				}
 				return wanted > 0
 			})
+			if _, ok := errors.AsType[*query.LostError](err); ok {
+				lost, err = err, nil
+			}
 		}
 	}
-	return err
+	return cmp.Or(err, lost)
 }
 
 func (e *Engine) scanMeters(ctx context.Context, q query.Query, more func(meter string) bool) error {
-	answer, err := e.reader.Latest(ctx, q)
+	answer, err := e.reader.Meters(ctx, q)
 	if err != nil {
 		return err
 	}

@@ -25,6 +25,8 @@ type choice struct {
 	// places are disjoint and in order of id. They hold at least the meters that all of filters accept.
 	places  []point.Selector
 	filters []*labels.Matcher
+	// exact is set if the places hold no other meters.
+	exact bool
 }
 
 func choose(fields []string, matchers []*labels.Matcher) choice {
@@ -51,8 +53,50 @@ func choose(fields []string, matchers []*labels.Matcher) choice {
 	}
 	if len(c.fields) > 0 {
 		c.places = placesOf(stems)
+		c.narrow()
 	}
 	return c
+}
+
+// narrow drops the listed meters that the filters refuse, and works out whether the places are exact.
+func (c *choice) narrow() {
+	if listed := &c.places[0].Meters; len(*listed) > 0 {
+		*listed, c.exact = slices.DeleteFunc(*listed, func(id string) bool { return id == "" || !matchesAll(c.filters, id) }), true
+		if len(*listed) == 0 {
+			c.places = nil
+		}
+		return
+	}
+	c.exact = !slices.ContainsFunc(c.places, func(place point.Selector) bool {
+		return slices.ContainsFunc(c.filters, func(m *labels.Matcher) bool { return !acceptsPrefix(m, place.Keys.Start) })
+	})
+}
+
+// acceptsPrefix reports whether the matcher plainly accepts every id that begins with the prefix.
+func acceptsPrefix(m *labels.Matcher, prefix string) bool {
+	if m.Type != labels.MatchRegexp {
+		return m.Type == labels.MatchNotEqual && m.Value == ""
+	}
+	pattern, err := syntax.Parse(m.Value, syntax.Perl|syntax.DotNL)
+	// Such a pattern still matches when more is added to what it matched.
+	return err == nil && (endsOpen(pattern) && m.Matches(prefix) || m.Value == ".+")
+}
+
+// endsOpen reports whether each way through the pattern ends in .*, and has no anchor or other test of position.
+func endsOpen(re *syntax.Regexp) bool {
+	switch re.Op {
+	case syntax.OpStar:
+		return re.Sub[0].Op == syntax.OpAnyChar
+	case syntax.OpCapture, syntax.OpAlternate:
+		return !slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return !endsOpen(sub) })
+	case syntax.OpConcat:
+		return endsOpen(re.Sub[len(re.Sub)-1]) && !testsPosition(re)
+	}
+	return false
+}
+
+func testsPosition(re *syntax.Regexp) bool {
+	return syntax.OpBeginLine <= re.Op && re.Op <= syntax.OpNoWordBoundary || slices.ContainsFunc(re.Sub, testsPosition)
 }
 
 func matchesAll(matchers []*labels.Matcher, value string) bool {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/veltra-grid/wattshed/internal/role/query"
 )
 
 // statisticLabel tells the querier which figure of a summary to give as its sample.
@@ -27,6 +29,9 @@ type summaryParser struct{ parser.Parser }
 
 // ParseExpr implements parser.Parser.
 func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
+	if err := checkText(input); err != nil {
+		return nil, err
+	}
 	expr, err := p.Parser.ParseExpr(input)
 	if err != nil {
 		return nil, err
@@ -39,7 +44,7 @@ func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
 		return nil
 	})
 	for _, call := range calls {
-		if window, ok := withoutParentheses(call.Args[0]).(*parser.MatrixSelector); ok {
+		if window, ok := unwrapped(call.Args[0]).(*parser.MatrixSelector); ok {
 			rewritten, err := p.Parser.ParseExpr(fmt.Sprintf(rewrites[call.Func.Name],
 				reading(window, "min"), reading(window, "max"), reading(window, "sum"), reading(window, "count")))
 			if err != nil {
@@ -51,11 +56,29 @@ func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
 	return expr, nil
 }
 
-func withoutParentheses(expr parser.Expr) parser.Expr {
-	if parens, ok := expr.(*parser.ParenExpr); ok {
-		return withoutParentheses(parens.Expr)
+// unwrapped returns the expression without its parentheses, and without what the engine puts around it.
+func unwrapped(expr parser.Expr) parser.Expr {
+	switch wrapper := expr.(type) {
+	case *parser.ParenExpr:
+		return unwrapped(wrapper.Expr)
+	case *parser.StepInvariantExpr:
+		return unwrapped(wrapper.Expr)
 	}
 	return expr
+}
+
+// markedStatistic returns the figure that a rewritten selector asks for.
+func markedStatistic(selector *parser.VectorSelector) query.Statistic {
+	for _, m := range slices.Backward(selector.LabelMatchers) {
+		if m.Name == statisticLabel {
+			return query.Statistics[m.Value]
+		}
+	}
+	return query.Mean
+}
+
+func unmarked(matchers []*labels.Matcher) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name == statisticLabel })
 }
 
 // reading spells the window with a matcher for the statistic added.

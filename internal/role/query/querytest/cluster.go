@@ -38,8 +38,8 @@ type Cluster struct {
 	BeforePage func(timeline.GroupID, *Tiers) error
 	// Folded is what control would know of the schemes that the view's timeline has folded.
 	Folded timeline.Volume
-	// Stores is the runtime on which pages are served.
-	Stores sched.Runtime
+	// Stores serves the pages of all the groups.
+	Stores *query.Server
 
 	mu     sync.Mutex
 	groups map[timeline.GroupID]*group
@@ -53,7 +53,7 @@ type group struct {
 
 // New returns a cluster in which each point lies hot in the group that the timeline names.
 func New(settings cluster.Settings, line *timeline.Timeline, points []Point) *Cluster {
-	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: sched.Real{}, groups: map[timeline.GroupID]*group{}}
+	c := &Cluster{Current: &cluster.View{Settings: settings, Timeline: line}, Stores: query.NewServer(sched.Real{}, nil), groups: map[timeline.GroupID]*group{}}
 	owned := map[timeline.GroupID][]Point{}
 	for _, p := range points {
 		id := line.Place([]byte(p.Meter), p.Time).Group
@@ -131,9 +131,9 @@ func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, bo
 	return Serve(c.Stores, &snapshot, slices.Concat(body...))
 }
 
-// Serve answers one message as a store would, on the caller's task.
-func Serve(rt sched.Runtime, src query.Source, message []byte) (page []byte, err error) {
-	if call := query.NewServer(rt, nil).Admit(message, func(p []byte, e error) { page, err = p, e }); call != nil {
+// Serve answers one message as a store would, on the caller's task. It must not repeat a call that is running.
+func Serve(server *query.Server, src query.Source, message []byte) (page []byte, err error) {
+	if call := server.Admit(message, func(p []byte, e error) { page, err = p, e }); call != nil {
 		call.Finish(call.Serve(src))
 	}
 	return page, err
@@ -153,6 +153,25 @@ func (g *group) scan(sel point.Selector, allowed bool) point.Cursor[point.Series
 
 func (g *group) Hot(sel point.Selector) point.Cursor[point.Series] {
 	return g.scan(sel, sel.From >= g.ColdBelow())
+}
+
+// The points after the middle of a group's time count as its open window.
+func (g *group) OpenFrom() int64 { return g.points.Info().From/2 + g.points.Info().To/2 }
+
+func (g *group) Blocks(sel point.Selector) ([]*block.Reader[point.Series], point.Selector) {
+	g.Hot(sel).Close()
+	sel.To = min(sel.To, g.OpenFrom())
+	return []*block.Reader[point.Series]{g.points}, sel
+}
+
+func (g *group) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
+	sel.From = max(sel.From, g.OpenFrom())
+	return block.Each(g.Hot(sel), func(s *point.Series) error {
+		if int(s.Meter[len(s.Meter)-1])%shares != share {
+			return nil
+		}
+		return into.AddSeries(s)
+	})
 }
 
 func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {

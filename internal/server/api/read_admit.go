@@ -1,0 +1,122 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+const (
+	maxReadFormBytes = 8 << 20
+	// A form of up to smallFormBytes costs no more than its connection, and never waits.
+	smallFormBytes = 8 << 10
+	// formMemory is shared by the larger forms, from before they are read until their answers end.
+	formMemory = 512 << 20
+	// formWait is how long a form waits for its share.
+	formWait = 2 * time.Second
+	// A form must arrive within formGrace, and the time that its size takes at slowestForm bytes a second.
+	formGrace   = 5 * time.Second
+	slowestForm = 512 << 10
+)
+
+var errFormsFull = rpc.Errorf(rpc.Overloaded, "this router holds as many large queries as its memory allows; ask again")
+
+// formCost returns the most memory that parsing a form of that size takes.
+func formCost(size int64) int64 {
+	const copies, mostParameters, parameterBytes = 4, 200_000, 128
+	return copies*size + min(size/4, mostParameters)*parameterBytes
+}
+
+// formGate grants a read's parameters their memory before it reads them.
+type formGate struct{ memory *sched.Semaphore }
+
+func newFormGate() formGate { return formGate{sched.NewSemaphore(sched.Real{}, formMemory)} }
+
+// routes serves a path by GET and POST. The handler finds the parameters in the request's Form, and refuse spells a failure.
+func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), handler http.HandlerFunc) []Route {
+	admit := func(w http.ResponseWriter, r *http.Request) {
+		held, err := g.parse(w, r)
+		if held > 0 {
+			defer g.memory.Release(held)
+		}
+		if err != nil {
+			refuse(w, err)
+			return
+		}
+		handler(w, r)
+	}
+	return []Route{{"GET " + path, auth.Read, admit}, {"POST " + path, auth.Read, admit}}
+}
+
+// parse returns the memory that it took, even if it fails.
+func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err error) {
+	size := r.ContentLength
+	if size > maxReadFormBytes {
+		return 0, formError(&http.MaxBytesError{})
+	}
+	r.Body = http.MaxBytesReader(w, r.Body, maxReadFormBytes)
+	if size < 0 {
+		allowBody(w, smallFormBytes)
+		if size, err = sizeOfChunked(r); err != nil {
+			return 0, formError(err)
+		}
+	}
+	if total := size + int64(len(r.URL.RawQuery)); total > smallFormBytes {
+		// A form leaves as much free as it takes, so that large ones cannot shut out smaller ones.
+		held = formCost(total)
+		if !g.memory.Acquire(2*held, formWait) {
+			// A client that is still sending would see a broken connection, and not the refusal.
+			allowBody(w, size)
+			_, _ = io.Copy(io.Discard, r.Body)
+			return 0, errFormsFull
+		}
+		g.memory.Release(held)
+	}
+	if size == 0 {
+		return held, formError(r.ParseForm())
+	}
+	allowBody(w, size)
+	if err = r.ParseForm(); err == nil {
+		// A body that is no form is still unread.
+		_, err = io.Copy(io.Discard, r.Body)
+	}
+	if err == nil {
+		// The deadline would otherwise end the answer too.
+		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
+	}
+	return held, formError(err)
+}
+
+func allowBody(w http.ResponseWriter, size int64) {
+	// It fails only on a connection that is closed.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(formGrace + time.Duration(size)*time.Second/slowestForm))
+}
+
+// sizeOfChunked returns a positive bound on a body whose length is not given, by looking whether it is small.
+func sizeOfChunked(r *http.Request) (int64, error) {
+	start, err := io.ReadAll(io.LimitReader(r.Body, smallFormBytes))
+	r.Body = http.MaxBytesReader(nil, io.NopCloser(io.MultiReader(bytes.NewReader(start), r.Body)), maxReadFormBytes)
+	if len(start) < smallFormBytes {
+		return int64(len(start)) + 1, err
+	}
+	return maxReadFormBytes, err
+}
+
+func formError(err error) error {
+	switch _, large := errors.AsType[*http.MaxBytesError](err); {
+	case err == nil:
+		return nil
+	case large:
+		return rpc.Errorf(rpc.Invalid, "the parameters are over the limit of %d MiB", maxReadFormBytes>>20)
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return rpc.Errorf(rpc.Invalid, "the parameters did not arrive within %v and a second for each %d KiB", formGrace, slowestForm>>10)
+	}
+	return rpc.Errorf(rpc.Invalid, "the parameters cannot be read: %.200v", err)
+}

@@ -1,0 +1,313 @@
+package promql
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	prom "github.com/prometheus/prometheus/promql"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	millisecond = int64(time.Millisecond)
+	// minSummedCell is the width, in milliseconds, from which one meter's summary is likely to cost less than its points.
+	minSummedCell = 60_000
+	// maxPooledCells keeps a sum over all meters within a query's memory.
+	maxPooledCells = 100_000
+	never          = math.MaxInt64
+)
+
+// loader turns one selector's rows into series. Its times are in milliseconds.
+type loader struct {
+	*querier
+	*use
+	grid     grid
+	choice   choice
+	settings *cluster.Settings
+	// No evaluation tells apart the samples in one cell, so each cell keeps only one. Cells are this wide, and one ends
+	// at cellEdge.
+	cellWidth, cellEdge int64
+	series, counts      []prom.Series
+
+	answer *query.Answer
+	// reduced is set if the answer's rows are cells, and not points and cold buckets.
+	reduced bool
+	// meanAt holds, for each field of the current meter, the evaluation that will show a bucket's mean unless a point
+	// comes before it.
+	meanAt []int64
+}
+
+func newLoader(q *querier, u *use, g grid, c choice) *loader {
+	l := &loader{querier: q, use: u, grid: g, choice: c, settings: &q.reader.View().Settings, cellWidth: 1, cellEdge: g.first}
+	switch u.need {
+	case needLast:
+		l.cellWidth = cmp.Or(g.step, g.reach)
+	case needFigures:
+		l.cellWidth = gcd(g.reach, g.step)
+	}
+	return l
+}
+
+func gcd(a, b int64) int64 {
+	if b == 0 {
+		return a
+	}
+	return gcd(b, a%b)
+}
+
+// cellEnd returns the last millisecond of the cell that holds t.
+func (l *loader) cellEnd(t int64) int64 {
+	return l.cellEdge + point.AlignDown(t-1-l.cellEdge, l.cellWidth) + l.cellWidth
+}
+
+// after returns the first nanosecond whose sample is stamped later than the millisecond.
+func after(ms int64) int64 { return min(max(ms, -1), math.MaxInt64/millisecond-1)*millisecond + 1 }
+
+func (l *loader) load(ctx context.Context) error {
+	for _, place := range l.choice.places {
+		place.From, place.To, place.Skip = after(l.grid.first-l.grid.reach), after(l.grid.last), point.AllFields
+		for _, field := range l.choice.fields {
+			place.Skip &^= 1 << field
+		}
+		if place.From >= place.To {
+			break
+		}
+		if err := l.loadPlace(ctx, place); err != nil {
+			return err
+		}
+	}
+	empty := func(s prom.Series) bool { return len(s.Floats) == 0 }
+	l.series, l.counts = slices.DeleteFunc(l.series, empty), slices.DeleteFunc(l.counts, empty)
+	return nil
+}
+
+func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
+	if err := l.open(ctx, query.Query{Selector: place}); err != nil {
+		return err
+	}
+	defer l.answer.Close()
+	if err := l.addAnswer(place); err != nil {
+		return err
+	}
+	if l.need == needFigures && l.answer.ReadCold() && !l.settings.KeepRaw {
+		addOnce(&l.notes.Infos, edgesInfo)
+	}
+	l.notes.add(l.answer)
+	return nil
+}
+
+// open lets the stores reduce wide cells. A summary cannot stand for a cell's last point, nor for a part of its bucket, and raw
+// points that are kept in the cold tier are more exact than its summaries.
+func (l *loader) open(ctx context.Context, q query.Query) (err error) {
+	pooled := l.pooled && l.choice.exact && len(l.choice.fields) == 1 &&
+		(l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
+	cells := query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
+	if l.need == needFigures && !l.settings.KeepRaw && l.cellsAreWholeBuckets() {
+		cells.Lag = l.settings.ColdBucket - time.Millisecond
+	}
+	reduce := l.reader.Aggregate
+	if l.need == needLast {
+		reduce = l.reader.Sampled
+	}
+	if (pooled || l.cellWidth >= minSummedCell) && (cells.Lag > 0 || q.From >= l.reader.HotFrom() || l.settings.ColdURL == "") {
+		l.answer, err = reduce(ctx, q, cells)
+		if rpc.CodeOf(err) != rpc.Invalid {
+			l.reduced = true
+			return err
+		}
+	}
+	l.reduced = false
+	l.answer, err = l.reader.Readings(ctx, q)
+	return err
+}
+
+func (l *loader) cellsAreWholeBuckets() bool {
+	width := l.settings.ColdBucket.Milliseconds()
+	return width > 0 && l.cellWidth%width == 0 && (l.cellEdge%width == 0 || (l.cellEdge+1)%width == 0)
+}
+
+func (l *loader) addAnswer(place point.Selector) error {
+	for meter, begun, wanted := "", false, false; ; {
+		rows, err := l.answer.Next()
+		if lost, ok := errors.AsType[*query.LostError](err); ok {
+			addOnce(&l.notes.Warnings, LostWarning(lost))
+		} else if err != nil {
+			return err
+		}
+		if rows == nil {
+			return l.endMeter()
+		}
+		if !begun || string(rows.Meter) != meter {
+			if err := l.endMeter(); err != nil {
+				return err
+			}
+			meter, begun = string(rows.Meter), true
+			wanted = l.choice.exact || matchesAll(l.choice.filters, meter)
+			if wanted {
+				// The rows of all the meters of a place have no id, but their series needs a label of its own.
+				l.beginMeter(cmp.Or(meter, place.Keys.Start))
+			}
+		}
+		for field := 0; wanted && field < len(l.answer.Fields); field++ {
+			if err := l.addRows(rows, field); err != nil {
+				return err
+			}
+		}
+		if err := l.budget.checkMemory(); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *loader) beginMeter(meter string) {
+	for _, name := range l.answer.Fields {
+		series := prom.Series{Metric: labels.FromStrings(model.MetricNameLabel, name, MeterLabel, meter)}
+		l.series, l.meanAt = append(l.series, series), append(l.meanAt, never)
+		l.budget.addSeries(l.use)
+		if l.statistic == query.Sum {
+			l.counts = append(l.counts, series)
+		}
+	}
+}
+
+func (l *loader) endMeter() error {
+	shown := slices.ContainsFunc(l.meanAt, func(t int64) bool { return t != never })
+	l.meanAt = l.meanAt[:0]
+	if shown {
+		return l.showMean()
+	}
+	return nil
+}
+
+// showMean notes that a bucket's mean will stand in for points, or fails if it must not.
+func (l *loader) showMean() error {
+	if l.spoiler != nil {
+		return l.spoiltError(l.settings.ColdBucket)
+	}
+	if !l.warnedOfMeans {
+		l.notes.Warnings, l.warnedOfMeans = append(l.notes.Warnings, meansWarning(l.settings.ColdBucket)), true
+	}
+	return nil
+}
+
+// addRows folds one field of the rows into its series, cell by cell.
+func (l *loader) addRows(rows *query.Rows, field int) error {
+	var pending cell
+	series, coldRows := len(l.series)-len(l.answer.Fields)+field, !rows.Raw() && !l.reduced
+	for i := range rows.Times {
+		t, value, count := l.sample(rows, field, i)
+		if count == 0 {
+			continue
+		}
+		var err error
+		if coldRows {
+			err = l.checkBucket(field, bucket{rows.Times[i] / millisecond, t})
+		} else if l.meanAt[field] != never {
+			err = l.replaceMean(field, t, never)
+		}
+		if err != nil {
+			return err
+		}
+		if pending.count > 0 && t <= pending.end {
+			pending.T, pending.F, pending.count = t, l.fold(pending.F, value), pending.count+count
+		} else {
+			l.addCell(series, pending)
+			pending = cell{prom.FPoint{T: t, F: value}, count, l.cellEnd(t)}
+		}
+	}
+	l.addCell(series, pending)
+	return nil
+}
+
+// checkBucket fails if a summary of the bucket would make the answer false.
+func (l *loader) checkBucket(field int, b bucket) error {
+	at, met := l.grid.meets(b)
+	switch {
+	case !met:
+	case l.need == needLast:
+		return l.replaceMean(field, b.first+1, at)
+	case l.need == needPoints:
+		return l.showMean()
+	case l.grid.cuts(b):
+		return l.cutError(l.grid.reach, b, l.settings.ColdBucket)
+	}
+	return nil
+}
+
+// replaceMean notes that the field has a later row from time t on, and the evaluation that will show that row's mean.
+func (l *loader) replaceMean(field int, t, meanAt int64) error {
+	shown := l.meanAt[field] < t
+	l.meanAt[field] = meanAt
+	if shown {
+		return l.showMean()
+	}
+	return nil
+}
+
+// cell is a sample that stands for count points up to end.
+type cell struct {
+	prom.FPoint
+	count, end int64
+}
+
+// sample returns a row's time, its statistic, and how many values it stands for.
+func (l *loader) sample(rows *query.Rows, field, i int) (t int64, value float64, count int64) {
+	if !rows.Raw() {
+		// A summary counts in the window that holds its last millisecond.
+		summary := &rows.Fields[field]
+		return (l.answer.End(rows.Times[i]) - 1) / millisecond, l.statistic.Of(summary, i), summary.Counts[i]
+	}
+	v := rows.Values[field][i]
+	if v == point.Missing {
+		return 0, 0, 0
+	}
+	value = 1
+	if l.statistic != query.Count {
+		value = v.Float()
+	}
+	// Rounding up keeps a point on the right side of a window's edges, which are open on the left.
+	return (rows.Times[i] + millisecond - 1) / millisecond, value, 1
+}
+
+func (l *loader) fold(earlier, later float64) float64 {
+	switch l.statistic {
+	case query.Min:
+		return min(earlier, later)
+	case query.Max:
+		return max(earlier, later)
+	case query.Sum, query.Count:
+		return earlier + later
+	}
+	return later
+}
+
+func (l *loader) addCell(series int, c cell) {
+	if c.count == 0 {
+		return
+	}
+	l.extend(&l.series[series], c)
+	if l.statistic == query.Sum {
+		c.F = float64(c.count)
+		l.extend(&l.counts[series], c)
+	}
+}
+
+// extend appends the cell, or folds it into the last sample if an earlier run of rows began that cell.
+func (l *loader) extend(s *prom.Series, c cell) {
+	if last := len(s.Floats) - 1; last >= 0 && s.Floats[last].T > c.end-l.cellWidth {
+		s.Floats[last] = prom.FPoint{T: c.T, F: l.fold(s.Floats[last].F, c.F)}
+	} else {
+		s.Floats = append(s.Floats, c.FPoint)
+		l.budget.samples++
+	}
+}
