@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 var (
@@ -53,7 +54,7 @@ func newLife(b *testing.B, s shape) *life {
 		shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
 		late: map[int64][]report{}, replays: map[int64][][]report{},
 	}}
-	l.cfg = Config{&l.clock, disk.OS(l.dir), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), alone{}, 0}
+	l.cfg = Config{&l.clock, nil, disk.OS(l.dir), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), alone{}, 0}
 	l.open()
 	return l
 }
@@ -106,7 +107,7 @@ func (l *life) live() {
 		stats := l.engine.Stats()
 		l.peakMemory, l.peakDisk = max(l.peakMemory, stats.MemoryBytes), max(l.peakDisk, stats.DiskBytes)
 		l.engine.RaiseFloor(benchStart + int64(l.clock.elapsed-l.engine.cfg.LateWindow))
-		if l.engine.Urge() != Content {
+		if l.engine.Urge() != window.Content {
 			l.checkpoint()
 		}
 		l.upkeep += l.maintain()
@@ -133,7 +134,7 @@ func (l *life) query(length time.Duration, choose func(sel *point.Selector, id s
 func (l *life) report() {
 	var sealedBytes, sealedRows int64
 	for _, b := range l.engine.current.blocks {
-		sealedBytes, sealedRows = sealedBytes+b.size, sealedRows+b.Info().Rows
+		sealedBytes, sealedRows = sealedBytes+b.Size, sealedRows+b.Info().Rows
 	}
 	perPoint := func(total time.Duration) float64 { return float64(total) / float64(l.points) }
 	l.ReportMetric(0, "ns/op")
@@ -185,8 +186,6 @@ func BenchmarkLife(b *testing.B) {
 			l.report()
 			l.engine.Close()
 			b.ReportMetric(threadTime(l.open).Seconds()*1e3, "open-ms")
-			l.engine.openedWith = 0 // no points will come to fill the table
-			b.ReportMetric(float64(l.maintain())/float64(l.fleet.meters), "warm-ns/meter")
 			l.engine.Close()
 		})
 	}
@@ -210,7 +209,7 @@ func BenchmarkColdReplay(b *testing.B) {
 	l.open()
 	defer l.engine.Close()
 	var waited time.Duration
-	for tick := range int64(maxFlushPeriod / benchTick) {
+	for tick := range int64(l.engine.limits.window.FlushPeriod / benchTick) {
 		clear(l.fleet.replays) // a store knows those by their digests
 		l.fleet.tick(int64(*benchLength/benchTick)+tick, func(pts *batch.Points) {
 			start := time.Now()

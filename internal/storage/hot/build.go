@@ -9,6 +9,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 // build writes the block of one aligned span of closed time, step by step: from runs when it seals, and
@@ -16,8 +18,9 @@ import (
 type build struct {
 	engine   *Engine
 	from, to int64
-	dropped  bool // the time went cold before it was sealed, so its points are only counted
-	sources  *version
+	dropped  bool               // the time went cold before it was sealed, so its points are only counted
+	sources  *version           // of a merge
+	span     *window.Snapshot   // of a seal, unless it has no points
 	file     *disk.SealedWriter // nil until the first step
 	writer   *block.Writer[point.Series]
 	feed     feed
@@ -59,14 +62,7 @@ func (e *Engine) plan(level int) *build {
 		if closed <= c.sealed {
 			return nil
 		}
-		// Without points, all the closed time is sealed at once.
-		start := min(point.AlignDown(c.oldestUnsealed(), span), closed-span)
-		from, to := max(start, c.sealed), start+span
-		if slices.ContainsFunc(c.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
-			return nil // it is flushed soon, and a seal would keep it in memory for much longer
-		}
-		dead := point.AlignDown(c.droppedAndFlushed(), span)
-		return &build{engine: e, from: from, to: max(to, dead), dropped: dead >= to, sources: c.runsOf(from, max(to, dead)).hold()}
+		return e.planSeal(span, closed)
 	}
 	for rest := c.blocks; len(rest) > 0; {
 		from := point.AlignDown(rest[0].Info().From, span)
@@ -82,10 +78,27 @@ func (e *Engine) plan(level int) *build {
 	return nil
 }
 
-// droppedAndFlushed returns a time below which every point has been dropped, and none is in a memtable.
-func (c contents) droppedAndFlushed() int64 {
-	return min(c.dropped, contents{memtables: c.memtables, sealed: c.sealed}.oldestUnsealed())
+// planSeal is called with mu held. Without points, all the closed time is sealed at once.
+func (e *Engine) planSeal(span, closed int64) *build {
+	open := e.window.Snapshot()
+	defer open.Release()
+	start := min(point.AlignDown(open.Oldest(), span), closed-span)
+	dead := point.AlignDown(min(e.current.dropped, open.OldestUnflushed()), span)
+	b := &build{engine: e, from: max(start, e.current.sealed), to: max(start+span, dead), dropped: dead >= start+span}
+	points, flushed := e.window.Span(b.from, b.to)
+	switch {
+	case !flushed:
+		return nil
+	case points.Oldest() < b.to:
+		b.span = &points
+	default:
+		points.Release()
+	}
+	b.sources = contents{}.hold()
+	return b
 }
+
+func (b *build) empty() bool { return b.span == nil && len(b.sources.blocks) == 0 }
 
 // label is the same on every replica.
 func (b *build) label() string { return fmt.Sprintf("block-%d-%d", b.from, b.to) }
@@ -94,7 +107,7 @@ func (b *build) label() string { return fmt.Sprintf("block-%d-%d", b.from, b.to)
 // leaving it for later, this replica has to build the block itself.
 func (b *build) borrow() (settled, borrowed bool, err error) {
 	e := b.engine
-	if b.dropped || len(b.sources.blocks)+len(b.sources.runs) == 0 {
+	if b.dropped || b.empty() {
 		return false, false, nil
 	}
 	if name := e.cfg.Group.Borrow(b.label()); name != "" {
@@ -112,7 +125,7 @@ func (b *build) borrow() (settled, borrowed bool, err error) {
 func (b *build) fits() bool {
 	var needed int64
 	for _, source := range b.sources.blocks {
-		needed += 2 * source.size
+		needed += 2 * source.Size
 	}
 	if needed == 0 {
 		return true
@@ -132,7 +145,7 @@ func (b *build) start() (err error) {
 	}
 	b.writer = block.NewWriter[point.Series](out, cfg.Fields)
 	if len(b.sources.blocks) == 0 {
-		b.feed = cursorFeed{b.engine.scan(b.sources, point.Selector{From: b.from, To: b.to}), b.writer}
+		b.feed = cursorFeed{b.span.Scan(point.Selector{From: b.from, To: b.to}), b.writer}
 		return nil
 	}
 	var readers []*block.Reader[point.Series]
@@ -145,7 +158,7 @@ func (b *build) start() (err error) {
 
 // step does some of the work. After it reports an error or that it is done, the build must be closed.
 func (b *build) step() (done bool, err error) {
-	if len(b.sources.blocks)+len(b.sources.runs) == 0 {
+	if b.empty() {
 		b.install(nil)
 		return true, nil
 	}
@@ -167,7 +180,10 @@ func (b *build) close() {
 	if b.file != nil {
 		b.file.Abandon()
 	}
-	b.sources.release()
+	if b.span != nil {
+		b.span.Release()
+	}
+	b.sources.Release()
 }
 
 func (b *build) finish() error {
@@ -189,9 +205,9 @@ func (b *build) finish() error {
 var errOtherPoints = errors.New("a merged block does not hold the points of its sources")
 
 func (b *build) open(name string) error {
-	defer b.engine.own(name) // not before it is installed, or a Commit could remove it
-	files := opener{cfg: &b.engine.cfg}
-	defer files.release()
+	defer b.engine.owned.Add(name) // not before it is installed, or a Commit could remove it
+	files := b.engine.newOpener()
+	defer files.Release()
 	built, err := files.block(name)
 	if err != nil {
 		return err
@@ -222,17 +238,18 @@ func (b *build) install(built *blockFile) {
 		if len(b.sources.blocks) == 0 {
 			next.sealed = max(next.sealed, b.to)
 			e.unsealedPoints -= b.rows
+			e.window.DropBelow(next.sealed)
 		}
 		if built == nil {
 			return
 		}
 		e.filesChanged = true
-		others := keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.sources.blocks, old) })
+		others := held.Keep(next.blocks, func(old *blockFile) bool { return !slices.Contains(b.sources.blocks, old) })
 		if len(others)+len(b.sources.blocks) != len(next.blocks) {
 			return
 		}
-		at := len(keep(others, func(old *blockFile) bool { return old.Info().From < built.Info().From }))
+		at := len(held.Keep(others, func(old *blockFile) bool { return old.Info().From < built.Info().From }))
 		next.blocks = slices.Insert(others, at, built)
-		e.written.Add(built.size)
+		e.written.Add(built.Size)
 	})
 }

@@ -1,8 +1,7 @@
 // Package hot is the processor and the hot tier of one replica of one group.
 //
-// New points go into a memtable. A checkpoint writes it to disk as runs, sorted by meter. Once the floor has
-// passed a span of time, that span is sealed into a block, and blocks are merged as they age. A table of the
-// meters tells that nearly every new point is new, so Apply reads the disk only for likely repeats.
+// New points go into the open window. Once the floor has passed a span of time, that span is sealed into a block, and
+// blocks are merged as they age.
 //
 // Apply, RaiseFloor, DropBelow and Freeze follow the group's log, and must be called from one task. The other
 // methods may be called from any.
@@ -15,13 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 const blockCacheBytes = 64 << 20
@@ -31,11 +30,9 @@ var ErrClosed = errors.New("the hot tier of this replica is closed")
 
 // Shared is what all the engines of a process share.
 type Shared struct {
-	cache     *block.Cache
-	chunks    region.Pool  // for memtables
-	unflushed atomic.Int64 // bytes in memtables
-	replacing atomic.Bool  // an engine holds two tables; only one may at a time
-	pausing   atomic.Int64 // engines that pause between two steps of upkeep
+	cache   *block.Cache
+	windows window.Shared
+	pausing atomic.Int64 // engines that pause between two steps of upkeep
 }
 
 // NewShared returns the Shared for one process.
@@ -44,6 +41,7 @@ func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)
 // Config describes an Engine.
 type Config struct {
 	Runtime      sched.Runtime
+	Scheduler    *sched.Scheduler // nil lets all work run at once
 	FS           disk.FS
 	Dir          string // must exist
 	Fields       int
@@ -62,31 +60,18 @@ type Engine struct {
 	closed  atomic.Bool
 	calls   atomic.Int32 // under way, for which Close waits
 	changed sched.Watch  // of closed and calls
-	floor   atomic.Int64
-	written atomic.Int64
+	window  *window.Window
+	written atomic.Int64 // bytes of blocks
+	owned   held.Names   // the blocks that Commit may remove
 
-	openedWith  int          // about how many meters the runs had at Open
-	coldLookUps atomic.Int64 // that read runs for times below warmFrom, since the last pass of warming
-
-	// window guards the live memtable and its table, and these fields. It is taken before mu.
-	window    sync.RWMutex
-	parent    *table // the table that the live one still inherits from
-	inheritAt time.Duration
-	warmFrom  int64 // the table knows of all points from this time on
-	applier   applier
-
+	// mu also makes the boundary between the blocks and the window move in one step for readers.
 	mu             sync.Mutex
 	current        *version
 	unsealedPoints int64
-	owned          map[string]bool // the files that Commit may remove
-	pending        *Checkpoint     // frozen and not yet written
-	flushes        uint64
-	filled         time.Duration // when the live memtable took its first point
-	flushDue       time.Duration // when it is old enough; 0 while it is empty
-	filesChanged   bool          // since the last Freeze
-	tableStale     bool          // the next Freeze starts a new table
+	pending        *Checkpoint // frozen and not yet written
+	filesChanged   bool        // since the last Freeze
 
-	upkeep upkeep // belongs to Maintain
+	builds []*build // belongs to Maintain; by level, and nil where none is under way
 }
 
 // Open returns the engine that a checkpoint's state describes, or an empty one for a nil state. It reads only
@@ -95,6 +80,10 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	if cfg.Fields < 1 || cfg.Fields > point.MaxFields || cfg.LateWindow < time.Millisecond {
 		return nil, fmt.Errorf("a hot tier cannot have %d fields and a late window of %v", cfg.Fields, cfg.LateWindow)
 	}
+	return open(cfg, defaultLimits(cfg), state)
+}
+
+func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	saved, err := decodeManifest(state, cfg.Dir)
 	if err != nil {
 		return nil, err
@@ -102,28 +91,30 @@ func Open(cfg Config, state []byte) (*Engine, error) {
 	if cfg.Group == nil {
 		cfg.Group = alone{}
 	}
-	e := &Engine{cfg: cfg, limits: defaultLimits(cfg)}
-	files := opener{cfg: &e.cfg}
-	defer files.release()
-	held, err := saved.open(&files)
+	e := &Engine{cfg: cfg, limits: limits}
+	files := e.newOpener()
+	defer files.Release()
+	sealed, err := saved.open(&files)
 	if err != nil {
 		return nil, err
 	}
-	held.memtables = []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))}
-	e.current, e.unsealedPoints, e.flushes = held.hold(), saved.UnsealedPoints, saved.Flushes
-	e.floor.Store(saved.Floor)
-	e.applier.rt, e.applier.rows, e.owned = cfg.Runtime, run.NewRows(cfg.Fields), map[string]bool{}
-	for name := range held.files() {
-		e.owned[name] = true
+	e.window, err = window.Open(window.Config{
+		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, LateWindow: cfg.LateWindow,
+		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped,
+	}, saved.State, saved.Sealed)
+	if err != nil {
+		return nil, err
 	}
-	for _, r := range held.runs {
-		e.warmFrom = max(e.warmFrom, r.Last+1)
-	}
-	// The newest runs tell how many meters report now. A flush writes up to four.
-	for _, r := range held.runs[max(len(held.runs)-4, 0):] {
-		e.openedWith = max(e.openedWith, r.roster.Len())
-	}
+	e.current, e.unsealedPoints = sealed.hold(), saved.UnsealedPoints
+	e.owned.Add(saved.Blocks...)
 	return e, nil
+}
+
+func (e *Engine) stopped() error {
+	if e.closed.Load() {
+		return ErrClosed
+	}
+	return nil
 }
 
 // enter begins a call that Close must wait for. Unless it returns false, leave must follow.
@@ -142,14 +133,6 @@ func (e *Engine) leave() {
 	}
 }
 
-// acquire returns the current version, held for the caller. It must be called between enter and leave.
-func (e *Engine) acquire() *version {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.current.retain()
-	return e.current
-}
-
 // update replaces the current version by an edited one. It calls edit with mu held.
 func (e *Engine) update(edit func(next *contents)) {
 	e.mu.Lock()
@@ -157,18 +140,37 @@ func (e *Engine) update(edit func(next *contents)) {
 	next := old.contents
 	edit(&next)
 	e.current = next.pruned().hold()
-	e.filesChanged = e.filesChanged || len(e.current.blocks) < len(next.blocks) || len(e.current.runs) < len(next.runs)
+	e.filesChanged = e.filesChanged || len(e.current.blocks) < len(next.blocks)
 	e.mu.Unlock()
-	old.release() // closing a removed file can take a while
+	old.Release() // closing a removed file can take a while
 }
 
-func (v *version) live() *memtable { return v.memtables[len(v.memtables)-1] }
+// Apply takes the points in order, and sets each one's outcome as window.Window.Apply does. After an error the engine must be
+// closed, and opened from a checkpoint.
+func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
+	if !e.enter() {
+		return ErrClosed
+	}
+	defer e.leave()
+	added, err := e.window.Apply(pts, outcomes)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.unsealedPoints += added
+	return err
+}
+
+// Era is a span of time of about 18 minutes.
+const Era = window.Era
+
+// Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
+// the partition and the aligned Era of a point that Novel has named since Open.
+func (e *Engine) Novel() []int32 { return e.window.Novel() }
 
 // Floor returns the time below which points are refused. It starts at 0.
-func (e *Engine) Floor() int64 { return e.floor.Load() }
+func (e *Engine) Floor() int64 { return e.window.Floor() }
 
 // RaiseFloor closes the time below t, unless it is closed already.
-func (e *Engine) RaiseFloor(t int64) { e.floor.Store(max(t, e.Floor())) }
+func (e *Engine) RaiseFloor(t int64) { e.window.RaiseFloor(t) }
 
 // DropBelow gives up the points below t, which must not be above the floor. Later snapshots never show them.
 func (e *Engine) DropBelow(t int64) {
@@ -189,27 +191,14 @@ func (e *Engine) Stats() Stats {
 		return Stats{}
 	}
 	defer e.leave()
-	e.window.RLock()
-	defer e.window.RUnlock()
+	open := e.window.Stats()
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	t := e.current.live().table
-	s := Stats{Meters: int64(t.Len()), Points: e.unsealedPoints, MemoryBytes: t.Bytes(), BytesWritten: e.written.Load()}
-	if e.parent != nil {
-		s.MemoryBytes += e.parent.Bytes()
-	}
-	for _, m := range e.current.memtables {
-		s.MemoryBytes += int64(4*len(m.pages) + m.size)
-	}
-	for _, r := range e.current.runs {
-		s.MemoryBytes += r.sieve.Load().Memory()
-	}
+	s := Stats{open.Meters, e.unsealedPoints, open.DiskBytes, open.MemoryBytes, open.BytesWritten + e.written.Load()}
 	for _, b := range e.current.blocks {
 		s.Points += b.Info().Rows
-	}
-	for _, f := range e.current.files() {
-		s.DiskBytes += f.size
-		s.MemoryBytes += f.memory
+		s.DiskBytes += b.Size
+		s.MemoryBytes += b.Index
 	}
 	return s
 }
@@ -222,12 +211,14 @@ func (e *Engine) Close() {
 	}
 	e.changed.Changed()
 	e.changed.Await(e.cfg.Runtime, sched.Forever, func() bool { return e.calls.Load() == 0 })
-	e.upkeep.abandon()
+	for _, b := range e.builds {
+		if b != nil {
+			b.close()
+		}
+	}
 	if e.pending != nil {
-		e.pending.frozen.release()
+		e.pending.frozen.Release()
 	}
-	if e.parent != nil {
-		e.dismiss(e.parent)
-	}
-	e.current.release()
+	e.window.Close()
+	e.current.Release()
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 const (
@@ -64,11 +66,12 @@ func (r *replica) boot() {
 			check(fsys.Remove(path.Join(testDir, name)))
 		}
 	}
-	e, err := Open(Config{p, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(), r.group, p.Rand()}, r.state)
+	cfg := Config{p, nil, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(), r.group, p.Rand()}
+	random, l := r.world.Random, defaultLimits(cfg)
+	l.window.SmallTable, l.window.SmallFlush, l.window.StepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)
+	l.spans, l.stepRows = []int64{1e9, 3e9, 9e9}, 1+random.IntN(500)
+	e, err := open(cfg, l, r.state)
 	check(err)
-	random := r.world.Random
-	e.limits.smallTable, e.limits.smallFlush, e.limits.stepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)
-	e.limits.spans = []int64{1e9, 3e9, 9e9}
 	r.engine, r.applied, r.writing = e, r.index, false
 	pause := r.world.Between(0, 100*time.Millisecond)
 	p.Go(func() {
@@ -102,7 +105,7 @@ func (r *replica) catchUp(log []entry) {
 }
 
 func (r *replica) poll() {
-	wanted := r.engine.Urge() != Content
+	wanted := r.engine.Urge() != window.Content
 	if r.flushesAt != nil {
 		wanted = r.flushesAt(r.applied)
 	}
@@ -186,7 +189,7 @@ func (t *traffic) entry(m *model, now int64) (next entry) {
 }
 
 func blocksOf(r *replica) []string {
-	return keep(r.files, func(name string) bool { return strings.HasPrefix(name, "block") })
+	return held.Keep(r.files, func(name string) bool { return strings.HasPrefix(name, "block") })
 }
 
 // runModel feeds one log to a calm replica and to one that suffers crashes and a full disk.
@@ -223,12 +226,12 @@ func runModel(w *sim.World, seed uint64) {
 	}
 	// A replica does not merge a span that is partly dropped, so the two may differ in the oldest one.
 	recent := func(name string) bool { return name >= fmt.Sprint("block-", m.dropped+9e9) }
-	if a, b := keep(blocksOf(calm), recent), keep(blocksOf(unlucky), recent); !slices.Equal(a, b) {
+	if a, b := held.Keep(blocksOf(calm), recent), held.Keep(blocksOf(unlucky), recent); !slices.Equal(a, b) {
 		panic(fmt.Sprintf("the replicas have different blocks: %v and %v", a, b))
 	}
 	w.Sleep(2 * testWindow)
-	if held := calm.engine.cfg.Shared.unflushed.Load(); held != 0 {
-		panic(fmt.Sprintf("a closed engine holds %d bytes of memtables", held))
+	if kept := calm.engine.cfg.Shared.windows.Unflushed(); kept != 0 {
+		panic(fmt.Sprintf("a closed engine holds %d bytes of memtables", kept))
 	}
 }
 

@@ -1,11 +1,12 @@
 package hot
 
-import "time"
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
+)
 
 const (
-	flushesPerWindow = 20
-	// maxFlushPeriod bounds the log that a restart applies again.
-	maxFlushPeriod = 45 * time.Second
 	sealsPerWindow = 3
 	// No block spans more than a retentionShare of the hot retention, unless it was sealed that long. So
 	// about that many blocks cover it, whatever it is, and little data outlives it.
@@ -17,21 +18,15 @@ const (
 
 // limits holds the sizes that an engine works by. None of them changes an outcome or an answer.
 type limits struct {
-	flushPeriod time.Duration
+	window window.Limits
 	// spans holds the length of time that a sealed block covers, then that of each level of merging.
 	spans []int64
-	// A table with more meters than smallTable keeps its newcomers in a roster of their own.
-	smallTable int
-	// A memtable with more points than smallFlush keeps its late points in runs of their own.
-	smallFlush int
-	// stepRows is about how many points, or meters, one step of Maintain works on.
+	// stepRows is about how many points one step of Maintain works on.
 	stepRows int
 }
 
 func defaultLimits(cfg Config) limits {
-	l := limits{
-		flushPeriod: min(cfg.LateWindow/flushesPerWindow, maxFlushPeriod), smallTable: 1 << 16, smallFlush: 1 << 16, stepRows: 1 << 15,
-	}
+	l := limits{window: window.DefaultLimits(cfg.LateWindow), stepRows: 1 << 15}
 	for span, fanIn := int64(cfg.LateWindow/sealsPerWindow), int64(minFanIn); fanIn >= minFanIn; span *= fanIn {
 		l.spans = append(l.spans, span)
 		fanIn = min(int64(cfg.HotRetention/retentionShare)/span, maxFanIn)

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
 const testFields = 3
@@ -87,7 +88,7 @@ func (m *model) asOf(rows []row, offered int) []row {
 			}
 		}
 	}
-	return keep(rows, func(r row) bool { return m.since[r.pointKey][0] <= offered })
+	return held.Keep(rows, func(r row) bool { return m.since[r.pointKey][0] <= offered })
 }
 
 // newest returns the last row of each meter.

@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
 // onDisk is an engine on real files, with a late window of 30 s.
@@ -28,7 +29,7 @@ type onDisk struct {
 
 func newOnDisk(t *testing.T) *onDisk {
 	b := &onDisk{dir: t.TempDir()}
-	b.cfg = Config{sched.Real{}, disk.OS(b.dir), ".", testFields, 30 * time.Second, time.Hour, NewShared(), alone{}, 0}
+	b.cfg = Config{sched.Real{}, nil, disk.OS(b.dir), ".", testFields, 30 * time.Second, time.Hour, NewShared(), alone{}, 0}
 	check(b.open())
 	t.Cleanup(func() { b.Close() })
 	return b
@@ -133,8 +134,8 @@ func TestReadersAndUpkeepRunBesideApplyAndClose(t *testing.T) {
 		t.Errorf("a snapshot has %d rows after Close, want %d (%v)", len(got), rounds, err)
 	}
 	snapshot.Release()
-	if held := b.cfg.Shared.unflushed.Load(); held != 0 {
-		t.Errorf("%d bytes of memtables are still held", held)
+	if kept := b.cfg.Shared.windows.Unflushed(); kept != 0 {
+		t.Errorf("%d bytes of memtables are still held", kept)
 	}
 }
 
@@ -181,17 +182,21 @@ func TestDamageIsNeverServed(t *testing.T) {
 
 func TestNewcomersDoNotRewriteTheMainRoster(t *testing.T) {
 	b := newOnDisk(t)
-	b.limits.smallTable = 0
+	b.Close()
+	l := defaultLimits(b.cfg)
+	l.window.SmallTable = 0
+	var err error
+	b.Engine, err = open(b.cfg, l, nil)
+	check(err)
 	for second := range 4 {
 		check(b.apply(round(second, 5000+second), point.Stored))
 		b.checkpoint()
 	}
-	large := map[string]bool{}
-	for _, r := range b.current.runs {
-		if r.roster.size > 1000 {
-			large[r.roster.name] = true
-		}
-	}
+	large := held.Keep(b.files, func(name string) bool {
+		info, err := os.Stat(filepath.Join(b.dir, name))
+		check(err)
+		return disk.LabelOf(name) == "roster" && info.Size() > 1000
+	})
 	if len(large) != 1 {
 		t.Errorf("the large rosters are %v, want one", large)
 	}
@@ -215,7 +220,7 @@ func TestTimeThatWentColdBeforeItWasSealedGetsNoBlock(t *testing.T) {
 	written := b.written.Load() - before
 	b.checkpoint()
 
-	if c := b.current; len(c.blocks) != 1 || written != c.blocks[0].size || len(c.runs) != 0 || b.unsealedPoints != 0 {
+	if c := b.current; len(c.blocks) != 1 || written != c.blocks[0].Size || len(b.files) != 1 || b.unsealedPoints != 0 {
 		t.Errorf("sealing wrote %d bytes, and left %v with %d points unsealed", written, b.files, b.unsealedPoints)
 	}
 	got, err := b.read(everything)

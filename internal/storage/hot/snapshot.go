@@ -2,10 +2,10 @@ package hot
 
 import (
 	"math"
-	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 // blocksPerTask is how many blocks share a task when a scan begins, so that a week waits for the disk only a few times.
@@ -16,6 +16,7 @@ const blocksPerTask = 4
 // closed, and is safe for concurrent use until then.
 type Snapshot struct {
 	engine  *Engine
+	open    window.Snapshot
 	version *version // nil if the engine was closed, and after Release
 }
 
@@ -25,13 +26,17 @@ func (e *Engine) Snapshot() *Snapshot {
 		return &Snapshot{}
 	}
 	defer e.leave()
-	return &Snapshot{e, e.acquire()}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.current.Retain()
+	return &Snapshot{e, e.window.Snapshot(), e.current}
 }
 
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
 func (s *Snapshot) Release() {
 	if s.version != nil {
-		s.version.release()
+		s.open.Release()
+		s.version.Release()
 		s.version = nil
 	}
 }
@@ -42,7 +47,7 @@ func (s *Snapshot) Oldest() (int64, bool) {
 	if v == nil {
 		return 0, true // nothing is known, and a scan fails
 	}
-	oldest := v.oldestUnsealed()
+	oldest := s.open.Oldest()
 	if len(v.blocks) > 0 {
 		oldest = v.blocks[0].Info().From
 	}
@@ -54,10 +59,7 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	if s.version == nil {
 		return &heldCursor{}
 	}
-	return s.engine.scan(s.version, sel)
-}
-
-func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series] {
+	v := s.version
 	sel.From = max(sel.From, v.dropped)
 	var cursors []point.Cursor[point.Series]
 	for _, b := range v.blocks {
@@ -65,17 +67,17 @@ func (e *Engine) scan(v *version, sel point.Selector) point.Cursor[point.Series]
 			cursors = append(cursors, b.Scan(sel))
 		}
 	}
-	if sel.From = max(sel.From, v.sealed); sel.From < sel.To && len(v.runs)+len(v.memtables) > 0 {
-		cursors = append(cursors, newWindowCursor(e, v, sel, e.cfg.Fields))
+	if sel.To > v.sealed {
+		cursors = append(cursors, s.open.Scan(sel))
 	}
-	v.retain()
+	v.Retain()
 	if len(cursors) == 1 {
 		return &heldCursor{cursors[0], v}
 	}
 	if sel.Newest {
 		return &heldCursor{block.Newest(sel.Meters, cursors...), v}
 	}
-	return &heldCursor{block.MergeAtOnce(e.cfg.Runtime, len(cursors)/blocksPerTask, cursors...), v}
+	return &heldCursor{block.MergeAtOnce(s.engine.cfg.Runtime, len(cursors)/blocksPerTask, cursors...), v}
 }
 
 // heldCursor holds the version that its cursor reads. Without one it fails.
@@ -94,14 +96,7 @@ func (c *heldCursor) Next() (*point.Series, error) {
 func (c *heldCursor) Close() {
 	if c.version != nil {
 		c.cursor.Close()
-		c.version.release()
+		c.version.Release()
 		c.version = nil
 	}
-}
-
-// readLocked runs read while Apply cannot change the memtables or their tables.
-func readLocked(window *sync.RWMutex, read func()) {
-	window.RLock()
-	defer window.RUnlock()
-	read()
 }

@@ -27,7 +27,7 @@ func (s *Snapshot) OpenFrom() int64 {
 	if s.version == nil {
 		return math.MinInt64
 	}
-	return max(s.version.sealed, s.version.oldestUnsealed())
+	return s.open.Oldest()
 }
 
 // SumOpen adds one of so many shares of the selected points that are in no sealed file.

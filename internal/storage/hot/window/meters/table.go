@@ -11,7 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
 const (

@@ -1,12 +1,12 @@
-package hot
+package window
 
 import (
 	"slices"
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // vainCost is about how many points can be scanned in the time of one look-up on disk.
@@ -74,24 +74,24 @@ type sieveWork struct {
 
 func (w *sieveWork) close() {
 	if w.held != nil {
-		w.held.release()
+		w.held.Release()
 	}
 	*w = sieveWork{}
 }
 
 // makeSieves never pauses, since Apply is slow until it is done.
-func (e *Engine) makeSieves() (worked bool, err error) {
+func (e *Window) makeSieves() (worked bool, err error) {
 	w := &e.upkeep.sieving
 	if w.held == nil {
 		v := e.acquire()
-		defer v.release()
+		defer v.Release()
 		i := slices.IndexFunc(v.runs, (*runFile).needsSieve)
 		if i < 0 {
 			return false, nil
 		}
 		*w = sieveWork{run.NewSieveMaker(v.runs[i].Run), contents{runs: v.runs[i : i+1]}.hold()}
 	}
-	sieve, err := w.Step(e.limits.stepRows)
+	sieve, err := w.Step(e.limits.StepRows)
 	if r := w.held.runs[0]; sieve != nil || err != nil {
 		r.sieve.Store(sieve)
 		r.wanted.Store(false)

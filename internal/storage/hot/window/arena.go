@@ -1,11 +1,11 @@
-package hot
+package window
 
 import (
 	"errors"
 	"math"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
 const (

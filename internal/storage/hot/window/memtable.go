@@ -1,4 +1,4 @@
-package hot
+package window
 
 import (
 	"encoding/binary"
@@ -7,7 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // A parcel is a link to the meter's previous parcel, a length, and that many bytes of entries.
@@ -24,7 +25,7 @@ const (
 	sampleEvery = 1 << 10
 )
 
-// memtable holds the points applied since a checkpoint. Engine.window guards it until it is frozen, and then it
+// memtable holds the points applied since a checkpoint. Window.window guards it until it is frozen, and then it
 // never changes.
 //
 // Points come in order of time and leave in order of id, so one of the two sides misses the cache. Each meter
@@ -35,7 +36,7 @@ const (
 // A meter that is newer than the memtable has a cell with no room, so each of its entries spills. When a whole fleet is
 // new, that spreads the taking of fresh memory over the memtable's life, where full cells would take it all at once.
 type memtable struct {
-	counted
+	held.Count
 	arena
 	table   *table
 	fields  int
@@ -62,10 +63,10 @@ func newMemtable(cfg *Config, t *table) *memtable {
 	m.roomy = uint32(t.Len()+cellsInPage-1) / cellsInPage
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
-	t.retain()
-	m.free = func() {
+	t.Retain()
+	m.Free = func() {
 		m.giveBack()
-		t.release()
+		t.Release()
 	}
 	return m
 }

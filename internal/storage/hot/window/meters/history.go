@@ -1,6 +1,6 @@
 package meters
 
-import "github.com/veltra-grid/wattshed/internal/storage/hot/region"
+import "github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 
 const (
 	historyWords    = 3

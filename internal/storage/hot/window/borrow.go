@@ -1,6 +1,9 @@
-package hot
+package window
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // maxLists is how many sorted lists of meters an engine lets stand while it copies all its runs. Joining them is
 // needed only for a flush of its own, but a scan of a range searches each.
@@ -8,14 +11,14 @@ const maxLists = 512
 
 // borrow tries to take the runs of the frozen memtable from the peer that wrote them. It asks only once for a
 // checkpoint.
-func (f *flush) borrow() bool {
+func (f *flush) borrow(ask func(time.Duration) (State, bool)) bool {
 	e := f.engine
 	if f.asked || f.cells.count == 0 {
 		return false
 	}
 	f.asked = true
-	theirs, err := decodeManifest(e.cfg.Group.Flushed(e.limits.flushPeriod), e.cfg.Dir)
-	if err != nil || theirs.NewRuns < 1 || theirs.NewRuns > len(theirs.Runs) {
+	theirs, ok := ask(e.limits.FlushPeriod)
+	if !ok || theirs.NewRuns < 1 || theirs.NewRuns > len(theirs.Runs) {
 		return false
 	}
 	var runs []*runFile
@@ -44,7 +47,7 @@ func (f *flush) fetchRun(name, rosterName string, fetched contents) *runFile {
 		if roster, err = f.files.roster(rosterName); err != nil {
 			return nil
 		}
-		f.engine.written.Add(roster.size)
+		f.engine.written.Add(roster.Size)
 	}
 	if !f.fetch(name) {
 		return nil
@@ -53,11 +56,11 @@ func (f *flush) fetchRun(name, rosterName string, fetched contents) *runFile {
 	if err != nil {
 		return nil
 	}
-	f.engine.written.Add(r.size)
+	f.engine.written.Add(r.Size)
 	return r
 }
 
 func (f *flush) fetch(name string) bool {
-	f.engine.own(name) // even a copy that fails may leave the file
+	f.engine.owned.Add(name) // even a copy that fails may leave the file
 	return f.engine.cfg.Group.Fetch(name)
 }

@@ -1,9 +1,9 @@
-package hot
+package window
 
 import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 )
 
 const (
@@ -25,15 +25,15 @@ type warming struct {
 }
 
 // warmingPressed reports whether the look-ups since the last pass have cost as much as the next pass would.
-func (e *Engine) warmingPressed() bool { return e.coldLookUps.Load() > int64(e.openedWith/lookUpShare) }
+func (e *Window) warmingPressed() bool { return e.coldLookUps.Load() > int64(e.openedWith/lookUpShare) }
 
 // warmingSuits reports whether a pass would be harmless now. It would slow a replica that is catching up. And it
 // adds meters in order of id, where the table is fastest in the order in which they report.
-func (e *Engine) warmingSuits() bool {
+func (e *Window) warmingSuits() bool {
 	return !e.cfg.Group.Behind() && float64(e.Stats().Meters) >= filledShare*float64(e.openedWith)
 }
 
-func (e *Engine) warmUp() (worked bool, err error) {
+func (e *Window) warmUp() (worked bool, err error) {
 	w := &e.upkeep.warming
 	if w.cursor == nil {
 		if e.warmFrom <= e.Floor() || !e.warmingPressed() && !e.warmingSuits() {
@@ -42,7 +42,7 @@ func (e *Engine) warmUp() (worked bool, err error) {
 		e.beginPass(w)
 	}
 	more, start := true, e.cfg.Runtime.Elapsed()
-	for rows := 0; rows < e.limits.stepRows && more && err == nil; rows += len(w.times) {
+	for rows := 0; rows < e.limits.StepRows && more && err == nil; rows += len(w.times) {
 		if more, err = w.read(); err == nil {
 			err = e.recall(w, more)
 		}
@@ -57,8 +57,8 @@ func (e *Engine) warmUp() (worked bool, err error) {
 	return true, err
 }
 
-func (e *Engine) beginPass(w *warming) {
-	w.length = max(4*w.length, int64(e.limits.flushPeriod/2))
+func (e *Window) beginPass(w *warming) {
+	w.length = max(4*w.length, int64(e.limits.FlushPeriod/2))
 	w.from = max(e.warmFrom-w.length, e.Floor())
 	e.mu.Lock()
 	runs := e.current.runsOf(w.from, e.warmFrom).hold()
@@ -83,7 +83,7 @@ func (w *warming) read() (bool, error) {
 }
 
 // recall gives the table the times that were read. With the last of a pass, it knows all from w.from on.
-func (e *Engine) recall(w *warming, more bool) error {
+func (e *Window) recall(w *warming, more bool) error {
 	return e.withTable(func(t *table) error {
 		refs := e.applier.refs[:w.meters.Len()]
 		if err := t.Resolve(&w.meters, 0, 0, refs); err != nil {

@@ -1,4 +1,4 @@
-package hot
+package window
 
 import (
 	"math/bits"
@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // applier is the scratch space of Apply.
@@ -22,20 +22,17 @@ type applier struct {
 	sieved   []*runFile // the runs that had sieves when the last call ended
 	touched  uint64     // takes the results of loads that are made only to fill the cache
 	searched bool       // the last look-up went to the disk
-	novel    []int32    // see Engine.Novel
+	novel    []int32    // see Window.Novel
 	added    int64      // the points of this call, less those found to be too old or known
 }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
 // add fields to an earlier one; if it would change a value, all of it is refused. The outcomes depend only on
 // the calls that follow the log. After an error the engine must be closed, and opened from a checkpoint.
-func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) {
-	if !e.enter() {
-		return ErrClosed
-	}
-	defer e.leave()
+// It returns how many points were not there before.
+func (e *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64, err error) {
 	v := e.acquire()
-	defer v.release()
+	defer v.Release()
 	e.applier.added, e.applier.novel = int64(pts.Len()), e.applier.novel[:0]
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
 		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
@@ -43,12 +40,11 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) (err error) 
 	e.applier.settleDebts(v.runs, pts.Len())
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.unsealedPoints += e.applier.added
 	if e.flushDue == 0 && v.live().count > 0 {
 		e.filled = e.cfg.Runtime.Elapsed()
 		e.flushDue = e.filled + e.untilTurn()
 	}
-	return err
+	return e.applier.added, err
 }
 
 // Era is a span of time of about 18 minutes.
@@ -56,19 +52,19 @@ const Era = meters.Era
 
 // Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
 // the partition and the aligned Era of a point that Novel has named since Open.
-func (e *Engine) Novel() []int32 { return e.applier.novel }
+func (e *Window) Novel() []int32 { return e.applier.novel }
 
 // untilTurn returns how long it is until the engine's next turn to flush. Turns go by the wall clock, so that
 // they are apart even for groups that different nodes lead. Steps of the golden ratio spread any number of them.
-func (e *Engine) untilTurn() time.Duration {
+func (e *Window) untilTurn() time.Duration {
 	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 2^64
-	period := uint64(e.limits.flushPeriod)
+	period := uint64(e.limits.FlushPeriod)
 	offset, _ := bits.Mul64(e.cfg.Turn*goldenRatio, period)
 	return time.Duration(period - (uint64(e.cfg.Runtime.Now())+offset)%period)
 }
 
 // applyGroup applies one point for each of the outcomes, from first on.
-func (e *Engine) applyGroup(v *version, pts *batch.Points, first int, outcomes []point.Outcome) error {
+func (e *Window) applyGroup(v *version, pts *batch.Points, first int, outcomes []point.Outcome) error {
 	e.window.Lock()
 	defer e.window.Unlock()
 	a, m := &e.applier, v.live()

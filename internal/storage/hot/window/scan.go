@@ -1,4 +1,4 @@
-package hot
+package window
 
 import (
 	"bytes"
@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/meters"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // source yields the meters of a range, in order, from some of the runs or from a memtable.
@@ -41,7 +41,7 @@ type head struct {
 }
 
 // newWindowCursor reads only the given number of fields. The version must be held until it is closed.
-func newWindowCursor(e *Engine, v *version, sel point.Selector, fields int) *windowCursor {
+func newWindowCursor(e *Window, v *version, sel point.Selector, fields int) *windowCursor {
 	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs}
 	if len(sel.Meters) > 0 {
 		c.finder = finders.Get().(*run.Finder)

@@ -1,4 +1,4 @@
-package hot
+package window
 
 import (
 	"fmt"
@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
 // flush is one attempt to write a frozen memtable as runs.
@@ -16,7 +16,7 @@ import (
 // of the main roster would. Each cohort gets a run of the points that came on time and one of the late points, so
 // that most runs cover only a short time.
 type flush struct {
-	*Checkpoint
+	*Flush
 	cells     cellReader
 	files     opener
 	cohorts   [][]uint32
@@ -25,9 +25,9 @@ type flush struct {
 	rewritten int // see table.rewritten
 }
 
-func newFlush(c *Checkpoint) *flush {
+func newFlush(c *Flush) *flush {
 	m := c.frozen.live()
-	return &flush{Checkpoint: c, cells: cellReader{memtable: m}, files: opener{cfg: &c.engine.cfg}}
+	return &flush{Flush: c, cells: cellReader{memtable: m}, files: newOpener(&c.engine.cfg)}
 }
 
 func (f *flush) write() error {
@@ -53,7 +53,7 @@ func (f *flush) formCohorts() {
 		total += len(list)
 	}
 	f.rewritten += total - len(lists[0])
-	if len(known) > 0 && total > f.engine.limits.smallTable && f.rewritten < len(lists[0]) {
+	if len(known) > 0 && total > f.engine.limits.SmallTable && f.rewritten < len(lists[0]) {
 		f.cohorts, f.rosters = [][]uint32{lists[0]}, []string{known[0]}
 		lists, total = lists[1:], total-len(lists[0])
 	} else {
@@ -79,12 +79,12 @@ func (f *flush) keepOrder() {
 // lateBelow returns a time somewhat before the bulk of the points. It judges their spread by the newer half,
 // which late points do not disturb.
 func (f *flush) lateBelow() int64 {
-	if f.cells.count <= f.engine.limits.smallFlush {
+	if f.cells.count <= f.engine.limits.SmallFlush {
 		return 0
 	}
 	samples := slices.Sorted(slices.Values(f.cells.samples))
 	middle, high := samples[len(samples)/2], samples[len(samples)*9/10]
-	return middle - (high-middle)/2*3 - int64(f.engine.limits.flushPeriod/16)
+	return middle - (high-middle)/2*3 - int64(f.engine.limits.FlushPeriod/16)
 }
 
 // runOutput is a run that is created when its first rows come.
@@ -121,8 +121,8 @@ func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err
 	rows := run.NewRows(cfg.Fields)
 	for rank := range list {
 		if rank%readGroup == 0 {
-			if f.engine.closed.Load() {
-				return ErrClosed
+			if err := cfg.Stopped(); err != nil {
+				return err
 			}
 			f.cells.load(list[rank:min(rank+readGroup, len(list))])
 		}
@@ -172,7 +172,9 @@ func (f *flush) roster(cohort int) (*rosterFile, error) {
 		return roster, nil
 	}
 	roster, err := f.files.roster(name)
-	f.engine.written.Add(roster.bytes())
+	if err == nil {
+		f.engine.written.Add(roster.Size)
+	}
 	return roster, err
 }
 
@@ -183,7 +185,9 @@ func (f *flush) finishRun(out runOutput, roster *rosterFile) error {
 	}
 	r, err := f.files.run(name, roster)
 	f.runs = append(f.runs, r)
-	f.engine.written.Add(r.bytes())
+	if err == nil {
+		f.engine.written.Add(r.Size)
+	}
 	return err
 }
 
@@ -195,14 +199,7 @@ func (f *flush) seal(out *disk.SealedWriter, failure error) (string, error) {
 	}
 	name, err := out.Seal()
 	if name != "" {
-		f.engine.own(name)
+		f.engine.owned.Add(name)
 	}
 	return name, err
-}
-
-// own makes a file one that Commit removes once nothing needs it.
-func (e *Engine) own(name string) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.owned[name] = true
 }

@@ -3,7 +3,7 @@ package meters
 import (
 	"math/bits"
 
-	"github.com/veltra-grid/wattshed/internal/storage/hot/region"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
 const (

@@ -1,4 +1,4 @@
-package hot
+package window
 
 import (
 	"math"
@@ -12,8 +12,8 @@ import (
 )
 
 func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
-	shared := NewShared()
-	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, Shared: shared}, nil)
+	shared := new(Shared)
+	e, err := Open(Config{Runtime: sched.Real{}, FS: disk.OS(t.TempDir()), Dir: ".", Fields: 1, LateWindow: time.Minute, Limits: DefaultLimits(time.Minute), Shared: shared}, State{}, 0)
 	check(err)
 	defer e.Close()
 	var pts batch.Points
@@ -21,14 +21,21 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	for i := range crowding * minMemtableBytes / rawBytes {
 		pts.Add(1, []byte("m"), int64(i), []point.Value{point.FromFloat(math.Pi)})
 	}
-	check(e.Apply(&pts, make([]point.Outcome, pts.Len())))
+	_, err = e.Apply(&pts, make([]point.Outcome, pts.Len()))
+	check(err)
 	if e.Crowded() {
 		t.Error("it is crowded while the process has room")
 	}
-	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || e.Urge() != Pressing {
+	if shared.unflushed.Add(crowding * sharedMemtableBytes); !e.Crowded() || e.Urge(false) != Pressing {
 		t.Error("it takes more points, or wants no checkpoint")
 	}
 	if e.Freeze(); e.Crowded() {
 		t.Error("it is crowded with no points since the freeze")
+	}
+}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
 	}
 }

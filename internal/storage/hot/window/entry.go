@@ -1,4 +1,4 @@
-package hot
+package window
 
 import (
 	"encoding/binary"
