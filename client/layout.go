@@ -64,6 +64,8 @@ type Status struct {
 	// Settled means that every partition has all its replicas, caught up.
 	Settled bool         `json:"settled"`
 	Nodes   []NodeStatus `json:"nodes"`
+	// Dropping lists the "tags" and "measurements" that an upgraded cluster drops, until an operator chooses those settings.
+	Dropping map[string][]string `json:"dropping,omitempty"`
 	// Time is cluster time.
 	Time     time.Time `json:"time"`
 	Problems []Problem `json:"problems"`

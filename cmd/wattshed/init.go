@@ -56,6 +56,7 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	set.StringVar(&s.ColdURL, "cold-url", s.ColdURL, "http[s]://HOST:PORT/BUCKET of a cold-store or any S3 service; without one, data stays hot")
 	set.StringSliceVar(&s.Fields, "fields", s.Fields, "names of the values that a meter reports")
 	set.StringVar(&s.MeterTag, "meter-tag", s.MeterTag, "line-protocol tag that holds the meter id")
+	addSeriesFlags(set, &s.Series)
 	set.BoolVar(&s.Autopilot, "autopilot", s.Autopilot, "split, merge and move partitions as load shifts")
 	cmd.Flags().AddFlagSet(set)
 	return f

@@ -33,9 +33,11 @@ func newSettingsCommand() *cobra.Command {
 	flags.Var((*duration)(&hot), "hot-retention", "keep full resolution at least this long")
 	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
+	var series cluster.Series
+	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
 	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "lead", "max-future", "hot-retention", "cold-retention", "autopilot", "yes")
+	commandLineOnly(flags, "lead", "max-future", "hot-retention", "cold-retention", "autopilot", "ignore-tags", "field-tags", "measurements", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
@@ -44,6 +46,9 @@ func newSettingsCommand() *cobra.Command {
 			HotRetention:  ifGiven(cmd, "hot-retention", &hot),
 			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
 			Autopilot:     ifGiven(cmd, "autopilot", autopilot),
+			IgnoreTags:    ifGiven(cmd, "ignore-tags", &series.IgnoreTags),
+			FieldTags:     ifGiven(cmd, "field-tags", &series.FieldTags),
+			Measurements:  ifGiven(cmd, "measurements", &series.Measurements),
 		}
 		var settings cluster.Settings
 		err := c.Call(cmd.Context(), http.MethodGet, "/v1/settings", nil, &settings)
@@ -102,4 +107,5 @@ func describeSettings(out io.Writer, s cluster.Settings) {
 	fmt.Fprintf(out, "hot-retention\t%s\ncold-bucket\t%s\ncold-retention\t%s\n", span(s.HotRetention), span(s.ColdBucket), span(s.ColdRetention))
 	fmt.Fprintf(out, "keep-raw\t%t\ncold-url\t%s\n", s.KeepRaw, cmp.Or(s.ColdURL, "none; data stays hot and is never dropped"))
 	fmt.Fprintf(out, "fields\t%s\nmeter-tag\t%s\nautopilot\t%t\n", strings.Join(s.Fields, ","), s.MeterTag, s.Autopilot)
+	describeSeries(out, s.Series)
 }

@@ -73,6 +73,7 @@ func describeStatus(out io.Writer, status client.Status) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(out, problem.Message)
 	}
+	describeDropping(out, status.Dropping)
 }
 
 func newRetireCommand() *cobra.Command {

@@ -23,7 +23,7 @@ func zipped(text string) string {
 }
 
 func TestIDsTimestampsAndValuesAreKeptExactly(t *testing.T) {
-	n, now := newSite(t).single(""), thisSecond()
+	n, now := newSite(t).single("--ignore-tags z,a --measurements any,r"), thisSecond()
 	ids := []string{"7", "007", "A", "a", "a b", "a,b", "a=b", `a"b`, "a/b", "a%2F+&", "<é>", "電力", "😀", "\uffff", strings.Repeat("x", 128)}
 	var rows []string
 	for _, id := range slices.Sorted(slices.Values(ids)) {
@@ -46,7 +46,7 @@ func TestIDsTimestampsAndValuesAreKeptExactly(t *testing.T) {
 }
 
 func TestRepeatsAddedFieldsAndConflicts(t *testing.T) {
-	n, now := newSite(t).single(""), thisSecond()
+	n, now := newSite(t).single("--ignore-tags * --measurements *"), thisSecond()
 	n.write("r,meter=a voltage=1 %[1]d\nother,meter=a,x=y voltage=1i %[1]d", now).is(204, "")
 	n.write("r,meter=a voltage=1.0,load=2 %d", now).is(204, "")
 	n.write("r,meter=a load=3,temperature=4 %[1]d\nr,meter=a load=2 %[1]d\nr,meter=b load=1 %[1]d\nr,meter=b load=2 %[1]d", now).
@@ -115,7 +115,7 @@ func TestBodiesAndInfluxDBsCalls(t *testing.T) {
 
 func TestFieldsAndTheMeterTagAreSettings(t *testing.T) {
 	fields := strings.Split("a,b,c,d,e,f,g,h,i,j,k,l,m,n,kWh,power_factor", ",")
-	n, now := newSite(t).single("--meter-tag id --fields "+strings.Join(fields, ",")), thisSecond()
+	n, now := newSite(t).single("--ignore-tags meter --meter-tag id --fields "+strings.Join(fields, ",")), thisSecond()
 	n.write("r,id=x,meter=y %s=1 %d", strings.Join(fields, "=1,"), now).is(204, "")
 	n.write("r,meter=x a=1 %[1]d\nr,id=x voltage=1 %[1]d", now).is(422, `{"refused":[{"reason":"invalid"}]}`)
 	n.readAll("prefix=").is(200, `{"rows":[{"meter":"x","%s":1}]}`, strings.Join(fields, `":1,"`))

@@ -93,4 +93,8 @@ const (
 )
 
 // ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.
-type ConfigureRequest struct{ From, To Settings }
+type ConfigureRequest struct {
+	From, To Settings
+	// Seen, if set, stands in place of those. It changes what the settings are when it arrives.
+	Seen *Sighting `json:",omitempty"`
+}

@@ -25,6 +25,7 @@ type Settings struct {
 	Fields        []string      `json:"fields"`
 	MeterTag      string        `json:"meter_tag"`
 	Autopilot     bool          `json:"autopilot"`
+	Series
 }
 
 const (
@@ -40,6 +41,7 @@ func DefaultSettings() Settings {
 		Replicas: 3, Lead: 4 * time.Second, LateWindow: 15 * time.Minute,
 		HotRetention: 7 * day, ColdBucket: 5 * time.Minute, ColdRetention: 1096 * day,
 		Fields: []string{"voltage", "load", "temperature"}, MeterTag: "meter", Autopilot: true,
+		Series: Series{IgnoreTags: Names{"host"}, FieldTags: Names{}, Measurements: Names{}},
 	}
 }
 
@@ -87,7 +89,7 @@ func (s *Settings) Validate() error {
 	case s.MeterTag == "":
 		return errors.New("meter-tag must not be empty")
 	}
-	return validateFields(s.Fields)
+	return cmp.Or(validateFields(s.Fields), s.validate(s.MeterTag))
 }
 
 func validateFields(fields []string) error {

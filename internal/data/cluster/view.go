@@ -151,6 +151,7 @@ func (v *View) With(u *Update) (*View, error) {
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 	}
+	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {
 		if i, found := searchNodes(next.Nodes, n.Name); found {
 			next.Nodes[i] = n

@@ -12,14 +12,14 @@ import (
 func (p *Parser) parseFields(s []byte, i int) (int, Fault) {
 	values := p.Values
 	for position := 0; ; position++ {
-		expected := &p.order[position&(point.MaxFields-1)]
-		if !p.keys[*expected].starts(s, i) {
+		expected := &p.dialect.order[position&(point.MaxFields-1)]
+		if !p.dialect.keys[*expected].starts(s, i) {
 			if fault := p.findField(s, i, expected); fault != 0 {
 				return 0, fault
 			}
 		}
 		key, field := i, *expected
-		i += len(p.keys[field].text)
+		i += len(p.dialect.keys[field].text)
 		if values[field] != point.Missing {
 			return 0, p.blame(RepeatedField, s[key:i-1])
 		}
@@ -38,8 +38,8 @@ func (p *Parser) parseFields(s []byte, i int) (int, Fault) {
 
 // findField stores in found which field's name is at s[i:].
 func (p *Parser) findField(s []byte, i int, found *uint8) Fault {
-	for field := range p.keys {
-		if p.keys[field].starts(s, i) {
+	for field := range p.dialect.keys {
+		if p.dialect.keys[field].starts(s, i) {
 			*found = uint8(field)
 			return 0
 		}

@@ -202,8 +202,9 @@ func BenchmarkParse(b *testing.B) {
 			})
 		}
 		var p Parser
+		settings := lenient("meter", testFields[:3]...)
 		run("specialised", func() {
-			for p.Reset(body, time.Nanosecond, "meter", testFields[:3]); p.Next(); {
+			for p.Reset(body, time.Nanosecond, settings); p.Next(); {
 				if p.Fault != 0 {
 					b.Fatal(p.Fault)
 				}

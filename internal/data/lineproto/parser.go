@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -36,36 +37,34 @@ type Parser struct {
 	Time   int64
 	Values []point.Value
 
+	// Measurement is the line's, and Suffix is what its field tags add to its fields' names.
+	Measurement, Suffix []byte
+	// Dropped has the names since Reset that the settings' Dropping lacks, or is nil.
+	Dropped map[string]cluster.Names
+
 	rest     []byte
-	meterTag string
-	fields   []string
+	settings *cluster.Settings
 	unit     int64
 	maxCount int64 // the largest timestamp that fits in nanoseconds
 
-	head   literal                // the last line up to its meter id
-	keys   []literal              // each field's name with its equals sign
-	order  [point.MaxFields]uint8 // which field the last line had at each position
-	shapes [1 << shapeBits]*shape
+	head, foot part     // of the last line
+	verdict    Fault    // on those two
+	blamed     []byte   // the verdict's culprit
+	dialect    *dialect // that they choose
+	dialects   []*dialect
+	fields     []string // that the dialects spell
 
 	values [point.MaxFields]point.Value
-	copies []byte // of the lines that have no padding after them in the body, and of ids without their escapes
+	copies []byte // of the lines that have no padding after them in the body, and of names without their escapes
 }
 
-// Reset starts on a new body, whose timestamps count the given unit. The meter id is the value of meterTag,
-// and Values follow the order of fields.
-func (p *Parser) Reset(body []byte, unit time.Duration, meterTag string, fields []string) {
-	p.rest, p.Line, p.Meter, p.Culprit = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil
+// Reset starts on a new body, whose timestamps count the given unit. Values follow the order of the settings' fields.
+// The settings must not change until the next Reset.
+func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settings) {
+	p.rest, p.Line, p.Meter, p.Culprit, p.Measurement, p.blamed = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil, nil, nil
 	p.copies = p.copies[:0]
 	p.unit, p.maxCount = int64(unit), math.MaxInt64/int64(unit)
-	if meterTag == p.meterTag && slices.Equal(fields, p.fields) {
-		return
-	}
-	p.meterTag, p.fields, p.Values = meterTag, fields, p.values[:len(fields)]
-	p.head, p.keys, p.order = literal{}, make([]literal, len(fields)), [point.MaxFields]uint8{}
-	clear(p.shapes[:])
-	for i, name := range fields {
-		p.keys[i].set([]byte(name + "="))
-	}
+	p.adopt(settings)
 }
 
 // Next moves to the next line that is neither blank nor a comment, and reports whether there is one.
@@ -107,7 +106,7 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 		return p.parseTail(s, i)
 	}
 	t := (*tail)(s[i:])
-	known := &p.shapes[t.slot(end-i)]
+	known := &p.dialect.shapes[t.slot(end-i)]
 	if *known != nil && (*known).matches(t) {
 		p.values = noValues
 		if count, ok := (*known).read(t, &p.values); ok && count <= uint64(p.maxCount) {
@@ -120,7 +119,7 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 		if *known == nil {
 			*known = new(shape)
 		}
-		(*known).learn(s[i:end+1], p.order[:])
+		(*known).learn(s[i:end+1], p.dialect.order[:])
 	}
 	return fault
 }
@@ -175,6 +174,9 @@ type literal struct {
 	text         []byte
 	words, masks [2]uint64
 }
+
+// nothing is a literal that no line has.
+var nothing = literal{words: [2]uint64{1}}
 
 func (l *literal) set(text []byte) {
 	var first [16]byte

@@ -10,14 +10,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 var testFields = []string{"voltage", "load", "temperature", "a_name_of_more_than_16_bytes"}
 
+// lenient returns settings that take any measurement and tags.
+func lenient(meterTag string, fields ...string) *cluster.Settings {
+	every := cluster.Names{cluster.Every}
+	return &cluster.Settings{MeterTag: meterTag, Fields: fields, Series: cluster.Series{IgnoreTags: every, Measurements: every}}
+}
+
 func newParser(body string, unit time.Duration) *Parser {
 	var p Parser
-	p.Reset([]byte(body), unit, "meter", testFields)
+	p.Reset([]byte(body), unit, lenient("meter", testFields...))
 	return &p
 }
 
@@ -88,7 +95,7 @@ func TestResetForgetsTheLastMeterTag(t *testing.T) {
 	const line = `r,meter=a,my\ id=b load=1 1`
 	p := newParser(line, 1)
 	p.Next()
-	p.Reset([]byte(line), 1, "my id", []string{"load"})
+	p.Reset([]byte(line), 1, lenient("my id", "load"))
 	if !p.Next() || p.Fault != 0 || string(p.Meter) != "b" || len(p.Values) != 1 {
 		t.Errorf("got fault %q, meter %q, values %x", p.Fault, p.Meter, p.Values)
 	}

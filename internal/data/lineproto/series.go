@@ -37,18 +37,27 @@ func (p *Parser) parseSeries(s []byte, i int) (int, Fault) {
 	if len(p.Meter) > point.MaxMeterLen {
 		return 0, p.blame(LongMeter, p.Meter)
 	}
-	if s[end] != ',' {
-		return end, 0
+	if n := len(p.foot.text); n > 0 && p.foot.starts(s, end) {
+		end += n - 1
+	} else {
+		var fault Fault
+		if end, fault = p.parseFoot(s, end); fault != 0 {
+			return 0, fault
+		}
 	}
-	end, found, fault := p.skipTags(s, end)
-	if found {
-		return 0, p.blame(TwoMeters, nil)
+	if p.dialect == nil {
+		p.judge()
 	}
-	return end, fault
+	if p.verdict != 0 {
+		return 0, p.blame(p.verdict, p.blamed)
+	}
+	return end, 0
 }
 
-// findMeter reads from the start of the line, and returns where the meter id starts.
+// findMeter reads a new head, and returns where the meter id starts.
 func (p *Parser) findMeter(s []byte, i int) (int, Fault) {
+	p.head.forget()
+	p.dialect = nil
 	end := nameEnd(s, i)
 	for s[end] == '=' {
 		end = nameEnd(s, end+1)
@@ -56,43 +65,46 @@ func (p *Parser) findMeter(s []byte, i int) (int, Fault) {
 	if end == i {
 		return 0, p.blame(NoMeasurement, nil)
 	}
-	end, found, fault := p.skipTags(s, end)
+	p.takeMeasurement(p.unescape(s[i:end]))
+	end, found, fault := p.readTags(&p.head, s, end)
 	if !found && fault == 0 {
 		return 0, p.blame(NoMeter, nil)
 	}
 	return end, fault
 }
 
-// skipTags passes over the tags at s[i:]. It stops after the last, or at the value of the meter tag.
-func (p *Parser) skipTags(s []byte, i int) (end int, atMeter bool, fault Fault) {
+// parseFoot reads a new foot, and returns where it ends. The foot is remembered with the byte after it.
+func (p *Parser) parseFoot(s []byte, i int) (int, Fault) {
+	p.foot.forget()
+	p.dialect = nil
+	end, found, fault := p.readTags(&p.foot, s, i)
+	if found {
+		return 0, p.blame(TwoMeters, nil)
+	}
+	if fault == 0 && s[end] == ' ' {
+		p.foot.set(s[i : end+1])
+	}
+	return end, fault
+}
+
+// readTags takes the tags at s[i:] into t. It stops after the last, or at the value of the meter tag.
+func (p *Parser) readTags(t *part, s []byte, i int) (end int, atMeter bool, fault Fault) {
 	for s[i] == ',' {
-		key := i + 1
-		equals := nameEnd(s, key)
-		if equals == key || s[equals] != '=' {
-			return 0, false, p.blame(BadTag, s[key:tokenEnd(s, key)])
+		start := i + 1
+		equals := nameEnd(s, start)
+		if equals == start || s[equals] != '=' {
+			return 0, false, p.blame(BadTag, s[start:tokenEnd(s, start)])
 		}
-		if equals-key >= len(p.meterTag) && p.isMeterTag(s[key:equals]) {
+		key := p.unescape(s[start:equals])
+		if string(key) == p.settings.MeterTag {
 			return equals + 1, true, 0
 		}
 		if i = nameEnd(s, equals+1); i == equals+1 || s[i] == '=' {
-			return 0, false, p.blame(BadTag, s[key:tokenEnd(s, key)])
+			return 0, false, p.blame(BadTag, s[start:tokenEnd(s, start)])
 		}
+		p.takeTag(t, key, s[equals+1:i])
 	}
 	return i, false, 0
-}
-
-func (p *Parser) isMeterTag(key []byte) bool {
-	tag := p.meterTag
-	for i := range key {
-		if isEscape(key, i) {
-			continue
-		}
-		if tag == "" || tag[0] != key[i] {
-			return false
-		}
-		tag = tag[1:]
-	}
-	return tag == ""
 }
 
 // plainEnd returns where the run of ASCII at s[i:] ends that has no separator, backslash or control byte.

@@ -54,6 +54,12 @@ func (a *Agent) Configure(from, to cluster.Settings) error {
 	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
 }
 
+// Learn tells control of names that a router has met. This node's view may not show the result yet.
+func (a *Agent) Learn(seen cluster.Sighting, timeout time.Duration) error {
+	_, err := callControl[struct{}](a, rpc.KindConfigure, timeout, cluster.ConfigureRequest{Seen: &seen})
+	return err
+}
+
 // Token adds or revokes a client's token.
 func (a *Agent) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
 

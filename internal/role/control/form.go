@@ -101,6 +101,9 @@ func (s *Service) found(settings cluster.Settings) error {
 // form drafts scheme 1 once the stores and their groups are there.
 func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	view := d.view
+	if view.Formed() {
+		req.Settings.Series = req.Settings.Repeated(view.Settings.Series)
+	}
 	if !reflect.DeepEqual(view.Settings, req.Settings) {
 		if len(view.Groups) > 1 {
 			return rpc.Errorf(rpc.Conflict, "the cluster was already formed, with other settings")

@@ -12,12 +12,19 @@ import (
 const maxTokens = 1000
 
 func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
+	if req.Seen != nil {
+		return l.learn(*req.Seen)
+	}
 	settings := req.To
 	if err := settings.Validate(); err != nil {
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	return none{}, l.amend(func(d *draft) error {
-		allowed := d.view.Settings
+		allowed, req, settings := d.view.Settings, req, settings
+		if reflect.DeepEqual(req.From.Series, settings.Series) {
+			// What routers have taught control since does not cross a change of other settings.
+			req.From.Series, settings.Series = allowed.Series, allowed.Series
+		}
 		if reflect.DeepEqual(allowed, settings) {
 			return nil
 		}
@@ -26,12 +33,26 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 			return rpc.Errorf(rpc.Conflict, "another request has just changed the settings; look at them, and ask again")
 		}
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
+		allowed.Series = settings.Series
 		allowed.Lead, allowed.MaxFuture = settings.Lead, settings.MaxFuture
 		if !reflect.DeepEqual(allowed, settings) {
-			return rpc.Errorf(rpc.Invalid, "only lead, max-future, hot-retention, cold-retention and autopilot can change on a running cluster")
+			return rpc.Errorf(rpc.Invalid, "only lead, max-future, hot-retention, cold-retention, autopilot, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
 		d.revise()
 		d.Settings = &settings
+		return nil
+	})
+}
+
+// learn takes in a router's sighting. Of two claims, the one that commits first stands.
+func (l *leader) learn(seen cluster.Sighting) (none, error) {
+	return none{}, l.amend(func(d *draft) error {
+		settings := d.view.Settings
+		settings.Series = settings.Learn(seen)
+		if !reflect.DeepEqual(settings, d.view.Settings) {
+			d.revise()
+			d.Settings = &settings
+		}
 		return nil
 	})
 }

@@ -59,7 +59,7 @@ func (p *pass) hopeless(body []byte, unit time.Duration) bool {
 	for i := range sampleLines {
 		_, rest, _ := bytes.Cut(body[i*len(body)/sampleLines:], []byte{'\n'})
 		line := &p.parser
-		if line.Reset(rest, unit, settings.MeterTag, settings.Fields); !line.Next() || line.Fault != 0 || line.Time < p.oldest() {
+		if line.Reset(rest, unit, settings); !line.Next() || line.Fault != 0 || line.Time < p.oldest() {
 			continue
 		}
 		to := p.rewind(*p.layout.index.find(line.Meter, &p.trail), line.Meter, line.Time)

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -19,6 +20,7 @@ type Request struct {
 	points   int        // lines that are neither blank nor comments
 	unsure   heldPoints // points that wait for a newer view
 	settled  sched.Signal
+	ruledBy  *cluster.Series // the settings, if they have refused a line
 
 	mu        sync.Mutex
 	accepted  int // lines that a leader's answer has counted
@@ -50,13 +52,14 @@ func (r *Router) Start(body []byte, unit, timeout time.Duration) *Request {
 	}
 	r.beat.arrive(r.rt.Elapsed())
 	lines, settings := &p.parser, &p.view.Settings
-	for lines.Reset(body, unit, settings.MeterTag, settings.Fields); lines.Next(); q.points++ {
+	for lines.Reset(body, unit, settings); lines.Next(); q.points++ {
 		if lines.Fault != 0 {
 			q.refuseInvalid(lines, settings)
 		} else {
 			p.add(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
 		}
 	}
+	r.reportDropped(lines.Dropped)
 	return q
 }
 
@@ -127,6 +130,7 @@ func (q *Request) Wait() Result {
 		q.resolveUnsure()
 	}
 	result := q.collect()
+	result.Unconfirmed = q.ruledBy
 	q.router.beat.open.Add(-1)
 	q.router.accepted.Add(int64(result.Accepted))
 	for _, refusal := range result.Refused {

@@ -15,6 +15,8 @@ import (
 type Result struct {
 	Accepted int       // repeats included
 	Refused  []Refusal // one for each reason
+	// Unconfirmed is set if lines are invalid by settings that may be outdated. The Result must then go through Confirm.
+	Unconfirmed *cluster.Series
 }
 
 // Refusal is the lines that were refused for one reason.
@@ -134,6 +136,10 @@ func (q *Request) refuse(f *failure, lines []uint32) {
 func (q *Request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settings) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.router.series.invalid[line.Fault].Add(1)
+	if line.BySettings() {
+		q.ruledBy = &settings.Series
+	}
 	n := q.refusals.record(point.Invalid, line.Fault.String(), uint32(line.Line))
 	if n == nil {
 		return
@@ -141,12 +147,7 @@ func (q *Request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settin
 	if len(line.Culprit) > 0 {
 		n.quote = fmt.Sprintf("%.48q", line.Culprit)
 	}
-	switch line.Fault {
-	case lineproto.NoMeter:
-		n.more = fmt.Sprintf(", as in reading,%s=ID", settings.MeterTag)
-	case lineproto.UnknownField:
-		n.more = "; it has " + strings.Join(settings.Fields, ", ")
-	}
+	n.more = advice(line, settings)
 }
 
 // refuseTime refuses a line as too old or from the future.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -36,6 +37,8 @@ type Agent interface {
 	// CallGroup calls the group's leader, and retries across changes of leader until the timeout. It keeps
 	// no reference to the body.
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+	// Learn tells control of names that the router has met.
+	Learn(seen cluster.Sighting, timeout time.Duration) error
 	// Leader returns the address of the member that last answered a call as the group's leader, or "".
 	Leader(group timeline.GroupID) string
 }
@@ -47,6 +50,7 @@ type Router struct {
 	pacer  pacer
 	beat   beat
 	relays relays
+	series seriesState
 
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
@@ -67,16 +71,20 @@ func New(rt sched.Runtime, agent Agent, cores int) *Router {
 
 // Write stores a body of line protocol whose timestamps count the given unit.
 func (r *Router) Write(body []byte, unit time.Duration) Result {
-	return r.Start(body, unit, AnswerWithin).Wait()
+	if refusal, claimed := r.Claim(body, unit); !claimed {
+		return refusal
+	}
+	return r.Confirm(r.Start(body, unit, AnswerWithin).Wait())
 }
 
 // Stats counts what a Router has done since it started, and what it holds now.
 type Stats struct {
-	Accepted     int64                 // points, repeats included
-	Refused      [point.Outcomes]int64 // lines, by reason
-	ShedRequests int64                 // requests refused whole, whose lines were not counted
-	Calls        int64                 // to groups and relays
-	HeldBytes    int64                 // of points that have no outcome yet
+	Accepted     int64                   // points, repeats included
+	Refused      [point.Outcomes]int64   // lines, by reason
+	Invalid      [lineproto.Faults]int64 // lines, by fault
+	ShedRequests int64                   // requests refused whole, whose lines were not counted
+	Calls        int64                   // to groups and relays
+	HeldBytes    int64                   // of points that have no outcome yet
 }
 
 // Stats returns the current counts.
@@ -87,6 +95,9 @@ func (r *Router) Stats() Stats {
 	}
 	for reason := range s.Refused {
 		s.Refused[reason] = r.refused[reason].Load()
+	}
+	for fault := range s.Invalid {
+		s.Invalid[fault] = r.series.invalid[fault].Load()
 	}
 	return s
 }

@@ -51,7 +51,11 @@ func (m manager) status(*http.Request) (any, error) {
 	}
 	view := m.control.View()
 	problems := append([]cluster.Problem{}, status.Problems...)
-	return map[string]any{"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(), "problems": problems}, nil
+	answer := map[string]any{"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(), "problems": problems}
+	if len(view.Settings.Dropping) > 0 {
+		answer["dropping"] = view.Settings.Dropping
+	}
+	return answer, nil
 }
 
 func (m manager) retire(r *http.Request) (any, error) {
@@ -91,6 +95,9 @@ type SettingsChange struct {
 	HotRetention  *time.Duration `json:"hot_retention,omitempty"`
 	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
 	Autopilot     *bool          `json:"autopilot,omitempty"`
+	IgnoreTags    *cluster.Names `json:"ignore_tags,omitempty"`
+	FieldTags     *cluster.Names `json:"field_tags,omitempty"`
+	Measurements  *cluster.Names `json:"measurements,omitempty"`
 	// AllowLoss must be set for a change that has Losses.
 	AllowLoss bool `json:"allow_loss,omitempty"`
 }
@@ -102,6 +109,7 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.HotRetention = *cmp.Or(c.HotRetention, &s.HotRetention)
 	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
+	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)
 	return s
 }
 

@@ -442,16 +442,26 @@ components:
         fields: *texts
         meter_tag: *text
         autopilot: *flag
+        ignore_tags: *texts
+        field_tags: *texts
+        measurements: *texts
+        dropping: &dropping {$ref: "#/components/schemas/Dropping"}
+    Dropping:
+      type: object
+      description: The names that an upgraded cluster has dropped, for each setting that no operator has chosen yet
+      additionalProperties: false
+      properties: {tags: *texts, measurements: *texts}
     SettingsChange:
       type: object
       additionalProperties: false
-      properties: {lead: *duration, max_future: *duration, hot_retention: *duration, cold_retention: *duration, autopilot: *flag, allow_loss: *flag}
+      properties: {lead: *duration, max_future: *duration, hot_retention: *duration, cold_retention: *duration, autopilot: *flag, ignore_tags: *texts, field_tags: *texts, measurements: *texts, allow_loss: *flag}
     Status:
       type: object
       additionalProperties: false
       required: [settled, nodes, time, problems]
       properties:
         settled: *flag
+        dropping: *dropping
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
         time: {type: string, format: date-time, description: Cluster time}
         problems: {type: array, items: {type: object, required: [kind, message], properties: {kind: *text, message: *text}}}

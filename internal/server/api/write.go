@@ -79,6 +79,10 @@ func (h *writeHandler) store(req *http.Request, body *writeBody, unit time.Durat
 		return result, time.Now(), fault
 	}
 	arrived = time.Now()
+	if refusal, claimed := h.router.Claim(body.text, unit); !claimed {
+		body.release()
+		return refusal, arrived, nil
+	}
 	var request *router.Request
 	h.intake.inTurn(req.Context(), len(body.text), func() {
 		request = h.router.Start(body.text, unit, router.AnswerWithin-time.Since(arrived))
@@ -86,7 +90,7 @@ func (h *writeHandler) store(req *http.Request, body *writeBody, unit time.Durat
 	if body.release(); request == nil {
 		return h.router.Shed(point.Overloaded, routerBehind), arrived, nil
 	}
-	return request.Wait(), arrived, nil
+	return h.router.Confirm(request.Wait()), arrived, nil
 }
 
 // unread explains a body that could not be read whole.

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/role/router"
@@ -121,6 +122,10 @@ func routerMetrics(m metrics, s router.Stats) {
 	m.counter("requests_shed", "Writes that this router refused whole as overloaded.", s.ShedRequests)
 	m.counter("group_calls", "Batches that this router sent to replica groups.", s.Calls)
 	m.gauge("held_bytes", "Size of the points in this router that have no outcome yet.", s.HeldBytes)
+	for fault := lineproto.Fault(1); fault < lineproto.Faults; fault++ {
+		m.add(prometheus.CounterValue, "lines_invalid_total", "Lines that this router found invalid, by cause.",
+			float64(s.Invalid[fault]), prometheus.Labels{"cause": fault.Name()})
+	}
 	for reason := range point.Outcome(point.Outcomes) {
 		if !reason.Accepted() {
 			m.add(prometheus.CounterValue, "points_refused_total", "Lines that this router refused, by reason.",

@@ -46,6 +46,7 @@ type key struct {
 func New(rt sched.Runtime, groups int, cuts ...string) *Cluster {
 	c := &Cluster{rt: rt, points: map[key][]point.Value{}}
 	c.truth.Store(cluster.EmptyView())
+	c.Settings().Measurements = cluster.Names{cluster.Every}
 	c.Recut(groups, cuts...)
 	return c
 }
@@ -131,6 +132,14 @@ func (c *Cluster) Fresh(timeout time.Duration) (*cluster.View, error) {
 	}
 	c.known.Store(c.truth.Load())
 	return c.View(), nil
+}
+
+// Learn implements router.Agent.
+func (c *Cluster) Learn(seen cluster.Sighting, _ time.Duration) error {
+	view := *c.truth.Load()
+	view.Settings.Series = view.Settings.Learn(seen)
+	c.truth.Store(&view)
+	return nil
 }
 
 // CallGroup implements router.Agent.

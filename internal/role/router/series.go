@@ -1,0 +1,147 @@
+package router
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// The settings for tags and measurements can change, so a router needs control for three things: to claim the first
+// measurement, to confirm a refusal that a newer view might not make, and to list what an upgraded cluster drops.
+
+const (
+	// claimPatience outlasts an election of the control leader.
+	claimPatience = 2 * time.Second
+	// confirmPatience keeps an answer within the time that clients are promised.
+	confirmPatience = 400 * time.Millisecond
+	// confirmedFor is how long control's confirmation of the settings makes refusals final.
+	confirmedFor = 250 * time.Millisecond
+
+	unclaimed   = "the cluster has stored no measurement yet, and this router cannot reach the control group to name the first"
+	unconfirmed = "this router is not sure that it has the current settings for tags and measurements"
+)
+
+// seriesState is a Router's part in those settings.
+type seriesState struct {
+	confirmedUntil atomic.Int64 // in elapsed time
+	reporting      atomic.Bool
+	invalid        [lineproto.Faults]atomic.Int64
+}
+
+func (r *Router) claimed() bool {
+	view := r.agent.View()
+	return !view.Settings.Unclaimed() || !view.Formed()
+}
+
+// Claim offers control the measurement of the body's first valid line, if the cluster has none. It may wait for
+// control. If it returns false the body must not be started, and the Result is its answer.
+func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
+	if r.claimed() || firstMeasurement(body, unit, r.agent.View(), false) == "" {
+		return Result{}, true
+	}
+	deadline := r.rt.Elapsed() + claimPatience
+	view, err := r.agent.Fresh(claimPatience)
+	if err == nil && view.Settings.Unclaimed() {
+		name := firstMeasurement(body, unit, view, true)
+		if name == "" {
+			return Result{}, true
+		}
+		if err = r.agent.Learn(cluster.Sighting{Claim: name}, deadline-r.rt.Elapsed()); err == nil {
+			_, err = r.agent.Fresh(deadline - r.rt.Elapsed())
+		}
+	}
+	if err != nil || !r.claimed() {
+		return r.Shed(point.SchemeUnsure, unclaimed), false
+	}
+	return Result{}, true
+}
+
+// firstMeasurement returns the name of the first line that has one and could be stored, or "". Only a fresh view
+// can rule a line out as from the future, and then only by a margin, since the line is judged again a little later.
+func firstMeasurement(body []byte, unit time.Duration, view *cluster.View, fresh bool) string {
+	// A cluster that gets only rows of files never has a name, and must not pay for parsing them twice.
+	for bytes.HasPrefix(body, []byte(cluster.NoMeasurement+",")) {
+		_, body, _ = bytes.Cut(body, []byte{'\n'})
+	}
+	if len(body) == 0 {
+		return ""
+	}
+	var line lineproto.Parser
+	for line.Reset(body, unit, &view.Settings); line.Next(); {
+		future := fresh && line.Time > view.Newest()+int64(claimPatience/2)
+		if line.Fault == 0 && line.Time >= view.Oldest() && !future && string(line.Measurement) != cluster.NoMeasurement {
+			return string(line.Measurement)
+		}
+	}
+	return ""
+}
+
+// Confirm makes a Result final that has Unconfirmed settings. If control does not confirm them, the invalid lines
+// need a retry instead. It may wait for control.
+func (r *Router) Confirm(result Result) Result {
+	used := result.Unconfirmed
+	if used == nil || len(result.Refused[0].Lines) == 0 {
+		return result
+	}
+	result.Unconfirmed = nil
+	now, view, err := r.rt.Elapsed(), r.agent.View(), error(nil)
+	if now >= time.Duration(r.series.confirmedUntil.Load()) {
+		if view, err = r.agent.Fresh(confirmPatience); err == nil {
+			r.series.confirmedUntil.Store(int64(now + confirmedFor))
+		}
+	}
+	if err == nil && view.Settings.SameRules(used) {
+		return result
+	}
+	unsure, others := Refusal{Reason: point.SchemeUnsure, Detail: unconfirmed}, []Refusal(nil)
+	for _, refusal := range result.Refused {
+		switch refusal.Reason {
+		case point.Invalid:
+			r.refused[point.Invalid].Add(-int64(len(refusal.Lines)))
+			r.refused[point.SchemeUnsure].Add(int64(len(refusal.Lines)))
+			fallthrough
+		case point.SchemeUnsure:
+			unsure.Lines = append(unsure.Lines, refusal.Lines...)
+		default:
+			others = append(others, refusal)
+		}
+	}
+	slices.Sort(unsure.Lines)
+	result.Refused = slices.Concat(others, []Refusal{unsure})
+	return result
+}
+
+// reportDropped tells control, in the background, of names that the cluster drops and does not list yet. A report
+// that is skipped or lost is made again by the next request that has those names.
+func (r *Router) reportDropped(names map[string]cluster.Names) {
+	if names == nil || r.series.reporting.Swap(true) {
+		return
+	}
+	r.rt.Go(func() {
+		defer r.series.reporting.Store(false)
+		_ = r.agent.Learn(cluster.Sighting{Dropped: names}, claimPatience)
+	})
+}
+
+// advice returns what the settings have to say about a line's fault.
+func advice(line *lineproto.Parser, settings *cluster.Settings) string {
+	switch line.Fault {
+	case lineproto.NoMeter:
+		return fmt.Sprintf(", as in reading,%s=ID", settings.MeterTag)
+	case lineproto.OtherMeasurement:
+		return "; it takes " + strings.Join(settings.Measurements, ", ") + ", which `wattshed settings --measurements` changes"
+	case lineproto.UnknownField:
+		if len(line.Suffix) > 0 {
+			return " once the values of --field-tags are added to its name; it has " + strings.Join(settings.Fields, ", ")
+		}
+		return "; it has " + strings.Join(settings.Fields, ", ")
+	}
+	return ""
+}
