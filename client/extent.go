@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +12,30 @@ import (
 // ErrIncomplete means that an answer ended before the server vouched for it.
 // The rows that came are right, but others are missing.
 var ErrIncomplete = errors.New("the answer is incomplete")
+
+// LostSpan is known to lack points of the meters in [Start, End) over the time [From, Until).
+type LostSpan struct {
+	// End is empty at the top of the key space.
+	Start, End  string
+	From, Until time.Time
+}
+
+// LossError is the ErrIncomplete of an answer that has all the rows that the cluster holds, but touches a known loss.
+type LossError struct{ Spans []LostSpan }
+
+func (e *LossError) Unwrap() error { return ErrIncomplete }
+
+func (e *LossError) Error() string {
+	text := ErrIncomplete.Error() + ": points are known to be lost; see `wattshed recover --dry-run`"
+	for _, span := range e.Spans {
+		end := "top"
+		if span.End != "" {
+			end = strconv.Quote(span.End)
+		}
+		text += fmt.Sprintf("\n  meters [%q, %s) from %s until %s", span.Start, end, span.From.UTC().Format(time.RFC3339Nano), span.Until.UTC().Format(time.RFC3339Nano))
+	}
+	return text
+}
 
 // Extent is what a complete answer says about itself.
 type Extent struct {
@@ -30,15 +53,25 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	var end struct {
 		From, To     json.RawMessage
 		RetainedFrom json.RawMessage `json:"retained_from"`
-		Lost         json.RawMessage
-		Complete     bool
-		Error, Next  string
+		Lost         []struct {
+			Start, End  string
+			From, Until json.RawMessage
+		}
+		Complete    bool
+		Error, Next string
 	}
 	if err := json.NewDecoder(io.LimitReader(in, maxErrorBytes)).Decode(&end); err != nil {
 		return Extent{}, fmt.Errorf("%w: it breaks off after its rows: %w", ErrIncomplete, err)
 	}
+	if len(end.Lost) > 0 {
+		loss := new(LossError)
+		for _, span := range end.Lost {
+			loss.Spans = append(loss.Spans, LostSpan{span.Start, span.End, unit.instant(span.From), unit.instant(span.Until)})
+		}
+		return Extent{}, loss
+	}
 	if !end.Complete {
-		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, cmp.Or(end.Error, string(end.Lost)))
+		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
 	}
 	return Extent{From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom), Next: end.Next}, nil
 }

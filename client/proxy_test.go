@@ -67,3 +67,12 @@ func TestAnExportIsWholeOnlyIfItsEndSaysSo(t *testing.T) {
 		t.Errorf("a mark that came in pieces gave %q and %v", &out, err)
 	}
 }
+
+func TestAKnownLossComesAfterTheRowsThatRemain(t *testing.T) {
+	all, rows := readAll(`{"rows":[` + rawRow + `],"complete":false,"error":"lost","lost":[{"start":"a","end":"","from":5,"until":9}]}`)
+	loss, ok := errors.AsType[*LossError](rows.Err())
+	if len(all) != 1 || !ok || !errors.Is(loss, ErrIncomplete) {
+		t.Fatalf("got %d rows and %v", len(all), rows.Err())
+	}
+	assertEqual(t, loss.Spans, []LostSpan{{"a", "", time.Unix(0, 5), time.Unix(0, 9)}})
+}

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
@@ -14,23 +17,51 @@ import (
 
 const (
 	configFlag = "config"
-	// explicitMark annotates a flag that only the command line may set.
+	// explicitMark annotates a flag that only the command line may set, and filledMark one that something else did.
 	explicitMark = "wattshed_command_line_only"
+	filledMark   = "wattshed_filled"
+	// exclusiveMark is where cobra lists the groups of flags that exclude each other.
+	exclusiveMark = "cobra_annotation_mutually_exclusive"
 )
 
+// commandLineOnly is for flags that would do harm with a value that was meant for another command.
 func commandLineOnly(flags *pflag.FlagSet, names ...string) {
 	for _, name := range names {
 		cobra.CheckErr(flags.SetAnnotation(name, explicitMark, []string{"true"}))
 	}
 }
 
-// fillable reports whether the environment or the settings file may set the flag.
-func fillable(f *pflag.Flag) bool { return !f.Changed && f.Annotations[explicitMark] == nil }
+func onCommandLine(f *pflag.Flag) bool { return f.Changed && f.Annotations[filledMark] == nil }
+
+// openFlags returns the flags that a weaker source may still set: those that have no value, and no rival with one.
+func openFlags(flags *pflag.FlagSet) map[string]*pflag.Flag {
+	open := map[string]*pflag.Flag{}
+	flags.VisitAll(func(f *pflag.Flag) {
+		rivals := strings.Fields(strings.Join(f.Annotations[exclusiveMark], " "))
+		if !f.Changed && !slices.ContainsFunc(rivals, flags.Changed) {
+			open[f.Name] = f
+		}
+	})
+	return open
+}
+
+// fill gives a flag its values from the environment or the settings file.
+func fill(cmd *cobra.Command, f *pflag.Flag, values ...string) error {
+	if f.Annotations[explicitMark] != nil {
+		return fmt.Errorf("`%s` takes --%s only from the command line; give it there, or remove it here", cmd.CommandPath(), f.Name)
+	}
+	for _, value := range values {
+		if err := cmd.Flags().Set(f.Name, value); err != nil {
+			return err
+		}
+	}
+	return cmd.Flags().SetAnnotation(f.Name, filledMark, []string{"true"})
+}
 
 // prepareFlags gives each flag that the command line left out its value from the environment, or
 // else from the settings file, and then checks that none of the required ones is missing.
 func prepareFlags(cmd *cobra.Command, _ []string) error {
-	if err := applyEnvironment(cmd.Flags()); err != nil {
+	if err := applyEnvironment(cmd); err != nil {
 		return usageError{err}
 	}
 	if path, _ := cmd.Flags().GetString(configFlag); path != "" {
@@ -47,16 +78,17 @@ func prepareFlags(cmd *cobra.Command, _ []string) error {
 	return nil
 }
 
-func applyEnvironment(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(f *pflag.Flag) {
-		variable := "WATTSHED_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		if value := os.Getenv(variable); value != "" && fillable(f) && err == nil {
-			if err = flags.Set(f.Name, value); err != nil {
-				err = fmt.Errorf("%s: %w", variable, err)
+func applyEnvironment(cmd *cobra.Command) error {
+	open := openFlags(cmd.Flags())
+	for _, name := range slices.Sorted(maps.Keys(open)) {
+		variable := "WATTSHED_" + strings.ToUpper(strings.ReplaceAll(name, "-", "_"))
+		if value := os.Getenv(variable); value != "" {
+			if err := fill(cmd, open[name], value); err != nil {
+				return fmt.Errorf("%s: %w", variable, err)
 			}
 		}
-	})
-	return err
+	}
+	return nil
 }
 
 // applyFile skips the settings of other commands, so that one file can serve them all, but refuses
@@ -67,36 +99,53 @@ func applyFile(cmd *cobra.Command, path string) error {
 		return err
 	}
 	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(text, &settings); err != nil {
+	documents := yaml.NewDecoder(bytes.NewReader(text))
+	if err := documents.Decode(&settings); err != nil && !errors.Is(err, io.EOF) {
 		return fmt.Errorf("want lines of `flag-name: value`: %w", err)
 	}
+	var more map[string]any
+	if err := documents.Decode(&more); len(more) > 0 || err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("the keys %q follow a second ---; want one document", slices.Sorted(maps.Keys(more)))
+	}
+	open := openFlags(cmd.Flags())
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		if err := applySetting(cmd, name, settings[name]); err != nil {
+		if err := applySetting(cmd, open[name], name, settings[name]); err != nil {
 			return fmt.Errorf("line %d: %w", settings[name].Line, err)
 		}
 	}
 	return nil
 }
 
-func applySetting(cmd *cobra.Command, name string, value yaml.Node) error {
-	flag := cmd.Flags().Lookup(name)
-	if flag == nil && len(commandsWithFlag(cmd.Root(), name)) == 0 {
+// applySetting takes a nil flag if the command has none of that name to fill.
+func applySetting(cmd *cobra.Command, flag *pflag.Flag, name string, value yaml.Node) error {
+	switch {
+	case name == configFlag:
+		return errors.New("config: one settings file cannot name another")
+	case flag == nil && len(commandsWithFlag(cmd.Root(), name)) == 0:
 		return fmt.Errorf("no command has a setting %q", name)
-	}
-	if flag == nil || !fillable(flag) {
+	case flag == nil:
 		return nil
 	}
+	_, isList := flag.Value.(pflag.SliceValue)
+	isMap := flag.Value.Type() == "stringToString"
 	items := []*yaml.Node{&value}
-	if _, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
+	if value.Kind == yaml.SequenceNode && (isList || isMap) || value.Kind == yaml.MappingNode && isMap {
 		items = value.Content
 	}
-	for _, item := range items {
+	var values []string
+	for i, item := range items {
 		if item.Kind != yaml.ScalarNode {
 			return fmt.Errorf("%s takes a plain value", name)
 		}
-		if err := cmd.Flags().Set(name, item.Value); err != nil {
-			return err
+		if value.Kind == yaml.MappingNode && i%2 == 1 {
+			values[i/2] += "=" + item.Value
+		} else {
+			values = append(values, item.Value)
 		}
 	}
-	return nil
+	if flag.Value.Type() == "stringSlice" && len(values) == 0 {
+		// An empty list replaces the default.
+		values = []string{""}
+	}
+	return fill(cmd, flag, values...)
 }

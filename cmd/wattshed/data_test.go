@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/parquet-go/parquet-go"
+
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
@@ -44,6 +46,27 @@ func TestWriteThenQuery(t *testing.T) {
 	}
 	expect(t, "query --prefix= -o "+exported+url, "", 0)
 	expect(t, "write "+exported+url, "", 0, "3 stored")
+
+	expect(t, "query --meter 007 --tz Asia/Kolkata"+url, "", 0, "+05:30")
+	expect(t, "query aggregate --meter 007 --tz Asia/Kolkata --step day"+url, "", 0, "T00:00:00.000+05:30")
+	expect(t, "query aggregate --meter 007 --tz Asia/Kolkata --step 15m"+url, "", 0, "+05:30")
+	expect(t, "query aggregate --meter 007 --tz Asia/Kolkata --step 1h"+url, "", exitFailure, "step=day")
+	for _, format := range queryFormats {
+		expect(t, "query aggregate --meter 007 --from 2001-01-01 --format "+format+url, "", 0, "has expired")
+		expect(t, "query --meter 007 --from "+at.Add(-30*day).Truncate(day).Add(time.Second).Format(time.RFC3339)+" --format "+format+url, "", 0, "more than was asked")
+		expect(t, "query meters --prefix= --limit 1 --format "+format+url, "", 0, `--after "007"`)
+	}
+	var fleet strings.Builder
+	for i := range 2500 {
+		fmt.Fprintf(&fleet, "m,meter=n%d load=1 %d\n", i, at.UnixNano())
+	}
+	expect(t, "write"+url, fleet.String(), 0, "2,500 stored")
+	for _, format := range []string{"table", "csv", "json"} {
+		expect(t, "query meters --prefix n --format "+format+url, "", 0, "n999")
+	}
+	if ids := expect(t, "query meters --prefix n --format parquet"+url, "", 0); parquet.NewReader(strings.NewReader(ids)).NumRows() != 2500 {
+		t.Error("a listing in Parquet lacks ids")
+	}
 }
 
 func TestIdsComeBackAsTheClientGaveThem(t *testing.T) {
@@ -82,7 +105,7 @@ func TestTheDataCommandsExplainTheirMistakes(t *testing.T) {
 		"write --tz Paris":                      "Europe/Paris",
 		"query --meter a --from yesterday":      "an age such as 2h",
 		"query --meter a --step 5m":             "wattshed query aggregate",
-		"query --meter a --format xlsx":         "table, csv, json, parquet",
+		"query --meter a --format ods":          "table, csv, json, parquet, xlsx",
 		"bench --shard 1/2":                     "common start time",
 		"bench --server-cpus 3-1":               "such as 0-7",
 		"bench --url http://r1:8086 --stores 5": "does not go with --url",

@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
@@ -46,7 +50,9 @@ func TestAnOperatorManagesASecureCluster(t *testing.T) {
 func TestARetentionIsShortenedOnlyWithConsent(t *testing.T) {
 	t.Setenv("WATTSHED_URL", localtest.Start(t, local.Config{Stores: 1}).RouterURLs()[0])
 	t.Setenv("WATTSHED_YES", "true")
-	t.Setenv("WATTSHED_CONFIG", tempFile(t, "hot-retention: 1h"))
+	expect(t, "settings --cold-retention 30d", "", exitUsage, "WATTSHED_YES", "only from the command line")
+	t.Setenv("WATTSHED_YES", "")
+	expect(t, "settings --config "+tempFile(t, "hot-retention: 1h"), "", exitFailure, "line 1", "--hot-retention only from the command line")
 	expect(t, "settings --cold-retention 30d", "", exitFailure, "will be deleted", "nothing was changed")
 	expect(t, "settings --hot-retention 1d", "no\n", exitFailure, "lose their full resolution")
 	expect(t, "settings", "", 0, " 7d\n", " 1096d\n")
@@ -56,7 +62,7 @@ func TestARetentionIsShortenedOnlyWithConsent(t *testing.T) {
 	expect(t, "settings --cold-retention 2d --yes", "", exitUsage, "at least the hot-retention")
 }
 
-func TestTheProcessesOfUpEndEvenWhenItIsKilled(t *testing.T) {
+func TestTheProcessesOfUpAreRestartedAndEndEvenWhenItIsKilled(t *testing.T) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -72,6 +78,21 @@ func TestTheProcessesOfUpEndEvenWhenItIsKilled(t *testing.T) {
 		t.Fatalf("up began with %q", line)
 	}
 	expect(t, fmt.Sprintf("cold-store --listen %s --dir %s/s1", free.Addr(), dir), "", exitFailure, "another wattshed process")
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", up.Process.Pid))
+	var children []string
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		children = append(children, strings.Fields(string(text))...)
+	}
+	if len(children) != 3 {
+		t.Errorf("up has the children %q", children)
+	}
+	for _, child := range children {
+		pid, err := strconv.Atoi(child)
+		localtest.Must(t, err)
+		localtest.Must(t, syscall.Kill(pid, syscall.SIGKILL))
+	}
+	expect(t, "write --url http://"+free.Addr().String(), fmt.Sprint("m,meter=a load=1 ", time.Now().UnixNano()), 0, "1 stored")
 	_, _ = up.Process.Kill(), up.Wait()
 	for _, name := range []string{"s1", "r1", local.ColdStore} {
 		localtest.Eventually(t, func() error {

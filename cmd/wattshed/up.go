@@ -2,12 +2,10 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"path/filepath"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,7 +19,7 @@ func newUpCommand() *cobra.Command {
 		Use:   "up",
 		Short: "Run a cluster on this machine, one process for each node",
 		Long: "Up starts the nodes and a cold store, forms the cluster, and runs until it is interrupted.\n" +
-			"Its processes end with it. A cluster that is already in the folder resumes.",
+			"It restarts a process that dies, and all end with it. A cluster that is already in the folder resumes.",
 		GroupID: groupRun,
 		Args:    noArguments,
 		Example: "  wattshed up\n  wattshed up --dir /tmp/grid --stores 5 --hot-retention 1d",
@@ -46,7 +44,7 @@ func newUpCommand() *cobra.Command {
 		}
 		defer running.Close()
 		describeLocal(cmd.OutOrStdout(), running, config.Dir)
-		reportExits(cmd.Context(), cmd.ErrOrStderr(), running)
+		running.KeepUp(cmd.Context(), cmd.ErrOrStderr())
 		return nil
 	}
 	return cmd
@@ -70,24 +68,5 @@ func describeLocal(out io.Writer, running *local.Cluster, dir string) {
 	if running.ClientConfig().TLS != nil {
 		fmt.Fprintf(out, "For the other commands:\n  export WATTSHED_URL=%s WATTSHED_CA=%s WATTSHED_TOKEN=$(cat %s)\n", urls[0],
 			filepath.Join(running.CredentialsDir(), auth.AuthorityFile), filepath.Join(running.CredentialsDir(), auth.AdminTokenFile))
-	}
-}
-
-// reportExits returns when the context ends. It leaves a process that exits down, so that one can
-// kill a node and watch the rest carry on.
-func reportExits(ctx context.Context, out io.Writer, running *local.Cluster) {
-	reported := make(map[string]bool)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Second):
-		}
-		for _, p := range running.Processes() {
-			if !p.Running() && !reported[p.Name] {
-				reported[p.Name] = true
-				fmt.Fprintln(out, p.ExitError())
-			}
-		}
 	}
 }

@@ -35,13 +35,13 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), and send each row when its time comes")
 	f.set.Float64Var(&f.replay.Speed, "speed", 1, "CSV: with --shift-to, divide the time between rows by this")
 	cmd.Flags().AddFlagSet(f.set)
-	f.set.VisitAll(func(flag *pflag.Flag) { commandLineOnly(cmd.Flags(), flag.Name) })
 	cmd.Flags().StringSliceVar(&o.Fields, "fields", cluster.DefaultSettings().Fields, "the cluster's --fields, which are looked for among a CSV file's columns")
 	return f
 }
 
+// given reports whether the command line has a flag for CSV. One from elsewhere says nothing about this input.
 func (f *csvFlags) given() (given bool) {
-	f.set.VisitAll(func(flag *pflag.Flag) { given = given || flag.Changed })
+	f.set.VisitAll(func(flag *pflag.Flag) { given = given || onCommandLine(flag) })
 	return given
 }
 

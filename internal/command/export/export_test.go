@@ -7,10 +7,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/parquet-go/parquet-go"
+	"github.com/xuri/excelize/v2"
 
 	"github.com/veltra-grid/wattshed/client"
 )
@@ -34,7 +36,7 @@ func answer(t *testing.T, text string) *client.Rows {
 
 func TestTable(t *testing.T) {
 	var out strings.Builder
-	err := Table(&out, answer(t, rowsText+`,"complete":true}`), fields)
+	err := Table(&out, answer(t, rowsText+`,"complete":true}`), fields, time.UTC)
 	want := `METER    TIME                            END                       COUNT  VOLTAGE  LOAD
 007      1970-01-01T00:00:00.000Z        1970-01-01T00:05:00.000Z  3      -        1.5 (1..2)
 "a\x1b"  1970-01-01T00:00:01.000000001Z  -                         1      0        0.1
@@ -44,49 +46,43 @@ func TestTable(t *testing.T) {
 	}
 }
 
-func TestParquetKeepsZeroApartFromMissing(t *testing.T) {
-	var out bytes.Buffer
-	if err := Parquet(&out, answer(t, rowsText+`,"complete":true}`), fields); err != nil {
-		t.Fatal(err)
-	}
-	reader, rows := parquet.NewReader(bytes.NewReader(out.Bytes())), make([]parquet.Row, 3)
-	n, _ := reader.ReadRows(rows)
-	got := strings.ReplaceAll(fmt.Sprint(reader.Schema().Columns()[:7], rows[:n]), "<null>", "_")
-	want := "[[meter] [time] [end] [count] [voltage] [load] [voltage.count]] " +
-		"[[007 0 300000000000 3 _ 1.5 0 _ _ _ 2 1 2 3] [a\x1b 1000000001 _ 1 0 0.1 _ _ _ _ _ _ _ _]]"
-	if got != want {
-		t.Errorf("got %q", got)
+func TestLocalTimesShowTheirOffset(t *testing.T) {
+	var out strings.Builder
+	err := Table(&out, answer(t, rowsText+`,"complete":true}`), fields, time.FixedZone("", -4*60*60))
+	if err != nil || !strings.Contains(out.String(), " 1969-12-31T20:05:00.000-04:00 ") {
+		t.Errorf("got %v and\n%s", err, &out)
 	}
 }
 
-func TestParquetKeepsTheOrderOfRowsAcrossBatches(t *testing.T) {
-	for _, count := range []int{0, rowsPerWrite, rowsPerGroup + 1} {
-		lines := make([]string, count)
-		for i := range lines {
-			lines[i] = fmt.Sprintf(`{"meter":"m%d","time":%d,"load":%[2]d}`, i/7, i)
-		}
-		var out bytes.Buffer
-		if err := Parquet(&out, answer(t, `{"rows":[`+strings.Join(lines, ",")+`],"complete":true}`), fields); err != nil {
-			t.Fatal(err)
-		}
-		got, err := parquet.Read[struct {
-			Meter string  `parquet:"meter,optional"`
-			Load  float64 `parquet:"load,optional"`
-		}](bytes.NewReader(out.Bytes()), int64(out.Len()))
-		if err != nil || len(got) != count {
-			t.Fatalf("%d of %d rows came back: %v", len(got), count, err)
-		}
-		for i, row := range got {
-			if row.Meter != fmt.Sprint("m", i/7) || row.Load != float64(i) {
-				t.Fatalf("row %d is %+v", i, row)
-			}
-		}
+func TestAWorkbookKeepsIdsAsTextAndZeroApartFromMissing(t *testing.T) {
+	var out bytes.Buffer
+	if err := Workbook(&out, answer(t, rowsText+`,"complete":true}`), fields, time.FixedZone("East", 60*60)); err != nil {
+		t.Fatal(err)
+	}
+	book, err := excelize.OpenReader(&out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows, _ := book.GetRows(rowsSheet)
+	about, _ := book.GetRows(aboutSheet)
+	var got []string
+	for _, row := range append(rows, about...) {
+		got = append(got, strings.Join(row, ","))
+	}
+	want := []string{
+		"meter,time,end,count,voltage,load,voltage.count,voltage.min,voltage.max,voltage.sum,load.count,load.min,load.max,load.sum",
+		"007,1970-01-01 01:00:00,1970-01-01 01:05:00,3,,1.5,0,,,,2,1,2,3",
+		`"a\x1b",1970-01-01 01:00:01,,1,0,0.1`,
+		"zone of the times,East",
+	}
+	if kind, _ := book.GetCellType(rowsSheet, "A2"); !slices.Equal(got, want) || kind != excelize.CellTypeInlineString {
+		t.Errorf("got an id of type %v in\n%s", kind, strings.Join(got, "\n"))
 	}
 }
 
 func TestAnIncompleteAnswerIsAnError(t *testing.T) {
-	for _, write := range []func(io.Writer, *client.Rows, []string) error{Table, Parquet} {
-		if err := write(io.Discard, answer(t, rowsText+"}"), fields); !errors.Is(err, client.ErrIncomplete) {
+	for _, write := range []func(io.Writer, *client.Rows, []string, *time.Location) error{Table, Workbook} {
+		if err := write(io.Discard, answer(t, rowsText+"}"), fields, time.UTC); !errors.Is(err, client.ErrIncomplete) {
 			t.Errorf("got %v", err)
 		}
 	}

@@ -20,12 +20,12 @@ import (
 const alignedRows = 1000
 
 // Table writes the rows for people. A summary shows each field as mean (min..max).
-func Table(out io.Writer, rows *client.Rows, fields []string) error {
+func Table(out io.Writer, rows *client.Rows, fields []string, zone *time.Location) error {
 	head := []string{"meter"}
 	if len(fields) > 0 {
 		head = slices.Concat(head, []string{"time", "end", "count"}, fields)
 	}
-	t := &table{widths: make([]int, len(head))}
+	t := &table{zone: zone, widths: make([]int, len(head))}
 	for _, name := range head {
 		t.cell(append(t.text, strings.ToUpper(name)...))
 	}
@@ -42,6 +42,7 @@ func Table(out io.Writer, rows *client.Rows, fields []string) error {
 
 // table holds cells until they are aligned. It is several times as fast as text/tabwriter.
 type table struct {
+	zone   *time.Location
 	text   []byte
 	cells  []cell
 	widths []int // of each column; they only grow
@@ -85,8 +86,8 @@ func (t *table) addRow(row *client.Row, fields []string) {
 	if len(fields) == 0 {
 		return
 	}
-	t.cell(appendInstant(t.text, row.Time))
-	t.cell(appendInstant(t.text, row.End))
+	t.cell(appendInstant(t.text, row.Time.In(t.zone)))
+	t.cell(appendInstant(t.text, row.End.In(t.zone)))
 	t.cell(strconv.AppendInt(t.text, row.Count, 10))
 	for _, name := range fields {
 		switch f := field(row, name); {
@@ -108,12 +109,16 @@ func appendInstant(dst []byte, t time.Time) []byte {
 		return append(dst, '-')
 	}
 	// This layout is far faster than any with a fraction. The leading 1 keeps the zeros, and becomes the point.
-	dst, fraction := t.UTC().AppendFormat(dst, time.RFC3339), int64(1e9+t.Nanosecond())
+	dst, fraction := t.AppendFormat(dst, time.RFC3339), int64(1e9+t.Nanosecond())
 	if fraction%1e6 == 0 {
 		fraction /= 1e6
 	}
 	point := len(dst) - 1
-	dst = append(strconv.AppendInt(dst[:point], fraction, 10), 'Z')
+	if dst[point] != 'Z' {
+		point = len(dst) - len("+01:00")
+	}
+	var digits [10]byte
+	dst = slices.Insert(dst, point, strconv.AppendInt(digits[:0], fraction, 10)...)
 	dst[point] = '.'
 	return dst
 }

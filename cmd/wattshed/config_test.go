@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+func TestEveryFlagObeysTheFileAndTheEnvironmentOrIsRefusedByName(t *testing.T) {
+	values := map[string]string{"bool": "true", "duration": "3s", "stringToString": "a=b"}
+	var visit func(path []string, cmd *cobra.Command)
+	visit = func(path []string, cmd *cobra.Command) {
+		cmd.LocalNonPersistentFlags().VisitAll(func(f *pflag.Flag) {
+			value, variable := "1", "WATTSHED_"+strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+			if special := values[f.Value.Type()]; special != "" {
+				value = special
+			}
+			for source, apply := range map[string]func(*cobra.Command) error{
+				"file": func(c *cobra.Command) error { return applyFile(c, tempFile(t, f.Name+": "+value)) },
+				"environment": func(c *cobra.Command) error {
+					t.Setenv(variable, value)
+					defer t.Setenv(variable, "")
+					return applyEnvironment(c)
+				},
+			} {
+				fresh, _, _ := newRootCommand().Find(path)
+				if err := apply(fresh); !fresh.Flags().Changed(f.Name) && !strings.Contains(fmt.Sprint(err), f.Name) {
+					t.Errorf("%s ignores --%s from the %s (%v)", cmd.CommandPath(), f.Name, source, err)
+				}
+			}
+		})
+		for _, child := range cmd.Commands() {
+			visit(append(path, child.Name()), child)
+		}
+	}
+	visit(nil, newRootCommand())
+}
+
+func TestSettingsForCSVApplyToCSVAlone(t *testing.T) {
+	t.Setenv("WATTSHED_CONFIG", tempFile(t, "tz: Asia/Kolkata\nmissing: -9999\ncolumn: {load: P}\ndry-run: true"))
+	if got := expect(t, "write --format csv", "meter,time,P,voltage\na,1970-01-01 05:30:01,2,-9999", 0); got != "_,meter=a load=2 1000000000\n" {
+		t.Errorf("got %q", got)
+	}
+	expect(t, "write", "m,meter=a load=1 5", 0, "m,meter=a load=1 5")
+	expect(t, "write --config "+tempFile(t, "gzip: true\n---\ntz: UTC"), "", exitFailure, `"tz"`)
+	// The command line's choice of meters replaces the file's, so only the format is wrong.
+	expect(t, "query --meter a --format ods --config "+tempFile(t, "prefix: b"), "", exitUsage, "is not one of")
+}
+
+func TestADayBeginsWithItsFirstMomentEvenIfItHasNoMidnight(t *testing.T) {
+	zone, _ := time.LoadLocation("America/Santiago")
+	if got, err := parseWhen("2026-09-06", time.Now(), zone); err != nil || got.UTC().Format(time.RFC3339) != "2026-09-06T04:00:00Z" {
+		t.Errorf("got %v, %v", got, err)
+	}
+}

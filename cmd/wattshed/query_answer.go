@@ -1,0 +1,129 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/export"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// queryRequest is a question as the flags put it.
+type queryRequest struct {
+	question, format string
+	parameters       url.Values
+	// times are the parameters that are instants.
+	times map[string]time.Time
+	zone  *time.Location
+}
+
+// stepsNeedZone reports whether the zone bears on where steps begin. The router then obeys it, or says that it cannot.
+func (r *queryRequest) stepsNeedZone() bool {
+	var step duration
+	if text := r.parameters.Get("step"); step.Set(text) != nil || step == 0 {
+		return text != ""
+	}
+	shifts := func(t time.Time) bool {
+		_, offset := t.In(r.zone).Zone()
+		return time.Duration(offset)*time.Second%time.Duration(step) != 0
+	}
+	return shifts(r.times["from"]) || shifts(r.times["to"])
+}
+
+// answer writes the answer, and says on standard error how it differs from what was asked.
+func (r *queryRequest) answer(cmd *cobra.Command, api *client.Client, out io.Writer) error {
+	write := r.export
+	if r.format == "table" || r.format == "xlsx" {
+		write = r.spell
+	}
+	extent, err := write(cmd.Context(), api, out)
+	if err != nil {
+		return err
+	}
+	local := func(t time.Time) string { return t.In(r.zone).Format(instantLayout) }
+	if from, to := r.times["from"], r.times["to"]; extent.From.Before(from) || !to.IsZero() && extent.To.After(to) {
+		cmd.PrintErrf("The answer covers %s to %s, which is more than was asked: old data comes in whole buckets.\n", local(extent.From), local(extent.To))
+	}
+	if !extent.RetainedFrom.IsZero() {
+		cmd.PrintErrf("History before %s has expired: it is past the cold retention.\n", local(extent.RetainedFrom))
+	}
+	if extent.Next != "" {
+		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)
+	}
+	return nil
+}
+
+// export copies a format that the router spells.
+func (r *queryRequest) export(ctx context.Context, api *client.Client, out io.Writer) (client.Extent, error) {
+	for name, t := range r.times {
+		r.parameters.Set(name, t.UTC().Format(time.RFC3339Nano))
+	}
+	r.parameters.Set("format", r.format)
+	return api.ExportWithExtent(ctx, out, r.question, r.parameters)
+}
+
+// spell writes a format that is made from rows.
+func (r *queryRequest) spell(ctx context.Context, api *client.Client, out io.Writer) (client.Extent, error) {
+	for name, t := range r.times {
+		r.parameters.Set(name, strconv.FormatInt(t.UnixNano(), 10))
+	}
+	columns, err := r.columns(ctx, api)
+	if err != nil {
+		return client.Extent{}, err
+	}
+	rows, err := api.Ask(ctx, r.question, r.parameters)
+	if err != nil {
+		return client.Extent{}, err
+	}
+	defer rows.Close()
+	write := export.Table
+	if r.format == "xlsx" {
+		write = export.Workbook
+	}
+	err = write(out, rows, columns, r.zone)
+	return rows.Extent(), err
+}
+
+// columns returns the fields that the answer has, which is none in a listing of ids.
+func (r *queryRequest) columns(ctx context.Context, api *client.Client) ([]string, error) {
+	if r.question == "meters" {
+		return nil, nil
+	}
+	settings, err := clusterSettings(ctx, api)
+	if chosen := r.parameters["field"]; r.question == "aggregate" && len(chosen) > 0 {
+		return slices.DeleteFunc(settings.Fields, func(name string) bool { return !slices.Contains(chosen, name) }), err
+	}
+	return settings.Fields, err
+}
+
+func clusterSettings(ctx context.Context, api *client.Client) (settings cluster.Settings, err error) {
+	err = api.Call(ctx, http.MethodGet, "/v1/settings", nil, &settings)
+	return settings, err
+}
+
+// writeWhole gives a file its name only once write has succeeded.
+func writeWhole(path string, write func(io.Writer) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return usagef("--output %s is not a plain file; leave the flag out and redirect instead", path)
+	}
+	partial, err := os.OpenFile(fmt.Sprintf("%s.%d.partial", path, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	if err := errors.Join(write(partial), partial.Close()); err != nil {
+		return err
+	}
+	return os.Rename(partial.Name(), path)
+}
