@@ -2,9 +2,11 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 // Stamp names one entry of a group's log. The index alone does not: after a majority has forgotten, two histories
@@ -14,15 +16,27 @@ type Stamp struct {
 	Index uint64
 }
 
+// Echo is what a router repeats to a group's leader of the last acknowledgment that it had.
+type Echo struct {
+	Stamp
+	ReckonedAt int64 // as in the group's record then. An echo from before a gap was declared says nothing new.
+}
+
+// AsideFolder returns where, within its folder, a node keeps a copy that it has set aside.
+func AsideFolder(group timeline.GroupID, id uint64) string {
+	return fmt.Sprintf("aside/%d-%016x", group, id)
+}
+
 // Gap is a stretch of time in which a group is known to lack points that may have been acknowledged. It stands
 // until salvage has brought them back, or an operator accepts the loss.
 type Gap struct {
 	ID          uint64
 	From, Until int64
-	// Salvage closes the gap with any copy that holds the entry Shown, or with a whole copy of one of the replicas
-	// GivenUp.
+	// Salvage closes the gap with any copy that holds the entry Shown, or with whole copies of as many of the
+	// replicas GivenUp as are Needed.
 	Shown   Stamp    `json:",omitzero"`
 	GivenUp []uint64 `json:",omitempty"`
+	Needed  int      `json:",omitempty"`
 }
 
 // LostSpan is the meters and the times, From up to Until, of which points may be missing.

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -25,6 +23,14 @@ type Machine interface {
 	Freeze() Frozen
 	// Close returns once the machine no longer creates or removes files.
 	Close()
+}
+
+// floorOf returns the time below which a machine's later entries store nothing, if it has a Floor, or else 0.
+func floorOf(m Machine) int64 {
+	if floored, ok := m.(interface{ Floor() int64 }); ok {
+		return floored.Floor()
+	}
+	return 0
 }
 
 // Frozen is a machine's state on its way to becoming a checkpoint.
@@ -135,18 +141,29 @@ func (r *Replica) applyUntilTrouble() error {
 func (r *Replica) apply(entry slot) (err error) {
 	var result []byte
 	var count int
-	if pb.EntryType(entry.kind) == pb.EntryNormal && entry.size > 0 {
-		data, ok := r.host.load(entry)
-		if !ok {
-			return errLogUnreadable
+	if entry.ordinary() && entry.size > 0 {
+		data, ok := r.load(entry)
+		for ; !ok; data, ok = r.load(entry) {
+			if r.await(retryPause, r.troubled) {
+				return errors.New("the log cannot be read back")
+			}
 		}
 		if result, count, err = r.machine.Apply(data); err != nil {
 			return err
 		}
 	}
+	if entry.kind == entryReign {
+		floor := floorOf(r.machine)
+		r.locked(func() {
+			r.lineage = r.lineage.withFloors(reign{ID: r.lineage.stamp(r.applied + 1).Reign, Floor: floor})
+		})
+	}
 	r.mu.Lock()
 	r.applied, r.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
 	r.credit(r.tally)
+	if count > 0 {
+		r.stored.Store(new(r.lineage.stamp(r.applied)))
+	}
 	r.unsavedBytes += int64(entry.size) + slotBytes
 	r.answerProposal(r.applied, entry.term, result)
 	r.mu.Unlock()

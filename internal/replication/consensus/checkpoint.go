@@ -21,6 +21,7 @@ const (
 	checkpointsHeld = 3
 
 	stateLabel  = "state"
+	listLabel   = "state.live"
 	strayPrefix = "stray-"
 )
 
@@ -31,6 +32,8 @@ type checkpointer struct {
 	unsavedBytes int64
 	wantedIndex  uint64   // a peer waits for a checkpoint at or above this index
 	earlier      []uint64 // the indexes of the last few checkpoints, oldest first
+	list         string   // the file that lists the checkpoint's files, or ""
+	listed       uint64   // the index of that checkpoint
 }
 
 func (r *Replica) wantCheckpoint(index uint64) {
@@ -48,10 +51,11 @@ func (r *Replica) maybeCheckpoint() {
 	if saving || !due && !r.machine.WantsCheckpoint() {
 		return
 	}
-	frozen := r.machine.Freeze()
+	frozen, floor := r.machine.Freeze(), floorOf(r.machine)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs[r.confIndexAt(r.applied)].conf}
+	cp.Floor, cp.Lineage = floor, r.lineage.upTo(r.applied)
 	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, cp.stretch(), r.ticks, 0
 	r.host.Runtime.Go(func() {
 		r.save(cp, frozen)
@@ -75,7 +79,7 @@ func (r *Replica) save(cp checkpoint, frozen Frozen) {
 	for attempt := 0; ; attempt++ {
 		state, files, err := frozen.Write()
 		if err == nil {
-			cp.State, err = r.writeState(state)
+			cp.State, err = r.host.writeSealed(r.dir, stateLabel, state)
 		}
 		if err == nil {
 			cp.Files = append([]string{cp.State}, files...)
@@ -95,13 +99,19 @@ func (r *Replica) save(cp checkpoint, frozen Frozen) {
 	}
 }
 
-func (r *Replica) writeState(state []byte) (name string, err error) {
-	w, err := disk.CreateSealed(r.host.FS, r.dir, stateLabel)
-	if err != nil {
-		return "", err
+// saveList writes the replica's note beside its files, before any file of the last checkpoint is removed. The log
+// is then not the only record of which are live. A disk too full for it must still be able to free space.
+func (r *Replica) saveList(note replicaNote) {
+	if r.listed == note.Checkpoint.Index || len(note.Checkpoint.Files) == 0 {
+		return
 	}
-	_, _ = w.Write(state) // Seal reports the error
-	return w.Seal()
+	name, err := r.host.writeSealed(r.dir, listLabel, note.note().Value)
+	if r.list != "" && r.list != name {
+		_ = r.host.FS.Remove(path.Join(r.dir, r.list)) // else the next opening removes it
+	}
+	if r.list = name; err == nil {
+		r.listed = note.Checkpoint.Index
+	}
 }
 
 // adopt durably makes cp, whose index is committed in this replica's log, the checkpoint. It returns the
@@ -111,9 +121,10 @@ func (r *Replica) adopt(cp checkpoint) (previous checkpoint) {
 	r.locked(func() { note = r.note })
 	previous, note.Checkpoint = note.Checkpoint, cp
 	r.host.writeAndWait(note.note())
+	r.saveList(note)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.note, r.applied = note, max(r.applied, cp.Index)
+	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.withFloors(cp.Lineage...)
 	r.confs = r.confs[r.confIndexAt(cp.Index):]
 	r.earlier = append(r.earlier[max(0, len(r.earlier)+1-checkpointsHeld):], previous.Index)
 	return previous
@@ -140,7 +151,7 @@ func (r *Replica) compactLog() (segment uint64) {
 // removes them in the background. Removing them gently can take seconds, which a roused replica cannot spare.
 func (r *Replica) discardStrays(cp checkpoint) error {
 	names, err := r.host.FS.List(r.dir)
-	strays := slices.DeleteFunc(names, func(name string) bool { return slices.Contains(cp.Files, name) })
+	strays := slices.DeleteFunc(names, func(name string) bool { return name == r.list || slices.Contains(cp.Files, name) })
 	for i, name := range strays {
 		if !strings.HasPrefix(name, strayPrefix) {
 			strays[i] = strayPrefix + name
@@ -159,8 +170,10 @@ func (r *Replica) discardStrays(cp checkpoint) error {
 
 // openMachine opens the machine from the checkpoint's files, and discards all others.
 func (r *Replica) openMachine() error {
-	var cp checkpoint
-	r.locked(func() { cp = r.note.Checkpoint })
+	var note replicaNote
+	r.locked(func() { note = r.note })
+	r.saveList(note)
+	cp := note.Checkpoint
 	err := r.discardStrays(cp)
 	var state bytes.Buffer
 	if err == nil && cp.State != "" {

@@ -76,7 +76,7 @@ func (r *Replica) resetLog() wal.Note {
 	cp := r.installing
 	r.logger.Info("installed a copy of the leader's checkpoint", "index", cp.Index, "files", len(cp.Files))
 	r.note.Stream, r.note.Checkpoint = r.host.Runtime.Rand(), cp
-	r.log = &raftLog{base: cp.Index, baseTerm: cp.Term}
+	r.log, r.lineage = &raftLog{base: cp.Index, baseTerm: cp.Term}, cp.Lineage
 	r.confs, r.earlier = []confAt{{cp.Index, cp.Conf}}, nil
 	r.committed, r.applied, r.credited, r.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
 	return r.note.note()
@@ -111,10 +111,11 @@ func (r *Replica) mend(cp checkpoint, attempt int) error {
 	return err
 }
 
-// awaitLogged reports whether the replica's log has committed all that a peer's checkpoint covers.
+// awaitLogged reports whether the replica's log has committed all that a peer's checkpoint covers, in the
+// same history.
 func (r *Replica) awaitLogged(cp checkpoint) (logged bool) {
 	r.await(copyTimeout, func() bool {
-		logged = r.committed >= cp.Index
+		logged = r.committed >= cp.Index && r.lineage.allows(cp.Lineage.stamp(cp.Index))
 		return logged || r.stopped || r.offer != nil
 	})
 	return logged

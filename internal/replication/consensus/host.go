@@ -3,10 +3,12 @@
 // and keeps a disk that has forgotten something from voting.
 //
 // The write-ahead log is the root of everything durable: it holds the entries, and as notes each replica's
-// hard state and checkpoint. A checkpoint names sealed files in the group's folder.
+// hard state and checkpoint. A checkpoint names sealed files in the group's folder. A replica that is in doubt is
+// set aside with all that it has, and never deleted on suspicion.
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -49,6 +51,9 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
+	// Salvage adds the surplus of a data group's copy to the cluster. After an error it is called again. It is nil
+	// on a node that is no store.
+	Salvage func(Surplus) (Leftover, error)
 }
 
 // Host is all the Raft replicas of one node.
@@ -58,17 +63,23 @@ type Host struct {
 	outbox outbox
 	marks  marks
 
-	view     atomic.Pointer[cluster.View]
-	replicas atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
-	draining atomic.Bool
-	stuck    atomic.Bool
-	mending  atomic.Int64
-	tally    atomic.Int64
+	view      atomic.Pointer[cluster.View]
+	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
+	aside     atomic.Pointer[[]*Copy]
+	copyKept  sched.Signal
+	restoring atomic.Uint64 // while a copy is restored, the first segment of its new entries
+	draining  atomic.Bool
+	stuck     atomic.Bool
+	mending   atomic.Int64
+	tally     atomic.Int64
 
 	// roster is held while replicas are started, added or removed. It guards the fields below.
 	roster   *sched.Semaphore
-	stored   []*Replica // read from the log, and waiting for the disk to be cleared
-	revision uint64     // the newest view that the roster has followed
+	stored   []*Replica                  // read from the log, and waiting for the disk to be cleared
+	revision uint64                      // the newest view that the roster has followed
+	barred   map[timeline.GroupID]uint64 // the last replica of each group that stood aside by itself
+
+	salvageTurn *sched.Semaphore
 
 	learnedMu sync.Mutex
 	learned   map[uint64]string // addresses of replicas that the view does not name
@@ -77,19 +88,17 @@ type Host struct {
 // Open reads the node's log. No replica runs until Start has cleared the disk.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{Config: cfg, roster: sched.NewSemaphore(cfg.Runtime, 1), learned: map[uint64]string{}}
+	h.barred, h.copyKept, h.salvageTurn = map[timeline.GroupID]uint64{}, cfg.Runtime.NewSignal(), sched.NewSemaphore(cfg.Runtime, 1)
 	h.view.Store(cluster.EmptyView())
 	h.replicas.Store(new([]*Replica))
-	if err := errors.Join(cfg.FS.MakeDir(groupsDir), cfg.FS.MakeDir(logDir)); err != nil {
+	h.aside.Store(new([]*Copy))
+	if err := errors.Join(cfg.FS.MakeDir(groupsDir), cfg.FS.MakeDir(logDir), cfg.FS.MakeDir(asideDir)); err != nil {
 		return nil, err
 	}
-	err := h.recoverLog()
-	if _, damaged := errors.AsType[*disk.CorruptError](err); damaged {
-		h.Log.Warn("the log is damaged; this node rejoins with a new identity", "error", err)
-		if err = h.discardLog(); err == nil {
-			err = h.recoverLog()
-		}
+	if err := h.loadCopies(); err != nil {
+		return nil, err
 	}
-	if err != nil {
+	if err := h.openLog(); err != nil {
 		return nil, fmt.Errorf("opening the write-ahead log: %w", err)
 	}
 	h.Endpoint.Handle(rpc.KindRaft, h.receive)
@@ -99,15 +108,35 @@ func Open(cfg Config) (*Host, error) {
 	rpc.HandleJSON(h.Endpoint, rpc.KindLabel, h.serveLabel)
 	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
+	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)
 	return h, nil
 }
 
-// discardLog removes the log in one step, since a part of it could pass for a whole one.
-func (h *Host) discardLog() error {
-	const aside = logDir + ".damaged"
-	return errors.Join(h.FS.RemoveAll(aside), h.FS.Rename(logDir, aside), h.FS.SyncDir("."),
-		h.FS.RemoveAll(aside), h.FS.MakeDir(logDir))
+// openLog reads the log or, if two readings both find it damaged, sets its replicas aside and starts a new one.
+func (h *Host) openLog() error {
+	err := h.recoverLog()
+	if isDamage(err) {
+		err = h.recoverLog()
+	}
+	if isDamage(err) {
+		h.Log.Warn("the log is damaged; this node rejoins with a new identity", "error", err)
+		h.stored = nil
+		if err = h.setAsideLog(err); err == nil {
+			err = h.recoverLog()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return h.keepOrphans(nil, len(h.marks.earlier) == 0, "the log has no record of it")
 }
+
+func isDamage(err error) bool {
+	_, damaged := errors.AsType[*disk.CorruptError](err)
+	return damaged
+}
+
+func groupDir(group timeline.GroupID) string { return fmt.Sprint(groupsDir, "/", group) }
 
 // Start blocks until the disk is cleared, and then runs its replicas. view is the node's stored copy, and
 // control the addresses of the control members.
@@ -123,6 +152,7 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.stored = nil
 	h.Runtime.Go(h.tickLoop)
 	h.Runtime.Go(h.scrubLoop)
+	h.Runtime.Go(h.reviewLoop)
 }
 
 // Replicas returns the running replicas in order of group.
@@ -175,6 +205,7 @@ func (h *Host) tickLoop() {
 // releaseLog lets go of the segments that no replica needs.
 func (h *Host) releaseLog() {
 	needed := h.wal.Segment()
+	needed = cmp.Or(h.restoring.Load(), needed)
 	for _, r := range h.Replicas() {
 		needed = min(needed, r.compactLog())
 	}

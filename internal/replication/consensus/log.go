@@ -1,7 +1,11 @@
 package consensus
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
+	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -17,6 +21,9 @@ const (
 	diskReadBytes = 256 << 10
 	// slotBytes is what an entry counts for beside its data.
 	slotBytes = 64
+	// An entry counts as lost once it has failed its checksum, or its reads have failed, for this long.
+	checksumPatience  = time.Second
+	readErrorPatience = 30 * time.Second
 )
 
 type slot struct {
@@ -24,7 +31,27 @@ type slot struct {
 	kind uint8
 	size uint32
 	pos  wal.Position
-	data []byte // nil if it is not cached
+	data []byte // nil if it is not cached, which only an ordinary entry can be
+}
+
+// storedSlot returns the slot of an entry that is on the disk.
+func storedSlot(e wal.Entry, pos wal.Position) slot {
+	s := slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos}
+	if !s.ordinary() {
+		s.data = bytes.Clone(e.Data)
+	}
+	return s
+}
+
+// ordinary reports whether the entry is for the machine.
+func (s *slot) ordinary() bool { return pb.EntryType(s.kind) == pb.EntryNormal }
+
+// cachedBytes returns how much evicting the slot would free.
+func (s *slot) cachedBytes() int64 {
+	if !s.ordinary() {
+		return 0
+	}
+	return int64(len(s.data))
 }
 
 // raftLog is the index of one replica's entries in the shared log. It holds an entry from the moment when
@@ -47,19 +74,20 @@ func (l *raftLog) put(index uint64, s slot) {
 		*l = raftLog{base: index - 1}
 	}
 	for _, replaced := range l.slots[index-l.base-1:] {
-		l.cached -= int64(len(replaced.data))
+		l.cached -= replaced.cachedBytes()
 	}
 	l.slots = append(l.slots[:index-l.base-1], s)
-	l.cached += int64(len(s.data))
+	l.cached += s.cachedBytes()
 }
 
 // evict shrinks the cache, from among the entries up to a durable index.
 func (l *raftLog) evict(durable uint64, limit int64) {
 	for l.evicted = max(l.evicted, l.base); l.cached > limit && l.evicted < durable; {
 		l.evicted++
-		s := l.at(l.evicted)
-		l.cached -= int64(len(s.data))
-		s.data = nil
+		if s := l.at(l.evicted); s.ordinary() {
+			l.cached -= s.cachedBytes()
+			s.data = nil
+		}
 	}
 }
 
@@ -83,14 +111,40 @@ func (l *raftLog) term(index uint64) (uint64, error) {
 	return l.at(index).term, nil
 }
 
-// load returns a slot's data. Failing to read the log back means that this disk has lost what it promised.
-func (h *Host) load(s slot) ([]byte, bool) {
+// unreadable remembers since when reads of entries have failed.
+type unreadable struct {
+	mu    sync.Mutex
+	since map[wal.Position]time.Duration
+}
+
+// note records how a read went, and returns for how long reads of that entry have failed.
+func (u *unreadable) note(pos wal.Position, err error, now time.Duration) time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if err == nil {
+		delete(u.since, pos)
+		return 0
+	}
+	if u.since == nil {
+		u.since = map[wal.Position]time.Duration{}
+	}
+	u.since[pos] = cmp.Or(u.since[pos], now)
+	return now - u.since[pos]
+}
+
+// load returns a slot's data, or false if the caller should try again. An entry that stays unreadable is lost, and
+// the replica stands aside.
+func (r *Replica) load(s slot) ([]byte, bool) {
 	if s.data != nil || s.size == 0 {
 		return s.data, true
 	}
-	data, err := h.wal.Read(s.pos)
-	if err != nil {
-		h.forgetSoon(err.Error())
+	data, err := r.host.wal.Read(s.pos)
+	patience := readErrorPatience
+	if isDamage(err) {
+		patience = checksumPatience
+	}
+	if r.failedReads.note(s.pos, err, r.host.Runtime.Elapsed()) > patience {
+		r.standAside(doubt{Reason: err.Error()})
 	}
 	return data, err == nil
 }
@@ -129,11 +183,12 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	for index, size := lo, uint64(0); index < hi && (index == lo || size < maxSize); index++ {
 		held := *s.log.at(index)
 		e := &pb.Entry{Index: new(index), Term: new(held.term), Type: pb.EntryType(held.kind).Enum()}
-		if e.GetType() != pb.EntryNormal || sending {
-			var ok bool
-			if e.Data, ok = s.host.load(held); !ok {
-				panic(errLogUnreadable)
+		if !held.ordinary() || sending {
+			data, ok := s.load(held)
+			if !ok {
+				break
 			}
+			e.Data = data
 		}
 		size += uint64(len(e.Data)) + slotBytes
 		entries = append(entries, e)

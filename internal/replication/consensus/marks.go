@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,6 +34,13 @@ type identity struct {
 	Boots []cluster.Mark
 }
 
+func (id identity) disk() uint64 {
+	if len(id.Boots) == 0 {
+		return 0
+	}
+	return id.Boots[0].Disk
+}
+
 type marks struct {
 	mu      sync.Mutex
 	earlier []cluster.Mark // where this disk's earlier boots ended
@@ -52,6 +60,13 @@ func (m *marks) load(n *notes, self identity, synced uint64) {
 		n.read(key, &mark)
 		m.seen[mark.Disk] = mark
 	}
+}
+
+// disk returns the identity that the disk has, cleared or not.
+func (m *marks) disk() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return cmp.Or(m.own.Disk, identity{Boots: m.earlier}.disk())
 }
 
 func (m *marks) advance(synced uint64) {
@@ -204,7 +219,7 @@ func (h *Host) forgetSoon(reason string) {
 	}
 }
 
-// forget drops every replica and takes a new identity. Control then adds the node to its groups anew.
+// forget sets every replica aside and takes a new identity. Control then adds the node to its groups anew.
 func (h *Host) forget(id uint64, reason string) {
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
@@ -215,10 +230,7 @@ func (h *Host) forget(id uint64, reason string) {
 		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
 	}
 	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
-	for _, r := range h.stored {
-		r.finished = true // it never ran
-	}
-	h.drop(slices.Concat(h.stored, h.Replicas()), jsonNote(selfKey, identity{h.Name, []cluster.Mark{boot}}))
+	h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, jsonNote(selfKey, identity{h.Name, []cluster.Mark{boot}}))
 	h.stored = nil
 	h.marks.begin(boot)
 }

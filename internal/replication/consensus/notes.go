@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -16,6 +17,7 @@ import (
 const (
 	selfKey     = "self"
 	rosterKey   = "roster"
+	barredKey   = "barred"
 	replicaKey  = "replica/" // and a group
 	hardKey     = "hard/"    // and a group
 	markKey     = "mark/"    // and a disk
@@ -40,6 +42,8 @@ type checkpoint struct {
 	Conf        conf
 	State       string   // the file that holds the machine's state; empty for a new machine
 	Files       []string // all the files that it needs, State first
+	Floor       int64    `json:",omitempty"` // the machine's
+	Lineage     lineage  `json:",omitempty"`
 }
 
 // replicaNote is the durable record of a replica.
@@ -49,6 +53,13 @@ type replicaNote struct {
 	// Stream tags the replica's entries in the shared log. Taking a new one discards them all at once.
 	Stream     uint64
 	Checkpoint checkpoint
+	RebuiltAt  int64 `json:",omitempty"` // as in the group's record when the replica began
+}
+
+// inherited returns the note of the only voter of a rebuilt group, which takes over from this one.
+func (n replicaNote) inherited(group *cluster.Group, m *cluster.Member) replicaNote {
+	n.ID, n.RebuiltAt, n.Checkpoint.Conf = m.Replica, group.RebuiltAt, conf{Voters: []uint64{m.Replica}, Revision: m.Since}
+	return n
 }
 
 type hardState struct{ Term, Vote, Commit uint64 }
@@ -110,18 +121,19 @@ func (h *Host) LoadNote(name string, value any) error {
 // recoverLog opens the write-ahead log, and rebuilds from it the replicas and the marks.
 func (h *Host) recoverLog() (err error) {
 	streams := map[uint64]*raftLog{}
-	cfg := wal.Config{Runtime: h.Runtime, FS: h.FS, Dir: logDir, Fatal: h.Fatal}
+	cfg := wal.Config{Runtime: h.Runtime, FS: h.FS, Dir: logDir, Fatal: h.Fatal, Linked: func() bool { return len(h.copies()) > 0 }}
 	h.wal, err = wal.Open(cfg, func(e wal.Entry, pos wal.Position) {
 		if streams[e.Stream] == nil {
 			streams[e.Stream] = &raftLog{}
 		}
-		streams[e.Stream].put(e.Index, slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos})
+		streams[e.Stream].put(e.Index, storedSlot(e, pos))
 	})
 	if err != nil {
 		return err
 	}
 	n := &notes{values: h.wal.Notes()}
 	n.read(rosterKey, &h.revision)
+	n.read(barredKey, &h.barred)
 	var self identity
 	n.read(selfKey, &self)
 	// Groups name their members' nodes, so under another name the replicas would count as left behind.
@@ -144,6 +156,7 @@ func (h *Host) recoverLog() (err error) {
 			h.wal.Close()
 			return err
 		}
+		r.finished = true // until it is launched
 		h.stored = append(h.stored, r)
 	}
 	return n.err

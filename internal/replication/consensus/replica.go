@@ -1,12 +1,12 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,8 +25,6 @@ const (
 	maxInflight      = 1024
 )
 
-var errLogUnreadable = errors.New("the log cannot be read back")
-
 // quietLogger drops the library's chatter and keeps its panics.
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
@@ -42,10 +40,15 @@ type Replica struct {
 	hardKey string
 	wake    sched.Signal // wakes the applying task
 	changed sched.Watch  // the machine applied entries, opened or closed, or a read or checkpoint finished
+	leaving atomic.Bool  // it is being set aside
+
+	failedReads unreadable
 
 	mu         sync.Mutex
 	node       *raft.RawNode
 	log        *raftLog
+	lineage    lineage // of the log
+	following  uint64  // the id of the last reign that the replica led or vetted
 	hard       hardState
 	note       replicaNote
 	confs      []confAt // the membership at the checkpoint, and each change since
@@ -57,7 +60,7 @@ type Replica struct {
 	stopped    bool
 	ticks      uint64
 	hostUnfit  bool             // the node is draining, or its disk has stalled
-	heard      map[uint64]heard // by voter
+	heard      map[uint64]heard // by member
 
 	proposals
 	reads
@@ -65,6 +68,7 @@ type Replica struct {
 	rester
 	leadership
 	succession
+	echoes
 }
 
 type confAt struct {
@@ -85,10 +89,13 @@ func (h *Host) newReplica(note replicaNote, hard hardState, log *raftLog) (*Repl
 	hard.Commit, hard.Term = max(hard.Commit, cp.Index), max(hard.Term, cp.Term)
 	r := &Replica{
 		Group: note.Group, ID: note.ID, host: h, logger: h.Log.With("group", note.Group),
-		dir: fmt.Sprint(groupsDir, "/", note.Group), hardKey: fmt.Sprint(hardKey, note.Group), wake: h.Runtime.NewSignal(),
+		dir: groupDir(note.Group), hardKey: fmt.Sprint(hardKey, note.Group), wake: h.Runtime.NewSignal(),
 		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index, heard: map[uint64]heard{},
 	}
-	r.applied, r.credited = cp.Index, cp.Tally
+	r.applied, r.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
+	for i, s := range log.slots {
+		r.lineage = r.lineage.put(log.base+1+uint64(i), s)
+	}
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
 		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{r}, Applied: cp.Index,
@@ -107,24 +114,19 @@ func (r *Replica) drive(act func()) {
 	if r.stopped {
 		return
 	}
-	defer func() {
-		// The library has no way to take a read error. The host is already giving up this disk.
-		if cause := recover(); cause == any(errLogUnreadable) {
-			r.stopLocked()
-		} else if cause != nil {
-			panic(cause)
-		}
-	}()
 	act()
 	r.processReady(false)
 }
 
 // step takes a message from a peer.
-func (r *Replica) step(m *pb.Message, a aside, from string) {
+func (r *Replica) step(m *pb.Message, a remark, from string) {
 	if kind := m.GetType(); r.host.stuck.Load() && (kind == pb.MsgApp || kind == pb.MsgVote || kind == pb.MsgPreVote) {
 		return
 	}
 	r.drive(func() {
+		if !r.vet(m, a) {
+			return
+		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
 			r.host.forgetSoon("the leader holds an acknowledgment of entries that are not in the log")
 			r.stopLocked()
@@ -155,7 +157,7 @@ func (r *Replica) processReady(afterAck bool) {
 		ready := r.node.Ready()
 		r.collecting = false
 		if ready.SoftState != nil {
-			r.changeRole(ready.SoftState)
+			r.changeRole(ready)
 		}
 		r.finishReads(ready.ReadStates)
 		var canvass []*pb.Message
@@ -184,12 +186,13 @@ func (r *Replica) canvass(requests []*pb.Message) {
 	r.host.write(nil, nil, func() { r.deliver(requests) })
 }
 
-func (r *Replica) changeRole(soft *raft.SoftState) {
+func (r *Replica) changeRole(ready raft.Ready) {
 	was := r.leading
-	r.leader, r.leading = soft.Lead, soft.RaftState == raft.StateLeader
+	r.leader, r.leading = ready.Lead, ready.RaftState == raft.StateLeader
 	if r.leading && !was {
 		r.logger.Info("leading", "term", r.hard.Term)
 		r.termStart = 0
+		r.beginReign(ready)
 	}
 	if was && !r.leading {
 		r.logger.Info("no longer leading")
@@ -222,7 +225,9 @@ func (r *Replica) persist(m *pb.Message) {
 	responses := m.Responses
 	for i, pos := range r.host.write(entries, notes, func() { r.deliver(responses) }) {
 		e := entries[i]
-		r.log.put(e.Index, slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos, data: e.Data})
+		s := slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos, data: e.Data}
+		r.log.put(e.Index, s)
+		r.lineage = r.lineage.put(e.Index, s)
 		if r.leading && r.termStart == 0 && e.Term == r.hard.Term {
 			r.termStart = e.Index
 		}

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -12,38 +12,93 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
-// Follow starts the replicas that the view binds to this disk, and deletes those that it no longer names.
+const restoreAttempts = 10
+
+// Follow starts the replicas that the view binds to this disk, and ends those that it no longer names.
 // It may be called only after Start.
 func (h *Host) Follow(view *cluster.View) {
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
 	h.view.Store(view)
-	// An older view than the roster's could delete a new replica, or start a deleted one with no memory.
+	// An older view than the roster's could end a new replica, or start an ended one with no memory.
 	if view.Revision < h.revision || view.Cluster == "" {
 		return
 	}
 	h.revision = view.Revision
-	ownDisk := h.Disk()
+	var unnamed []*Replica
 	for _, r := range h.Replicas() {
-		if m := view.Groups[r.Group].On(ownDisk); m != nil && m.Inherits == r.ID {
-			h.inherit(r, m)
+		switch m := h.member(r.Group); {
+		case m != nil && m.Inherits == r.ID:
+			h.inherit(r, h.group(r.Group), m)
+		case m == nil || m.Replica != r.ID:
+			unnamed = append(unnamed, r)
 		}
 	}
-	h.drop(slices.DeleteFunc(slices.Clone(h.Replicas()), func(r *Replica) bool {
-		m := view.Groups[r.Group].On(ownDisk)
-		return m != nil && m.Replica == r.ID
-	}))
+	h.dismiss(unnamed, view)
 	for i := range view.Groups {
 		group := &view.Groups[i]
-		if m := group.On(ownDisk); m != nil && h.Replica(group.ID) == nil {
-			h.add(group, m.Replica)
+		if m := h.member(group.ID); m != nil && h.Replica(group.ID) == nil && h.barred[group.ID] != m.Replica {
+			h.start(group, m)
 		}
 	}
 	h.removeFolders(view)
 }
 
+// member returns the member of a group that the view binds to this disk, or nil.
+func (h *Host) member(id timeline.GroupID) *cluster.Member {
+	if group := h.group(id); group != nil {
+		return group.On(h.Disk())
+	}
+	return nil
+}
+
+// dismiss ends replicas that the view no longer names. It sets aside all that their groups do not vouch for.
+func (h *Host) dismiss(replicas []*Replica, view *cluster.View) {
+	if len(replicas) == 0 {
+		return
+	}
+	for _, r := range replicas {
+		r.stop()
+	}
+	needed := make([]bool, len(replicas))
+	_ = sched.Parallel(h.Runtime, len(replicas), len(replicas), func(i int) error {
+		needed[i] = !h.superfluous(replicas[i], view)
+		return nil
+	})
+	var doubtful []*Replica
+	for i, r := range replicas {
+		if needed[i] {
+			doubtful = append(doubtful, r)
+		} else {
+			h.drop([]*Replica{r})
+			h.removeFolders(view) // a full disk needs the room for the rest
+		}
+	}
+	h.setAside(doubtful, doubt{Reason: "its group has gone on without it", Whole: true})
+}
+
+// start runs a new member, from the copy that it inherits if there is one.
+func (h *Host) start(group *cluster.Group, m *cluster.Member) {
+	c := h.copyFor(m)
+	if c == nil {
+		h.add(group, m.Replica)
+		return
+	}
+	for attempt := 0; ; attempt++ {
+		err := h.restore(c, group, m)
+		if err == nil {
+			return
+		}
+		h.Log.Error("cannot restore a copy that was set aside", "folder", c.dir, "error", err)
+		if attempt == restoreAttempts {
+			return // the next view brings another try
+		}
+		sched.Sleep(h.Runtime, time.Second)
+	}
+}
+
 func (h *Host) add(group *cluster.Group, id uint64) {
-	note := replicaNote{Group: group.ID, ID: id, Stream: h.Runtime.Rand()}
+	note := replicaNote{Group: group.ID, ID: id, Stream: h.Runtime.Rand(), RebuiltAt: group.RebuiltAt}
 	if slices.Contains(group.Founders, id) {
 		// Index 1 is never in the log, so every later member starts from a copy, which names the founders.
 		note.Checkpoint = checkpoint{Index: 1, Term: 1, Conf: conf{Voters: slices.Sorted(slices.Values(group.Founders))}}
@@ -57,10 +112,9 @@ func (h *Host) add(group *cluster.Group, id uint64) {
 }
 
 // inherit turns a replica into the only voter of a rebuilt group. It then commits its whole log.
-func (h *Host) inherit(old *Replica, m *cluster.Member) {
+func (h *Host) inherit(old *Replica, group *cluster.Group, m *cluster.Member) {
 	old.stop()
-	note, hard := old.note, hardState{Term: old.hard.Term, Commit: old.hard.Commit}
-	note.ID, note.Checkpoint.Conf = m.Replica, conf{Voters: []uint64{m.Replica}, Revision: m.Since}
+	note, hard := old.note.inherited(group, m), hardState{Term: old.hard.Term, Commit: old.hard.Commit}
 	h.writeAndWait(note.note(), hard.note(old.hardKey), jsonNote(rosterKey, h.revision))
 	var log raftLog
 	old.locked(func() { log, log.slots = *old.log, slices.Clone(old.log.slots) })
@@ -78,6 +132,7 @@ func (h *Host) launch(replicas ...*Replica) {
 	all = slices.CompactFunc(all, func(a, b *Replica) bool { return a.Group == b.Group })
 	h.replicas.Store(&all)
 	for _, r := range replicas {
+		r.locked(func() { r.finished = false })
 		h.Runtime.Go(r.run)
 	}
 }
@@ -95,15 +150,14 @@ func (h *Host) drop(replicas []*Replica, notes ...wal.Note) {
 	}
 }
 
-// removeFolders deletes the files of groups that no longer name this node. The files of a replica that was
-// lost with its log stay until then, since its successor need not copy those again.
+// removeFolders deletes the folders of groups that no longer name this node. A replica that was set aside has its
+// own links to its files. These stay until then, since its successor need not copy them again.
 func (h *Host) removeFolders(view *cluster.View) {
-	names, err := h.FS.List(groupsDir)
-	for _, name := range names {
-		id, notGroup := strconv.Atoi(name)
-		if notGroup == nil && id >= 0 && id < len(view.Groups) && h.Replica(timeline.GroupID(id)) == nil &&
+	groups, err := h.folders()
+	for _, id := range groups {
+		if int(id) < len(view.Groups) && h.Replica(id) == nil &&
 			!slices.ContainsFunc(view.Groups[id].Members, func(m cluster.Member) bool { return m.Node == h.Name }) {
-			err = cmp.Or(h.FS.RemoveAll(groupsDir+"/"+name), err)
+			err = cmp.Or(h.FS.RemoveAll(groupDir(id)), err)
 		}
 	}
 	if err != nil {

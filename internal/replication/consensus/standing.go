@@ -1,6 +1,10 @@
 package consensus
 
-import "slices"
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
 
 // caughtUpEntries is how many committed entries a replica may have yet to apply and still count as current.
 const caughtUpEntries = 256
@@ -14,18 +18,21 @@ const (
 	current                 // it could serve at once
 )
 
-// aside is what a replica says of its machine with each Raft message. No answer to a client depends on it.
-type aside struct {
+// remark is what a replica says of itself with each Raft message.
+type remark struct {
 	standing standing
 	// cover, from a leader, is the standing that a majority has without the receiver.
 	cover standing
 	saved uint64 // the index of the sender's checkpoint
 	tally uint64 // the sender's, which a resting replica takes as its own
+	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
+	following uint64
+	lineage   lineage
 }
 
-// heard is a peer's last aside.
+// heard is a peer's last remark.
 type heard struct {
-	aside
+	remark
 	at uint64 // in ticks
 }
 
@@ -69,15 +76,15 @@ func (r *Replica) standingOf(id uint64) standing {
 	return unfit
 }
 
-// asideFor returns what to send with a message to a peer.
-func (r *Replica) asideFor(to uint64) aside {
-	a := aside{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally}
+// remarkFor returns what to send with a message to a peer.
+func (r *Replica) remarkFor(m *pb.Message) remark {
+	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	if !r.leading {
 		return a
 	}
 	voters, count := r.conf().Voters, [current + 1]int{}
 	for _, id := range voters {
-		if id != to {
+		if id != m.GetTo() {
 			count[r.standingOf(id)]++
 		}
 	}
@@ -89,9 +96,9 @@ func (r *Replica) asideFor(to uint64) aside {
 	return a
 }
 
-// hear takes the aside of a message.
-func (r *Replica) hear(from uint64, a aside) {
-	if r.isVoter(from) {
+// hear takes the remark of a message.
+func (r *Replica) hear(from uint64, a remark) {
+	if r.isVoter(from) || slices.Contains(r.conf().Learners, from) {
 		r.heard[from] = heard{a, r.ticks}
 	}
 	if from != r.leader {

@@ -84,7 +84,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, CaughtUp: r.caughtUp(), Leads: r.established()}
-	report.LastIndex = r.log.last()
+	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.undeclared()
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.conf().Revision

@@ -18,7 +18,7 @@ import (
 // entries are sent from, and kept in, the buffers that they came in. docs/formats/consensus.md draws it.
 
 const (
-	frameVersion = 2
+	frameVersion = 3
 	// inlineBytes is the size up to which copying an entry costs less than a part of its own.
 	inlineBytes = 1024
 	// frameBytes is the size at which a frame is sent without waiting for the flush.
@@ -57,7 +57,7 @@ func (f *frame) bytes(data []byte) {
 	}
 }
 
-func (f *frame) add(group timeline.GroupID, m *pb.Message, a aside) {
+func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 	index, logTerm, reject := m.GetIndex(), m.GetLogTerm(), uint64(0)
 	if m.GetType() == pb.MsgSnap {
 		index, logTerm = m.GetSnapshot().GetMetadata().GetIndex(), m.GetSnapshot().GetMetadata().GetTerm()
@@ -72,7 +72,10 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a aside) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.saved, a.tally)
+	f.numbers(uint64(a.standing), uint64(a.cover), a.saved, a.tally, a.following, uint64(len(a.lineage)))
+	for _, r := range a.lineage {
+		f.numbers(r.ID, r.Term, r.First)
+	}
 }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
@@ -81,7 +84,7 @@ func (f *frame) finish(mark cluster.Mark) [][]byte {
 	return slices.Concat([][]byte{head.tail}, f.parts, [][]byte{f.tail})
 }
 
-func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, aside) {
+func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	n := new([11]uint64)
 	for i := range n {
 		n[i] = r.Uint()
@@ -96,13 +99,16 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, aside) {
 		})
 	}
 	m.Context = r.Bytes()
-	a := aside{standing(r.Uint()), standing(r.Uint()), r.Uint(), r.Uint()}
+	a := remark{standing(r.Uint()), standing(r.Uint()), r.Uint(), r.Uint(), r.Uint(), nil}
+	for range r.Below(reignsKept + 1) {
+		a.lineage = append(a.lineage, reign{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
+	}
 	r.Bad = r.Bad || !slices.Contains(peerMessages, m.GetType()) || max(a.standing, a.cover) > current
 	return timeline.GroupID(n[0]), m, a
 }
 
 // readFrame passes on the sender's mark, and then each of its messages.
-func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message, aside)) error {
+func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.GroupID, *pb.Message, remark)) error {
 	r := varint.Reader{Rest: data}
 	version := r.Uint()
 	mark := cluster.Mark{Disk: r.Uint(), Boot: r.Uint(), Nonce: r.Uint(), Synced: r.Uint()}
@@ -138,7 +144,7 @@ func (r *Replica) send(m *pb.Message) {
 		i = len(h.outbox.frames)
 		h.outbox.frames = append(h.outbox.frames, frame{addr: addr, tail: make([]byte, 0, 128)})
 	}
-	h.outbox.frames[i].add(r.Group, m, r.asideFor(m.GetTo()))
+	h.outbox.frames[i].add(r.Group, m, r.remarkFor(m))
 	full := h.outbox.frames[i].size >= frameBytes
 	h.outbox.mu.Unlock()
 	if full {
@@ -158,7 +164,7 @@ func (h *Host) flush() {
 }
 
 func (h *Host) receive(req *rpc.Request) {
-	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message, a aside) {
+	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message, a remark) {
 		if r := h.Replica(group); r != nil && r.ID == m.GetTo() {
 			h.learnAddress(group, m.GetFrom(), req.From)
 			r.step(m, a, req.From)

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"reflect"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -24,12 +25,14 @@ func appendMessage(sizes ...int) *pb.Message {
 	return m
 }
 
-func asideOf(i int) aside { return aside{current, behind, uint64(i), 1 << 40} }
+func remarkOf(i int) remark {
+	return remark{current, behind, uint64(i), 1 << 40, 7, lineage{{ID: 7, Term: 3, First: 2}}}
+}
 
 func encodeFrame(mark cluster.Mark, messages ...*pb.Message) []byte {
 	f := frame{tail: make([]byte, 0, 4096)}
 	for i, m := range messages {
-		f.add(timeline.GroupID(i), m, asideOf(i))
+		f.add(timeline.GroupID(i), m, remarkOf(i))
 	}
 	return bytes.Join(f.finish(mark), nil)
 }
@@ -39,8 +42,8 @@ func TestAFrameCarriesItsMarkAndMessages(t *testing.T) {
 	sent := []*pb.Message{appendMessage(), appendMessage(1, inlineBytes, inlineBytes+1, 5, 1<<20), appendMessage(9)}
 	var seen cluster.Mark
 	var got []*pb.Message
-	err := readFrame(encodeFrame(mark, sent...), func(m cluster.Mark) { seen = m }, func(group timeline.GroupID, m *pb.Message, a aside) {
-		if int(group) != len(got) || a != asideOf(len(got)) || !proto.Equal(m, sent[group]) {
+	err := readFrame(encodeFrame(mark, sent...), func(m cluster.Mark) { seen = m }, func(group timeline.GroupID, m *pb.Message, a remark) {
+		if int(group) != len(got) || !reflect.DeepEqual(a, remarkOf(len(got))) || !proto.Equal(m, sent[group]) {
 			t.Errorf("message %d came changed, for group %d", len(got), group)
 		}
 		got = append(got, m)
@@ -54,7 +57,7 @@ func FuzzFrame(f *testing.F) {
 	f.Add(encodeFrame(cluster.Mark{Disk: 9}, appendMessage(3, 0, 40), appendMessage()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		carried := 0
-		_ = readFrame(data, func(cluster.Mark) {}, func(_ timeline.GroupID, m *pb.Message, _ aside) {
+		_ = readFrame(data, func(cluster.Mark) {}, func(_ timeline.GroupID, m *pb.Message, _ remark) {
 			for _, e := range m.Entries {
 				carried += 1 + len(e.Data)
 			}

@@ -74,7 +74,7 @@ func (l *Log) discard(first, keep uint64) bool {
 func (l *Log) offerSpare(s *segment) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !s.full || len(l.spares) >= maxSpares {
+	if !s.full || len(l.spares) >= maxSpares || l.cfg.Linked != nil && l.cfg.Linked() {
 		return false
 	}
 	l.spares = append(l.spares, spare{s.name(), s.bytes, l.cfg.Runtime.Elapsed() + spareLife})

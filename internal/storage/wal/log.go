@@ -57,6 +57,8 @@ type Config struct {
 	Fatal func(error)
 	// SegmentBytes is the size at which a segment ends. Zero means the default.
 	SegmentBytes int
+	// Linked, if set, reports whether a segment's file may have another name. No file is then used again.
+	Linked func() bool
 }
 
 // Log is an open log. Any task may call its methods.

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -154,12 +153,17 @@ func (r *recovery) load(s *segment) (err error) {
 
 // hasBatch reports whether the loaded segment has the header of a batch at or after an offset.
 func (r *recovery) hasBatch(s *segment, offset int) bool {
+	return r.nextBatch(s, offset) < len(r.content)
+}
+
+// nextBatch returns the offset of the first such header, or the length of the segment.
+func (r *recovery) nextBatch(s *segment, offset int) int {
 	for ; offset < len(r.content); offset += disk.BlockBytes {
 		if _, ok := s.salt.headerAt(r.content, offset); ok {
-			return true
+			return offset
 		}
 	}
-	return false
+	return len(r.content)
 }
 
 // replaySegment replays the loaded segment up to its first batch that is not intact, and reports whether it
@@ -188,14 +192,7 @@ func (r *recovery) replaySegment(s *segment) (continued bool, err error) {
 func (r *recovery) replayBatch(s *segment) {
 	offset := r.end + batchHeader
 	for _, record := range r.records {
-		switch record.kind {
-		case entryRecord:
-			r.replay(record.Entry, Position{s.number, uint32(offset), uint32(len(record.Data))})
-		case noteRecord:
-			r.keep(Note{record.key, bytes.Clone(record.Data)})
-		case deletionRecord:
-			r.keep(Note{Key: record.key})
-		}
+		r.replayRecord(s, offset, record)
 		offset += record.size()
 	}
 }

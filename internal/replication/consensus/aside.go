@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// A replica that may be stale, damaged or of another history is set aside: it never runs again, and a folder of its
+// own keeps its files, the node's log and a record. Those are hard links, so they take no time and no room, and the
+// replica's successor finds the files where they were. release.go decides when a copy may go.
+
+const (
+	asideDir      = "aside"
+	recordLabel   = "record"
+	unfinishedDir = asideDir + "/unfinished"
+)
+
+// doubt is why a replica is set aside.
+type doubt struct {
+	Reason string
+	Whole  bool // it voted, and has neither lost nor forgotten an entry that it acknowledged
+}
+
+// copyRecord describes a copy that is set aside.
+type copyRecord struct {
+	doubt
+	ID      uint64
+	Disk    uint64
+	Replica replicaNote
+	Hard    hardState
+	Lineage lineage
+	// The log has every entry up to Reach, whose term is ReachTerm. Past damage, it has others up to End.
+	Reach, ReachTerm, End uint64
+}
+
+// Copy is what remains of a replica that was set aside.
+type Copy struct {
+	copyRecord
+	host *Host
+	dir  string
+
+	mu sync.Mutex
+	verdict
+	salvaging salvaging
+}
+
+func (h *Host) copies() []*Copy { return *h.aside.Load() }
+
+// standAside has the replica set aside soon. It may be called with the lock held.
+func (r *Replica) standAside(why doubt) {
+	if r.leaving.Swap(true) {
+		return
+	}
+	h := r.host
+	h.Runtime.Go(func() {
+		h.roster.Acquire(1, sched.Forever)
+		defer h.roster.Release(1)
+		if h.Replica(r.Group) == r {
+			// Until the view stops naming the replica, it must not start again with no memory.
+			h.barred[r.Group] = r.ID
+			h.setAside([]*Replica{r}, why, jsonNote(barredKey, h.barred))
+		}
+	})
+}
+
+// setAside stops replicas and keeps a copy of each. It then drops them, in one write with any further notes.
+func (h *Host) setAside(replicas []*Replica, why doubt, notes ...wal.Note) {
+	for _, r := range replicas {
+		r.stop()
+	}
+	h.writeAndWait()
+	for _, r := range replicas {
+		record := r.record(why)
+		for attempt := 0; ; attempt++ {
+			err := h.keep(record)
+			if err == nil {
+				break
+			}
+			if attempt%50 == 0 {
+				r.logger.Error("cannot set the replica aside yet", "error", err)
+			}
+			sched.Sleep(h.Runtime, retryPause)
+		}
+	}
+	h.drop(replicas, notes...)
+}
+
+func (r *Replica) record(why doubt) copyRecord {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.log.last()
+	term, _ := r.log.term(last)
+	why.Whole = why.Whole && r.isVoter(r.ID)
+	return copyRecord{
+		doubt: why, Disk: r.host.marks.disk(), Replica: r.note, Hard: r.hard, Lineage: r.lineage, Reach: last, ReachTerm: term, End: last,
+	}
+}
+
+// keep makes the folder of a copy, which appears whole or not at all.
+func (h *Host) keep(record copyRecord) error {
+	record.ID = h.Runtime.Rand() | 1
+	c := &Copy{copyRecord: record, host: h, dir: cluster.AsideFolder(record.Replica.Group, record.ID)}
+	err := errors.Join(h.FS.RemoveAll(unfinishedDir),
+		h.linkFiles(groupDir(record.Replica.Group), unfinishedDir), h.linkFiles(logDir, path.Join(unfinishedDir, logDir)))
+	if err == nil {
+		_, err = h.writeSealed(unfinishedDir, recordLabel, jsonNote("", record).Value)
+	}
+	if err == nil {
+		err = h.FS.Rename(unfinishedDir, c.dir)
+	}
+	if err == nil {
+		err = h.FS.SyncDir(asideDir)
+	}
+	if err != nil {
+		return err
+	}
+	h.Log.Warn("set a replica aside", "group", record.Replica.Group, "reason", record.Reason, "folder", c.dir)
+	h.aside.Store(new(slices.Concat(h.copies(), []*Copy{c})))
+	h.copyKept.Notify()
+	return nil
+}
+
+// linkFiles durably gives a folder those finished files of another that it lacks.
+func (h *Host) linkFiles(from, to string) error {
+	if err := errors.Join(h.FS.MakeDir(from), h.FS.MakeDir(to)); err != nil {
+		return err
+	}
+	names, err := h.FS.List(from)
+	for _, name := range names {
+		label := disk.LabelOf(name)
+		if label == "" || label == listLabel || label == recordLabel || name == logDir || strings.HasPrefix(name, strayPrefix) {
+			continue
+		}
+		// A running log may remove a segment that nothing needs.
+		if failure := h.FS.Link(path.Join(from, name), path.Join(to, name)); !errors.Is(failure, fs.ErrExist) && !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return errors.Join(err, h.FS.SyncDir(to))
+}
+
+// loadCopies finds the copies that earlier boots set aside. One whose record is unreadable is left alone.
+func (h *Host) loadCopies() error {
+	if err := h.FS.RemoveAll(unfinishedDir); err != nil {
+		return err
+	}
+	names, err := h.FS.List(asideDir)
+	var copies []*Copy
+	for _, name := range names {
+		c := &Copy{host: h, dir: path.Join(asideDir, name)}
+		if strings.HasPrefix(name, strayPrefix) {
+			err = errors.Join(err, h.FS.RemoveAll(c.dir))
+			continue
+		}
+		records, failure := readLabelled[copyRecord](h, c.dir, recordLabel)
+		if len(records) == 0 {
+			h.Log.Error("a copy that was set aside has no readable record; remove it by hand if it is not needed", "folder", c.dir, "error", failure)
+			continue
+		}
+		c.copyRecord = records[0]
+		copies = append(copies, c)
+	}
+	h.aside.Store(&copies)
+	return err
+}
+
+func (h *Host) writeSealed(dir, label string, data []byte) (name string, err error) {
+	w, err := disk.CreateSealed(h.FS, dir, label)
+	if err != nil {
+		return "", err
+	}
+	_, _ = w.Write(data) // Seal reports the error
+	return w.Seal()
+}
+
+// readLabelled decodes the sealed files with a label, which hold notes. It returns those that it can read.
+func readLabelled[T any](h *Host, dir, label string) (values []T, err error) {
+	names, err := h.FS.List(dir)
+	for _, name := range names {
+		if disk.LabelOf(name) != label {
+			continue
+		}
+		var data bytes.Buffer
+		var value T
+		n := notes{err: disk.ReadSealed(h.FS, path.Join(dir, name), &data), values: map[string][]byte{}}
+		n.values[name] = data.Bytes()
+		n.read(name, &value)
+		if err = errors.Join(err, n.err); n.err == nil {
+			values = append(values, value)
+		}
+	}
+	return values, err
+}
+
+// Aside describes the copies that the node has set aside.
+func (h *Host) Aside() (reports []cluster.AsideReport) {
+	for _, c := range h.copies() {
+		c.mu.Lock()
+		reports = append(reports, cluster.AsideReport{
+			ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Whole: c.Whole,
+			LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,
+			Surplus: c.surplus, Closes: c.closes,
+		})
+		c.mu.Unlock()
+	}
+	return reports
+}

@@ -1,0 +1,79 @@
+package consensus
+
+import (
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// When a whole majority is rolled back together, no disk may remember what was lost. The routers do: each repeats
+// to a group's leader the last acknowledgment that it had. This is a best effort, since a router keeps that only
+// in memory.
+
+type echoes struct {
+	stored atomic.Pointer[cluster.Stamp] // the last applied entry that stored something
+	// doubted is an echo that the log does not hold. lacks is set once the replica is sure that it led after that.
+	doubted cluster.Echo
+	lacks   cluster.Gap
+}
+
+// Echo returns what to send with an acknowledgment, for the router to repeat. It takes no lock, so a proposal's
+// done may call it. A zero Echo says nothing, and the router should keep its last.
+func (r *Replica) Echo() cluster.Echo {
+	stamp, group := r.stored.Load(), r.host.group(r.Group)
+	if stamp == nil || group == nil {
+		return cluster.Echo{}
+	}
+	return cluster.Echo{Stamp: *stamp, ReckonedAt: group.ReckonedAt}
+}
+
+// CheckEcho comes before a leader serves a router's write or read. It refuses them all from when an echo shows
+// that the log has lost acknowledged entries until control has declared the gap.
+func (r *Replica) CheckEcho(echo cluster.Echo) error {
+	group := r.host.group(r.Group)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if group == nil || !r.leading {
+		return nil
+	}
+	if r.doubted.Index != 0 && r.doubted.ReckonedAt == group.ReckonedAt {
+		return &rpc.Error{Code: rpc.NotLeader}
+	}
+	if echo.Index == 0 || echo.ReckonedAt != group.ReckonedAt || r.holds(echo.Stamp) {
+		return nil
+	}
+	r.doubted, r.lacks = echo, cluster.Gap{}
+	r.host.Runtime.Go(func() { r.judge(echo) })
+	return &rpc.Error{Code: rpc.NotLeader}
+}
+
+func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && r.lineage.allows(s) }
+
+// judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.
+func (r *Replica) judge(echo cluster.Echo) {
+	_, err := r.Read(accountTimeout)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.doubted != echo:
+	case err != nil || r.holds(echo.Stamp):
+		r.doubted = cluster.Echo{}
+	default:
+		// The histories part where the echo's reign ends here. If it is unknown here, the newest guess must do.
+		parting := r.lineage.upTo(echo.Index).newest()
+		if i := r.lineage.index(echo.Reign); i >= 0 && i+1 < len(r.lineage) {
+			parting = r.lineage[i+1]
+		}
+		r.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: parting.Floor, Shown: echo.Stamp}
+		r.logger.Error("a router was told of entries that the log does not hold", "index", echo.Index)
+	}
+}
+
+// undeclared returns the gap that an echo has shown, until control has reckoned with it.
+func (r *Replica) undeclared() cluster.Gap {
+	if group := r.host.group(r.Group); group != nil && group.ReckonedAt == r.doubted.ReckonedAt {
+		return r.lacks
+	}
+	return cluster.Gap{}
+}

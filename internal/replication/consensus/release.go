@@ -1,0 +1,202 @@
+package consensus
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A copy goes only once its group is known to hold all that it does, or an operator has accepted the loss of the
+// rest. Until then the node holds it against the group's leader again and again. It salvages any surplus, and
+// reports it to control, which declares a gap until that is done.
+
+const (
+	reviewPause    = 500 * time.Millisecond
+	accountTimeout = time.Second
+)
+
+// verdict is what the last review of a copy found.
+type verdict struct {
+	surplus cluster.Gap
+	closes  []uint64
+}
+
+type accountRequest struct {
+	Group   timeline.GroupID
+	Replica uint64 // the member that is asked, so that no replica from before a rebuilding answers
+}
+
+// account is a confirmed leader's word on its log.
+type account struct {
+	Lineage lineage
+	Commit  uint64
+	Voters  int // those that keep up
+}
+
+func (a account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.allows(s) }
+
+func (h *Host) serveAccount(_ string, req accountRequest) (a account, err error) {
+	r := h.Replica(req.Group)
+	if r == nil || r.ID != req.Replica || r.Leads() == 0 {
+		return a, &rpc.Error{Code: rpc.NotLeader}
+	}
+	if _, err := r.Read(accountTimeout); err != nil {
+		return a, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	a = account{r.lineage, r.hard.Commit, 1}
+	for _, p := range r.followers() {
+		if !p.IsLearner && r.keepsUp(p) {
+			a.Voters++
+		}
+	}
+	return a, nil
+}
+
+// askAccount tries the members of a group until one answers as its leader.
+func (h *Host) askAccount(view *cluster.View, group *cluster.Group) (a account, err error) {
+	err = errors.New("no member of the group is up")
+	for _, m := range group.Members {
+		if node := view.Node(m.Node); err != nil && !node.Down && view.Intact(m) {
+			a, err = rpc.CallJSON[account](h.Endpoint, node.Addr, rpc.KindLineage, accountTimeout, accountRequest{group.ID, m.Replica})
+		}
+	}
+	return a, err
+}
+
+// claim returns the last entry of a copy that its group has to hold. An entry that the copy does not know to be
+// committed may have been replaced in the ordinary way, unless the group has lost some.
+func (c *copyRecord) claim(group *cluster.Group) cluster.Stamp {
+	if group.RebuiltAt != c.Replica.RebuiltAt || len(group.Gaps) > 0 {
+		return c.Lineage.stamp(c.End)
+	}
+	return c.Lineage.stamp(min(c.Hard.Commit, c.Reach))
+}
+
+// superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
+func (h *Host) superfluous(r *Replica, view *cluster.View) bool {
+	group := h.group(r.Group)
+	record := r.record(doubt{})
+	if group == nil || len(group.Gaps) > 0 || group.RebuiltAt != record.Replica.RebuiltAt {
+		return false
+	}
+	a, err := h.askAccount(view, group)
+	return err == nil && a.holds(record.claim(group))
+}
+
+func (h *Host) reviewLoop() {
+	for {
+		for len(h.copies()) == 0 {
+			h.copyKept.Wait(sched.Forever)
+		}
+		sched.Sleep(h.Runtime, reviewPause)
+		for _, c := range h.copies() {
+			view := h.view.Load()
+			if int(c.Replica.Group) < len(view.Groups) && c.review(view, &view.Groups[c.Replica.Group]) {
+				h.release(c)
+			}
+		}
+	}
+}
+
+// review holds the copy against its group, and reports whether it may go.
+func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
+	a, err := c.host.askAccount(view, group)
+	if err != nil {
+		return false
+	}
+	claim, control := c.claim(group), group.ID == cluster.ControlGroup
+	// Every node has the view, so of control's copy only an archive of schemes can be missed.
+	held := a.holds(claim) || control && len(c.Replica.Checkpoint.Files) <= 1
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s, accepted := &c.salvaging, slices.Contains(group.Accepted, c.ID)
+	if s.into != group.RebuiltAt && s.state != beingSalvaged {
+		*s = salvaging{into: group.RebuiltAt}
+	}
+	held = held || s.state == salvaged && s.leftover.Until == 0
+	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || s.state == salvageFailed && !accepted) {
+		s.state = beingSalvaged
+		c.host.Runtime.Go(func() { c.salvage(a) })
+	}
+	c.verdict = verdict{}
+	switch {
+	case held:
+		c.closes = c.closable(group)
+	case accepted:
+	case s.state == salvaged:
+		c.surplus = cluster.Gap{ID: c.ID, From: s.leftover.From, Until: s.leftover.Until, Shown: claim}
+	default:
+		c.surplus = cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: claim}
+	}
+	return (held || accepted) && s.state != beingSalvaged && c.needless(view, group, a)
+}
+
+// parting returns the index up to which the copy and its group agree.
+func (c *Copy) parting(a account) uint64 { return c.Lineage.common(a.Lineage, min(a.Commit, c.End)) }
+
+// partingFloor returns a time below which the copy has no point that its group lacks.
+func (c *Copy) partingFloor(a account) int64 {
+	parting := c.parting(a)
+	floor := max(c.Lineage.floorAfter(parting), a.Lineage.floorAfter(parting))
+	if cp := c.Replica.Checkpoint; cp.Index <= parting {
+		floor = max(floor, cp.Floor)
+	}
+	return floor
+}
+
+// closable returns the gaps that are filled, or nearer to it, once the group holds all that the copy does.
+func (c *Copy) closable(group *cluster.Group) (ids []uint64) {
+	for _, gap := range group.Gaps {
+		shown := gap.Shown.Index != 0 && gap.Shown.Index <= c.Reach && c.Lineage.allows(gap.Shown)
+		if gap.ID == c.ID || shown || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) {
+			ids = append(ids, gap.ID)
+		}
+	}
+	return ids
+}
+
+// needless reports whether a group that holds all of a copy has no more use for it. It has while it has a gap, and
+// until it is back at full strength, unless the copy stands in the way of that.
+func (c *Copy) needless(view *cluster.View, group *cluster.Group, a account) bool {
+	node := view.Node(c.host.Name)
+	strong := a.Voters >= len(group.Members) && (group.ID == cluster.ControlGroup || a.Voters >= view.Settings.Replicas)
+	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || node != nil && node.Full && a.Voters > 1)
+}
+
+// release removes a copy. Its folder is renamed first, so that a crash leaves no part of one.
+func (h *Host) release(c *Copy) {
+	doomed := path.Join(asideDir, strayPrefix+path.Base(c.dir))
+	h.roster.Acquire(1, sched.Forever)
+	err := h.FS.Rename(c.dir, doomed)
+	if err == nil {
+		err = h.FS.SyncDir(asideDir)
+		h.aside.Store(new(slices.DeleteFunc(slices.Clone(h.copies()), func(other *Copy) bool { return other == c })))
+	}
+	h.roster.Release(1)
+	if err != nil {
+		h.Log.Warn("cannot remove a copy that was set aside", "folder", c.dir, "error", err)
+		return
+	}
+	h.Log.Info("removing a copy that was set aside", "group", c.Replica.Group, "folder", c.dir)
+	h.removeGently(doomed)
+}
+
+// removeGently leaves what it cannot remove to the next boot.
+func (h *Host) removeGently(dir string) {
+	for _, folder := range []string{path.Join(dir, logDir), dir} {
+		names, _ := h.FS.List(folder)
+		for _, name := range names {
+			_ = disk.RemoveGently(h.Runtime, h.FS, path.Join(folder, name))
+		}
+		_ = h.FS.Remove(folder)
+	}
+}

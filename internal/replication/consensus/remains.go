@@ -1,0 +1,229 @@
+package consensus
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// This file makes what it can of a log that is damaged or gone, and brings a copy back as a replica.
+
+// restoreBytes is how much of a copy's log may wait in memory to be written.
+const restoreBytes = 16 << 20
+
+// fragment is the readable entries of one stream, in order of index.
+type fragment struct {
+	indexes []uint64
+	slots   []slot
+	cut     bool // the log has damage after the last of them
+}
+
+// siftLog returns the fragments of a log by stream, and its notes.
+func (h *Host) siftLog(dir string) (map[uint64]*fragment, *notes, error) {
+	streams := map[uint64]*fragment{}
+	values, err := wal.Sift(h.FS, dir, func(e wal.Entry, pos wal.Position) {
+		f := cmp.Or(streams[e.Stream], &fragment{})
+		kept, _ := slices.BinarySearch(f.indexes, e.Index)
+		f.indexes, f.slots, f.cut = append(f.indexes[:kept], e.Index), append(f.slots[:kept], storedSlot(e, pos)), false
+		streams[e.Stream] = f
+	}, func() {
+		for _, f := range streams {
+			f.cut = true
+		}
+	})
+	return streams, &notes{values: values}, err
+}
+
+// record describes what the fragment adds to a replica's checkpoint. A nil fragment adds nothing.
+func (f *fragment) record(note replicaNote, hard hardState, reason string) copyRecord {
+	cp := note.Checkpoint
+	c := copyRecord{Replica: note, Hard: hard, Lineage: cp.Lineage, Reach: cp.Index, ReachTerm: cp.Term, End: cp.Index}
+	c.Reason, c.Hard.Commit = reason, max(hard.Commit, cp.Index)
+	if f == nil {
+		return c
+	}
+	for i, index := range f.indexes {
+		if index == c.Reach+1 {
+			c.Reach, c.ReachTerm = index, f.slots[i].term
+		}
+		if index > cp.Index {
+			c.End, c.Lineage = index, c.Lineage.put(index, f.slots[i])
+		}
+	}
+	c.Whole = !f.cut && c.Reach == c.End && c.Hard.Commit <= c.End && slices.Contains(cp.Conf.Voters, note.ID)
+	return c
+}
+
+// setAsideLog keeps all that a damaged log still holds, and then removes it.
+func (h *Host) setAsideLog(damage error) error {
+	streams, n, err := h.siftLog(logDir)
+	if err != nil {
+		return err
+	}
+	var self identity
+	n.read(selfKey, &self)
+	for _, key := range n.keys(replicaKey) {
+		var note replicaNote
+		var hard hardState
+		n.read(key, &note)
+		n.read(fmt.Sprint(hardKey, note.Group), &hard)
+		// The damage may have hit the newest note, and the files of the one before may be gone.
+		if listed, ok := h.readList(note.Group); ok && listed.ID == note.ID && listed.Checkpoint.Index > note.Checkpoint.Index {
+			note = listed
+		}
+		record := streams[note.Stream].record(note, hard, damage.Error())
+		record.Disk = self.disk()
+		if err := cmp.Or(n.err, h.keep(record)); err != nil {
+			return err
+		}
+	}
+	if err := h.keepOrphans(streams, true, damage.Error()); err != nil {
+		return err
+	}
+	// The log goes in one step, since a part of it could pass for a whole one.
+	const discarded = logDir + ".damaged"
+	if err := errors.Join(h.FS.RemoveAll(discarded), h.FS.Rename(logDir, discarded), h.FS.SyncDir(".")); err != nil {
+		return err
+	}
+	return errors.Join(h.FS.RemoveAll(discarded), h.FS.MakeDir(logDir))
+}
+
+// keepOrphans sets aside the folders of replicas that neither the log nor a copy accounts for. A folder with no
+// list counts only if the log was lost: otherwise its replica was dropped.
+func (h *Host) keepOrphans(streams map[uint64]*fragment, logLost bool, reason string) error {
+	groups, err := h.folders()
+	for _, group := range groups {
+		note, listed := h.readList(group)
+		names, _ := h.FS.List(groupDir(group))
+		running := slices.ContainsFunc(h.stored, func(r *Replica) bool { return r.Group == group })
+		kept := slices.ContainsFunc(h.copies(), func(c *Copy) bool {
+			return c.Replica.Group == group && (!listed || c.Replica.ID == note.ID && c.End >= note.Checkpoint.Index)
+		})
+		if note.Group = group; !running && !kept && (listed || logLost && len(names) > 0) {
+			err = errors.Join(err, h.keep(streams[note.Stream].record(note, hardState{}, reason)))
+		}
+	}
+	return err
+}
+
+// folders returns the groups that have a folder.
+func (h *Host) folders() (groups []timeline.GroupID, err error) {
+	names, err := h.FS.List(groupsDir)
+	for _, name := range names {
+		if id, notGroup := strconv.ParseUint(name, 10, 32); notGroup == nil {
+			groups = append(groups, timeline.GroupID(id))
+		}
+	}
+	return groups, err
+}
+
+// readList returns the newest list of live files in a group's folder.
+func (h *Host) readList(group timeline.GroupID) (note replicaNote, ok bool) {
+	lists, _ := readLabelled[replicaNote](h, groupDir(group), listLabel)
+	if len(lists) == 0 {
+		return note, false
+	}
+	return slices.MaxFunc(lists, func(a, b replicaNote) int { return cmp.Compare(a.Checkpoint.Index, b.Checkpoint.Index) }), true
+}
+
+// entries passes on the readable entries of the copy's log above an index, in order, until visit fails. An
+// entry's Data is valid only during the call.
+func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
+	dir := path.Join(c.dir, logDir)
+	streams, _, err := c.host.siftLog(dir)
+	f := streams[c.Replica.Stream]
+	if err != nil || f == nil {
+		return err
+	}
+	var failure error
+	_, err = wal.Sift(c.host.FS, dir, func(e wal.Entry, pos wal.Position) {
+		i, found := slices.BinarySearch(f.indexes, e.Index)
+		if failure == nil && e.Stream == c.Replica.Stream && e.Index > above && found && f.slots[i].pos == pos {
+			failure = visit(e)
+		}
+	}, func() {})
+	return cmp.Or(failure, err)
+}
+
+// copyFor returns the copy that a member of a rebuilt group inherits, or nil.
+func (h *Host) copyFor(m *cluster.Member) (heir *Copy) {
+	for _, c := range h.copies() {
+		if c.ID == m.Inherits {
+			return c
+		}
+		if m.Inherits != 0 && c.Replica.ID == m.Inherits {
+			heir = c
+		}
+	}
+	return heir
+}
+
+// restore makes a copy the only voter of a rebuilt group. The copy itself stays as it is.
+func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
+	if err := h.linkFiles(c.dir, groupDir(group.ID)); err != nil {
+		return err
+	}
+	note := c.Replica.inherited(group, m)
+	note.Stream = h.Runtime.Rand()
+	w := logWriter{host: h, stream: note.Stream, log: raftLog{base: note.Checkpoint.Index}}
+	// The new entries must not be released before a replica holds them.
+	h.restoring.Store(h.wal.Segment())
+	defer h.restoring.Store(0)
+	w.term = note.Checkpoint.Term
+	if err := c.entries(note.Checkpoint.Index, w.add); err != nil {
+		return err
+	}
+	hard := hardState{Term: max(c.Hard.Term, w.term), Commit: min(c.Hard.Commit, w.log.last())}
+	r, err := h.newReplica(note, hard, &w.log)
+	if err != nil {
+		return err
+	}
+	h.writeAndWait(note.note(), hard.note(r.hardKey), jsonNote(rosterKey, h.revision))
+	r.logger.Warn("restored a copy that was set aside", "folder", c.dir, "entries_lost", w.lost)
+	h.launch(r)
+	return nil
+}
+
+// logWriter writes a copy's entries to the running log. It puts empty entries in the place of lost ones. From the
+// first of those on the history is a new one, so that a copy which does hold them is seen to hold more.
+type logWriter struct {
+	host          *Host
+	stream, term  uint64
+	log           raftLog
+	lost, unsaved int
+}
+
+func (w *logWriter) add(e wal.Entry) error {
+	for w.term = max(w.term, e.Term); w.log.last()+1 < e.Index; w.lost++ {
+		if w.lost == 0 {
+			w.write(entryReign, w.host.newReignID())
+		} else {
+			w.write(uint8(pb.EntryNormal), nil)
+		}
+	}
+	if w.lost > 0 && e.Type == entryReign {
+		w.write(uint8(pb.EntryNormal), nil)
+	} else {
+		w.write(e.Type, bytes.Clone(e.Data))
+	}
+	return nil
+}
+
+func (w *logWriter) write(kind uint8, data []byte) {
+	e := wal.Entry{Stream: w.stream, Index: w.log.last() + 1, Term: w.term, Type: kind, Data: data}
+	w.log.put(e.Index, storedSlot(e, w.host.wal.Write([]wal.Entry{e}, nil, nil)[0]))
+	if w.unsaved += len(data) + slotBytes; w.unsaved >= restoreBytes {
+		w.host.writeAndWait()
+		w.unsaved = 0
+	}
+}

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"bytes"
+	"path"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+const (
+	salvagePause = 5 * time.Second
+	// workDir holds links to the files of the copy that is being salvaged, which its machine may treat as its own.
+	workDir = asideDir + "/" + strayPrefix + "work"
+)
+
+// Surplus is the part of a copy that its group may lack.
+type Surplus struct {
+	Group timeline.GroupID
+	// Dir and State are those of the copy's checkpoint, as for OpenMachine.
+	Dir   string
+	State []byte
+	// InCheckpoint is set if the checkpoint itself holds some of it, all of which is stamped at or after From.
+	InCheckpoint bool
+	From         int64
+	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
+	Replay func(apply func(entry []byte, surplus bool) error) error
+}
+
+// Leftover is the times, From up to Until, of the points that salvage could not add. It is empty if there are none.
+type Leftover struct{ From, Until int64 }
+
+// Cover extends l over a stretch of time.
+func (l *Leftover) Cover(from, until int64) {
+	if l.Until == 0 {
+		l.From = from
+	}
+	l.From, l.Until = min(l.From, from), max(l.Until, until)
+}
+
+// salvaging is how far the salvage of a copy has come.
+type salvaging struct {
+	state    salvageState
+	into     int64 // the RebuiltAt of the group that took the points
+	leftover Leftover
+}
+
+type salvageState int
+
+const (
+	notSalvaged salvageState = iota
+	beingSalvaged
+	salvageFailed // it is tried again
+	salvaged      // all but the leftover
+)
+
+// salvage offers the copy's surplus to its group. Copies take turns, since each may need as much memory as a replica.
+func (c *Copy) salvage(a account) {
+	h := c.host
+	h.salvageTurn.Acquire(1, sched.Forever)
+	leftover, err := c.offer(a)
+	h.removeGently(workDir)
+	h.salvageTurn.Release(1)
+	state := salvaged
+	if err != nil {
+		h.Log.Warn("cannot salvage a copy yet", "folder", c.dir, "error", err)
+		sched.Sleep(h.Runtime, salvagePause)
+		state = salvageFailed
+	} else {
+		h.Log.Info("salvaged a copy", "folder", c.dir, "whole", leftover.Until == 0)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.salvaging.state, c.salvaging.leftover = state, leftover
+}
+
+func (c *Copy) offer(a account) (Leftover, error) {
+	h, cp, parting := c.host, c.Replica.Checkpoint, c.parting(a)
+	var state bytes.Buffer
+	err := h.FS.RemoveAll(workDir)
+	if err == nil {
+		err = h.linkFiles(c.dir, workDir)
+	}
+	if err == nil && cp.State != "" {
+		err = disk.ReadSealed(h.FS, path.Join(workDir, cp.State), &state)
+	}
+	if err != nil {
+		return Leftover{}, err
+	}
+	return h.Salvage(Surplus{
+		Group: c.Replica.Group, Dir: workDir, State: state.Bytes(), InCheckpoint: parting < cp.Index, From: c.partingFloor(a),
+		Replay: func(apply func([]byte, bool) error) error {
+			return c.entries(cp.Index, func(e wal.Entry) error {
+				if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 {
+					return nil
+				}
+				return apply(e.Data, e.Index > parting)
+			})
+		},
+	})
+}

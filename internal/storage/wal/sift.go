@@ -1,0 +1,86 @@
+package wal
+
+import (
+	"bytes"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+// Sift reads every intact record of the log in dir, which may be damaged, and changes nothing. It calls replay as
+// Open does, and damage at each place where records may be missing. It returns the newest readable notes.
+func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func()) (map[string][]byte, error) {
+	r := recovery{Log: &Log{cfg: Config{FS: fs, Dir: dir}, notes: map[string][]byte{}}, replay: replay}
+	_, found, err := r.list()
+	if err != nil {
+		return nil, err
+	}
+	for i, s := range found {
+		err := r.load(s)
+		if s.file != nil {
+			_ = s.file.Close()
+		}
+		if err != nil {
+			return nil, err
+		}
+		last := i == len(found)-1
+		if continued := r.sift(s, last, damage); continued && (last || found[i+1].number != s.number+1) {
+			damage()
+		}
+	}
+	return r.notes, nil
+}
+
+// sift replays the loaded segment, and reports whether it ended with a final batch. What follows the last batch of
+// the last segment is a torn write or nothing.
+func (r *recovery) sift(s *segment, last bool, damage func()) (continued bool) {
+	for r.end = 0; r.end < len(r.content); {
+		h, ok := s.salt.headerAt(r.content, r.end)
+		if ok {
+			r.records, ok = s.salt.parseBatch(r.records[:0], r.content, r.end, h)
+		}
+		if ok {
+			r.replayBatch(s)
+			if h.final {
+				return true
+			}
+			r.end += h.span()
+			continue
+		}
+		next := r.nextBatch(s, r.end+disk.BlockBytes)
+		if last && next == len(r.content) {
+			return false
+		}
+		r.siftRecords(s, next)
+		damage()
+		r.end = next
+	}
+	if !last {
+		damage()
+	}
+	return false
+}
+
+// siftRecords replays the intact records from r.end up to an offset. Each has a checksum of its own.
+func (r *recovery) siftRecords(s *segment, end int) {
+	for offset := r.end + batchHeader; offset+noteHeader <= end; {
+		size := 1
+		if kind := r.content[offset+recordHeader-1]; kind >= entryRecord && kind <= deletionRecord {
+			if record, ok := s.salt.parseRecord(r.content[offset:end]); ok {
+				r.replayRecord(s, offset, record)
+				size = record.size()
+			}
+		}
+		offset += size
+	}
+}
+
+func (r *recovery) replayRecord(s *segment, offset int, record record) {
+	switch record.kind {
+	case entryRecord:
+		r.replay(record.Entry, Position{s.number, uint32(offset), uint32(len(record.Data))})
+	case noteRecord:
+		r.keep(Note{record.key, bytes.Clone(record.Data)})
+	case deletionRecord:
+		r.keep(Note{Key: record.key})
+	}
+}
