@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"context"
+	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -14,21 +16,14 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
 
+//go:embed chdb.py
+var chdbServer string
+
 const clickHouseTable = `CREATE TABLE readings
 (id String, ts UInt64, voltage Decimal(9,1), load Decimal(9,3), temperature Decimal(9,1))
 ENGINE = MergeTree PARTITION BY intDiv(ts, 86400000) ORDER BY (id, ts)`
 
-const clickHouseConfig = `<yandex>
-<logger><level>warning</level><console>1</console></logger>
-<listen_host>127.0.0.1</listen_host><http_port>%s</http_port>
-<path>./data/</path><mark_cache_size>5368709120</mark_cache_size>
-<profiles><default><max_threads>%d</max_threads></default></profiles>
-<users><default><password></password><networks><ip>127.0.0.1</ip></networks>
-<profile>default</profile><quota>default</quota></default></users>
-<quotas><default></default></quotas>
-</yandex>`
-
-// clickHouse takes its own binary rows, which spares it all parsing.
+// clickHouse is that engine at its fastest: large inserts of its own binary rows, one copy and no sync.
 type clickHouse struct{ peer }
 
 func (c *clickHouse) start(ctx context.Context, s setup, dir string) (pids []int, err error) {
@@ -36,17 +31,21 @@ func (c *clickHouse) start(ctx context.Context, s setup, dir string) (pids []int
 		return nil, err
 	}
 	_, port, _ := net.SplitHostPort(c.address)
-	files := map[string]string{"config.xml": fmt.Sprintf(clickHouseConfig, port, len(s.cpus))}
-	if pids, err = c.launch(ctx, s, dir, files, "clickhouse-server", "--config-file=config.xml"); err != nil {
+	files := map[string]string{"chdb.py": chdbServer}
+	if pids, err = c.launch(ctx, s, dir, files, "python3", "chdb.py", s.chdb, port, strconv.Itoa(len(s.cpus))); err != nil {
 		return nil, err
 	}
-	_, err = c.query(ctx, clickHouseTable, nil)
+	_, err = c.query(ctx, "CSV", clickHouseTable)
 	return pids, err
 }
 
-func (c *clickHouse) query(ctx context.Context, sql string, body []byte) ([]byte, error) {
-	return c.call(ctx, http.MethodPost, "/?query="+url.QueryEscape(sql), body)
+func (c *clickHouse) query(ctx context.Context, format, sql string) ([]byte, error) {
+	var answer bytes.Buffer
+	err := c.call(ctx, http.MethodPost, "/query?format="+format, []byte(sql), &answer)
+	return answer.Bytes(), err
 }
+
+func (*clickHouse) writePoints() int { return 100_000 }
 
 func (*clickHouse) encode(dst []byte, f *fleet.Fleet, batch fleet.BatchID) []byte {
 	idBytes := uint64(f.Config().IDBytes)
@@ -61,15 +60,33 @@ func (*clickHouse) encode(dst []byte, f *fleet.Fleet, batch fleet.BatchID) []byt
 }
 
 func (c *clickHouse) write(ctx context.Context, body []byte) error {
-	_, err := c.query(ctx, "INSERT INTO readings FORMAT RowBinary", body)
-	return err
+	return c.call(ctx, http.MethodPost, "/insert", body, io.Discard)
+}
+
+func (*clickHouse) deferral() time.Duration { return 0 }
+
+func (c *clickHouse) total(ctx context.Context, from, to time.Time, step time.Duration) (totals, error) {
+	const rowBytes = 3 * 8
+	rows, err := c.query(ctx, "RowBinary", fmt.Sprintf(
+		"SELECT intDiv(ts, %d) AS step, count(), toUInt64(sum(load) * 1000) FROM readings WHERE ts >= %d AND ts < %d GROUP BY step",
+		step.Milliseconds(), from.UnixMilli(), to.UnixMilli()))
+	all, word := totals{}, binary.LittleEndian.Uint64
+	for ; len(rows) >= rowBytes; rows = rows[rowBytes:] {
+		all[int64(word(rows))*step.Milliseconds()] = total{word(rows[8:]), word(rows[16:])}
+	}
+	return all, err
+}
+
+func (c *clickHouse) latest(ctx context.Context, out io.Writer) (csvLayout, error) {
+	const sql = "SELECT id, max(ts), argMax(voltage, ts), argMax(load, ts), argMax(temperature, ts) FROM readings GROUP BY id"
+	return 2, c.call(ctx, http.MethodPost, "/query?format=CSVWithNames", []byte(sql), out)
 }
 
 func (c *clickHouse) read(ctx context.Context, meter string, from, to time.Time) (all []reading, err error) {
 	const rowBytes = 8 + 3*4
-	rows, err := c.query(ctx, fmt.Sprintf(
-		"SELECT ts, voltage, load, temperature FROM readings WHERE id = '%s' AND ts >= %d AND ts < %d ORDER BY ts FORMAT RowBinary",
-		meter, from.UnixMilli(), to.UnixMilli()), nil)
+	rows, err := c.query(ctx, "RowBinary", fmt.Sprintf(
+		"SELECT ts, voltage, load, temperature FROM readings WHERE id = '%s' AND ts >= %d AND ts < %d ORDER BY ts",
+		meter, from.UnixMilli(), to.UnixMilli()))
 	for ; len(rows) >= rowBytes; rows = rows[rowBytes:] {
 		r := reading{stamp: int64(binary.LittleEndian.Uint64(rows))}
 		for i := range r.scaled {
@@ -82,7 +99,7 @@ func (c *clickHouse) read(ctx context.Context, meter string, from, to time.Time)
 
 // diskBytes leaves out the parts that a merge has replaced, which stay on disk for some minutes.
 func (c *clickHouse) diskBytes(ctx context.Context) (float64, error) {
-	answer, err := c.query(ctx, "SELECT sum(bytes_on_disk) FROM system.parts WHERE active AND table = 'readings'", nil)
+	answer, err := c.query(ctx, "CSV", "SELECT sum(bytes_on_disk) FROM system.parts WHERE active AND table = 'readings'")
 	if err != nil {
 		return 0, err
 	}

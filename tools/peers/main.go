@@ -1,5 +1,5 @@
-// Command peers gives the same points to Wattshed and to other time-series
-// stores, one after another, and compares what each costs and reads back.
+// Command peers gives the same points to Wattshed and to ClickHouse, one after the other, and compares what each
+// costs and reads back.
 package main
 
 import (
@@ -10,8 +10,10 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
@@ -32,18 +34,19 @@ type setup struct {
 	cpus        []int
 	dir         string
 	connections int
+	chdb        string
+	sealed      bool
+	linger      time.Duration
 }
 
 var systems = map[string]func() system{
-	"wattshed":         func() system { return new(wattshed) },
-	"clickhouse":       func() system { return new(clickHouse) },
-	"victoria-metrics": func() system { return new(victoriaMetrics) },
-	"influxdb":         func() system { return new(influxDB) },
+	"wattshed":   func() system { return new(wattshed) },
+	"clickhouse": func() system { return new(clickHouse) },
 }
 
 func main() {
 	s := setup{fleet: fleet.Defaults()}
-	// Not every peer drops a repeated batch, so none is sent.
+	// ClickHouse would store a repeated batch twice, so none is sent.
 	s.fleet.ReplayShare = 0
 	flag.IntVar(&s.fleet.Meters, "meters", 1_000_000, "size of the fleet")
 	flag.DurationVar(&s.fleet.Interval, "interval", s.fleet.Interval, "time between reports; the delays and Wattshed's late window shrink with it")
@@ -52,7 +55,10 @@ func main() {
 	flag.StringVar(&s.cpuList, "server-cpus", "0-3", "the CPUs of all the server processes")
 	flag.StringVar(&s.dir, "dir", "", "folder under which the servers keep their data (default the temporary folder)")
 	flag.IntVar(&s.connections, "connections", 16, "batches in flight")
-	names := flag.String("systems", "wattshed,clickhouse,victoria-metrics,influxdb", "the systems to run, in order")
+	flag.StringVar(&s.chdb, "chdb", "node_modules/@chdb/lib-linux-x64-gnu/libchdb.so", "ClickHouse's library, from: npm install --ignore-scripts chdb@3.4.0")
+	flag.BoolVar(&s.sealed, "sealed", true, "wait for the late window to pass; if false, Wattshed is read with its window open, and its settled figures leave out sealing")
+	flag.DurationVar(&s.linger, "linger", 0, "how long to leave each system running after its trial, for profiles or other queries")
+	names := flag.String("systems", "wattshed,clickhouse", "the systems to run, in order")
 	rounds := flag.Int("rounds", 1, "how often to run each")
 	flag.Parse()
 	s.fleet.Duration, s.fleet.MaxDelay = reports*s.fleet.Interval, delayIntervals*s.fleet.Interval
@@ -69,6 +75,9 @@ func compare(ctx context.Context, s setup, names []string, rounds int) (err erro
 	if s.cpus, err = testbed.ParseCPUs(s.cpuList); err != nil {
 		return err
 	}
+	if s.chdb, err = filepath.Abs(s.chdb); err != nil {
+		return err
+	}
 	for _, name := range names {
 		if systems[name] == nil {
 			return fmt.Errorf("there is no system %q", name)
@@ -78,15 +87,13 @@ func compare(ctx context.Context, s setup, names []string, rounds int) (err erro
 	var failures []error
 	for range rounds {
 		for _, name := range names {
-			result, err := runTrial(ctx, s, systems[name]())
+			err := runTrial(ctx, s, name)
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
 			if err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", name, err))
-				continue
 			}
-			fmt.Println(result.row(name))
 		}
 	}
 	return errors.Join(failures...)

@@ -11,14 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/veltra-grid/wattshed/internal/command/bench"
-	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
 
 const startTimeout = 30 * time.Second
@@ -29,7 +27,6 @@ var peerClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 25
 type peer struct {
 	cmd     *exec.Cmd
 	address string
-	dataDir string
 }
 
 func freeAddress() (string, error) {
@@ -58,9 +55,9 @@ func (p *peer) launch(ctx context.Context, s setup, dir string, files map[string
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
-	p.cmd, p.dataDir = cmd, filepath.Join(dir, "data")
+	p.cmd = cmd
 	for deadline := time.Now().Add(startTimeout); time.Now().Before(deadline) && ctx.Err() == nil; bench.Sleep(ctx, 100*time.Millisecond) {
-		if _, err := p.call(ctx, http.MethodGet, "/ping", nil); err == nil {
+		if p.call(ctx, http.MethodGet, "/ping", nil, io.Discard) == nil {
 			return []int{cmd.Process.Pid}, nil
 		}
 	}
@@ -75,41 +72,33 @@ func (p *peer) stop() {
 	}
 }
 
-func (p *peer) call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+p.address+path, bytes.NewReader(body))
+func (p *peer) call(ctx context.Context, method, path string, body []byte, answer io.Writer) error {
+	req, err := http.NewRequestWithContext(ctx, method, p.url()+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	resp, err := peerClient.Do(req)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer resp.Body.Close()
-	answer, err := io.ReadAll(resp.Body)
 	if resp.StatusCode/100 != 2 {
-		return nil, fmt.Errorf("%s: %.300s", resp.Status, answer)
+		text, _ := io.ReadAll(resp.Body)
+		return fmt.Errorf("%s: %.300s", resp.Status, text)
 	}
-	return answer, err
+	_, err = io.Copy(answer, resp.Body)
+	return err
 }
 
-func (p *peer) deferral() time.Duration { return 0 }
+func (p *peer) url() string { return "http://" + p.address }
 
-func (p *peer) diskBytes(context.Context) (float64, error) { return folderBytes(p.dataDir) }
-
-// lineProtocol is the encoding of the systems that take text.
-type lineProtocol struct{}
-
-func (lineProtocol) encode(dst []byte, f *fleet.Fleet, batch fleet.BatchID) []byte {
-	return f.AppendLines(dst, batch)
-}
-
-// folderBytes passes over files that vanish while it counts, and over caches.
+// folderBytes passes over files that vanish while it counts.
 func folderBytes(dir string) (total float64, err error) {
 	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if path == dir {
 			return err
 		}
-		if err != nil || strings.HasSuffix(path, "/cache") {
+		if err != nil {
 			return fs.SkipDir
 		}
 		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {

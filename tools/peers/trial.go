@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
+	"log"
 	"math"
 	"os"
 	"slices"
@@ -42,11 +44,18 @@ type system interface {
 	// start returns the ids of the server processes. Stop is called even if it fails.
 	start(ctx context.Context, s setup, dir string) ([]int, error)
 	stop()
+	url() string
+	// writePoints is how many points a write must have before no further batch is joined to it.
+	writePoints() int
 	encode(dst []byte, f *fleet.Fleet, batch fleet.BatchID) []byte
 	write(ctx context.Context, body []byte) error
 	// deferral is how long after its stamp a point may still cause work.
 	deferral() time.Duration
 	read(ctx context.Context, meter string, from, to time.Time) ([]reading, error)
+	// total adds up the whole fleet's load.
+	total(ctx context.Context, from, to time.Time, step time.Duration) (totals, error)
+	// latest writes each meter's last reading as CSV.
+	latest(ctx context.Context, out io.Writer) (csvLayout, error)
 	// diskBytes is the size of one copy of the data, without a write-ahead log.
 	diskBytes(ctx context.Context) (float64, error)
 }
@@ -57,45 +66,65 @@ type result struct {
 	writeCPU, settledCPU float64
 	resident, disk       float64
 	acks, reads          bench.Percentiles
+	totals               [len(stepIntervals)]cost
+	latest               cost
 }
 
-const tableHead = "| System | Points/s | Points per CPU-second, writing | The same, settled | Ack p50 / p99 ms | Peak memory, B a meter | Disk, B a point | Read p50 / p99 ms |\n" +
-	"|---|--:|--:|--:|--:|--:|--:|--:|"
+const tableHead = "| System | Points/s | Points per CPU-second, writing | The same, settled | Ack p50 / p99 ms | Peak memory, B a meter | Disk, B a point | Read p50 / p99 ms |" +
+	" Fleet's load by 20 reports, ms; CPU-seconds | By 7 reports | Latest of all |\n" +
+	"|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|"
 
 func (r result) row(name string) string {
-	return fmt.Sprintf("| %s | %.0f k | %.0f k | %.0f k | %.0f / %.0f | %.0f | %.1f | %.2f / %.2f |", name,
+	return fmt.Sprintf("| %s | %.0f k | %.0f k | %.0f k | %.0f / %.0f | %.0f | %.1f | %.2f / %.2f | %v | %v | %v |", name,
 		r.points/r.writing.Seconds()/1e3, r.points/r.writeCPU/1e3, r.points/r.settledCPU/1e3,
-		r.acks.P50, r.acks.P99, r.resident/r.meters, r.disk/r.points, r.reads.P50, r.reads.P99)
+		r.acks.P50, r.acks.P99, r.resident/r.meters, r.disk/r.points, r.reads.P50, r.reads.P99, r.totals[0], r.totals[1], r.latest)
 }
 
-func runTrial(ctx context.Context, s setup, under system) (r result, err error) {
+// runTrial prints the system's row.
+func runTrial(ctx context.Context, s setup, name string) error {
 	f, err := fleet.New(s.fleet)
 	if err != nil {
-		return r, err
+		return err
 	}
 	dir, err := os.MkdirTemp(s.dir, "peers-")
 	if err != nil {
-		return r, err
+		return err
 	}
 	defer os.RemoveAll(dir)
+	under, r := systems[name](), result{meters: float64(s.fleet.Meters)}
 	defer under.stop()
 	pids, err := under.start(ctx, s, dir)
 	if err != nil {
-		return r, err
+		return err
 	}
 	began, before := time.Now(), cpuSeconds(pids)
 	f.StartAt(began.Add(-s.fleet.Duration))
 	if err := r.load(ctx, f, under, s.connections); err != nil {
-		return r, err
+		return err
 	}
 	r.writing, r.writeCPU = time.Since(began), cpuSeconds(pids)-before
-	settle(ctx, pids, began.Add(under.deferral()))
-	r.settledCPU, r.resident, r.meters = cpuSeconds(pids)-before, peakResident(pids), float64(s.fleet.Meters)
-	if r.disk, err = under.diskBytes(ctx); err != nil {
-		return r, err
+	want := sync.OnceValue(func() truth { return truthOf(f) })
+	go want()
+	if s.sealed {
+		bench.Sleep(ctx, time.Until(began.Add(under.deferral())))
 	}
-	r.reads, err = readBack(ctx, f, under)
-	return r, err
+	settle(ctx, pids)
+	r.settledCPU, r.resident = cpuSeconds(pids)-before, peakResident(pids)
+	if r.disk, err = under.diskBytes(ctx); err != nil {
+		return err
+	}
+	if err := r.askFleetwide(ctx, f, want(), under, pids); err != nil {
+		return err
+	}
+	if r.reads, err = readBack(ctx, f, under); err != nil {
+		return err
+	}
+	fmt.Println(r.row(name))
+	if s.linger > 0 {
+		log.Printf("%s is at %s, in processes %v", name, under.url(), pids)
+		bench.Sleep(ctx, s.linger)
+	}
+	return nil
 }
 
 // load sends every batch, each as soon as a connection is free.
@@ -104,20 +133,25 @@ func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, connect
 	senders.SetLimit(connections)
 	var mu sync.Mutex
 	var waits []time.Duration
-	for _, batch := range f.Schedule(fleet.Whole) {
-		if ctx.Err() != nil {
-			break
-		}
-		senders.Go(func() error {
-			body, points := under.encode(make([]byte, 0, 100*f.Config().BatchPoints), f, batch.ID), 0
-			for range f.Reports(batch.ID) {
+	for rest := f.Schedule(fleet.Whole); len(rest) > 0 && ctx.Err() == nil; {
+		joined, points := 0, 0
+		for ; joined < len(rest) && points < under.writePoints(); joined++ {
+			for range f.Reports(rest[joined].ID) {
 				points++
+			}
+		}
+		batches := rest[:joined]
+		rest, r.points = rest[joined:], r.points+float64(points)
+		senders.Go(func() error {
+			body := make([]byte, 0, 100*points)
+			for _, batch := range batches {
+				body = under.encode(body, f, batch.ID)
 			}
 			began := time.Now()
 			err := under.write(ctx, body)
 			mu.Lock()
 			defer mu.Unlock()
-			waits, r.points = append(waits, time.Since(began)), r.points+float64(points)
+			waits = append(waits, time.Since(began))
 			return err
 		})
 	}
@@ -126,8 +160,7 @@ func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, connect
 	return err
 }
 
-func settle(ctx context.Context, pids []int, notBefore time.Time) {
-	bench.Sleep(ctx, time.Until(notBefore))
+func settle(ctx context.Context, pids []int) {
 	for deadline := time.Now().Add(maxSettling); time.Now().Before(deadline); {
 		before := cpuSeconds(pids)
 		if bench.Sleep(ctx, quietFor); cpuSeconds(pids)-before < quietCores*quietFor.Seconds() || ctx.Err() != nil {

@@ -3,10 +3,13 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 	"github.com/veltra-grid/wattshed/internal/command/bench/testbed"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -14,7 +17,6 @@ import (
 
 // wattshed is three stores, a router and a cold store.
 type wattshed struct {
-	lineProtocol
 	bed        *testbed.Testbed
 	client     *client.Client
 	lateWindow time.Duration
@@ -37,6 +39,14 @@ func (w *wattshed) stop() {
 	if w.bed != nil {
 		w.bed.Close()
 	}
+}
+
+func (w *wattshed) url() string { return w.bed.RouterURLs()[0] }
+
+func (*wattshed) writePoints() int { return 1 }
+
+func (*wattshed) encode(dst []byte, f *fleet.Fleet, batch fleet.BatchID) []byte {
+	return f.AppendLines(dst, batch)
 }
 
 func (w *wattshed) write(ctx context.Context, body []byte) error {
@@ -63,6 +73,30 @@ func (w *wattshed) read(ctx context.Context, meter string, from, to time.Time) (
 		all = append(all, newReading(rows.Row().Time.UnixMilli(), values))
 	}
 	return all, rows.Err()
+}
+
+func (w *wattshed) total(ctx context.Context, from, to time.Time, step time.Duration) (totals, error) {
+	rows, err := w.client.Aggregate(ctx, client.Query{From: from, To: to, Step: step, Fields: []string{fleet.Fields[loadField]}})
+	if err != nil {
+		return nil, err
+	}
+	all := totals{}
+	for rows.Next() {
+		row := rows.Row()
+		load := row.Fields[slices.IndexFunc(row.Fields, func(f client.Field) bool { return f.Name == fleet.Fields[loadField] })]
+		all[row.Time.UnixMilli()] = total{uint64(row.Count), newReading(0, [3]float64{loadField: load.Sum}).scaled[loadField]}
+	}
+	return all, rows.Err()
+}
+
+func (w *wattshed) latest(ctx context.Context, out io.Writer) (csvLayout, error) {
+	table, err := w.client.Get(ctx, "/v1/latest?prefix=&format=csv&precision=ms")
+	if err != nil {
+		return 0, err
+	}
+	defer table.Close()
+	_, err = io.Copy(out, table)
+	return 4, err
 }
 
 // diskBytes is one store's, since each of the three holds a copy of everything.
