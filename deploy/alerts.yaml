@@ -54,6 +54,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value }} cold segments are missing or corrupt, and the bucket has their only copy"
+      - alert: WattshedBucketTrouble
+        expr: sum by (job) (wattshed_cold_wrong_bucket_groups + wattshed_cold_rivalled_groups + wattshed_cold_versions_kept_groups) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The bucket is not the cluster's, is shared with a copy of it, or keeps expired data; `wattshed status` says which"
       - alert: WattshedProcessDown
         expr: up{job="wattshed"} == 0
         for: 2m

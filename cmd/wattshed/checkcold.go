@@ -1,14 +1,22 @@
 package main
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"path"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -16,27 +24,25 @@ import (
 func newCheckColdCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check-cold",
-		Short: "Check the cold tier's objects against its manifests",
-		Long: "Check that the bucket holds every object that the replica groups' newest manifests name. The check\n" +
-			"only reads, and needs no running cluster. It fails if anything is missing or damaged.",
+		Short: "Check that the bucket holds all of the cold tier",
+		Long: "Check that the bucket holds every object that the cluster at --url knows that it has put there. With only a\n" +
+			"--cold-url the check needs no running cluster, and goes by the manifests in the bucket. It only reads, and\n" +
+			"fails if anything is missing or damaged.",
 		GroupID: groupManage,
 		Args:    noArguments,
-		Example: "  wattshed check-cold --cold-url http://127.0.0.1:9086/wattshed --deep",
+		Example: "  wattshed check-cold --deep\n  wattshed check-cold --cold-url http://127.0.0.1:9086/wattshed",
 	}
-	url := cmd.Flags().String("cold-url", "", "`URL` of the cluster's bucket, as its settings show it (required)")
-	caFile := cmd.Flags().String("ca", "", "PEM `file` of an authority to trust for HTTPS, such as the cluster's ca.crt")
-	deep := cmd.Flags().Bool("deep", false, "read back and decode every byte, instead of comparing sizes")
+	check := &coldCheck{conn: addConnectionFlags(cmd)}
+	cmd.Flags().StringVar(&check.url, "cold-url", "", "`URL` of the bucket, if not the one in the cluster's settings")
+	cmd.Flags().BoolVar(&check.deep, "deep", false, "read back and decode every byte, instead of comparing sizes")
 	show := addJSONFlag(cmd)
-	cmd.RunE = func(*cobra.Command, []string) error {
-		roots, err := auth.TrustedRoots(*caFile)
-		if err != nil {
-			return err
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		run := check.againstCluster
+		if check.url != "" && !cmd.Flags().Changed("url") {
+			run = check.againstManifests
+			fmt.Fprintln(cmd.ErrOrStderr(), "Going by the bucket's own manifests. Only a check with --url finds a lost folder or an old copy.")
 		}
-		objects, err := bucket.OpenS3(*url, roots)
-		if err != nil {
-			return usagef("--cold-url: %w", err)
-		}
-		reports, err := cold.NewTier(sched.Real{}, objects, 0).Check(*deep)
+		reports, err := run(cmd.Context())
 		if err != nil {
 			return err
 		}
@@ -46,6 +52,62 @@ func newCheckColdCommand() *cobra.Command {
 		return coldVerdict(reports)
 	}
 	return cmd
+}
+
+type coldCheck struct {
+	conn *connection
+	url  string
+	deep bool
+}
+
+func (c *coldCheck) open(url string) (*cold.Tier, error) {
+	roots, err := auth.TrustedRoots(c.conn.caFile)
+	if err != nil {
+		return nil, err
+	}
+	objects, err := bucket.OpenS3(url, roots)
+	if err != nil {
+		return nil, usagef("--cold-url: %w", err)
+	}
+	return cold.NewTier(sched.Real{}, objects, 0), nil
+}
+
+func (c *coldCheck) againstManifests(context.Context) ([]cold.GroupReport, error) {
+	tier, err := c.open(c.url)
+	if err != nil {
+		return nil, err
+	}
+	return tier.Check(c.deep)
+}
+
+func (c *coldCheck) againstCluster(ctx context.Context) ([]cold.GroupReport, error) {
+	router, err := c.conn.open(client.Config{RetryFor: manageRetry})
+	if err != nil {
+		return nil, err
+	}
+	defer router.Close()
+	var known api.ColdTier
+	if err := router.Call(ctx, http.MethodGet, "/v1/cold", nil, &known); err != nil {
+		return nil, err
+	}
+	if known.URL == "" {
+		return nil, errors.New("the cluster has no cold store")
+	}
+	tier, err := c.open(cmp.Or(c.url, known.URL))
+	if err != nil {
+		return nil, err
+	}
+	var folders []string
+	for _, group := range known.Groups {
+		folders = append(folders, cold.Folder(known.Cluster, group))
+	}
+	return tier.CheckAgainst(known.Cluster, folders, func(folder string) (*cold.Catalog, error) {
+		var encoded json.RawMessage
+		if err := router.Call(ctx, http.MethodGet, "/v1/cold/"+path.Base(folder), nil, &encoded); err != nil {
+			return nil, fmt.Errorf("asking for the catalog of %s: %w", folder, err)
+		}
+		return cold.Decode(encoded)
+	}, c.deep)
 }
 
 func describeCold(out io.Writer, reports []cold.GroupReport) {
@@ -59,6 +121,9 @@ func describeCold(out io.Writer, reports []cold.GroupReport) {
 			humanize.IBytes(uint64(r.SummaryBytes+r.RawBytes)), humanize.IBytes(uint64(r.Unlisted)), len(r.Problems))
 	}
 	for _, r := range reports {
+		if r.Rival != "" {
+			fmt.Fprintln(out, "A copy of the cluster has written", r.Rival)
+		}
 		for _, problem := range r.Problems {
 			fmt.Fprintln(out, problem)
 		}

@@ -19,9 +19,12 @@ tests:
       - {series: wattshed_disk_free_bytes, values: 500x39 50x40}
       - {series: wattshed_tiering_lag_seconds, values: 40000x39 400000x40}
       - {series: wattshed_cold_damaged_segments, values: 0x39 1x40}
+      - {series: wattshed_cold_wrong_bucket_groups, values: 0x80}
+      - {series: wattshed_cold_rivalled_groups, values: 0x39 1x40}
+      - {series: wattshed_cold_versions_kept_groups, values: 0x80}
       - {series: 'up{job="wattshed"}', values: 1x39 0x40}
       - {series: wattshed_ready, values: 1x39 0x40}
       - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
     promql_expr_test:
       - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
-      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 12}]}
+      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 13}]}

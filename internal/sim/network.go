@@ -90,13 +90,13 @@ func (p *Process) breakLink(r route, delay time.Duration) {
 func (p *Process) closeConnections() {
 	w, addr := p.world, p.machine.Addr
 	for _, r := range p.routes {
-		if peer := w.listener(r.peer); peer != nil && !p.machine.dark && w.cuts[[2]string{addr, r.peer}] == 0 {
+		if peer := w.listener(p.machine.realm + r.peer); peer != nil && !p.machine.dark && w.cuts[[2]string{addr, r.peer}] == 0 {
 			peer.breakLink(route{addr, r.bulk}, w.Weather.MaxDelay)
 		}
 	}
 }
 
-// listener returns the process that takes frames at an address, if there is one.
+// listener returns the process that takes frames at a realm and address, if there is one.
 func (w *World) listener(addr string) *Process {
 	if m := w.machines[addr]; m != nil && m.process != nil && !m.process.dead && m.process.receiver != nil {
 		return m.process
@@ -137,8 +137,8 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 
 func (n network) arrive(r route, header rpc.Header, parts [][]byte, body []byte) {
 	w, from := n.world, n.machine.Addr
-	back, peer := route{from, r.bulk}, w.listener(r.peer)
-	switch m := w.machines[r.peer]; {
+	back, peer := route{from, r.bulk}, w.listener(n.machine.realm+r.peer)
+	switch m := w.machines[n.machine.realm+r.peer]; {
 	case header.Role != rpc.Question && !sameBytes(parts, body):
 		w.Fail(errors.New(from + " changed the body of a frame after sending it"))
 	case w.cuts[[2]string{from, r.peer}] > 0 || m != nil && m.dark:

@@ -15,15 +15,19 @@ type Machine struct {
 	ClockError time.Duration
 
 	world   *World
+	realm   string
 	process *Process
 	// dark is set from a power cut to the next boot. A dark machine refuses no connection, but never answers.
 	dark bool
 }
 
 // NewMachine adds a machine with an empty disk.
-func (w *World) NewMachine(addr string) *Machine {
-	m := &Machine{Addr: addr, Disk: newDisk(w), world: w}
-	w.machines[addr] = m
+func (w *World) NewMachine(addr string) *Machine { return w.NewMachineIn("", addr) }
+
+// NewMachineIn adds a machine to a realm, which is a network of its own. Its addresses may be in use in others.
+func (w *World) NewMachineIn(realm, addr string) *Machine {
+	m := &Machine{Addr: addr, Disk: newDisk(w), world: w, realm: realm}
+	w.machines[realm+addr] = m
 	return m
 }
 

@@ -51,6 +51,8 @@ type Config struct {
 	Settings []string
 	// Check, if set, may refuse a new cluster of so many stores before the folder remembers anything of it.
 	Check func(stores int) error
+	// Environment holds further variables for the processes, as NAME=VALUE.
+	Environment []string
 	// CPUs, if set, are the only ones that the processes run on.
 	CPUs []int
 	// CPUEach gives each process one of the CPUs, in turn.
@@ -156,6 +158,7 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 // none of this program's WATTSHED_ variables, which were meant for its own flags.
 func (c *Cluster) prepareAccess(context.Context) (err error) {
 	c.environment = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "WATTSHED_") })
+	c.environment = append(c.environment, c.config.Environment...)
 	c.access.URLs = []string{"http://" + c.plan.Processes[0].HTTP}
 	if c.secure {
 		if err := c.issueCredentials(); err != nil {

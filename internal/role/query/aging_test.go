@@ -68,11 +68,11 @@ func newAgingWorld(s *sim.World, seed uint64) *agingWorld {
 
 func (w *agingWorld) startGroup(id timeline.GroupID) *agingGroup {
 	g := &agingGroup{agingWorld: w, id: id, catalog: new(cold.Catalog)}
-	must(0, w.sim.FS().MakeDir(g.Prefix()))
+	must(0, w.sim.FS().MakeDir(fmt.Sprint("group", id)))
 	// These two ages set the spans of the group's blocks, and how many levels of merging it has.
 	lateWindow := time.Duration(3+3*w.rng.IntN(4)) * time.Second
 	g.engine = must(hot.Open(hot.Config{
-		Runtime: w.sim, FS: w.sim.FS(), Dir: g.Prefix(), Fields: 3, Shared: hot.NewShared(),
+		Runtime: w.sim, FS: w.sim.FS(), Dir: fmt.Sprint("group", id), Fields: 3, Shared: hot.NewShared(),
 		LateWindow: lateWindow, HotRetention: lateWindow * time.Duration(20+w.rng.IntN(300)),
 	}, nil))
 	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, w.tier.NewKeeper(g).Step} {
@@ -126,7 +126,10 @@ func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration,
 	return querytest.Serve(w.Stores, tiers, slices.Concat(body...))
 }
 
-func (g *agingGroup) Prefix() string              { return fmt.Sprint("group", g.id) }
+func (g *agingGroup) ID() (string, string)        { return "aging", fmt.Sprint("aging/", g.id) }
+func (g *agingGroup) Bucket() cluster.BucketState { return cluster.BucketUnused }
+func (g *agingGroup) RebuiltAt() int64            { return 0 }
+func (g *agingGroup) AwaitedFrom() int64          { return math.MaxInt64 }
 func (g *agingGroup) Settings() *cluster.Settings { return &g.Current.Settings }
 func (g *agingGroup) Aged() int64                 { return g.Current.Clock.Time }
 func (g *agingGroup) Leading() bool               { return true }

@@ -3,12 +3,10 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
-	"fmt"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 const (
@@ -31,14 +29,14 @@ func (m *machine) startChores() {
 		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
 	})
 	if m.tier != nil {
-		keeper := m.tier.NewKeeper(m)
+		m.keeper = m.tier.NewKeeper(m)
 		rt.Go(func() {
 			m.repeat("keep the cold tier", func() (bool, error) {
 				if !m.Leading() {
 					return false, nil
 				}
-				return keeper.Step()
-			}, keeper.Pause)
+				return m.keeper.Step()
+			}, m.keeper.Pause)
 		})
 	}
 }
@@ -74,7 +72,7 @@ func (m *machine) raiseFloor(step time.Duration) error {
 	if floor <= max(0, m.engine.Floor()) || !m.Leading() {
 		return nil
 	}
-	if m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 {
+	if m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 {
 		return nil
 	}
 	_, err := m.replica.Commit(binary.LittleEndian.AppendUint64([]byte{entryFloor}, uint64(floor)), commitTimeout)
@@ -94,7 +92,7 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 	return 0
 }
 
-// The methods below make a machine a hot.Group and a cold.Group.
+// The methods below make a machine a hot.Group.
 
 func (m *machine) Behind() bool { return m.replica.Behind() }
 
@@ -117,33 +115,4 @@ func (m *machine) Flushed(patience time.Duration) []byte {
 		return nil
 	}
 	return theirs.Hot
-}
-
-func (m *machine) Prefix() string {
-	return fmt.Sprintf("%s/%d", m.store.agent.View().Cluster, m.replica.Group)
-}
-
-func (m *machine) Settings() *cluster.Settings { return &m.store.agent.View().Settings }
-
-func (m *machine) Aged() int64 { return m.store.agent.View().Clock.Aged }
-
-func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() != 0 }
-
-func (m *machine) Catalog() *cold.Catalog {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.catalog
-}
-
-func (m *machine) Snapshot() (cold.Snapshot, error) {
-	snap, err := m.snapshot()
-	if err != nil {
-		return cold.Snapshot{}, err
-	}
-	return cold.Snapshot{Catalog: snap.catalog, Floor: snap.floor, Oldest: snap.oldest(), Scan: snap.Scan, Release: snap.Release}, nil
-}
-
-func (m *machine) Commit(op []byte) error {
-	_, err := m.replica.Commit(append([]byte{entryCold}, op...), commitTimeout)
-	return err
 }

@@ -40,7 +40,8 @@ type machine struct {
 	replica  *consensus.Replica
 	fields   int
 	engine   *hot.Engine
-	tier     *cold.Tier // nil if the cluster has no cold tier
+	tier     *cold.Tier   // nil if the cluster has no cold tier
+	keeper   *cold.Keeper // likewise
 	load     loadMeter
 	gatherer gatherer
 

@@ -54,6 +54,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
+	agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
 	return s, nil
 }
 
@@ -104,6 +105,7 @@ func (s *Store) Describe(report *cluster.Report) {
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
 				load.Thin(len(s.agent.View().Groups))
 				r.Load = load
+				m.describeCold(report, r)
 			}
 		}
 	}
@@ -117,6 +119,7 @@ type Stats struct {
 	TieringLag time.Duration
 	// ColdBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
 	ColdBytes, ColdDamaged, ColdReads, ColdBytesWritten int64
+	Cold                                                ColdStats
 }
 
 // Stats returns the current figures.
@@ -146,6 +149,7 @@ func (s *Store) Stats() Stats {
 				usage := m.Catalog().Usage()
 				total.ColdBytes += usage.SummaryBytes + usage.RawBytes
 				total.ColdDamaged += usage.Damaged
+				total.Cold.add(m.coldHealth())
 			}
 			if m.tier != nil {
 				total.ColdReads, total.ColdBytesWritten = m.tier.Traffic()

@@ -24,3 +24,10 @@ type Bucket interface {
 	// error. The visitor may use the bucket.
 	List(prefix string, visit func(name string, size int64) error) error
 }
+
+// Versioned is a Bucket that may keep what is deleted from it.
+type Versioned interface {
+	// Purge removes for good the deleted objects whose names start with prefix, and that are chosen. Its error says
+	// what keeps them.
+	Purge(prefix string, chosen func(name string) bool) error
+}

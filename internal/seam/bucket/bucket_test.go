@@ -8,11 +8,8 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -21,10 +18,11 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/miniotest"
 	"github.com/veltra-grid/wattshed/internal/server/coldstore"
 )
 
-var testKey = coldstore.Key{ID: "test-id", Secret: "test-secret"}
+var testKey = coldstore.Key{ID: miniotest.KeyID, Secret: miniotest.Secret}
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -36,7 +34,7 @@ func must(t testing.TB, err error) {
 func openS3(t testing.TB, address string) *bucket.S3 {
 	t.Setenv("AWS_ACCESS_KEY_ID", testKey.ID)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", testKey.Secret)
-	b, err := bucket.OpenS3(address+"/cold", nil)
+	b, err := bucket.OpenS3(address+"/cold/a/prefix", nil)
 	must(t, err)
 	return b
 }
@@ -54,20 +52,7 @@ func coldStoreBehind(t testing.TB, front func(store http.Handler, w http.Respons
 }
 
 func startMinIO(t testing.TB) bucket.Bucket {
-	if _, err := exec.LookPath("minio"); err != nil {
-		t.Skip("the minio server is not installed")
-	}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	must(t, listener.Close())
-	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", listener.Addr().String(), t.TempDir())
-	server.Env = append(os.Environ(), "MINIO_ROOT_USER="+testKey.ID, "MINIO_ROOT_PASSWORD="+testKey.Secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off")
-	must(t, server.Start())
-	t.Cleanup(func() { _ = server.Wait() })
-	b := openS3(t, "http://"+listener.Addr().String())
-	for deadline := time.Now().Add(time.Minute); b.Create() != nil && time.Now().Before(deadline); {
-		time.Sleep(100 * time.Millisecond)
-	}
+	b := openS3(t, miniotest.Start(t).URL)
 	must(t, b.Create())
 	return b
 }
@@ -193,7 +178,7 @@ func TestABrokenConnectionIsNotAShortObject(t *testing.T) {
 }
 
 func TestBadURLsAreRefusedWithoutEchoingSecrets(t *testing.T) {
-	for _, address := range []string{"", "host:9000/cold", "s3://cold", "http://host", "http://host/cold/folder", "http://id:hunter2@host/cold"} {
+	for _, address := range []string{"", "host:9000/cold", "s3://cold", "http://host", "http://host/cold/../folder", "http://id:hunter2@host/cold"} {
 		if _, err := bucket.OpenS3(address, nil); err == nil || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q gave %v", address, err)
 		}

@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -38,9 +40,12 @@ var errShort = fmt.Errorf("the object ends too soon: %w", io.ErrUnexpectedEOF)
 type S3 struct {
 	core   *minio.Core
 	bucket string
+	folder string // in front of every name; empty, or ending in a slash
+	// versioning is set once the service has given a version to an object.
+	versioning atomic.Bool
 }
 
-// OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET without contacting it. HTTPS trusts
+// OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
 // roots, or the system's authorities if that is nil. Credentials come from AWS_ACCESS_KEY_ID,
 // AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN and from nowhere else, and the region from AWS_REGION.
 func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
@@ -51,9 +56,15 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	if u.User != nil {
 		return nil, errors.New("the cold URL must hold no credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	name := strings.Trim(u.Path, "/")
+	name, folder, _ := strings.Cut(strings.Trim(u.Path, "/"), "/")
+	if folder != "" {
+		if !fs.ValidPath(folder) || folder == "." {
+			return nil, errors.New("the prefix in the cold URL must have no part that is empty, or only dots")
+		}
+		folder += "/"
+	}
 	if err := s3utils.CheckValidBucketNameStrict(name); err != nil {
-		return nil, fmt.Errorf("the cold URL should end in a bucket's name, as in http://HOST:PORT/wattshed: %w", err)
+		return nil, fmt.Errorf("the cold URL should name a bucket, as in http://HOST:PORT/wattshed: %w", err)
 	}
 	core, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:      credentials.NewEnvAWS(),
@@ -65,7 +76,7 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
-	return &S3{core: core, bucket: name}, nil
+	return &S3{core: core, bucket: name, folder: folder}, nil
 }
 
 func newTransport(roots *x509.CertPool) *http.Transport {
@@ -105,11 +116,14 @@ func (s *S3) Create() error {
 func (s *S3) Put(name string, data io.Reader, size int64) error {
 	ctx, cancel := callContext(size)
 	defer cancel()
-	_, err := s.core.Client.PutObject(ctx, s.bucket, name, data, size, minio.PutObjectOptions{
+	info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, data, size, minio.PutObjectOptions{
 		SendContentMd5:       true,
 		DisableContentSha256: true,
 		DisableMultipart:     true,
 	})
+	if info.VersionID != "" {
+		s.versioning.Store(true)
+	}
 	return s.describe("put", name, err)
 }
 
@@ -128,7 +142,7 @@ func (s *S3) readRange(name string, p []byte, off int64) error {
 	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
 		return err
 	}
-	body, info, header, err := s.core.GetObject(ctx, s.bucket, name, options)
+	body, info, header, err := s.core.GetObject(ctx, s.bucket, s.folder+name, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return errShort
 	}
@@ -146,26 +160,35 @@ func (s *S3) readRange(name string, p []byte, off int64) error {
 	return err
 }
 
-// Delete removes an object.
-func (s *S3) Delete(name string) error {
+// Delete removes an object, or hides it if the bucket keeps versions.
+func (s *S3) Delete(name string) error { return s.describe("delete", name, s.remove(name, "")) }
+
+func (s *S3) remove(name, version string) error {
 	ctx, cancel := callContext(0)
 	defer cancel()
-	return s.describe("delete", name, s.core.RemoveObject(ctx, s.bucket, name, minio.RemoveObjectOptions{}))
+	return s.core.RemoveObject(ctx, s.bucket, s.folder+name, minio.RemoveObjectOptions{VersionID: version})
 }
 
-// List reads the listing a page at a time. Its timeout covers each wait for the service, and not
-// the time that the visitor takes.
+// List reads the listing a page at a time.
 func (s *S3) List(prefix string, visit func(name string, size int64) error) error {
+	return s.list(minio.ListObjectsOptions{Prefix: prefix}, func(object minio.ObjectInfo) error { return visit(object.Key, object.Size) })
+}
+
+// list has a timeout for each wait for the service, and none for the time that the visitor takes.
+func (s *S3) list(options minio.ListObjectsOptions, visit func(minio.ObjectInfo) error) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	stalled := time.AfterFunc(callTimeout, cancel)
 	defer stalled.Stop()
-	for object := range s.core.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+	prefix := options.Prefix
+	options.Prefix, options.Recursive = s.folder+prefix, true
+	for object := range s.core.ListObjectsIter(ctx, s.bucket, options) {
 		stalled.Stop()
 		if object.Err != nil {
 			return s.describe("list", prefix, object.Err)
 		}
-		if err := visit(object.Key, object.Size); err != nil {
+		object.Key = strings.TrimPrefix(object.Key, s.folder)
+		if err := visit(object); err != nil {
 			return err
 		}
 		stalled.Reset(callTimeout)
@@ -186,5 +209,5 @@ func (s *S3) describe(action, name string, err error) error {
 		// The HTTP client reports a broken connection so, and callers would take it for a damaged object.
 		err = errors.New("the connection broke off")
 	}
-	return fmt.Errorf("%s %s/%s/%s: %w", action, s.core.EndpointURL(), s.bucket, name, err)
+	return fmt.Errorf("%s %s/%s/%s: %w", action, s.core.EndpointURL(), s.bucket, s.folder+name, err)
 }

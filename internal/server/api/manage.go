@@ -13,13 +13,13 @@ import (
 )
 
 type manager struct {
-	control      Control
-	createBucket func(url string) error
+	control       Control
+	prepareBucket func(url string) error
 }
 
 // ManageRoutes form the cluster, report its health, and change its settings and members.
-func ManageRoutes(control Control, createBucket func(url string) error) []Route {
-	m := manager{control, createBucket}
+func ManageRoutes(control Control, prepareBucket func(url string) error) []Route {
+	m := manager{control, prepareBucket}
 	return []Route{
 		{"POST /v1/init", auth.Admin, answerJSON(http.StatusOK, m.form)},
 		{"GET /v1/status", auth.Read, answerJSON(http.StatusOK, m.status)},
@@ -30,14 +30,14 @@ func ManageRoutes(control Control, createBucket func(url string) error) []Route 
 	}
 }
 
-// form makes the bucket first, so that no cluster is ever formed with a cold store that it cannot use.
+// form prepares the bucket first, so that no cluster is ever formed with a cold store that it cannot use.
 func (m manager) form(r *http.Request) (any, error) {
 	request := cluster.InitRequest{Settings: cluster.DefaultSettings()}
 	if err := cmp.Or(readJSON(r, &request), invalid(request.Settings.Validate())); err != nil {
 		return nil, err
 	}
 	if request.Settings.ColdURL != "" && !m.control.View().Formed() {
-		if err := m.createBucket(request.Settings.ColdURL); err != nil {
+		if err := m.prepareBucket(request.Settings.ColdURL); err != nil {
 			return nil, err
 		}
 	}

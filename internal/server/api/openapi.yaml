@@ -213,6 +213,28 @@ paths:
             schema: {$ref: "#/components/schemas/SettingsChange"}
             example: {hot_retention: 1209600000000000}
       responses: *settings
+  /v1/cold:
+    get:
+      summary: Where the cluster keeps its cold data, for `wattshed check-cold`
+      x-scope: read
+      responses:
+        "200":
+          description: The cluster's id, its cold URL and its groups of stores
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cluster, cold_url, groups]
+                properties: {cluster: {type: string}, cold_url: {type: string}, groups: {type: array, items: {type: integer}}}
+        default: *error
+  /v1/cold/{group}:
+    get:
+      summary: A group's current catalog, in the form of a manifest
+      x-scope: read
+      parameters: [{name: group, in: path, required: true, schema: {type: integer}, example: 1}]
+      responses:
+        "200": {description: The catalog, content: {application/json: {schema: {type: object}}}}
+        default: *error
   /v1/status:
     get:
       summary: The health of the cluster and its nodes

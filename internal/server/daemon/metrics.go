@@ -105,6 +105,9 @@ func storeMetrics(m metrics, s store.Stats) {
 	m.seconds("tiering_lag", "How far the oldest hot point has outlived the hot retention.", s.TieringLag)
 	m.gauge("cold_bytes", "Size of the cold tier of the groups that this node leads.", s.ColdBytes)
 	m.gauge("cold_damaged_segments", "Cold segments of those groups that are missing or corrupt.", s.ColdDamaged)
+	m.gauge("cold_rivalled_groups", "Those groups whose folder a copy of the cluster also writes to.", s.Cold.Rivalled)
+	m.gauge("cold_wrong_bucket_groups", "Those groups that find another bucket at the cold URL.", s.Cold.WrongBucket)
+	m.gauge("cold_versions_kept_groups", "Those groups whose expired data the bucket keeps versions of.", s.Cold.VersionsKept)
 	m.counter("cold_written_bytes", "Bytes written to the cold tier, merges included.", s.ColdBytesWritten)
 	m.counter("cold_reads", "Range reads of the cold tier, by queries, merges and the scrub.", s.ColdReads)
 }

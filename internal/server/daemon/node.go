@@ -10,6 +10,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -25,6 +26,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/console"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 const (
@@ -109,7 +111,8 @@ func (p *process) startNode(config NodeConfig) (*node.Node, error) {
 func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []api.Route {
 	p.collect(func(m metrics) { nodeMetrics(m, n) })
 	routes := slices.Concat(api.ProcessRoutes(func() error { return cmp.Or(door.ready(), n.Ready()) }, p.registry),
-		api.LayoutRoutes(n.Agent), api.ManageRoutes(n.Agent, p.createBucket), api.TokenRoutes(n.Agent))
+		api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.ColdRoutes(n.Agent),
+		api.ManageRoutes(n.Agent, func(url string) error { return p.prepareBucket(n.Agent, url) }))
 	if slices.Contains(roles, cluster.Control) {
 		p.collect(func(m metrics) { controlMetrics(m, n.Agent.View()) })
 	}
@@ -134,12 +137,32 @@ func (p *process) roots() *x509.CertPool {
 	return p.guard.Credentials.Roots
 }
 
-func (p *process) createBucket(url string) error {
-	cold, err := bucket.OpenS3(url, p.roots())
+// prepareBucket makes sure that the bucket exists and is no other cluster's. Init repeats it until the cluster has
+// formed, and it leaves the mark as soon as the cluster has an id.
+func (p *process) prepareBucket(agent *member.Agent, url string) error {
+	objects, err := bucket.OpenS3(url, p.roots())
 	if err != nil {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
-	return cold.Create()
+	if err := objects.Create(); err != nil {
+		return err
+	}
+	id := agent.View().Cluster
+	occupant, err := cold.Occupant(objects, id)
+	if occupant != "" && id == "" {
+		// This node may be the last to hear of the cluster that an earlier request has founded.
+		if view, err := agent.Fresh(tokenTimeout); err == nil && view.Cluster == occupant {
+			return nil
+		}
+	}
+	switch {
+	case occupant != "":
+		return rpc.Errorf(rpc.Conflict, "the bucket holds the cluster %s; give another bucket, or add a prefix, as in %s/second",
+			occupant, strings.TrimSuffix(url, "/"))
+	case err != nil || id == "":
+		return err
+	}
+	return cold.Mark(objects, id)
 }
 
 // tokensOf asks control before it calls a token unknown, so that a new token works on every node at

@@ -24,6 +24,7 @@ const restartPause = 100 * time.Millisecond
 // site is a simulated cluster.
 type site struct {
 	*sim.World
+	realm   string
 	hosts   []*host
 	control []string
 	cold    *sim.Bucket
@@ -70,7 +71,11 @@ func newSite(w *sim.World, log io.Writer) *site {
 // addHost adds a machine, whose address is its name. Its node starts once the script next waits.
 func (s *site) addHost(zone string, roles ...cluster.Role) *host {
 	name := fmt.Sprintf("%c%d", roles[0][0], len(s.hosts))
-	h := &host{machine: s.NewMachine(name), Identity: cluster.Identity{Name: name, Addr: name, Zone: zone, Roles: roles}}
+	return s.addMachine(cluster.Identity{Name: name, Addr: name, Zone: zone, Roles: roles})
+}
+
+func (s *site) addMachine(id cluster.Identity) *host {
+	h := &host{machine: s.NewMachineIn(s.realm, id.Addr), Identity: id}
 	s.hosts = append(s.hosts, h)
 	s.Go(func() {
 		for s.Sleep(s.Between(0, restartPause)); !h.gone; s.Sleep(restartPause) {

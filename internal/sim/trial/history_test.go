@@ -101,11 +101,23 @@ func (t *trial) keepChanging() {
 func (t *trial) reconfigure() {
 	settings, h := t.settings, pick(t.World, t.with(cluster.Router)...)
 	settings.HotRetention *= pick[time.Duration](t.World, 1, 1, 2)
-	settings.ColdRetention *= pick[time.Duration](t.World, 2, 100)
+	settings.ColdRetention *= pick[time.Duration](t.World, 1, 2, 100)
+	settings.ColdRetention = max(settings.ColdRetention, settings.HotRetention)
+	settings = t.longer(settings)
 	h.spawn(func() {
 		t.reconfiguringUntil = t.Elapsed() + requestLimit
 		_ = h.node.Agent.Configure(h.node.Agent.View().Settings, settings)
 	})
+}
+
+// longer gives a merging trial a hot retention under which 3 to 9 blocks merge. A replica takes its spans from the
+// retention when it opens, so blocks of many spans meet.
+func (t *trial) longer(s cluster.Settings) cluster.Settings {
+	if t.merging {
+		s.HotRetention = s.LateWindow * pick[time.Duration](t.World, 21, 27, 34, 61)
+		s.ColdRetention = max(s.ColdRetention, s.HotRetention)
+	}
+	return s
 }
 
 func (t *trial) nextChange() cluster.ChangeRequest {

@@ -25,6 +25,9 @@ var lastingFaults = []fault{
 	{"damaged file", (*trial).damageFile},
 	{"lost store", (*trial).loseStore},
 	{"replaced node", (*trial).replace},
+	{"empty bucket", (*trial).swapBucket},
+	{"old copy of the bucket", (*trial).rollBackBucket},
+	{"drill on copied disks", (*trial).drill},
 }
 
 const (

@@ -82,22 +82,41 @@ var plantedBugs = map[string][]edit{
 		{"storage/cold/upload.go", "op{Intent: s.Name}", "op{Intent: s.Name, Below: s.To}"},
 	},
 	"hand over time that is still open": {
-		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, hot.Floor)", "k.ripe(k.settings.HotRetention/2, math.MaxInt64)"},
+		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, hot.Floor)", "k.ripe(k.settings.HotRetention/2, 1<<62)"},
 	},
 	"sweep an upload in progress": {
-		{"storage/cold/sweep.go", "revision <= c.state.Revision && owner != c.state.Intent && ", ""},
+		{"storage/cold/sweep.go", "if !c.committed(o) {\n\t\treturn o.until < c.RetainedFrom()\n\t}\n\treturn o.owner != c.state.Intent &&", "return"},
+	},
+	"adopt a manifest that the log did not commit": {
+		{"storage/cold/manifest.go", "if rebuiltAt <= k.catalog.state.RebuiltAt {", "if heir, _ := k.lostHistory(); heir == nil && rebuiltAt <= k.catalog.state.RebuiltAt {"},
+	},
+	"delete while a rival runs": {
+		{"storage/cold/sweep.go", "return v.contested || ", "return "},
+	},
+	"delete inherited objects without a wait": {
+		{"storage/cold/sweep.go", " || !v.settled && !v.tier.signed(o.writer)", ""},
+	},
+	"write to a bucket without the mark": {
+		{"storage/cold/mark.go", "marked || state == cluster.BucketUnused", "true"},
+	},
+	"sweep a bucket that lacks the replacement": {
+		{"storage/cold/sweep.go", "replaced := o.revision > v.unsoundFrom", "replaced := true"},
+	},
+	"a merge drops every block that overlaps it": {
+		{"storage/hot/build.go", "!slices.Contains(b.sources.blocks, old) })\n\t\tif len(others)+len(b.sources.blocks) != len(next.blocks) {",
+			"old.Info().To <= b.from || old.Info().From >= b.to })\nif false {"},
 	},
 	"store a resent point again": {
-		{"storage/hot/apply.go", " || stamp < e.warmFrom {", " {"},
+		{"storage/hot/window/apply.go", " || stamp < e.warmFrom {", " {"},
 	},
 	"copy the runs of other entries": {
 		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
 	},
 	"forget the times of a meter that moved": {
-		{"storage/hot/meters/table.go", "rec.until = t.forgotten; ", ""},
+		{"storage/hot/window/meters/table.go", "rec.until = t.forgotten; ", ""},
 	},
 	"a sieve lacks its last points": {
-		{"storage/hot/run/sieve.go", "m.addWaiting()\n\t\t\treturn", "return"},
+		{"storage/hot/window/run/sieve.go", "m.addWaiting()\n\t\t\treturn", "return"},
 	},
 	"serve a block that fails its checksum": {
 		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},

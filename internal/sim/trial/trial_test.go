@@ -37,6 +37,8 @@ type trial struct {
 	maxBatch    int
 	restful     bool
 	crowded     bool
+	// merging trials mostly have hot retentions under which blocks merge.
+	merging bool
 
 	ledger  *ledger
 	history history
@@ -128,10 +130,10 @@ func (t *trial) configure() {
 	}
 	s.Lead, s.LateWindow = pick(w, 1, 2, s.Lead/time.Second)*time.Second, pick(w, 3*time.Second, 6*time.Second, 12*time.Second)
 	s.HotRetention, s.ColdBucket = s.LateWindow+pick(w, 0, s.LateWindow), pick(w, time.Second, 2500*time.Millisecond, 4*time.Second)
-	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 5*time.Minute, 5*time.Minute)
+	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 100*time.Second, 5*time.Minute)
 	s.KeepRaw, s.Autopilot = t.Chance(0.25), t.Chance(0.75)
 	t.settings, t.ledger, t.changeEvery = s, newLedger(s.ColdBucket), pick(w, time.Second, time.Second, 5*time.Second)
-	t.maxBatch = pick(w, 4, 20, 20)
+	t.maxBatch, t.merging = pick(w, 4, 20, 20), s.LateWindow <= 6*time.Second && t.Chance(0.4)
 	if s.Autopilot && t.Chance(0.3) {
 		// The autopilot ignores a light load, and leaves an operator's partitions alone.
 		t.maxBatch, t.changeEvery = 60, time.Minute
@@ -155,7 +157,7 @@ func (t *trial) storm() {
 	})
 	sparse := pick(t.World, 0.7, 0.9, 1)
 	cuts := slices.DeleteFunc(slices.Clone(t.meters[1:]), func(string) bool { return t.Chance(sparse) })
-	t.form(t.settings, cuts, stormLength+recoveryLimit)
+	t.form(t.longer(t.settings), cuts, stormLength+recoveryLimit)
 	t.Go(t.keepObserving)
 	t.await("publishing the first scheme", stormLength+recoveryLimit, func() error {
 		if len(t.history.schemes) == 0 {
@@ -229,7 +231,7 @@ func (t *trial) emptied() error {
 			}
 		}
 	}
-	return t.cold.Objects.List("", func(name string, _ int64) error { return fmt.Errorf("the bucket still has %s", name) })
+	return t.cold.Objects.List(t.with(cluster.Store)[0].node.Agent.View().Cluster+"/", func(name string, _ int64) error { return fmt.Errorf("the bucket still has %s", name) })
 }
 
 // tiered returns nil once no store holds hot data that is long past the hot retention.

@@ -12,6 +12,8 @@ const (
 	// A merge joins up to fanIn segments. A level that would join fewer than minFanIn is not worth a rewrite.
 	fanIn    = 32
 	minFanIn = 4
+	// A cluster that has written no manifest for quietBeats of its beats is not running.
+	quietBeats = 8
 )
 
 // ages are the cold tier's widths and pauses, which all follow from the cluster's settings.
@@ -27,6 +29,11 @@ type ages struct {
 	scrub time.Duration
 	// retry is the pause after a failure.
 	retry time.Duration
+	// beat is the time between the manifests of a group that does not change, and watch that between two looks
+	// for the bucket's mark.
+	beat, watch time.Duration
+	// wait is how long a process must have met no rival before it deletes objects that it did not upload.
+	wait time.Duration
 }
 
 // agesOf keeps data at most a sixth beyond the hot retention and a fifth beyond the cold one, unless a single
@@ -36,6 +43,9 @@ func agesOf(s *cluster.Settings) ages {
 	width := multipleWithin(s.ColdBucket, min(day, s.HotRetention/6, widest))
 	a := ages{grace: min(15*time.Minute, s.ColdRetention/32), scrub: min(month, s.ColdRetention)}
 	a.sweep, a.retry = 8*a.grace, min(time.Minute, width/8)
+	// The beat follows a setting that cannot change, so a copy of the cluster knows that of its original.
+	a.beat = min(5*time.Minute, max(s.LateWindow/3, time.Second))
+	a.watch, a.wait = min(a.beat, 10*time.Second), max(min(day, s.ColdRetention/4), quietBeats*a.beat)
 	for previous := time.Duration(0); width/minFanIn >= previous; width = multipleWithin(width, min(widest, fanIn*min(width, month))) {
 		a.widths, previous = append(a.widths, int64(width)), width
 	}

@@ -31,6 +31,14 @@ type manifest struct {
 	Segments     []segment `json:"segments"`         // disjoint, in order of time and then of id
 	// Merging holds the segments that an unfinished merge has made. Nothing reads them until the last is added.
 	Merging []segment `json:"merging,omitempty"`
+
+	// Lineage says who made the revisions above Unsigned, in order.
+	Lineage  []era  `json:"lineage,omitempty"`
+	Unsigned uint64 `json:"unsigned,omitempty"`
+	// RebuiltAt is the last rebuilding of the group after which the bucket was searched for lost history.
+	RebuiltAt int64 `json:"rebuilt_at,omitempty"`
+	// Written is the cluster time of the last manifest.
+	Written int64 `json:"written,omitempty"`
 }
 
 // segment is all of a group's cold data for one range of time and one range of ids. The segments of one range of
@@ -72,6 +80,11 @@ type op struct {
 	Adopt        *manifest `json:"adopt,omitempty"`   // a later catalog of the same group, to continue from
 	Damaged      string    `json:"damaged,omitempty"` // a segment that does not read back
 	Sound        string    `json:"sound,omitempty"`   // a damaged segment that has been restored
+
+	Writer    uint64 `json:"writer,omitempty,string"`
+	Swept     uint64 `json:"swept,omitempty"` // the bucket holds nothing that is dead at this revision
+	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
+	Written   int64  `json:"written,omitempty"`
 }
 
 // Below returns the bound under which the group's data is cold, and no longer hot. It is a whole bucket.
@@ -118,27 +131,30 @@ func (c *Catalog) Apply(encoded []byte) (*Catalog, error) {
 		return c, nil
 	}
 	if o.Adopt != nil {
-		return c.adopt(*o.Adopt)
+		return c.adopt(o)
 	}
-	next := manifest{
-		Revision: old.Revision + 1, Edition: old.Edition, Intent: o.Intent,
-		Below: max(old.Below, o.Below), RetainedFrom: max(old.RetainedFrom, o.RetainedFrom),
-	}
+	next := *old
+	next.Revision, next.Intent, next.Segments, next.Merging = old.Revision+1, o.Intent, nil, nil
+	next.Below, next.RetainedFrom = max(old.Below, o.Below), max(old.RetainedFrom, o.RetainedFrom)
+	next.RebuiltAt, next.Written = cmp.Or(o.RebuiltAt, old.RebuiltAt), cmp.Or(o.Written, old.Written)
 	for _, s := range old.Segments {
 		s.Damaged = s.Name == o.Damaged || s.Damaged && s.Name != o.Sound
 		if s.To > next.RetainedFrom {
 			next.Segments = append(next.Segments, s)
 		}
 	}
-	if len(old.Merging) > 0 && old.Merging[0].From >= next.RetainedFrom {
+	spoilt := slices.ContainsFunc(old.Merging, func(s segment) bool { return s.Name == o.Damaged })
+	if len(old.Merging) > 0 && old.Merging[0].From >= next.RetainedFrom && !spoilt {
 		next.Merging = old.Merging
 	}
 	if o.Add != nil {
 		next.add(*o.Add)
 	}
-	if old.Intent != "" || len(next.Segments) != len(old.Segments) || len(next.Merging) != len(old.Merging) {
+	if old.Intent != "" && old.Intent != o.Intent || len(next.Segments) != len(old.Segments) || len(next.Merging) != len(old.Merging) {
 		next.Edition = next.Revision
 	}
+	next.sign(o.Writer)
+	next.forget(o.Swept)
 	return checked(next)
 }
 
@@ -159,12 +175,15 @@ func (m *manifest) add(s segment) {
 	slices.SortStableFunc(m.Segments, func(a, b segment) int { return cmp.Compare(a.From, b.From) })
 }
 
-func (c *Catalog) adopt(later manifest) (*Catalog, error) {
+func (c *Catalog) adopt(o op) (*Catalog, error) {
+	later := *o.Adopt
 	if later.Revision <= c.state.Revision || later.Below < c.Below() || later.RetainedFrom < c.RetainedFrom() {
 		return c, nil
 	}
+	later.upgrade()
 	later.Revision++
-	later.Edition, later.Intent = later.Revision, ""
+	later.Edition, later.Intent, later.RebuiltAt = later.Revision, "", o.RebuiltAt
+	later.sign(o.Writer)
 	return checked(later)
 }
 
@@ -202,11 +221,19 @@ func Decode(encoded []byte) (*Catalog, error) {
 			return nil, fmt.Errorf("cold catalog: %w", err)
 		}
 	}
+	m.upgrade()
 	return checked(m)
 }
 
-// formatVersion is what is written. Version 1 is also read: it has no ranges of ids and no marks of damage.
-const formatVersion = 2
+// upgrade brings a catalog of version 1 or 2, which has no lineage, up to date.
+func (m *manifest) upgrade() {
+	if len(m.Lineage) == 0 {
+		m.Unsigned = m.Revision
+	}
+}
+
+// formatVersion is what is written. Versions 1 and 2 are also read: they only lack keys.
+const formatVersion = 3
 
 // envelope carries a catalog or an op as JSON, so that a person can read a manifest in the bucket.
 type envelope struct {

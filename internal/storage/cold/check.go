@@ -8,113 +8,155 @@ import (
 	"slices"
 )
 
-// GroupReport is what Check found in one group's folder.
+// GroupReport is what a check found in one group's folder.
 type GroupReport struct {
 	Folder string `json:"folder"`
 	// Manifest is the newest one, or empty if the group has none.
 	Manifest string `json:"manifest"`
 	Usage
-	// Unlisted counts the bytes of uploads in progress, and of objects that wait to be swept.
-	Unlisted int64    `json:"unlisted_bytes"`
+	// Unlisted counts the bytes of uploads in progress, of objects that wait to be swept, and of a rival's.
+	Unlisted int64 `json:"unlisted_bytes"`
+	// Rival is the newest manifest that a copy of the cluster has written.
+	Rival    string   `json:"rival,omitempty"`
 	Problems []string `json:"problems,omitempty"`
 }
 
-// folder is the listing of one group's objects.
-type folder struct {
-	manifest     string
-	manifestSize int64
-	bytes        map[string]int64 // by segment
-}
+// ErrNoCluster is the outcome of checking a bucket that holds nothing of a cluster, or of the one asked for.
+var ErrNoCluster = errors.New("the bucket holds no cluster")
+
+// checkAttempts bounds how often a folder is checked again because it changed meanwhile.
+const checkAttempts = 3
 
 // Check holds each group's objects against its newest manifest, while the cluster runs or not. It compares
 // sizes and, if deep, reads everything back. Damage goes into the reports; an error means that the bucket
-// could not be read.
+// could not be read, or is empty.
 func (t *Tier) Check(deep bool) ([]GroupReport, error) {
-	folders, err := t.listFolders("")
+	folders := map[string]bool{}
+	err := t.list("", func(o object) error {
+		folders[path.Dir(o.name)] = true
+		return nil
+	})
+	if err == nil && len(folders) == 0 {
+		var occupant string
+		if occupant, err = Occupant(t.bucket, ""); err == nil && occupant == "" {
+			err = ErrNoCluster
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
+	return t.checkFolders(slices.Sorted(maps.Keys(folders)), nil, deep)
+}
+
+// CheckAgainst is like Check, but holds the bucket against what a running cluster knows that it holds. It calls
+// catalogOf for the current catalog of each folder.
+func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*Catalog, error), deep bool) ([]GroupReport, error) {
+	marked, err := isMarked(t.bucket, clusterID)
+	if err != nil {
+		return nil, err
+	}
+	reports, err := t.checkFolders(folders, catalogOf, deep)
+	if err == nil && !marked {
+		problem := fmt.Sprintf("%v: it lacks the object %s", errWrongBucket, markPrefix+clusterID)
+		reports = append(reports, GroupReport{Folder: clusterID, Problems: []string{problem}})
+	}
+	return reports, err
+}
+
+func (t *Tier) checkFolders(folders []string, catalogOf func(string) (*Catalog, error), deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
-	for _, name := range slices.Sorted(maps.Keys(folders)) {
-		report, err := t.checkSettled(name, folders[name], deep)
+	for _, folder := range folders {
+		report, err := t.checkSettled(folder, catalogOf, deep)
 		if err != nil {
 			return nil, err
 		}
-		reports = append(reports, report)
+		if report.Manifest != "" || report.Unlisted > 0 || len(report.Problems) > 0 {
+			reports = append(reports, report)
+		}
 	}
 	return reports, nil
 }
 
-func (t *Tier) listFolders(prefix string) (map[string]*folder, error) {
-	folders := map[string]*folder{}
-	return folders, t.bucket.List(prefix, func(object string, size int64) error {
-		owner, _, ok := parseName(object)
-		if !ok {
-			return nil
+// survey is a folder's listing, and the catalogs to hold it against.
+type survey struct {
+	inventory
+	// The folder must hold the segments of before, and every manifest of the cluster's is committed in after.
+	before, after *Catalog
+	problem       error
+}
+
+func (t *Tier) survey(folder string, catalogOf func(string) (*Catalog, error)) (s survey, err error) {
+	if catalogOf != nil {
+		if s.before, err = catalogOf(folder); err != nil {
+			return s, err
 		}
-		f := folders[path.Dir(object)]
-		if f == nil {
-			f = &folder{bytes: map[string]int64{}}
-			folders[path.Dir(object)] = f
-		}
-		if isManifest(object) {
-			f.manifest, f.manifestSize = object, size
-		} else {
-			f.bytes[owner] += size
-		}
+	}
+	err = t.list(folder+"/", func(o object) error {
+		s.add(o)
 		return nil
 	})
+	switch {
+	case err != nil:
+	case catalogOf != nil:
+		s.after, err = catalogOf(folder)
+	case len(s.manifests) > 0:
+		if s.before, err = t.readManifest(s.manifests[len(s.manifests)-1]); errors.Is(err, ErrDamaged) {
+			s.before, s.problem, err = &Catalog{}, err, nil
+		}
+		s.after = s.before
+	default:
+		s.before, s.after = &Catalog{}, &Catalog{}
+	}
+	return s, err
 }
-
-// checkAttempts bounds how often a folder is checked again because its manifest changed meanwhile.
-const checkAttempts = 3
 
 // checkSettled looks twice at a folder with problems, since a merge or an expiry during the check looks like loss.
-func (t *Tier) checkSettled(name string, f *folder, deep bool) (GroupReport, error) {
-	for attempt := 1; ; attempt++ {
-		report, err := t.checkFolder(name, f, deep)
-		if err != nil || len(report.Problems) == 0 || attempt == checkAttempts {
+func (t *Tier) checkSettled(folder string, catalogOf func(string) (*Catalog, error), deep bool) (report GroupReport, err error) {
+	var last survey
+	for attempt := range checkAttempts {
+		s, err := t.survey(folder, catalogOf)
+		if err != nil || attempt > 0 && s.before.state.Edition == last.before.state.Edition && maps.Equal(s.bytes, last.bytes) {
 			return report, err
 		}
-		folders, err := t.listFolders(name + "/")
-		if err != nil || folders[name] == nil {
-			return GroupReport{Folder: name}, err
+		report, err = t.checkFolder(folder, &s, deep)
+		if err != nil || len(report.Problems) == 0 {
+			return report, err
 		}
-		if folders[name].manifest == f.manifest && maps.Equal(folders[name].bytes, f.bytes) {
-			return report, nil
-		}
-		f = folders[name]
+		last = s
 	}
+	return report, nil
 }
 
-func (t *Tier) checkFolder(name string, f *folder, deep bool) (GroupReport, error) {
-	report := GroupReport{Folder: name, Manifest: f.manifest}
-	note := func(err error) error {
-		if errors.Is(err, ErrDamaged) {
-			report.Problems, err = append(report.Problems, err.Error()), nil
+func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, error) {
+	report := GroupReport{Folder: folder, Usage: s.before.Usage()}
+	for _, o := range s.manifests {
+		if s.after.committed(o) {
+			report.Manifest = o.name
+		} else if s.problem == nil {
+			report.Rival = o.name
 		}
-		return err
 	}
-	catalog, err := readManifest(t.bucket, f)
-	if err != nil {
-		err = note(err)
-		return report, err
-	}
-	report.Usage = catalog.Usage()
-	for owner, size := range f.bytes {
-		if !catalog.names(owner) {
+	for owner, size := range s.bytes {
+		if !s.before.names(owner) {
 			report.Unlisted += size
 		}
 	}
-	for _, s := range catalog.state.Segments {
-		if want := s.SummaryBytes + s.RawBytes; f.bytes[s.Name] != want {
-			err = note(fmt.Errorf("%w: %s has %d of its %d bytes", ErrDamaged, s.Name, f.bytes[s.Name], want))
-		} else if deep {
-			err = note(t.verify(s))
+	switch {
+	case s.problem != nil:
+		report.Problems = append(report.Problems, s.problem.Error())
+	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0 && len(s.bytes) > 0):
+		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
+	}
+	for _, segment := range s.before.state.Segments {
+		err := s.lacks(segment)
+		if err == nil && deep {
+			err = t.verify(segment)
 		}
-		if err != nil {
-			break
+		if errors.Is(err, ErrDamaged) {
+			report.Problems = append(report.Problems, err.Error())
+		} else if err != nil {
+			return report, err
 		}
 	}
-	return report, err
+	return report, nil
 }

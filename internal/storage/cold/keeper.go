@@ -11,8 +11,14 @@ import (
 
 // Group is what a Keeper needs of one replica of a group. Anything that it returns may be stale.
 type Group interface {
-	// Prefix is the folder of the group's objects, which no other group or cluster shares.
-	Prefix() string
+	// ID returns the cluster's id, and the group's folder in the bucket.
+	ID() (cluster, folder string)
+	// Bucket is what the cluster knows of its bucket.
+	Bucket() cluster.BucketState
+	// RebuiltAt is when an operator last had the group made again, from a survivor or from nothing, or 0.
+	RebuiltAt() int64
+	// AwaitedFrom is the first time for which lost points may still be salvaged; math.MaxInt64 if there is none.
+	AwaitedFrom() int64
 	Settings() *cluster.Settings
 	// Aged is the time by which retention is judged.
 	Aged() int64
@@ -48,13 +54,20 @@ type Keeper struct {
 	tier  *Tier
 	group Group
 
+	clusterID, folder string
+	writer            uint64 // signs its ops and objects
+	health            sharedHealth
+
 	// These three are renewed for each chore.
 	settings *cluster.Settings
 	ages     ages
 	catalog  *Catalog
 
 	chores     []chore
-	catchUpDue time.Duration
+	uploading  string // the intent of the upload under way
+	published  publication
+	rivals     rivals
+	watchDue   time.Duration
 	recheckDue time.Duration
 	sweeper    sweeper
 	scrub      scrubPosition
@@ -68,12 +81,15 @@ type chore struct {
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
 func (t *Tier) NewKeeper(g Group) *Keeper {
-	k := &Keeper{tier: t, group: g}
+	k := &Keeper{tier: t, group: g, writer: t.rt.Rand() | 1, rivals: rivals{latest: map[uint64]sighting{}}}
+	k.clusterID, k.folder = g.ID()
 	k.chores = []chore{
-		{name: "catch-up", run: k.catchUp},
+		{name: "watch", run: k.watch},
+		{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		{name: "handover", run: k.handOver},
 		{name: "expiry", run: k.expire},
 		{name: "merge", run: k.merge},
+		{name: "manifest", run: k.publish},
 		{name: "sweep", run: k.sweep},
 		{name: "scrub", run: k.scrubSome},
 		{name: "recheck", run: k.recheck},
@@ -96,7 +112,7 @@ func (k *Keeper) Step() (worked bool, err error) {
 		k.settings, k.catalog = k.group.Settings(), k.group.Catalog()
 		k.ages = agesOf(k.settings)
 		did, failure := c.run()
-		if failure != nil && !errors.Is(failure, errOvertaken) {
+		if failure != nil && !errors.Is(failure, errOvertaken) && !errors.Is(failure, errUnmarked) {
 			c.notBefore = k.tier.rt.Elapsed() + k.ages.retry
 			err = errors.Join(err, fmt.Errorf("cold %s: %w", c.name, failure))
 		}
@@ -105,18 +121,28 @@ func (k *Keeper) Step() (worked bool, err error) {
 	return worked, err
 }
 
-// commit proposes an op that was decided on k.catalog, unless the bucket knows of a newer one.
+// commit proposes an op that was decided on k.catalog, unless the group may have lost a later one.
 func (k *Keeper) commit(o op) error {
-	if err := k.adoptNewer(); err != nil {
-		return err
+	if k.group.RebuiltAt() > k.catalog.state.RebuiltAt {
+		return errOvertaken
 	}
 	return k.propose(o)
 }
 
-// propose commits an op that takes effect only if k.catalog is still the latest.
+// propose commits an op that takes effect only if k.catalog is still the latest. It then renews k.catalog, and
+// fails unless its last revision is this Keeper's.
 func (k *Keeper) propose(o op) error {
-	o.Follows = k.catalog.state.Revision
-	return k.group.Commit(seal(o))
+	o.Follows, o.Writer, o.Swept = k.catalog.state.Revision, k.writer, k.sweeper.swept
+	k.tier.enrol(k.writer)
+	if err := k.group.Commit(seal(o)); err != nil {
+		return err
+	}
+	next := k.group.Catalog()
+	if next.state.Revision == o.Follows || !next.state.made(next.state.Revision, k.writer) {
+		return errOvertaken
+	}
+	k.catalog = next
+	return nil
 }
 
 // ripe returns the last whole handover width that is past a retention and within limit. It lags a little, so

@@ -35,7 +35,7 @@ func TestDataGoesColdAndAwayOnTime(t *testing.T) {
 				starts[s.Name] = s.From
 			}
 			for _, object := range r.objects() {
-				if owner, _, _ := parseName(object); starts[owner] > 0 && r.now-starts[owner] > int64(245*unit) {
+				if o, _ := parseName(object); starts[o.owner] > 0 && r.now-starts[o.owner] > int64(245*unit) {
 					t.Fatalf("at %v, %s is still there", r.Elapsed(), object)
 				}
 			}
@@ -53,7 +53,7 @@ func TestAnEmptyGroupAdvancesWithoutStoringAnything(t *testing.T) {
 	r.quietFrom = origin
 	l, k := r.newLeader()
 	l.before = func(call string) error {
-		if call != "commit" && call != "list" {
+		if call != "commit" && call != "list" && call != "read" {
 			t.Errorf("an empty group made a %s call", call)
 		}
 		return nil
@@ -217,7 +217,7 @@ func TestAGroupRebuiltFromAStaleSurvivorKeepsWhatItMissed(t *testing.T) {
 		survived := r.catalog
 		r.mustRun(lost, missed, time.Second)
 		reached := r.catalog.Below()
-		r.catalog = survived
+		r.catalog, r.rebuiltAt = survived, 1
 		_, survivor := r.newLeader()
 		if _, err := survivor.Step(); err != nil || r.catalog.Below() < reached {
 			t.Fatalf("after missing %v, the survivor's first step gave %v and %+v", missed, err, r.catalog)
@@ -235,12 +235,13 @@ func TestADeposedLeadersSweepSparesAnUploadInProgress(t *testing.T) {
 	slow, k := r.newLeader()
 	r.mustRun(k, 30*time.Second, time.Second)
 	swept := 0
-	slow.before = func(call string) error {
+	slow.before = func(call string) (err error) {
 		if _, deposed := r.newLeader(); call == "commit" && r.catalog.state.Intent != "" {
 			swept++
-			return deposed.deleteDead(r.catalog)
+			deposed.catalog, deposed.ages, deposed.tier.started = r.catalog, k.ages, -day
+			_, err = deposed.sweepBy(r.catalog)
 		}
-		return nil
+		return err
 	}
 	if r.mustRun(k, 5*time.Second, time.Second); swept == 0 {
 		t.Fatal("no upload took place")
@@ -252,7 +253,7 @@ func TestAnUploadThatReadsBackWrongStaysHot(t *testing.T) {
 	r := newRig(t, time.Second)
 	l, k := r.newLeader()
 	l.before = func(call string) error {
-		if name := fileOf[point.Summaries](segment{Name: r.catalog.state.Intent}).stripe(0); call == "read" {
+		if name := fileOf[point.Summaries](segment{Name: r.catalog.state.Intent}).stripe(0); call == "read" && r.catalog.state.Intent != "" {
 			return r.bucket.Put(name, bytes.NewReader(make([]byte, 1<<10)), 1<<10)
 		}
 		return nil

@@ -2,84 +2,135 @@ package cold
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
-	"path"
-
-	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"slices"
+	"time"
 )
 
-// A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, and it
-// outlives a lost majority.
+// A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
+// a lost majority, and shows a copy of the cluster that this one is running.
 
 const maxManifestBytes = 64 << 20
 
-func (k *Keeper) publishManifest() error {
-	if len(k.catalog.state.Segments) == 0 {
-		return nil
-	}
-	data := k.catalog.Encode()
-	return k.tier.bucket.Put(manifestName(k.group.Prefix(), k.catalog.state.Revision), bytes.NewReader(data), int64(len(data)))
+// publication is a Keeper's last manifest.
+type publication struct {
+	name     string
+	revision uint64
+	due      time.Duration // of the next
 }
 
-// catchUp looks for a manifest to adopt when a Keeper starts, and now and then after that.
-func (k *Keeper) catchUp() (bool, error) {
-	now := k.tier.rt.Elapsed()
-	if now < k.catchUpDue {
+// publish puts a manifest after each change of the segments, and once a beat while there are any. Each has a
+// revision of its own, or a copy could take it for one from before the two parted.
+func (k *Keeper) publish() (bool, error) {
+	state, now := &k.catalog.state, k.tier.rt.Elapsed()
+	holding := len(state.Segments) > 0 || k.uploading != ""
+	if state.Edition <= k.published.revision && (!holding || now < k.published.due) {
 		return false, nil
 	}
-	err := k.adoptNewer()
-	if err == nil {
-		k.catchUpDue = now + k.ages.grace
+	manifests, err := k.lookAround()
+	if err != nil {
+		return false, err
 	}
+	if !holding && !slices.ContainsFunc(manifests, k.catalog.committed) {
+		k.published = publication{revision: state.Revision}
+		return false, nil
+	}
+	if err := k.commit(op{Intent: k.uploading, Written: k.group.Aged()}); err != nil {
+		return false, err
+	}
+	data, state := k.catalog.Encode(), &k.catalog.state
+	name := manifestName(k.folder, state.Revision, k.writer, state.Below)
+	err = k.tier.bucket.Put(name, bytes.NewReader(data), int64(len(data)))
+	if err == nil {
+		k.published = publication{name, state.Revision, now + k.ages.beat}
+	}
+	k.health.update(func(h *Health) { h.writing = err })
 	return false, err
 }
 
-// adoptNewer proposes the bucket's newest manifest if it is ahead of k.catalog, and then returns errOvertaken.
-// A group that was rebuilt from a stale survivor so learns of the merges and handovers that it missed, before
-// it can take their objects for orphans. In any other group the log is ahead too, and the op does nothing.
-func (k *Keeper) adoptNewer() error {
-	var newest folder
-	err := k.tier.bucket.List(path.Join(k.group.Prefix(), manifestPrefix), func(object string, size int64) error {
-		if _, revision, ok := parseName(object); ok && revision > k.catalog.state.Revision {
-			newest.manifest, newest.manifestSize = object, size
-		}
-		return nil
-	})
-	if err != nil || newest.manifest == "" {
-		return err
+// lookAround lists the manifests of a bucket that may be written, and takes note of what they show.
+func (k *Keeper) lookAround() ([]object, error) {
+	if err := k.claim(); err != nil {
+		return nil, err
 	}
-	newer, err := readManifest(k.tier.bucket, &newest)
+	manifests, err := k.tier.listManifests(k.folder)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	hot, err := k.group.Snapshot()
-	if err != nil {
-		return err
+	if k.published.name != "" && !slices.ContainsFunc(manifests, func(o object) bool { return o.name == k.published.name }) {
+		k.sweeper.doubt = true // The bucket may have gone back in time.
 	}
-	hot.Release()
-	// Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
-	if hot.Floor >= newer.Below() {
-		if err := k.propose(op{Adopt: &newer.state}); err != nil {
-			return err
-		}
-	}
-	return errOvertaken
+	return manifests, k.noteRivals(manifests)
 }
 
-func readManifest(b bucket.Bucket, f *folder) (*Catalog, error) {
-	if f.manifest == "" {
-		return &Catalog{}, nil
+// resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
+// survivor, the log that was lost may have committed merges and handovers that the survivor missed. Nothing else
+// changes the catalog until it has looked for them.
+func (k *Keeper) resume() error {
+	rebuiltAt := k.group.RebuiltAt()
+	if rebuiltAt <= k.catalog.state.RebuiltAt {
+		return nil
 	}
-	if f.manifestSize == 0 || f.manifestSize > maxManifestBytes {
-		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, f.manifest, f.manifestSize)
+	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
+		return err
 	}
-	data := make([]byte, f.manifestSize)
-	if err := b.ReadAt(f.manifest, data, 0); err != nil {
+	heir, err := k.lostHistory()
+	if err != nil {
+		return err
+	}
+	o := op{RebuiltAt: rebuiltAt}
+	if heir != nil {
+		hot, err := k.group.Snapshot()
+		if err != nil {
+			return err
+		}
+		hot.Release()
+		// Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
+		if hot.Floor < heir.Below() {
+			return errOvertaken
+		}
+		o.Adopt = &heir.state
+	}
+	return k.propose(o)
+}
+
+// lostHistory returns the newest manifest that continues k.catalog. It returns nil if there is none, or if two
+// continue it in different ways, since one of those is a copy's.
+func (k *Keeper) lostHistory() (heir *Catalog, err error) {
+	manifests, err := k.tier.listManifests(k.folder)
+	for _, o := range slices.Backward(manifests) {
+		if err != nil || o.revision <= k.catalog.state.Revision {
+			break
+		}
+		if heir != nil && heir.committed(o) {
+			continue
+		}
+		later, err := k.tier.readManifest(o)
+		switch {
+		case err != nil:
+			return nil, err
+		case !later.state.descendsFrom(&k.catalog.state):
+		case heir != nil:
+			return nil, nil
+		default:
+			heir = later
+		}
+	}
+	return heir, err
+}
+
+func (t *Tier) readManifest(o object) (*Catalog, error) {
+	if o.size == 0 || o.size > maxManifestBytes {
+		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, o.name, o.size)
+	}
+	data := make([]byte, o.size)
+	if err := t.bucket.ReadAt(o.name, data, 0); err != nil {
 		return nil, blameBucket(err)
 	}
 	catalog, err := Decode(data)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, f.manifest, err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, o.name, err)
 	}
 	return catalog, nil
 }

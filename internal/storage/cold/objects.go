@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
-	"strconv"
-	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -19,9 +16,6 @@ import (
 // memory of an upload, and keeps the catalog's size independent of the number of meters.
 const stripeBytes = 8 << 20
 
-// manifestPrefix lets a listing find the manifests without walking over the data.
-const manifestPrefix = "manifest-"
-
 // ErrDamaged marks a cold object that is missing, cut short or corrupt. Such errors are never a
 // *disk.CorruptError, since no replica's own files are at fault.
 var ErrDamaged = errors.New("the cold tier is damaged")
@@ -32,27 +26,6 @@ func blameBucket(err error) error {
 		return fmt.Errorf("%w: %s", ErrDamaged, err.Error())
 	}
 	return err
-}
-
-// segmentName is never reused: the revision is the intent's own, and the nonce tells apart the leaders that
-// competed for it.
-func segmentName(prefix string, revision, nonce uint64) string {
-	return path.Join(prefix, fmt.Sprintf("%012d-%016x", revision, nonce))
-}
-
-func manifestName(prefix string, revision uint64) string {
-	return path.Join(prefix, fmt.Sprintf("%s%012d", manifestPrefix, revision))
-}
-
-func isManifest(object string) bool { return strings.HasPrefix(path.Base(object), manifestPrefix) }
-
-// parseName returns the segment or manifest that an object belongs to, and its revision.
-func parseName(object string) (owner string, revision uint64, ok bool) {
-	dir, base := path.Split(object)
-	stem, _, _ := strings.Cut(base, ".")
-	number, _, _ := strings.Cut(strings.TrimPrefix(stem, manifestPrefix), "-")
-	revision, err := strconv.ParseUint(number, 10, 64)
-	return dir + stem, revision, err == nil && len(number) >= 12
 }
 
 // file is one block of a segment.

@@ -13,37 +13,46 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-const origin = int64(1_800_000_000 * time.Second)
+const (
+	origin    = int64(1_800_000_000 * time.Second)
+	clusterID = "00000000000000c1"
+)
 
 // rig is a group on a simulated clock. Its meters report once an interval, from origin until quietFrom.
 type rig struct {
 	sched.Real
-	t         *testing.T
-	rng       *rand.Rand
-	settings  cluster.Settings
-	bucket    *membucket.Bucket
-	catalog   *Catalog
-	now       int64
-	interval  int64
-	quietFrom int64
-	meters    int
-	commits   int
+	t           *testing.T
+	rng         *rand.Rand
+	settings    cluster.Settings
+	bucket      *membucket.Bucket
+	catalog     *Catalog
+	now         int64
+	interval    int64
+	quietFrom   int64
+	meters      int
+	commits     int
+	state       cluster.BucketState
+	rebuiltAt   int64
+	awaitedFrom int64
 }
 
 func newRig(t *testing.T, unit time.Duration) *rig {
 	s := cluster.DefaultSettings()
 	s.LateWindow, s.HotRetention, s.ColdBucket, s.ColdRetention = 20*unit, 60*unit, 20*unit, 200*unit
 	s.Fields = []string{"load"}
-	return &rig{
+	r := &rig{
 		t: t, rng: rand.New(rand.NewPCG(1, 2)), settings: s, bucket: membucket.New(), catalog: &Catalog{},
-		now: origin, interval: int64(3 * unit), quietFrom: math.MaxInt64, meters: 3,
+		now: origin, interval: int64(3 * unit), quietFrom: math.MaxInt64, meters: 3, awaitedFrom: math.MaxInt64, state: cluster.BucketMarked,
 	}
+	if err := Mark(r.bucket, clusterID); err != nil {
+		t.Fatal(err)
+	}
+	return r
 }
 
 func (r *rig) Elapsed() time.Duration { return time.Duration(r.now - origin) }
@@ -84,19 +93,22 @@ func (*seriesList) Close() {}
 // leader is one replica that believes that it leads. It calls before ahead of each commit and bucket call.
 type leader struct {
 	*rig
-	bucket.Bucket
 	stale  *Catalog // if set, the replica has applied nothing newer
 	before func(call string) error
+	full   bool // the bucket takes nothing more
 }
 
 func (r *rig) newLeader() (*leader, *Keeper) {
-	l := &leader{rig: r, Bucket: r.bucket, before: func(string) error { return nil }}
+	l := &leader{rig: r, before: func(string) error { return nil }}
 	tier := NewTier(r, l, 1<<20)
 	tier.minMergeRows = 1
 	return l, tier.NewKeeper(l)
 }
 
-func (l *leader) Prefix() string              { return "cluster/g1" }
+func (l *leader) ID() (string, string)        { return clusterID, clusterID + "/1" }
+func (l *leader) AwaitedFrom() int64          { return l.awaitedFrom }
+func (l *leader) RebuiltAt() int64            { return l.rebuiltAt }
+func (l *leader) Bucket() cluster.BucketState { return l.state }
 func (l *leader) Settings() *cluster.Settings { return &l.settings }
 func (l *leader) Aged() int64                 { return l.now }
 func (l *leader) Leading() bool               { return true }
@@ -135,28 +147,31 @@ func (l *leader) Commit(op []byte) error {
 }
 
 func (l *leader) Put(name string, data io.Reader, size int64) error {
-	return errors.Join(l.before("put"), l.Bucket.Put(name, data, size))
+	if l.full {
+		return errors.New("the bucket is full")
+	}
+	return errors.Join(l.before("put"), l.bucket.Put(name, data, size))
 }
 
 func (l *leader) ReadAt(name string, p []byte, off int64) error {
 	if err := l.before("read"); err != nil {
 		return err
 	}
-	return l.Bucket.ReadAt(name, p, off)
+	return l.bucket.ReadAt(name, p, off)
 }
 
 func (l *leader) Delete(name string) error {
 	if err := l.before("delete"); err != nil {
 		return err
 	}
-	return l.Bucket.Delete(name)
+	return l.bucket.Delete(name)
 }
 
 func (l *leader) List(prefix string, visit func(string, int64) error) error {
 	if err := l.before("list"); err != nil {
 		return err
 	}
-	return l.Bucket.List(prefix, visit)
+	return l.bucket.List(prefix, visit)
 }
 
 // run steps the keeper as a store does, while the clock advances by d in ticks, and returns its errors.
@@ -179,7 +194,7 @@ func (r *rig) mustRun(k *Keeper, d, tick time.Duration) {
 }
 
 func (r *rig) objects() (names []string) {
-	_ = r.bucket.List("", func(name string, _ int64) error {
+	_ = r.bucket.List(clusterID, func(name string, _ int64) error {
 		names = append(names, name)
 		return nil
 	})
@@ -232,14 +247,16 @@ func (r *rig) auditBucket() {
 	if err != nil || len(reports) != 1 || len(reports[0].Problems) > 0 || reports[0].Unlisted > 0 || reports[0].Usage != r.catalog.Usage() {
 		r.t.Fatalf("the check gave %+v and %v for %+v", reports, err, r.catalog.Usage())
 	}
-	if dead := slices.IndexFunc(r.objects(), r.catalog.disowns); dead >= 0 {
-		r.t.Fatalf("%s was not swept", r.objects()[dead])
+	for _, name := range r.objects() {
+		if o, _ := parseName(name); o.manifest && o.revision < r.catalog.state.Edition || !o.manifest && !r.catalog.names(o.owner) {
+			r.t.Fatalf("%s was not swept", name)
+		}
 	}
 }
 
-// settle lets the grace period and a sweep pass while no data ages.
+// settle lets the wait for rivals, the grace period and a sweep pass while no data ages.
 func (r *rig) settle(k *Keeper) {
 	r.t.Helper()
 	r.settings.HotRetention, r.settings.ColdRetention = r.settings.HotRetention+day, r.settings.ColdRetention+day
-	r.mustRun(k, 4*time.Hour, time.Minute)
+	r.mustRun(k, agesOf(&r.settings).wait+4*time.Hour, 15*time.Minute)
 }

@@ -2,58 +2,164 @@ package cold
 
 import (
 	"slices"
-	"strings"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
 // sweeper deletes what a catalog no longer names, once that catalog is a grace period old. An object that is
 // dead in one catalog is dead in all later ones, so a stale sweeper is safe.
 type sweeper struct {
-	published uint64 // the revision of the last manifest that is in the bucket
-	swept     uint64 // the revision of the last catalog that was swept by
-	sweptAt   time.Duration
+	swept   uint64 // the revision of the last catalog whose dead objects are all gone
+	sweptAt time.Duration
+	doubt   bool // the bucket should be held against the catalog at once
 
-	witness   *Catalog // the catalog of the next sweep, or nil
-	witnessAt time.Duration
+	next   *Catalog // the catalog of the next sweep, or nil
+	nextAt time.Duration
 }
 
-// sweep first brings the bucket's manifest up to date, so that the newest manifest never names a swept object.
-func (k *Keeper) sweep() (bool, error) {
+// sweep writes nothing to the bucket, so it frees a full one too.
+func (k *Keeper) sweep() (_ bool, err error) {
 	s, state, now := &k.sweeper, &k.catalog.state, k.tier.rt.Elapsed()
-	if state.Edition > s.published {
-		if err := k.publishManifest(); err != nil {
-			return false, err
+	switch {
+	case s.next != nil && now-s.nextAt >= k.ages.grace:
+		var finished bool
+		if finished, err = k.sweepBy(s.next); finished {
+			s.swept = s.next.state.Revision
 		}
-		s.published = state.Revision
-	}
-	if s.witness != nil && now-s.witnessAt >= k.ages.grace {
-		if err := k.deleteDead(s.witness); err != nil {
-			return false, err
+		if finished || err == nil {
+			s.sweptAt, s.next, s.doubt = now, nil, false
 		}
-		s.swept, s.sweptAt, s.witness = s.witness.state.Revision, now, nil
+	case s.doubt:
+		_, err = k.sweepBy(&Catalog{})
+		s.doubt = err != nil
 	}
-	if s.witness == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.sweptAt >= k.ages.sweep) {
-		s.witness, s.witnessAt = k.catalog, now
+	if s.next == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.sweptAt >= k.ages.sweep) {
+		s.next, s.nextAt = k.catalog, now
 	}
-	return false, nil
+	return false, err
 }
 
-func (k *Keeper) deleteDead(witness *Catalog) error {
-	return k.tier.bucket.List(strings.TrimSuffix(k.group.Prefix(), "/")+"/", func(object string, _ int64) error {
-		if witness.disowns(object) {
-			return k.tier.bucket.Delete(object)
+// verdict says which objects one sweep deletes.
+type verdict struct {
+	*Keeper
+	by *Catalog
+	// unsoundFrom is the newest revision whose segment the bucket does not hold whole. Anything older may be
+	// what that segment was made from, and now the last copy.
+	unsoundFrom uint64
+	// lastManifest is the revision of the newest manifest that the catalog committed, which stays while the
+	// folder holds any data.
+	lastManifest       uint64
+	contested, settled bool
+}
+
+// dead reports whether the catalog will never need an object again.
+func (c *Catalog) dead(o object) bool {
+	if !c.committed(o) {
+		return o.until < c.RetainedFrom()
+	}
+	return o.owner != c.state.Intent && !c.names(o.owner)
+}
+
+// deletes reports whether an object may go now.
+func (v *verdict) deletes(o object) bool {
+	replaced := o.revision > v.unsoundFrom || o.until <= v.by.RetainedFrom()
+	return v.by.dead(o) && replaced && !v.waits(o) && (!o.manifest || o.revision != v.lastManifest)
+}
+
+// waits reports whether a copy of the cluster may still need an object.
+func (v *verdict) waits(o object) bool {
+	return v.contested || !v.settled && !v.tier.signed(o.writer)
+}
+
+// sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
+// nothing is left that only has to wait.
+func (k *Keeper) sweepBy(earlier *Catalog) (finished bool, err error) {
+	if _, err := k.recognize(); err != nil {
+		return false, err
+	}
+	var held inventory
+	var dead []object
+	remaining := 0 // objects of segments
+	err = k.tier.list(k.folder+"/", func(o object) error {
+		held.add(o)
+		if earlier.dead(o) {
+			dead = append(dead, o)
+		}
+		if !o.manifest {
+			remaining++
 		}
 		return nil
 	})
+	if err != nil {
+		return false, err
+	}
+	v, err := k.judge(earlier, &held)
+	if err != nil {
+		return false, err
+	}
+	finished = !slices.ContainsFunc(dead, v.waits)
+	// Segments are listed before manifests.
+	for _, o := range dead {
+		if remaining == 0 && len(earlier.state.Segments) == 0 && earlier.state.Intent == "" {
+			v.lastManifest = 0
+		}
+		if !v.deletes(o) {
+			continue
+		}
+		if err := k.tier.bucket.Delete(o.name); err != nil {
+			return false, err
+		}
+		if !o.manifest {
+			remaining--
+		}
+	}
+	purged := k.purge(v)
+	return finished && purged, k.noteMissing(&held)
 }
 
-// disowns reports whether an object in the group's folder is dead for good.
-func (c *Catalog) disowns(object string) bool {
-	owner, revision, ok := parseName(object)
-	if isManifest(object) {
-		return ok && revision < c.state.Edition
+func (k *Keeper) judge(earlier *Catalog, held *inventory) (*verdict, error) {
+	if err := k.noteRivals(held.manifests); err != nil {
+		return nil, err
 	}
-	return ok && revision <= c.state.Revision && owner != c.state.Intent && !c.names(owner)
+	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled()}
+	for _, s := range k.catalog.state.Segments {
+		if o, _ := parseName(s.Name); s.Damaged || held.lacks(s) != nil {
+			v.unsoundFrom = max(v.unsoundFrom, o.revision)
+		}
+	}
+	for _, o := range held.manifests {
+		if earlier.committed(o) {
+			v.lastManifest = o.revision
+		}
+	}
+	return v, nil
+}
+
+// noteMissing marks the segments that a listing lacks. A Keeper whose catalog is stale commits nothing.
+func (k *Keeper) noteMissing(held *inventory) error {
+	for _, s := range slices.Concat(k.catalog.state.Segments, k.catalog.state.Merging) {
+		if held.lacks(s) != nil && !s.Damaged {
+			if err := k.commit(op{Damaged: s.Name}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// purge removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.
+func (k *Keeper) purge(v *verdict) (done bool) {
+	versioned, ok := k.tier.bucket.Bucket.(bucket.Versioned)
+	if !ok || v.by.state.Revision == 0 {
+		return true
+	}
+	err := versioned.Purge(k.folder+"/", func(name string) bool {
+		o, ok := parseName(name)
+		return ok && v.deletes(o)
+	})
+	k.health.update(func(h *Health) { h.purging = err })
+	return err == nil
 }
 
 func (c *Catalog) names(name string) bool {

@@ -2,7 +2,9 @@ package cold
 
 import (
 	"io"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -36,6 +38,10 @@ type Tier struct {
 	uploads *sched.Semaphore
 	wide    *sched.Semaphore
 
+	started time.Duration
+	mu      sync.Mutex
+	writers map[uint64]bool // those of its Keepers that have proposed an op
+
 	minMergeRows int64 // the constant, which tests lower
 }
 
@@ -44,7 +50,22 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
 		rt: rt, bucket: &meteredBucket{Bucket: b}, uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
 		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
+		started: rt.Elapsed(), writers: map[uint64]bool{},
 	}
+}
+
+func (t *Tier) enrol(writer uint64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.writers[writer] = true
+}
+
+// signed reports whether a writer is one of this process's. No copy of the cluster inherits its objects without
+// being started afresh.
+func (t *Tier) signed(writer uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.writers[writer]
 }
 
 // Traffic returns how many reads the Tier has made of the bucket, and how many bytes it has put there.

@@ -3,7 +3,6 @@ package cold
 import (
 	"errors"
 	"io"
-	"math"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -11,7 +10,7 @@ import (
 
 // handOver makes the oldest closed and aged width of hot time cold.
 func (k *Keeper) handOver() (bool, error) {
-	if k.ripe(k.settings.HotRetention, math.MaxInt64) <= k.catalog.Below() {
+	if k.ripe(k.settings.HotRetention, k.group.AwaitedFrom()) <= k.catalog.Below() {
 		return false, nil
 	}
 	return k.withUploadTurn(func() (bool, error) {
@@ -22,6 +21,7 @@ func (k *Keeper) handOver() (bool, error) {
 		defer hot.Release()
 		k.catalog = hot.Catalog
 		below, bound, width := k.catalog.Below(), k.ripe(k.settings.HotRetention, hot.Floor), k.ages.widths[0]
+		bound = min(bound, point.AlignDown(k.group.AwaitedFrom(), width))
 		switch {
 		case bound <= below:
 			return false, nil
@@ -77,33 +77,53 @@ func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer)
 // addSegment is the fenced protocol: commit an intent, let fill upload and verify the segment, and commit it if the
 // intent still stands.
 func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
-	s.Name = segmentName(k.group.Prefix(), k.catalog.state.Revision+1, k.tier.rt.Rand())
+	s.Name = segmentName(k.folder, k.catalog.state.Revision+1, k.writer, s.To)
+	if err := k.claim(); err != nil {
+		return err
+	}
 	if err := k.commit(op{Intent: s.Name}); err != nil {
 		return err
 	}
-	if k.catalog = k.group.Catalog(); k.catalog.state.Intent != s.Name {
-		return errOvertaken
+	k.uploading = s.Name
+	defer func() { k.uploading = "" }()
+	if err := k.intentStands(); err != nil {
+		return err
 	}
-	if err := fill(&s); err != nil {
-		// Once the intent has fallen, the new leader may have swept the upload away.
-		return errors.Join(k.intentStands(), err)
+	// Once the intent has fallen, the new leader may have swept the upload away.
+	if err := errors.Join(fill(&s), k.intentStands()); err != nil {
+		return err
 	}
 	if s.Points == 0 {
 		return k.propose(op{Below: s.To})
 	}
+	// Another bucket may have taken the place of the cluster's during the upload.
+	if err := k.claim(); err != nil {
+		return err
+	}
 	return k.propose(op{Below: s.To, Add: &s})
 }
 
+// intentStands renews k.catalog, and fails once the upload under way can no longer be committed.
 func (k *Keeper) intentStands() error {
-	if !k.group.Leading() || k.group.Catalog().state.Revision != k.catalog.state.Revision {
+	k.catalog = k.group.Catalog()
+	if !k.group.Leading() || k.catalog.state.Intent != k.uploading {
 		return errOvertaken
 	}
 	return nil
 }
 
+// beforePut keeps the manifests coming through an upload of any length, and puts the first ahead of any data.
+func (k *Keeper) beforePut() error {
+	if err := k.intentStands(); err != nil {
+		return err
+	}
+	_, err := k.publish()
+	return err
+}
+
 // upload stores the file that write produces as the segment's file of Ts, unless it has no rows.
 func upload[T block.Piece](k *Keeper, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
-	out := &stripeWriter{bucket: k.tier.bucket, file: fileOf[T](s), proceed: k.intentStands}
+	out := &stripeWriter{bucket: k.tier.bucket, file: fileOf[T](s), proceed: k.beforePut}
 	info, err := write(out)
 	if err != nil || info.Rows == 0 {
 		return info, err

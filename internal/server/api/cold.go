@@ -1,0 +1,66 @@
+package api
+
+import (
+	"encoding/json"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+const catalogTimeout = 5 * time.Second
+
+// Groups is a node's line to the leaders of the data groups.
+type Groups interface {
+	Fresh(timeout time.Duration) (*cluster.View, error)
+	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+}
+
+// ColdTier says where a cluster keeps its cold data.
+type ColdTier struct {
+	Cluster string             `json:"cluster"`
+	URL     string             `json:"cold_url"`
+	Groups  []timeline.GroupID `json:"groups"`
+}
+
+type catalogs struct{ groups Groups }
+
+// ColdRoutes tell what the cluster knows that its bucket holds.
+func ColdRoutes(groups Groups) []Route {
+	c := catalogs{groups}
+	return []Route{
+		{"GET /v1/cold", auth.Read, answerJSON(http.StatusOK, c.tier)},
+		{"GET /v1/cold/{group}", auth.Read, answerJSON(http.StatusOK, c.catalog)},
+	}
+}
+
+func (c catalogs) tier(*http.Request) (any, error) {
+	view, err := c.groups.Fresh(catalogTimeout)
+	if err != nil {
+		return nil, err
+	}
+	tier := ColdTier{Cluster: view.Cluster, URL: view.Settings.ColdURL, Groups: []timeline.GroupID{}}
+	for _, g := range view.Groups {
+		if g.ID != cluster.ControlGroup && g.Live {
+			tier.Groups = append(tier.Groups, g.ID)
+		}
+	}
+	return tier, nil
+}
+
+func (c catalogs) catalog(r *http.Request) (any, error) {
+	view, err := c.groups.Fresh(catalogTimeout)
+	if err != nil {
+		return nil, err
+	}
+	group, err := strconv.Atoi(r.PathValue("group"))
+	if err != nil || group < 1 || group >= len(view.Groups) {
+		return nil, rpc.Errorf(rpc.NotFound, "the cluster has no such group of stores")
+	}
+	encoded, err := c.groups.CallGroup(timeline.GroupID(group), rpc.KindCatalog, catalogTimeout)
+	return json.RawMessage(encoded), err
+}

@@ -1,0 +1,164 @@
+package trial
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+// The faults of this file put another bucket behind the cluster, or another cluster in front of the bucket.
+
+// contents is a copy of a bucket's objects, by name.
+type contents map[string][]byte
+
+func contentsOf(b bucket.Bucket) contents {
+	c := contents{}
+	_ = b.List("", func(name string, size int64) error { // A bucket in memory does not fail.
+		c[name] = make([]byte, size)
+		return b.ReadAt(name, c[name], 0)
+	})
+	return c
+}
+
+func (c contents) putInto(b bucket.Bucket) bucket.Bucket {
+	for name, data := range c {
+		_ = b.Put(name, bytes.NewReader(data), int64(len(data)))
+	}
+	return b
+}
+
+// marked reports whether every store knows that the cluster has a bucket. Before that, any bucket is its own.
+func (t *trial) marked() bool {
+	return !slices.ContainsFunc(t.with(cluster.Store), func(h *host) bool {
+		return !h.up() || h.node.Agent.View().Bucket != cluster.BucketMarked
+	})
+}
+
+// swapBucket puts an empty bucket in the place of the real one for a while. Whatever it is given is lost.
+func (t *trial) swapBucket(*host) {
+	if !t.marked() {
+		return
+	}
+	own := t.cold.Objects
+	t.cold.Objects = membucket.New()
+	t.Sleep(t.Between(0, 10*time.Second))
+	t.cold.Objects = own
+}
+
+// rollBackBucket restores an old copy of the bucket, and later adds to it all that the newer one had. The
+// cluster must have deleted no summary that the old copy alone could give.
+func (t *trial) rollBackBucket(*host) {
+	for waited := 0; waited < 30 && len(contentsOf(t.cold.Objects)) < 10; waited++ {
+		t.Sleep(time.Second)
+	}
+	if !t.marked() {
+		return
+	}
+	image := contentsOf(t.cold.Objects)
+	t.Sleep(t.Between(0, 10*time.Second))
+	// No request outlasts a restore, so no sweep lists one bucket and deletes from the other.
+	t.shelterAll()
+	t.cold.Failure = 1
+	t.Sleep(time.Second)
+	newer := contentsOf(t.cold.Objects)
+	t.cold.Objects, t.cold.Failure, t.sheltered = image.putInto(membucket.New()), 0, nil
+	t.Sleep(t.Between(0, 25*time.Second))
+	left := contentsOf(t.cold.Objects).summaries(func(string) bool { return true })
+	for _, id := range image.summaries(image.listed()) {
+		if id.time >= t.ago(t.settings.ColdRetention) && !slices.Contains(left, id) {
+			t.Fail(fmt.Errorf("lost: the restored bucket's last summary of %v was deleted", id))
+		}
+	}
+	newer.putInto(t.cold.Objects)
+}
+
+// listed reports whether some manifest names an object's segment.
+func (c contents) listed() func(object string) bool {
+	named := map[string]bool{}
+	for name, data := range c {
+		var manifest struct {
+			Body struct{ Segments []struct{ Name string } }
+		}
+		if strings.HasPrefix(path.Base(name), "manifest-") && json.Unmarshal(data, &manifest) == nil {
+			for _, s := range manifest.Body.Segments {
+				named[s.Name+".sum.000000"] = true
+			}
+		}
+	}
+	return func(object string) bool { return named[object] }
+}
+
+// summaries returns the rows of the chosen objects, each with its folder in front of its meter.
+func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
+	for _, name := range slices.Sorted(maps.Keys(c)) {
+		r, err := block.Open[point.Summaries](bytes.NewReader(c[name]), int64(len(c[name])), name, block.NewCache(1<<20))
+		if err != nil || !strings.Contains(name, ".sum.") || !chosen(name) {
+			continue
+		}
+		_ = block.Each(r.Scan(point.Selector{To: math.MaxInt64}), func(s *point.Summaries) error {
+			for _, at := range s.Times {
+				rows = append(rows, identity{path.Dir(name) + "/" + string(s.Meter), at})
+			}
+			return nil
+		})
+	}
+	return rows
+}
+
+// drill starts copies of all the disks on a network of their own, with the same bucket. The copy takes other
+// points, and often keeps far less. The original is silent for no longer than a restart.
+func (t *trial) drill(*host) {
+	t.Sleep(t.Between(0, 15*time.Second))
+	t.shelterAll()
+	clone := newSite(t.World, nil)
+	clone.cold, clone.control, clone.realm = t.cold, t.control, fmt.Sprint("drill at ", t.Elapsed(), ": ")
+	originals := t.where(func(*host) bool { return true })
+	if t.Chance(0.5) {
+		for _, h := range originals {
+			t.takeDown(h, false)
+		}
+		t.Go(func() {
+			t.Sleep(t.Between(0, 3*time.Second))
+			for _, h := range originals {
+				h.keptDown--
+			}
+		})
+	}
+	for _, h := range originals {
+		clone.addMachine(h.Identity).machine.Disk.Restore(h.machine.Disk.Copy())
+	}
+	clone.exercise(t.meters, t.Chance(0.7), t.Between(4*time.Second, 20*time.Second))
+	for _, h := range clone.hosts {
+		h.gone = true
+		h.machine.CutPower()
+	}
+}
+
+// exercise writes points that no ledger knows, at a voltage that no other client sends.
+func (s *site) exercise(meters []string, shorten bool, length time.Duration) {
+	h := s.with(cluster.Router)[0]
+	for end := s.Elapsed() + length; s.Elapsed() < end; s.Sleep(250 * time.Millisecond) {
+		line := fmt.Appendf(nil, "reading,meter=%s voltage=1,load=%d %d\n", pick(s.World, meters...), int64(1)<<maxPerBucket, s.Now())
+		h.spawn(func() {
+			old := h.node.Agent.View().Settings
+			short := old
+			short.HotRetention, short.ColdRetention = old.LateWindow, old.LateWindow
+			if shorten && old.ColdRetention != short.ColdRetention {
+				_ = h.node.Agent.Configure(old, short)
+			}
+			h.router.Write(line, time.Nanosecond)
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// Health is what a Keeper last found of the bucket. It holds only while its replica leads.
+type Health struct {
+	// Marked says that the bucket answered, and had the cluster's mark.
+	Marked bool
+	// Rival names a recent manifest of a copy of the cluster.
+	Rival string
+	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.
+	reaching, writing, purging error
+}
+
+// WrongBucket reports whether the bucket answered, and is not the cluster's.
+func (h Health) WrongBucket() bool { return errors.Is(h.reaching, errWrongBucket) }
+
+// KeepsVersions reports whether the bucket holds on to versions of deleted objects.
+func (h Health) KeepsVersions() bool { return h.purging != nil }
+
+// Problems says what an operator should know. Groups with the same trouble say it in the same words, where they can.
+func (h Health) Problems() (problems []cluster.Problem) {
+	add := func(kind, format string, args ...any) {
+		problems = append(problems, cluster.Problem{Kind: kind, Message: fmt.Sprintf(format, args...)})
+	}
+	switch {
+	case h.WrongBucket():
+		add("wrong_bucket", "Nothing goes cold and cold reads fail, since %v. Put the right bucket back. If it is lost for good, "+
+			"create that object to go on with this one.", h.reaching)
+	case h.reaching != nil && !errors.Is(h.reaching, errUnmarked):
+		add("cold_store_failing", "The cold store cannot be used: %v", h.reaching)
+	case h.writing != nil:
+		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
+	}
+	if h.Rival != "" {
+		add("bucket_rival", "A copy of this cluster writes to the same bucket. Both keep serving, and neither deletes anything there "+
+			"until the other has stopped. `wattshed check-cold` lists its manifests.")
+	}
+	if h.purging != nil {
+		add("versions_kept", "The bucket keeps versions of expired data: %v", h.purging)
+	}
+	return problems
+}
+
+// sharedHealth lets other tasks read a Keeper's Health.
+type sharedHealth struct {
+	mu sync.Mutex
+	Health
+}
+
+func (s *sharedHealth) update(change func(*Health)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.Health)
+}
+
+// Health may be called from any task.
+func (k *Keeper) Health() (h Health) {
+	k.health.update(func(current *Health) { h = *current })
+	return h
+}

@@ -1,0 +1,127 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+)
+
+// A bucket carries a mark with the id of its cluster. What is handed to another bucket is gone once the right
+// one is back, so nothing is written where the mark is missing.
+
+const (
+	markPrefix = "wattshed-cluster-"
+	markText   = "This bucket holds the cold tier of the Wattshed cluster whose id is in this object's name.\n"
+	// glanceObjects is how many objects Occupant looks at for a cluster that has left no mark.
+	glanceObjects = 10_000
+)
+
+var (
+	errWrongBucket = errors.New("the bucket is not the cluster's own")
+	// errUnmarked holds up a group with no cold data, which cannot tell one bucket from another.
+	errUnmarked = errors.New("no group has recognised the bucket yet")
+	errFound    = errors.New("the listing has found what it looks for")
+
+	clusterFolder = regexp.MustCompile(`^([0-9a-f]{16})/[0-9]+/[^/]+$`)
+)
+
+// Mark makes a bucket the cluster's own.
+func Mark(b bucket.Bucket, clusterID string) error {
+	return b.Put(markPrefix+clusterID, strings.NewReader(markText), int64(len(markText)))
+}
+
+// isMarked looks only for the name, so an operator may put an empty object there.
+func isMarked(b bucket.Bucket, clusterID string) (bool, error) {
+	switch err := b.ReadAt(markPrefix+clusterID, make([]byte, 1), 0); {
+	case err == nil || errors.Is(err, io.ErrUnexpectedEOF):
+		return true, nil
+	case errors.Is(err, bucket.ErrNotFound):
+		return false, nil
+	default:
+		return false, err
+	}
+}
+
+// Occupant returns the id of a cluster, other than the given one, that uses the bucket, or "".
+func Occupant(b bucket.Bucket, clusterID string) (occupant string, err error) {
+	found := func(id string) error {
+		if id == clusterID {
+			return nil
+		}
+		occupant = id
+		return errFound
+	}
+	err = b.List(markPrefix, func(name string, _ int64) error { return found(strings.TrimPrefix(name, markPrefix)) })
+	if seen := 0; err == nil {
+		err = b.List("", func(name string, _ int64) error {
+			seen++
+			if match := clusterFolder.FindStringSubmatch(name); match != nil {
+				return found(match[1])
+			}
+			if seen == glanceObjects {
+				return errFound
+			}
+			return nil
+		})
+	}
+	if errors.Is(err, errFound) {
+		err = nil
+	}
+	return occupant, err
+}
+
+// recognize fails unless the bucket is the cluster's, and reports whether it has its mark yet.
+func (k *Keeper) recognize() (marked bool, err error) {
+	// The state comes first. Read afterwards, it could be of a mark that was put in between.
+	state := k.group.Bucket()
+	marked, err = isMarked(k.tier.bucket.Bucket, k.clusterID)
+	switch {
+	case err != nil || marked || state == cluster.BucketUnused:
+		return marked, err
+	case state == cluster.BucketUnknown && len(k.catalog.state.Segments) == 0:
+		return false, errUnmarked
+	case state == cluster.BucketUnknown:
+		err = k.tier.list(k.folder+"/", func(o object) error {
+			if k.catalog.names(o.owner) || o.manifest && k.catalog.committed(o) {
+				return errFound
+			}
+			return nil
+		})
+		if errors.Is(err, errFound) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return false, fmt.Errorf("%w: it lacks the object %s", errWrongBucket, markPrefix+k.clusterID)
+}
+
+// claim fails unless the bucket is the cluster's, and has its mark. It comes before each write.
+func (k *Keeper) claim() error {
+	marked, err := k.recognize()
+	if err == nil && !marked {
+		err = Mark(k.tier.bucket, k.clusterID)
+	}
+	k.health.update(func(h *Health) { h.Marked, h.reaching = err == nil, err })
+	return err
+}
+
+// watch keeps the Keeper's Health current while there is nothing to write.
+func (k *Keeper) watch() (bool, error) {
+	now := k.tier.rt.Elapsed()
+	if now < k.watchDue {
+		return false, nil
+	}
+	if err := k.claim(); err != nil {
+		k.rivals.blindAt(now, k.ages)
+		return false, err
+	}
+	k.watchDue = now + k.ages.watch
+	return false, nil
+}

@@ -1,0 +1,106 @@
+package cold
+
+import (
+	"fmt"
+	"math"
+	"path"
+	"strconv"
+	"strings"
+)
+
+// manifestPrefix lets a listing find the manifests without walking over the data.
+const manifestPrefix = "manifest-"
+
+// Folder returns the folder of a group's objects.
+func Folder[Group ~uint32](cluster string, group Group) string {
+	return fmt.Sprintf("%s/%d", cluster, group)
+}
+
+// object is a segment's part or a manifest, with all that its name says.
+type object struct {
+	name     string
+	size     int64
+	owner    string // the name of the segment or manifest
+	revision uint64
+	writer   uint64 // 0 in a name of version 2
+	// until is above every time that it holds or describes; math.MaxInt64 in a name of version 2.
+	until    int64
+	manifest bool
+}
+
+// segmentName is never reused: the revision is the intent's own, and the writer is random.
+func segmentName(folder string, revision, writer uint64, until int64) string {
+	return path.Join(folder, stem(revision, writer, until))
+}
+
+func manifestName(folder string, revision, writer uint64, until int64) string {
+	return path.Join(folder, manifestPrefix+stem(revision, writer, until))
+}
+
+func stem(revision, writer uint64, until int64) string {
+	return fmt.Sprintf("%012d-%016x-%d", revision, writer, until)
+}
+
+// parseName returns false for a name that the cold tier never gives.
+func parseName(name string) (o object, ok bool) {
+	dir, base := path.Split(name)
+	base, _, _ = strings.Cut(base, ".")
+	o = object{name: name, owner: dir + base, until: math.MaxInt64}
+	base, o.manifest = strings.CutPrefix(base, manifestPrefix)
+	parts := strings.Split(base, "-")
+	var err error
+	o.revision, err = strconv.ParseUint(parts[0], 10, 64)
+	if err == nil && len(parts) == 3 {
+		o.writer, err = strconv.ParseUint(parts[1], 16, 64)
+	}
+	if err == nil && len(parts) == 3 {
+		o.until, err = strconv.ParseInt(parts[2], 10, 64)
+	}
+	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3
+}
+
+// list visits the cold tier's objects whose names start with prefix. Those of one kind in one folder come in
+// order of revision.
+func (t *Tier) list(prefix string, visit func(object) error) error {
+	return t.bucket.List(prefix, func(name string, size int64) error {
+		o, ok := parseName(name)
+		if !ok {
+			return nil
+		}
+		o.size = size
+		return visit(o)
+	})
+}
+
+func (t *Tier) listManifests(folder string) (manifests []object, err error) {
+	err = t.list(folder+"/"+manifestPrefix, func(o object) error {
+		manifests = append(manifests, o)
+		return nil
+	})
+	return manifests, err
+}
+
+// inventory is the listing of one group's folder.
+type inventory struct {
+	manifests []object
+	bytes     map[string]int64 // by segment
+}
+
+func (v *inventory) add(o object) {
+	if o.manifest {
+		v.manifests = append(v.manifests, o)
+		return
+	}
+	if v.bytes == nil {
+		v.bytes = map[string]int64{}
+	}
+	v.bytes[o.owner] += o.size
+}
+
+// lacks returns an ErrDamaged unless the listing has all the bytes of a segment.
+func (v *inventory) lacks(s segment) error {
+	if want := s.SummaryBytes + s.RawBytes; v.bytes[s.Name] != want {
+		return fmt.Errorf("%w: %s has %d of its %d bytes", ErrDamaged, s.Name, v.bytes[s.Name], want)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package cold
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A rival is a copy of the cluster that reaches the same bucket. Neither knows which is the original, and each
+// still needs the objects from before they parted. So a rival stops deletion, and nothing else.
+
+// rivals is what one Keeper has seen of manifests that its log did not commit.
+type rivals struct {
+	looked bool
+	latest map[uint64]sighting // by writer
+	// blindUntil gives a rival time to show itself after the bucket has been away.
+	blindUntil time.Duration
+}
+
+type sighting struct {
+	object
+	writtenAt, seenAt time.Duration // in elapsed time
+}
+
+func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + quietBeats*a.beat }
+
+// noteRivals takes in a whole listing of the group's manifests.
+func (k *Keeper) noteRivals(manifests []object) error {
+	r, now, current := &k.rivals, k.tier.rt.Elapsed(), k.group.Catalog()
+	newest := map[uint64]object{}
+	for _, o := range manifests {
+		if !current.committed(o) {
+			newest[o.writer] = o
+		}
+	}
+	maps.DeleteFunc(r.latest, func(writer uint64, s sighting) bool { return newest[writer].name == "" && now-s.seenAt >= k.ages.wait })
+	for _, writer := range slices.Sorted(maps.Keys(newest)) {
+		if r.latest[writer].name == newest[writer].name {
+			continue
+		}
+		s, err := k.sight(newest[writer], now)
+		if err != nil {
+			return err
+		}
+		r.latest[writer] = s
+	}
+	r.looked = true
+	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < k.ages.wait })
+	k.health.update(func(h *Health) { h.Rival = rival })
+	return nil
+}
+
+// sight dates a manifest that the Keeper has not seen before. One that was there at the first look may be of a
+// drill long past, and is the only kind whose own date is believed.
+func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
+	s := sighting{o, now, now}
+	if k.rivals.looked {
+		return s, nil
+	}
+	theirs, err := k.tier.readManifest(o)
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return s, nil
+	case err == nil && theirs.state.Written > 0:
+		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.state.Written))
+	}
+	return s, err
+}
+
+// rival returns the name of a rival's manifest that counts, or "". A Keeper whose log lags takes its successor for
+// a rival, so each is judged again by the current catalog.
+func (k *Keeper) rival(counts func(sighting) bool) string {
+	current := k.group.Catalog()
+	for _, writer := range slices.Sorted(maps.Keys(k.rivals.latest)) {
+		if s := k.rivals.latest[writer]; counts(s) && !current.committed(s.object) {
+			return s.name
+		}
+	}
+	return ""
+}
+
+// contested reports whether a rival may be running. Whatever a manifest's date, its writer gets the time to show itself.
+func (k *Keeper) contested() bool {
+	now := k.tier.rt.Elapsed()
+	return k.rival(func(s sighting) bool { return now-s.writtenAt < k.ages.wait || now-s.seenAt < quietBeats*k.ages.beat }) != ""
+}
+
+// settled reports whether the process has run for so long that a rival would have shown itself. Until then it
+// may be the copy, and deletes only what it has uploaded itself.
+func (k *Keeper) settled() bool {
+	now := k.tier.rt.Elapsed()
+	return now-k.tier.started >= k.ages.wait && now >= k.rivals.blindUntil
+}

@@ -1,0 +1,269 @@
+package cold
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+)
+
+// clone returns a copy of the group that shares its bucket, and whose meters report otherwise from now on.
+func (r *rig) clone() *rig {
+	c := *r
+	c.rng, c.quietFrom = rand.New(rand.NewPCG(r.rng.Uint64(), 0)), r.now
+	return &c
+}
+
+// runBoth steps two clusters side by side.
+func runBoth(a *rig, ka *Keeper, b *rig, kb *Keeper, seconds int) {
+	a.t.Helper()
+	for range seconds {
+		a.mustRun(ka, time.Second, time.Second)
+		b.mustRun(kb, time.Second, time.Second)
+	}
+}
+
+func (r *rig) copyOfBucket() *membucket.Bucket {
+	image := membucket.New()
+	err := r.bucket.List("", func(name string, size int64) error {
+		data := make([]byte, size)
+		return errors.Join(r.bucket.ReadAt(name, data, 0), image.Put(name, bytes.NewReader(data), size))
+	})
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return image
+}
+
+func TestACloneAndItsOriginalBothKeepTheirData(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		r := newMergingRig(t)
+		_, k := r.newLeader()
+		r.mustRun(k, 70*time.Second, time.Second)
+		drill := r.clone()
+		_, kd := drill.newLeader()
+		if restarted {
+			_, k = r.newLeader()
+		}
+		for range 2 {
+			runBoth(r, k, drill, kd, 70)
+			r.audit(r.catalog)
+			drill.audit(drill.catalog)
+			if k.Health().Rival == "" || kd.Health().Rival == "" {
+				t.Errorf("the two report %+v and %+v", k.Health(), kd.Health())
+			}
+		}
+	}
+}
+
+func TestACloneWithShorterRetentionsDeletesNothingOfTheOriginals(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Minute)
+	_, k := r.newLeader()
+	r.mustRun(k, 3*time.Hour, time.Minute)
+	drill := r.clone()
+	_, kd := drill.newLeader()
+	drill.settings.HotRetention, drill.settings.ColdRetention = r.settings.LateWindow, r.settings.LateWindow
+	for range 120 {
+		drill.mustRun(kd, time.Minute, time.Minute)
+		r.mustRun(k, time.Minute, time.Minute)
+	}
+	r.audit(r.catalog)
+	if drill.catalog.Usage().Segments > 0 || kd.Health().Rival == "" {
+		t.Errorf("the clone holds %+v, and reports %+v", drill.catalog.Usage(), kd.Health())
+	}
+}
+
+func TestDeletionResumesOnceTheRivalHasStopped(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 70*time.Second, time.Second)
+	drill := r.clone()
+	_, kd := drill.newLeader()
+	runBoth(r, k, drill, kd, 30)
+	r.mustRun(k, k.ages.wait+5*time.Second, time.Second)
+	_, successor := r.newLeader()
+	if r.mustRun(successor, 2*time.Second, time.Second); k.Health().Rival != "" || successor.Health().Rival != "" {
+		t.Errorf("a drill that is long over is reported: %+v and %+v", k.Health(), successor.Health())
+	}
+	r.quietFrom = r.now
+	if r.mustRun(successor, 300*time.Second, time.Second); len(r.objects()) > 0 {
+		t.Errorf("%v outlived the retention", r.objects())
+	}
+}
+
+func TestASurvivorTakesNeitherOfTwoHistories(t *testing.T) {
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 40*time.Second, time.Second)
+	survived, drill := r.catalog, r.clone()
+	_, kd := drill.newLeader()
+	runBoth(r, k, drill, kd, 30)
+	r.catalog, r.rebuiltAt = survived, 1
+	_, survivor := r.newLeader()
+	r.mustRun(survivor, 30*time.Second, time.Second)
+	if r.audit(r.catalog); r.catalog.state.made(survived.state.Revision+1, kd.writer) {
+		t.Error("the survivor took the clone's history")
+	}
+}
+
+func TestAnOldCopyOfTheBucketIsNotSwept(t *testing.T) {
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 30*time.Second, time.Second)
+	image := r.copyOfBucket()
+	r.mustRun(k, 40*time.Second, time.Second)
+	r.bucket = image
+	restored := r.objects()
+	_ = r.run(k, 100*time.Second, time.Second) // Reading the missing segments back fails.
+	if gone := slices.DeleteFunc(restored, func(name string) bool { return slices.Contains(r.objects(), name) }); len(gone) > 0 {
+		t.Errorf("%v were deleted", gone)
+	}
+	if r.catalog.Usage().Damaged == 0 {
+		t.Error("no segment is marked as missing")
+	}
+	r.quietFrom = r.now
+	if _ = r.run(k, 300*time.Second, time.Second); len(r.objects()) > 0 {
+		t.Errorf("%v outlived the retention", r.objects())
+	}
+}
+
+func TestABucketSwappedAtAnyCallIsGivenNothingThatIsNeeded(t *testing.T) {
+	t.Parallel()
+	for swapAt := 1; swapAt < 120; swapAt++ {
+		r := newMergingRig(t)
+		l, k := r.newLeader()
+		r.mustRun(k, 25*time.Second, time.Second)
+		own, calls := r.bucket, 0
+		l.before = func(string) error {
+			if calls++; calls == swapAt {
+				r.bucket = membucket.New()
+			}
+			return nil
+		}
+		if err := r.run(k, 30*time.Second, time.Second); !errors.Is(err, errWrongBucket) || !k.Health().WrongBucket() {
+			t.Fatalf("a swap at call %d gave %v", swapAt, err)
+		}
+		r.bucket = own
+		_ = r.run(k, 30*time.Second, time.Second) // A segment may be marked until it has been read again.
+		r.audit(r.catalog)
+	}
+}
+
+// unsigned turns the group and its bucket into what version 2 would have left.
+func (r *rig) unsigned() {
+	old, renamed := r.catalog.state, membucket.New()
+	old.Lineage, old.Unsigned, old.Segments = nil, 0, slices.Clone(old.Segments)
+	plain := func(name string) string { return name[:strings.LastIndex(name, "-")] }
+	for i := range old.Segments {
+		old.Segments[i].Name = plain(old.Segments[i].Name)
+	}
+	err := NewTier(r, r.bucket, 0).list("", func(o object) error {
+		if o.manifest {
+			return nil
+		}
+		data := make([]byte, o.size)
+		name := plain(o.owner) + strings.TrimPrefix(o.name, o.owner)
+		return errors.Join(r.bucket.ReadAt(o.name, data, 0), renamed.Put(name, bytes.NewReader(data), o.size))
+	})
+	if err == nil {
+		r.catalog, err = Decode(seal(old))
+	}
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.bucket, r.state = renamed, cluster.BucketUnknown
+}
+
+func TestAnUpgradedClusterMarksOnlyTheBucketWithItsObjects(t *testing.T) {
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 41*time.Second, time.Second)
+	r.unsigned()
+	own := r.bucket
+	r.bucket = membucket.New()
+	idle := r.clone()
+	idle.catalog = &Catalog{}
+	_, k = r.newLeader()
+	_, ki := idle.newLeader()
+	idle.mustRun(ki, 10*time.Second, time.Second)
+	err := r.run(k, 10*time.Second, time.Second)
+	if occupant, _ := Occupant(r.bucket, ""); !errors.Is(err, errWrongBucket) || occupant != "" {
+		t.Fatalf("an empty bucket gave %v, and now belongs to %q", err, occupant)
+	}
+	if occupant, _ := Occupant(own, ""); occupant != clusterID {
+		t.Errorf("the bucket without a mark belongs to %q", occupant)
+	}
+	r.bucket = own
+	if r.mustRun(k, 10*time.Second, time.Second); !k.Health().Marked {
+		t.Error("the cluster's own bucket is not marked")
+	}
+	r.settle(k)
+	r.audit(r.catalog)
+	r.auditBucket()
+}
+
+func TestAFullBucketIsFreedByAShorterRetention(t *testing.T) {
+	r := newMergingRig(t)
+	l, k := r.newLeader()
+	r.mustRun(k, 150*time.Second, time.Second)
+	l.full, r.settings.ColdRetention = true, 60*time.Second
+	before := r.catalog.state.Segments
+	_ = r.run(k, 10*time.Second, time.Second) // Every upload fails.
+	held := strings.Join(r.objects(), " ")
+	for _, s := range before[:3] {
+		if strings.Contains(held, s.Name) {
+			t.Errorf("%s has expired, and is still there", s.Name)
+		}
+	}
+	if problems := k.Health().Problems(); len(problems) != 1 || problems[0].Kind != "cold_store_failing" {
+		t.Errorf("the problems are %v", problems)
+	}
+	l.full = false
+	r.mustRun(k, 10*time.Second, time.Second)
+	r.audit(r.catalog)
+}
+
+func TestTheLineageStaysShortAndKeepsTheWritersOfLiveSegments(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	var k *Keeper
+	for range 3 * keptEras {
+		_, k = r.newLeader()
+		r.mustRun(k, time.Second, time.Second)
+	}
+	r.settle(k)
+	r.auditBucket()
+	writers := map[uint64]bool{}
+	for _, s := range r.catalog.state.Segments {
+		o, _ := parseName(s.Name)
+		writers[o.writer] = true
+		if !r.catalog.committed(o) {
+			t.Errorf("%s has lost its era", s.Name)
+		}
+	}
+	if n := len(r.catalog.state.Lineage); n > keptEras+len(writers) {
+		t.Errorf("the lineage has %d eras", n)
+	}
+}
+
+func TestAGroupMadeAgainFromNothingServesItsColdDataAndKeepsAGapHot(t *testing.T) {
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 60*time.Second, time.Second)
+	reached := r.catalog.Below()
+	r.catalog, r.rebuiltAt, r.awaitedFrom = &Catalog{}, r.now, reached+int64(5*time.Second)
+	_, k = r.newLeader()
+	r.mustRun(k, 60*time.Second, time.Second)
+	if r.audit(r.catalog); r.catalog.Below() <= reached || r.catalog.Below() > r.awaitedFrom || k.Health().Rival != "" {
+		t.Errorf("it went on from %d to %d, and reports %+v", reached, r.catalog.Below(), k.Health())
+	}
+}

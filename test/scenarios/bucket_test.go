@@ -1,0 +1,239 @@
+package scenarios_test
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/server/coldstore"
+)
+
+// With these settings data goes cold by the second and is merged by 12 s. What is replaced is deleted 4 s later.
+var quicklyCold = []string{"--late-window=3s", "--hot-retention=3s", "--cold-bucket=1s", "--cold-retention=128s", "--keep-raw"}
+
+// switchedStore is a cold store whose folder a test can exchange, or make full.
+type switchedStore struct {
+	*testing.T
+	url     string
+	dir     string
+	serving atomic.Pointer[coldstore.Server]
+	full    atomic.Bool
+}
+
+func newSwitchedStore(t *testing.T) *switchedStore {
+	s := &switchedStore{T: t}
+	s.serve(s.emptyDir())
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if s.full.Load() && r.Method == http.MethodPut {
+			http.Error(w, "no space left", http.StatusInsufficientStorage)
+			return
+		}
+		s.serving.Load().ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	s.url = front.URL + "/wattshed"
+	return s
+}
+
+func (s *switchedStore) emptyDir() string {
+	dir := s.TempDir()
+	localtest.Must(s, os.Mkdir(filepath.Join(dir, "wattshed"), 0o700))
+	return dir
+}
+
+func (s *switchedStore) serve(dir string) {
+	store, err := coldstore.Open(coldstore.Config{Dir: dir, Log: slog.New(slog.DiscardHandler)})
+	localtest.Must(s, err)
+	s.Cleanup(func() { store.Close() })
+	s.dir = dir
+	s.serving.Store(store)
+}
+
+// objects returns the names in the bucket that is being served which contain a text.
+func (s *switchedStore) objects(containing string) (names []string) {
+	_ = fs.WalkDir(os.DirFS(s.dir), "wattshed", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.Contains(name, containing) {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names
+}
+
+// backUp copies the bucket to another folder. Objects never change, so links will do.
+func (s *switchedStore) backUp(containing string) string {
+	dir := s.emptyDir()
+	for _, name := range s.objects(containing) {
+		localtest.Must(s, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o700))
+		_ = os.Link(filepath.Join(s.dir, name), filepath.Join(dir, name)) // It may just have been swept.
+	}
+	return dir
+}
+
+func (s *switchedStore) await(what string, done func() bool) {
+	s.Helper()
+	localtest.Eventually(s, func() error {
+		if !done() {
+			return fmt.Errorf("waiting until %s; the bucket holds %v", what, s.objects(""))
+		}
+		return nil
+	})
+}
+
+// awaitMore waits until the bucket has been given so many more segments.
+func (s *switchedStore) awaitMore(count int) {
+	s.Helper()
+	seen, old := map[string]bool{}, s.objects(".raw.")
+	s.await("it has more objects", func() bool {
+		for _, name := range s.objects(".raw.") {
+			if !slices.Contains(old, name) {
+				seen[name] = true
+			}
+		}
+		return len(seen) >= count
+	})
+}
+
+func (r *rig) awaitProblem(kind string, present bool) {
+	r.Helper()
+	localtest.Eventually(r.T, func() error {
+		status, err := r.api.Status(r.Context())
+		if err == nil && slices.ContainsFunc(status.Problems, func(p client.Problem) bool { return p.Kind == kind }) != present {
+			err = fmt.Errorf("waiting for %s to be %v; the problems are %v", kind, present, status.Problems)
+		}
+		return err
+	})
+}
+
+// checkCold requires check-cold to pass, or else to fail with a complaint.
+func (r *rig) checkCold(complaint string, args ...string) {
+	r.Helper()
+	out, err := exec.Command(localtest.Binary(r.T), append([]string{"check-cold", "--deep"}, args...)...).CombinedOutput()
+	if (err == nil) != (complaint == "") || !strings.Contains(string(out), complaint) {
+		r.Errorf("check-cold %v gave %v, and should say %q:\n%s", args, err, complaint, out)
+	}
+}
+
+func (r *rig) metric(node, sample string) {
+	r.Helper()
+	out, err := http.Get(r.Process(node).URL() + "/metrics")
+	r.must(err)
+	defer out.Body.Close()
+	var text strings.Builder
+	r.must(out.Write(&text))
+	r.must(localtest.Contains(text.String(), "\n"+sample+"\n"))
+}
+
+func TestOnlyTheClustersOwnBucketIsWrittenAndPassesTheCheck(t *testing.T) {
+	store := newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+store.url)...)
+	stop := r.load(r.api)
+	store.awaitMore(2)
+	offline, online := []string{"--cold-url", store.url}, []string{"--url", r.RouterURLs()[0]}
+	r.checkCold("", offline...)
+	r.checkCold("", online...)
+
+	own, withoutManifests := store.dir, store.backUp(".000000")
+	store.serve(store.emptyDir())
+	r.checkCold("holds no cluster", offline...)
+	r.checkCold("lacks the object wattshed-cluster-", online...)
+	r.awaitProblem("wrong_bucket", true)
+	r.metric("s1", "wattshed_cold_wrong_bucket_groups 6")
+	if given := store.objects("wattshed-cluster-"); len(given) > 0 {
+		t.Errorf("the empty bucket was given %v", given)
+	}
+	store.serve(withoutManifests)
+	r.checkCold("no manifest", offline...)
+
+	store.serve(own)
+	r.awaitProblem("wrong_bucket", false)
+	store.awaitMore(2)
+	stop()
+	r.checkReadings()
+	r.checkCold("", online...)
+
+	second := local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: 1, Settings: []string{"--cold-url=" + store.url}}
+	if c, err := local.Start(t.Context(), second); err == nil {
+		c.Close()
+		t.Error("a second cluster formed on the same bucket")
+	} else {
+		r.must(localtest.Contains(err.Error(), "holds the cluster"))
+	}
+	second.Settings[0] += "/another/cluster"
+	localtest.Start(t, second)
+}
+
+func TestAnOldBucketIsNotSweptAndAFullOneCanBeFreed(t *testing.T) {
+	store := newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+store.url)...)
+	defer r.load(r.api)()
+	store.awaitMore(3)
+	image, early := store.backUp(""), store.objects(".raw.")
+	store.await("some have been merged and swept", func() bool {
+		return slices.ContainsFunc(early, func(name string) bool { return len(store.objects(name)) == 0 })
+	})
+
+	store.serve(image)
+	restored := store.objects(".raw.")
+	r.awaitProblem("cold_damaged", true)
+	r.checkCold("of its", "--url", r.RouterURLs()[0])
+	store.awaitMore(6) // By then a sweep has passed.
+	for _, name := range restored {
+		if len(store.objects(name)) == 0 {
+			t.Errorf("the restored %s was deleted", name)
+		}
+	}
+
+	store.full.Store(true)
+	r.awaitProblem("cold_store_failing", true)
+	r.command("settings", "--cold-retention=5s", "--yes")
+	store.await("all expired data is gone", func() bool { return len(store.objects(".000000")) == 0 })
+}
+
+// The two take turns at the same addresses, as they would run at once on networks of their own.
+func TestADrillOnCopiedDisksCostsTheOriginalNothing(t *testing.T) {
+	store := newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+store.url)...)
+	stop := r.load(r.api)
+	store.awaitMore(2)
+	stop()
+	r.Close()
+
+	drill := &rig{T: t, config: r.config, acked: maps.Clone(r.acked)}
+	drill.config.Dir = filepath.Join(t.TempDir(), "drill")
+	r.must(os.CopyFS(drill.config.Dir, os.DirFS(r.config.Dir)))
+	inherited := store.objects(".raw.")
+	drill.resume()
+	stop = drill.load(drill.api)
+	store.awaitMore(9)
+	stop()
+	drill.checkReadings()
+	drill.Close()
+
+	r.resume()
+	r.write(spread(time.Now()))
+	store.awaitMore(1)
+	r.checkReadings()
+	r.awaitProblem("bucket_rival", true)
+	r.metric("s1", "wattshed_cold_rivalled_groups 1")
+	for _, name := range inherited {
+		if _, err := os.Stat(filepath.Join(store.dir, name)); errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s was deleted while two clusters needed it", name)
+		}
+	}
+}
