@@ -21,7 +21,7 @@ import (
 
 // Config is what a Node is and runs on.
 type Config struct {
-	Identity cluster.Identity // its Disk is the node's to set
+	Identity cluster.Identity // its Disk and Format are the node's to set
 	Control  []string         // the addresses of the control members
 	Runtime  sched.Runtime
 	FS       disk.FS
@@ -33,7 +33,7 @@ type Config struct {
 	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. No cores count as one.
 	Cores int
 	Idle  func() time.Duration
-	// Fatal ends the process. It is called when a sync of the log fails.
+	// Fatal ends the process. It is called when a sync of the log fails, or the node cannot serve its cluster.
 	Fatal func(error)
 }
 
@@ -52,8 +52,10 @@ func Start(cfg Config) (*Node, error) {
 	if len(cfg.Control) == 0 {
 		return nil, errors.New("a node needs the addresses of the control members")
 	}
+	cfg.Identity.Format = cluster.NewestFormat
 	agent, err := member.Start(member.Config{
 		Identity: cfg.Identity, Runtime: cfg.Runtime, FS: cfg.FS, Endpoint: cfg.Endpoint, Log: cfg.Log, Control: cfg.Control,
+		Fatal: cfg.Fatal,
 	})
 	if err != nil {
 		return nil, err
@@ -122,7 +124,7 @@ func (n *Node) identity() cluster.Identity {
 // report returns nil until the disk is cleared.
 func (n *Node) report() *cluster.Report {
 	report := &cluster.Report{
-		Identity: n.identity(), Position: n.Agent.View().Position(), Clock: n.cfg.Runtime.Now(),
+		Identity: n.identity(), Clock: n.cfg.Runtime.Now(),
 		Usage: n.cfg.Usage(), Ready: n.Ready() == nil,
 	}
 	if n.Host != nil {

@@ -26,6 +26,8 @@ type Identity struct {
 	// Disk is drawn at random when a node starts on an empty disk, or finds that its disk has forgotten
 	// something. Replicas are bound to it.
 	Disk uint64
+	// Format is the newest that its program supports.
+	Format Format `json:",omitempty"`
 }
 
 // Has reports whether the node takes the role.
@@ -98,4 +100,11 @@ func (g *Group) Spare(node string) bool {
 	}
 	leader, own, n := place(g.Leader), place(node), len(g.Members)
 	return min(leader, own) >= 0 && (own-leader+n)%n > n/2
+}
+
+// HoldsReplica reports whether a node is a member of any group, leaving or not.
+func (v *View) HoldsReplica(name string) bool {
+	return slices.ContainsFunc(v.Groups, func(g Group) bool {
+		return slices.ContainsFunc(g.Members, func(m Member) bool { return m.Node == name })
+	})
 }

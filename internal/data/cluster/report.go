@@ -10,6 +10,8 @@ import (
 type Report struct {
 	Identity
 	Position      Position
+	Hash          uint64 // of its timeline
+	Horizon       int64  // control's, in its view
 	Mark          Mark
 	Clock         int64 // its wall clock
 	Reckoned      int64 // cluster time, counted on from the last that it heard

@@ -13,15 +13,17 @@ import (
 
 // View is an immutable copy of control's state. An old one is incomplete, but never wrong.
 type View struct {
-	Cluster  string // drawn at random when the cluster forms; empty until this node has heard of it
-	Revision uint64 // rises with every change but the Clock's
-	Settings Settings
-	Tokens   []Token
-	Bucket   BucketState
-	Nodes    []Node  // in order of name
-	Groups   []Group // group n is at index n
-	Timeline *timeline.Timeline
-	Clock    Clock
+	Cluster     string // drawn at random when the cluster forms; empty until this node has heard of it
+	Incarnation Incarnation
+	Format      Format
+	Revision    uint64 // rises with every change but the Clock's
+	Settings    Settings
+	Tokens      []Token
+	Bucket      BucketState
+	Nodes       []Node  // in order of name
+	Groups      []Group // group n is at index n
+	Timeline    *timeline.Timeline
+	Clock       Clock
 	// Present is set in a view that control has just confirmed: a time that live points had
 	// not passed. The Clock cannot tell that, since it stands still through an outage.
 	Present int64
@@ -72,42 +74,51 @@ func (v *View) Newest() int64 {
 	return max(v.Present, v.Clock.Now()) + int64(v.Settings.Pulse()+v.Settings.FutureLimit())
 }
 
+// Incarnation rises each time that control's state is rebuilt from the nodes' views, which may lack the last of the
+// old one's work. Its low bits are random, so that two rebuildings differ.
+type Incarnation uint64
+
+// Next returns the incarnation after i.
+func (i Incarnation) Next(random uint64) Incarnation { return (i>>32+1)<<32 | Incarnation(random>>32) }
+
 // Position says how much of the view a node holds.
 type Position struct {
-	Cluster  string
-	Revision uint64
-	Version  timeline.Version
+	Cluster     string
+	Revision    uint64
+	Version     timeline.Version
+	Incarnation Incarnation `json:",omitempty"`
 }
 
 // Position returns how much v holds.
-func (v *View) Position() Position { return Position{v.Cluster, v.Revision, v.Timeline.Version()} }
+func (v *View) Position() Position {
+	return Position{v.Cluster, v.Revision, v.Timeline.Version(), v.Incarnation}
+}
 
 // Update carries what a view has beyond some Position.
 type Update struct {
-	Since    Position
-	Cluster  string
-	Revision uint64
-	Clock    Clock
-	Settings *Settings         `json:",omitempty"`
-	Tokens   []Token           `json:",omitempty"`
-	Bucket   BucketState       `json:",omitempty"`
-	Nodes    []Node            `json:",omitempty"`
-	Groups   []Group           `json:",omitempty"`
-	Schemes  []timeline.Scheme `json:",omitempty"`
+	Since       Position
+	Incarnation Incarnation `json:",omitempty"`
+	Format      Format      `json:",omitempty"`
+	Cluster     string
+	Revision    uint64
+	Clock       Clock
+	Settings    *Settings         `json:",omitempty"`
+	Tokens      []Token           `json:",omitempty"`
+	Bucket      BucketState       `json:",omitempty"`
+	Nodes       []Node            `json:",omitempty"`
+	Groups      []Group           `json:",omitempty"`
+	Schemes     []timeline.Scheme `json:",omitempty"`
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
 }
 
-// Confirmation is control's answer to a request for the current view.
-type Confirmation struct {
-	*Update
-	Present int64
-}
-
 // Since returns the update that brings a holder of have up to v.
 func (v *View) Since(have Position) *Update {
-	u := &Update{Since: have, Cluster: v.Cluster, Revision: v.Revision, Clock: v.Clock, Folded: v.Timeline.Past().Version}
+	if have.Incarnation != v.Incarnation {
+		have.Revision = 0 // its revisions count another history, so it needs every record
+	}
+	u := &Update{Since: have, Incarnation: v.Incarnation, Format: v.Format, Cluster: v.Cluster, Revision: v.Revision, Clock: v.Clock, Folded: v.Timeline.Past().Version}
 	if have.Revision >= v.Revision {
 		return u
 	}
@@ -128,26 +139,63 @@ func (v *View) Since(have Position) *Update {
 	return u
 }
 
-// ErrForeign marks a message from a node of another cluster.
-var ErrForeign = errors.New("the nodes belong to different clusters")
+// The reasons for which two views cannot be joined.
+var (
+	ErrForeign = errors.New("the nodes belong to different clusters")
+	ErrForked  = errors.New("the two views hold different histories")
+	// ErrSuperseded is ErrForked where the other history is the one that counts.
+	ErrSuperseded = errors.New("control has gone on from a state that lacks part of the history that this node holds; keep its folder, and see \"A node that was left behind\" in the manual")
+)
 
 // With returns v brought up to date by u, or v itself if u has nothing new.
 func (v *View) With(u *Update) (*View, error) {
 	switch {
 	case v.Cluster != "" && u.Cluster != "" && u.Cluster != v.Cluster:
 		return nil, ErrForeign
+	case u.Format > NewestFormat:
+		return nil, ErrTooOld
+	case u.Incarnation < v.Incarnation:
+		return v, nil
+	case u.Incarnation > v.Incarnation && v.Cluster != "":
+		return v.withIncarnation(u)
 	case u.Revision < v.Revision:
 		return v, nil
 	case u.Revision == v.Revision:
 		return v.WithClock(u.Clock), nil
-	case u.Since.Revision > v.Revision || u.Since.Version > v.Timeline.Version() || u.Settings == nil:
+	}
+	return v.withRevision(u)
+}
+
+// withIncarnation takes the view of a rebuilt control, if that holds all that this node may have acted on.
+func (v *View) withIncarnation(u *Update) (*View, error) {
+	whole := u.Since.Revision == 0
+	if u.Revision <= v.Revision || whole && len(u.Groups) < len(v.Groups) {
+		return nil, ErrSuperseded
+	}
+	base := *v
+	if whole {
+		base.Nodes, base.Groups = nil, nil
+	}
+	next, err := base.withRevision(u)
+	if errors.Is(err, ErrForked) {
+		return nil, ErrSuperseded
+	}
+	return next, err
+}
+
+func (v *View) withRevision(u *Update) (*View, error) {
+	if u.Since.Revision > v.Revision || u.Since.Version > v.Timeline.Version() || u.Settings == nil {
 		return nil, fmt.Errorf("an update from revision %d does not continue revision %d", u.Since.Revision, v.Revision)
 	}
 	line, err := u.continueTimeline(v.Timeline)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrForked, err)
+	}
+	if added := line.After(v.Timeline.Version()); len(added) > 0 && added[0].Effective < v.Clock.Horizon {
+		return nil, fmt.Errorf("%w: scheme %d takes effect below this node's horizon", ErrForked, added[0].Version)
 	}
 	next := &View{
+		Incarnation: u.Incarnation, Format: u.Format,
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 	}

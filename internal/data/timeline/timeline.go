@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -44,6 +45,20 @@ type Scheme struct {
 	Begins    []Partition // in key order
 	RequestID string      // set by an operator's request; empty for the autopilot's schemes
 	Reason    string
+	// Request is a hash of what the request asked for, or 0.
+	Request uint64 `json:",omitempty"`
+	// Hold is how long the autopilot leaves the partitions of a request alone. The first release's schemes have none.
+	Hold *time.Duration `json:",omitempty"`
+}
+
+// Bytes returns about how much memory a node needs for the scheme.
+func (s *Scheme) Bytes() int {
+	const perPartition, perEnd = 200, 100
+	size := len(s.RequestID) + len(s.Reason) + perEnd*len(s.Ends)
+	for i := range s.Begins {
+		size += perPartition + len(s.Begins[i].Keys.Start) + len(s.Begins[i].Keys.End)
+	}
+	return size
 }
 
 // Timeline is an immutable sequence of schemes, the oldest of which may be folded. The zero Timeline has none.

@@ -3,6 +3,7 @@
 package member
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
@@ -18,7 +19,7 @@ import (
 const (
 	// pollSlack is how much longer than the agreed wait a poll may take.
 	pollSlack = 500 * time.Millisecond
-	// pullTimeout allows for a whole view with a long timeline.
+	// pullTimeout allows for the records of all nodes and groups.
 	pullTimeout  = 10 * time.Second
 	failurePause = 100 * time.Millisecond
 )
@@ -30,7 +31,8 @@ type Config struct {
 	FS       disk.FS
 	Endpoint *rpc.Endpoint
 	Log      *slog.Logger
-	Control  []string // the addresses of the control members, as given to the node
+	Control  []string    // the addresses of the control members, as given to the node
+	Fatal    func(error) // ends the process
 }
 
 // Agent holds one node's copy of the view.
@@ -43,11 +45,17 @@ type Agent struct {
 	adoptMu   sync.Mutex
 	renewed   time.Duration // when control's horizon last rose
 	extended  time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
+	pulses    int           // how often that was a while after the time before
 	current   bool          // the horizon has been seen ahead of the present
 	reckoning reckoning
 	pledges   map[string]cluster.Pledge
 
+	transferTurn *sched.Semaphore
+	transfer     transfer // guarded by transferTurn
+	pager        pager
+
 	pulling  atomic.Bool
+	offers   offers
 	deputies deputies
 	leaders  leaders
 	hearsay  hearsay
@@ -60,6 +68,7 @@ type viewRequest struct {
 	Have    cluster.Position
 	Horizon int64
 	Wait    time.Duration
+	From    introduction
 }
 
 // Start loads the node's stored copy of the view, and keeps it fresh from then on.
@@ -70,7 +79,10 @@ func Start(cfg Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.transferTurn = sched.NewSemaphore(cfg.Runtime, 1)
+	a.join(view)
 	a.view.Store(view)
+	cfg.Endpoint.HandleBlocking(rpc.KindTimeline, a.servePage)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.hearsay.serveShare)
 	cfg.Endpoint.Handle(rpc.KindPassReport, a.servePassReport)
@@ -100,15 +112,27 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 	next, err := old.With(u)
 	if err == nil && next != old {
 		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
+			if now-a.renewed >= next.Settings.Pulse()/2 {
+				a.pulses++
+			}
 			a.renewed = now
 			a.reckoning.hear(next.Clock, now)
 		}
 		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
 			a.Log.Info("learned a scheme", "version", version)
 		}
+		a.join(next)
 		a.install(next)
 	}
 	return err
+}
+
+// Following reports whether this process has seen control at work, and not merely replayed its log.
+func (a *Agent) Following() bool {
+	const pulsesOfReplay = 3 // at the start, at the first election, and one to spare
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	return a.pulses > pulsesOfReplay
 }
 
 // install publishes a view, extended by the pledges held.
@@ -126,30 +150,40 @@ func (a *Agent) Pull(addr string, timeout time.Duration) error { return a.poll(a
 
 func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	view := a.View()
-	u, err := rpc.CallJSON[*cluster.Update](a.Endpoint, addr, rpc.KindView, timeout, viewRequest{view.Position(), view.Clock.Horizon, wait})
+	request := viewRequest{view.Position(), view.Clock.Horizon, wait, a.introduce(view, addr)}
+	d, err := rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindView, timeout, request)
 	if err != nil {
 		return err
 	}
-	return a.Adopt(u)
+	if view.Cluster == "" && d.Cluster != "" && !d.Expected {
+		if err := a.checkOffer(addr, d.Cluster); err != nil {
+			return err
+		}
+	}
+	err = a.receive(addr, d, timeout)
+	a.stopIfOutcast(err)
+	return err
 }
 
-// serveView lets a node that has lost its disk learn from those who poll it, in case no control member knows better.
-func (a *Agent) serveView(from string, req viewRequest) (*cluster.Update, error) {
-	if req.Have.Cluster != "" && a.View().Cluster == "" && a.pulling.CompareAndSwap(false, true) {
+// serveView also lets a control member that has lost its disk learn from those who poll it, in case the others have too.
+func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
+	if req.Have.Cluster != "" && a.View().Cluster == "" && a.isExpectedBy(req.From) && a.pulling.CompareAndSwap(false, true) {
 		_ = a.Pull(from, pullTimeout) // the next poll tries again
 		a.pulling.Store(false)
 	}
 	view := a.Await(req.Wait, func(v *cluster.View) bool {
 		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
 	})
-	return view.Since(req.Have), nil
+	d := Deliver(view, req.Have)
+	d.Expected = req.Have.Cluster == "" && a.expects(view, from, req.From)
+	return d, nil
 }
 
 // followLoop polls the node's deputy or else one control member, for as long as that has news, and then the next.
 // Nodes start at random members. The leader has the reports to read, so a node leaves it once, and stays only if
 // it comes back for want of news elsewhere.
 func (a *Agent) followLoop() {
-	var complained bool
+	complaints := map[string]string{}
 	var spared string
 	for turn := a.Runtime.Rand() >> 1; ; {
 		before := a.View()
@@ -176,10 +210,14 @@ func (a *Agent) followLoop() {
 			spared = addr
 			turn++
 		}
+		if errors.Is(err, cluster.ErrForked) {
+			_, _ = a.Fresh(freshTimeout) // only control's leader can say whose history counts
+		}
 		if err != nil {
-			if _, unreachable := err.(*rpc.Error); !unreachable && !complained { //nolint:errorlint // calls do not wrap
-				a.Log.Error("cannot follow a control member", "member", addr, "error", err)
-				complained = true
+			// A member that is merely away is control's to report, unless this node has never heard from control.
+			if _, away := errors.AsType[*rpc.Error](err); complaints[addr] != err.Error() && (!away || !a.Following()) {
+				a.Log.Warn("cannot follow a control member", "member", addr, "error", err)
+				complaints[addr] = err.Error()
 			}
 			sched.Sleep(a.Runtime, min(wait, failurePause))
 		}

@@ -21,8 +21,9 @@ import (
 // checksum, a length, a version and an Update in JSON; the first holds a whole view.
 
 const (
-	viewFile        = "view"
-	viewFileVersion = 1
+	viewFile = "view"
+	// Version 2 reads as 1 does. It keeps the first release, which would misread the rest of the folder, from starting.
+	viewFileVersion = 2
 	recordHeader    = 8
 	// maxRecords is how many updates are appended before the file is written anew.
 	maxRecords = 256
@@ -44,7 +45,7 @@ func loadView(fsys disk.FS) (*cluster.View, error) {
 		if end <= recordHeader || end > len(data) || crc32.ChecksumIEEE(data[4:end]) != binary.LittleEndian.Uint32(data) {
 			break
 		}
-		if version := data[recordHeader]; version != viewFileVersion {
+		if version := data[recordHeader]; version < 1 || version > viewFileVersion {
 			return nil, fmt.Errorf("the view file has version %d, which this program does not know", version)
 		}
 		var u cluster.Update

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -71,17 +73,35 @@ func (r *rounds) run(rt sched.Runtime, gap time.Duration, call func() error) {
 // Fresh returns a view that has all that control had committed when the call began.
 func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
 	gap := min(maxRoundGap, roundGapPerNode*time.Duration(len(a.View().Nodes)))
-	err := a.fresh.join(a.Runtime, timeout, gap, func() error {
-		confirmed, err := callControl[cluster.Confirmation](a, rpc.KindFreshView, freshTimeout, a.View().Position())
-		if err != nil {
-			return err
-		}
-		a.present.Store(confirmed.Present)
-		return a.Adopt(confirmed.Update)
-	})
+	err := a.fresh.join(a.Runtime, timeout, gap, a.confirm)
 	view := *a.View()
 	view.Present = a.present.Load()
 	return &view, err
+}
+
+// confirm brings the view up to the control leader's.
+func (a *Agent) confirm() error {
+	var confirmed Delivery
+	var leader string
+	err := a.callLeader(cluster.ControlGroup, freshTimeout, func(addr string, timeout time.Duration) (err error) {
+		have := a.View().Position()
+		if have.Cluster == "" {
+			return ErrNotFormed // which cluster is this node's is for followLoop to find
+		}
+		leader = addr
+		confirmed, err = rpc.CallJSON[Delivery](a.Endpoint, addr, rpc.KindFreshView, timeout, have)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	a.present.Store(confirmed.Present)
+	err = a.receive(leader, confirmed, freshTimeout)
+	if errors.Is(err, cluster.ErrForked) {
+		err = fmt.Errorf("%w (%w)", cluster.ErrSuperseded, err)
+	}
+	a.stopIfOutcast(err)
+	return err
 }
 
 // Covering returns a view whose timeline names every partition that holds an acknowledged point of sel. For

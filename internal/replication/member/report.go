@@ -19,10 +19,10 @@ const (
 
 // KeepReporting tells the control leader how the node is, for as long as it runs. It skips a report that is nil.
 func (a *Agent) KeepReporting(describe func() *cluster.Report) {
-	if !a.Identity.Has(cluster.Control) {
-		// Until control has committed something, there is no leader to find.
-		a.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > 1 })
-	}
+	// Until control has committed something, there is no leader for any but its founders to find.
+	a.Await(sched.Forever, func(v *cluster.View) bool {
+		return v.Revision > 1 || v.Revision == 1 && a.Identity.Has(cluster.Control)
+	})
 	var complaint string
 	for sleep := a.Runtime.NewSignal(); ; {
 		report, section := describe(), a.section()
@@ -34,8 +34,11 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		}
 		next := sched.After(a.Runtime, pause)
 		if report != nil {
-			report.Reckoned = a.Reckon()
-			if err := a.report(section.deputy, report.Encode()); rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
+			view := a.View()
+			report.Position, report.Hash, report.Horizon, report.Reckoned = view.Position(), view.Timeline.Hash(), view.Clock.Horizon, a.Reckon()
+			err := a.report(section.deputy, report.Encode())
+			a.stopIfOutcast(err)
+			if rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
 				complaint = err.Error()
 				a.Log.Error("control refuses this node", "error", err)
 			}

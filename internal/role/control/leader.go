@@ -39,6 +39,7 @@ type leader struct {
 	// listeningSince is when the leader began to hear reports without a break, and lastHeard when the last came.
 	listeningSince, lastHeard time.Duration
 	planner                   *planner.Planner
+	lookout                   lookout
 	clock                     timekeeper
 	forming                   bool // an init request has seen enough stores
 }
@@ -60,6 +61,10 @@ func (s *Service) newLeader(r *consensus.Replica) *leader {
 		return nil
 	}
 	l.clock = newTimekeeper(l.view().Clock, now)
+	l.lookout = lookout{newer: map[string]*cluster.Report{}, forked: map[string]cluster.Position{}}
+	if s.agent.Following() || !l.view().Formed() {
+		l.lookout.assurance = assured
+	}
 	return l
 }
 
@@ -75,7 +80,7 @@ func (l *leader) run() {
 	for l.leads() {
 		view := l.view()
 		next := sched.After(l.rt, view.Settings.Pulse())
-		if err := l.edit(func(*draft) error { return nil }); err != nil || l.view().Clock == view.Clock {
+		if err := l.pulse(); err != nil || l.view().Clock == view.Clock {
 			next = sched.After(l.rt, hurryPause)
 		}
 		sched.Sleep(l.rt, next.Left())
@@ -84,7 +89,7 @@ func (l *leader) run() {
 
 func (l *leader) choreLoop() {
 	for l.leads() {
-		if err := l.chores(); err != nil && l.leads() {
+		if err := l.chores(); err != nil && l.leads() && l.mayIssue() == nil {
 			l.log.Warn("control could not make a change", "error", err)
 		}
 		if view := l.view(); view.Formed() {
@@ -134,8 +139,20 @@ func (d *draft) addScheme(scheme timeline.Scheme) error {
 // edit commits what fill drafts. Every commit also advances the clock, so a queue of changes cannot hold the
 // horizon back.
 func (l *leader) edit(fill func(*draft) error) error {
+	return l.editUnchecked(func(d *draft) error {
+		if err := l.mayIssue(); err != nil {
+			return err
+		}
+		return fill(d)
+	})
+}
+
+var errBusy = rpc.Errorf(rpc.Unavailable, "the control leader is busy")
+
+// editUnchecked is edit for a leader that may not be assured yet.
+func (l *leader) editUnchecked(fill func(*draft) error) error {
 	if !l.turn.Acquire(1, commitTimeout) {
-		return rpc.Errorf(rpc.Unavailable, "the control leader is busy")
+		return errBusy
 	}
 	defer l.turn.Release(1)
 	view := l.view()

@@ -22,7 +22,7 @@ func encode(value any) ([]byte, error) {
 
 func decode(data []byte, value any) error {
 	if data[0] != formatVersion {
-		return fmt.Errorf("control data has version %d, which this program does not know", data[0])
+		return fmt.Errorf("control data has version %d: %w", data[0], cluster.ErrTooOld)
 	}
 	return json.Unmarshal(data[1:], value)
 }
@@ -33,8 +33,8 @@ func advance(view *cluster.View, u *cluster.Update) (*cluster.View, error) {
 	if u.Since != view.Position() {
 		return nil, errors.New("the view changed while the update was drafted")
 	}
-	if view.Cluster == "" {
-		return view.With(u) // the view that founded, or rebuilt, the control group
+	if view.Cluster == "" || u.Incarnation != view.Incarnation {
+		return view.With(u) // a view that founded or rebuilt the control group, or that the nodes gave back to it
 	}
 	for _, scheme := range u.Schemes {
 		if scheme.Effective < view.Clock.Horizon {
@@ -53,6 +53,7 @@ func advance(view *cluster.View, u *cluster.Update) (*cluster.View, error) {
 type machine struct {
 	view    atomic.Pointer[cluster.View]
 	publish func(*cluster.View)
+	fatal   func(error)
 	fs      disk.FS
 	dir     string
 
@@ -78,7 +79,7 @@ func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, er
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{publish: s.publish, fs: s.host.FS, dir: dir, archive: saved.Archive}
+	m := &machine{publish: s.publish, fatal: s.agent.Fatal, fs: s.host.FS, dir: dir, archive: saved.Archive}
 	m.view.Store(view)
 	m.publish(view)
 	return m, nil
@@ -88,14 +89,17 @@ func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, er
 func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	var u cluster.Update
 	if err := decode(entry, &u); err != nil {
-		return nil, 0, err
+		return nil, 0, m.halt(err)
 	}
 	view := m.view.Load()
 	next, refusal := advance(view, &u)
+	if errors.Is(refusal, cluster.ErrTooOld) {
+		return nil, 0, m.halt(refusal)
+	}
 	if refusal != nil {
 		return []byte(refusal.Error()), 0, nil
 	}
-	if view.Formed() && next.Timeline.Past().Version > view.Timeline.Past().Version {
+	if view.Formed() && next.Incarnation == view.Incarnation && next.Timeline.Past().Version > view.Timeline.Past().Version {
 		if err := m.shelve(view.Timeline); err != nil {
 			return nil, 0, err
 		}
@@ -103,6 +107,12 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	m.view.Store(next)
 	m.publish(next)
 	return nil, 0, nil
+}
+
+// halt ends the node at an entry that it cannot read. The others have applied it, so it can neither skip nor retry it.
+func (m *machine) halt(cause error) error {
+	m.fatal(cause)
+	return cause
 }
 
 func (m *machine) WantsCheckpoint() bool {

@@ -11,7 +11,7 @@ import (
 )
 
 func (l *leader) chores() error {
-	return errors.Join(l.amend(l.recordNodes), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes),
+	return errors.Join(l.amend(l.recordNodes), l.amend(l.raiseFormat), l.amend(l.recordGroups), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes),
 		l.amend(l.recordBucket))
 }
 
@@ -28,7 +28,7 @@ func (l *leader) recordNodes(d *draft) error {
 		case old.Down || !reflect.DeepEqual(old.Identity, id):
 			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == id.Disk)
 			// A new disk under a retired node's name is a new node.
-			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring && (old.Disk == id.Disk || holdsReplica(d.view, name))})
+			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring && (old.Disk == id.Disk || d.view.HoldsReplica(name))})
 		case old.Full != full:
 			l.log.Warn("the room on a node's disk changed", "name", name, "full", full)
 			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring})
@@ -60,10 +60,14 @@ func isFull(usage cluster.Usage, was bool) bool {
 	return usage.DiskFree < reserve
 }
 
-func holdsReplica(view *cluster.View, name string) bool {
-	return slices.ContainsFunc(view.Groups, func(g cluster.Group) bool {
-		return slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == name })
-	})
+// raiseFormat lets the cluster use the newest format that every node supports.
+func (l *leader) raiseFormat(d *draft) error {
+	if common := d.view.CommonFormat(); common > d.view.Format {
+		l.log.Info("raising the cluster's format", "format", common)
+		d.revise()
+		d.Format = common
+	}
+	return nil
 }
 
 func (l *leader) retire(name string) (none, error) {

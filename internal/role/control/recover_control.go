@@ -35,7 +35,7 @@ func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
 	if len(loss.Missing) == 0 {
 		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
 	} else {
-		loss.Effect += "A later scheme known only to the missing nodes is lost, with the points written under it; such a node must come back on an empty disk."
+		loss.Effect += "A later scheme known only to the missing nodes is lost, with the points written under it; such a node stops when it meets the new control, and must come back on an empty disk."
 	}
 	if folded := view.Timeline.Past().Version; folded > 0 {
 		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
@@ -46,6 +46,7 @@ func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
 	leap := *view
 	leap.Revision += revisionLeap
 	d := &draft{view.Since(view.Position()), &leap}
+	d.Incarnation = view.Incarnation.Next(s.rt.Rand())
 	group := planner.GroupChange{New: true, Leader: s.host.Name}
 	for _, f := range founders {
 		d.setNode(cluster.Node{Identity: f.Identity})
@@ -67,7 +68,7 @@ func (s *Service) gatherViews() (missing []string) {
 		return nil
 	})
 	for i, n := range view.Nodes {
-		if failed[i] && (!n.Retiring || holdsReplica(view, n.Name)) {
+		if failed[i] && (!n.Retiring || view.HoldsReplica(n.Name)) {
 			missing = append(missing, n.Name)
 		}
 	}

@@ -55,7 +55,7 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	view := l.view()
-	if id := report.Position.Cluster; id != "" && id != view.Cluster {
+	if report.Position.Cluster != view.Cluster {
 		return rpc.Errorf(rpc.Conflict, "this node's folder belongs to another cluster; give it an empty one")
 	}
 	l.host.Witness(report.Mark)
@@ -66,6 +66,9 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 		l.listeningSince = now
 	}
 	l.lastHeard = now
+	if err := l.lookout.check(report, view); err != nil {
+		return err
+	}
 	if passedOn && !continues(report, view.Node(report.Name), old.Report) {
 		return rpc.Errorf(rpc.Failed, "the node must bring this report itself")
 	}

@@ -1,8 +1,11 @@
 package control
 
 import (
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -12,6 +15,8 @@ import (
 
 const (
 	maxRequestID = 256
+	// Requests that begin more than fewPartitions may fill the timeline up to maxTimelineBytes.
+	fewPartitions, maxTimelineBytes = 64, 256 << 20
 	// A split that is to halve the load waits up to loadWait for the stores to report points that have just come.
 	loadWait, loadPoll = 1500 * time.Millisecond, 100 * time.Millisecond
 	// The autopilot thinks at most once in steerGap for each node, since a thought costs more the more there are.
@@ -28,15 +33,20 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 	for limit := sched.After(l.rt, loadWait); l.blind(req.Changes) && limit.Left() > 0; {
 		sched.Sleep(l.rt, loadPoll)
 	}
+	asked := digest(req.Changes)
 	err = l.amend(func(d *draft) error {
 		if !d.view.Formed() {
 			return errNotFormed
 		}
 		for _, scheme := range slices.Backward(d.view.Timeline.Schemes()) {
-			if scheme.RequestID == req.RequestID {
-				result = cluster.ChangeResult{Version: scheme.Version, Effective: scheme.Effective}
-				return nil
+			if scheme.RequestID != req.RequestID {
+				continue
 			}
+			if scheme.Request != 0 && scheme.Request != asked {
+				return rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made scheme %d; choose a new one", scheme.Version)
+			}
+			result = cluster.ChangeResult{Version: scheme.Version, Effective: scheme.Effective}
+			return nil
 		}
 		l.mu.Lock()
 		scheme, err := l.planner.Resolve(d.view, req.Changes)
@@ -44,7 +54,10 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 		if err != nil {
 			return err
 		}
-		scheme.RequestID = req.RequestID
+		scheme.RequestID, scheme.Request = req.RequestID, asked
+		if err := checkRoom(d.view.Timeline, &scheme); err != nil {
+			return err
+		}
 		if err := l.cutOver(d, scheme); err != nil {
 			return err
 		}
@@ -52,6 +65,31 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 		return nil
 	})
 	return result, err
+}
+
+// digest returns a hash of the changes, which is never 0. The order of a change's cuts and partitions does not count.
+func digest(changes []cluster.Change) uint64 {
+	hash := xxhash.New()
+	for _, c := range changes {
+		_, _ = fmt.Fprintf(hash, "%d %q %d %d %q\n", c.Split, slices.Sorted(slices.Values(c.At)), slices.Sorted(slices.Values(c.Merge)), c.Move, c.To)
+	}
+	return hash.Sum64() | 1
+}
+
+// checkRoom refuses a request for many partitions that would take the timeline, which every node holds, past its bound.
+func checkRoom(line *timeline.Timeline, scheme *timeline.Scheme) error {
+	if len(scheme.Begins) <= fewPartitions {
+		return nil
+	}
+	size := scheme.Bytes()
+	for _, earlier := range line.Schemes() {
+		size += earlier.Bytes()
+	}
+	if size > maxTimelineBytes {
+		return rpc.Errorf(rpc.Conflict, "this request would take the timeline to %d MiB on every node, and the limit is %d; until old schemes are folded, a request may begin at most %d partitions",
+			size>>20, maxTimelineBytes>>20, fewPartitions)
+	}
+	return nil
 }
 
 func (l *leader) blind(changes []cluster.Change) bool {
@@ -90,6 +128,10 @@ func (l *leader) nextScheme(view *cluster.View) *timeline.Scheme {
 
 // cutOver gives the scheme the earliest threshold that no one can have written past, and drafts it.
 func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
+	// If the jump is a stop of all nodes, some may have used a later horizon than control remembers.
+	if c := d.view.Clock; c.Jump-c.Followed > cluster.SmallJump {
+		return rpc.Errorf(rpc.Failed, "the clocks have just jumped %v ahead of cluster time; ask again in a few seconds", c.Jump.Round(time.Second))
+	}
 	if scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view)); err != nil {
 		return err
 	}

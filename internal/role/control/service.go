@@ -104,7 +104,7 @@ func (s *Service) publish(view *cluster.View) {
 	}
 }
 
-func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Confirmation, error) {
+func (s *Service) serveFreshView(_ string, have cluster.Position) (*member.Delivery, error) {
 	l, err := s.leading()
 	if err != nil {
 		return nil, err
@@ -113,6 +113,11 @@ func (s *Service) serveFreshView(_ string, have cluster.Position) (*cluster.Conf
 	if err != nil {
 		return nil, err
 	}
+	if err := l.mayIssue(); err != nil {
+		return nil, err
+	}
 	view := m.(*machine).view.Load()
-	return &cluster.Confirmation{Update: view.Since(have), Present: l.present(view)}, nil
+	confirmed := member.Deliver(view, have)
+	confirmed.Present = l.present(view)
+	return &confirmed, nil
 }

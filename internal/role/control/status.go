@@ -42,7 +42,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Down && reports[n.Name] == nil }) {
 		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}
-	status := &cluster.Status{Settled: view.Formed(), Leaders: make([]string, len(view.Groups))}
+	status := &cluster.Status{Settled: view.Formed() && l.mayIssue() == nil, Leaders: make([]string, len(view.Groups))}
 	leaders := leadersOf(reports)
 	holding, behind := map[string]bool{}, map[string]bool{}
 	for _, g := range view.Groups {
@@ -68,7 +68,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Problems = problemsOf(view, reports)
+	status.Problems = append(l.historyProblems(), problemsOf(view, reports)...)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.Rates = l.planner.Rates()

@@ -17,6 +17,7 @@ type Endpoint struct {
 	net      Network
 	handlers [1 << 8]atomic.Pointer[func(*Request)]
 	onBroken atomic.Pointer[func(peer string)]
+	cluster  atomic.Uint64
 
 	mu       sync.Mutex
 	lastCall uint64
@@ -42,6 +43,25 @@ func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
 
 // Addr is the address at which other nodes reach this one.
 func (e *Endpoint) Addr() string { return e.net.Addr() }
+
+// Join makes the endpoint part of a cluster, which is not 0. From then on it refuses the messages of any other, and
+// takes from a node with none only the kinds by which that finds one.
+func (e *Endpoint) Join(cluster uint64) { e.cluster.Store(cluster) }
+
+// refusal returns why a message may not reach its handler, or nil.
+func (e *Endpoint) refusal(header Header) error {
+	switch own := e.cluster.Load(); {
+	case own == 0 || header.Cluster == own || header.Cluster == 0 && header.Kind.openToNewcomers():
+		return nil
+	case header.Cluster == 0:
+		return Errorf(Unavailable, "this node has not joined the cluster of %s", e.Addr())
+	}
+	return Errorf(Unavailable, "%s belongs to another cluster", e.Addr())
+}
+
+func (k Kind) openToNewcomers() bool {
+	return k == KindView || k == KindTimeline || k == KindMark || k == KindFound || k == KindInit || k == KindRecover
+}
 
 // Stats counts the traffic with other nodes.
 func (e *Endpoint) Stats() Stats { return e.net.Stats() }
@@ -83,6 +103,7 @@ func (e *Endpoint) send(addr string, header Header, body [][]byte) error {
 	if size := BodySize(body); size > MaxBodyBytes {
 		return Errorf(Invalid, "a message of %d bytes is over the limit of %d", size, MaxBodyBytes)
 	}
+	header.Cluster = e.cluster.Load()
 	if addr != e.net.Addr() {
 		return e.net.Send(addr, header, body)
 	}
@@ -109,7 +130,9 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 	switch {
 	case header.Role != Answer:
 		request := &Request{From: from, Body: body, endpoint: e, header: header}
-		if handler := e.handlers[header.Kind].Load(); handler != nil {
+		if err := e.refusal(header); err != nil {
+			request.Reply(nil, err)
+		} else if handler := e.handlers[header.Kind].Load(); handler != nil {
 			(*handler)(request)
 		} else {
 			request.Reply(nil, Errorf(Unavailable, "%s is not ready for this request", e.Addr()))

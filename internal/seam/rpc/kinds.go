@@ -39,11 +39,16 @@ const (
 	KindReports    // a deputy's bundle of them
 	KindCatalog    // what is your group's catalog?
 	KindLineage    // which leaderships made your group's log?
+	KindTimeline   // a page of a long stretch of the timeline
+	KindMaintain
+	KindAcceptClocks
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
 // their own, so that writes and heartbeats never queue behind them.
-func (k Kind) Bulk() bool { return k == KindFile || k == KindQuery || k == KindHistory }
+func (k Kind) Bulk() bool {
+	return k == KindFile || k == KindQuery || k == KindHistory || k == KindTimeline
+}
 
 // Code sorts the ways in which a call fails.
 type Code uint8

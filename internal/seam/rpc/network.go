@@ -21,6 +21,8 @@ type Header struct {
 	// Code is set in the Answer to a call that failed, whose body is then the error's detail.
 	Code Code
 	Call uint64
+	// Cluster stands for the sender's cluster, and is 0 if it has none yet.
+	Cluster uint64
 }
 
 // Network moves frames one way between addresses. It may lose frames, and never alters one. Frames to one

@@ -16,9 +16,10 @@ import (
 // docs/formats/wire.md draws these bytes.
 const (
 	magic       = "WSHD"
-	wireVersion = 1
+	wireVersion = 2
 	helloBytes  = 8
-	headerBytes = 20
+	sumOffset   = 24
+	headerBytes = sumOffset + 4
 
 	// A read buffer starts small and doubles each time that a read fills it, so only busy connections pay.
 	minReadBytes = 1 << 10
@@ -57,7 +58,7 @@ func readHello(r io.Reader) (hello, error) {
 		return hello{}, errors.New("the other end is not a Wattshed node port")
 	}
 	if b[4] != wireVersion {
-		return hello{}, fmt.Errorf("the other node speaks wire version %d, and this one speaks %d", b[4], wireVersion)
+		return hello{}, fmt.Errorf("the other node speaks wire version %d, and this one speaks %d; stop all nodes, upgrade them, and start them again", b[4], wireVersion)
 	}
 	addr := make([]byte, order.Uint16(b[6:]))
 	_, err := io.ReadFull(r, addr)
@@ -127,6 +128,7 @@ func appendHeader(b []byte, f frame) []byte {
 	b = order.AppendUint32(b, uint32(rpc.BodySize(f.body)))
 	b = append(b, byte(f.header.Kind), byte(f.header.Role), byte(f.header.Code), 0)
 	b = order.AppendUint64(b, f.header.Call)
+	b = order.AppendUint64(b, f.header.Cluster)
 	sum := crc32.Checksum(b[start:], castagnoli)
 	for _, part := range f.body {
 		sum = crc32.Update(sum, castagnoli, part)
@@ -148,7 +150,7 @@ func (d *decoder) next() (rpc.Header, []byte, error) {
 	}
 	b := d.unread[:headerBytes]
 	size := order.Uint32(b)
-	header := rpc.Header{Kind: rpc.Kind(b[4]), Role: rpc.Role(b[5]), Code: rpc.Code(b[6]), Call: order.Uint64(b[8:])}
+	header := rpc.Header{Kind: rpc.Kind(b[4]), Role: rpc.Role(b[5]), Code: rpc.Code(b[6]), Call: order.Uint64(b[8:]), Cluster: order.Uint64(b[16:])}
 	if size > rpc.MaxBodyBytes || header.Role < rpc.Message || header.Role > rpc.Answer {
 		return rpc.Header{}, nil, fmt.Errorf("a frame has role %d and %d bytes", header.Role, size)
 	}
@@ -158,7 +160,7 @@ func (d *decoder) next() (rpc.Header, []byte, error) {
 	if _, err := io.ReadFull(d.source, body[n:]); err != nil {
 		return rpc.Header{}, nil, err
 	}
-	if crc32.Update(crc32.Checksum(b[:16], castagnoli), castagnoli, body) != order.Uint32(b[16:]) {
+	if crc32.Update(crc32.Checksum(b[:sumOffset], castagnoli), castagnoli, body) != order.Uint32(b[sumOffset:]) {
 		return rpc.Header{}, nil, errChecksum
 	}
 	return header, body, nil

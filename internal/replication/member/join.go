@@ -1,0 +1,98 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// An address may pass to a node of another cluster, so one answer from it proves nothing. A node with no cluster
+// joins that of a control member which was given the same control members, or has a record of it, or else the one
+// that most of its control members name. From then on its endpoint refuses every message of any other.
+
+// introduction is what a node tells of itself when it asks for a view.
+type introduction struct {
+	Control uint64 // a hash of the addresses of the control members that it was given
+	// Name is its own if it has no cluster, and otherwise the one that its view gives the node it asks, if any.
+	Name string `json:",omitempty"`
+}
+
+func (a *Agent) controlHash() uint64 {
+	return xxhash.Sum64String(strings.Join(slices.Compact(slices.Sorted(slices.Values(a.Control))), ","))
+}
+
+func (a *Agent) introduce(view *cluster.View, to string) introduction {
+	intro := introduction{Control: a.controlHash()}
+	if view.Cluster == "" {
+		intro.Name = a.Identity.Name
+	} else {
+		for _, m := range view.Groups[cluster.ControlGroup].Members {
+			if view.Node(m.Node).Addr == to {
+				intro.Name = m.Node
+			}
+		}
+	}
+	return intro
+}
+
+// expects reports whether a node that has no cluster is plainly meant for this node's.
+func (a *Agent) expects(view *cluster.View, from string, intro introduction) bool {
+	record := view.Node(intro.Name)
+	return intro.Control == a.controlHash() || record != nil && record.Addr == from
+}
+
+// isExpectedBy reports whether this node, which has no cluster, is plainly a control member of the caller's.
+func (a *Agent) isExpectedBy(intro introduction) bool {
+	return intro.Control == a.controlHash() && (intro.Name == "" || intro.Name == a.Identity.Name)
+}
+
+// offers remembers which cluster each of the given control members has named.
+type offers struct {
+	mu       sync.Mutex
+	clusters map[string]string
+}
+
+// checkOffer returns why a node with no cluster may not yet join the one that addr offers, or nil.
+func (a *Agent) checkOffer(addr, id string) error {
+	o := &a.offers
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.clusters == nil {
+		o.clusters = map[string]string{}
+	}
+	o.clusters[addr] = id
+	agreeing := 0
+	for _, member := range a.Control {
+		if o.clusters[member] == id {
+			agreeing++
+		}
+	}
+	if 2*agreeing <= len(a.Control) {
+		return fmt.Errorf("it was given another --control than this node, and most of this node's members have not named its cluster, %s", id)
+	}
+	return nil
+}
+
+// join ties the node's endpoint to the view's cluster.
+func (a *Agent) join(view *cluster.View) {
+	if view.Cluster != "" {
+		a.Endpoint.Join(xxhash.Sum64String(view.Cluster) | 1)
+	}
+}
+
+// stopIfOutcast ends the node if err shows that it cannot serve its cluster: the program is too old, or control
+// has gone on without a part of the history that the node holds.
+func (a *Agent) stopIfOutcast(err error) {
+	for _, cause := range []error{cluster.ErrTooOld, cluster.ErrSuperseded} {
+		if errors.Is(err, cause) || rpc.CodeOf(err) == rpc.Conflict && err.Error() == cause.Error() {
+			a.Fatal(err)
+		}
+	}
+}

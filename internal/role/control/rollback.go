@@ -1,0 +1,206 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// Control's disks may all have been put back to an earlier state, which its members cannot tell from each other. The
+// other nodes' views show it. So control that has just started issues nothing until it has heard from the stores, and
+// control that meets a newer view issues nothing until that is in its log.
+
+// fewStoresPatience is how long control that has just started waits for most stores, once it has heard from one.
+const fewStoresPatience = 10 * time.Second
+
+// assurance is how far a leader knows that its log is the cluster's newest history.
+type assurance int
+
+const (
+	listening assurance = iota // for the nodes' first reports
+	timing                     // it has heard enough, and must renew the horizon before anything else
+	assured
+)
+
+// lookout watches the reports for views that the log lacks. It is guarded by the leader's mu.
+type lookout struct {
+	assurance assurance
+	newer     map[string]*cluster.Report  // by node
+	forked    map[string]cluster.Position // the nodes whose views cannot be joined with the log's
+}
+
+// isNewer reports whether a node has held a view that this one does not cover.
+func isNewer(r *cluster.Report, view *cluster.View) bool {
+	at := r.Position
+	if at.Incarnation != view.Incarnation {
+		return at.Incarnation > view.Incarnation
+	}
+	return at.Revision > view.Revision || at.Revision == view.Revision && r.Horizon > view.Clock.Horizon
+}
+
+// contradicts reports whether a node's view and this one cannot both come from one history.
+func contradicts(r *cluster.Report, view *cluster.View) bool {
+	at, version := r.Position, view.Timeline.Version()
+	switch {
+	case at.Incarnation != view.Incarnation:
+		return false
+	case at.Version == version:
+		return r.Hash != view.Timeline.Hash()
+	case at.Version > version:
+		return at.Revision <= view.Revision
+	}
+	return at.Revision >= view.Revision
+}
+
+// check notes a report of a newer view, and returns why its node may not serve, or nil.
+func (o *lookout) check(r *cluster.Report, view *cluster.View) error {
+	if r.Format < view.Format {
+		return rpc.Errorf(rpc.Conflict, "%v", cluster.ErrTooOld)
+	}
+	if contradicts(r, view) {
+		o.forked[r.Name] = r.Position
+	}
+	if at, ok := o.forked[r.Name]; ok && at == r.Position {
+		return rpc.Errorf(rpc.Conflict, "%v", cluster.ErrSuperseded)
+	}
+	delete(o.forked, r.Name)
+	if isNewer(r, view) {
+		o.newer[r.Name] = r
+	}
+	return nil
+}
+
+// newerViews returns the reports of views that the log still lacks, in order of node.
+func (l *leader) newerViews() (reports []*cluster.Report) {
+	view := l.view()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.lookout.newer, func(_ string, r *cluster.Report) bool { return !isNewer(r, view) })
+	for _, name := range slices.Sorted(maps.Keys(l.lookout.newer)) {
+		reports = append(reports, l.lookout.newer[name])
+	}
+	return reports
+}
+
+func (l *leader) assurance() assurance {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lookout.assurance
+}
+
+func (l *leader) setAssurance(a assurance) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lookout.assurance = a
+}
+
+var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits to hear from the stores that its state is the newest")
+
+// mayIssue returns why the leader may neither commit nor confirm anything now, or nil.
+func (l *leader) mayIssue() error {
+	if newer := l.newerViews(); len(newer) > 0 {
+		return rpc.Errorf(rpc.Unavailable, "control waits for the newer view that %s holds", newer[0].Name)
+	}
+	if l.assurance() != assured {
+		return errUnassured
+	}
+	return nil
+}
+
+// heardEnough reports whether the nodes that would hold a newer view have had their say.
+func (l *leader) heardEnough() bool {
+	reports, listened := l.fresh(downAfter), l.listened()
+	silent, stores, heard := 0, 0, 0
+	for _, n := range l.view().Nodes {
+		witness, reported := n.Has(cluster.Store) && !n.Has(cluster.Control), reports[n.Name] != nil
+		switch {
+		case reported && witness:
+			stores, heard = stores+1, heard+1
+		case !reported && !n.Down:
+			silent++
+			if witness {
+				stores++
+			}
+		}
+	}
+	return silent == 0 || listened >= currentFor && (stores == 0 || 2*heard > stores) || listened >= fewStoresPatience && heard > 0
+}
+
+// pulse renews the horizon, once the log is known to hold the newest view.
+func (l *leader) pulse() error {
+	if l.assurance() == listening {
+		if !l.heardEnough() {
+			return errUnassured
+		}
+		l.setAssurance(timing)
+	}
+	if newer := l.newerViews(); len(newer) > 0 {
+		return l.catchUp(newer)
+	}
+	before := l.view().Clock
+	err := l.editUnchecked(func(*draft) error { return nil })
+	// Without a majority's clocks the horizon stays, and changes to control's members may be what it needs.
+	if err == nil && (l.view().Clock != before || l.listened() >= downAfter) {
+		l.setAssurance(assured)
+	}
+	return err
+}
+
+// catchUp fetches the newer views, and commits the newest as the start of another incarnation.
+func (l *leader) catchUp(newer []*cluster.Report) error {
+	for _, r := range newer {
+		if !isNewer(r, l.agent.View()) {
+			continue
+		}
+		err := l.agent.Pull(r.Addr, gatherTimeout)
+		if err != nil && !errors.Is(err, cluster.ErrForked) {
+			return err
+		}
+		l.mu.Lock()
+		if err != nil {
+			l.lookout.forked[r.Name] = r.Position
+		}
+		if isNewer(r, l.agent.View()) {
+			delete(l.lookout.newer, r.Name) // the node has forked, or has restarted with an older copy
+		}
+		l.mu.Unlock()
+	}
+	if !l.turn.Acquire(1, commitTimeout) {
+		return errBusy
+	}
+	defer l.turn.Release(1)
+	// A node can hear of a commit a moment before the leader has applied it.
+	if _, err := l.replica.Read(commitTimeout); err != nil || len(l.newerViews()) == 0 {
+		return err
+	}
+	own, newest := l.view(), *l.agent.View()
+	l.log.Warn("control's state is older than the nodes'; it takes theirs", "revision", own.Revision, "theirs", newest.Revision)
+	newest.Incarnation, newest.Revision = newest.Incarnation.Next(l.rt.Rand()), newest.Revision+revisionLeap
+	update := newest.Since(own.Position())
+	update.Since = own.Position()
+	if err := l.commit(update); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.clock, l.lookout.assurance = newTimekeeper(newest.Clock, l.rt.Elapsed()), timing
+	return nil
+}
+
+// historyProblems describes what keeps control from issuing, and the nodes that it refuses.
+func (l *leader) historyProblems() (problems []cluster.Problem) {
+	if err := l.mayIssue(); err != nil {
+		problems = append(problems, cluster.Problem{Kind: "control_waits", Message: fmt.Sprintf("Nothing changes, and the horizon stands still: %v.", err)})
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(l.lookout.forked)) {
+		problems = append(problems, cluster.Problem{Kind: "forked", Message: fmt.Sprintf("Node %s has stopped: %v.", name, cluster.ErrSuperseded)})
+	}
+	return problems
+}
