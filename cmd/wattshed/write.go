@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,20 +13,28 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
 
 const (
 	standardInput = "-"
-	maxLineBytes  = 1 << 20
+	// stopGrace is how long the lines that were taken before a signal may take to be stored.
+	stopGrace = 5 * time.Second
+	// textChunkBytes is how much input is read at once.
+	textChunkBytes = 256 << 10
 )
+
+var errInterrupted = errors.New("stopped by a signal")
 
 // upload is one run of `wattshed write`.
 type upload struct {
@@ -34,9 +43,12 @@ type upload struct {
 	access  client.Config
 	batches client.WriterConfig
 	format  string
-	dryRun  bool
-	csv     *csvFlags
-	summary *writeSummary
+	// encoding is the name of the input's, and decoder turns that into UTF-8.
+	encoding string
+	decoder  transform.Transformer
+	dryRun   bool
+	csv      *csvFlags
+	summary  *writeSummary
 }
 
 // sink takes the points of one file, each with its line number.
@@ -51,6 +63,7 @@ func newWriteCommand() *cobra.Command {
 		Use:   "write [FILE...]",
 		Short: "Send line protocol or CSV from files or a pipe",
 		Long: "Write sends the files, or else standard input, and says what was refused and why.\n" +
+			"While the cluster is away it holds the points, and stops reading when it has no room.\n" +
 			"It exits 1 unless every point is stored. Sending a file again is harmless.",
 		GroupID: groupData,
 		Args:    positional(0, math.MaxInt, "files"),
@@ -64,7 +77,8 @@ func newWriteCommand() *cobra.Command {
 	flags.IntVar(&u.batches.BatchLines, "batch", client.DefaultBatchLines, "lines in a request")
 	flags.IntVar(&u.batches.Parallel, "parallel", 1, "requests in flight; with more than one, either of two conflicting lines may win")
 	flags.BoolVar(&u.access.Gzip, "gzip", false, "compress the requests")
-	flags.DurationVar(&u.access.RetryFor, "retry-for", client.DefaultRetryFor, "how long to keep trying a batch")
+	flags.Var((*duration)(&u.access.RetryFor), "retry-for", "stop when a batch has failed for this long (default: never while input lasts, and 30s after its end)")
+	flags.StringVar(&u.encoding, "encoding", "utf-8", "`name` of the input's encoding, such as windows-1252 or utf-16le")
 	flags.StringVar(&u.access.MeterTag, "meter-tag", client.DefaultMeterTag, "the cluster's --meter-tag")
 	flags.BoolVar(&u.dryRun, "dry-run", false, "print the line protocol instead of sending it")
 	refusedFile := flags.String("refused", "", "list every refused line's number and reason in this `file`")
@@ -81,7 +95,10 @@ func newWriteCommand() *cobra.Command {
 		if u.summary, err = newWriteSummary(*refusedFile); err != nil {
 			return err
 		}
-		err = errors.Join(u.sendAll(paths), u.summary.finish())
+		stopTelling := u.summary.tellRefusals(cmd.ErrOrStderr())
+		err = u.sendAll(paths)
+		stopTelling()
+		err = errors.Join(err, u.summary.finish())
 		if u.dryRun {
 			u.summary.describeRefusals(cmd.ErrOrStderr())
 		} else if err == nil || u.summary.Stored+u.summary.refused() > 0 {
@@ -104,8 +121,18 @@ func (u *upload) check() error {
 	case u.batches.BatchLines < 1 || u.batches.Parallel < 1:
 		return errors.New("--batch and --parallel must be at least 1")
 	}
-	// To the client, zero stands for the default.
-	u.access.RetryFor = cmp.Or(u.access.RetryFor, -1)
+	if u.cmd.Flags().Changed("retry-for") {
+		// To the client, zero stands for the default.
+		u.access.RetryFor = cmp.Or(u.access.RetryFor, -1)
+	}
+	encoding, err := htmlindex.Get(u.encoding)
+	if err != nil {
+		return fmt.Errorf("--encoding %q is not a name such as utf-8, windows-1252, iso-8859-15 or utf-16le", u.encoding)
+	}
+	// The decoder of UTF-8 would hide bad bytes, which are to be refused.
+	if u.decoder = transform.Nop; encoding != unicode.UTF8 {
+		u.decoder = encoding.NewDecoder()
+	}
 	return u.csv.check()
 }
 
@@ -146,46 +173,84 @@ func (u *upload) send(path string) error {
 		defer bar.Exit() //nolint:errcheck // The bar is only decoration.
 		in = io.TeeReader(in, bar)
 	}
-	text := transform.NewReader(in, unicode.BOMOverride(transform.Nop))
+	return u.sendText(path, in)
+}
+
+// sendText stops reading at a signal, or when the writer has stopped. What it has read by then is still sent or reported.
+func (u *upload) sendText(path string, in io.Reader) error {
+	name := inputName(path)
+	reading, stopReading := context.WithCancelCause(context.Background())
+	defer stopReading(nil)
+	sending, stopSending := context.WithCancelCause(context.Background())
+	defer stopSending(nil)
+	defer context.AfterFunc(u.cmd.Context(), func() {
+		stopReading(errInterrupted)
+		time.AfterFunc(stopGrace, func() { stopSending(errInterrupted) })
+	})()
 
 	config, read := u.batches, u.readLines
-	config.OnResult = func(result client.Result) { u.summary.add(inputName(path), result) }
+	config.OnResult = func(result client.Result) { u.summary.add(name, result) }
+	config.OnBacklog = func(backlog client.Backlog) { describeBacklog(u.cmd.ErrOrStderr(), backlog) }
 	if ending := strings.ToLower(filepath.Ext(path)); u.format == "csv" || u.format == "" && (u.csv.given() || ending == ".csv" || ending == ".tsv") {
 		config.Precision, read = client.Nanoseconds, u.readCSV
 	}
-	var out sink = &printer{bufio.NewWriter(u.cmd.OutOrStdout()), u.access.MeterTag}
+	var out sink = &printer{bufio.NewWriter(u.cmd.OutOrStdout()), u.access.MeterTag, config.OnResult}
 	if !u.dryRun {
-		out = u.api.NewWriter(u.cmd.Context(), config)
+		writer := u.api.NewWriter(sending, config)
+		go func() {
+			<-writer.Stopped()
+			stopReading(errors.New("the writer has stopped"))
+		}()
+		out = writer
 	}
-	err := read(u.cmd.Context(), inputName(path), text, out)
-	return cmp.Or(out.Close(), err)
+	raw := bufio.NewReaderSize(&stoppableReader{ctx: reading, in: in}, textChunkBytes)
+	taken, err := read(reading, name, transform.NewReader(raw, unicode.BOMOverride(u.decoder)), out)
+	stopped := err != nil && reading.Err() != nil
+	if closeErr := out.Close(); stopped || err != nil && closeErr != nil {
+		return fmt.Errorf("nothing after line %d was sent: %w", taken, cmp.Or(closeErr, err))
+	} else if closeErr != nil {
+		return closeErr
+	}
+	return err
 }
 
-func (u *upload) readLines(_ context.Context, _ string, text io.Reader, out sink) error {
-	lines := bufio.NewScanner(text)
-	lines.Buffer(make([]byte, maxLineBytes), maxLineBytes)
-	number := 1
-	for ; lines.Scan(); number++ {
-		if err := out.AddLine(lines.Bytes(), number); err != nil {
-			return err
+// readLines returns the last line that it dealt with, as readCSV does.
+func (u *upload) readLines(_ context.Context, name string, text io.Reader, out sink) (int, error) {
+	for in := lines.NewReader(text); ; {
+		line, err := in.Next()
+		switch {
+		case errors.Is(err, io.EOF):
+			return in.Number, nil
+		case errors.Is(err, lines.ErrTooLong):
+			u.summary.add(name, invalidLine(in.Number, err))
+			continue
+		case err != nil:
+			return in.Number, err
+		case in.Number == 1 && !bytes.ContainsAny(line, "=#") && bytes.ContainsAny(line, ",;\t|"):
+			u.cmd.PrintErrf("%s: this looks like CSV, which needs --format csv unless it is named *.csv\n", name)
+		}
+		if err := out.AddLine(line, in.Number); err != nil {
+			return in.Number - 1, err
 		}
 	}
-	if err := lines.Err(); err != nil {
-		return fmt.Errorf("line %d: %w", number, err)
-	}
-	return nil
+}
+
+func invalidLine(line int, cause error) client.Result {
+	return client.Result{Refused: []client.Refusal{{Reason: client.Invalid, Lines: []int{line}, Detail: fmt.Sprintf("line %d: %v", line, cause)}}}
 }
 
 // printer is the sink of a dry run.
 type printer struct {
 	*bufio.Writer
 	meterTag string
+	report   func(client.Result)
 }
 
 func (p *printer) Add(point client.Point, line int) error {
 	text, err := point.AppendLine(p.AvailableBuffer(), p.meterTag)
 	if err != nil {
-		return fmt.Errorf("line %d: %w", line, err)
+		p.report(invalidLine(line, err))
+		return nil
 	}
 	_, err = p.Write(text)
 	return err

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/csvimport"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
@@ -27,9 +29,11 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f := &csvFlags{set: pflag.NewFlagSet("csv", pflag.ContinueOnError)}
 	o := &f.options
 	f.set.StringVar(&o.Meter, "meter", "", "CSV: the `id` of every row, if no column has it")
-	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field")
+	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field, by name or by position from 1")
 	f.set.StringVar(&f.zone, "tz", "", "CSV: `zone` of times that have no offset, such as UTC or Europe/Paris")
-	f.set.StringVar((*string)(&o.DateOrder), "date-order", "", "CSV: dmy or mdy, if no date in the file shows which")
+	f.set.StringVar((*string)(&o.DateOrder), "date-order", "", "CSV: dmy, mdy or ymd, if no date in the file shows which")
+	f.set.Var(&o.TimeFormat, "time-format", "CSV: a layout such as %Y%m%d%H, or what the times count: unix, seconds, milliseconds, minutes, excel and so on")
+	f.set.StringVar((*string)(&o.Dash), "dash", "", "CSV: period or offset, if no time in the file shows which 04:00-05:00 is")
 	f.set.StringVar(&f.decimal, "decimal", "", "CSV: the decimal `mark`, . or , if no number in the file shows which")
 	f.set.StringArrayVar(&o.Missing, "missing", nil, "CSV: one more `mark` of a missing value, such as -9999")
 	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), and send each row when its time comes")
@@ -47,8 +51,12 @@ func (f *csvFlags) given() (given bool) {
 
 func (f *csvFlags) check() (err error) {
 	switch order := f.options.DateOrder; {
-	case order != "" && order != csvimport.DayFirst && order != csvimport.MonthFirst:
-		return fmt.Errorf("--date-order %q is neither dmy nor mdy", order)
+	case order != "" && order != csvimport.DayFirst && order != csvimport.MonthFirst && order != csvimport.YearFirst:
+		return fmt.Errorf("--date-order %q is not one of dmy, mdy and ymd", order)
+	case !slices.Contains([]csvimport.Dash{"", csvimport.PeriodEnd, csvimport.UTCOffset}, f.options.Dash):
+		return fmt.Errorf("--dash %q is neither period nor offset", f.options.Dash)
+	case f.options.Meter != "" && strings.ContainsFunc(f.options.Meter, func(c rune) bool { return !unicode.IsPrint(c) }):
+		return fmt.Errorf("--meter %q holds a character that does not show", f.options.Meter)
 	case len(f.options.Fields) == 0:
 		return errors.New("--fields is empty")
 	case !(f.replay.Speed > 0) || f.replay.Speed != 1 && f.shiftTo == "":
@@ -65,7 +73,7 @@ func (f *csvFlags) check() (err error) {
 	if f.zone != "" {
 		f.options.Zone = zone
 	}
-	if f.shiftTo != "" {
+	if f.options.Relative = f.shiftTo != ""; f.options.Relative {
 		if f.replay.Start, err = parseWhen(f.shiftTo, time.Now().Truncate(time.Second), zone); err != nil {
 			return fmt.Errorf("--shift-to: %w", err)
 		}
@@ -73,10 +81,10 @@ func (f *csvFlags) check() (err error) {
 	return nil
 }
 
-func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out sink) error {
+func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out sink) (taken int, _ error) {
 	rows, err := csvimport.NewReader(text, u.csv.options)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if unused := rows.Unused(); len(unused) > 0 {
 		u.cmd.PrintErrf("%s: leaving out the columns %q\n", name, unused)
@@ -87,8 +95,9 @@ func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out s
 	defer func() { u.summary.Blank += rows.Blank }()
 	for {
 		p, line, err := rows.Next()
-		if _, ok := errors.AsType[*csvimport.RowError](err); ok {
-			u.summary.add(name, client.Result{Refused: []client.Refusal{{Reason: client.Invalid, Lines: []int{line}, Detail: err.Error()}}})
+		if bad, ok := errors.AsType[*csvimport.RowError](err); ok {
+			u.summary.add(name, invalidLine(line, bad.Err))
+			taken = line
 			continue
 		}
 		if err == nil && u.csv.shiftTo != "" {
@@ -100,9 +109,10 @@ func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out s
 			err = out.Add(p, line)
 		}
 		if errors.Is(err, io.EOF) {
-			return nil
+			return taken, nil
 		} else if err != nil {
-			return err
+			return taken, err
 		}
+		taken = line
 	}
 }

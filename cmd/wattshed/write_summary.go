@@ -9,20 +9,25 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/veltra-grid/wattshed/client"
 )
 
-// maxRefusalExamples is how many causes are shown for each reason.
-const maxRefusalExamples = 5
+const (
+	// maxRefusalExamples is how many causes are shown for each reason.
+	maxRefusalExamples = 5
+	// A long run tells of new refusals every tellEvery, since a pipe may never end.
+	tellEvery = 10 * time.Second
+)
 
 var refusalAdvice = map[client.Reason]string{
 	client.TooOld:       "older than the cluster's late window; --shift-to replays an old CSV recording now",
 	client.Future:       "stamped ahead of the cluster's clock; check the zone or the precision",
 	client.Conflict:     "the point is stored with another value, which stands",
-	client.Invalid:      "not understood; input that is not named *.csv needs --format csv to be read as CSV",
+	client.Invalid:      "not understood",
 	client.Unavailable:  "not acknowledged in time; send the file again",
 	client.Overloaded:   "the cluster was too busy; send the file again",
 	client.SchemeUnsure: "no router was sure of the layout; send the file again",
@@ -38,6 +43,8 @@ type writeSummary struct {
 	mu   sync.Mutex
 	file *os.File
 	list *bufio.Writer
+	// news is the latest refusal that has not been told of.
+	news string
 }
 
 type refusedLines struct {
@@ -67,6 +74,7 @@ func (s *writeSummary) add(input string, result client.Result) {
 		}
 		lines := s.Refused[refusal.Reason]
 		lines.Count += len(refusal.Lines)
+		s.news = fmt.Sprintf("%s, %s: %s", refusal.Reason, input, refusal.Detail)
 		if len(lines.Examples) < maxRefusalExamples {
 			lines.Examples = append(lines.Examples, input+": "+refusal.Detail)
 		}
@@ -76,6 +84,43 @@ func (s *writeSummary) add(input string, result client.Result) {
 			}
 		}
 	}
+}
+
+// tellRefusals reports new refusals from time to time, until the function that it returns is called.
+func (s *writeSummary) tellRefusals(out io.Writer) (stop func()) {
+	done := make(chan struct{})
+	go func() {
+		for tick := time.Tick(tellEvery); ; {
+			select {
+			case <-done:
+				return
+			case <-tick:
+			}
+			s.mu.Lock()
+			if s.news != "" {
+				fmt.Fprintf(out, "So far %s stored and %s refused. The latest is %s\n", humanize.Comma(int64(s.Stored)), humanize.Comma(int64(s.refused())), s.news)
+			}
+			if s.news = ""; s.list != nil {
+				// An error stays in the list, and finish returns it.
+				_ = s.list.Flush()
+			}
+			s.mu.Unlock()
+		}
+	}()
+	return func() { done <- struct{}{} }
+}
+
+func describeBacklog(out io.Writer, b client.Backlog) {
+	lasted := time.Since(b.Since).Round(time.Second)
+	if b.Points == 0 {
+		fmt.Fprintf(out, "The cluster has answered for all the held points, after %v.\n", lasted)
+		return
+	}
+	state := "still trying"
+	if b.Full {
+		state = "reading no more until there is room"
+	}
+	fmt.Fprintf(out, "Holding %s points after %v of retries, and %s: %v\n", humanize.Comma(int64(b.Points)), lasted, state, b.Cause)
 }
 
 func (s *writeSummary) finish() error {

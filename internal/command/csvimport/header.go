@@ -1,21 +1,25 @@
 package csvimport
 
 import (
-	"bufio"
 	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
 
-// The header must come within maxTitleLines, and no line up to it may pass maxHeaderBytes.
+// The header must come within maxTitleLines.
 const (
-	maxTitleLines  = 100
-	maxHeaderBytes = 256 << 10
-	delimiters     = ",;\t|"
+	maxTitleLines = 100
+	delimiters    = ",;\t|"
+	notUTF8       = "is not UTF-8; give the file's --encoding, such as windows-1252"
 )
 
 // usualNames are tried for a column that the options do not name.
@@ -32,115 +36,193 @@ type fieldColumn struct {
 
 // header says where each part of a point is. An index is -1 if there is no such column.
 type header struct {
-	line      int
-	delimiter rune
-	names     []string
+	delimiter byte
+	// names are the columns' positions if the file has no header.
+	names []string
 
 	meter, time, date int
 	fields            []fieldColumn
 	// end is the column that marks a summary in Wattshed's own CSV.
 	end int
+	// problem is what is wrong with a line that has a time and a value.
+	problem error
 }
 
-// findHeader takes the first line that names a time and a value, with whichever delimiter makes it do so.
-func findHeader(lines *bufio.Reader, options Options) (header, error) {
+// findHeader takes the first line that has a time and a value, with whichever delimiter makes it do so. Where columns
+// are given by position that may be the first row, which it leaves to be read.
+func findHeader(text *source, options Options) (header, error) {
 	for role := range options.Columns {
 		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
 			return header{}, fmt.Errorf("--column %s is not meter, time, date or one of the --fields %s", role, strings.Join(options.Fields, ","))
 		}
 	}
 	var widest []string
-	for number := 1; number <= maxTitleLines; number++ {
-		line, err := lines.ReadSlice('\n')
-		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, bufio.ErrBufferFull) {
-			return header{}, err
+	for range maxTitleLines {
+		first := text.peek(0)
+		if errors.Is(first.err, io.EOF) {
+			break
 		}
-		if text := strings.TrimRight(string(line), "\r\n"); strings.ContainsAny(text, "\r\x00") {
-			return header{}, fmt.Errorf("line %d is not text with LF or CRLF line ends; save the file as CSV in UTF-8", number)
+		if errors.Is(first.err, lines.ErrTooLong) || strings.ContainsAny(strings.TrimRight(first.text, "\r"), "\r\x00") {
+			return header{}, fmt.Errorf("line %d is not text with LF or CRLF line ends; save the file as CSV in UTF-8, or give its --encoding", first.number)
+		} else if first.err != nil {
+			return header{}, first.err
 		}
-		for _, delimiter := range delimiters {
-			names, _ := newCSV(strings.NewReader(string(line)), delimiter).Read()
-			h := header{line: number, delimiter: delimiter, names: names}
-			if isHeader, err := h.match(options); isHeader {
-				return h, err
+		var found *header
+		var length int
+		for _, delimiter := range []byte(delimiters) {
+			row, n := text.peekRecord(nil, delimiter, looksLikeData)
+			h := matchHeader(row.cells, delimiter, options)
+			// A delimiter that leaves others inside the cells is a poorer match.
+			if h.hasTimeAndValue() && (found == nil || strings.ContainsAny(found.timeText(found.names), delimiters[1:])) {
+				found, length = &h, n
 			}
-			if filled(names) > max(1, filled(widest)) && (widest == nil || !looksLikeData(names)) {
-				widest = names
+			if filled(row.cells) > max(1, filled(widest)) && (widest == nil || !looksLikeData(row.cells)) {
+				widest = row.cells
 			}
 		}
+		if found != nil {
+			return found.take(text, length, options)
+		}
+		text.skip(1)
 	}
-	if widest == nil {
-		return header{}, errors.New("it is empty, or has no header of columns separated by commas, semicolons, tabs or bars")
+	return header{}, noHeader(widest, options)
+}
+
+// take passes over the header's lines, or finds that they are a row.
+func (h header) take(text *source, length int, options Options) (header, error) {
+	first := text.peek(0)
+	isValue := func(c fieldColumn) bool { return looksLikeNumber(h.names[c.index]) }
+	isRow := looksLikeTime(h.timeText(h.names)) || options.timeByPosition() && slices.ContainsFunc(h.fields, isValue)
+	switch {
+	case isRow && !options.timeByPosition():
+		return h, noHeader(h.names, options)
+	case h.problem != nil && !utf8.ValidString(first.text):
+		return h, fmt.Errorf("line %d %s", first.number, notUTF8)
+	case h.problem != nil:
+		return h, fmt.Errorf("line %d: %w", first.number, h.problem)
+	case !isRow:
+		text.skip(length)
+		return h, nil
 	}
-	return header{}, fmt.Errorf("no header names both a time and one of the fields %s; the columns seem to be %.40q, so name them with --column time=NAME,%s=NAME",
-		strings.Join(options.Fields, ", "), widest[:min(len(widest), 20)], options.Fields[0])
+	h.names = h.names[:max(filled(h.names), slices.Max(h.used())+1)]
+	for i := range h.names {
+		h.names[i] = strconv.Itoa(i + 1)
+	}
+	return h, nil
+}
+
+func noHeader(cells []string, options Options) error {
+	switch shown := cells[:min(len(cells), 20)]; {
+	case cells == nil:
+		return errors.New("it is empty, or has no header of columns separated by commas, semicolons, tabs or bars")
+	case looksLikeData(cells):
+		return fmt.Errorf("it seems to have no header, but rows such as %.40q; give the columns' positions, as in --column time=1,meter=2,%s=3", shown, options.Fields[0])
+	case !utf8.ValidString(strings.Join(cells, ",")):
+		return fmt.Errorf("the header %.40q %s", shown, notUTF8)
+	default:
+		return fmt.Errorf("no header names both a time and one of the fields %s; the columns seem to be %.40q, so name them with --column time=NAME,%s=NAME",
+			strings.Join(options.Fields, ", "), shown, options.Fields[0])
+	}
 }
 
 func looksLikeData(cells []string) bool { return slices.ContainsFunc(cells, looksLikeTime) }
 
-var nameSeparators = strings.NewReplacer(" ", "", "_", "", "-", "", "\u00a0", "")
-
+// sameName ignores case, and what is put between words.
 func sameName(a, b string) bool {
-	return strings.EqualFold(nameSeparators.Replace(a), nameSeparators.Replace(b))
+	keep := func(c rune) rune {
+		if c == '_' || c == '-' || c == utf8.RuneError || unicode.IsSpace(c) || !unicode.IsGraphic(c) {
+			return -1
+		}
+		return c
+	}
+	return strings.EqualFold(strings.Map(keep, a), strings.Map(keep, b))
 }
 
-// match reports whether the line is the header and, if so, what is wrong with it.
-func (h *header) match(options Options) (bool, error) {
-	for i := range h.names {
-		h.names[i] = strings.TrimSpace(h.names[i])
+// position reads a column's number, and is 0 for a name.
+func position(given string) int {
+	if n, err := strconv.ParseUint(given, 10, 16); err == nil {
+		return int(n)
 	}
-	var problems []error
-	find := func(role string) int {
-		index, err := h.find(role, options)
-		problems = append(problems, err)
-		return index
-	}
-	h.meter, h.time, h.date = find("meter"), find("time"), find("date")
+	return 0
+}
+
+func (o *Options) timeByPosition() bool {
+	return position(o.Columns["time"]) > 0 || position(o.Columns["date"]) > 0
+}
+
+func matchHeader(names []string, delimiter byte, options Options) header {
+	h := header{names: names, delimiter: delimiter}
+	h.meter, h.time, h.date = h.find("meter", options), h.find("time", options), h.find("date", options)
 	if h.end = slices.Index(h.names, "end"); !slices.Contains(h.names, "count") {
 		h.end = -1
 	}
 	for _, field := range options.Fields {
-		if index := find(field); index >= 0 {
+		if index := h.find(field, options); index >= 0 {
 			h.fields = append(h.fields, fieldColumn{field, index})
 		}
 	}
 	if h.meter >= 0 && options.Meter != "" {
-		problems = append(problems, fmt.Errorf("the column %s already gives each row's meter, so leave out --meter", h.names[h.meter]))
+		h.note("the column %s already gives each row's meter, so leave out --meter", h.names[h.meter])
 	} else if h.meter < 0 && options.Meter == "" {
-		problems = append(problems, fmt.Errorf("none of the columns %q is called meter; give --meter ID, or --column meter=NAME", h.names))
+		h.note("none of the columns %.40q is called meter; give --meter ID, or --column meter=NAME or its position", h.names)
 	}
-	if err := cmp.Or(problems...); err != nil {
-		return h.hasTimeAndValue(), fmt.Errorf("line %d: %w", h.line, err)
+	used := slices.Sorted(slices.Values(h.used()))
+	for i := 1; i < len(used); i++ {
+		if used[i] == used[i-1] {
+			h.note("--column gives column %d two roles", used[i]+1)
+		}
 	}
-	return h.hasTimeAndValue(), nil
+	return h
+}
+
+func (h *header) note(format string, args ...any) {
+	h.problem = cmp.Or(h.problem, fmt.Errorf(format, args...))
 }
 
 func (h *header) hasTimeAndValue() bool { return max(h.time, h.date) >= 0 && len(h.fields) > 0 }
 
-func (h *header) find(role string, options Options) (int, error) {
-	given, isGiven := options.Columns[role]
-	wanted := usualNames[role]
-	if isGiven {
-		wanted = []string{given}
-	} else if wanted == nil {
-		wanted = []string{role}
-	}
-	claimed := slices.Collect(maps.Values(options.Columns))
-	found := -1
+// named lists the columns that a --column value means. A number is a position, unless a header has it as a name.
+func (h *header) named(given string, options Options) (columns []int) {
+	at := position(given)
 	for i, name := range h.names {
-		is := func(other string) bool { return sameName(name, other) }
-		if !slices.ContainsFunc(wanted, is) || !isGiven && slices.ContainsFunc(claimed, is) {
-			continue
+		if sameName(name, given) && (at == 0 || !options.timeByPosition()) {
+			columns = append(columns, i)
 		}
-		if found >= 0 {
-			return found, fmt.Errorf("both %q and %q could be the %s; rename one, or choose with --column %s=NAME", h.names[found], name, role, role)
+	}
+	if columns == nil && at > 0 && at <= len(h.names) {
+		return []int{at - 1}
+	}
+	return columns
+}
+
+func (h *header) find(role string, options Options) int {
+	given, isGiven := options.Columns[role]
+	columns := h.named(given, options)
+	if !isGiven {
+		columns = nil
+		wanted := usualNames[role]
+		if wanted == nil {
+			wanted = []string{role}
 		}
-		found = i
+		for _, name := range wanted {
+			columns = append(columns, h.named(name, options)...)
+		}
+		for other := range maps.Values(options.Columns) {
+			claimed := h.named(other, options)
+			columns = slices.DeleteFunc(columns, func(i int) bool { return slices.Contains(claimed, i) })
+		}
 	}
-	if found < 0 && isGiven {
-		return found, fmt.Errorf("there is no column %q for the %s, only %q", given, role, h.names)
+	if len(columns) == 0 {
+		if isGiven {
+			h.note("there is no column %q for the %s, only %.40q", given, role, h.names)
+		}
+		return -1
 	}
-	return found, nil
+	if len(columns) > 1 {
+		a, b := columns[0], columns[1]
+		h.note("both %q and %q could be the %s; choose by position, with --column %[3]s=%d or --column %[3]s=%[5]d", h.names[a], h.names[b], role, a+1, b+1)
+	}
+	return columns[0]
 }
 
 // timeText joins the date to the time, unless that has a date of its own.
@@ -148,18 +230,26 @@ func (h *header) timeText(cells []string) string {
 	switch {
 	case h.time < 0:
 		return cells[h.date]
-	case h.date < 0 || !isTimeOfDay(cells[h.time]):
+	case h.date < 0 || !isTimeOfDay(cells[h.time]) && len(cells[h.time]) >= len("1782900001") && looksLikeTime(cells[h.time]):
 		return cells[h.time]
 	}
 	return cells[h.date] + " " + cells[h.time]
 }
 
-func (h *header) unused() (names []string) {
+func (h *header) used() []int {
+	columns := []int{h.meter, h.time, h.date}
+	for _, c := range h.fields {
+		columns = append(columns, c.index)
+	}
+	return slices.DeleteFunc(columns, func(i int) bool { return i < 0 })
+}
+
+func (h *header) unused() (columns []int) {
+	used := h.used()
 	for i, name := range h.names {
-		isField := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == i })
-		if name != "" && !isField && i != h.meter && i != h.time && i != h.date {
-			names = append(names, name)
+		if name != "" && !slices.Contains(used, i) {
+			columns = append(columns, i)
 		}
 	}
-	return names
+	return columns
 }

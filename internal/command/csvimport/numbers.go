@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -30,7 +31,28 @@ type numberReader struct {
 	mark    byte
 	stated  bool
 	missing []string
+	// missingValues are those of the marks that are numbers, which a file may spell in other ways.
+	missingValues []float64
 }
+
+func newNumberReader(o Options) numberReader {
+	r := numberReader{mark: o.Decimal, stated: o.Decimal != 0, missing: o.Missing}
+	for _, text := range o.Missing {
+		own := numberReader{mark: o.Decimal, stated: r.stated}
+		if value, present, _ := own.read(strings.TrimSpace(text), ','); present {
+			r.missingValues = append(r.missingValues, value)
+		}
+	}
+	return r
+}
+
+func isMissingMark(cell string) bool {
+	return len(cell) <= len("null") && slices.ContainsFunc(missingMarks, func(mark string) bool { return strings.EqualFold(mark, cell) })
+}
+
+var anyNumber = regexp.MustCompile(`^[-+]?[\d.,]*\d$`)
+
+func looksLikeNumber(cell string) bool { return anyNumber.MatchString(cell) }
 
 // learn takes the decimal mark from a cell that can be read in only one way.
 func (r *numberReader) learn(cell string) {
@@ -42,8 +64,11 @@ func (r *numberReader) learn(cell string) {
 	}
 }
 
-func (r *numberReader) read(cell string, delimiter rune) (value float64, present bool, err error) {
-	if slices.Contains(r.missing, cell) {
+func (r *numberReader) read(cell string, delimiter byte) (value float64, present bool, err error) {
+	if value, ok := r.plain(cell); ok {
+		return value, !slices.Contains(r.missingValues, value), nil
+	}
+	if cell == "" || slices.ContainsFunc(r.missing, func(mark string) bool { return strings.EqualFold(mark, cell) }) {
 		return 0, false, nil
 	}
 	text := strings.Replace(cell, "−", "-", 1)
@@ -54,19 +79,40 @@ func (r *numberReader) read(cell string, delimiter rune) (value float64, present
 		// Where commas separate the cells, a point is the decimal mark.
 		if delimiter != ',' || strings.Contains(text, ",") {
 			return 0, false, undecided{
-				fmt.Errorf("%s could be a fraction or thousands; give --decimal . or --decimal ,", cell),
-				func() bool { return r.mark != 0 },
+				error:   fmt.Errorf("%s could be a fraction or thousands; give --decimal . or --decimal ,", cell),
+				settled: func() bool { return r.mark != 0 },
 			}
 		}
 		r.mark = '.'
 	}
 	value, err = r.parse(text)
-	if err != nil && slices.ContainsFunc(missingMarks, func(mark string) bool { return strings.EqualFold(mark, cell) }) {
+	if err != nil && isMissingMark(cell) {
 		return 0, false, nil
 	} else if err != nil {
 		return 0, false, fmt.Errorf("%.40q %w", cell, err)
 	}
-	return value, true, nil
+	return value, !slices.Contains(r.missingValues, value), nil
+}
+
+// plain reads the usual cell: a few digits, perhaps with the file's decimal mark among them. Its digits and its power
+// of ten are both exact in a float64, so their quotient is correctly rounded.
+func (r *numberReader) plain(cell string) (value float64, ok bool) {
+	const exactDigits = 15
+	if cell == "" || len(cell) > exactDigits || !isDigit(cell[0]) || slices.Contains(r.missing, cell) {
+		return 0, false
+	}
+	digits, places := 0, 0
+	for i := range len(cell) {
+		switch c := cell[i]; {
+		case isDigit(c):
+			digits = 10*digits + int(c-'0')
+		case c == r.mark && c != 0 && places == 0 && i < len(cell)-1:
+			places = len(cell) - 1 - i
+		default:
+			return 0, false
+		}
+	}
+	return float64(digits) / math.Pow10(places), true
 }
 
 func (r *numberReader) parse(text string) (float64, error) {

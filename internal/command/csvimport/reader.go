@@ -3,17 +3,16 @@
 package csvimport
 
 import (
-	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
 
 // maxLookAhead bounds the rows that are held while a later one may yet show how to read them.
@@ -23,15 +22,19 @@ const maxLookAhead = 200_000
 type Options struct {
 	// Fields are the cluster's. Each is taken from the column of its name, if there is one.
 	Fields []string
-	// Columns gives other names to look for: by field, or by "meter", "time" or "date".
+	// Columns gives other names to look for, or positions from 1: by field, or by "meter", "time" or "date".
 	Columns map[string]string
 	// Meter is the id of every row, for a file that has no column of ids.
 	Meter string
 	// Zone is that of times with no offset of their own.
 	Zone *time.Location
-	// DateOrder and Decimal are learnt from the file if they are zero.
-	DateOrder DateOrder
-	Decimal   byte
+	// DateOrder, Dash, TimeFormat and Decimal are learnt from the file if they are zero.
+	DateOrder  DateOrder
+	Dash       Dash
+	TimeFormat TimeFormat
+	Decimal    byte
+	// Relative means that only the gaps between times matter, so that they may count seconds from anything.
+	Relative bool
 	// Missing adds to the usual marks of a missing value, such as ? and NA.
 	Missing []string
 }
@@ -44,16 +47,12 @@ type RowError struct {
 
 func (e *RowError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 
-// An undecided error is about the whole file, and ends the reading unless a later row settles it.
+// An undecided error is about the whole file, and ends the reading unless later rows settle it.
 type undecided struct {
 	error
-	settled func() bool
-}
-
-type record struct {
-	line  int
-	cells []string
-	err   error
+	// settled is nil if no row can. If none does, otherwise settles it, unless that is nil.
+	settled   func() bool
+	otherwise func()
 }
 
 // Reader turns rows into points.
@@ -61,172 +60,163 @@ type Reader struct {
 	// Blank counts the rows so far in which every value was missing.
 	Blank int
 
-	options Options
-	header  header
-	csv     *csv.Reader
+	options  Options
+	text     source
+	header   header
+	lastUsed int // the last column that is imported
+	shape    shape
+	// ahead begins with the row that is being read.
 	ahead   []record
-	// skip is 1 if rows begin with a name that the header has no cell for, and -1 until the first row.
-	skip    int
+	cells   []string
 	times   timeReader
-	numbers numberReader
-	values  []client.Value
+	courses map[string]course
+	// datesSuffice is set once the file has shown that its bare dates lack no time of day.
+	datesSuffice bool
+	numbers      numberReader
+	values       []client.Value
 }
 
 // NewReader finds the header in UTF-8 text.
-func NewReader(text io.Reader, options Options) (*Reader, error) {
-	lines := bufio.NewReaderSize(text, maxHeaderBytes)
-	h, err := findHeader(lines, options)
-	if err != nil {
+func NewReader(text io.Reader, options Options) (r *Reader, err error) {
+	r = &Reader{options: options, text: source{lines: lines.NewReader(text)}, courses: map[string]course{}}
+	if r.header, err = findHeader(&r.text, options); err != nil {
 		return nil, err
 	}
-	r := &Reader{options: options, header: h, csv: newCSV(lines, h.delimiter), skip: -1}
-	r.csv.ReuseRecord = true
-	r.times = timeReader{zone: options.Zone, order: options.DateOrder}
-	r.numbers = numberReader{mark: options.Decimal, stated: options.Decimal != 0, missing: options.Missing}
+	r.lastUsed = slices.Max(r.header.used())
+	r.times = newTimeReader(options, r.header.timeText(r.header.names))
+	r.numbers = newNumberReader(options)
 	return r, nil
 }
 
-func newCSV(text io.Reader, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(text)
-	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
-	return reader
-}
-
 // Unused lists the columns that are not imported.
-func (r *Reader) Unused() []string { return r.header.unused() }
+func (r *Reader) Unused() (names []string) {
+	for _, i := range r.header.unused() {
+		names = append(names, r.header.names[i])
+	}
+	return names
+}
 
 // Next returns the next point, whose Values are valid until the next call, and
 // its line. After a *RowError reading can go on; any other error, io.EOF among them, is final.
 func (r *Reader) Next() (client.Point, int, error) {
 	for {
-		row := r.take()
-		if row.err != nil {
-			return client.Point{}, row.line, row.err
+		line := r.peek(0).line
+		if r.peek(0).final() {
+			return client.Point{}, line, r.peek(0).err
 		}
-		p, err := r.point(row.cells)
-		if open, ok := errors.AsType[undecided](err); ok {
-			if row.cells = slices.Clone(row.cells); !r.lookAhead(row, open.settled) {
-				return p, row.line, fmt.Errorf("line %d: %w", row.line, err)
+		if !r.shape.surveyed {
+			if err := r.survey(); err != nil {
+				return client.Point{}, line, err
 			}
-			continue
 		}
+		p, err := r.point()
 		if err != nil {
-			return p, row.line, &RowError{row.line, err}
+			if open, ok := errors.AsType[undecided](err); ok && r.settle(open) {
+				continue
+			} else if ok {
+				return p, line, fmt.Errorf("line %d: %w", line, err)
+			}
+			if !utf8.ValidString(strings.Join(r.peek(0).cells, ",")) {
+				err = fmt.Errorf("%w. The row %s", err, notUTF8)
+			}
+			err = &RowError{line, err}
 		}
-		if len(p.Values) > 0 {
-			return p, row.line, nil
+		if len(r.ahead) == 1 {
+			r.cells, r.ahead = r.ahead[0].cells[:0], r.ahead[:0]
+		} else {
+			r.ahead = r.ahead[1:]
+		}
+		if err != nil || len(p.Values) > 0 {
+			return p, line, err
 		}
 		r.Blank++
 	}
 }
 
-func (r *Reader) take() record {
-	if len(r.ahead) == 0 {
-		return r.read()
-	}
-	row := r.ahead[0]
-	r.ahead = r.ahead[1:]
-	return row
+// final reports whether the record stands for the end of the text, or a failure to read it.
+func (row *record) final() bool {
+	return row.err != nil && !errors.Is(row.err, errOpenQuote) && !errors.Is(row.err, lines.ErrTooLong)
 }
 
-// lookAhead puts a row back, and learns from it and those after it until a question is settled.
-func (r *Reader) lookAhead(row record, settled func() bool) bool {
-	r.ahead = slices.Insert(r.ahead, 0, row)
-	for i := 0; settled != nil && i < maxLookAhead; i++ {
-		if i == len(r.ahead) {
-			next := r.read()
-			next.cells = slices.Clone(next.cells)
-			r.ahead = append(r.ahead, next)
+// peek returns the row that is being read, or one after it. It is valid until the next call.
+func (r *Reader) peek(i int) *record {
+	for len(r.ahead) <= i {
+		row, length := r.text.peekRecord(r.cells, r.header.delimiter, r.isRow)
+		r.text.skip(length)
+		if row.err != nil || filled(row.cells) > 0 && !slices.Equal(row.cells, r.header.names) {
+			r.ahead, r.cells = append(r.ahead, row), nil
 		}
-		if next := r.ahead[i]; next.err == nil {
-			r.learn(next.cells)
-		} else if !errors.As(next.err, new(*RowError)) {
-			return false
+	}
+	return &r.ahead[i]
+}
+
+// isRow reports whether a line could stand alone.
+func (r *Reader) isRow(cells []string) bool {
+	if len(cells) <= r.shape.rowNames+r.lastUsed {
+		return false
+	}
+	text := r.header.timeText(cells[r.shape.rowNames:])
+	return looksLikeTime(text) || looksLikeNumber(text)
+}
+
+// following yields the current row and those after it that fit the header, up to a limit on all rows.
+func (r *Reader) following(limit int) func(yield func(int, []string) bool) {
+	return func(yield func(int, []string) bool) {
+		for i := 0; i < limit && !r.peek(i).final(); i++ {
+			if cells, err := r.fit(r.peek(i)); err == nil && !yield(i, cells) {
+				return
+			}
 		}
-		if settled() {
+	}
+}
+
+// settle learns from the following rows until a question is settled, and reports whether it is.
+func (r *Reader) settle(question undecided) bool {
+	if question.settled == nil {
+		return false
+	}
+	for _, cells := range r.following(maxLookAhead) {
+		// Reading a time that has only one meaning settles how others are read.
+		_, _ = r.times.read(r.header.timeText(cells))
+		for _, column := range r.header.fields {
+			r.numbers.learn(cells[column.index])
+		}
+		if question.settled() {
 			return true
 		}
 	}
-	return false
-}
-
-func (r *Reader) learn(cells []string) {
-	// Reading a date that has only one meaning settles the order.
-	_, _ = r.times.read(r.header.timeText(cells))
-	r.learnDecimalMark(cells)
-}
-
-func (r *Reader) learnDecimalMark(cells []string) {
-	for i, cell := range cells {
-		if i != r.header.meter && i != r.header.time && i != r.header.date {
-			r.numbers.learn(cell)
-		}
+	if question.otherwise != nil {
+		question.otherwise()
 	}
+	return question.settled()
 }
 
-// read returns the next row that holds anything, cut to the header's columns.
-func (r *Reader) read() record {
-	for {
-		cells, err := r.csv.Read()
-		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-			line := r.header.line + syntax.StartLine
-			return record{line: line, err: &RowError{line, fmt.Errorf("%w; the row runs to line %d", syntax.Err, r.header.line+syntax.Line)}}
-		} else if err != nil {
-			return record{err: err}
-		}
-		for i := range cells {
-			cells[i] = strings.TrimSpace(cells[i])
-		}
-		if filled(cells) == 0 || slices.Equal(cells, r.header.names) {
-			continue
-		}
-		line, _ := r.csv.FieldPos(0)
-		row := record{line: r.header.line + line}
-		if row.cells, err = r.fit(cells); err != nil {
-			row.err = &RowError{row.line, err}
-		}
-		return row
+func (r *Reader) meterOf(cells []string) string {
+	if r.header.meter < 0 {
+		return r.options.Meter
 	}
+	return cells[r.header.meter]
 }
 
-// filled is the number of cells, not counting empty ones at the end.
-func filled(cells []string) int {
-	n := len(cells)
-	for n > 0 && cells[n-1] == "" {
-		n--
+func (r *Reader) point() (p client.Point, err error) {
+	cells, err := r.fit(r.peek(0))
+	if err != nil {
+		return p, err
 	}
-	return n
-}
-
-func (r *Reader) fit(cells []string) ([]string, error) {
-	width := filled(r.header.names)
-	if r.skip < 0 && len(cells) >= width {
-		// R writes a row's name first, and no header for it.
-		if r.skip = 0; len(cells) > width && !looksLikeTime(r.header.timeText(cells)) && looksLikeTime(r.header.timeText(cells[1:])) {
-			r.skip = 1
-		}
-	}
-	own := cells[max(r.skip, 0):]
-	if len(own) < width || filled(own) > len(r.header.names) {
-		return nil, fmt.Errorf("the row has %d cells separated by %q, but the header has %d", len(own), r.header.delimiter, width)
-	}
-	return own[:width], nil
-}
-
-func (r *Reader) point(cells []string) (p client.Point, err error) {
 	if r.header.end >= 0 && cells[r.header.end] != "" {
 		return p, errors.New("the row has an end and a count, so it is a summary and not a reading")
 	}
-	if p.Time, err = r.times.read(r.header.timeText(cells)); err != nil {
+	p.Meter = r.meterOf(cells)
+	if p.Time, err = r.instant(p.Meter, cells); err != nil {
 		return p, err
 	}
-	if p.Meter = r.options.Meter; r.header.meter >= 0 {
-		if p.Meter, err = meterID(cells[r.header.meter]); err != nil {
+	if r.header.meter >= 0 {
+		if slices.Contains(r.peek(0).garbled, r.shape.rowNames+r.header.meter) {
+			return p, fmt.Errorf("the meter id %.140s goes on after its closing quote", p.Meter)
+		}
+		if err := checkID(p.Meter); err != nil {
 			return p, err
 		}
-	}
-	if r.numbers.mark == 0 {
-		r.learnDecimalMark(cells)
 	}
 	r.values = r.values[:0]
 	for _, column := range r.header.fields {
@@ -240,19 +230,4 @@ func (r *Reader) point(cells []string) (p client.Point, err error) {
 	}
 	p.Values = r.values
 	return p, nil
-}
-
-var roundedID = regexp.MustCompile(`^\d([.,]\d+)?[Ee]\+\d\d$`)
-
-func meterID(cell string) (string, error) {
-	switch {
-	case cell == "":
-		return "", errors.New("the meter id is empty")
-	case len(cell) > 3 && strings.HasPrefix(cell, `="`) && strings.HasSuffix(cell, `"`):
-		// This is how an id is kept as text for a spreadsheet.
-		return strings.ReplaceAll(cell[2:len(cell)-1], `""`, `"`), nil
-	case strings.Contains(cell, "+") && roundedID.MatchString(cell):
-		return "", fmt.Errorf("the meter id %s has been rounded by a spreadsheet; save that column as text", cell)
-	}
-	return cell, nil
 }

@@ -35,5 +35,5 @@ func Await(ctx context.Context, t time.Time) error {
 		case <-ctx.Done():
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }

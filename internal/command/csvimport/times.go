@@ -9,35 +9,98 @@ import (
 	"time"
 )
 
-// DateOrder says how to read a date such as 01/02/2027.
+// DateOrder says how to read a date such as 01/02/2027 or 01/02/27.
 type DateOrder string
 
-// The orders of a date whose year comes last.
+// The orders of a date.
 const (
 	DayFirst   DateOrder = "dmy"
 	MonthFirst DateOrder = "mdy"
+	YearFirst  DateOrder = "ymd"
+)
+
+// Dash says how to read a time such as 04:00-05:00.
+type Dash string
+
+// The meanings of what follows the dash.
+const (
+	PeriodEnd Dash = "period"
+	UTCOffset Dash = "offset"
 )
 
 const nanosecondDigits = 9
 
+// The parts of a time that is spelt for people. They treat all digits alike.
+const (
+	datePattern  = `(?:(\d{1,4}|[a-z]{3,9})[-/. ]+(\d\d?|[a-z]{3,9})[-/., ]+(\d{1,4})|(\d{4})(\d\d)(\d\d))`
+	clockPattern = `(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?[ \x{a0}\x{202f}]*([ap]m)? *\(?(Z|[a-z]{3,5}|[+-]\d\d(?::?\d\d)?)?\)?`
+	// endPattern is what follows the start of a period: a date, a time of day, both, or a duration.
+	endPattern = ` *(?:[-–—/~]|--|to|bis) *(?:` + datePattern + `|(?:` + datePattern + `[T, ]+)?` + clockPattern + `|P[\dT][\dA-Z]+)`
+)
+
+// The groups of civilTime.
+const (
+	dateGroup        = 1
+	compactDateGroup = 4
+	hourGroup        = 7
+	minuteGroup      = 8
+	secondGroup      = 9
+	fractionGroup    = 10
+	halfGroup        = 11
+	zoneGroup        = 12
+	endHourGroup     = 25
+	endHalfGroup     = 29
+	endZoneGroup     = 30
+)
+
 var (
-	epochTime = regexp.MustCompile(`^(\d{10})(?:[.,](\d{1,9})|(\d{3}|\d{6}|\d{9}))?$`)
-	civilTime = regexp.MustCompile(`(?i)^(\d{1,4}|[a-z]{3,9})[-/. ]+(\d\d?|[a-z]{3,9})[-/., ]+(\d{1,4})` +
-		`[T, ]+(\d\d?):(\d\d)(?::(\d\d)(?:[.,](\d{1,9}))?)?[ \x{a0}\x{202f}]*([ap]m)? *(Z|UTC|GMT|[+-]\d\d(?::?\d\d)?)?$`)
+	civilTime  = regexp.MustCompile(`(?i)^` + datePattern + `(?:[T, ]+` + clockPattern + `)?(?:` + endPattern + `)?$`)
+	basicTime  = regexp.MustCompile(`^(\d{8}T\d\d)(\d\d)(\d\d)`)
+	clockAlone = regexp.MustCompile(`(?i)^` + clockPattern + `(?:` + endPattern + `)?$`)
 )
 
 // isTimeOfDay reports whether a text starts with an hour and a colon.
 func isTimeOfDay(text string) bool { return strings.Contains(text[:min(len(text), 3)], ":") }
 
 func looksLikeTime(text string) bool {
-	return epochTime.MatchString(text) || civilTime.MatchString(text)
+	return epochTime.MatchString(text) || civilTime.MatchString(text) || basicTime.MatchString(text)
 }
 
-// timeReader reads the times of one file, all of which have the same order of day and month.
+// kind is what a file's times have shown themselves to be, where no format is in force.
+type kind int
+
+const (
+	unknown kind = iota
+	dates
+	epochs
+)
+
+// timeReader reads the times of one file, which are all spelt alike.
 type timeReader struct {
-	zone         *time.Location
-	order        DateOrder
-	epoch, civil matcher
+	zone *time.Location
+	// column is the name over the times.
+	column   string
+	relative bool
+	kind     kind
+	// The format and the order are stated, or else learnt.
+	format              TimeFormat
+	order               DateOrder
+	stated, orderStated bool
+	dash                Dash
+	// firstDash is the first time whose dash could mean either thing, as two spans of the day.
+	firstDash *[2]time.Duration
+
+	epoch, count, civil, formatted matcher
+	// The last text that was read without an error, and its meaning.
+	lastText string
+	last     stamp
+}
+
+func newTimeReader(o Options, column string) timeReader {
+	return timeReader{
+		zone: o.Zone, column: column, relative: o.Relative, dash: o.Dash,
+		format: o.TimeFormat, stated: o.TimeFormat.name != "", order: o.DateOrder, orderStated: o.DateOrder != "",
+	}
 }
 
 // matcher spares a pattern the texts that differ from the last only in their
@@ -70,41 +133,105 @@ func (m *matcher) match(pattern *regexp.Regexp, text string) []string {
 	return m.groups
 }
 
-func (r *timeReader) read(text string) (time.Time, error) {
-	t, err := r.parse(text)
-	if err != nil {
-		return t, fmt.Errorf("the time %.60q %w", text, err)
+func (r *timeReader) read(text string) (stamp, error) {
+	if text == r.lastText && text != "" {
+		return r.last, nil
 	}
-	return t, nil
+	s, err := r.parse(text)
+	if err != nil {
+		return s, fmt.Errorf("the time %.60q %w", text, err)
+	}
+	r.lastText, r.last = text, s
+	return s, nil
 }
 
-func (r *timeReader) parse(text string) (time.Time, error) {
-	if m := r.epoch.match(epochTime, text); len(m) > 0 {
-		return time.Unix(int64(number(m[1])), int64(nanoseconds(m[2]+m[3]))), nil
+func (r *timeReader) parse(text string) (stamp, error) {
+	isNumber := r.format.name == "" && len(r.count.match(countTime, text)) > 0
+	if isNumber && r.kind == unknown {
+		if err := r.chooseFormat(text); err != nil {
+			return stamp{}, err
+		}
+	}
+	if r.format.name != "" {
+		return r.parseFormatted(text)
+	}
+	if !isNumber {
+		return r.parseCivil(text)
+	}
+	m := r.epoch.match(epochTime, text)
+	if len(m) == 0 || text[0] == '0' || r.kind == dates && compactLayouts[1].fits(text) {
+		return stamp{}, errors.New("is a number, unlike the times before it")
+	}
+	return stamp{at: time.Unix(int64(number(m[1])), int64(nanoseconds(m[2]+m[3])))}, nil
+}
+
+// parseCivil reads a date and a time of day. Of a period it reads the start.
+func (r *timeReader) parseCivil(text string) (s stamp, err error) {
+	if len(text) > 11 && text[8] == 'T' && text[11] != ':' {
+		text = basicTime.ReplaceAllString(text, "$1:$2:$3")
 	}
 	m := r.civil.match(civilTime, text)
 	if len(m) == 0 {
-		return time.Time{}, errors.New("is not a date with a time of day, such as 2027-01-05 12:00:15, nor a Unix time")
+		return s, errors.New("is not a date with a time of day, such as 2027-01-05 12:00:15, nor a Unix time; --time-format reads other forms")
 	}
-	year, month, day, err := r.date(m[1], m[2], m[3])
-	if err != nil {
-		return time.Time{}, err
+	if r.kind == unknown {
+		r.kind = dates
 	}
-	hour, minute, second := number(m[4]), number(m[5]), number(m[6])
-	if half := strings.ToLower(m[8]); half == "am" && hour == 12 {
-		hour = 0
-	} else if half == "pm" && hour < 12 {
-		hour += 12
+	c := clock{
+		hour: number(m[hourGroup]), minute: number(m[minuteGroup]), second: number(m[secondGroup]), nanosecond: nanoseconds(m[fractionGroup]),
+		half: m[halfGroup], zone: m[zoneGroup], bareDate: m[hourGroup] == "",
 	}
-	wall := time.Date(year, time.Month(month), day, hour, minute, second, nanoseconds(m[7]), time.UTC)
-	if int(wall.Month()) != month || wall.Day() != day || wall.Hour() != hour || wall.Minute() != minute {
-		return wall, fmt.Errorf("does not exist, read as day %d of month %d", day, month)
+	if m[endHalfGroup] != "" && c.half == "" || m[endZoneGroup] != "" && c.zone == "" || c.bareDate && m[endHourGroup] != "" {
+		return s, errors.New("is a period whose start is not spelt in full")
 	}
-	if m[9] != "" {
-		return wall.Add(-offset(m[9])), nil
+	if m[secondGroup] == "" && len(c.zone) == len("-05:00") && strings.HasSuffix(text, c.zone) && (c.zone[0] == '-' || c.zone[0] == '+') {
+		if c.zone, err = r.readDash(c, text); err != nil {
+			return s, err
+		}
 	}
-	return r.inZone(wall)
+	if parts := m[compactDateGroup:]; parts[0] != "" {
+		c.year, c.month, c.day = number(parts[0]), number(parts[1]), number(parts[2])
+	} else if c.year, c.month, c.day, err = r.date(m[dateGroup], m[dateGroup+1], m[dateGroup+2]); err != nil {
+		return s, err
+	}
+	return r.place(c)
 }
+
+// readDash returns the offset of a time such as 04:00-05:00, or nothing if that is a period.
+func (r *timeReader) readDash(c clock, text string) (string, error) {
+	behind, used := offset(c.zone)
+	this := [2]time.Duration{time.Duration(c.hour)*time.Hour + time.Duration(c.minute)*time.Minute, -behind}
+	switch first := r.firstDash; {
+	case r.dash != "":
+	case c.zone[0] == '+':
+		r.dash = UTCOffset
+	case !used:
+		r.dash = PeriodEnd
+	case first == nil:
+		r.firstDash = &this
+	case this[0] != first[0] && this[1] == first[1]:
+		r.dash = UTCOffset
+	case this[0] != first[0] && (this[1]-this[0]-first[1]+first[0])%(24*time.Hour) == 0:
+		r.dash = PeriodEnd
+	}
+	if r.dash == "" {
+		question := undecided{
+			error:   fmt.Errorf("could be a period, or end in the offset %s; give --dash period or --dash offset", c.zone),
+			settled: func() bool { return r.dash != "" },
+		}
+		if isoTime.MatchString(text) {
+			question.otherwise = func() { r.dash = UTCOffset }
+		}
+		return "", question
+	}
+	if r.dash == PeriodEnd && c.zone[0] == '-' {
+		return "", nil
+	}
+	return c.zone, nil
+}
+
+// isoTime is the standard's spelling, in which the dash can only begin an offset.
+var isoTime = regexp.MustCompile(`^\d{4}-\d\d-\d\dT`)
 
 // number reads the digits that a text starts with. None give zero.
 func number(text string) (n int) {
@@ -118,15 +245,16 @@ func nanoseconds(fraction string) int {
 	return number(fraction) * int(math.Pow10(nanosecondDigits-len(fraction)))
 }
 
-func offset(text string) time.Duration {
-	if text[0] != '+' && text[0] != '-' {
-		return 0
+// year reads two digits as POSIX does.
+func year(text string) int {
+	switch n := number(text); {
+	case len(text) != 2:
+		return n
+	case n < 69:
+		return 2000 + n
+	default:
+		return 1900 + n
 	}
-	d := time.Duration(number(text[1:3]))*time.Hour + time.Duration(number(strings.TrimPrefix(text[3:], ":")))*time.Minute
-	if text[0] == '-' {
-		return -d
-	}
-	return d
 }
 
 // monthNamed is zero unless the text is the start of a month's English name.
@@ -139,17 +267,21 @@ func monthNamed(text string) int {
 	return 0
 }
 
-func (r *timeReader) date(a, b, c string) (year, month, day int, err error) {
+func (r *timeReader) date(a, b, c string) (y, month, day int, err error) {
 	first, second := number(a), number(b)
 	switch {
-	case len(a) == 4 && first > 0:
-		return first, max(second, monthNamed(b)), number(c), nil
-	case len(c) != 4:
-		return 0, 0, 0, errors.New("has no four-digit year")
+	case len(c) == 2 && len(a) <= 2 && !r.orderStated:
+		return 0, 0, 0, undecided{error: errors.New("has no four-digit year, so its order is not known; give --date-order dmy, mdy or ymd")}
+	case len(a) == 4 && first > 0, len(a) == 2 && len(c) <= 2 && r.order == YearFirst:
+		return year(a), max(second, monthNamed(b)), number(c), nil
+	case len(c) != 4 && len(c) != 2:
+		return 0, 0, 0, errors.New("has no year of two or four digits")
 	case first == 0:
-		return number(c), monthNamed(a), second, nil
+		return year(c), monthNamed(a), second, nil
 	case second == 0:
-		return number(c), monthNamed(b), first, nil
+		return year(c), monthNamed(b), first, nil
+	case r.order == YearFirst:
+		return 0, 0, 0, errors.New("does not have the year first")
 	}
 	if r.order == "" && first > 12 && first <= 31 && second <= 12 {
 		r.order = DayFirst
@@ -158,35 +290,12 @@ func (r *timeReader) date(a, b, c string) (year, month, day int, err error) {
 	}
 	if r.order == "" && first != second && max(first, second) <= 12 {
 		return 0, 0, 0, undecided{
-			errors.New("could have the day or the month first; give --date-order dmy or mdy"),
-			func() bool { return r.order != "" },
+			error:   errors.New("could have the day or the month first; give --date-order dmy or mdy"),
+			settled: func() bool { return r.order != "" },
 		}
 	}
 	if r.order == MonthFirst {
-		return number(c), first, second, nil
+		return year(c), first, second, nil
 	}
-	return number(c), second, first, nil
-}
-
-// inZone finds the instants at which the zone's clocks showed a time, and accepts exactly one.
-func (r *timeReader) inZone(wall time.Time) (time.Time, error) {
-	if r.zone == nil {
-		return wall, undecided{error: errors.New("has no zone; give one with --tz, such as UTC or Europe/Paris")}
-	}
-	var found time.Time
-	for _, side := range [...]time.Duration{-24 * time.Hour, 24 * time.Hour} {
-		_, assumed := wall.Add(side).In(r.zone).Zone()
-		instant := wall.Add(-time.Duration(assumed) * time.Second)
-		if _, actual := instant.In(r.zone).Zone(); actual != assumed {
-			continue
-		}
-		if !found.IsZero() && !found.Equal(instant) {
-			return wall, fmt.Errorf("came twice in %s, when the clocks went back; add its offset, such as %s", r.zone, found.In(r.zone).Format("-07:00"))
-		}
-		found = instant
-	}
-	if found.IsZero() {
-		return wall, fmt.Errorf("was skipped in %s, when the clocks went forward; is that the file's zone?", r.zone)
-	}
-	return found, nil
+	return year(c), second, first, nil
 }

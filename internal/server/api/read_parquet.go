@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"reflect"
+	"strings"
 
 	"github.com/parquet-go/parquet-go"
 
@@ -70,7 +71,7 @@ func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	extent := http.Header{}
 	setExtentHeaders(extent, form, answer)
 	for name := range extent {
-		options = append(options, parquet.KeyValueMetadata(name, extent.Get(name)))
+		options = append(options, parquet.KeyValueMetadata(name, strings.Join(extent[name], " ")))
 	}
 	p.writer = parquet.NewGenericWriter[any](&p.out, options...)
 	p.batch = make([][]parquet.Value, len(p.writer.ColumnWriters()))

@@ -1,0 +1,128 @@
+package csvimport
+
+import (
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/command/lines"
+)
+
+// encoding/csv does not serve here: after a quote that is never closed it takes all the following rows for one cell.
+
+// maxRowLines is how many lines the quoted cells of one row may span.
+const maxRowLines = 100
+
+var errOpenQuote = errors.New("a quote opens a cell and is not closed")
+
+// line is one line of the text, or the error in its place.
+type line struct {
+	number int
+	text   string
+	err    error
+}
+
+// source yields lines, and can look ahead.
+type source struct {
+	lines *lines.Reader
+	ahead []line
+}
+
+func (s *source) peek(i int) line {
+	for len(s.ahead) <= i {
+		text, err := s.lines.Next()
+		s.ahead = append(s.ahead, line{s.lines.Number, string(text), err})
+	}
+	return s.ahead[i]
+}
+
+func (s *source) skip(n int) { s.ahead = slices.Delete(s.ahead, 0, n) }
+
+// record is a row as the file has it.
+type record struct {
+	line  int
+	cells []string
+	// garbled lists the cells that have text after their closing quote. They keep their quotes.
+	garbled []int
+	err     error
+	// pass says which instant is meant by a time that came twice.
+	pass pass
+}
+
+// peekRecord cuts the next row into cells, which it appends to the given ones, and returns how many lines it takes.
+// A quoted cell may go on in the next line, unless isRow takes that for a row of its own.
+func (s *source) peekRecord(cells []string, delimiter byte, isRow func([]string) bool) (record, int) {
+	first := s.peek(0)
+	if first.err != nil {
+		return record{line: first.number, err: first.err}, 1
+	}
+	text := strings.TrimPrefix(first.text, "\ufeff")
+	for n := 1; ; n++ {
+		row, closed := split(text, delimiter, cells)
+		if row.line = first.number; closed && (n == 1 || row.garbled == nil) {
+			return row, n
+		}
+		next := s.peek(n)
+		if alone, _ := split(next.text, delimiter, nil); closed || next.err != nil || n == maxRowLines || isRow(alone.cells) {
+			return record{line: first.number, err: errOpenQuote}, 1
+		}
+		text += "\n" + next.text
+	}
+}
+
+// split cuts text into trimmed cells. A quote is special only at the start of one. If the last cell's quote is not
+// closed, it reports false, and the rest is cut as though that quote were text.
+func split(text string, delimiter byte, cells []string) (row record, closed bool) {
+	row.cells, closed = cells, true
+	for {
+		cell, rest, more := cutAt(text, delimiter, 0)
+		if cell = strings.TrimSpace(cell); cell != "" && cell[0] == '"' {
+			quoted := text[strings.IndexByte(text, '"'):]
+			if end := closingQuote(quoted); end < 0 {
+				closed = false
+			} else if cell, rest, more = cutAt(quoted, delimiter, end); strings.TrimSpace(cell[end+1:]) == "" {
+				cell = strings.TrimSpace(strings.ReplaceAll(cell[1:end], `""`, `"`))
+			} else {
+				row.garbled = append(row.garbled, len(row.cells))
+			}
+		}
+		if len(cell) > 2 && cell[0] == '=' && cell[1] == '"' && cell[len(cell)-1] == '"' {
+			// This is how a cell is kept as text for a spreadsheet.
+			cell = strings.ReplaceAll(cell[2:len(cell)-1], `""`, `"`)
+		}
+		if row.cells, text = append(row.cells, cell), rest; !more {
+			return row, closed
+		}
+	}
+}
+
+// cutAt cuts text at the first delimiter from an index on.
+func cutAt(text string, delimiter byte, from int) (before, after string, found bool) {
+	i := strings.IndexByte(text[from:], delimiter)
+	if i < 0 {
+		return text, "", false
+	}
+	return text[:from+i], text[from+i+1:], true
+}
+
+// closingQuote returns the index of the quote that ends a text's first cell, or -1.
+func closingQuote(quoted string) int {
+	for i := 1; i < len(quoted); i++ {
+		if quoted[i] == '"' {
+			if i+1 == len(quoted) || quoted[i+1] != '"' {
+				return i
+			}
+			i++
+		}
+	}
+	return -1
+}
+
+// filled is the number of cells, not counting empty ones at the end.
+func filled(cells []string) int {
+	n := len(cells)
+	for n > 0 && cells[n-1] == "" {
+		n--
+	}
+	return n
+}

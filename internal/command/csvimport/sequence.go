@@ -1,0 +1,163 @@
+package csvimport
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// This file reads the times whose meaning lies in the rows around them.
+
+// pass says which of two instants is meant by a time that the clocks showed twice.
+type pass uint8
+
+const (
+	unjudged pass = iota
+	firstPass
+	secondPass
+	eitherPass
+)
+
+// course is how one meter's times have run in the days around a change of the clocks.
+type course struct {
+	last            time.Time
+	forth, backward bool
+}
+
+func (c course) then(t time.Time) course {
+	if !c.last.IsZero() {
+		c.forth, c.backward = c.forth || t.After(c.last), c.backward || t.Before(c.last)
+	}
+	c.last = t
+	return c
+}
+
+// instant reads the time of the current row.
+func (r *Reader) instant(meter string, cells []string) (time.Time, error) {
+	text := r.header.timeText(cells)
+	s, err := r.times.read(text)
+	if err != nil {
+		return s.at, err
+	}
+	if s.bareDate && !r.datesSuffice {
+		if err := r.checkBareDates(); err != nil {
+			return s.at, undecided{error: fmt.Errorf("the date %q has no time of day, but %w; name that column with --column time=NAME,date=NAME, or give --time-format", text, err)}
+		}
+		r.datesSuffice = true
+	}
+	if s.again.IsZero() {
+		if s.nearChange {
+			r.courses[meter] = r.courses[meter].then(s.at)
+		}
+		return s.at, nil
+	}
+	if r.peek(0).pass == unjudged {
+		r.judgeRepeatedHour()
+	}
+	switch r.peek(0).pass {
+	case firstPass:
+		return s.at, nil
+	case secondPass:
+		return s.again, nil
+	}
+	return s.at, fmt.Errorf("the time %q came twice in %s, when the clocks went back, and the order of the meter's rows does not show which is meant; add its offset, such as %s",
+		text, r.times.zone, s.at.In(r.times.zone).Format("-07:00"))
+}
+
+// checkBareDates looks for signs that a column which is left out holds the time of day.
+func (r *Reader) checkBareDates() error {
+	seen, unused := map[[2]string][]string{}, r.header.unused()
+	for i, cells := range r.following(surveyRows) {
+		text := r.header.timeText(cells)
+		if strings.Contains(text, ":") {
+			// A spreadsheet leaves out the time of midnight alone.
+			return nil
+		}
+		for _, column := range unused {
+			if clockAlone.MatchString(cells[column]) {
+				return fmt.Errorf("the column %q has %s", r.header.names[column], cells[column])
+			}
+		}
+		key := [2]string{r.meterOf(cells), text}
+		if earlier := seen[key]; earlier != nil && !slices.Equal(earlier, cells) {
+			return fmt.Errorf("line %d has the same meter and date as a row before it", r.peek(i).line)
+		}
+		seen[key] = cells
+	}
+	return nil
+}
+
+// stretch is one meter's consecutive rows in the hour that came twice.
+type stretch struct {
+	rows   []int // in Reader.ahead
+	times  []time.Time
+	course course
+}
+
+// judgeRepeatedHour gives a pass to the current row, and to the other rows of that hour up to where each of their
+// meters has left it.
+func (r *Reader) judgeRepeatedHour() {
+	open, passed, last := map[string]*stretch{}, map[string]course{}, 0
+	courseOf := func(meter string) course {
+		if c, ok := passed[meter]; ok {
+			return c
+		}
+		return r.courses[meter]
+	}
+	for i, cells := range r.following(maxLookAhead) {
+		s, err := r.times.read(r.header.timeText(cells))
+		meter := r.meterOf(cells)
+		switch current := open[meter]; {
+		case err != nil:
+		case !s.again.IsZero():
+			if current == nil {
+				current = &stretch{course: courseOf(meter).then(s.at)}
+				open[meter] = current
+			}
+			current.rows, current.times = append(current.rows, i), append(current.times, s.at)
+		case current != nil:
+			current.course = current.course.then(s.at)
+			r.judge(current)
+			delete(open, meter)
+		case s.nearChange:
+			passed[meter] = courseOf(meter).then(s.at)
+		}
+		if last = i; len(open) == 0 {
+			return
+		}
+	}
+	for _, unfinished := range open {
+		if last+1 >= maxLookAhead {
+			unfinished.course = course{}
+		}
+		r.judge(unfinished)
+	}
+}
+
+// judge tells the passes apart if the meter's rows run one way, and their clock starts over exactly once.
+func (r *Reader) judge(s *stretch) {
+	if s.course.backward {
+		slices.Reverse(s.rows)
+		slices.Reverse(s.times)
+	}
+	var restarts []int
+	for i := 1; i < len(s.times); i++ {
+		if !s.times[i].After(s.times[i-1]) {
+			restarts = append(restarts, i)
+		}
+	}
+	// Among more rows than two, one time twice in a row is more likely a row that was sent twice.
+	known := s.course.forth != s.course.backward && len(restarts) == 1 &&
+		(len(s.times) == 2 || !s.times[restarts[0]].Equal(s.times[restarts[0]-1]))
+	for i, row := range s.rows {
+		switch {
+		case !known:
+			r.peek(row).pass = eitherPass
+		case i < restarts[0]:
+			r.peek(row).pass = firstPass
+		default:
+			r.peek(row).pass = secondPass
+		}
+	}
+}

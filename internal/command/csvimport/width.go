@@ -1,0 +1,74 @@
+package csvimport
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+)
+
+// A row with more cells than the header has had a cell cut in two, which shifts the values after it. That is so even
+// if the last cell is empty. The exceptions are habits of the whole file, which its first rows show.
+
+// surveyRows is how many rows show a file's habits.
+const surveyRows = 1000
+
+// shape is how a file's rows differ from its header.
+type shape struct {
+	surveyed bool
+	// rowNames is 1 if rows begin with a name that the header has no cell for, as R writes them.
+	rowNames int
+	// padding is how many more delimiters end every row than end the header.
+	padding int
+}
+
+// cutNumber matches two cells that may be one number with a comma in it.
+var cutNumber = regexp.MustCompile(`^[-+]?(\d+,\d+|\d{1,3},\d{3}\.\d+)$`)
+
+// survey learns the shape at the first row that is wide enough.
+func (r *Reader) survey() error {
+	h, first := &r.header, *r.peek(0)
+	if len(first.cells) < filled(h.names) {
+		return nil
+	}
+	if r.shape.surveyed = true; len(first.cells) <= len(h.names) {
+		return nil
+	}
+	if !looksLikeTime(h.timeText(first.cells)) && looksLikeTime(h.timeText(first.cells[1:])) {
+		r.shape.rowNames = 1
+	}
+	padding, allCut := len(first.cells), h.delimiter == ',' && !r.numbers.stated
+	for i := 0; i < surveyRows && padding > 0 && !r.peek(i).final(); i++ {
+		if cells := r.peek(i).cells; len(cells) >= r.shape.rowNames+filled(h.names) {
+			cells = cells[r.shape.rowNames:]
+			padding, allCut = min(padding, len(cells)-len(h.names)), allCut && h.mayBeCut(cells)
+		}
+	}
+	if r.shape.padding = max(padding, 0); padding > 0 && allCut && filled(first.cells) <= r.shape.rowNames+len(h.names) {
+		return fmt.Errorf("line %d: the row %.40q has more cells than the header; if rows just end with a comma give --decimal . and if a number holds one, quote it",
+			first.line, first.cells)
+	}
+	return nil
+}
+
+// mayBeCut reports whether a value and the cell after it could be one number.
+func (h *header) mayBeCut(cells []string) bool {
+	return slices.ContainsFunc(h.fields, func(c fieldColumn) bool {
+		return c.index+1 < len(cells) && cutNumber.MatchString(cells[c.index]+","+cells[c.index+1])
+	})
+}
+
+// fit returns the cells that lie under the header's names.
+func (r *Reader) fit(row *record) ([]string, error) {
+	if row.err != nil {
+		return nil, row.err
+	}
+	h := &r.header
+	cells, width := row.cells[r.shape.rowNames:], filled(h.names)
+	width = max(width, r.lastUsed+1)
+	tooMany := len(cells) > len(h.names)+r.shape.padding || filled(cells) > len(h.names) ||
+		filled(cells) > width && h.delimiter == ',' && cutNumber.MatchString(cells[width-1]+","+cells[width])
+	if len(cells) < width || tooMany {
+		return nil, fmt.Errorf("the row has %d cells separated by %q, but the header has %d", len(cells), h.delimiter, width)
+	}
+	return cells[:width], nil
+}

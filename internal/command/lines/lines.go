@@ -1,0 +1,47 @@
+// Package lines reads text line by line, and goes on past a line that is too long.
+package lines
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+)
+
+// MaxBytes is the longest line that is read.
+const MaxBytes = 1 << 20
+
+// ErrTooLong stands for a line that has been skipped. Those after it can still be read.
+var ErrTooLong = errors.New("the line is longer than 1 MiB")
+
+// Reader numbers the lines of a text from 1.
+type Reader struct {
+	text *bufio.Reader
+	// Number is that of the last line, whether it was returned or skipped.
+	Number int
+	err    error
+}
+
+// NewReader returns a Reader at the first line.
+func NewReader(text io.Reader) *Reader { return &Reader{text: bufio.NewReaderSize(text, MaxBytes)} }
+
+// Next returns a line without its LF or CRLF, valid until the next call. A line that an error cuts short is never
+// returned, since what is left of it may read as something else. Any error but ErrTooLong is final.
+func (r *Reader) Next() ([]byte, error) {
+	if r.err != nil {
+		return nil, r.err
+	}
+	line, err := r.text.ReadSlice('\n')
+	tooLong := false
+	for errors.Is(err, bufio.ErrBufferFull) {
+		tooLong = true
+		_, err = r.text.ReadSlice('\n')
+	}
+	if r.err = err; err != nil && (len(line) == 0 || !errors.Is(err, io.EOF)) {
+		return nil, err
+	}
+	if r.Number++; tooLong {
+		return nil, ErrTooLong
+	}
+	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'}), nil
+}
