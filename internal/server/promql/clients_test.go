@@ -122,7 +122,7 @@ func (g *grid) checkDashboard(t *testing.T) {
 	if err := errors.Join(err, json.Unmarshal(text, &dashboard)); err != nil || len(dashboard.Panels) == 0 {
 		t.Fatalf("the dashboard has no panels: %v", err)
 	}
-	variables := strings.NewReplacer("$meter", "(north/1|north/2)", "$__interval", "1m", "$__range", "6h")
+	variables := strings.NewReplacer("$meter", "(north/1|north/2)", "$__interval", "1m")
 	for _, panel := range dashboard.Panels {
 		for _, target := range panel.Targets {
 			value, _, _, err := g.api.Query(t.Context(), variables.Replace(target.Expr), g.end)

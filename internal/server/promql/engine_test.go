@@ -2,10 +2,13 @@ package promql
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -17,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -201,6 +205,42 @@ func TestAnAnswerOverSummariesIsExactOrWarnsOrIsRefused(t *testing.T) {
 	for _, expr := range []string{`voltage{meter="007"} < 207`, `count_over_time(voltage[1h])`} {
 		if got := outcome(t, engine, every(0, 0, 1877), expr); got != exact {
 			t.Errorf("%s just after the cold data: %s", expr, got)
+		}
+	}
+}
+
+// Grafana takes a step from a fixed ladder, but no less than the panel's own, and aligns the range to it.
+func TestTheDashboardWorksAtEveryZoomOverBothTiers(t *testing.T) {
+	var dashboard struct {
+		Panels []struct {
+			Interval string
+			Targets  []struct{ Expr string }
+		}
+	}
+	text, err := os.ReadFile("../../../deploy/grafana-meters.json")
+	if err := errors.Join(err, json.Unmarshal(text, &dashboard)); err != nil || len(dashboard.Panels) == 0 {
+		t.Fatalf("the dashboard has no panels: %v", err)
+	}
+	const day = 24 * time.Hour
+	settings, rng := cluster.DefaultSettings(), rand.New(rand.NewPCG(2, 2))
+	c := querytest.New(querytest.Settings(settings.ColdBucket), querytest.Timeline(rng, 2, meters), querytest.Points(rng, meters, 0, 48*hour, time.Minute))
+	c.SetTiers(querytest.Tiers{ColdBelow: 24 * hour})
+	c.Current.Clock.Time = 24*hour + int64(settings.HotRetention)
+	engine := NewEngine(query.NewReader(sched.Real{}, c))
+	for _, zoom := range []time.Duration{
+		time.Second, 20 * time.Second, time.Minute, 2 * time.Minute, 5 * time.Minute, 10 * time.Minute, 15 * time.Minute,
+		20 * time.Minute, 30 * time.Minute, time.Hour, 3 * time.Hour, 12 * time.Hour, day, 7 * day,
+	} {
+		for _, panel := range dashboard.Panels {
+			least, _ := time.ParseDuration(panel.Interval)
+			step := max(zoom, least)
+			start := point.AlignDown(24*hour-600*int64(zoom), int64(step)) / 1e9
+			for _, target := range panel.Targets {
+				expr := strings.NewReplacer("$meter", "(north/1|007)", "$__interval", step.String()).Replace(target.Expr)
+				if got := outcome(t, engine, every(step, start, start+1000*int64(zoom/time.Second)), expr); !strings.HasPrefix(got, "answered") {
+					t.Errorf("%s by %v: %s", expr, step, got)
+				}
+			}
 		}
 	}
 }
