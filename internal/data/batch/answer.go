@@ -5,27 +5,33 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
+
+// LeastCredit is what a group grants its callers together at the least, and what a caller assumes before any answer.
+const LeastCredit = 48 << 10
 
 // An Answer is what became of the points of a batch.
 type Answer struct {
 	// Points is how many points the answer covers. It says nothing of any others.
 	Points int
+	// Credit is how many points the caller may have in flight from now on. It is positive.
+	Credit int
 	// Outcomes holds a point.Outcome for each of them, or is empty if all were accepted.
 	Outcomes []byte
 }
 
 // Append appends the encoding of a to dst.
 func (a Answer) Append(dst []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(a.Points)), a.Outcomes...)
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(a.Points)), uint64(a.Credit))
+	return append(dst, a.Outcomes...)
 }
 
 // ReadAnswer decodes all of data, and reports false if it is no Answer. The result refers to data.
 func ReadAnswer(data []byte) (Answer, bool) {
-	points, n := binary.Uvarint(data)
-	if n <= 0 {
-		return Answer{}, false
-	}
-	a := Answer{int(points), data[n:]}
-	return a, len(a.Outcomes) == 0 || len(a.Outcomes) == a.Points && slices.Max(a.Outcomes) < point.Outcomes
+	r := varint.Reader{Rest: data}
+	a := Answer{Points: int(r.Uint()), Credit: int(r.Uint())}
+	a.Outcomes = r.Rest
+	whole := len(a.Outcomes) == 0 || len(a.Outcomes) == a.Points && slices.Max(a.Outcomes) < point.Outcomes
+	return a, whole && !r.Bad && a.Credit > 0
 }

@@ -17,8 +17,8 @@ func (e *Encoder) Reset() {
 	e.open.Reset(0)
 }
 
-// Size returns the length of the finished segments, which lags by less than one.
-func (e *Encoder) Size() int { return len(e.data) }
+// Size returns the length of the finished segments, and of the ids in the open one.
+func (e *Encoder) Size() int { return len(e.data) + len(e.open.IDs) }
 
 // Bytes ends the open segment, and returns the points added so far. The slice is valid until e next changes.
 func (e *Encoder) Bytes() []byte {
@@ -29,8 +29,16 @@ func (e *Encoder) Bytes() []byte {
 	return e.data
 }
 
-// Join appends whole segments.
-func (e *Encoder) Join(segments []byte) { e.data = append(e.Bytes(), segments...) }
+// Join appends the points of other. Those of its open segment go into e's, so a few points need no segment of their own.
+func (e *Encoder) Join(other *Encoder) {
+	if len(other.data) > 0 {
+		e.data = append(e.Bytes(), other.data...)
+	}
+	rows := &other.open
+	for i, time := range rows.Times {
+		e.Add(rows.Partitions[i], rows.Meter(i), time, rows.ValuesOf(i))
+	}
+}
 
 // Add appends one point, which must be valid: Decode refuses the whole batch otherwise. All points must
 // have the same number of values.

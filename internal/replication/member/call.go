@@ -30,10 +30,10 @@ const (
 
 var errNoLeader = errors.New("it has no leader")
 
-// leaders remembers for each group which node to try first, and which last answered as its leader.
+// leaders remembers for each group which node to try first.
 type leaders struct {
-	mu              sync.Mutex
-	addrs, answered map[timeline.GroupID]string
+	mu    sync.Mutex
+	addrs map[timeline.GroupID]string
 }
 
 func (l *leaders) get(group timeline.GroupID) string {
@@ -42,23 +42,17 @@ func (l *leaders) get(group timeline.GroupID) string {
 	return l.addrs[group]
 }
 
-func (l *leaders) set(group timeline.GroupID, addr string, answered bool) {
+func (l *leaders) set(group timeline.GroupID, addr string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.addrs == nil {
-		l.addrs, l.answered = map[timeline.GroupID]string{}, map[timeline.GroupID]string{}
+		l.addrs = map[timeline.GroupID]string{}
 	}
-	if l.addrs[group] = addr; answered {
-		l.answered[group] = addr
-	}
+	l.addrs[group] = addr
 }
 
-// Leader returns the address of the member that last answered a call as the group's leader, or "".
-func (a *Agent) Leader(group timeline.GroupID) string {
-	a.leaders.mu.Lock()
-	defer a.leaders.mu.Unlock()
-	return a.leaders.answered[group]
-}
+// Beat returns the node's copy of the cluster's beat.
+func (a *Agent) Beat() *rpc.Beat { return a.Endpoint.Beat() }
 
 // CallGroup sends a request to the leader of a data group, and retries across changes of leader until the
 // timeout. The request may take effect more than once. The body is the caller's again afterwards.
@@ -123,14 +117,14 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 	}
 	if up := a.unlessDown(group, addr); up != addr {
 		addr = up
-		a.leaders.set(group, up, false)
+		a.leaders.set(group, up)
 	}
 	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
 		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
 		err := attempt(addr, allowed.Left())
 		switch code := rpc.CodeOf(err); {
 		case code != rpc.Unavailable && code != rpc.NotLeader:
-			a.leaders.set(group, addr, true)
+			a.leaders.set(group, addr)
 			return err
 		case code == rpc.Unavailable:
 			failure = err
@@ -145,7 +139,7 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 		}
 		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
 		if a.leaders.get(group) == addr || a.leaders.get(group) == "" {
-			a.leaders.set(group, next, false)
+			a.leaders.set(group, next)
 		}
 		if redirect == "" || tries > 2 {
 			sched.Sleep(a.Runtime, min(pause, deadline.Left()))

@@ -1,81 +1,163 @@
 package router
 
 import (
+	"math"
 	"sync"
-	"sync/atomic"
-	"time"
 )
 
 const (
-	// The beat is longestBeat, a half or a quarter of it, or none. So a change of beat keeps the lanes in step.
-	longestBeat, shortestBeat = 10 * time.Millisecond, 2500 * time.Microsecond
-	// Fewer open requests than busyRequests keep no beat: their senders may be waiting for each answer.
-	busyRequests = 4
-	// A lane that has offbeatBytes calls without waiting for the beat.
-	offbeatBytes = 256 << 10
-	// The longest beat is kept for one trial after another, while each has trialRequests that do not wait for it.
-	// After one that fails, the next comes trialPause later.
-	trial, trialPause = 160 * time.Millisecond, 5 * time.Second
-	trialRequests     = 48
+	// A router sends on the beat once its requests overlap, and it makes busyCalls in a beat without.
+	busyCalls = 6
+	// It stops when none have overlapped for calmBeats.
+	calmBeats = 12
+	// Senders that wait for each answer would be slowed by the beat, and only the rate of requests shows whether they
+	// do. So the rate is measured for at least measureBeats with no beat, and then watched for trialBeats.
+	measureBeats, trialBeats = 2, 6
+	// After a trial that fails the next comes leastPause beats later, and twice that each time up to mostPause.
+	leastPause, mostPause = 12, 200
+	// After one that passes, the rate is measured again in keepBeats.
+	keepBeats = 400
+	// idleBeats with no request end the router's task.
+	idleBeats = 25
+	// callsPerBeat is how many small calls leave a core enough time for the points. If more lanes have parcels they
+	// take turns, over at most longestRound beats.
+	callsPerBeat, longestRound = 56, 4
 )
 
-// beat makes all of a busy router's lanes call at the same moments. Their calls then share network writes,
-// Raft messages and log syncs on every store. Senders that keep their own schedule get the longest beat. A sender
-// that waits for each answer would be slowed by it, so for those the beat is never longer than a typical call.
-type beat struct {
-	open    atomic.Int64 // requests
-	typical atomic.Int64 // a moving average of how long calls take
+// A tempo is when a router sends.
+type tempo uint8
 
-	unhurried atomic.Bool // the last request came during a trial, and soon after another
+const (
+	atOnce  tempo = iota // each request as it comes
+	onTrial              // on the beat, unless that slows the senders
+	onBeat
+)
 
-	mu              sync.Mutex
-	trying          bool
-	lastAt, judgeAt time.Duration
-	arrivals, late  int // in this trial, and those of them in the last quarter of a beat
+// rhythm chooses the tempo.
+type rhythm struct {
+	mu       sync.Mutex
+	running  bool // the router's task
+	tempo    tempo
+	open     int // requests
+	calm     int // beats since two were open at once
+	idle     int // beats since one was open
+	pause    int // the beats to wait before the next trial
+	beats    int // at this tempo, which the two counts below are for
+	arrivals int
+	calls    int
+	usual    float64 // arrivals in a beat before the trial
 }
 
-// arrive counts a request as open.
-func (b *beat) arrive(now time.Duration) {
-	busy := b.open.Add(1) >= busyRequests
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if now >= b.judgeAt && (b.trying || busy) {
-		b.judge(now)
+// arrive counts a request as open. It reports whether the router's task has to be started.
+func (h *rhythm) arrive() (start bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if start = !h.running; start {
+		h.running, h.calm, h.pause = true, calmBeats, 0
+		h.change(atOnce)
 	}
-	b.arrivals++
-	if now%longestBeat >= longestBeat*3/4 {
-		b.late++
+	if h.open > 0 {
+		h.calm = 0
 	}
-	b.unhurried.Store(b.trying && now-b.lastAt < longestBeat)
-	b.lastAt = now
+	h.open, h.arrivals, h.idle = h.open+1, h.arrivals+1, 0
+	return start
 }
 
-// judge ends a trial or a pause. Senders that wait for answers send soon after a beat, and leave its last quarter
-// empty; the others put a quarter of their requests there. A router that has just become busy starts with a pause.
-func (b *beat) judge(now time.Duration) {
-	steady := b.judgeAt > 0 && now < b.judgeAt+trialPause
-	b.trying = steady && (!b.trying || b.arrivals >= trialRequests && 10*b.late >= b.arrivals)
-	b.judgeAt, b.arrivals, b.late = now+trialPause, 0, 0
-	if b.trying {
-		b.judgeAt = now + trial
+func (h *rhythm) leave() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.open--
+}
+
+// next ends a beat in which the given number of calls were made. It returns the tempo from now on, or false if
+// the router's task should end.
+func (h *rhythm) next(calls int) (tempo, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.beats, h.calls, h.calm = h.beats+1, h.calls+calls, h.calm+1
+	if h.open == 0 {
+		h.idle++
 	}
+	switch {
+	case h.calm > calmBeats || h.tempo == onBeat && h.beats >= keepBeats:
+		h.change(atOnce)
+	case h.tempo == atOnce && h.beats >= max(measureBeats, h.pause):
+		h.usual = float64(h.arrivals) / float64(h.beats)
+		if h.calls >= busyCalls*h.beats {
+			h.change(onTrial)
+		} else {
+			h.pause = 0
+			h.change(atOnce)
+		}
+	case h.tempo == onTrial && h.slowed():
+		h.pause = min(max(2*h.pause, leastPause), mostPause)
+		h.change(atOnce)
+	case h.tempo == onTrial && h.beats >= trialBeats:
+		h.pause = 0
+		h.change(onBeat)
+	}
+	h.running = h.idle < idleBeats
+	return h.tempo, h.running
 }
 
-// observe takes in the time that a call took. Concurrent updates may overwrite each other, which is harmless.
-func (b *beat) observe(took time.Duration) {
-	const weight = 32
-	typical := b.typical.Load()
-	b.typical.Store(typical + (int64(min(took, 2*longestBeat))-typical)/weight)
+func (h *rhythm) change(to tempo) { h.tempo, h.beats, h.arrivals, h.calls = to, 0, 0, 0 }
+
+// slowed reports whether arrivals have fallen by a fifth, and by more than chance explains.
+func (h *rhythm) slowed() bool {
+	const deviations = 4
+	expected, seen := h.usual*float64(h.beats), float64(h.arrivals)
+	chance := math.Sqrt(seen + expected*float64(h.beats)/float64(max(measureBeats, h.pause)))
+	return expected-seen > max(expected/5, deviations*chance)
 }
 
-// after returns the first beat after a moment, or false if the router keeps none.
-func (b *beat) after(moment time.Duration) (time.Duration, bool) {
-	if unhurried := b.unhurried.Load(); unhurried || b.open.Load() >= busyRequests {
-		for period := longestBeat; period >= shortestBeat; period /= 2 {
-			if unhurried || int64(period) <= b.typical.Load() {
-				return (moment/period + 1) * period, true
+// keepTime is the router's one task, which runs while it has requests. On each beat it lets the lanes send and
+// refuse, so no request needs a timer.
+func (r *Router) keepTime() {
+	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
+	for turn := 0; ; {
+		if r.relays.inUse(r.rt.Elapsed()) && beat.Until(relayPhase) < beat.Until(0) {
+			sleep.Wait(beat.Until(relayPhase))
+			for _, l := range *r.lanes.Load() {
+				if l.toRelay {
+					l.release()
+				}
 			}
 		}
+		sleep.Wait(beat.Until(0))
+		made := r.calls.Load() - calls
+		calls += made
+		tempo, running := r.rhythm.next(int(made))
+		if r.beating.Store(tempo != atOnce); !running {
+			return
+		}
+		if tempo != atOnce {
+			beat.Strike()
+		}
+		turn = r.tick(turn)
 	}
-	return 0, false
+}
+
+// tick lets every lane refuse, and as many send as the router's cores allow. It begins with the lane whose turn it
+// is, and returns the next such.
+func (r *Router) tick(turn int) (next int) {
+	now, lanes, used, waiting := r.rt.Elapsed(), *r.lanes.Load(), 0, 0
+	for _, l := range lanes {
+		if l.sweep(now) {
+			used++
+		}
+		if l.waiting() {
+			waiting++
+		}
+	}
+	r.used.Store(int64(used))
+	r.relays.noteCrowd(waiting, now)
+	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
+	for i := 0; i < len(lanes) && spare > 0; i++ {
+		if l := lanes[(turn+i)%len(lanes)]; l.waiting() {
+			l.release()
+			spare, next = spare-1, (turn+i+1)%len(lanes)
+		}
+	}
+	r.spareCalls.Store(int64(spare))
+	return next
 }

@@ -21,7 +21,7 @@ type sink struct{ *routertest.Cluster }
 func (sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
 	var points batch.Points
 	err := points.Decode(slices.Concat(body...), 3)
-	return batch.Answer{Points: points.Len()}.Append(nil), err
+	return batch.Answer{Points: points.Len(), Credit: batch.LeastCredit}.Append(nil), err
 }
 
 // BenchmarkWrite times all that a router does between HTTP and the network, with 2,000 partitions.

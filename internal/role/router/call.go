@@ -1,6 +1,8 @@
 package router
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -12,84 +14,189 @@ import (
 const (
 	// callBytes is the size at which a call takes no more parcels.
 	callBytes = 512 << 10
-	// lastChance is the least time before a request's deadline at which its points are still sent.
-	lastChance = 200 * time.Millisecond
 	// callMargin ends a call before its last request gives up, so that the request can tell why it failed.
-	callMargin = 50 * time.Millisecond
+	callMargin = 3 * rpc.BeatLength
+	// A group is taken for dead once a call has had no answer for deadAfter, which outlasts an election.
+	deadAfter = 2 * time.Second
+	// A group that is taken for dead is probed with empty calls of probeTimeout. The router forgets that it is
+	// dead once no request has come for probeFor.
+	probeTimeout, probeFor = 500 * time.Millisecond, 10 * time.Second
 )
 
-var (
-	stalled  = &failure{point.Unavailable, "the replicas were too slow with earlier points for this one to be sent"}
-	badReply = &failure{point.Unavailable, "the replicas' answer does not count the points that were sent; the point may or may not be stored"}
-)
+var badReply = &failure{point.Unavailable, "the replicas' answer does not count the points that were sent; the point may or may not be stored"}
 
 // A call is the parcels that go to a group in one message.
 type call struct {
 	parcels         []*parcel
-	bytes           int
+	live, backfill  int // points
 	start, deadline time.Duration
-	flight          int // the lane's bytes in flight at the start, these included
+
+	segments [][]byte
+	joined   batch.Encoder // the points of the parcels that are too small for segments of their own
+	answered []outcome
 }
 
-// dispatch makes the lane's next call.
+// An outcome is what is left to do for an answered parcel once no lock is held.
+type outcome struct {
+	request *request
+	next    *parcel // the rest of its chain, or nil
+}
+
+var calls = sync.Pool{New: func() any { return new(call) }}
+
+// dispatch is the task that makes one call.
 func (l *lane) dispatch() {
-	l.awaitMoment()
-	c, late := l.take()
-	for _, p := range late {
-		p.request.answer(p, nil, stalled)
-	}
-	if len(c.parcels) == 0 {
+	c := calls.Get().(*call)
+	if !l.take(c) {
+		c.recycle()
 		return
 	}
-	segments, points := make([][]byte, len(c.parcels)), 0
-	for i, p := range c.parcels {
-		segments[i], points = p.points.Bytes(), points+len(p.lines)
-	}
 	l.router.calls.Add(1)
-	reply, err := l.send(c.deadline-c.start, segments)
-	l.learn(c, rpc.CodeOf(err))
-	outcomes, failed := explain(reply, points, err)
-	l.deliver(c.parcels, outcomes, failed)
-}
-
-// awaitMoment waits until the lane should call.
-func (l *lane) awaitMoment() {
-	rt := l.router.rt
-	delay, bytes := l.delay()
-	for ; delay > 0; delay, bytes = l.delay() {
-		l.changed.Wait(delay)
+	reply, err := l.send(c.deadline-c.start, c.encode())
+	answer, failed := explain(reply, c.live+c.backfill, err)
+	dead := l.end(c, answer, failed, rpc.CodeOf(err))
+	now := l.router.rt.Elapsed()
+	for _, a := range c.answered {
+		if a.next != nil {
+			l.offer(a.next, now)
+		} else {
+			a.request.release()
+		}
 	}
-	for limit := sched.After(rt, AnswerWithin); l.yielding(rt.Elapsed()) && limit.Left() > 0; {
-		sched.Sleep(rt, yieldAfter)
-	}
-	if bytes < smallCall {
-		l.router.awaitTurn()
+	c.recycle()
+	if dead {
+		l.probe()
 	}
 }
 
-// explain returns the outcomes in a call's reply, which are none if it accepts all the points, or why the call failed.
-func explain(reply []byte, points int, err error) ([]byte, *failure) {
+// take fills a call from the queues, and reports whether it has any parcel.
+func (l *lane) take(c *call) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.starting, c.start = false, l.router.rt.Elapsed()
+	c.deadline = c.start + lastChance
+	for q, bytes := l.next(), 0; q != nil && bytes < callBytes; q = l.next() {
+		p := q.parcels[0]
+		q.parcels[0], q.parcels = nil, q.parcels[1:]
+		q.points, q.flight = q.points-len(p.lines), q.flight+len(p.lines)
+		c.parcels, c.deadline, bytes = append(c.parcels, p), max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
+		if p.backfill {
+			c.backfill += len(p.lines)
+		} else {
+			c.live += len(p.lines)
+		}
+	}
+	if len(c.parcels) > 0 {
+		l.calls = append(l.calls, c)
+	}
+	l.start()
+	l.countBehind()
+	return len(c.parcels) > 0
+}
+
+// encode returns the call's points. Those of the small parcels come last, and share segments.
+// No two parcels of one request in a call have the same point, so their order is of no account.
+func (c *call) encode() [][]byte {
+	for _, p := range c.parcels {
+		if !p.small() {
+			c.segments = append(c.segments, p.points.Bytes())
+		}
+	}
+	for _, p := range c.parcels {
+		if p.small() {
+			c.joined.Join(&p.points)
+		}
+	}
+	c.segments = append(c.segments, c.joined.Bytes())
+	return c.segments
+}
+
+func (c *call) recycle() {
+	clear(c.parcels)
+	clear(c.segments)
+	clear(c.answered)
+	c.joined.Reset()
+	c.parcels, c.segments, c.answered, c.live, c.backfill = c.parcels[:0], c.segments[:0], c.answered[:0], 0, 0
+	calls.Put(c)
+}
+
+// explain returns the answer in a call's reply, or why the call failed.
+func explain(reply []byte, points int, err error) (batch.Answer, *failure) {
 	answer, readable := batch.ReadAnswer(reply)
 	switch code := rpc.CodeOf(err); {
 	case code == rpc.Overloaded:
-		return nil, groupFailures[point.Overloaded]
+		return batch.Answer{}, groupFailures[point.Overloaded]
 	case code == rpc.Unsure:
-		return nil, groupFailures[point.SchemeUnsure]
+		return batch.Answer{}, groupFailures[point.SchemeUnsure]
 	case err != nil:
-		return nil, &failure{point.Unavailable, "the point may or may not be stored: " + err.Error()}
+		return batch.Answer{}, &failure{point.Unavailable, "the point may or may not be stored: " + err.Error()}
 	case !readable || answer.Points != points:
-		return nil, badReply
+		return batch.Answer{}, badReply
 	}
-	return answer.Outcomes, nil
+	return answer, nil
 }
 
-// deliver gives each parcel its part of a call's answer, and queues the parcels that follow them.
-func (l *lane) deliver(parcels []*parcel, outcomes []byte, failed *failure) {
-	for _, p := range parcels {
-		n := min(len(p.lines), len(outcomes))
-		if next := p.request.answer(p, outcomes[:n], failed); next != nil {
-			l.push(next)
-		}
-		outcomes = outcomes[n:]
+// end records what became of a call and its parcels. It reports whether the group is from now on taken for dead.
+func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code) (dead bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c.settle(answer.Outcomes, failed)
+	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
+	l.live.flight, l.backfill.flight = l.live.flight-c.live, l.backfill.flight-c.backfill
+	if failed == nil {
+		l.credit = answer.Credit
 	}
+	now := l.router.rt.Elapsed()
+	if code != rpc.Unavailable {
+		if now-l.answeredAt >= silence {
+			l.resumedAt = now
+		}
+		l.answeredAt = now
+		l.down.Store(nil)
+	} else if paused := now > c.deadline+time.Second; !paused && l.answeredAt <= c.start && now-c.start >= deadAfter {
+		// A call that returns long after its deadline shows that this process was paused, and nothing about the group.
+		dead = l.down.Swap(&failure{point.Unavailable, "the replicas have stopped answering; " + failed.text}) == nil
+	}
+	if l.overdue || !l.router.beating.Load() && len(l.calls) == eagerCalls-1 {
+		l.start()
+	}
+	l.countBehind()
+	return dead
+}
+
+// settle gives each parcel its outcomes, in the order in which encode laid them out.
+func (c *call) settle(outcomes []byte, failed *failure) {
+	for _, small := range []bool{false, true} {
+		for _, p := range c.parcels {
+			if p.small() != small {
+				continue
+			}
+			n := min(len(p.lines), len(outcomes))
+			switch {
+			case p.request == nil:
+			case failed != nil:
+				c.answered = append(c.answered, outcome{request: p.disown(failed)})
+			default:
+				p.request.count(p.lines, outcomes[:n])
+				c.answered = append(c.answered, outcome{p.request, p.next})
+			}
+			outcomes = outcomes[n:]
+		}
+	}
+	for _, p := range c.parcels {
+		p.recycle()
+	}
+}
+
+// probe returns once the group has answered, or has been of no interest for a while.
+func (l *lane) probe() {
+	r := l.router
+	for l.down.Load() != nil && r.rt.Elapsed()-time.Duration(r.askedAt.Load()) < probeFor {
+		round := r.rt.Elapsed() + probeTimeout
+		if _, err := l.send(probeTimeout, nil); rpc.CodeOf(err) != rpc.Unavailable {
+			break
+		}
+		sched.Sleep(r.rt, round-r.rt.Elapsed())
+	}
+	l.down.Store(nil)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
@@ -14,8 +13,8 @@ import (
 type layout struct {
 	timeline *timeline.Timeline
 	index    *index[target] // of the current partitions
-	groups   []*destination // by id; a group passes from one layout to the next
-	serving  []*destination // those that have a current partition
+	groups   []*lane        // by id; a group passes from one layout to the next
+	serving  []*lane        // those that have a current partition
 }
 
 // A target is as much of a partition as nearly every point needs.
@@ -42,7 +41,7 @@ func (r *Router) current() (*cluster.View, *layout) {
 	return view, l
 }
 
-func (r *Router) newLayout(line *timeline.Timeline, groups []*destination) *layout {
+func (r *Router) newLayout(line *timeline.Timeline, groups []*lane) *layout {
 	for _, p := range line.Partitions() {
 		for int(p.Group) >= len(groups) {
 			groups = append(groups, r.newGroup(timeline.GroupID(len(groups))))
@@ -64,28 +63,13 @@ func (r *Router) newLayout(line *timeline.Timeline, groups []*destination) *layo
 	return l
 }
 
-func (r *Router) newGroup(id timeline.GroupID) *destination {
-	var group *destination
-	group = r.newDestination(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
-		before := r.agent.Leader(id)
-		outcomes, err := r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
-		if before != "" && before != r.agent.Leader(id) {
-			group.newLeaderAt.Store(int64(r.rt.Elapsed()))
-		}
-		return outcomes, err
-	})
-	return group
+func (r *Router) newGroup(id timeline.GroupID) *lane {
+	return r.newLane(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		return r.agent.CallGroup(id, rpc.KindWrite, timeout, segments...)
+	}, false)
 }
 
-// prospect returns Stored if any group could store a new point promptly, and otherwise the reason why none can.
-func (l *layout) prospect(now time.Duration) point.Outcome {
-	reason := point.Unavailable
-	for _, g := range l.serving {
-		prospect := g.live.prospect(now)
-		if prospect == point.Stored {
-			return prospect
-		}
-		reason = max(reason, prospect)
-	}
-	return reason
+// answers reports whether any group that has a current partition is not taken for dead.
+func (l *layout) answers() bool {
+	return slices.ContainsFunc(l.serving, func(group *lane) bool { return group.down.Load() == nil })
 }

@@ -9,8 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// limit makes each group store points one call at a time, at the given rate.
+// limit makes each group store points one call at a time, at the given rate, and grant credit as a leader does.
 func (r *rig) limit(pointsPerSecond int) {
+	r.cluster.Credit = pointsPerSecond / 5
 	busyUntil := map[timeline.GroupID]time.Duration{}
 	r.cluster.Before = func(g timeline.GroupID, points int, _ time.Duration) error {
 		busyUntil[g] = max(busyUntil[g], r.Elapsed()) + time.Second*time.Duration(points)/time.Duration(pointsPerSecond)
@@ -25,12 +26,26 @@ type tally struct {
 	slowest     time.Duration // among the whole ones
 }
 
-// offer sends requests at a steady rate, whatever their answers, and waits for all.
+// offer sends one sender's requests at a steady rate, whatever their answers, and waits for all. Like the HTTP
+// front, it sheds a request for which the router has had no room in time.
 func (r *rig) offer(perSecond int, length time.Duration, body func() string) (t tally) {
-	requests := perSecond * int(length/time.Second)
+	const patience = 1500 * time.Millisecond
+	requests, sender := perSecond*int(length/time.Second), r.Rand()
 	_ = sched.Parallel(r.World, requests, requests, func(i int) error {
 		r.Sleep(time.Second * time.Duration(i) / time.Duration(perSecond))
-		switch result, took := r.write(body()); {
+		start := r.Elapsed()
+		for !r.Room() {
+			if r.Sleep(5 * time.Millisecond); r.Elapsed()-start > patience {
+				t.shed++
+				return nil
+			}
+		}
+		result := r.await(func(done func(Result)) {
+			r.Submit(Submission{[]byte(body()), time.Nanosecond, AnswerWithin - (r.Elapsed() - start), sender, done})
+		})
+		switch took := r.Elapsed() - start; {
+		case took > AnswerWithin:
+			r.t.Errorf("an answer took %v", took)
 		case len(result.Refused) == 0:
 			t.whole, t.slowest = t.whole+1, max(t.slowest, took)
 		case result.Refused[0].Lines == nil:
@@ -83,63 +98,18 @@ func TestOneOverloadedGroupCostsTheOthersNothing(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		r.limit(5000)
 		r.Go(func() { r.offer(150, 5*time.Second, func() string { return r.lines(100, "a", 0) }) })
-		if got := r.offer(20, 5*time.Second, func() string { return r.lines(100, "mx", 0) }); got.whole != 100 || got.slowest > 20*time.Millisecond {
+		if got := r.offer(20, 5*time.Second, func() string { return r.lines(100, "mx", 0) }); got.whole != 100 || got.slowest > rpc.BeatLength+10*time.Millisecond {
 			t.Errorf("got %+v", got)
 		}
 	})
 }
 
-func TestOnlyABusyRouterKeepsABeat(t *testing.T) {
+func TestAFloodOfOneGroupCostsItsOtherSendersLittle(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
-		const callTime = 12 * time.Millisecond
-		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
-			r.Sleep(callTime)
-			return nil
-		}
-		body := func() string { return r.lines(30, "amx", 0) }
-		r.offer(1000, time.Second, body)
-		before := r.Stats().Calls
-		got := r.offer(1000, time.Second, body)
-		if calls := r.Stats().Calls - before; calls > 3*int64(time.Second/longestBeat+busyRequests) || got.slowest > callTime+longestBeat {
-			t.Errorf("%d calls, and %+v", calls, got)
-		}
-		r.expect(body(), "30", callTime)
-	})
-}
-
-func TestOnlySendersThatDoNotWaitGetTheLongestBeat(t *testing.T) {
-	const callTime = 2 * time.Millisecond
-	quick := func(r *rig) {
-		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
-			r.Sleep(callTime)
-			return nil
-		}
-	}
-	simulate(t, 1, func(r *rig) {
-		quick(r)
-		body := func() string { return r.lines(1, "a", 0) }
-		r.offer(2000, 6*time.Second, body)
-		before := r.Stats().Calls
-		got := r.offer(2000, time.Second, body)
-		if calls := r.Stats().Calls - before; calls > int64(time.Second/longestBeat)*11/10 || got.slowest > callTime+longestBeat {
-			t.Errorf("on a schedule: %d calls, and %+v", calls, got)
-		}
-	})
-	simulate(t, 1, func(r *rig) {
-		quick(r)
-		const senders = 8
-		perSecond := func(length time.Duration) int {
-			answered, end := 0, r.Elapsed()+length
-			_ = sched.Parallel(r.World, senders, senders, func(int) error {
-				for ; r.Elapsed() < end; answered++ {
-					r.write(r.lines(1, "a", 0))
-				}
-				return nil
-			})
-			return answered / int(length/time.Second)
-		}
-		if beforeTrials, later := perSecond(4*time.Second), perSecond(16*time.Second); later < beforeTrials*95/100 {
-			t.Errorf("senders that wait got %d answers a second before the first trial, and then %d", beforeTrials, later)
+		r.limit(200_000)
+		r.Go(func() { r.offer(300, 3*time.Second, func() string { return r.lines(2000, "a", 0) }) })
+		if got := r.offer(20, 3*time.Second, func() string { return r.lines(300, "amx", 0) }); got.whole != 60 || got.slowest > 400*time.Millisecond {
+			t.Errorf("got %+v", got)
 		}
 	})
 }
@@ -173,13 +143,11 @@ func TestAnElectionUnderLoadRefusesNothing(t *testing.T) {
 		simulate(t, 1, func(r *rig) {
 			const seconds = 3
 			r.limit(5 * c.perSecond * c.size)
-			r.cluster.Leaders = map[timeline.GroupID]string{1: "old"}
 			store, from := r.cluster.Before, r.Elapsed()+time.Second
 			r.cluster.Before = func(g timeline.GroupID, points int, timeout time.Duration) error {
 				// The calls that wait find the new leader one by one.
 				if since := r.Elapsed() - from; g == 1 && since >= 0 && since < c.gap {
 					r.Sleep(c.gap - since + min(4*since, 100*time.Millisecond))
-					r.cluster.Leaders[1] = "new"
 				}
 				return store(g, points, timeout)
 			}

@@ -10,8 +10,17 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// parcelLimit is the size at which a request starts another parcel for the same group.
-const parcelLimit = 512 << 10
+const (
+	// parcelLimit is the size at which a request starts another parcel for the same group.
+	parcelLimit = 512 << 10
+	// A parcel of fewer than smallParcel points shares a segment with others.
+	smallParcel = 48
+	// pointWeight is what a point counts for beside its bytes. A group's work follows points too, and points that
+	// are much alike take hardly any bytes.
+	pointWeight = 4
+	// parcelOverhead is the memory of a parcel itself, and of its encoder's columns.
+	parcelOverhead = 768
+)
 
 // A parcel is some of one request's points for one group. If there are more, they follow in next, which is
 // sent only once this parcel has its answer: two lines for one point must be applied in their order.
@@ -20,49 +29,69 @@ type parcel struct {
 	lines  []uint32
 	next   *parcel
 
-	request *Request
-	chain   int           // its index in the request's chains
-	queued  time.Duration // when it entered its lane
-	probe   bool          // it goes to a group that has stopped answering
+	router   *Router
+	request  *request // nil once the request has given up on it
+	backfill bool
+	weight   int           // the bytes that it counts for in a call
+	size     int           // and in memory
+	queued   time.Duration // when it entered its lane
+	rank     int           // its place in a lane that is short of credit
 }
 
 var parcels = sync.Pool{New: func() any { return new(parcel) }}
 
-// pointWeight is what a point counts for beside its bytes. A group's work follows points too, and points that
-// are much alike take hardly any bytes.
-const pointWeight = 4
+func (p *parcel) small() bool { return len(p.lines) < smallParcel }
 
-// weight is the bytes that the parcel counts for in a lane.
-func (p *parcel) weight() int { return len(p.points.Bytes()) + pointWeight*len(p.lines) }
-
-// size is the memory that the parcel counts for.
-func (p *parcel) size() int64 {
-	const overhead = 768 // the parcel itself, and its encoder's columns
-	return int64(p.weight() + overhead)
+// seal ends the adding of points.
+func (p *parcel) seal(q *request, backfill bool) {
+	if !p.small() {
+		p.points.Bytes()
+	}
+	p.router, p.request, p.backfill = q.router, q, backfill
+	p.weight = p.points.Size() + pointWeight*len(p.lines)
+	p.size = p.weight + parcelOverhead
+	p.router.parcelBytes.Add(int64(p.size))
 }
 
-// release ends the life of a parcel that was sent, and returns the one that follows it.
-func (p *parcel) release() *parcel {
-	next := p.next
-	p.request.router.parcelBytes.Add(-p.size())
-	p.recycle()
-	return next
+// disown refuses the parcel and the rest of its chain, and returns the request, which the caller must release.
+// The parcel itself stays intact, since a call may still be reading it.
+func (p *parcel) disown(failed *failure) *request {
+	q := p.request
+	q.refuse(failed, p.lines)
+	for rest := p.next; rest != nil; {
+		q.refuse(failed, rest.lines)
+		rest = rest.recycle()
+	}
+	p.request, p.next = nil, nil
+	return q
 }
 
-// absorb moves the points of other, which has not been sent, to the end of p.
+// fail is disown for a parcel that is in no call.
+func (p *parcel) fail(failed *failure) *request {
+	defer p.recycle()
+	return p.disown(failed)
+}
+
+// absorb moves the points of other, which is not sealed, to the end of p.
 func (p *parcel) absorb(other *parcel) {
-	p.points.Join(other.points.Bytes())
+	p.points.Join(&other.points)
 	p.lines = append(p.lines, other.lines...)
 	other.recycle()
 }
 
-func (p *parcel) recycle() {
+// recycle ends the life of a parcel, and returns the one that follows it.
+func (p *parcel) recycle() *parcel {
+	next := p.next
+	if p.router != nil {
+		p.router.parcelBytes.Add(-int64(p.size))
+	}
 	// Without this test, every parcel in the pool would in time keep the memory of the largest request.
-	if int64(cap(p.points.Bytes())) <= 8*p.size() {
+	if cap(p.lines) <= 8*(len(p.lines)+smallParcel) {
 		p.points.Reset()
-		p.lines, p.next, p.request, p.probe = p.lines[:0], nil, nil, false
+		p.lines, p.next, p.router, p.request = p.lines[:0], nil, nil, nil
 		parcels.Put(p)
 	}
+	return next
 }
 
 // A sorter gathers a request's points into one chain of parcels for each group.

@@ -19,7 +19,7 @@ const (
 
 // A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
 type pass struct {
-	request *Request
+	request *request
 	view    *cluster.View
 	layout  *layout
 	// A point this close below the bound of certainty may be further ahead than the cluster allows, and is held
@@ -43,7 +43,7 @@ type stagedPoint struct {
 
 var passes = sync.Pool{New: func() any { return new(pass) }}
 
-func (q *Request) newPass() *pass {
+func (q *request) newPass() *pass {
 	p := passes.Get().(*pass)
 	p.request = q
 	p.view, p.layout = q.router.current()
@@ -117,14 +117,12 @@ func (p *pass) finish() {
 	passes.Put(p)
 }
 
-func (p *pass) send(to *destination, c chain, now time.Duration) {
-	p.request.send(p.lane(to, c.newest), c.first, now)
-}
-
-// lane returns the lane for points of which the newest has the given timestamp.
-func (p *pass) lane(to *destination, newest int64) *lane {
-	if newest < p.view.Clock.Time-int64(backfillAge) {
-		return &to.backfill
+// send gives a chain to a lane. The request stays open until the chain has its outcomes.
+func (p *pass) send(to *lane, c chain, now time.Duration) {
+	backfill := c.newest < p.view.Clock.Now()-int64(backfillAge)
+	for part := c.first; part != nil; part = part.next {
+		part.seal(p.request, backfill)
 	}
-	return &to.live
+	p.request.holds.Add(1)
+	to.offer(c.first, now)
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"hash/crc32"
 	"math"
 	"slices"
 	"sync"
@@ -27,8 +28,12 @@ const (
 	// A router relays while it calls at least this many groups at once, and for crowdedFor afterwards.
 	crowdedGroups = 64
 	crowdedFor    = 5 * time.Second
-	// relayLinger is how long a relay gathers the routers' points for a group.
-	relayLinger = 25 * time.Millisecond
+	// relayPhase is when in the beat a router sends to its relays, in time for their own calls.
+	relayPhase = rpc.BeatLength - 10*time.Millisecond
+	// smallCall is the size below which a call costs more as a message than for its points.
+	smallCall = 16 << 10
+	// relayCredit is what a relay grants. Its own lanes hold the points to their leaders' credit.
+	relayCredit = 1 << 20
 	// A relay that has not answered within relayPatience is left out for shunFor. It waits for its slowest group, so
 	// less patience would turn the relays off just when the stores are busy.
 	relayPatience = 800 * time.Millisecond
@@ -39,7 +44,7 @@ const (
 
 // A relay is another router, as a destination for points.
 type relay struct {
-	*destination
+	*lane
 	shunnedUntil atomic.Int64
 }
 
@@ -62,7 +67,7 @@ func (r *Router) JoinRelays(endpoint *rpc.Endpoint) {
 		r.rt.Go(func() {
 			segments, ok := bytes.CutPrefix(req.Body, relayHeader(r.agent.View()))
 			if ok {
-				req.Reply(r.forward(segments, AnswerWithin))
+				req.Reply(r.forward(segments, AnswerWithin, senderOf(req.From)))
 			} else {
 				req.Reply(nil, rpc.Errorf(rpc.Unavailable, "the relay is in another cluster, or runs another version"))
 			}
@@ -71,6 +76,13 @@ func (r *Router) JoinRelays(endpoint *rpc.Endpoint) {
 }
 
 func relayHeader(view *cluster.View) []byte { return append([]byte{relayVersion}, view.Cluster...) }
+
+// senderOf returns the sender that another router's points count for.
+func senderOf(addr string) uint64 { return uint64(crc32.ChecksumIEEE([]byte(addr))) }
+
+func (s *relays) inUse(now time.Duration) bool {
+	return s.endpoint != nil && int64(now) < s.crowdedUntil.Load()
+}
 
 // noteCrowd records that the router is about to call the given number of groups.
 func (s *relays) noteCrowd(groups int, now time.Duration) {
@@ -82,7 +94,7 @@ func (s *relays) noteCrowd(groups int, now time.Duration) {
 // usableRelays returns the relays among which the groups are dealt, or nil if calls should go straight to the groups.
 func (r *Router) usableRelays(view *cluster.View, groups int, now time.Duration) []*relay {
 	s := &r.relays
-	if s.endpoint == nil || int64(now) >= s.crowdedUntil.Load() {
+	if !s.inUse(now) {
 		return nil
 	}
 	s.mu.Lock()
@@ -115,10 +127,10 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 	}
 	if s.byAddr[addr] == nil {
 		via := &relay{}
-		via.destination = r.newDestination(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
+		via.lane = r.newLane(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
 			if !via.usable(start) {
-				return r.forward(bytes.Join(segments, nil), timeout)
+				return r.forward(bytes.Join(segments, nil), timeout, 0)
 			}
 			body := append([][]byte{relayHeader(r.agent.View())}, segments...)
 			reply, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...)
@@ -126,8 +138,8 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 				return reply, nil
 			}
 			via.shunnedUntil.Store(int64(start + shunFor))
-			return member.Doubted(r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start)))
-		})
+			return member.Doubted(r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start), 0))
+		}, true)
 		s.byAddr[addr] = via
 	}
 	return s.byAddr[addr]
@@ -150,11 +162,11 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 	for _, c := range chains {
 		i := int(c.group) % len(relays)
 		switch into := &bundles[i]; {
-		case !relays[i].usable(now) || c.first.next != nil || len(c.first.points.Bytes()) >= smallCall:
+		case !relays[i].usable(now) || c.first.next != nil || c.first.points.Size() >= smallCall:
 			direct = append(direct, c)
 		case into.first == nil:
 			*into = c
-		case len(into.first.points.Bytes()) >= parcelLimit:
+		case into.first.points.Size() >= parcelLimit:
 			direct = append(direct, c)
 		default:
 			into.first.absorb(c.first)
@@ -163,7 +175,7 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 	}
 	for i, c := range bundles {
 		if c.first != nil {
-			p.send(relays[i].destination, c, now)
+			p.send(relays[i].lane, c, now)
 		}
 	}
 	return direct
@@ -172,16 +184,21 @@ func (p *pass) bundle(chains []chain, relays []*relay, now time.Duration) []chai
 var decoded = sync.Pool{New: func() any { return new(batch.Points) }}
 
 // forward sends points that are already placed to their groups, and answers as a group does.
-func (r *Router) forward(segments []byte, timeout time.Duration) ([]byte, error) {
-	q := r.newRequest(timeout)
-	q.relayed = true
-	if err := q.sendPlaced(segments); err != nil {
+func (r *Router) forward(segments []byte, timeout time.Duration, sender uint64) (_ []byte, err error) {
+	var points int
+	result := r.await(func(done func(Result)) {
+		q := r.newRequest(timeout, sender, done)
+		q.relayed = true
+		err = q.sendPlaced(segments)
+		points = q.points
+		q.release()
+	})
+	if err != nil {
 		return nil, err
 	}
-	result := q.collect()
-	answer := batch.Answer{Points: result.Accepted}
+	answer := batch.Answer{Points: result.Accepted, Credit: relayCredit}
 	if len(result.Refused) > 0 {
-		answer.Outcomes = make([]byte, q.points)
+		answer.Outcomes = make([]byte, points)
 	}
 	for _, refusal := range result.Refused {
 		answer.Points += len(refusal.Lines)
@@ -193,7 +210,7 @@ func (r *Router) forward(segments []byte, timeout time.Duration) ([]byte, error)
 }
 
 // sendPlaced sends the points of segments, with their indexes for line numbers.
-func (q *Request) sendPlaced(segments []byte) error {
+func (q *request) sendPlaced(segments []byte) error {
 	if q.router.parcelBytes.Load() > maxParcelBytes {
 		return rpc.Errorf(rpc.Overloaded, "the relay holds as many points as it may")
 	}

@@ -19,8 +19,8 @@ const (
 	// commitTime is how long a group takes to answer: two round trips and a sync on small machines.
 	commitTime = 4 * time.Millisecond
 	// The limits are written out, so that a change of the router's constants cannot loosen them unseen.
-	relayedWait, lostRelayWait = 45 * time.Millisecond, 800 * time.Millisecond
-	relayedCalls               = 45 // for each group and second
+	relayedWait, lostRelayWait = 55 * time.Millisecond, 800 * time.Millisecond
+	relayedCalls               = 27 // for each group and second
 )
 
 // crowd is many routers in front of many groups, each of which has the meters that start with its number.
@@ -114,7 +114,7 @@ func TestALoneRouterPacesItsCalls(t *testing.T) {
 	}{{1, 5500, 240 * time.Millisecond}, {4, 12_500, 160 * time.Millisecond}} {
 		simulate(t, 1, func(r *rig) {
 			c := r.newCrowd(1, 400, true)
-			c.routers[0].pacer.cores = limit.cores
+			c.routers[0].cores = limit.cores
 			if waits := c.run(1, 50, 1000, 2*time.Second); slices.Max(waits) > limit.wait || c.groupCalls > limit.calls {
 				t.Errorf("%d cores: %d calls, and waits up to %v", limit.cores, c.groupCalls, slices.Max(waits))
 			}
@@ -230,7 +230,7 @@ func TestADeadGroupDoesNotTakeItsRelaysOthers(t *testing.T) {
 		c := r.newCrowd(8, 200, true)
 		r.Router = c.routers[0]
 		r.silence(r.cluster.View().Timeline.Current()[2].Group)
-		for _, within := range []time.Duration{AnswerWithin, probePatience} {
+		for _, within := range []time.Duration{AnswerWithin, relayedWait} {
 			var body string
 			for i := range 200 {
 				body += line(fmt.Sprintf("%03d", i), r.Now(), 1)

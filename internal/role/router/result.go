@@ -127,13 +127,13 @@ func describe(notes []note, quoting bool) string {
 	return strings.Join(texts, ". ")
 }
 
-func (q *Request) refuse(f *failure, lines []uint32) {
+func (q *request) refuse(f *failure, lines []uint32) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.refusals.add(f, lines)
 }
 
-func (q *Request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settings) {
+func (q *request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settings) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.router.series.invalid[line.Fault].Add(1)
@@ -151,7 +151,7 @@ func (q *Request) refuseInvalid(line *lineproto.Parser, settings *cluster.Settin
 }
 
 // refuseTime refuses a line as too old or from the future.
-func (q *Request) refuseTime(reason point.Outcome, line uint32, stamp int64, view *cluster.View) {
+func (q *request) refuseTime(reason point.Outcome, line uint32, stamp int64, view *cluster.View) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	cause, limit := "the timestamp is behind cluster time by more than ", view.Settings.LateWindow

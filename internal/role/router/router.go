@@ -2,8 +2,8 @@
 // each point by its own timestamp, joins the points that concurrent requests have for one group into few
 // calls, and gives every line an outcome in time.
 //
-// A request's points for one group make a parcel. Parcels wait in that group's lane, which alone decides
-// when to call and when to refuse, so that one group's trouble stays its own.
+// A request's points for one group make a parcel. Parcels wait in that group's lane for the beat and for the
+// leader's credit. The lane alone decides when to refuse, so that one group's trouble stays its own.
 package router
 
 import (
@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// AnswerWithin bounds the time from Start to a Result. It leaves a margin to the 4 s that clients are promised.
+	// AnswerWithin bounds the time from Submit to a Result. It leaves a margin to the 4 s that clients are promised.
 	AnswerWithin = 3500 * time.Millisecond
 	// maxParcelBytes bounds the encoded points that all requests together have on their way to the groups.
 	maxParcelBytes = 256 << 20
@@ -39,22 +39,32 @@ type Agent interface {
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// Learn tells control of names that the router has met.
 	Learn(seen cluster.Sighting, timeout time.Duration) error
-	// Leader returns the address of the member that last answered a call as the group's leader, or "".
-	Leader(group timeline.GroupID) string
+	// Beat returns the node's copy of the cluster's beat.
+	Beat() *rpc.Beat
 }
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
 type Router struct {
 	rt     sched.Runtime
 	agent  Agent
-	pacer  pacer
-	beat   beat
+	cores  int
+	rhythm rhythm
 	relays relays
 	series seriesState
 
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
 
+	lanes  atomic.Pointer[[]*lane] // all that there have ever been
+	adding sync.Mutex
+	// beating is whether parcels wait for the beat.
+	beating atomic.Bool
+	// spareCalls is how many more calls may start before the next beat, unless they are full or overdue.
+	spareCalls atomic.Int64
+	// used counts the lanes that have had live points of late, and behind those that lack credit for them.
+	used, behind atomic.Int64
+
+	askedAt  atomic.Int64 // when the last request came
 	silentAt atomic.Int64 // the cluster time at which control last failed to confirm a view
 
 	parcelBytes, unsureBytes atomic.Int64
@@ -64,7 +74,8 @@ type Router struct {
 
 // New returns a Router that reaches the cluster through agent, and sends as many messages as suit its cores.
 func New(rt sched.Runtime, agent Agent, cores int) *Router {
-	r := &Router{rt: rt, agent: agent, pacer: pacer{cores: cores}}
+	r := &Router{rt: rt, agent: agent, cores: cores}
+	r.lanes.Store(new([]*lane))
 	r.layout.Store(&layout{})
 	return r
 }
@@ -74,7 +85,20 @@ func (r *Router) Write(body []byte, unit time.Duration) Result {
 	if refusal, claimed := r.Claim(body, unit); !claimed {
 		return refusal
 	}
-	return r.Confirm(r.Start(body, unit, AnswerWithin).Wait())
+	return r.Confirm(r.await(func(done func(Result)) {
+		r.Submit(Submission{Body: body, Unit: unit, Timeout: AnswerWithin, Done: done})
+	}))
+}
+
+// await blocks until a request that start begins has its Result.
+func (r *Router) await(start func(done func(Result))) (result Result) {
+	answered := r.rt.NewSignal()
+	start(func(made Result) {
+		result = made
+		answered.Notify()
+	})
+	answered.Wait(sched.Forever)
+	return result
 }
 
 // Stats counts what a Router has done since it started, and what it holds now.

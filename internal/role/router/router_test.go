@@ -244,7 +244,7 @@ func TestADeadGroupHoldsUpNoOther(t *testing.T) {
 		var waits []time.Duration
 		for end := r.Elapsed() + 10*time.Second; r.Elapsed() < end; {
 			start := r.Elapsed()
-			r.expect(r.lines(3, "amx", 0), "2 unavailable[2]", probePatience)
+			r.expect(r.lines(3, "amx", 0), "2 unavailable[2]", time.Millisecond)
 			waits = append(waits, r.Elapsed()-start)
 		}
 		if slices.Sort(waits); waits[len(waits)*9/10] > 2*time.Millisecond {

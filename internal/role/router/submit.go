@@ -20,21 +20,68 @@ type Submission struct {
 // Submit parses, places and encodes a body on the caller's task, and sends its points. It does not block, and
 // keeps no reference to the body.
 func (r *Router) Submit(s Submission) {
-	q := r.Start(s.Body, s.Unit, s.Timeout)
-	r.rt.Go(func() { s.Done(q.Wait()) })
+	if reason, detail := r.obstacle(); reason != point.Stored {
+		s.Done(r.Shed(reason, detail))
+		return
+	}
+	q := r.newRequest(s.Timeout, s.Sender, s.Done)
+	q.unit = s.Unit
+	p := q.newPass()
+	lines, settings := &p.parser, &p.view.Settings
+	for lines.Reset(s.Body, s.Unit, settings); lines.Next(); q.points++ {
+		if lines.Fault != 0 {
+			q.refuseInvalid(lines, settings)
+		} else {
+			p.add(uint32(lines.Line), lines.Meter, lines.Time, lines.Values)
+		}
+	}
+	r.reportDropped(lines.Dropped)
+	p.finish()
+	if q.unsure.Len() == 0 {
+		q.release()
+		return
+	}
+	r.rt.Go(func() {
+		q.resolveUnsure()
+		q.release()
+	})
 }
 
 // Room reports whether the leaders' credit would let a new request through promptly. While it is false, requests
-// should wait unparsed. It stays true while only some groups are behind, or while none answers.
+// should wait unparsed. It stays true while at most half of the groups in use are behind, or while none answers.
 func (r *Router) Room() bool {
-	reason, _ := r.Prospect()
-	return reason != point.Overloaded
+	behind := r.behind.Load()
+	return (behind == 0 || 2*behind <= r.used.Load()) && r.parcelBytes.Load() <= maxParcelBytes
+}
+
+// Prospect returns Stored if a request would be taken now, and otherwise why it would wait or be refused whole.
+func (r *Router) Prospect() (reason point.Outcome, detail string) {
+	if reason, detail = r.obstacle(); reason == point.Stored && !r.Room() {
+		return point.Overloaded, "points arrive faster than the cluster stores them"
+	}
+	return reason, detail
+}
+
+// obstacle returns why Submit refuses a request whole, or Stored.
+func (r *Router) obstacle() (reason point.Outcome, detail string) {
+	switch view, layout := r.current(); {
+	case !view.Formed():
+		return point.SchemeUnsure, "this router has no scheme yet; the cluster may still need `wattshed init`"
+	case r.parcelBytes.Load() > maxParcelBytes:
+		return point.Overloaded, "this router holds as many unanswered points as it may"
+	case !layout.answers():
+		return point.Unavailable, "no replica group answers"
+	}
+	return point.Stored, ""
+}
+
+// Shed counts a request that is refused whole, and returns its Result.
+func (r *Router) Shed(reason point.Outcome, detail string) Result {
+	r.shed.Add(1)
+	r.askedAt.Store(int64(r.rt.Elapsed()))
+	return Result{Refused: []Refusal{{Reason: reason, Detail: detail}}}
 }
 
 // NextBeat returns the time until the router next sends, or false if it keeps no beat and sends each request at once.
 // While it keeps one, requests lose nothing by being read in rounds, if one round ends just before the beat.
-func (r *Router) NextBeat() (time.Duration, bool) {
-	now := r.rt.Elapsed()
-	at, kept := r.beat.after(now)
-	return at - now, kept
-}
+func (r *Router) NextBeat() (time.Duration, bool) { return r.agent.Beat().Until(0), r.beating.Load() }

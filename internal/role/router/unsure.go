@@ -38,9 +38,9 @@ func (h *heldPoints) add(line uint32, meter []byte, time int64, values []point.V
 	h.Add(0, meter, time, values)
 }
 
-// resolveUnsure sends or refuses the points that Start could not place. It waits for newer views while they
+// resolveUnsure sends or refuses the points that Submit could not place. It waits for newer views while they
 // can be expected to cover one of the points in time.
-func (q *Request) resolveUnsure() {
+func (q *request) resolveUnsure() {
 	r, held := q.router, &q.unsure
 	size := int64(len(held.IDs) + held.Len()*(20+8*held.Fields))
 	defer r.unsureBytes.Add(-size)
@@ -65,12 +65,12 @@ func whyUnsure(view *cluster.View) *failure {
 }
 
 // viewTime is how much longer the request may wait for a view.
-func (q *Request) viewTime() time.Duration {
+func (q *request) viewTime() time.Duration {
 	return q.deadline - storeAllowance - q.router.rt.Elapsed()
 }
 
 // reach returns the timestamp up to which a current view will have become sure when the wait must end.
-func (q *Request) reach(view *cluster.View) int64 {
+func (q *request) reach(view *cluster.View) int64 {
 	left := q.viewTime()
 	if left <= 0 {
 		return math.MinInt64
@@ -80,7 +80,7 @@ func (q *Request) reach(view *cluster.View) int64 {
 
 // renewView asks control for its view if some held point is so far ahead that either this router's view is
 // stale or the point is from the future. It returns nil if there is no need, or no answer.
-func (q *Request) renewView() *cluster.View {
+func (q *request) renewView() *cluster.View {
 	r := q.router
 	view, patience := r.agent.View(), freshPatience
 	if latest := slices.Max(q.unsure.Times); latest <= view.Newest() && latest < q.reach(view) {
@@ -99,7 +99,7 @@ func (q *Request) renewView() *cluster.View {
 
 // retry makes another pass over the held points, and returns the view that it used. Only fresh, if there is
 // one, can show that a point is from the future.
-func (q *Request) retry(fresh *cluster.View) *cluster.View {
+func (q *request) retry(fresh *cluster.View) *cluster.View {
 	held, p := q.unsure, q.newPass()
 	view := p.view
 	q.unsure, p.doubt = heldPoints{}, 0

@@ -2,22 +2,22 @@ package store
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A router joins its own requests into few calls, but a leader gets the calls of all routers, and each entry costs
-// four messages and three syncs. So while calls overlap, a leader joins those of one period into one entry.
+// four messages and three syncs. So a leader joins the calls of one beat into one entry.
 
 const (
-	// The period is gatherPerRouter for each router but the first, and maxGather at most.
-	gatherPerRouter, maxGather = 1500 * time.Microsecond, 20 * time.Millisecond
-	// gatherFor is how long a leader goes on gathering after two calls have overlapped.
-	gatherFor = time.Second
-	// A call that would take an entry beyond maxGatheredBytes gets one of its own.
+	// Calls that miss the beat's phase for passing on are joined over each lateStep.
+	lateStep = 5 * time.Millisecond
+	// Off the beat, calls wait only while eagerEntries have no answer.
+	eagerEntries = 3
+	// An entry takes no call that would bring it beyond maxGatheredBytes.
 	maxGatheredBytes = 512 << 10
 )
 
@@ -25,72 +25,105 @@ const (
 type call struct {
 	entry  []byte
 	points int
-	reply  func(outcomes []byte, err error)
+	from   string
+	reply  func(answer []byte, err error)
 }
 
-// gatherer proposes a leader's calls.
+// gatherer proposes a leader's calls, and answers them.
 type gatherer struct {
 	rt      sched.Runtime
 	propose func(entry []byte, done func(outcomes []byte, err error)) error
-	open    atomic.Int64 // calls with no answer
 
-	mu            sync.Mutex
-	period, until time.Duration
-	calls         []call
-	bytes         int
+	mu      sync.Mutex
+	calls   []call // not yet proposed
+	bytes   int    // in those
+	tended  bool   // a task will propose them
+	entries int    // proposed, with no answer
+	credit  credit
 }
 
-func gatherPeriod(view *cluster.View) time.Duration {
-	return min(gatherPerRouter*time.Duration(len(view.Routers())-1), maxGather)
-}
-
-// offer proposes a call, now or at the end of the period, and sees that it is answered.
-func (g *gatherer) offer(c call, view *cluster.View) {
-	if !g.hold(c, view) {
-		g.commit([]call{c})
-	}
-}
-
-func (g *gatherer) hold(c call, view *cluster.View) bool {
-	overlaps, now := g.open.Add(1) > 1, g.rt.Elapsed()
+// offer proposes a call, now or with others, and sees that it is answered.
+func (g *gatherer) offer(c call, beat *rpc.Beat) {
+	var ready []call
+	phase, struck := beat.Phase()
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if overlaps && now >= g.until {
-		g.period, g.until = gatherPeriod(view), now+gatherFor
+	g.credit.open(c.from, c.points)
+	if g.bytes+len(c.entry) > maxGatheredBytes {
+		ready = g.take()
 	}
-	if now >= g.until || g.period <= 0 || g.bytes+len(c.entry) > maxGatheredBytes {
-		return false
+	g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry)
+	var own []call
+	switch {
+	case g.tended:
+	case struck && phase < rpc.PassOnPhase:
+		g.tend(rpc.PassOnPhase - phase)
+	case struck:
+		g.tend(lateStep - phase%lateStep)
+	case g.entries < eagerEntries:
+		own = g.take()
 	}
-	if g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry); len(g.calls) == 1 {
-		// All the groups of a store end their periods together, and so share a sync.
-		wait := g.period - now%g.period
-		g.rt.Go(func() {
-			sched.Sleep(g.rt, wait)
-			g.commit(g.take())
-		})
-	}
-	return true
+	g.mu.Unlock()
+	g.commit(ready)
+	g.commit(own)
 }
 
+// tend has the calls proposed after a wait. It needs the lock.
+func (g *gatherer) tend(wait time.Duration) {
+	g.tended = true
+	due := sched.After(g.rt, wait)
+	g.rt.Go(func() {
+		sched.Sleep(g.rt, due.Left())
+		g.mu.Lock()
+		g.tended = false
+		calls := g.take()
+		g.mu.Unlock()
+		g.commit(calls)
+	})
+}
+
+// take returns the calls that wait, which the caller must commit. It needs the lock.
 func (g *gatherer) take() (calls []call) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	calls, g.calls, g.bytes = g.calls, nil, 0
+	if calls, g.calls, g.bytes = g.calls, nil, 0; len(calls) > 0 {
+		if g.entries == 0 {
+			g.credit.resume(g.rt.Elapsed())
+		}
+		g.entries++
+	}
 	return calls
 }
 
-// commit proposes calls as one entry, and gives each its part of the answer.
+// commit proposes calls as one entry.
 func (g *gatherer) commit(calls []call) {
-	answer := func(outcomes []byte, err error) {
-		g.open.Add(-int64(len(calls)))
-		for _, c := range calls {
-			n := min(c.points, len(outcomes))
-			c.reply(outcomes[:n], err)
-			outcomes = outcomes[n:]
-		}
+	if len(calls) == 0 {
+		return
 	}
+	answer := func(outcomes []byte, err error) { g.answer(calls, outcomes, err) }
 	if err := g.propose(joinEntries(calls), answer); err != nil {
 		answer(nil, err)
+	}
+}
+
+// answer gives each call its part of an entry's outcomes, and its credit.
+func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
+	grants := make([]int, len(calls))
+	g.mu.Lock()
+	if err == nil {
+		g.credit.observe(calls, g.rt.Elapsed())
+	}
+	for i, c := range calls {
+		grants[i] = g.credit.grant(c.from)
+	}
+	for _, c := range calls {
+		g.credit.open(c.from, -c.points)
+	}
+	if g.entries--; len(g.calls) > 0 && !g.tended {
+		g.tend(0) // this task holds the replica's lock
+	}
+	g.mu.Unlock()
+	for i, c := range calls {
+		n := min(c.points, len(outcomes))
+		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Outcomes: outcomes[:n]}.Append(make([]byte, 0, 8+n)), err)
+		outcomes = outcomes[n:]
 	}
 }
 

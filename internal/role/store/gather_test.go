@@ -7,7 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -16,23 +17,20 @@ import (
 type gatherRig struct {
 	*sim.World
 	gatherer
-	view    cluster.View
-	entries []string
+	beat    *rpc.Beat
+	log     []string
 	refusal error
 }
 
 const commitTime = 3 * time.Millisecond
 
-func simulateGathering(t *testing.T, routers int, body func(r *gatherRig)) {
+func simulateGathering(t *testing.T, body func(r *gatherRig)) {
 	t.Helper()
 	if err := sim.Run(1, func(w *sim.World) {
-		r := &gatherRig{World: w, view: cluster.View{Nodes: make([]cluster.Node, routers)}}
-		for i := range r.view.Nodes {
-			r.view.Nodes[i].Roles = []cluster.Role{cluster.Router}
-		}
-		r.rt, r.propose = w, func(entry []byte, done func([]byte, error)) error {
+		r := &gatherRig{World: w}
+		r.rt, r.beat, r.propose = w, rpc.NewBeat(w), func(entry []byte, done func([]byte, error)) error {
 			if r.refusal == nil {
-				r.entries = append(r.entries, string(entry[1:]))
+				r.log = append(r.log, string(entry[1:]))
 				w.Go(func() {
 					w.Sleep(commitTime)
 					done(entry[1:], nil)
@@ -47,14 +45,15 @@ func simulateGathering(t *testing.T, routers int, body func(r *gatherRig)) {
 }
 
 // write sends a call with one point for each letter, and returns its answer.
-func (r *gatherRig) write(letters string) (answer string) {
+func (r *gatherRig) write(letters string) (text string) {
 	done := r.NewSignal()
-	r.offer(call{append([]byte{entryPoints}, letters...), len(letters), func(outcomes []byte, err error) {
-		answer = fmt.Sprintf("%s %v", outcomes, err)
+	r.offer(call{append([]byte{entryPoints}, letters...), len(letters), "router", func(reply []byte, err error) {
+		answer, _ := batch.ReadAnswer(reply)
+		text = fmt.Sprintf("%d %s %v", answer.Points, answer.Outcomes, err)
 		done.Notify()
-	}}, &r.view)
+	}}, r.beat)
 	done.Wait(sched.Forever)
-	return answer
+	return text
 }
 
 func (r *gatherRig) writeTogether(calls ...string) []string {
@@ -66,37 +65,64 @@ func (r *gatherRig) writeTogether(calls ...string) []string {
 	return answers
 }
 
-func TestOverlappingCallsShareAnEntryAndKeepTheirOutcomes(t *testing.T) {
-	for routers, entries := range map[int]int{1: 4, 20: 2} {
-		simulateGathering(t, routers, func(r *gatherRig) {
-			got := r.writeTogether("a", "bc", "def", "g")
-			if want := []string{"a <nil>", "bc <nil>", "def <nil>", "g <nil>"}; !slices.Equal(got, want) || len(r.entries) != entries {
-				t.Errorf("%d routers: answers %q from the entries %q", routers, got, r.entries)
+func TestCallsShareAnEntryAndKeepTheirOutcomes(t *testing.T) {
+	for struck, entries := range map[bool]int{false: eagerEntries + 1, true: 1} {
+		simulateGathering(t, func(r *gatherRig) {
+			if struck {
+				r.beat.Strike()
+			}
+			got := r.writeTogether("a", "bc", "def", "g", "hi", "j")
+			want := []string{"1 a <nil>", "2 bc <nil>", "3 def <nil>", "1 g <nil>", "2 hi <nil>", "1 j <nil>"}
+			if !slices.Equal(got, want) || len(r.log) != entries {
+				t.Errorf("struck %v: answers %q from the entries %q", struck, got, r.log)
 			}
 		})
 	}
 }
 
 func TestAWriterThatWaitsForEachAnswerIsNotDelayed(t *testing.T) {
-	simulateGathering(t, 20, func(r *gatherRig) {
+	simulateGathering(t, func(r *gatherRig) {
+		r.beat.Strike()
 		r.writeTogether("a", "b")
-		r.Sleep(gatherFor)
+		r.Sleep(rpc.BeatLength)
 		start := r.Elapsed()
-		for range 10 {
+		for range 30 {
 			r.write("c")
 		}
-		if took := r.Elapsed() - start; took >= 11*commitTime {
-			t.Errorf("10 writes took %v", took)
+		if took := r.Elapsed() - start; took > 30*commitTime {
+			t.Errorf("30 writes took %v", took)
 		}
 	})
 }
 
 func TestARefusedEntryAnswersAllItsCalls(t *testing.T) {
-	simulateGathering(t, 20, func(r *gatherRig) {
-		r.writeTogether("a", "b")
+	simulateGathering(t, func(r *gatherRig) {
+		r.beat.Strike()
 		r.refusal = errors.New("deposed")
-		if got := r.writeTogether("c", "d"); !slices.Equal(got, []string{" deposed", " deposed"}) || r.open.Load() != 0 {
-			t.Errorf("answers %q, with %d calls open", got, r.open.Load())
+		if got := r.writeTogether("c", "d"); !slices.Equal(got, []string{"1  deposed", "1  deposed"}) || r.entries+r.credit.flights != 0 {
+			t.Errorf("answers %q, with %d entries and %d points open", got, r.entries, r.credit.flights)
 		}
 	})
+}
+
+func TestCreditFollowsWhatTheGroupStoresAndOutlastsAStall(t *testing.T) {
+	var c credit
+	var now time.Duration
+	work := func(pointsPerSecond int, length time.Duration) int {
+		const step = 10 * time.Millisecond
+		for end := now + length; now < end; {
+			now += step
+			c.observe([]call{{points: pointsPerSecond / int(time.Second/step)}}, now)
+		}
+		return c.grant("r1")
+	}
+	got := []int{work(1000, time.Second), work(2e6, time.Second), work(0, 2*time.Second), work(5e5, 4*time.Second)}
+	if want := []int{batch.LeastCredit, 400_000, 400_000, 100_000}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	c.open("r1", 10_000)
+	c.open("r2", 90_000)
+	if got := []int{c.grant("r1"), c.grant("r2")}; !slices.Equal(got, []int{50_000, 90_000}) {
+		t.Errorf("two routers got %v", got)
+	}
 }

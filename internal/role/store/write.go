@@ -82,9 +82,7 @@ func (s *Store) conclude(w *write, err error) {
 	case !hasRoom(view, w.replica.Group):
 		w.request.Reply(nil, errNoRoom)
 	default:
-		w.gatherer.offer(call{w.entry, points, func(outcomes []byte, err error) {
-			w.request.Reply(batch.Answer{Points: points, Outcomes: outcomes}.Append(nil), err)
-		}}, view)
+		w.gatherer.offer(call{w.entry, points, w.request.From, w.request.Reply}, s.agent.Beat())
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 type Endpoint struct {
 	rt       sched.Runtime
 	net      Network
+	beat     *Beat
 	handlers [1 << 8]atomic.Pointer[func(*Request)]
 	onBroken atomic.Pointer[func(peer string)]
 	cluster  atomic.Uint64
@@ -36,7 +37,7 @@ type call struct {
 // NewEndpoint attaches an Endpoint to net.
 func NewEndpoint(rt sched.Runtime, net Network) *Endpoint {
 	// Call numbers start at random, so that a late answer to this node's last life matches no call of this one.
-	e := &Endpoint{rt: rt, net: net, lastCall: rt.Rand(), pending: map[uint64]*call{}}
+	e := &Endpoint{rt: rt, net: net, beat: NewBeat(rt), lastCall: rt.Rand(), pending: map[uint64]*call{}}
 	net.Attach((*receiver)(e))
 	return e
 }
@@ -62,6 +63,9 @@ func (e *Endpoint) refusal(header Header) error {
 func (k Kind) openToNewcomers() bool {
 	return k == KindView || k == KindTimeline || k == KindMark || k == KindFound || k == KindInit || k == KindRecover
 }
+
+// Beat returns the node's copy of the cluster's beat.
+func (e *Endpoint) Beat() *Beat { return e.beat }
 
 // Stats counts the traffic with other nodes.
 func (e *Endpoint) Stats() Stats { return e.net.Stats() }
@@ -104,6 +108,7 @@ func (e *Endpoint) send(addr string, header Header, body [][]byte) error {
 		return Errorf(Invalid, "a message of %d bytes is over the limit of %d", size, MaxBodyBytes)
 	}
 	header.Cluster = e.cluster.Load()
+	e.beat.stamp(&header)
 	if addr != e.net.Addr() {
 		return e.net.Send(addr, header, body)
 	}
@@ -127,6 +132,7 @@ type receiver Endpoint
 
 func (r *receiver) Receive(from string, header Header, body []byte) {
 	e := (*Endpoint)(r)
+	e.beat.follow(header)
 	switch {
 	case header.Role != Answer:
 		request := &Request{From: from, Body: body, endpoint: e, header: header}

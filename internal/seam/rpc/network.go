@@ -1,6 +1,8 @@
 // Package rpc carries calls and one-way messages between nodes, over a real or a simulated network.
 package rpc
 
+import "time"
+
 // MaxBodyBytes bounds the body of a message or a reply.
 const MaxBodyBytes = 128 << 20
 
@@ -23,6 +25,9 @@ type Header struct {
 	Call uint64
 	// Cluster stands for the sender's cluster, and is 0 if it has none yet.
 	Cluster uint64
+	// Beat is the time on the sender's Beat, and Struck whether that beat is being kept.
+	Beat   time.Duration
+	Struck bool
 }
 
 // Network moves frames one way between addresses. It may lose frames, and never alters one. Frames to one

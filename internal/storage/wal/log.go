@@ -55,6 +55,8 @@ type Config struct {
 	Dir     string
 	// Fatal is called if a sync fails. The Log then completes no more writes.
 	Fatal func(error)
+	// SyncDelay, if set, returns how long a write that is made now should wait for others to share its sync.
+	SyncDelay func() time.Duration
 	// SegmentBytes is the size at which a segment ends. Zero means the default.
 	SegmentBytes int
 	// Linked, if set, reports whether a segment's file may have another name. No file is then used again.

@@ -58,12 +58,18 @@ func (l *Log) barrier() *batch {
 
 func (l *Log) await(b *batch, done func()) {
 	b.done = append(b.done, done)
-	l.hurry(b)
+	var delay time.Duration
+	if l.cfg.SyncDelay != nil {
+		delay = l.cfg.SyncDelay()
+	}
+	l.hurry(b, delay)
 }
 
-func (l *Log) hurry(b *batch) {
-	if now := l.cfg.Runtime.Elapsed(); now < b.due {
-		b.due = now
+// hurry has a batch synced after the delay at the latest.
+func (l *Log) hurry(b *batch, delay time.Duration) {
+	// Delays that end at one moment are worked out at different ones, so they differ a little.
+	if due := l.cfg.Runtime.Elapsed() + delay; due+delay/8 < b.due {
+		b.due = due
 		l.wakeWriter.Notify()
 	}
 }
@@ -71,7 +77,7 @@ func (l *Log) hurry(b *batch) {
 func (l *Log) seal(b *batch) {
 	if !b.sealed {
 		b.sealed, l.end = true, b.offset+disk.WholeBlocks(batchHeader+b.size)
-		l.hurry(b)
+		l.hurry(b, 0)
 	}
 }
 

@@ -20,8 +20,8 @@ import (
 type Cluster struct {
 	// Before, if set, runs at the start of each call to a group. It may wait, and its error is the call's.
 	Before func(group timeline.GroupID, points int, timeout time.Duration) error
-	// Leaders names the leader of any group whose leader a test changes.
-	Leaders map[timeline.GroupID]string
+	// Credit is what every answer grants.
+	Credit int
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
@@ -32,6 +32,7 @@ type Cluster struct {
 	rt           sched.Runtime
 	truth, known atomic.Pointer[cluster.View]
 	changed      sched.Watch
+	beat         *rpc.Beat
 
 	mu     sync.Mutex
 	points map[key][]point.Value
@@ -44,7 +45,7 @@ type key struct {
 
 // New returns a cluster whose first scheme has the given cuts, and deals its partitions to groups 1 and up.
 func New(rt sched.Runtime, groups int, cuts ...string) *Cluster {
-	c := &Cluster{rt: rt, points: map[key][]point.Value{}}
+	c := &Cluster{Credit: 1 << 20, rt: rt, beat: rpc.NewBeat(rt), points: map[key][]point.Value{}}
 	c.truth.Store(cluster.EmptyView())
 	c.Settings().Measurements = cluster.Names{cluster.Every}
 	c.Recut(groups, cuts...)
@@ -112,8 +113,8 @@ func (c *Cluster) Pledge(groups ...timeline.GroupID) {
 	c.known.Store(view.WithPledges(pledges))
 }
 
-// Leader implements router.Agent.
-func (c *Cluster) Leader(group timeline.GroupID) string { return c.Leaders[group] }
+// Beat implements router.Agent.
+func (c *Cluster) Beat() *rpc.Beat { return c.beat }
 
 // View implements router.Agent.
 func (c *Cluster) View() *cluster.View { return c.known.Load() }
@@ -161,10 +162,10 @@ func (c *Cluster) CallGroup(group timeline.GroupID, _ rpc.Kind, timeout time.Dur
 		}
 		outcomes[i] = byte(c.store(key{string(points.Meter(i)), time}, points.ValuesOf(i)))
 	}
-	if point.Outcome(slices.Max(outcomes)).Accepted() {
+	if !slices.ContainsFunc(outcomes, func(o byte) bool { return !point.Outcome(o).Accepted() }) {
 		outcomes = nil
 	}
-	return batch.Answer{Points: points.Len() - c.Uncounted, Outcomes: outcomes}.Append(nil), nil
+	return batch.Answer{Points: points.Len() - c.Uncounted, Credit: c.Credit, Outcomes: outcomes}.Append(nil), nil
 }
 
 func (c *Cluster) store(k key, values []point.Value) point.Outcome {

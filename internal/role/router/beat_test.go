@@ -1,0 +1,73 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+func (r *rig) answerIn(callTime time.Duration) {
+	r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+		r.Sleep(callTime)
+		return nil
+	}
+}
+
+// waitingSenders runs senders that wait for each answer, and returns their answers a second and their longest wait.
+func (r *rig) waitingSenders(senders int, length time.Duration) (perSecond int, slowest time.Duration) {
+	answered, end := 0, r.Elapsed()+length
+	_ = sched.Parallel(r.World, senders, senders, func(i int) error {
+		for ; r.Elapsed() < end; answered++ {
+			_, took := r.write(r.lines(1, "amx"[i%3:], 0))
+			slowest = max(slowest, took)
+		}
+		return nil
+	})
+	return answered / int(length/time.Second), slowest
+}
+
+func TestABusyRouterCallsEachGroupOnceABeat(t *testing.T) {
+	for _, perSecond := range []int{100, 2000} {
+		simulate(t, 1, func(r *rig) {
+			const callTime, seconds = 12 * time.Millisecond, 4
+			r.answerIn(callTime)
+			body := func() string { return r.lines(6, "amx", 0) }
+			r.offer(perSecond, time.Second, body)
+			before := r.Stats().Calls
+			got := r.offer(perSecond, seconds*time.Second, body)
+			if calls := r.Stats().Calls - before; calls > 3*int64(seconds*time.Second/rpc.BeatLength+1) || got.slowest > callTime+rpc.BeatLength {
+				t.Errorf("%d a second: %d calls, and %+v", perSecond, calls, got)
+			}
+			r.Sleep(time.Second / 2)
+			r.expect(body(), "6", callTime)
+		})
+	}
+}
+
+func TestALoneWriterNeverWaitsForTheBeat(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const callTime = 2 * time.Millisecond
+		r.answerIn(callTime)
+		if _, slowest := r.waitingSenders(1, 5*time.Second); slowest > callTime {
+			t.Errorf("a request waited %v", slowest)
+		}
+	})
+}
+
+func TestSendersThatWaitKeepTheirThroughput(t *testing.T) {
+	for _, c := range []struct {
+		senders  int
+		callTime time.Duration
+	}{{2, 2 * time.Millisecond}, {8, 2 * time.Millisecond}, {8, 15 * time.Millisecond}, {24, 10 * time.Millisecond}} {
+		simulate(t, 1, func(r *rig) {
+			r.answerIn(c.callTime)
+			most := c.senders * int(time.Second/c.callTime)
+			if got, _ := r.waitingSenders(c.senders, 16*time.Second); got < most*95/100 {
+				t.Errorf("%+v: %d answers a second, of a possible %d", c, got, most)
+			}
+		})
+	}
+}
