@@ -21,7 +21,7 @@ func TestOneFastClockCannotPledgeFarAhead(test *testing.T) {
 			t.takeDown(h, true)
 		}
 		w.Sleep(10 * time.Second)
-		pledge, err := rpc.CallJSON[cluster.Pledge](rpc.NewEndpoint(w, w.Network()), store.Addr, rpc.KindPledge, time.Second, 0)
+		pledge, err := t.askPledge(store)
 		if ahead := time.Duration(pledge.Below - w.Now()); err != nil || ahead <= 0 || ahead > 2*t.settings.Lead {
 			test.Errorf("the store has pledged %v ahead: %v", ahead, err)
 		}
@@ -50,4 +50,14 @@ func TestANodeThatCannotSyncIsNeverElected(test *testing.T) {
 	if err != nil {
 		test.Fatal(err)
 	}
+}
+
+// askPledge returns a store's standing pledge, as a router gets it.
+func (t *trial) askPledge(store *host) (pledge cluster.Pledge, err error) {
+	router := t.with(cluster.Router)[0]
+	err = t.ask(router, func() (err error) {
+		pledge, err = rpc.CallJSON[cluster.Pledge](router.node.Agent.Endpoint, store.Addr, rpc.KindPledge, time.Second, 0)
+		return err
+	})
+	return pledge, err
 }
