@@ -45,6 +45,8 @@ type Frozen interface {
 const (
 	applyBatch = 64
 	retryPause = 200 * time.Millisecond
+	// catchUpTime is how long a replay, or the copy of a file, makes do with the time that live writes leave.
+	catchUpTime = 30 * time.Second
 )
 
 type applier struct {
@@ -55,6 +57,7 @@ type applier struct {
 	credited    uint64   // the highest tally that the node has been credited with
 	damaged     []string // files that failed a check
 	unopened    bool     // the last attempt to open the machine failed
+	copying     bool     // files have been copied under the open machine, which stays a view until it is opened again
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier
@@ -107,10 +110,13 @@ func (r *Replica) troubled() bool {
 // applyUntilTrouble applies committed entries until the machine fails, has to be replaced, or may rest.
 func (r *Replica) applyUntilTrouble() error {
 	var batch []slot
+	replay := replayJob{host: r.host}
+	defer replay.set(false)
 	for {
 		crowded := r.machine.Crowded()
 		r.mu.Lock()
-		leave := r.troubled() || r.resting
+		leave := r.troubled() || r.resting()
+		backlog := r.duty == replaying
 		batch = batch[:0]
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
 		paused := crowded && r.saving
@@ -121,21 +127,53 @@ func (r *Replica) applyUntilTrouble() error {
 		if leave {
 			return nil
 		}
+		replay.set(backlog && !r.awaited())
 		// Resting drops what was applied, and the first entries after an opening are slow.
 		for i := 0; i < len(batch) && !r.Resting(); i++ {
 			if err := r.apply(batch[i]); err != nil {
 				return err
 			}
 			r.maybeCheckpoint()
+			if replay.running && r.awaited() {
+				replay.set(false)
+			}
+			replay.job.Yield()
 		}
 		clear(batch)
 		if len(batch) == 0 {
 			r.maybeCheckpoint()
 		}
 		if len(batch) < applyBatch {
-			r.wake.Wait(sched.Forever)
+			replay.job.Aside(func() { r.wake.Wait(sched.Forever) })
 		}
 	}
+}
+
+// awaited reports whether a client waits for the machine.
+func (r *Replica) awaited() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.leading || r.readers > 0
+}
+
+// replayJob is a backlog's place with the node's scheduler.
+type replayJob struct {
+	host    *Host
+	running bool
+	job     *sched.Job
+}
+
+func (j *replayJob) set(running bool) {
+	switch {
+	case running && !j.running:
+		j.host.replays.Add(1)
+		j.job = j.host.Scheduler.Begin(sched.CatchUp, catchUpTime)
+	case j.running && !running:
+		j.host.replays.Add(-1)
+		j.job.End()
+		j.job = nil
+	}
+	j.running = running
 }
 
 func (r *Replica) apply(entry slot) (err error) {

@@ -21,7 +21,11 @@ import (
 // content, so if one vanishes in mid-copy the replica asks for the newer checkpoint and copies only what it
 // has not got. That makes a copy resumable, from any peer.
 
-const copyTimeout = 5 * time.Second
+const (
+	copyTimeout = 5 * time.Second
+	// leastCopyRate is the bytes a second below which a long copy is overdue.
+	leastCopyRate = 16 << 20
+)
 
 // offer is a leader's word that this replica is too far behind for its log.
 type offer struct {
@@ -173,7 +177,7 @@ func (r *Replica) copyCheckpoint(addr string, index uint64, needless func() bool
 func (r *Replica) copyFiles(addr string, cp checkpoint, needless func() bool) error {
 	lacking, failure := r.lacking(cp)
 	for _, name := range lacking {
-		err := r.copyFile(addr, name, needless)
+		err := r.copyFile(addr, name, r.host.Scheduler, needless)
 		if err == nil {
 			r.verified = append(r.verified, name)
 		}
@@ -187,20 +191,27 @@ func (r *Replica) copyFiles(addr string, cp checkpoint, needless func() bool) er
 	return failure
 }
 
-// copyFile fetches one file, unless needless, which is called with the lock held, says to give up.
-func (r *Replica) copyFile(addr, name string, needless func() bool) error {
+// copyFile fetches one file, unless needless, which is called with the lock held, says to give up. A caller
+// whose own job covers the work passes no scheduler.
+func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, needless func() bool) error {
 	w, err := disk.CreateSealed(r.host.FS, r.dir, disk.LabelOf(name))
 	if err != nil {
 		return err
 	}
+	due := sched.After(r.host.Runtime, catchUpTime)
 	for offset := int64(0); ; offset += chunkBytes {
 		started := r.host.Runtime.Elapsed()
 		chunk, err := r.fetchChunk(addr, name, offset)
 		if err == nil && r.await(0, needless) {
 			err = errors.New("the file is no longer needed")
 		}
+		took := r.host.Runtime.Elapsed() - started
 		if err == nil {
+			job := scheduler.Begin(sched.CatchUp, due.Left()+time.Duration(offset/leastCopyRate)*time.Second)
+			started = r.host.Runtime.Elapsed()
 			_, err = w.Write(chunk)
+			job.End()
+			took += r.host.Runtime.Elapsed() - started
 		}
 		if err != nil {
 			w.Abandon()
@@ -209,8 +220,9 @@ func (r *Replica) copyFile(addr, name string, needless func() bool) error {
 		if len(chunk) < chunkBytes {
 			break
 		}
-		// Resting as long as the chunk took leaves live writes at least half of a busy disk and link.
-		sched.Sleep(r.host.Runtime, r.host.Runtime.Elapsed()-started)
+		// Resting as long as the chunk took leaves live writes at least half of a busy disk and link, which the
+		// scheduler does not see.
+		sched.Sleep(r.host.Runtime, took)
 	}
 	got, err := w.Seal()
 	if err == nil && got != name {

@@ -70,6 +70,7 @@ type Host struct {
 	restoring atomic.Uint64 // while a copy is restored, the first segment of its new entries
 	draining  atomic.Bool
 	stuck     atomic.Bool
+	replays   atomic.Int64 // replicas that apply a backlog
 	mending   atomic.Int64
 	tally     atomic.Int64
 
@@ -146,7 +147,9 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.roster.Acquire(1, sched.Forever)
 	defer h.roster.Release(1)
 	for _, r := range h.stored {
-		r.restarted = true
+		if r.Group != cluster.ControlGroup {
+			r.rester = restartedRester()
+		}
 	}
 	h.launch(h.stored...)
 	h.stored = nil
@@ -169,6 +172,16 @@ func (h *Host) Replica(group timeline.GroupID) *Replica {
 
 // LogBytes returns the size of the write-ahead log.
 func (h *Host) LogBytes() int64 { return h.wal.Bytes() }
+
+// Problems says what keeps the node from doing its part in its groups.
+func (h *Host) Problems() []cluster.Problem {
+	if !h.stuck.Load() {
+		return nil
+	}
+	_, waiting := h.wal.Backlog()
+	message := fmt.Sprintf("The log of %s has taken no write for %v: its disk is full, read-only or stalled.", h.Name, waiting.Round(time.Second))
+	return []cluster.Problem{{Kind: "log_stuck", Message: message}}
+}
 
 // Mending returns how many replicas are copying files from their peers.
 func (h *Host) Mending() int64 { return h.mending.Load() }

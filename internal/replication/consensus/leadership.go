@@ -31,17 +31,19 @@ type leadership struct {
 func (r *Replica) tick(hostUnfit bool) {
 	r.drive(func() {
 		r.ticks, r.hostUnfit = r.ticks+1, hostUnfit
+		r.commits[r.ticks%uint64(len(r.commits))] = r.groupCommit()
 		r.node.Tick()
 		r.processReady(false)
 		r.retryReads()
 		r.ageProposals()
 		// A checkpoint can fall due with nothing to apply.
-		if r.committed > r.applied && !r.resting || r.ticks%ticksPerChore == 0 {
+		if r.committed > r.applied && !r.resting() || r.ticks%ticksPerChore == 0 {
 			r.wake.Notify()
 		}
 		group := r.host.group(r.Group)
-		r.restOrRouse(group)
+		r.reviewDuty(group)
 		if r.leading {
+			r.fitTicks = 0
 			r.lead(group)
 		} else {
 			r.claim(group)
@@ -58,13 +60,23 @@ func (r *Replica) claim(group *cluster.Group) {
 		_ = r.node.Campaign() // a new or lone group need not wait for a timeout
 	}
 	r.fitTicks++
-	if !preferred || r.standing() != current || !r.caughtUp() || !staying(group, r.ID) {
+	if !preferred || !r.readyToLead() || !staying(group, r.ID) {
 		r.fitTicks = 0
 	}
 	if r.fitTicks >= claimTicks {
 		r.fitTicks = 0
 		r.node.TransferLeader(r.ID)
 	}
+}
+
+// readyToLead reports whether taking the lead would keep no write waiting: the machine is warm, it has applied all
+// that was committed a tick ago, and no other replica of the node is catching up.
+func (r *Replica) readyToLead() bool {
+	if r.standing() != current || !r.caughtUp() || r.applied < r.commitAgo(1) || r.host.replays.Load() > 0 {
+		return false
+	}
+	warming, ok := r.machine.(interface{ Warm() bool })
+	return !ok || warming.Warm()
 }
 
 func (r *Replica) lead(group *cluster.Group) {
@@ -88,7 +100,7 @@ func (r *Replica) knows(group *cluster.Group) bool {
 // replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won
 // its election at rest.
 func (r *Replica) replaying() bool {
-	return r.applied+caughtUpEntries < r.termStart || r.resting || r.stirring
+	return r.applied+caughtUpEntries < r.termStart || r.duty != applying
 }
 
 // handOver reports whether the leader should give way, and has a member to give way to.

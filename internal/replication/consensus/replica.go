@@ -59,8 +59,9 @@ type Replica struct {
 	committed  uint64 // committed, and durable here
 	stopped    bool
 	ticks      uint64
-	hostUnfit  bool             // the node is draining, or its disk has stalled
-	heard      map[uint64]heard // by member
+	commits    [lagTicks + 1]uint64 // groupCommit at each of the last ticks
+	hostUnfit  bool                 // the node is draining, or its disk has stalled
+	heard      map[uint64]heard     // by member
 
 	proposals
 	reads
@@ -265,15 +266,15 @@ func (r *Replica) commit(m *pb.Message) {
 	if r.eager() {
 		r.wake.Notify()
 	}
-	if r.machine == nil || r.resting || r.copying {
+	if r.machine == nil || r.resting() || r.copying {
 		r.changed.Changed()
 	}
 }
 
 // eager reports whether committed entries should be applied before the next tick. No client waits for a data
-// group's follower, so it saves itself most of its waking.
+// group's follower, so it saves itself most of its waking, unless it is about to ask for the lead.
 func (r *Replica) eager() bool {
-	return !r.resting && (r.leading || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
+	return !r.resting() && (r.leading || r.fitTicks > 0 || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
 }
 
 func (r *Replica) stopLocked() {

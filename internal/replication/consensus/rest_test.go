@@ -145,16 +145,16 @@ func TestTheSpareAppliesNothingYetHoldsEverything(t *testing.T) {
 	})
 }
 
-func TestALostLeaderCostsNoReplay(t *testing.T) {
+func TestALostLeaderCostsNoReplayAndRousesNoSpare(t *testing.T) {
 	for seed := range uint64(8) {
 		runTrio(t, seed, func(g *trio) {
 			g.write(55 * time.Second) // 5.5 s of replay for the spare
 			g.processes[0].Kill()
-			if longest := g.write(20 * time.Second); longest > 3*time.Second {
+			if longest := g.write(100 * time.Second); longest > 2*time.Second {
 				t.Errorf("seed %d: writes stopped for %v", seed, longest)
 			}
-			if c := g.replica(2); c.Resting() || c.Backlog() > 0 || g.read(2) < g.acked {
-				t.Errorf("seed %d: the spare did not take the lost member's place", seed)
+			if c := g.replica(2); g.work[2] > caughtUpEntries || !c.Resting() || !c.Report().CaughtUp || g.read(2) < g.acked {
+				t.Errorf("seed %d: the spare applied %d entries, and reports %+v", seed, g.work[2], c.Report())
 			}
 		})
 	}
@@ -248,7 +248,7 @@ func TestASpareWhoseCopiesNeverEndStaysAwakeEverLonger(t *testing.T) {
 			}
 		}
 		g.hosts[0].Endpoint.Handle(rpc.KindFile, g.hosts[0].serveFile)
-		if g.write(10 * time.Millisecond); !g.replica(2).await(needed, func() bool { return g.replica(2).resting }) {
+		if g.write(10 * time.Millisecond); !g.replica(2).await(needed, func() bool { return g.replica(2).resting() }) {
 			t.Error("it did not rest again")
 		}
 	})
@@ -260,18 +260,34 @@ func TestAReturningMemberSkipsTheLogThatItMissed(t *testing.T) {
 			g.write(20 * time.Second)
 			view := g.hosts[1].view.Load()
 			g.processes[1].Kill()
-			g.write(20 * time.Second)
+			g.write(50 * time.Second)
 			g.processes[1], g.work[1] = g.machines[1].Boot(), 0
 			g.processes[1].Go(func() { g.start(1, "b", view) })
-			if g.w.Sleep(2 * time.Second); !g.replica(1).Report().CaughtUp || !g.replica(1).Resting() {
-				t.Errorf("seed %d: it is not ready and resting: %+v", seed, g.replica(1).Report())
-			}
-			g.write(40 * time.Second)
-			if b := g.replica(1); b.Resting() || b.Backlog() > 0 || g.work[1] > 4000 || g.read(1) != g.acked {
+			g.w.Sleep(time.Second)
+			g.write(10 * time.Second)
+			if b := g.replica(1); b.Resting() || b.Backlog() > 0 || !b.Report().CaughtUp || g.work[1] > 3000 || g.read(1) != g.acked {
 				t.Errorf("seed %d: it applied %d entries of %d, and is not current", seed, g.work[1], g.acked)
+			}
+			if g.work[2] > 0 {
+				t.Errorf("seed %d: the spare applied %d entries", seed, g.work[2])
 			}
 		})
 	}
+}
+
+func TestLeadershipReturnsOnlyToAReplicaThatKeepsNoWriteWaiting(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(5 * time.Second)
+		view := g.hosts[0].view.Load()
+		g.processes[0].Kill()
+		g.write(2 * time.Second)
+		g.processes[0], g.drag[0] = g.machines[0].Boot(), 8*time.Millisecond // it gains a tenth of a second each second
+		g.processes[0].Go(func() { g.start(0, "a", view) })
+		g.w.Sleep(time.Second)
+		if longest := g.write(3 * time.Minute); longest > 150*time.Millisecond || g.replica(0).Leads() == 0 {
+			t.Errorf("writes stopped for %v, and a leads in term %d", longest, g.replica(0).Leads())
+		}
+	})
 }
 
 // A rolling restart goes on to the leader as soon as both followers say that they have caught up.
@@ -301,7 +317,8 @@ func TestARestartedFollowerWastesNoWorkBeforeItSkips(t *testing.T) {
 		view := g.hosts[0].view.Load()
 		g.write(5 * time.Second)
 		g.processes[1].Kill()
-		g.write(10 * time.Second)
+		g.read(2) // the spare now covers for it
+		g.write(5 * time.Second)
 		g.drag[1], g.work[1] = 200*time.Millisecond, 0
 		g.processes[1] = g.machines[1].Boot()
 		g.processes[1].Go(func() { g.start(1, "b", view) })

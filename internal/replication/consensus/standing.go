@@ -6,8 +6,11 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// caughtUpEntries is how many committed entries a replica may have yet to apply and still count as current.
-const caughtUpEntries = 256
+// A replica lags if it has more than caughtUpEntries committed entries to go, or one that it learned of lagTicks ago.
+const (
+	caughtUpEntries = 256
+	lagTicks        = 20
+)
 
 // standing says how soon a replica could serve if it came to lead.
 type standing uint64
@@ -23,8 +26,10 @@ type remark struct {
 	standing standing
 	// cover, from a leader, is the standing that a majority has without the receiver.
 	cover standing
-	saved uint64 // the index of the sender's checkpoint
-	tally uint64 // the sender's, which a resting replica takes as its own
+	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
+	bereaved bool
+	saved    uint64 // the index of the sender's checkpoint
+	tally    uint64 // the sender's, which a resting replica takes as its own
 	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   lineage
@@ -38,7 +43,7 @@ type heard struct {
 
 func (r *Replica) standing() standing {
 	switch {
-	case r.hostUnfit || r.resting || r.machine == nil || len(r.damaged) > 0:
+	case r.hostUnfit || r.resting() || r.machine == nil || len(r.damaged) > 0:
 		return unfit
 	case r.lags(r.applied):
 		return behind
@@ -48,19 +53,27 @@ func (r *Replica) standing() standing {
 
 // lags reports whether an index is far below what the group has committed.
 func (r *Replica) lags(index uint64) bool {
-	return index+caughtUpEntries < max(r.hard.Commit, r.leaderCommit)
+	return index+caughtUpEntries < r.groupCommit() || index < r.commitAgo(lagTicks)
 }
 
-// caughtUp reports whether the replica is all that its group needs of it. One that rests, or has just been
-// roused, needs only a current log: its node must not seem to fail when a peer does.
+// groupCommit returns the highest index that the replica knows to be committed.
+func (r *Replica) groupCommit() uint64 { return max(r.hard.Commit, r.leaderCommit) }
+
+// commitAgo returns what groupCommit was some ticks, at most lagTicks, before the last.
+func (r *Replica) commitAgo(ticks uint64) uint64 {
+	n := uint64(len(r.commits))
+	return r.commits[(r.ticks+n-ticks)%n]
+}
+
+// caughtUp reports whether the replica is all that its group needs of it.
 func (r *Replica) caughtUp() bool {
 	switch {
-	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID):
+	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load():
 		return false
-	case r.resting || r.stirring:
-		return r.excused() && !r.lags(r.committed)
+	case r.duty != applying && r.excused(r.heard[r.leader].remark):
+		return !r.lags(r.committed)
 	}
-	return r.machine != nil && !r.lags(r.applied)
+	return r.machine != nil && !r.resting() && !r.lags(r.applied)
 }
 
 func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voters, id) }
@@ -70,10 +83,15 @@ func (r *Replica) standingOf(id uint64) standing {
 	if id == r.ID {
 		return r.standing()
 	}
-	if h := r.heard[id]; r.ticks-h.at <= electionTicks {
-		return h.standing
+	if r.silent(id) {
+		return unfit
 	}
-	return unfit
+	return r.heard[id].standing
+}
+
+func (r *Replica) silent(id uint64) bool {
+	h, ever := r.heard[id]
+	return id != r.ID && (!ever || r.ticks-h.at > electionTicks)
 }
 
 // remarkFor returns what to send with a message to a peer.
@@ -82,17 +100,23 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	if !r.leading {
 		return a
 	}
-	voters, count := r.conf().Voters, [current + 1]int{}
+	voters, count, silent := r.conf().Voters, [current + 1]int{}, 0
 	for _, id := range voters {
-		if id != m.GetTo() {
-			count[r.standingOf(id)]++
+		if id == m.GetTo() {
+			continue
+		}
+		count[r.standingOf(id)]++
+		if r.silent(id) {
+			silent++
 		}
 	}
-	if majority := len(voters)/2 + 1; count[current] >= majority {
+	majority := len(voters)/2 + 1
+	if count[current] >= majority {
 		a.cover = current
 	} else if count[current]+count[behind] >= majority {
 		a.cover = behind
 	}
+	a.bereaved = a.cover != current && count[current]+silent >= majority
 	return a
 }
 
@@ -101,16 +125,7 @@ func (r *Replica) hear(from uint64, a remark) {
 	if r.isVoter(from) || slices.Contains(r.conf().Learners, from) {
 		r.heard[from] = heard{a, r.ticks}
 	}
-	if from != r.leader {
-		return
-	}
-	if a.cover > unfit {
-		r.coveredAt = r.ticks
-	}
-	if a.cover == current {
-		r.relievedAt = r.ticks
-	}
-	if r.resting && !r.lags(r.committed) {
+	if from == r.leader && r.resting() && !r.lags(r.committed) {
 		r.credit(a.tally)
 	}
 }

@@ -58,7 +58,7 @@ func (r *Replica) Behind() bool {
 func (r *Replica) Resting() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.resting || r.copying
+	return r.resting() || r.copying
 }
 
 // Machine returns the state machine as it is now, or nil while it is closed.
@@ -73,10 +73,10 @@ func (r *Replica) Backlog() int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	reached := r.applied
-	if r.resting {
+	if r.resting() {
 		reached = r.committed
 	}
-	return int64(max(r.hard.Commit, r.leaderCommit, reached) - reached)
+	return int64(max(r.groupCommit(), reached) - reached)
 }
 
 // Report describes the replica to control.

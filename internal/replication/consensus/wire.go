@@ -57,22 +57,26 @@ func (f *frame) bytes(data []byte) {
 	}
 }
 
+func flag(set bool) uint64 {
+	if set {
+		return 1
+	}
+	return 0
+}
+
 func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
-	index, logTerm, reject := m.GetIndex(), m.GetLogTerm(), uint64(0)
+	index, logTerm := m.GetIndex(), m.GetLogTerm()
 	if m.GetType() == pb.MsgSnap {
 		index, logTerm = m.GetSnapshot().GetMetadata().GetIndex(), m.GetSnapshot().GetMetadata().GetTerm()
 	}
-	if m.GetReject() {
-		reject = 1
-	}
 	f.numbers(uint64(group), uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(), logTerm, index,
-		m.GetCommit(), reject, m.GetRejectHint(), uint64(len(m.Entries)))
+		m.GetCommit(), flag(m.GetReject()), m.GetRejectHint(), uint64(len(m.Entries)))
 	for _, e := range m.Entries {
 		f.numbers(e.GetIndex(), e.GetTerm(), uint64(e.GetType()))
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), a.saved, a.tally, a.following, uint64(len(a.lineage)))
+	f.numbers(uint64(a.standing), uint64(a.cover), flag(a.bereaved), a.saved, a.tally, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
@@ -99,7 +103,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 		})
 	}
 	m.Context = r.Bytes()
-	a := remark{standing(r.Uint()), standing(r.Uint()), r.Uint(), r.Uint(), r.Uint(), nil}
+	a := remark{standing(r.Uint()), standing(r.Uint()), r.Uint() == 1, r.Uint(), r.Uint(), r.Uint(), nil}
 	for range r.Below(reignsKept + 1) {
 		a.lineage = append(a.lineage, reign{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
 	}
