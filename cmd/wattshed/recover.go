@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,22 +18,25 @@ import (
 func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
-		Short: "Rebuild a replica group, or control, that has lost its majority for good",
+		Short: "Rebuild a replica group, or control, that has lost its majority, or accept a loss",
 		Long: "Recover gives up on the missing members, and with them on any point that only they had.\n" +
-			"If they can still come back, start them instead. --dry-run says what would be lost.",
+			"If they can still come back, start them instead. --dry-run says what would be lost.\n\n" +
+			"Reads that touch points which are known to be missing say so, until --accept-loss.\n" +
+			"That also removes the copies that were kept for those points.",
 		GroupID: groupManage,
 		Args:    noArguments,
-		Example: "  wattshed recover --dry-run\n  wattshed recover --group 3,4\n  wattshed recover --control",
+		Example: "  wattshed recover --dry-run\n  wattshed recover --group 3,4\n  wattshed recover --control\n  wattshed recover --accept-loss",
 	}
-	dryRun := cmd.Flags().Bool("dry-run", false, "list the groups without a majority, and change nothing")
+	dryRun := cmd.Flags().Bool("dry-run", false, "list the groups without a majority and the known losses, and change nothing")
 	control := cmd.Flags().Bool("control", false, "rebuild the control group")
 	groups := cmd.Flags().UintSlice("group", nil, "rebuild these replica `groups`")
+	accept := cmd.Flags().Bool("accept-loss", false, "give up on the spans that are known to lack points")
 	// A node's settings have a "control" too, and must never start a recovery.
-	commandLineOnly(cmd.Flags(), "control", "group")
-	cmd.MarkFlagsOneRequired("dry-run", "control", "group")
+	commandLineOnly(cmd.Flags(), "control", "group", "accept-loss")
+	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "accept-loss")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}}
+		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, AcceptLoss: *accept}
 		for _, id := range *groups {
 			request.Groups = append(request.Groups, timeline.GroupID(id))
 		}
@@ -39,16 +44,56 @@ func newRecoverCommand() *cobra.Command {
 			request.Groups = append(request.Groups, cluster.ControlGroup)
 		}
 		if *dryRun {
-			request.Groups = request.Groups[:0]
+			request.Groups, request.AcceptLoss = request.Groups[:0], false
 		}
-		var answer struct {
-			Losses []cluster.Loss `json:"losses"`
-		}
-		if err := api.Call(cmd.Context(), http.MethodPost, "/v1/recover", request, &answer); err != nil {
+		var plan cluster.Recovery
+		if err := api.Call(cmd.Context(), http.MethodPost, "/v1/recover", request, &plan); err != nil {
 			return err
 		}
-		return show(answer, func(out io.Writer) { describeLosses(out, answer.Losses) })
+		return show(plan, func(out io.Writer) {
+			describeLosses(out, plan.Losses)
+			describeMissing(out, plan.Lost, request.AcceptLoss)
+			describeCopies(out, plan.SetAside)
+		})
 	})
+}
+
+func describeMissing(out io.Writer, lost []cluster.Missing, accepted bool) {
+	switch {
+	case len(lost) == 0 && accepted:
+		fmt.Fprintln(out, "No points are known to be missing, so there was no loss to accept.")
+		return
+	case len(lost) == 0:
+		return
+	case accepted:
+		fmt.Fprintln(out, "\nThe loss is accepted. Reads of these spans now count as complete:")
+	default:
+		fmt.Fprintln(out, "\nThese spans are known to lack points. Reads of them say so until `wattshed recover --accept-loss`:")
+	}
+	fmt.Fprintln(out, "  GROUP\tSTART\tEND\tFROM\tUNTIL")
+	for _, m := range lost {
+		until := "open"
+		if m.Until != nil {
+			until = m.Until.Format(time.RFC3339)
+		}
+		fmt.Fprintf(out, "  %d\t%s\t%s\t%s\t%s\n", m.Group, cmp.Or(m.Start, "-"), cmp.Or(m.End, "-"), m.From.Format(time.RFC3339), until)
+	}
+}
+
+func describeCopies(out io.Writer, copies []cluster.SetAside) {
+	if len(copies) == 0 {
+		return
+	}
+	fmt.Fprintln(out, "\nThese copies are set aside:\n  NODE\tFOLDER\tSTATE\tREASON")
+	for _, c := range copies {
+		state := "kept for now"
+		if c.Released {
+			state = "released"
+		} else if c.Surplus {
+			state = "holds more than its group"
+		}
+		fmt.Fprintf(out, "  %s\t%s\t%s\t%s\n", c.Node, c.Folder, state, c.Reason)
+	}
 }
 
 func describeLosses(out io.Writer, losses []cluster.Loss) {

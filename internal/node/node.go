@@ -84,6 +84,7 @@ func (n *Node) startReplicas() (err error) {
 		if n.Store, err = store.New(n.Agent, n.Host, cfg.OpenBucket); err != nil {
 			return err
 		}
+		n.Host.Salvage = n.Store.Salvage
 	}
 	if cfg.Identity.Has(cluster.Control) {
 		n.control = control.New(n.Agent, n.Host, n.identity)
@@ -131,7 +132,7 @@ func (n *Node) report() *cluster.Report {
 		if report.Disk == 0 {
 			return nil
 		}
-		report.Mark = n.Host.Mark()
+		report.Mark, report.Aside, report.Problems = n.Host.Mark(), n.Host.Aside(), n.Host.Problems()
 		for _, r := range n.Host.Replicas() {
 			report.Replicas = append(report.Replicas, r.Report())
 		}

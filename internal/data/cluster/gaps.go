@@ -36,7 +36,7 @@ type Gap struct {
 	// replicas GivenUp as are Needed.
 	Shown   Stamp    `json:",omitzero"`
 	GivenUp []uint64 `json:",omitempty"`
-	Needed  int      `json:",omitempty"`
+	Needed  int64    `json:",omitempty"`
 }
 
 // LostSpan is the meters and the times, From up to Until, of which points may be missing.

@@ -57,9 +57,9 @@ type Group struct {
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
 	Gaps      []Gap `json:",omitempty"`
-	// Accepted holds the ids of the last gaps that an operator gave up on. ReckonedAt is when a gap was last
+	// Closed holds the ids of the last gaps that were filled or given up on. ReckonedAt is when a gap was last
 	// declared; it covered whatever had been acknowledged by then.
-	Accepted   []uint64 `json:",omitempty"`
+	Closed     []uint64 `json:",omitempty"`
 	ReckonedAt int64    `json:",omitempty"`
 }
 

@@ -1,11 +1,23 @@
 package cluster
 
-import "github.com/veltra-grid/wattshed/internal/data/timeline"
+import (
+	"time"
 
-// RecoverRequest gives up on the missing members of groups that have lost their majority. With no Groups, it
-// only asks what that would cost.
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// RecoverRequest gives up on the missing members of groups that have lost their majority, or on the points that
+// are known to be missing. With neither, it only asks what that would cost.
 type RecoverRequest struct {
-	Groups []timeline.GroupID `json:"groups"` // ControlGroup stands for control
+	Groups     []timeline.GroupID `json:"groups"` // ControlGroup stands for control
+	AcceptLoss bool               `json:"accept_loss,omitempty"`
+}
+
+// Recovery is the answer to a RecoverRequest.
+type Recovery struct {
+	Losses   []Loss     `json:"losses"`
+	Lost     []Missing  `json:"lost"`
+	SetAside []SetAside `json:"set_aside"`
 }
 
 // Loss describes a group without a majority, and what recovering it gives up.
@@ -18,4 +30,25 @@ type Loss struct {
 	Partitions []timeline.PartitionID `json:"partitions"` // those that may lack points
 	Effect     string                 `json:"effect"`     // the same in words
 	Recovered  bool                   `json:"recovered"`
+}
+
+// Missing is a LostSpan as an operator sees it.
+type Missing struct {
+	Group    timeline.GroupID `json:"group"`
+	Start    string           `json:"start"`
+	End      string           `json:"end"` // empty at the top of the key space
+	From     time.Time        `json:"from"`
+	Until    *time.Time       `json:"until"`    // nil while members that were given up may still be taking points
+	Accepted bool             `json:"accepted"` // by this request
+}
+
+// SetAside is a copy of a replica that a node keeps and does not run.
+type SetAside struct {
+	Node   string           `json:"node"`
+	Group  timeline.GroupID `json:"group"`
+	Folder string           `json:"folder"` // within the node's
+	Reason string           `json:"reason"`
+	// Surplus is set if the copy is known to hold something that its group lacks.
+	Surplus  bool `json:"surplus"`
+	Released bool `json:"released"` // by this request
 }

@@ -91,8 +91,9 @@ func (a *AsideReport) code(c *coder) {
 func (g *Gap) code(c *coder) {
 	numbers(c, &g.ID)
 	if g.ID != 0 {
-		numbers(c, &g.From, &g.Until)
+		numbers(c, &g.From, &g.Until, &g.Needed)
 		numbers(c, &g.Shown.Reign, &g.Shown.Index)
+		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
 	}
 }
 

@@ -118,7 +118,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	held := a.holds(claim) || control && len(c.Replica.Checkpoint.Files) <= 1
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	s, accepted := &c.salvaging, slices.Contains(group.Accepted, c.ID)
+	s, accepted := &c.salvaging, slices.Contains(group.Closed, c.ID)
 	if s.into != group.RebuiltAt && s.state != beingSalvaged {
 		*s = salvaging{into: group.RebuiltAt}
 	}

@@ -63,9 +63,13 @@ func (a *Agent) Learn(seen cluster.Sighting, timeout time.Duration) error {
 // Token adds or revokes a client's token.
 func (a *Agent) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
 
-// Recover describes the groups that have lost their majority, and rebuilds those that the request names.
-func (a *Agent) Recover(req cluster.RecoverRequest) ([]cluster.Loss, error) {
-	return callControl[[]cluster.Loss](a, rpc.KindRecover, recoverTimeout, req)
+// Recover describes the groups that have lost their majority and the known losses, and does what the request says.
+func (a *Agent) Recover(req cluster.RecoverRequest) (cluster.Recovery, error) {
+	plan, err := callControl[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
+	if err == nil && (req.AcceptLoss || len(req.Groups) > 0) {
+		_, _ = a.Fresh(statusTimeout) // so that this node's next read shows it
+	}
+	return plan, err
 }
 
 // Status returns the control leader's picture of the cluster.

@@ -19,10 +19,13 @@ import (
 
 const founderTimeout = 500 * time.Millisecond
 
-// founder is a control member's account of itself before the cluster exists.
+// founder is a control member's account of itself, for when control has no leader.
 type founder struct {
 	cluster.Identity
 	Cluster string
+	// Running is its replica of control, and Aside those that it has set aside.
+	Running uint64
+	Aside   []uint64
 }
 
 func waitingFor(format string, args ...any) error {
@@ -30,7 +33,16 @@ func waitingFor(format string, args ...any) error {
 }
 
 func (s *Service) serveFounder(string, none) (founder, error) {
-	return founder{s.identity(), s.agent.View().Cluster}, nil
+	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster}
+	if r := s.host.Replica(cluster.ControlGroup); r != nil {
+		f.Running = r.ID
+	}
+	for _, a := range s.host.Aside() {
+		if a.Group == cluster.ControlGroup {
+			f.Aside = append(f.Aside, a.Replica)
+		}
+	}
+	return f, nil
 }
 
 func (s *Service) serveInit(_ string, req cluster.InitRequest) (none, error) {

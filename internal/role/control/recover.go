@@ -10,57 +10,101 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// A lost majority never heals by itself, since the missing members may hold acknowledged points. Only an
-// operator's request runs the code in this file.
+// A group that has lost its majority is rebuilt from its best copy. While a member is missing, that takes an
+// operator's request, since the member may hold acknowledged points. Once every member has shown what it has, there
+// is nothing to wait for.
 
-const (
-	// electionPatience is how long control may be without a leader before its majority counts as lost.
-	electionPatience = 3 * time.Second
-)
+// electionPatience is how long a group may be without a leader before its majority counts as lost.
+const electionPatience = 3 * time.Second
 
-func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) ([]cluster.Loss, error) {
+func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan cluster.Recovery, err error) {
 	if _, err := s.agent.Fresh(electionPatience); err != nil {
 		loss, err := s.recoverControl(slices.Contains(req.Groups, cluster.ControlGroup))
-		return []cluster.Loss{loss}, err
+		if err == nil && req.AcceptLoss && !loss.Recovered {
+			err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
+		}
+		return cluster.Recovery{Losses: []cluster.Loss{loss}}, err
 	}
 	l, err := s.leading()
 	if err != nil {
-		return nil, err
+		return plan, err
 	}
 	if l.listened() < downAfter {
-		return nil, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+		return plan, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}
-	var losses []cluster.Loss
 	err = l.amend(func(d *draft) (err error) {
-		losses, err = l.recoverGroups(d, req.Groups)
+		plan.Losses, err = l.recoverGroups(d, req.Groups)
 		return err
 	})
-	return losses, err
+	if err != nil {
+		return plan, err
+	}
+	err = l.amend(func(d *draft) error {
+		plan.Lost, plan.SetAside = l.reviewGaps(d, req.AcceptLoss)
+		return nil
+	})
+	return plan, err
+}
+
+// watchControl rebuilds control once most of its members have set their replicas aside, if every node answers.
+func (s *Service) watchControl() {
+	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
+		if r := s.host.Replica(cluster.ControlGroup); r != nil && r.Report().CaughtUp {
+			patience = sched.After(s.rt, electionPatience)
+		}
+		if patience.Left() > 0 || !s.controlIsStranded() {
+			continue
+		}
+		patience = sched.After(s.rt, electionPatience)
+		if loss, err := s.recoverControl(false); err != nil || len(loss.Missing) > 0 {
+			continue
+		}
+		if _, err := s.recoverControl(true); err != nil {
+			s.log.Error("cannot rebuild the control group", "error", err)
+		}
+	}
+}
+
+// controlIsStranded asks the members only on the first of them, which is the one that would rebuild the group.
+func (s *Service) controlIsStranded() bool {
+	view := s.agent.View()
+	if !view.Formed() {
+		return false
+	}
+	members := view.Groups[cluster.ControlGroup].Members
+	if slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Node < s.host.Name }) {
+		return false
+	}
+	founders, _ := s.founders()
+	aside := 0
+	for _, m := range members {
+		switch {
+		case slices.ContainsFunc(founders, func(f founder) bool { return slices.Contains(f.Aside, m.Replica) }):
+			aside++
+		case !slices.ContainsFunc(founders, func(f founder) bool { return f.Running == m.Replica }):
+			return false
+		}
+	}
+	return 2*aside >= len(members)
 }
 
 // recoverGroups describes every data group that has lost its majority, and drafts the recovery of the chosen.
 func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cluster.Loss, err error) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
-	var moves []cluster.Change
 	for _, g := range d.view.Groups[1:] {
-		loss, heir, lost := assess(d.view, g, reports)
-		if !lost || leaders[g.ID].Leads {
-			continue
-		}
-		loss.Recovered = slices.Contains(chosen, g.ID)
-		losses = append(losses, loss)
+		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
 		switch {
-		case loss.Recovered && loss.Survivor != "":
-			d.setGroup(l.rebuilt(d.view, g, heir))
-		case loss.Recovered:
-			for _, p := range d.view.Timeline.Current() {
-				if p.Group == g.ID {
-					moves = append(moves, cluster.Change{Move: p.ID})
-				}
+		case w.lost() && !leaders[g.ID].Leads:
+			losses = append(losses, w.describe(d.view, wanted))
+			if wanted {
+				err = cmp.Or(err, l.rebuild(d, w))
 			}
+		case wanted && g.RebuiltAt != 0:
+			losses = append(losses, cluster.Loss{Group: g.ID, Effect: "It has been rebuilt already.", Recovered: true})
 		}
 	}
 	for _, id := range chosen {
@@ -68,55 +112,220 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cl
 			return nil, rpc.Errorf(rpc.Conflict, "group %d has not lost its majority, so nothing was recovered", id)
 		}
 	}
-	if len(moves) > 0 {
-		err = l.abandon(d, moves)
-	}
 	return losses, err
 }
 
-// assess finds the member with the most up-to-date log, and what the others may have had beyond it.
-func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) (loss cluster.Loss, heir cluster.Member, lost bool) {
-	var best cluster.ReplicaReport
-	loss.Group = g.ID
-	for _, m := range g.Members {
-		r := replicaOf(reports[m.Node], m)
-		switch {
-		case r.LastIndex == 0:
-			loss.Missing = append(loss.Missing, m.Node)
-		case cmp.Or(cmp.Compare(r.LastTerm, best.LastTerm), cmp.Compare(r.LastIndex, best.LastIndex)) > 0:
-			best, heir, loss.Survivor = r, m, m.Node
+// noteLeaderless keeps l.leaderless up to date.
+func (l *leader) noteLeaderless(view *cluster.View, reports map[string]*cluster.Report) {
+	leaders, since := leadersOf(reports), map[timeline.GroupID]time.Duration{}
+	for _, g := range view.Groups[1:] {
+		if !leaders[g.ID].Leads {
+			since[g.ID] = cmp.Or(l.leaderless[g.ID], l.rt.Elapsed())
 		}
 	}
+	l.leaderless = since
+}
+
+// unledFor returns for how long a group has had no leader, at the least.
+func (l *leader) unledFor(group timeline.GroupID) time.Duration {
+	now := l.rt.Elapsed()
+	return now - cmp.Or(l.leaderless[group], now)
+}
+
+// rebuildStranded drafts the recovery of the groups whose members are all there, with most of them set aside.
+func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (err error) {
+	for _, g := range d.view.Groups[1:] {
+		if l.unledFor(g.ID) < electionPatience {
+			continue
+		}
+		if w := assess(d.view, g, reports); w.lost() && len(w.absent) == 0 && len(w.aside) > 0 {
+			err = cmp.Or(err, l.rebuild(d, w))
+		}
+	}
+	return err
+}
+
+// relic is what a node has of a group: a replica that runs, or a copy that is set aside.
+type relic struct {
+	cluster.AsideReport
+	node string
+}
+
+// outranks reports whether r is the better copy to go on from. Raft's own rule decides, unless the histories have
+// parted and one has committed beyond the other's end.
+func (r relic) outranks(other relic) bool {
+	if ahead, behind := r.Commit > other.LastIndex, other.Commit > r.LastIndex; ahead || behind {
+		return ahead
+	}
+	order := cmp.Or(cmp.Compare(r.LastTerm, other.LastTerm), cmp.Compare(r.LastIndex, other.LastIndex))
+	return order > 0 || order == 0 && r.Whole && !other.Whole
+}
+
+// wreck is what is left of a group.
+type wreck struct {
+	group          cluster.Group
+	reports        map[string]*cluster.Report
+	running, aside []relic
+	absent         []cluster.Member // those that have nothing to show
+	heir           relic            // its node is "" if there is no copy
+}
+
+func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) wreck {
+	w := wreck{group: g, reports: reports}
+	for _, m := range g.Members {
+		r := replicaOf(reports[m.Node], m)
+		copies := copiesOf(reports[m.Node], g.ID)
+		copies = slices.DeleteFunc(copies, func(c relic) bool { return c.Replica != m.Replica })
+		switch {
+		case len(copies) > 0:
+			w.aside = append(w.aside, best(copies))
+		case r.LastIndex > 0:
+			w.running = append(w.running, relic{cluster.AsideReport{
+				ID: m.Replica, Replica: m.Replica, Whole: true, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Floor: r.Floor,
+			}, m.Node})
+		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
+			w.absent = append(w.absent, m)
+		}
+	}
+	if w.heir = best(slices.Concat(w.running, w.aside)); w.heir.node == "" {
+		// Only the copy of a former member is left, if any. It cannot know what came after it.
+		var former []relic
+		for _, n := range view.Nodes {
+			former = append(former, copiesOf(reports[n.Name], g.ID)...)
+		}
+		w.heir = best(former)
+		w.heir.Whole = false
+	}
+	return w
+}
+
+// copiesOf returns what a report, which may be nil, has set aside of a group.
+func copiesOf(report *cluster.Report, group timeline.GroupID) (copies []relic) {
+	if report == nil {
+		return nil
+	}
+	for _, a := range report.Aside {
+		if a.Group == group {
+			copies = append(copies, relic{a, report.Name})
+		}
+	}
+	return copies
+}
+
+func best(relics []relic) (found relic) {
+	for _, r := range relics {
+		if r.LastIndex > 0 && r.outranks(found) {
+			found = r
+		}
+	}
+	return found
+}
+
+func (w wreck) lost() bool { return 2*len(w.running) <= len(w.group.Members) }
+
+// gap returns what rebuilding the group is known to cost. Its Needed is 0 if that is nothing. Every majority has a
+// member among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on
+// from whole copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
+func (w wreck) gap() cluster.Gap {
+	gap := cluster.Gap{From: w.heir.Floor, Needed: int64(len(w.group.Staying())+1) / 2}
+	doubted := !w.heir.Whole
+	for _, m := range w.absent {
+		gap.GivenUp = append(gap.GivenUp, m.Replica)
+	}
+	for _, r := range slices.Concat(w.running, w.aside) {
+		if r.Whole {
+			gap.Needed--
+		} else {
+			gap.GivenUp, doubted = append(gap.GivenUp, r.Replica), true
+		}
+	}
+	if !doubted || gap.Needed <= 0 {
+		return cluster.Gap{}
+	}
+	return gap
+}
+
+func (w wreck) describe(view *cluster.View, recovered bool) cluster.Loss {
+	loss := cluster.Loss{Group: w.group.ID, Survivor: w.heir.node, Recovered: recovered}
+	for _, m := range w.absent {
+		loss.Missing = append(loss.Missing, m.Node)
+	}
 	for _, p := range view.Timeline.Partitions() {
-		if p.Group == g.ID && p.Until > best.Floor {
+		if p.Group == w.group.ID && p.Until > w.heir.Floor {
 			loss.Partitions = append(loss.Partitions, p.ID)
 		}
 	}
-	loss.Effect = "No copy is left. The future of its ranges moves to other groups, and reads of its past keep failing."
-	if loss.Survivor != "" {
-		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on that only the missing nodes had are lost; earlier ones are all there.",
-			loss.Survivor, time.Unix(0, best.Floor).UTC().Format(time.RFC3339))
+	from := time.Unix(0, w.heir.Floor).UTC().Format(time.RFC3339)
+	switch {
+	case w.heir.node == "":
+		loss.Effect = "No copy is left. The group starts again, empty, and reads of its past say that points are missing."
+	case w.gap().Needed > 0:
+		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on may be missing, and reads of them say so; earlier ones are all there.", w.heir.node, from)
+	default:
+		loss.Effect = fmt.Sprintf("The copy on %s goes on. Points stamped from %s on that only the missing nodes had are lost; earlier ones are all there.", w.heir.node, from)
 	}
-	return loss, heir, 2*len(loss.Missing) >= len(g.Members)
+	return loss
 }
 
-// rebuilt returns the group as one member that takes over the heir's log. Its id is new, so the old members
-// are strangers to it if they come back. The planner then adds members as to any group that is short of them.
-func (l *leader) rebuilt(view *cluster.View, g cluster.Group, heir cluster.Member) cluster.Group {
-	l.log.Warn("rebuilding a group from one copy", "group", g.ID, "survivor", heir.Node)
-	g = l.changed(view, cluster.Group{ID: g.ID, Live: g.Live}, planner.GroupChange{Add: []string{heir.Node}, Leader: heir.Node})
-	g.Members[0].Inherits, g.Members[0].WitnessFrom = heir.Replica, floorMilli(l.agent.NextHorizon())
-	return g
+// rebuild drafts the group as one member that takes over the heir's log, or else starts an empty one. Its id is new,
+// so the old members are strangers to it if they come back. The planner then adds members as to any group that is
+// short of them.
+func (l *leader) rebuild(d *draft, w wreck) error {
+	home := cmp.Or(w.heir.node, w.newHome(d.view))
+	if home == "" {
+		return rpc.Errorf(rpc.Conflict, "no store is up to take group %d, so nothing was recovered; start one on an empty disk", w.group.ID)
+	}
+	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
+	old, horizon := w.group, floorMilli(l.agent.NextHorizon())
+	g := cluster.Group{ID: old.ID, Live: old.Live, RebuiltAt: max(horizon, old.RebuiltAt+1), Gaps: old.Gaps, ReckonedAt: old.ReckonedAt}
+	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
+	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
+	g.Members[0].Inherits, g.Members[0].WitnessFrom = w.heir.ID, horizon
+	if gap := w.gap(); gap.Needed > 0 {
+		// It took no point beyond the horizon of the moment when it was last led.
+		gap.ID, gap.Until = l.rt.Rand()|1, floorMilli(horizon-int64(l.unledFor(g.ID)))
+		if w.mayLive(d.view) {
+			gap.Until = timeline.Open
+		}
+		l.declare(&g, gap)
+	}
+	d.setGroup(g)
+	return nil
 }
 
-// abandon ends partitions that have no witness left. No pledge outlives its store by more than a lead.
-func (l *leader) abandon(d *draft, moves []cluster.Change) error {
-	l.mu.Lock()
-	scheme, err := l.planner.Resolve(d.view, moves)
-	l.mu.Unlock()
-	if err != nil {
-		return err
+// mayLive reports whether the members that are given up may be cut off, with a router that they go on serving.
+func (w wreck) mayLive(view *cluster.View) bool {
+	silent := 0
+	for _, m := range w.absent {
+		if w.reports[m.Node] == nil {
+			silent++
+		}
 	}
-	scheme.Reason, scheme.Effective = "recovered: the group has no copy left", earliestThreshold(d.view)
-	return d.addScheme(scheme)
+	return 2*silent > len(w.group.Members) && routerIsSilent(view, w.reports)
+}
+
+func routerIsSilent(view *cluster.View, reports map[string]*cluster.Report) bool {
+	return slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return reports[n.Name] == nil })
+}
+
+// newHome returns a store that can take a group with no copy, or "". It prefers those that had one, which the lost
+// replicas have left with room, and spreads groups over the rest.
+func (w wreck) newHome(view *cluster.View) string {
+	g := w.group
+	var former, others []string
+	for _, n := range view.Nodes {
+		switch {
+		case !n.Has(cluster.Store) || w.reports[n.Name] == nil || n.Retiring:
+		case slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == n.Name }):
+			former = append(former, n.Name)
+		default:
+			others = append(others, n.Name)
+		}
+	}
+	for _, names := range [][]string{former, others} {
+		if len(names) > 0 {
+			return names[int(g.ID)%len(names)]
+		}
+	}
+	return ""
 }

@@ -75,6 +75,9 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 	if old.Report != nil && old.Addr != report.Addr && now-old.at < downAfter {
 		return rpc.Errorf(rpc.Conflict, "the name %s is in use by the node at %s", report.Name, old.Addr)
 	}
+	if err := l.checkName(view, report, now); err != nil {
+		return err
+	}
 	l.reports[report.Name] = heard{report, now}
 	l.planner.Observe(now, report)
 	return nil

@@ -56,6 +56,7 @@ func (s *Service) Start() {
 	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindToken, (*leader).token)
 	s.rt.Go(s.standby)
+	s.rt.Go(s.watchControl)
 }
 
 // none is the request or the reply of a call that has none.

@@ -68,7 +68,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.Problems = append(l.historyProblems(), problemsOf(view, reports)...)
+	status.Problems = slices.Concat(l.historyProblems(), gapProblems(view), problemsOf(view, reports))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.Rates = l.planner.Rates()

@@ -19,9 +19,14 @@ const (
 	outagePatience = 10
 )
 
+// RepairDelay returns how long one node may be down before its replicas are rebuilt elsewhere.
+func RepairDelay(s *cluster.Settings) time.Duration {
+	return min(max(s.LateWindow/15, 15*time.Second), 5*time.Minute)
+}
+
 // patience returns how long a node may be down before its replicas are rebuilt elsewhere.
 func (r *roster) patience() time.Duration {
-	wait := min(max(r.view.Settings.LateWindow/15, 15*time.Second), 5*time.Minute)
+	wait := RepairDelay(&r.view.Settings)
 	// The nodes of a zone do not all return at once, so an outage counts for a while after it has eased.
 	p := r.planner
 	if r.outage() {

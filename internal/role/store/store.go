@@ -54,6 +54,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
+	agent.Endpoint.HandleBlocking(rpc.KindSalvage, s.serveSalvage)
 	agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
 	return s, nil
 }

@@ -42,6 +42,7 @@ const (
 	KindTimeline   // a page of a long stretch of the timeline
 	KindMaintain
 	KindAcceptClocks
+	KindSalvage // points from a copy that was set aside
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

@@ -23,7 +23,7 @@ type Control interface {
 	Plan() (*timeline.Scheme, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	Retire(name string) error
-	Recover(cluster.RecoverRequest) ([]cluster.Loss, error)
+	Recover(cluster.RecoverRequest) (cluster.Recovery, error)
 	Configure(from, to cluster.Settings) error
 	Token(cluster.TokenRequest) error
 }

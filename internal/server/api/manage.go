@@ -68,8 +68,12 @@ func (m manager) recover(r *http.Request) (any, error) {
 	if err := readJSON(r, &request); err != nil {
 		return nil, err
 	}
-	losses, err := m.control.Recover(request)
-	return map[string]any{"losses": append([]cluster.Loss{}, losses...)}, err
+	plan, err := m.control.Recover(request)
+	// An empty list is not null.
+	return cluster.Recovery{
+		Losses: append([]cluster.Loss{}, plan.Losses...), Lost: append([]cluster.Missing{}, plan.Lost...),
+		SetAside: append([]cluster.SetAside{}, plan.SetAside...),
+	}, err
 }
 
 func (m manager) formedView() (*cluster.View, error) {

@@ -192,15 +192,15 @@ paths:
         default: *error
   /v1/recover:
     post:
-      summary: Rebuild the named groups (0 is control) without their missing members. With none named, only list what that would cost
+      summary: Rebuild the named groups (0 is control) without their missing members. With accept_loss, give up on the spans that are known to lack points. With neither, only list what that would cost
       x-scope: admin
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}}}
+            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, accept_loss: {type: boolean}}}
             example: {groups: []}
       responses:
-        "200": {description: The groups without a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
+        "200": {description: "The groups without a majority, the known losses and the copies that are set aside", content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
         default: *error
   /v1/settings:
     get: {summary: The cluster's settings, x-scope: read, responses: *settings}
@@ -427,7 +427,7 @@ components:
         begins: {type: array, items: {type: object, properties: {start: *text, end: *text, replicas: *texts}}}
     Losses:
       type: object
-      required: [losses]
+      required: [losses, lost, set_aside]
       properties:
         losses:
           type: array
@@ -440,6 +440,28 @@ components:
               partitions: {type: array, nullable: true, items: {type: integer}}
               effect: {type: string}
               recovered: {type: boolean}
+        lost:
+          type: array
+          items:
+            type: object
+            properties:
+              group: {type: integer}
+              start: {type: string}
+              end: {type: string}
+              from: {type: string, format: date-time}
+              until: {type: string, format: date-time, nullable: true}
+              accepted: {type: boolean}
+        set_aside:
+          type: array
+          items:
+            type: object
+            properties:
+              node: {type: string}
+              group: {type: integer}
+              folder: {type: string}
+              reason: {type: string}
+              surplus: {type: boolean}
+              released: {type: boolean}
     InitRequest:
       type: object
       additionalProperties: false

@@ -147,11 +147,11 @@ func (t *trial) loseMajority(h *host) {
 		via := pick(t.World, t.with(cluster.Router)...)
 		err := t.ask(via, func() error {
 			var request cluster.RecoverRequest
-			losses, err := via.node.Agent.Recover(request)
-			for _, loss := range losses {
+			plan, err := via.node.Agent.Recover(request)
+			for _, loss := range plan.Losses {
 				request.Groups = append(request.Groups, loss.Group)
 			}
-			if len(losses) > 0 {
+			if len(plan.Losses) > 0 {
 				t.log.Warn("FAULT recovering", "groups", request.Groups)
 				_, err = via.node.Agent.Recover(request)
 				t.Sleep(witnessTime)

@@ -1,0 +1,170 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// closedKept is how many ids of closed gaps a group's record keeps. They are needed only until the nodes have acted.
+const closedKept = 32
+
+// recordCopies acts on what the nodes say of the copies that they have set aside, and the leaders of routers' echoes.
+func (l *leader) recordCopies(d *draft) error {
+	reports := l.fresh(downAfter)
+	l.noteLeaderless(d.view, reports)
+	if l.listened() < downAfter {
+		return nil
+	}
+	copies, shown := map[timeline.GroupID][]relic{}, map[timeline.GroupID][]cluster.Gap{}
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		for _, a := range reports[name].Aside {
+			copies[a.Group], shown[a.Group] = append(copies[a.Group], relic{a, name}), append(shown[a.Group], a.Surplus)
+		}
+		for _, r := range reports[name].Replicas {
+			if r.Lacks.ID != 0 {
+				shown[r.Group] = append(shown[r.Group], r.Lacks)
+			}
+		}
+	}
+	for _, old := range d.view.Groups {
+		if len(old.Gaps)+len(shown[old.ID]) == 0 {
+			continue
+		}
+		g := old
+		g.Members, g.Gaps = slices.Clone(g.Members), slices.Clone(g.Gaps)
+		l.openGaps(&g, shown[g.ID], routerIsSilent(d.view, reports))
+		for _, c := range copies[g.ID] {
+			unbind(&g, c, d.view)
+			closeGaps(&g, c)
+		}
+		if !reflect.DeepEqual(g, old) {
+			d.setGroup(g)
+		}
+	}
+	if d.Revision > d.view.Revision {
+		return nil
+	}
+	return l.rebuildStranded(d, reports)
+}
+
+// unbind marks a member that stood aside by itself as having lost its disk, so that the planner replaces it.
+func unbind(g *cluster.Group, c relic, view *cluster.View) {
+	for i, m := range g.Members {
+		if m.Replica == c.Replica && view.Intact(m) {
+			g.Members[i].Disk = 0
+		}
+	}
+}
+
+// openGaps declares the gaps that are news, and ends those that can no longer grow.
+func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, routerIsSilent bool) {
+	horizon := floorMilli(l.agent.NextHorizon())
+	for i := range g.Gaps {
+		if g.Gaps[i].Until == timeline.Open && !routerIsSilent {
+			g.Gaps[i].Until = horizon
+		}
+	}
+	for _, gap := range shown {
+		i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
+		switch {
+		case gap.ID == 0 || g.ID == cluster.ControlGroup || slices.Contains(g.Closed, gap.ID):
+		case i < 0:
+			gap.Until = cmp.Or(gap.Until, horizon)
+			l.declare(g, gap)
+		case gap.Until != 0: // salvage has left only this much
+			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
+		}
+	}
+}
+
+func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
+	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, gap.From).UTC())
+	g.Gaps = slices.Concat(g.Gaps, []cluster.Gap{gap})
+	g.ReckonedAt = max(l.agent.NextHorizon(), g.ReckonedAt+1)
+}
+
+// closeGaps counts a copy, all of which the group now holds, toward the gaps that it names.
+func closeGaps(g *cluster.Group, c relic) {
+	for _, id := range c.Closes {
+		i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == id })
+		if i < 0 {
+			continue
+		}
+		gap := &g.Gaps[i]
+		if at := slices.Index(gap.GivenUp, c.Replica); at >= 0 {
+			gap.GivenUp, gap.Needed = slices.Concat(gap.GivenUp[:at], gap.GivenUp[at+1:]), gap.Needed-1
+		}
+		if gap.Needed == 0 {
+			g.Gaps = slices.Delete(g.Gaps, i, i+1)
+			noteClosed(g, id)
+		}
+	}
+}
+
+func noteClosed(g *cluster.Group, id uint64) {
+	if !slices.Contains(g.Closed, id) {
+		g.Closed = slices.Concat(g.Closed[max(0, len(g.Closed)+1-closedKept):], []uint64{id})
+	}
+}
+
+// reviewGaps lists what is known to be missing, and the copies that are set aside. If the loss is accepted, it drafts
+// the end of every gap, and the release of the copies that were kept for it.
+func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, aside []cluster.SetAside) {
+	reports := l.fresh(downAfter)
+	leaders := leadersOf(reports)
+	for _, g := range d.view.Groups {
+		lost = append(lost, missingOf(d.view, &g, accept)...)
+		gaps, closed := g.Gaps, g.Closed
+		for _, n := range d.view.Nodes {
+			for _, c := range copiesOf(reports[n.Name], g.ID) {
+				// A group with no leader may yet be rebuilt from the copy.
+				released := accept && leaders[g.ID].Leads && (len(gaps) > 0 || c.Surplus.ID != 0)
+				aside = append(aside, cluster.SetAside{
+					Node: n.Name, Group: g.ID, Folder: cluster.AsideFolder(g.ID, c.ID), Reason: c.Reason, Surplus: c.Surplus.ID != 0, Released: released,
+				})
+				if released {
+					noteClosed(&g, c.ID)
+				}
+			}
+		}
+		if accept && (len(gaps) > 0 || !slices.Equal(closed, g.Closed)) {
+			l.log.Warn("an operator has accepted the loss of points", "group", g.ID)
+			for _, gap := range gaps {
+				noteClosed(&g, gap.ID)
+			}
+			g.Gaps = nil
+			d.setGroup(g)
+		}
+	}
+	return lost, aside
+}
+
+func missingOf(view *cluster.View, g *cluster.Group, accepted bool) (lost []cluster.Missing) {
+	for _, s := range view.LostBy(g, point.Selector{To: math.MaxInt64}) {
+		m := cluster.Missing{Group: g.ID, Start: s.Keys.Start, End: s.Keys.End, From: time.Unix(0, s.From).UTC(), Accepted: accepted}
+		if s.Until != timeline.Open {
+			m.Until = new(time.Unix(0, s.Until).UTC())
+		}
+		lost = append(lost, m)
+	}
+	return lost
+}
+
+// gapProblems returns the status's word on what is known to be missing.
+func gapProblems(view *cluster.View) []cluster.Problem {
+	lost := view.Lost(point.Selector{To: math.MaxInt64})
+	if len(lost) == 0 {
+		return nil
+	}
+	message := fmt.Sprintf("Points are known to be missing from %d spans, and reads that touch one say so. `wattshed recover --dry-run` lists them.", len(lost))
+	return []cluster.Problem{{Kind: "points_lost", Message: message}}
+}
