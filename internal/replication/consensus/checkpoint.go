@@ -17,6 +17,10 @@ const (
 	// log, or after this many bytes of entries.
 	checkpointTicks = 600
 	checkpointBytes = 1 << 30
+	// The log must not use up a full disk's reserve, or no checkpoint could be written to free it. So segments then
+	// end after tightTicks, and a group with less than quietBytes to save takes a checkpoint as often.
+	tightTicks = 20
+	quietBytes = 1 << 20
 	// checkpointsHeld is how many checkpoints back a leader keeps its log for a follower that lags.
 	checkpointsHeld = 3
 
@@ -45,7 +49,9 @@ func (r *Replica) wantCheckpoint(index uint64) {
 func (r *Replica) maybeCheckpoint() {
 	r.mu.Lock()
 	saved, saving := r.note.Checkpoint.Index, r.saving
-	due := r.applied > saved && (r.ticks-r.savedAt >= checkpointTicks || r.unsavedBytes >= checkpointBytes ||
+	age := r.ticks - r.savedAt
+	tight := age >= tightTicks && r.unsavedBytes < quietBytes && r.host.full()
+	due := r.applied > saved && (age >= checkpointTicks || tight || r.unsavedBytes >= checkpointBytes ||
 		saved < r.wantedIndex && r.applied >= r.wantedIndex)
 	r.mu.Unlock()
 	if saving || !due && !r.machine.WantsCheckpoint() {

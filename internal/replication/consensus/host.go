@@ -212,7 +212,16 @@ func (h *Host) tickLoop() {
 			h.saveMarks()
 			h.releaseLog()
 		}
+		if n%tightTicks == 0 && h.full() {
+			h.wal.EndSegment()
+		}
 	}
+}
+
+// full reports whether the node's disk is down to its reserve.
+func (h *Host) full() bool {
+	node := h.view.Load().Node(h.Name)
+	return node != nil && node.Full
 }
 
 // releaseLog lets go of the segments that no replica needs.

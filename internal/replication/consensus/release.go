@@ -167,9 +167,8 @@ func (c *Copy) closable(group *cluster.Group) (ids []uint64) {
 // needless reports whether a group that holds all of a copy has no more use for it. It has while it has a gap, and
 // until it is back at full strength, unless the copy stands in the way of that.
 func (c *Copy) needless(view *cluster.View, group *cluster.Group, a account) bool {
-	node := view.Node(c.host.Name)
 	strong := a.Voters >= len(group.Members) && (group.ID == cluster.ControlGroup || a.Voters >= view.Settings.Replicas)
-	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || node != nil && node.Full && a.Voters > 1)
+	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || c.host.full() && a.Voters > 1)
 }
 
 // release removes a copy. Its folder is renamed first, so that a crash leaves no part of one.

@@ -23,11 +23,8 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 	if r.leader == 0 {
 		in.leader.bereaved = true // an election is no reason to wake
 	}
-	if group != nil {
-		node := r.host.view.Load().Node(r.host.Name)
-		in.spare, in.full = r.spare(group), node != nil && node.Full
-	}
-	r.assume(r.rester.next(in))
+	in.spare, in.full = group != nil && r.spare(group), r.host.full()
+	r.assume(r.next(in))
 	if r.resting() && r.copyDue() {
 		r.wake.Notify()
 	}
@@ -40,7 +37,7 @@ func (r *Replica) spare(group *cluster.Group) bool {
 }
 
 // rouse makes the replica apply its log.
-func (r *Replica) rouse() { r.assume(r.rester.roused(r.ticks, r.committed)) }
+func (r *Replica) rouse() { r.assume(r.roused(r.ticks, r.committed)) }
 
 func (r *Replica) assume(next rester) {
 	changed := next.duty != r.duty

@@ -358,7 +358,13 @@ components:
         retained_from: *time
         next: *text
         explain: {type: object}
+        warnings: {type: array, items: *text}
         error: *text
+        message: *text
+        lost:
+          type: array
+          description: The spans of the range that are known to lack points
+          items: {type: object, properties: {start: *text, end: *text, from: *time, until: *time}}
         complete: *flag
     Row:
       type: object

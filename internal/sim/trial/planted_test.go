@@ -143,7 +143,7 @@ var plantedBugs = map[string][]edit{
 // restingBugs are planted in the same way, and left to the restful trials.
 var restingBugs = map[string][]edit{
 	"skip the entries that were logged at rest": {
-		{"replication/consensus/rest.go", "\tif r.resting {\n\t\tr.resting, r.stirring,", "\tif r.resting {\nr.applied = r.committed\nr.resting, r.stirring,"},
+		{"replication/consensus/rest.go", "\tr.rester = next\n", "if r.resting() && changed {\nr.applied = r.committed\n}\nr.rester = next\n"},
 	},
 	"take a copy for all that has been logged": {
 		{"replication/consensus/rest.go", "\t\tr.adopt(cp)", "r.locked(func() { cp.Index = r.committed })\nr.adopt(cp)"},

@@ -189,6 +189,16 @@ func (l *Log) Release(segment uint64) {
 	}
 }
 
+// EndSegment starts a new segment ahead of time, so that the last can be released sooner. It does nothing
+// until the last has its file and a write.
+func (l *Log) EndSegment() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.dirty && l.last().file != nil {
+		l.roll()
+	}
+}
+
 // Segment returns the number of the segment that takes the next write.
 func (l *Log) Segment() uint64 {
 	l.mu.Lock()
