@@ -33,35 +33,51 @@ func (p Point) AppendLine(dst []byte, meterTag string) ([]byte, error) {
 	if len(p.Values) == 0 {
 		return dst, errors.New("the point has no values")
 	}
-	line := appendEscaped(append(dst, anyMeasurement+","...), meterTag)
-	line = appendEscaped(append(line, '='), p.Meter)
-	if !spellable(p.Meter) {
+	line, _ := appendName(append(dst, anyMeasurement+","...), meterTag)
+	line, ok := appendName(append(line, '='), p.Meter)
+	if !ok {
 		return dst, fmt.Errorf("line protocol cannot carry the meter id %q", p.Meter)
 	}
 	separator := byte(' ')
 	for _, v := range p.Values {
-		if !spellable(v.Field) {
+		if line, ok = appendName(append(line, separator), v.Field); !ok {
 			return dst, fmt.Errorf("line protocol cannot carry the field name %q", v.Field)
 		}
-		line = appendEscaped(append(line, separator), v.Field)
-		line = strconv.AppendFloat(append(line, '='), v.Value, 'g', -1, 64)
-		separator = ','
+		line, separator = appendValue(append(line, '='), v.Value), ','
 	}
 	return append(strconv.AppendInt(append(line, ' '), p.Time.UnixNano(), 10), '\n'), nil
 }
 
-// spellable reports whether a name survives escaping. A line break would end
+var special = [256]bool{',': true, ' ': true, '=': true, '\r': true, '\n': true}
+
+// appendName escapes a name, and reports whether it survives that. A line break would end
 // the line, and a final backslash would escape the separator after it.
-func spellable(name string) bool {
-	return !strings.ContainsAny(name, "\r\n") && !strings.HasSuffix(name, `\`)
+func appendName(dst []byte, name string) ([]byte, bool) {
+	start := 0
+	for i := range len(name) {
+		if c := name[i]; special[c] {
+			if c == '\r' || c == '\n' {
+				return dst, false
+			}
+			dst, start = append(append(dst, name[start:i]...), '\\'), i
+		}
+	}
+	return append(dst, name[start:]...), !strings.HasSuffix(name, `\`)
 }
 
-func appendEscaped(dst []byte, name string) []byte {
-	for i := range len(name) {
-		if c := name[i]; c == ',' || c == ' ' || c == '=' {
-			dst = append(dst, '\\')
-		}
-		dst = append(dst, name[i])
+// appendValue appends the shortest text that reads back as v. A meter's values have few decimals, and need no search for it.
+func appendValue(dst []byte, v float64) []byte {
+	thousandths := uint32(v*1000 + 0.5)
+	if !(v > 0 && v < 1e6) || float64(thousandths)/1000 != v {
+		return strconv.AppendFloat(dst, v, 'g', -1, 64)
+	}
+	dst = strconv.AppendUint(dst, uint64(thousandths/1000), 10)
+	rest := thousandths % 1000
+	if rest != 0 {
+		dst = append(dst, '.')
+	}
+	for ; rest != 0; rest = rest % 100 * 10 {
+		dst = append(dst, byte('0'+rest/100))
 	}
 	return dst
 }

@@ -131,6 +131,7 @@ func TestABrokenRowCostsOnlyItself(t *testing.T) {
 		{"time,load,voltage / " + at + ",8,25,", Options{}, "more cells than the header"},
 		{"time,load,voltage / " + at + ",8,25,", Options{Decimal: '.'}, "[{voltage 25} {load 8}]"},
 		{"time,load,voltage / " + at + ",8.5,25, / " + at + ",8,5,,", Options{}, "{load 8.5} / refused"},
+		{"time,load / Title,, / 1," + at + ",8", Options{}, "refused: line 2 / {load 8}"},
 		{"time,load, / " + at + ",8,5 / " + at + ",8,fine", Options{}, "refused / {load 8}"},
 		{"meter,time,load / \"a," + at + ",1 / b," + at + ",2 / \"c\"," + at + ",3", Options{}, "refused: line 2: a quote / b 2 / c 2"},
 		{"time,load,note / " + at + ",1,\"a / " + at + ",2,b\" / " + at + ",3,\"c", Options{}, "refused: line 2 / {load 2} / refused: line 4"},

@@ -68,6 +68,7 @@ type Reader struct {
 	// ahead begins with the row that is being read.
 	ahead   []record
 	cells   []string
+	goodID  string // the last that was checked
 	times   timeReader
 	courses map[string]course
 	// datesSuffice is set once the file has shown that its bare dates lack no time of day.
@@ -214,8 +215,11 @@ func (r *Reader) point() (p client.Point, err error) {
 		if slices.Contains(r.peek(0).garbled, r.shape.rowNames+r.header.meter) {
 			return p, fmt.Errorf("the meter id %.140s goes on after its closing quote", p.Meter)
 		}
-		if err := checkID(p.Meter); err != nil {
-			return p, err
+		if p.Meter != r.goodID || p.Meter == "" {
+			if err := checkID(p.Meter); err != nil {
+				return p, err
+			}
+			r.goodID = p.Meter
 		}
 	}
 	r.values = r.values[:0]

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // DateOrder says how to read a date such as 01/02/2027 or 01/02/27.
@@ -91,14 +93,20 @@ type timeReader struct {
 	firstDash *[2]time.Duration
 
 	epoch, count, civil, formatted matcher
-	// The last text that was read without an error, and its meaning.
-	lastText string
-	last     stamp
+	// known holds recent texts with their meanings, by hash, since each meter of a file has the same times.
+	known []knownTime
 }
+
+type knownTime struct {
+	text string
+	stamp
+}
+
+const knownTimes = 4096
 
 func newTimeReader(o Options, column string) timeReader {
 	return timeReader{
-		zone: o.Zone, column: column, relative: o.Relative, dash: o.Dash,
+		zone: o.Zone, column: column, relative: o.Relative, dash: o.Dash, known: make([]knownTime, knownTimes),
 		format: o.TimeFormat, stated: o.TimeFormat.name != "", order: o.DateOrder, orderStated: o.DateOrder != "",
 	}
 }
@@ -134,14 +142,15 @@ func (m *matcher) match(pattern *regexp.Regexp, text string) []string {
 }
 
 func (r *timeReader) read(text string) (stamp, error) {
-	if text == r.lastText && text != "" {
-		return r.last, nil
+	known := &r.known[xxhash.Sum64String(text)%knownTimes]
+	if text == known.text && text != "" {
+		return known.stamp, nil
 	}
 	s, err := r.parse(text)
 	if err != nil {
 		return s, fmt.Errorf("the time %.60q %w", text, err)
 	}
-	r.lastText, r.last = text, s
+	*known = knownTime{strings.Clone(text), s}
 	return s, nil
 }
 

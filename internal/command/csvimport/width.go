@@ -24,10 +24,10 @@ type shape struct {
 // cutNumber matches two cells that may be one number with a comma in it.
 var cutNumber = regexp.MustCompile(`^[-+]?(\d+,\d+|\d{1,3},\d{3}\.\d+)$`)
 
-// survey learns the shape at the first row that is wide enough.
+// survey learns the shape at the first row that is more than a title.
 func (r *Reader) survey() error {
 	h, first := &r.header, *r.peek(0)
-	if len(first.cells) < filled(h.names) {
+	if len(first.cells) < filled(h.names) || filled(first.cells) < 2 {
 		return nil
 	}
 	if r.shape.surveyed = true; len(first.cells) <= len(h.names) {
@@ -38,7 +38,7 @@ func (r *Reader) survey() error {
 	}
 	padding, allCut := len(first.cells), h.delimiter == ',' && !r.numbers.stated
 	for i := 0; i < surveyRows && padding > 0 && !r.peek(i).final(); i++ {
-		if cells := r.peek(i).cells; len(cells) >= r.shape.rowNames+filled(h.names) {
+		if cells := r.peek(i).cells; len(cells) >= r.shape.rowNames+filled(h.names) && filled(cells) >= 2 {
 			cells = cells[r.shape.rowNames:]
 			padding, allCut = min(padding, len(cells)-len(h.names)), allCut && h.mayBeCut(cells)
 		}

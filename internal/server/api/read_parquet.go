@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/compress/zstd"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -37,6 +38,8 @@ const (
 	figuresPerField = 4
 )
 
+var parquetCodec = &zstd.Codec{Level: zstd.SpeedFastest}
+
 // parquetFormat spells an answer with the columns of csvFormat. One that fails has no footer, so no reader takes it.
 type parquetFormat struct {
 	form   *readForm
@@ -64,7 +67,7 @@ func (a *appender) Write(p []byte) (int, error) {
 func newParquetFormat(form *readForm, answer *query.Answer) *parquetFormat {
 	p := &parquetFormat{form: form, answer: answer}
 	options := []parquet.WriterOption{
-		parquetSchema(form.idsOnly, answer.Fields), parquet.Compression(&parquet.Zstd), parquet.PageBufferSize(parquetPageBytes),
+		parquetSchema(form.idsOnly, answer.Fields), parquet.Compression(parquetCodec), parquet.PageBufferSize(parquetPageBytes),
 		// fastparquet cannot read all pages of version 2, nor timestamps coded as differences.
 		parquet.DataPageVersion(1),
 	}
