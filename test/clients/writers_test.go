@@ -117,7 +117,7 @@ func telegrafWith(oldNew ...string) func(*testing.T, string, <-chan []reading) {
 		config, socket := filepath.Join(t.TempDir(), "telegraf.conf"), filepath.Join(t.TempDir(), "in")
 		localtest.Must(t, os.WriteFile(config, []byte(strings.NewReplacer(append(oldNew, "tcp://", "unix://")...).Replace(string(example))), 0o600))
 		telegraf := exec.CommandContext(t.Context(), "telegraf", "--config", config)
-		telegraf.Env, telegraf.Stderr = []string{"WATTSHED_URL=" + url, "READINGS_ADDRESS=" + socket}, t.Output()
+		telegraf.Env, telegraf.Stderr = []string{"WATTSHED_URL=" + url, "READINGS_ADDRESS=" + socket, "TELEGRAF_STATE=" + t.TempDir()}, t.Output()
 		localtest.Must(t, telegraf.Start())
 		t.Cleanup(func() { _ = telegraf.Wait() })
 		var input net.Conn

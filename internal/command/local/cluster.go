@@ -103,7 +103,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{config: config, lock: lock}
-	for _, step := range []func(context.Context) error{c.makePlan, c.prepareAccess, c.startPlanned, c.form, c.WaitReady} {
+	for _, step := range []func(context.Context) error{c.makePlan, c.prepareAccess, c.startFounders, c.form, c.startPlanned, c.WaitReady} {
 		if err := step(ctx); err != nil {
 			c.Close()
 			return nil, err
@@ -185,14 +185,26 @@ func (c *Cluster) issueCredentials() (err error) {
 	return errors.Join(rootsErr, tokenErr, keyErr)
 }
 
-// startPlanned saves the plan, and starts those of its processes that have never run.
+// startFounders starts all but the routers, so that no client meets a cluster that is not formed.
+func (c *Cluster) startFounders(context.Context) error {
+	return c.startBut(func(s Spec) bool { return s.Has(cluster.Router) })
+}
+
 func (c *Cluster) startPlanned(context.Context) error {
+	return c.startBut(func(Spec) bool { return false })
+}
+
+// startBut saves the plan, and starts those of its processes that have never run, but for those that are to wait.
+func (c *Cluster) startBut(waits func(Spec) bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.plan.save(c.config.Dir); err != nil {
 		return err
 	}
-	for _, spec := range c.plan.Processes[len(c.processes):] {
+	for _, spec := range c.plan.Processes {
+		if waits(spec) || slices.ContainsFunc(c.processes, func(p *Process) bool { return p.Name == spec.Name }) {
+			continue
+		}
 		p := &Process{Spec: spec, cluster: c, cpus: c.config.CPUs}
 		if c.config.CPUEach && len(p.cpus) > 0 {
 			p.cpus = []int{p.cpus[len(c.processes)%len(p.cpus)]}
