@@ -67,6 +67,21 @@ func (p *Parser) parseTime(s []byte, start int) Fault {
 	case err != nil || count > p.maxCount || count < -p.maxCount:
 		return p.blame(TimeOutOfRange, s[start:end])
 	}
-	p.Time = count * p.unit
+	p.Time = p.nanoseconds(count)
 	return 0
+}
+
+// nanoseconds converts a timestamp that is within maxCount. With AnyUnit, it takes the coarsest unit that keeps the
+// timestamp before the year 2128, as InfluxDB 3 does.
+func (p *Parser) nanoseconds(count int64) int64 {
+	if p.unit > 0 {
+		return count * p.unit
+	}
+	const latest = 5e18
+	for range 3 {
+		if count > -latest/1000 && count < latest/1000 {
+			count *= 1000
+		}
+	}
+	return count
 }

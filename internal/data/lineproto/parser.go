@@ -20,6 +20,9 @@ const MaxLineLen = 64 << 10
 // padding is how far past a line's newline the parser may read, so that it can load whole words.
 const padding = len(tail{})
 
+// AnyUnit stands for the unit that puts a timestamp nearest to the present, whichever line it is on.
+const AnyUnit time.Duration = -1
+
 const byteOrderMark = "\ufeff"
 
 var noValues = [point.MaxFields]point.Value(slices.Repeat([]point.Value{point.Missing}, point.MaxFields))
@@ -63,7 +66,7 @@ type Parser struct {
 func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settings) {
 	p.rest, p.Line, p.Meter, p.Culprit, p.Measurement, p.blamed = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil, nil, nil
 	p.copies = p.copies[:0]
-	p.unit, p.maxCount = int64(unit), math.MaxInt64/int64(unit)
+	p.unit, p.maxCount = int64(unit), math.MaxInt64/max(int64(unit), 1)
 	p.adopt(settings)
 }
 
@@ -110,7 +113,7 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 	if *known != nil && (*known).matches(t) {
 		p.values = noValues
 		if count, ok := (*known).read(t, &p.values); ok && count <= uint64(p.maxCount) {
-			p.Time = int64(count) * p.unit
+			p.Time = p.nanoseconds(int64(count))
 			return 0
 		}
 		return p.parseTail(s, i)

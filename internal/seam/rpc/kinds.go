@@ -42,7 +42,8 @@ const (
 	KindTimeline   // a page of a long stretch of the timeline
 	KindMaintain
 	KindAcceptClocks
-	KindSalvage // points from a copy that was set aside
+	KindSalvage     // points from a copy that was set aside
+	KindRouterReady // a router has become ready, and wants its share of the connections
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of

@@ -13,6 +13,7 @@ var errorCodes = map[int]string{
 	http.StatusNotFound:              "not found",
 	http.StatusMethodNotAllowed:      "method not allowed",
 	http.StatusRequestTimeout:        "invalid",
+	http.StatusLengthRequired:        "invalid",
 	http.StatusConflict:              "conflict",
 	http.StatusRequestEntityTooLarge: "request too large",
 	http.StatusUnsupportedMediaType:  "unsupported media type",

@@ -15,9 +15,18 @@ import (
 // latencyBuckets are in seconds. One edge is the 250 ms within which writes should be acknowledged.
 var latencyBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 30}
 
+const lengthRequired = "the request has neither a Content-Length nor a chunked body, so there is no telling where its body ends"
+
+// Handler serves routes.
+type Handler struct {
+	http.Handler
+	requests *prometheus.CounterVec
+	latency  *prometheus.HistogramVec
+}
+
 // NewHandler serves the routes behind the guard, and counts and times their requests. Requests that
 // match no route go to the route with the pattern "/", if there is one.
-func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registerer) http.Handler {
+func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registerer) *Handler {
 	requests := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "wattshed_http_requests_total", Help: "HTTP requests by route and status.",
 	}, []string{"route", "code"})
@@ -36,13 +45,16 @@ func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registere
 	if !catchesAll {
 		mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) { explainNoRoute(mux, w, r) })
 	}
-	return mux
+	return &Handler{mux, requests, latency}
 }
 
 func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		refusal := guard.Check(r, route.Scope)
+		if refusal == nil && lacksLength(r) && r.Header.Get("Content-Type") != "" {
+			refusal = &auth.Refusal{Status: http.StatusLengthRequired, Message: lengthRequired}
+		}
 		if refusal == nil {
 			route.Handler(w, r)
 			return
@@ -52,6 +64,11 @@ func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 		}
 		writeError(w, refusal.Status, refusal.Message)
 	}
+}
+
+// lacksLength reports whether a POST may have a body that net/http takes to be empty.
+func lacksLength(r *http.Request) bool {
+	return r.Method == http.MethodPost && r.ContentLength == 0 && r.Header["Content-Length"] == nil
 }
 
 // explainNoRoute answers in JSON, because Telegraf retries a plain-text refusal for ever.

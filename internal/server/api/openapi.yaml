@@ -13,21 +13,30 @@ paths:
   /api/v2/write: &write
     post:
       tags: [router]
-      summary: Write points in InfluxDB line protocol, plain or gzip
+      summary: Write points in InfluxDB line protocol, plain, gzip or zstd
       x-scope: write
       parameters:
         - {name: precision, in: query, description: Unit of the timestamps, schema: {type: string, default: ns, enum: [ns, us, ms, s, "n", u, m, h]}}
-      requestBody:
+      requestBody: &lines
         content:
           text/plain:
             schema: {type: string}
             example: reading,meter=north/f12/m00345 voltage=230.1,load=1.25 1798761600000000000
-      responses:
+      responses: &written
         "204": {description: Every point is durable on a majority of its replicas}
         "422": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Refused"}
         default: &error {$ref: "#/components/responses/Error"}
   /write: *write
+  /api/v3/write_lp:
+    post:
+      tags: [router]
+      summary: The same write, as InfluxDB 3's clients make it
+      x-scope: write
+      parameters:
+        - {name: precision, in: query, description: Unit of the timestamps. With auto each line's is judged by its size, schema: {type: string, default: auto, enum: [auto, second, millisecond, microsecond, nanosecond]}}
+      requestBody: *lines
+      responses: *written
   /v1/admit:
     post:
       tags: [router]
@@ -41,7 +50,7 @@ paths:
         "503": {$ref: "#/components/responses/Refused"}
         default: *error
   /ping:
-    get: {tags: [router], summary: InfluxDB's liveness check, x-scope: public, security: [], responses: {"204": {description: The router runs}, default: *error}}
+    get: {tags: [router], summary: InfluxDB's liveness check, x-scope: public, security: [], parameters: [{name: verbose, in: query, schema: {type: boolean}}], responses: {"204": {description: The router runs}, "200": {$ref: "#/components/responses/Object"}, default: *error}}
   /health:
     get: {tags: [router], summary: InfluxDB's health check, x-scope: public, security: [], responses: &object {"200": {$ref: "#/components/responses/Object"}, default: *error}}
   /query:

@@ -1,191 +1,130 @@
 package api
 
 import (
-	"bufio"
 	"cmp"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/front"
+	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
-// WriteRoutes returns the endpoints that InfluxDB's clients write through.
-func WriteRoutes(r *router.Router) []Route {
-	h := newWriteHandler(r)
-	return []Route{
-		{"POST /api/v2/write", auth.Write, h.write},
-		{"POST /write", auth.Write, h.write},
-		{"POST /v1/admit", auth.Write, h.admit},
+// writePaths has the paths that take line protocol, and how each names the unit of its timestamps.
+var writePaths = map[string]func(url.Values) (time.Duration, error){
+	"/write":           unitOf,
+	"/api/v2/write":    unitOf,
+	"/api/v3/write_lp": unitOfVersion3,
+}
+
+// WriteRoutes returns the endpoints that InfluxDB's clients write through. They need a front.Server.
+// ready returns why the router cannot do its job, or nil.
+func WriteRoutes(queue *intake.Queue, ready func() error) []Route {
+	routes := []Route{
+		{"POST /v1/admit", auth.Write, func(w http.ResponseWriter, r *http.Request) { admit(queue, w, r) }},
 		{"GET /ping", auth.Public, influxPing},
-		{"GET /health", auth.Public, influxHealth},
+		{"GET /health", auth.Public, influxHealth(ready)},
 		{"GET /query", auth.Write, influxQuery},
 		{"POST /query", auth.Write, influxQuery},
 	}
-}
-
-const routerBehind = "requests arrive faster than this router can take them in"
-
-type writeHandler struct {
-	router *router.Router
-	bodies bodyBudget
-	intake *intake
-	askers line
-}
-
-func newWriteHandler(r *router.Router) *writeHandler {
-	h := &writeHandler{router: r, intake: newIntake()}
-	h.askers.invite = func(bytes int64) bool {
-		reason, _ := r.Prospect()
-		return reason == point.Stored && h.intake.invite(bytes)
+	for path := range writePaths {
+		routes = append(routes, Route{"POST " + path, auth.Write, func(w http.ResponseWriter, r *http.Request) { write(w, r, path) }})
 	}
-	return h
+	return routes
 }
 
-func (h *writeHandler) write(w http.ResponseWriter, req *http.Request) {
-	body := h.bodies.open(w, req)
-	h.intake.begin(req.ContentLength)
-	unit, err := parsePrecision(req.URL.Query().Get("precision"))
-	if err != nil {
-		body.discard()
-		writeError(w, http.StatusBadRequest, err.Error())
-		return
-	}
-	result, arrived, fault := h.store(req, &body, cmp.Or(time.Duration(unit), time.Nanosecond))
+func write(w http.ResponseWriter, r *http.Request, path string) {
+	format, fault := formatOf(r, path)
 	if fault != nil {
-		writeError(w, fault.status, fault.message+"; nothing was stored")
+		front.Discard(r)
+		front.ServeOutcome(w, r, intake.Outcome{Fault: fault})
 		return
 	}
-	h.intake.holdRefusal(req.Context(), result, req.ContentLength, arrived)
-	h.answer(w, result)
+	front.ServeWrite(w, r, format)
 }
 
-// store takes in a body, and returns its result and when its last byte arrived.
-func (h *writeHandler) store(req *http.Request, body *writeBody, unit time.Duration) (result router.Result, arrived time.Time, fault *bodyError) {
-	result, admitted := h.router.Admit()
-	if !admitted {
-		body.discard()
-		return result, time.Now(), nil
+// PlainWrites returns what tells the front's loop which requests it may serve in the handler's place. The guard must
+// not block. It may refuse a token that the handler's own guard would take, since the handler then gets the request.
+func (h *Handler) PlainWrites(guard *auth.Guard) func(*http.Request) *front.Plain {
+	counts := map[string]func(int, time.Duration){}
+	for path := range writePaths {
+		labels := prometheus.Labels{"route": "POST " + path}
+		requests, latency := h.requests.MustCurryWith(labels), h.latency.With(labels)
+		stored := requests.WithLabelValues(strconv.Itoa(http.StatusNoContent))
+		counts[path] = func(status int, took time.Duration) {
+			latency.Observe(took.Seconds())
+			if status == http.StatusNoContent {
+				stored.Inc()
+			} else {
+				requests.WithLabelValues(strconv.Itoa(status)).Inc()
+			}
+		}
 	}
-	if err := body.read(); err != nil {
-		body.discard()
-		result, fault = h.unread(err)
-		return result, time.Now(), fault
+	return func(r *http.Request) *front.Plain {
+		count := counts[r.URL.EscapedPath()]
+		if r.Method != http.MethodPost || count == nil {
+			return nil
+		}
+		format, fault := formatOf(r, r.URL.Path)
+		if fault != nil {
+			return nil
+		}
+		return &front.Plain{Format: format, Count: count, Allowed: func() bool { return guard.Check(r, auth.Write) == nil }}
 	}
-	arrived = time.Now()
-	if refusal, claimed := h.router.Claim(body.text, unit); !claimed {
-		body.release()
-		return refusal, arrived, nil
-	}
-	var request *router.Request
-	h.intake.inTurn(req.Context(), len(body.text), func() {
-		request = h.router.Start(body.text, unit, router.AnswerWithin-time.Since(arrived))
-	})
-	if body.release(); request == nil {
-		return h.router.Shed(point.Overloaded, routerBehind), arrived, nil
-	}
-	return h.router.Confirm(request.Wait()), arrived, nil
 }
 
-// unread explains a body that could not be read whole.
-func (h *writeHandler) unread(err error) (router.Result, *bodyError) {
-	if final, ok := errors.AsType[*bodyError](err); ok {
-		return router.Result{}, final
+// formatOf reads what the head of a write says about its body.
+func formatOf(r *http.Request, path string) (intake.Format, *intake.Fault) {
+	unit, err := writePaths[path](r.URL.Query())
+	encoding := intake.Encoding(strings.ToLower(strings.Join(r.Header["Content-Encoding"], ",")))
+	switch {
+	case lacksLength(r):
+		return intake.Format{}, &intake.Fault{Status: http.StatusLengthRequired, Message: lengthRequired}
+	case err != nil:
+		return intake.Format{}, &intake.Fault{Status: http.StatusBadRequest, Message: err.Error()}
+	case encoding == "identity":
+		encoding = intake.Identity
+	case encoding != intake.Identity && encoding != intake.Gzip && encoding != intake.Zstd:
+		return intake.Format{}, &intake.Fault{Status: http.StatusUnsupportedMediaType, Message: "Content-Encoding must be gzip, zstd or identity"}
 	}
-	if errors.Is(err, errNoRoom) {
-		return h.router.Shed(point.Overloaded, err.Error()), nil
+	return intake.Format{Unit: unit, Encoding: encoding}, nil
+}
+
+func unitOf(query url.Values) (time.Duration, error) {
+	unit, err := parsePrecision(query.Get("precision"))
+	return cmp.Or(time.Duration(unit), time.Nanosecond), err
+}
+
+var unitsOfVersion3 = map[string]time.Duration{
+	"": lineproto.AnyUnit, "auto": lineproto.AnyUnit,
+	"second": time.Second, "millisecond": time.Millisecond, "microsecond": time.Microsecond, "nanosecond": time.Nanosecond,
+}
+
+func unitOfVersion3(query url.Values) (time.Duration, error) {
+	if query.Get("accept_partial") == "false" {
+		return 0, errors.New("accept_partial=false cannot be kept, since each line has its own outcome; leave it out")
 	}
-	// Clients drop a batch on most 4xx answers, and a slow link is no reason to lose it.
-	return h.router.Shed(point.Unavailable, "the body broke off or arrived too slowly; nothing was stored"), nil
+	if unit, named := unitsOfVersion3[query.Get("precision")]; named {
+		return unit, nil
+	}
+	return unitOf(query)
 }
 
 // admit answers as a write would that is refused whole, but before its body is sent. Under overload it waits for room.
-func (h *writeHandler) admit(w http.ResponseWriter, req *http.Request) {
-	query, arrived := req.URL.Query(), time.Now()
+func admit(queue *intake.Queue, w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
 	bytes, err := strconv.ParseUint(query.Get("bytes"), 10, 32)
 	waited, waitedErr := strconv.ParseUint(cmp.Or(query.Get("waited_ms"), "0"), 10, 32)
 	if err != nil || waitedErr != nil {
 		writeError(w, http.StatusBadRequest, "bytes must be the size of the body that is to be sent, and waited_ms a whole number")
 		return
 	}
-	var result router.Result
-	if reason, detail := h.router.Prospect(); reason != point.Stored && reason != point.Overloaded {
-		result = h.router.Shed(reason, detail)
-	} else if !h.askers.await(req.Context(), int64(bytes), time.Duration(waited)*time.Millisecond) {
-		result = h.router.Shed(point.Overloaded, cmp.Or(detail, routerBehind))
-	}
-	h.intake.holdRefusal(req.Context(), result, int64(bytes), arrived)
-	h.answer(w, result)
-}
-
-func (h *writeHandler) answer(w http.ResponseWriter, result router.Result) {
-	if len(result.Refused) == 0 {
-		w.WriteHeader(http.StatusNoContent)
-		return
-	}
-	status := http.StatusUnprocessableEntity
-	if result.Retryable() {
-		status = http.StatusServiceUnavailable
-	}
-	summaries, lines := make([]string, len(result.Refused)), 0
-	for i, refusal := range result.Refused {
-		summaries[i], lines = summarizeRefusal(refusal), lines+len(refusal.Lines)
-	}
-	// A list of millions of lines is memory that a slow reader pins, like a body.
-	h.bodies.used.Add(int64(4 * lines))
-	defer h.bodies.used.Add(-int64(4 * lines))
-	controller := http.NewResponseController(w)
-	_ = controller.SetWriteDeadline(time.Now().Add(transferTimeout))
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	writeRefusals(bufio.NewWriter(w), newErrorBody(status, strings.Join(summaries, "; ")), result)
-}
-
-func summarizeRefusal(refusal router.Refusal) string {
-	switch len(refusal.Lines) {
-	case 0:
-		return fmt.Sprintf("all lines refused as %s (%s)", refusal.Reason, refusal.Detail)
-	case 1:
-		return fmt.Sprintf("1 line refused as %s (%s)", refusal.Reason, refusal.Detail)
-	}
-	return fmt.Sprintf("%d lines refused as %s (%s)", len(refusal.Lines), refusal.Reason, refusal.Detail)
-}
-
-// writeRefusals streams the answer, since its lists of lines can be far larger than the request was.
-func writeRefusals(out *bufio.Writer, head errorBody, result router.Result) {
-	fmt.Fprintf(out, `%s,"accepted":%d,"refused":[`, openObject(head), result.Accepted)
-	for i, refusal := range result.Refused {
-		if i > 0 {
-			fmt.Fprint(out, ",")
-		}
-		_, _ = out.Write(openObject(struct {
-			Reason    string `json:"reason"`
-			Retryable bool   `json:"retryable"`
-			Detail    string `json:"detail"`
-		}{refusal.Reason.String(), refusal.Reason.Retryable(), refusal.Detail}))
-		before := `,"lines":[`
-		for _, line := range refusal.Lines {
-			_, _ = out.Write(strconv.AppendUint(append(out.AvailableBuffer(), before...), uint64(line), 10))
-			before = ","
-		}
-		if len(refusal.Lines) > 0 {
-			fmt.Fprint(out, "]")
-		}
-		fmt.Fprint(out, "}")
-	}
-	fmt.Fprint(out, "]}\n")
-	// Writing fails only when the client has gone, and then there is no one to tell.
-	_ = out.Flush()
-}
-
-// openObject returns a struct of strings and booleans as a JSON object without its closing brace.
-func openObject(fields any) []byte {
-	text, _ := json.Marshal(fields)
-	return text[:len(text)-1]
+	front.ServeOutcome(w, r, queue.Ask(r.Context(), int(bytes), time.Duration(waited)*time.Millisecond))
 }

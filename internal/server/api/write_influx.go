@@ -7,13 +7,24 @@ import (
 
 // The calls that InfluxDB's clients make before they write.
 
-func influxPing(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("X-Influxdb-Version", "wattshed")
+func influxPing(w http.ResponseWriter, r *http.Request) {
+	const version = "wattshed"
+	w.Header().Set("X-Influxdb-Version", version)
+	if verbose := r.URL.Query().Get("verbose"); verbose != "" && verbose != "0" && verbose != "false" {
+		writeJSON(w, http.StatusOK, map[string]string{"version": version})
+		return
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func influxHealth(w http.ResponseWriter, _ *http.Request) {
-	writeJSON(w, http.StatusOK, map[string]any{"name": "wattshed", "status": "pass", "message": "ready for writes", "checks": []any{}})
+func influxHealth(ready func() error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		status, verdict, message := http.StatusOK, "pass", "ready for writes"
+		if err := ready(); err != nil {
+			status, verdict, message = http.StatusServiceUnavailable, "fail", err.Error()
+		}
+		writeJSON(w, status, map[string]any{"name": "wattshed", "status": verdict, "message": message, "checks": []any{}})
+	}
 }
 
 // influxQuery lets CREATE DATABASE succeed. A cluster has one set of meters, and ignores database names.

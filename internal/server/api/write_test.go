@@ -1,127 +1,136 @@
 package api
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/iotest"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/role/router"
-	"github.com/veltra-grid/wattshed/internal/role/router/routertest"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
-// writeRig is a write handler in front of two groups, which hold the meters below and from m.
-type writeRig struct {
-	*writeHandler
-	t       *testing.T
-	cluster *routertest.Cluster
-	now     time.Time
+func zstdPacked(text string) string {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1))
+	return string(encoder.EncodeAll([]byte(text), nil))
 }
 
-func newWriteRig(t *testing.T) *writeRig {
-	c := routertest.New(sched.Real{}, 2, "m")
-	r := &writeRig{newWriteHandler(router.New(sched.Real{}, c, 1)), t, c, time.Now()}
-	t.Cleanup(func() {
-		if used := r.bodies.used.Load(); used != 0 {
-			t.Errorf("bodies still count %d bytes", used)
-		}
-	})
-	return r
-}
-
-func (r *writeRig) line(meter string) string {
-	return fmt.Sprintf("r,meter=%s load=1 %d\n", meter, r.now.UnixNano())
-}
-
-// post sends a body, and checks the status and a part of the answer.
-func (r *writeRig) post(query, encoding string, body io.Reader, status int, part string) *httptest.ResponseRecorder {
+func (r *writeRig) expectStored(points int) {
 	r.t.Helper()
-	req, answer := httptest.NewRequest(http.MethodPost, "/write?"+query, body), httptest.NewRecorder()
-	req.Header.Set("Content-Encoding", encoding)
-	r.write(answer, req)
-	if text := answer.Body.Bytes(); answer.Code != status || !bytes.Contains(text, []byte(part)) || len(text) > 0 && !json.Valid(text) {
-		r.t.Errorf("got %d %.400s, want %d with %s", answer.Code, text, status, part)
+	if got := r.cluster.Stored(); got != points {
+		r.t.Errorf("%d points are stored, want %d", got, points)
 	}
-	return answer
-}
-
-func gzipped(text string) []byte {
-	var out bytes.Buffer
-	z := gzip.NewWriter(&out)
-	_, _ = io.WriteString(z, text)
-	_ = z.Close()
-	return out.Bytes()
 }
 
 func TestWriteTakesEveryEncodingAndPrecision(t *testing.T) {
-	r := newWriteRig(t)
-	r.post("", "", http.NoBody, http.StatusNoContent, "")
-	r.post("", "gzip", bytes.NewReader(append(gzipped(r.line("a")), gzipped(r.line("b"))...)), http.StatusNoContent, "")
-	r.post("", "identity", iotest.OneByteReader(strings.NewReader(strings.Repeat(r.line("c"), 500))), http.StatusNoContent, "")
-	r.now = r.now.Truncate(time.Second)
-	for name, unit := range map[string]int64{"n": 1, "ns": 1, "u": 1e3, "us": 1e3, "ms": 1e6, "s": 1e9} {
-		r.post("db=x&precision="+name, "", strings.NewReader(fmt.Sprint("r,meter=d load=1 ", r.now.UnixNano()/unit)), http.StatusNoContent, "")
-	}
-	if got := r.cluster.Stored(); got != 4 {
-		t.Errorf("%d points are stored", got)
-	}
+	eachPort(t, func(r *writeRig) {
+		w := r.connect()
+		w.post("", "gzip", gzipped(r.line("a"))+gzipped(r.line("b")), http.StatusNoContent, "")
+		w.post("", "zstd", zstdPacked(r.line("c"))+zstdPacked(r.line("d")), http.StatusNoContent, "")
+		w.post("", "identity", strings.Repeat(r.line("a"), 50_000)+r.line("e"), http.StatusNoContent, "")
+		w.send(writeHead("/write", "Transfer-Encoding: chunked") + inChunks(r.line("f"), 7))
+		w.expect(http.StatusNoContent, "")
+		w.send(writeHead("/write", "Transfer-Encoding: chunked") + inChunks(strings.Repeat(r.line("a"), 5000)+r.line("g"), 32<<10))
+		w.expect(http.StatusNoContent, "")
+		r.expectStored(7)
+
+		w, r.now = r.connect(), r.now.Truncate(time.Second)
+		line := func(unit int64) string { return fmt.Sprintf("r,meter=z load=1 %d\n", r.now.UnixNano()/unit) }
+		for name, unit := range map[string]int64{"n": 1, "ns": 1, "u": 1e3, "us": 1e3, "ms": 1e6, "s": 1e9} {
+			w.post("db=x&precision="+name, "", line(unit), http.StatusNoContent, "")
+		}
+		for name, body := range map[string]string{"second": line(1e9), "microsecond": line(1e3), "": line(1) + line(1e3) + line(1e6) + line(1e9) + line(1e9)} {
+			w.send(writeHead("/api/v3/write_lp?db=x&precision="+name, fmt.Sprint("Content-Length: ", len(body))) + body)
+			w.expect(http.StatusNoContent, "")
+		}
+		r.expectStored(8)
+	})
 }
 
 func TestWriteListsRefusedLines(t *testing.T) {
-	r := newWriteRig(t)
-	body := "x\n" + r.line("a") + "\n" + r.line("z") + "r,meter=a unable\\ to\\ parse=1 1\n"
-	r.post("", "", strings.NewReader(body), http.StatusUnprocessableEntity, `"accepted":2,"refused":[{"reason":"invalid","retryable":false,`)
-	r.post("", "", strings.NewReader(body), http.StatusUnprocessableEntity, `"lines":[1,5]}]}`)
-	r.cluster.Before = func(group timeline.GroupID, _ int, _ time.Duration) error {
-		if group == 2 {
-			return rpc.Errorf(rpc.Failed, "the disk is full")
+	eachPort(t, func(r *writeRig) {
+		w, body := r.connect(), "x\n"+r.line("a")+"\n"+r.line("z")+"r,meter=a unable\\ to\\ parse=1 1\n"
+		w.post("", "", body, http.StatusUnprocessableEntity, `"accepted":2,"refused":[{"reason":"invalid","retryable":false,`)
+		w.post("", "", strings.Repeat("x\n", 1_000_000), http.StatusUnprocessableEntity, `,999999,1000000]}]}`)
+		w.post("", "", body, http.StatusUnprocessableEntity, `"lines":[1,5]}]}`)
+		r.cluster.Before = func(group timeline.GroupID, _ int, _ time.Duration) error {
+			if group == 2 {
+				return rpc.Errorf(rpc.Failed, "the disk is full")
+			}
+			return nil
 		}
-		return nil
-	}
-	answer := r.post("", "", strings.NewReader(body), http.StatusServiceUnavailable, `the disk is full","lines":[4]}]}`)
-	if text := answer.Body.String(); strings.Contains(text, "unable") || answer.Header().Get("Retry-After") != "" {
-		t.Errorf("got %v %s", answer.Header(), text)
-	}
+		header, text := r.connect().post("", "", body, http.StatusServiceUnavailable, `the disk is full","lines":[4]}]}`)
+		if strings.Contains(text, "unable") || header.Get("Retry-After") != "" {
+			r.t.Errorf("got %v %s", header, text)
+		}
+	})
 }
 
 func TestARefusedBodyStoresNothing(t *testing.T) {
-	r := newWriteRig(t)
-	good := r.line("a")
-	full := good + strings.Repeat("#", maxBodyBytes-len(good))
-	packed := gzipped(good)
-	r.post("precision=days", "", strings.NewReader(good), http.StatusBadRequest, "precision")
-	r.post("", "br", strings.NewReader(good), http.StatusUnsupportedMediaType, "gzip")
-	r.post("", "gzip", strings.NewReader(good), http.StatusBadRequest, "gzip")
-	r.post("", "gzip", bytes.NewReader(packed[:len(packed)-1]), http.StatusBadRequest, "gzip")
-	r.post("", "", bytes.NewReader(packed), http.StatusBadRequest, "Content-Encoding")
-	r.post("", "", strings.NewReader(full+"#"), http.StatusRequestEntityTooLarge, "32 MB")
-	r.post("", "", io.MultiReader(strings.NewReader(full+"#")), http.StatusRequestEntityTooLarge, "32 MB")
-	r.post("", "gzip", bytes.NewReader(gzipped(full+"#")), http.StatusRequestEntityTooLarge, "32 MB")
-	r.post("", "", io.MultiReader(strings.NewReader(good), iotest.ErrReader(io.ErrUnexpectedEOF)), http.StatusServiceUnavailable, "broke off")
-	if got := r.cluster.Stored(); got != 0 {
-		t.Errorf("%d points are stored", got)
-	}
-	r.post("", "gzip", bytes.NewReader(gzipped(full)), http.StatusNoContent, "")
+	eachPort(t, func(r *writeRig) {
+		good := r.line("a")
+		full, packed, zstdGood := good+strings.Repeat("#", intake.MaxBody-len(good)), gzipped(good), zstdPacked(good)
+		r.connect().post("precision=days", "", good, http.StatusBadRequest, "precision")
+		r.connect().post("", "br", good, http.StatusUnsupportedMediaType, "gzip")
+		r.connect().post("", "", full+"#", http.StatusRequestEntityTooLarge, "32 MB")
+		w := r.connect()
+		w.post("", "gzip", good, http.StatusBadRequest, "gzip")
+		w.post("", "zstd", good, http.StatusBadRequest, "zstd")
+		for cut := 1; cut < len(packed); cut++ {
+			w.post("", "gzip", packed[:cut], http.StatusBadRequest, "gzip")
+		}
+		for cut := 1; cut < len(zstdGood); cut++ {
+			w.post("", "zstd", zstdGood[:cut], http.StatusBadRequest, "zstd")
+		}
+		w.post("", "gzip", packed+good, http.StatusBadRequest, "gzip")
+		w.post("", "", packed, http.StatusBadRequest, "Content-Encoding: gzip")
+		w.post("", "", zstdGood, http.StatusBadRequest, "Content-Encoding: zstd")
+		w.post("", "gzip", gzipped(full+"#"), http.StatusRequestEntityTooLarge, "32 MB")
+		w.post("", "zstd", zstdPacked(full+"#"), http.StatusRequestEntityTooLarge, "32 MB")
+		w.send(writeHead("/write", "Transfer-Encoding: chunked") + inChunks(full+"#", 1<<20))
+		w.expect(http.StatusRequestEntityTooLarge, "32 MB")
+		for head, status := range map[string]int{
+			writeHead("/write", "Content-Length: 1000"):                   http.StatusServiceUnavailable,
+			writeHead("/write", "Transfer-Encoding: chunked") + "fff\r\n": http.StatusServiceUnavailable,
+			writeHead("/write"): http.StatusLengthRequired,
+			writeHead("/query", "Content-Type: application/x-www-form-urlencoded"):                        http.StatusLengthRequired,
+			strings.Replace(writeHead("/write", "Transfer-Encoding: chunked"), "HTTP/1.1", "HTTP/1.0", 1): http.StatusLengthRequired,
+		} {
+			w := r.connect()
+			w.send(head + good)
+			w.closeWrite()
+			w.expect(status, "")
+		}
+		r.expectStored(0)
+		r.connect().post("", "gzip", gzipped(full), http.StatusNoContent, "")
+		r.connect().post("", "", full, http.StatusNoContent, "")
+	})
 }
 
-func TestStalledUploadsLeaveRoomForCollectors(t *testing.T) {
-	r := newWriteRig(t)
-	stalled := int64(maxBodyMemory / 2)
-	r.bodies.used.Add(stalled)
-	r.post("", "", strings.NewReader(strings.Repeat("\n", 2*usualBody)), http.StatusServiceUnavailable, `"reason":"overloaded"`)
-	r.post("", "", strings.NewReader(strings.Repeat(r.line("a"), 20_000)), http.StatusNoContent, "")
-	r.bodies.used.Add(-stalled)
+func TestAdmitAnswersAsAWriteDoes(t *testing.T) {
+	w := newWriteRig(t, portKind{loop: true}).connect()
+	for query, want := range map[string]int{
+		"bytes=500000": http.StatusNoContent, "bytes=500000&waited_ms=1200": http.StatusNoContent,
+		"bytes=-1": http.StatusBadRequest, "bytes=500000&waited_ms=long": http.StatusBadRequest, "": http.StatusBadRequest,
+	} {
+		w.send(writeHead("/v1/admit?" + query))
+		w.expect(want, "")
+	}
+}
+
+func TestAVerbosePingGivesTheVersion(t *testing.T) {
+	for query, want := range map[string]int{"": http.StatusNoContent, "verbose=false": http.StatusNoContent, "verbose=true": http.StatusOK} {
+		answer := httptest.NewRecorder()
+		influxPing(answer, httptest.NewRequest(http.MethodGet, "/ping?"+query, nil))
+		if answer.Code != want || strings.Contains(answer.Body.String(), `"version"`) != (want == http.StatusOK) {
+			t.Errorf("%s: got %d %s", query, answer.Code, answer.Body)
+		}
+	}
 }
 
 func TestInfluxQueryTakesOnlyCreateDatabase(t *testing.T) {

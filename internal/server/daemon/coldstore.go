@@ -2,7 +2,9 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
+	"net"
 	"os"
 	"time"
 
@@ -37,8 +39,16 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 		return err
 	}
 	defer store.Close()
-	p.admit = store.Admit
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	listener = store.Admit(listener)
+	if secure := p.serverTLS(); secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
 	// The store checks S3 signatures itself, so its route asks for no token.
 	objects := api.Route{Pattern: "/", Scope: auth.Public, Handler: store.ServeHTTP}
-	return p.serveHTTP(ctx, config.Listen, append(api.ProcessRoutes(func() error { return nil }, p.registry), objects))
+	routes := append(api.ProcessRoutes(func() error { return nil }, p.registry), objects)
+	return p.serve(ctx, p.httpServer(api.NewHandler(routes, &p.guard, p.registry)), listener)
 }

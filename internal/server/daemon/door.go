@@ -3,61 +3,34 @@ package daemon
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"net"
-	"net/http"
-	"sync/atomic"
+	"slices"
+	"syscall"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/front"
+	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
 const (
-	// A load balancer that deals connections can give a new or restarted router its share only as others end. So
-	// a router ends a connection with its first answer after a life that is drawn from this range. Connections that
-	// began together would otherwise repeat their handshakes together.
-	shortestLife, longestLife = 10 * time.Second, 20 * time.Second
-	// A router that is told to stop serves on until no write has come for quietFor, and for noticeFor at most.
-	// That is the time that load balancers and clients have to turn elsewhere.
-	quietFor, noticeFor = time.Second, 5 * time.Second
-	// stoppingHeader is on the answers during that time.
-	stoppingHeader = "Wattshed-Stopping"
+	// These bound the memory of connections where open files do not.
+	maxRouterConnections, maxOtherConnections = 1 << 16, 1 << 12
+	// readyEvery is how often a router looks whether it has become ready.
+	readyEvery = 250 * time.Millisecond
 )
 
 var errStopping = errors.New("the node is stopping")
 
-// A door sends a router's clients away between two requests, so that none of them fails.
+// A door is a node's HTTP port.
 type door struct {
-	stop      context.Context // ends when the process is told to stop
-	lastWrite atomic.Pointer[time.Time]
-}
-
-type lifeKey struct{}
-
-// drawLife lets a new connection's requests know when its life ends.
-func drawLife(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, lifeKey{}, time.Now().Add(shortestLife+rand.N(longestLife-shortestLife)))
-}
-
-// keep puts the routes behind the door.
-func (d *door) keep(routes []api.Route) []api.Route {
-	for i, route := range routes {
-		routes[i].Handler = func(w http.ResponseWriter, r *http.Request) {
-			now, stopping := time.Now(), d.stop.Err() != nil
-			if route.Scope == auth.Write {
-				d.lastWrite.Store(&now)
-			}
-			if stopping {
-				w.Header().Set(stoppingHeader, "true")
-			}
-			if end, _ := r.Context().Value(lifeKey{}).(time.Time); stopping || now.After(end) {
-				w.Header().Set("Connection", "close")
-			}
-			route.Handler(w, r)
-		}
-	}
-	return routes
+	stop  context.Context // ends when the process is told to stop
+	queue *intake.Queue   // nil unless the node is a router
 }
 
 func (d *door) ready() error {
@@ -67,18 +40,74 @@ func (d *door) ready() error {
 	return nil
 }
 
-// closing returns a context that ends when the port should close.
-func (d *door) closing() context.Context {
-	ctx, cancel := context.WithCancel(context.Background())
-	context.AfterFunc(d.stop, func() {
-		defer cancel()
-		for end := time.Now().Add(noticeFor); ; {
-			last := d.lastWrite.Load()
-			if last == nil || time.Since(*last) >= quietFor || time.Until(end) <= 0 {
-				return
-			}
-			time.Sleep(min(quietFor-time.Since(*last), time.Until(end)))
+// writeRoutes puts the door's queue in front of the router.
+func (d *door) writeRoutes(writer *router.Router, ready func() error) []api.Route {
+	d.queue = intake.NewQueue(writer, cores)
+	return api.WriteRoutes(d.queue, ready)
+}
+
+// connectionLimit gives the port a share of the open files. The rest are for the store and for other nodes.
+func connectionLimit(roles []cluster.Role) (int, error) {
+	var files syscall.Rlimit
+	err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	switch {
+	case !slices.Contains(roles, cluster.Router):
+		return int(min(files.Cur/8, maxOtherConnections)), err
+	case slices.Contains(roles, cluster.Store):
+		return int(min(files.Cur/2, maxRouterConnections)), err
+	}
+	return int(min(files.Cur/4*3, maxRouterConnections)), err
+}
+
+// serve serves the routes until some time after the process is told to stop.
+func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.Route) error {
+	places, err := connectionLimit(config.Roles)
+	if err != nil {
+		return err
+	}
+	handler := api.NewHandler(routes, &p.guard, p.registry)
+	port := front.Config{HTTP: p.httpServer(handler), TLS: p.serverTLS(), Places: places, Stop: d.stop}
+	if d.queue != nil {
+		// The loop cannot wait for control, so it leaves a token that this node does not know to the handler.
+		known := p.guard
+		known.Tokens = func(hash auth.Hash) (auth.Scope, bool) { return scopeOf(n.Agent.View(), hash), false }
+		port.Queue, port.Cores, port.Recognise, port.Explain = d.queue, cores, handler.PlainWrites(&known), api.ExplainWrite
+	}
+	server, err := front.New(port)
+	if err != nil {
+		return err
+	}
+	p.collect(func(m metrics) {
+		all, looped := server.Connections()
+		m.gauge("http_connections", "Open connections to the HTTP port.", int64(all))
+		m.gauge("http_connections_limit", "The most connections that the HTTP port keeps.", int64(places))
+		if d.queue != nil {
+			m.gauge("write_loop_connections", "Connections that the loop for plain writes reads.", int64(looped))
+			m.gauge("writes_waiting", "Writes that wait for a processor or for the stores' credit.", int64(d.queue.Waiting()))
 		}
 	})
-	return ctx
+	if d.queue != nil {
+		n.Agent.Endpoint.Handle(rpc.KindRouterReady, func(*rpc.Request) { server.Redeal() })
+		go d.announce(n, config.Name)
+	}
+	listener, err := net.Listen("tcp", config.HTTP)
+	if err != nil {
+		return err
+	}
+	return p.serve(server.Closing(), server, listener)
+}
+
+// announce tells the other routers each time that this one becomes ready, so that they give it its share of connections.
+func (d *door) announce(n *node.Node, name string) {
+	for wasReady := false; d.stop.Err() == nil; time.Sleep(readyEvery) {
+		ready := n.Ready() == nil
+		if ready && !wasReady {
+			for _, other := range n.Agent.View().Routers() {
+				if other.Name != name {
+					n.Agent.Endpoint.Send(other.Addr, rpc.KindRouterReady)
+				}
+			}
+		}
+		wasReady = ready
+	}
 }

@@ -76,7 +76,7 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	p.guard.Tokens = tokensOf(n.Agent)
 	// HTTP opens only now, so that clients go to another router while this one reads its disk.
 	door := &door{stop: ctx}
-	err = p.serveHTTP(door.closing(), config.HTTP, p.nodeRoutes(n, config.Roles, door))
+	err = door.serve(p, n, config, p.nodeRoutes(n, config.Roles, door))
 	n.Drain(drainTimeout)
 	runtime.KeepAlive(p.lock)
 	return err
@@ -110,7 +110,8 @@ func (p *process) startNode(config NodeConfig) (*node.Node, error) {
 // nodeRoutes starts what the roles serve over HTTP, and registers its metrics.
 func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []api.Route {
 	p.collect(func(m metrics) { nodeMetrics(m, n) })
-	routes := slices.Concat(api.ProcessRoutes(func() error { return cmp.Or(door.ready(), n.Ready()) }, p.registry),
+	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
+	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
 		api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.ColdRoutes(n.Agent),
 		api.ManageRoutes(n.Agent, func(url string) error { return p.prepareBucket(n.Agent, url) }))
 	if slices.Contains(roles, cluster.Control) {
@@ -125,7 +126,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		writer, reader := router.New(n.Agent.Runtime, n.Agent, cores), query.NewReader(n.Agent.Runtime, n.Agent)
 		writer.JoinRelays(n.Agent.Endpoint)
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
-		routes = door.keep(slices.Concat(routes, api.WriteRoutes(writer), api.ReadRoutes(reader), console.Routes()))
+		routes = slices.Concat(routes, door.writeRoutes(writer, ready), api.ReadRoutes(reader), console.Routes())
 	}
 	return routes
 }
@@ -168,19 +169,20 @@ func (p *process) prepareBucket(agent *member.Agent, url string) error {
 // tokensOf asks control before it calls a token unknown, so that a new token works on every node at
 // once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
 func tokensOf(agent *member.Agent) auth.Tokens {
-	find := func(view *cluster.View, hash auth.Hash) auth.Scope {
-		for i := range view.Tokens {
-			if view.Tokens[i].Hash == hash {
-				return auth.Scope(view.Tokens[i].Scope)
-			}
-		}
-		return ""
-	}
 	return func(hash auth.Hash) (auth.Scope, bool) {
-		if scope := find(agent.View(), hash); scope != "" {
+		if scope := scopeOf(agent.View(), hash); scope != "" {
 			return scope, true
 		}
 		view, err := agent.Fresh(tokenTimeout)
-		return find(view, hash), err == nil
+		return scopeOf(view, hash), err == nil
 	}
+}
+
+func scopeOf(view *cluster.View, hash auth.Hash) auth.Scope {
+	for i := range view.Tokens {
+		if view.Tokens[i].Hash == hash {
+			return auth.Scope(view.Tokens[i].Scope)
+		}
+	}
+	return ""
 }

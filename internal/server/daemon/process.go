@@ -20,12 +20,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/dirlock"
+	"github.com/veltra-grid/wattshed/internal/server/front"
 )
 
 const (
 	headerTimeout = 10 * time.Second
-	// idleTimeout outlasts the 90 s after which Go's clients drop a connection, so that they close first.
-	idleTimeout = 2 * time.Minute
 	// maxHeaderBytes is room for a query string that lists several thousand meters.
 	maxHeaderBytes = 1 << 20
 	// shutdownTimeout outlasts the longest wait of a write.
@@ -48,8 +47,6 @@ type process struct {
 	guard    auth.Guard
 	registry *prometheus.Registry
 	lock     io.Closer
-	// admit, if set, stands between the HTTP server and its TCP listener.
-	admit func(net.Listener) net.Listener
 }
 
 // openProcess checks that the addresses are safe to listen on, and takes the folder.
@@ -90,27 +87,34 @@ func (p *process) registerMetrics() {
 	})
 }
 
-// serveHTTP serves until the context ends, and then lets the requests under way finish.
-func (p *process) serveHTTP(ctx context.Context, address string, routes []api.Route) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
+func (p *process) serverTLS() *tls.Config {
+	if p.guard.Credentials == nil {
+		return nil
 	}
-	if p.admit != nil {
-		listener = p.admit(listener)
-	}
-	if p.guard.Credentials != nil {
-		listener = tls.NewListener(listener, p.guard.Credentials.ServerTLS())
-	}
-	server := &http.Server{
-		Handler:           api.NewHandler(routes, &p.guard, p.registry),
-		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return api.WithConn(drawLife(ctx, c), c) },
+	return p.guard.Credentials.ServerTLS()
+}
+
+func (p *process) httpServer(handler http.Handler) *http.Server {
+	return &http.Server{
+		Handler:           handler,
+		ConnContext:       api.WithConn,
 		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
+		IdleTimeout:       front.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelWarn),
 	}
-	p.Log.Info("serving", "http", address, "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
+}
+
+// A portServer is an http.Server, or a front.Server around one.
+type portServer interface {
+	Serve(net.Listener) error
+	Shutdown(context.Context) error
+	Close() error
+}
+
+// serve serves until the context ends, and then lets the requests under way finish.
+func (p *process) serve(ctx context.Context, server portServer, listener net.Listener) error {
+	p.Log.Info("serving", "http", listener.Addr().String(), "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {

@@ -33,12 +33,13 @@ const (
 
 // Network is a listener and the connections to other nodes.
 type Network struct {
-	addr     string
-	listener net.Listener
-	tls      *tls.Config
-	receiver rpc.Receiver
-	life     context.Context
-	end      context.CancelFunc
+	addr      string
+	listener  net.Listener
+	tls       *tls.Config
+	receiver  rpc.Receiver
+	life      context.Context
+	end       context.CancelFunc
+	strangers strangers
 
 	mu    sync.RWMutex
 	links map[route]*link
@@ -62,7 +63,7 @@ func Listen(listen, advertise string, tlsConfig *tls.Config) (*Network, error) {
 		return nil, err
 	}
 	n := &Network{addr: cmp.Or(advertise, listener.Addr().String()), listener: listener, tls: tlsConfig}
-	n.links = map[route]*link{}
+	n.links, n.strangers.limit = map[route]*link{}, strangerLimit()
 	n.life, n.end = context.WithCancel(context.Background())
 	return n, nil
 }
@@ -85,6 +86,7 @@ func (n *Network) Attach(receiver rpc.Receiver) {
 	go func() {
 		for n.life.Err() == nil {
 			if conn, err := n.listener.Accept(); err == nil {
+				n.strangers.add(conn)
 				go n.welcome(conn)
 			} else {
 				time.Sleep(retryPause)
@@ -128,13 +130,14 @@ func (n *Network) link(r route) *link {
 	return n.links[r]
 }
 
-func (n *Network) welcome(conn net.Conn) {
-	socket := newCork(conn)
-	conn = socket
+func (n *Network) welcome(accepted net.Conn) {
+	socket := newCork(accepted)
+	var conn net.Conn = socket
 	if n.tls != nil {
 		conn = tls.Server(socket, n.tls)
 	}
-	if peer, err := greet(conn, hello{addr: n.addr}); err == nil {
+	peer, err := greet(conn, hello{addr: n.addr})
+	if waited := n.strangers.remove(accepted); waited && err == nil {
 		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, socket: socket, from: peer.addr, since: time.Now()})
 	}
 }

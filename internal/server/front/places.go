@@ -1,0 +1,110 @@
+package front
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A connection cannot lose its place within grace of its opening, or of its last request or answer.
+	grace = 200 * time.Millisecond
+	// candidates is how many connections are compared to find one to close.
+	candidates = 32
+)
+
+// places bounds the port's connections. When all are taken, a new connection gets that of one that is not being
+// served and has long been quiet, for its standing.
+type places struct {
+	limit int
+
+	mu    sync.Mutex
+	conns []*conn
+}
+
+// A connection's standing says how much longer it may be quiet than one that has had no answer yet.
+const stranger, answered, writer = 1, 4, 32
+
+// A place is what decides whether a connection may stay.
+type place struct {
+	index    int          // in places.conns, which guards it
+	since    atomic.Int64 // its last request or answer, in elapsed time
+	standing atomic.Int64
+	working  atomic.Bool // it waits for this process
+	writing  atomic.Bool // this process waits for it to read
+}
+
+func (p *place) wrote() {
+	p.writing.Store(false)
+	p.since.Store(int64(elapsed()))
+}
+
+func (p *place) quiet(now time.Duration) time.Duration {
+	if p.working.Load() && !p.writing.Load() {
+		return 0
+	}
+	return now - time.Duration(p.since.Load())
+}
+
+// raise never lowers the standing. Only the connection's own requests call it.
+func (p *place) raise(standing int64) { p.standing.Store(max(p.standing.Load(), standing)) }
+
+// enter reports whether the connection got a place. If not, try again shortly.
+func (p *places) enter(c *conn) bool {
+	if idlest := p.idlest(); idlest != nil {
+		idlest.abort()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.conns) >= p.limit {
+		return false
+	}
+	c.index, p.conns = len(p.conns), append(p.conns, c)
+	c.since.Store(int64(elapsed()))
+	c.raise(stranger)
+	return true
+}
+
+// idlest returns a connection to close if all places are taken, or nil.
+func (p *places) idlest() (idlest *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.conns) < p.limit {
+		return nil
+	}
+	now, most := elapsed(), time.Duration(0)
+	for range candidates {
+		c := p.conns[rand.IntN(len(p.conns))]
+		quiet := c.quiet(now)
+		if idleness := (quiet + grace) / time.Duration(c.standing.Load()); quiet > 0 && idleness > most {
+			idlest, most = c, idleness
+		}
+	}
+	if idlest == nil || idlest.quiet(now) < grace {
+		return nil
+	}
+	return idlest
+}
+
+func (p *places) leave(c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	last := len(p.conns) - 1
+	p.conns[c.index] = p.conns[last]
+	p.conns[c.index].index = c.index
+	p.conns[last], p.conns = nil, p.conns[:last]
+}
+
+func (p *places) all() []*conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.conns)
+}
+
+func (p *places) taken() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.conns)
+}

@@ -1,0 +1,277 @@
+// Package front is a node's HTTP port. It bounds the connections, and says when each ends.
+//
+// net/http serves every new connection. One that sends plain writes then moves to a loop, which reads all that are
+// ready in rounds and has no goroutine for any of them. Whenever the loop meets anything else, it lends the connection
+// back to net/http with the bytes that it has read.
+package front
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/server/intake"
+)
+
+const (
+	// IdleTimeout outlasts the 90 s after which Go's clients drop a connection, so that they close first.
+	IdleTimeout = 2 * time.Minute
+	// transferTimeout bounds the time that a client may take to send a body, or to read a refusal.
+	transferTimeout = 30 * time.Second
+	// sweepEvery is how often the loop's deadlines are checked, and retryEvery how often a wait for a place or for the
+	// last connection looks again.
+	sweepEvery, retryEvery = time.Second, 5 * time.Millisecond
+	// The range of conn.keepAfter. A move costs about as much as a request, so it is not made for a single one.
+	firstKeepAfter, lastKeepAfter = 2, 256
+)
+
+func elapsed() time.Duration { return sched.Real{}.Elapsed() }
+
+// Plain describes the writes that have one head. Its functions must not block.
+type Plain struct {
+	Format intake.Format
+	// Allowed reports whether the request's credentials are known to be good now.
+	Allowed func() bool
+	// Count records an answer, and the time since the request's head.
+	Count func(status int, took time.Duration)
+}
+
+// Config is what a Server is given.
+type Config struct {
+	// HTTP serves all but the plain writes. The Server takes it over, and wraps its Handler and ConnContext.
+	HTTP *http.Server
+	TLS  *tls.Config // or nil
+	// Places bounds the connections.
+	Places int
+	// Stop ends when the process is told to stop.
+	Stop context.Context
+
+	// The rest is for a node that takes writes, whose handlers call ServeWrite.
+	Queue *intake.Queue
+	Cores int
+	// Recognise returns nil unless the request is a write that the handler would pass to ServeWrite. Without it,
+	// net/http keeps every connection.
+	Recognise func(*http.Request) *Plain
+	// Explain returns the status and the JSON for an outcome that is not Stored. body may be called twice.
+	Explain func(intake.Outcome) (status int, body func(*bufio.Writer))
+}
+
+// Server serves one port.
+type Server struct {
+	Config
+	Memory intake.Memory
+
+	places  places
+	loop    loop
+	returns chan net.Conn // from the loop to net/http
+	closed  chan struct{} // ends the accepting
+	close   func()
+
+	stopping        atomic.Bool
+	lastWrite, news atomic.Int64 // in elapsed time, or 0
+}
+
+type connKey struct{}
+
+func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
+
+// New returns a Server that is ready for Serve.
+func New(config Config) (*Server, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{Config: config, returns: make(chan net.Conn), closed: make(chan struct{})}
+	s.places.limit, s.close = config.Places, sync.OnceFunc(func() { close(s.closed) })
+	s.loop.server, s.loop.poller, s.loop.conns = s, poller, map[int32]*conn{}
+	handler, connContext := s.HTTP.Handler, s.HTTP.ConnContext
+	s.HTTP.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveLent(handler, w, r) })
+	s.HTTP.ConnContext = func(ctx context.Context, stream net.Conn) context.Context {
+		if connContext != nil {
+			ctx = connContext(ctx, stream)
+		}
+		return context.WithValue(ctx, connKey{}, ownerOf(stream))
+	}
+	return s, nil
+}
+
+func ownerOf(stream net.Conn) *conn {
+	if s, ok := stream.(*socket); ok {
+		return s.owner
+	}
+	return ownerOf(stream.(interface{ NetConn() net.Conn }).NetConn())
+}
+
+// Serve takes connections from a TCP listener until Shutdown or Close.
+func (s *Server) Serve(tcp net.Listener) error {
+	ended := make(chan struct{})
+	go func() {
+		s.loop.run()
+		close(ended)
+		unix.Close(s.loop.poller.sockets)
+	}()
+	go s.sweep(ended)
+	go s.HTTP.Serve(returning{tcp, s}) //nolint:errcheck // it fails only when the other does
+	return s.HTTP.Serve(accepting{tcp, s})
+}
+
+func (s *Server) sweep(ended <-chan struct{}) {
+	for {
+		select {
+		case <-ended:
+			return
+		case <-time.After(sweepEvery):
+		}
+		now := elapsed()
+		for _, c := range s.places.all() {
+			if deadline := time.Duration(c.deadline.Load()); deadline != 0 && now >= deadline {
+				c.expire(now)
+			}
+		}
+	}
+}
+
+// serveLent runs the handler for a request that net/http has read, and then moves a writer's connection to the loop.
+func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	c, now := connOf(r), elapsed()
+	c.since.Store(int64(now))
+	c.working.Store(r.ContentLength == 0)
+	defer c.working.Store(false)
+	if r.ContentLength != 0 {
+		// net/http reads on in a body that the handler has left, and has no deadline for that.
+		_ = c.stream.SetReadDeadline(time.Now().Add(transferTimeout))
+	}
+	if s.ends(c, now) {
+		w.Header().Set("Connection", "close")
+	}
+	if s.stopping.Load() {
+		w.Header().Set(StoppingHeader, "true")
+	}
+	writes := c.lentWrites
+	handler.ServeHTTP(w, r)
+	c.raise(answered)
+	if c.lentWrites == writes {
+		c.lentWrites = 0
+	}
+	if s.Recognise == nil || c.lentWrites < c.keepAfter || r.Close || !r.ProtoAtLeast(1, 1) || w.Header().Get("Connection") != "" {
+		return
+	}
+	c.lentWrites = 0
+	controller := http.NewResponseController(w)
+	if controller.Flush() != nil {
+		return
+	}
+	if stream, buffered, err := controller.Hijack(); err == nil {
+		unread, _ := buffered.Peek(buffered.Reader.Buffered())
+		if replayed, ok := stream.(*replay); ok {
+			unread = append(unread[:len(unread):len(unread)], replayed.seen...)
+		}
+		c.keep(unread)
+	}
+}
+
+// Shutdown closes the port and the idle connections, and waits for the others until the context ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.stopping.Store(true)
+	lent := make(chan error, 1)
+	go func() { lent <- s.HTTP.Shutdown(ctx) }()
+	for s.places.taken() > 0 && ctx.Err() == nil {
+		for _, c := range s.places.all() {
+			c.closeIfIdle()
+		}
+		time.Sleep(retryEvery)
+	}
+	if err := errors.Join(<-lent, ctx.Err()); err != nil {
+		return err
+	}
+	return s.Close()
+}
+
+func (c *conn) closeIfIdle() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.state == idle || c.state == lending {
+		c.closeLocked()
+	}
+}
+
+// Close ends every connection at once.
+func (s *Server) Close() error {
+	err := s.HTTP.Close()
+	for _, c := range s.places.all() {
+		c.abort()
+	}
+	s.loop.poller.bell.Close()
+	return err
+}
+
+// Connections returns how many the port has, and how many of them are in the loop.
+func (s *Server) Connections() (all, looped int) {
+	s.loop.mu.Lock()
+	defer s.loop.mu.Unlock()
+	return s.places.taken(), len(s.loop.conns)
+}
+
+// accepting gives net/http the new connections, each once it has a place.
+type accepting struct {
+	net.Listener
+	server *Server
+}
+
+func (a accepting) Accept() (net.Conn, error) {
+	tcp, err := a.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	s := a.server
+	c := &conn{server: s, life: newLife(elapsed()), keepAfter: firstKeepAfter, sender: intake.Sender{ID: rand.Uint64()}}
+	c.socket = socket{polled: tcp.(*net.TCPConn), local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), owner: c}
+	c.stream, c.write.Sender, c.write.Done = &c.socket, &c.sender, c.finish
+	if s.TLS != nil {
+		c.stream = tls.Server(&c.socket, s.TLS)
+	}
+	for !s.places.enter(c) {
+		select {
+		case <-time.After(retryEvery):
+		case <-s.closed:
+			tcp.Close()
+			return nil, net.ErrClosed
+		}
+	}
+	return c.stream, nil
+}
+
+func (a accepting) Close() error {
+	a.server.close()
+	return a.Listener.Close()
+}
+
+// returning gives net/http the connections that the loop lends it.
+type returning struct {
+	net.Listener // for its address
+	server       *Server
+}
+
+func (r returning) Accept() (net.Conn, error) {
+	select {
+	case stream := <-r.server.returns:
+		return stream, nil
+	case <-r.server.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (r returning) Close() error {
+	r.server.close()
+	return nil
+}

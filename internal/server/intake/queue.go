@@ -1,0 +1,324 @@
+package intake
+
+import (
+	"container/heap"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/router"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	// maxWait is how long a write waits for its turn before it is refused.
+	maxWait = time.Second
+	// maxQueued bounds the memory of the writes that wait.
+	maxQueued = 256 << 20
+	// requestCost is what a request costs beside its text, in bytes of text that take as long.
+	requestCost = 4 << 10
+	// usageHalfLife is how quickly the queue forgets what a sender has used.
+	usageHalfLife = time.Second
+	// workerShare is the cost that is worth waking another processor for.
+	workerShare = 256 << 10
+	// lookEvery is how often a queue that the router holds back asks for room again, and shedEvery how often it is
+	// searched for writes that have waited too long.
+	lookEvery, shedEvery = 5 * time.Millisecond, 50 * time.Millisecond
+
+	routerBehind = "requests arrive faster than this router can take them in"
+)
+
+func elapsed() time.Duration { return sched.Real{}.Elapsed() }
+
+// Router is what a Queue needs of a *router.Router.
+type Router interface {
+	Submit(router.Submission)
+	Room() bool
+	NextBeat() (time.Duration, bool)
+	Prospect() (point.Outcome, string)
+	Shed(reason point.Outcome, detail string) router.Result
+	Claim(body []byte, unit time.Duration) (router.Result, bool)
+	Confirm(router.Result) router.Result
+}
+
+// A Sender is one source of writes, such as a connection.
+type Sender struct {
+	ID uint64 // tells it from the others
+	// used is the cost of the writes that it has offered, as of usedAt. It halves every usageHalfLife.
+	used   float64
+	usedAt time.Duration
+}
+
+// charge adds to the sender's use, and returns the sum.
+func (s *Sender) charge(cost int64, now time.Duration) int64 {
+	if s.used > 0 {
+		s.used *= math.Exp2(float64(s.usedAt-now) / float64(usageHalfLife))
+	}
+	s.used, s.usedAt = max(0, s.used+float64(cost)), now
+	return int64(s.used)
+}
+
+// A Write is a whole body with its format. The queue owns it from Offer until it calls Done.
+type Write struct {
+	Body
+	Format
+	Sender *Sender
+	// Done gets the outcome, on any goroutine. It must not block.
+	Done func(Outcome)
+
+	arrived time.Duration
+	cost    int64
+	turn    int64 // the lowest goes first
+}
+
+// Queue hands writes to a router as fast as its processors and its credit allow.
+//
+// The sender that has lately offered least goes first. So one that asks for less than an equal share does not wait for
+// those that ask for more, and under overload it is the greedy whose writes grow old and are refused. Bodies of over
+// usualBody have a line of their own, since one of them can take a processor for longer than a collector should wait.
+type Queue struct {
+	router Router
+	pace   pace
+
+	mu      sync.Mutex
+	lines   [2]line
+	bytes   int // that the waiting writes hold
+	shedAt  time.Duration
+	looking bool // a timer will ask for room again
+	askers  []*asker
+}
+
+// The lines.
+const (
+	usual = iota
+	large
+)
+
+type line struct {
+	waiting             turns
+	load                int64 // the cost of the writes that wait or are being parsed
+	workers, maxWorkers int
+}
+
+// NewQueue returns a queue that parses on up to the given number of processors.
+func NewQueue(r Router, cores int) *Queue {
+	q := &Queue{router: r, pace: pace{cores: cores}, shedAt: elapsed()}
+	q.lines[usual].maxWorkers, q.lines[large].maxWorkers = cores, max(1, cores/2)
+	return q
+}
+
+// Offer queues writes whose last bytes have just arrived. It does not block.
+func (q *Queue) Offer(writes ...*Write) {
+	now := elapsed()
+	q.mu.Lock()
+	for _, w := range writes {
+		q.pace.arrive(len(w.Bytes))
+		w.arrived, w.cost = now, int64(len(w.Bytes))
+		if w.Encoding != Identity {
+			w.cost *= usualRatio
+		}
+		if w.cost > usualBody {
+			q.pushLocked(large, w)
+		} else {
+			q.pushLocked(usual, w)
+		}
+	}
+	shed := q.shedLocked(now)
+	q.staffLocked()
+	q.mu.Unlock()
+	q.refuse(shed)
+}
+
+func (q *Queue) pushLocked(which int, w *Write) {
+	l := &q.lines[which]
+	// Its own cost counts only in part, or a sender of large bodies would get nothing while small ones overload the router.
+	w.turn = w.Sender.charge(w.cost+requestCost, w.arrived) - w.cost*3/4
+	heap.Push(&l.waiting, w)
+	l.load += w.cost + requestCost
+	q.bytes += cap(w.Bytes)
+}
+
+// staffLocked starts as many workers as the load is worth. They end when they find nothing to do.
+func (q *Queue) staffLocked() {
+	for which := range q.lines {
+		l := &q.lines[which]
+		for n := len(l.waiting); n > 0 && l.workers < l.maxWorkers && l.load > int64(l.workers)*workerShare; n-- {
+			l.workers++
+			go q.work(which)
+		}
+	}
+}
+
+// shedLocked takes out the writes that have waited too long, and those with the last turns if memory is short.
+func (q *Queue) shedLocked(now time.Duration) (shed []*Write) {
+	if now < q.shedAt && q.bytes <= maxQueued {
+		return nil
+	}
+	q.shedAt = now + shedEvery
+	for _, which := range [...]int{large, usual} {
+		l := &q.lines[which]
+		short := q.bytes > maxQueued
+		if !short && !slices.ContainsFunc(l.waiting, func(w *Write) bool { return now-w.arrived > maxWait }) {
+			continue
+		}
+		l.waiting.sort()
+		for i, w := range slices.Backward(l.waiting) {
+			// Freeing a little more than is needed saves a sort for each arrival.
+			if now-w.arrived > maxWait || short && q.bytes > maxQueued-maxQueued/16 {
+				shed, l.waiting[i] = append(shed, w), nil
+				l.load -= w.cost + requestCost
+				q.bytes -= cap(w.Bytes)
+			}
+		}
+		l.waiting = slices.DeleteFunc(l.waiting, func(w *Write) bool { return w == nil })
+	}
+	return shed
+}
+
+func (q *Queue) refuse(shed []*Write) {
+	for _, w := range shed {
+		w.finish(Outcome{Result: q.router.Shed(point.Overloaded, routerBehind)}, len(w.Bytes))
+	}
+}
+
+func (w *Write) finish(outcome Outcome, bytes int) {
+	w.Release()
+	outcome.arrived, outcome.bytes = w.arrived, bytes
+	w.Done(outcome)
+}
+
+func (q *Queue) work(which int) {
+	var cost, unbroken int64
+	for {
+		w, shed := q.take(which, cost)
+		q.refuse(shed)
+		if w == nil {
+			return
+		}
+		cost = w.cost + requestCost
+		q.serve(which, w)
+		// The answers of the stores must not wait for a worker that always has more to do.
+		if unbroken += cost; unbroken > usualBody/2 {
+			unbroken = 0
+			runtime.Gosched()
+		}
+	}
+}
+
+// take returns the next write for a worker that has just finished one of the given cost, or nil if it should end.
+func (q *Queue) take(which int, finished int64) (next *Write, shed []*Write) {
+	room, now := q.router.Room(), elapsed()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := &q.lines[which]
+	l.load -= finished
+	if len(l.waiting) > 0 {
+		shed = q.shedLocked(now)
+	}
+	if len(l.waiting) == 0 || !room {
+		l.workers--
+		if len(l.waiting) > 0 {
+			q.lookLaterLocked()
+		}
+		return nil, shed
+	}
+	next = heap.Pop(&l.waiting).(*Write)
+	q.bytes -= cap(next.Bytes)
+	return next, shed
+}
+
+func (q *Queue) lookLaterLocked() {
+	if q.looking {
+		return
+	}
+	q.looking = true
+	time.AfterFunc(lookEvery, func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.looking = false
+		q.staffLocked()
+		q.inviteLocked()
+	})
+}
+
+// serve decompresses a write and submits it. One that turns out large goes to the other line.
+func (q *Queue) serve(which int, w *Write) {
+	bytes := len(w.Bytes)
+	var fault *Fault
+	if w.Encoding == Identity || bytes == 0 {
+		fault = undeclared(w.Bytes)
+	} else {
+		limit := [...]int{usual: usualBody, large: MaxBody}[which]
+		var text Body
+		text, fault = decompress(w.Bytes, w.Encoding, limit)
+		if fault == nil {
+			limit = len(text.Bytes)
+		}
+		if q.charge(w, int64(limit), fault == TooLarge && which == usual) {
+			return
+		}
+		w.Release()
+		w.Body = text
+	}
+	if fault != nil {
+		w.finish(Outcome{Fault: fault}, bytes)
+		return
+	}
+	if refusal, claimed := q.router.Claim(w.Bytes, w.Unit); !claimed {
+		w.finish(Outcome{Result: refusal}, bytes)
+		return
+	}
+	// Done may run before Submit returns, and its caller may then use the Write again.
+	body, arrived, done := w.Body, w.arrived, w.Done
+	w.Body = Body{}
+	q.router.Submit(router.Submission{
+		Body: body.Bytes, Unit: w.Unit, Timeout: router.AnswerWithin - (elapsed() - arrived), Sender: w.Sender.ID,
+		Done: func(result router.Result) { done(Outcome{Result: result, arrived: arrived, bytes: bytes}) },
+	})
+	body.Release()
+}
+
+// charge makes a sender pay for what its compressed body really cost. If the body has outgrown the usual line, it
+// queues it again and reports true.
+func (q *Queue) charge(w *Write, cost int64, outgrown bool) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	w.Sender.charge(cost-w.cost, w.arrived)
+	if outgrown {
+		w.cost = cost
+		q.pushLocked(large, w)
+		q.staffLocked()
+	}
+	return outgrown
+}
+
+// NextBeat is the router's.
+func (q *Queue) NextBeat() (time.Duration, bool) { return q.router.NextBeat() }
+
+// Waiting returns how many writes wait for their turn.
+func (q *Queue) Waiting() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.lines[usual].waiting) + len(q.lines[large].waiting)
+}
+
+// turns is a heap of writes, the earliest turn first.
+type turns []*Write
+
+func (t turns) Len() int           { return len(t) }
+func (t turns) Less(i, j int) bool { return t[i].turn < t[j].turn }
+func (t turns) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
+func (t *turns) Push(w any)        { *t = append(*t, w.(*Write)) }
+
+func (t *turns) Pop() any {
+	last := len(*t) - 1
+	w := (*t)[last]
+	(*t)[last], *t = nil, (*t)[:last]
+	return w
+}
+
+// sort leaves a valid heap, which stays one when any writes are taken out.
+func (t turns) sort() { slices.SortFunc(t, func(a, b *Write) int { return int(a.turn - b.turn) }) }

@@ -1,0 +1,158 @@
+package intake
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+const (
+	// FreeBytes is what any connection may hold without a grant. The limit on connections bounds the sum.
+	FreeBytes = 64 << 10
+	// maxGranted bounds the memory of all the uploads that hold more.
+	maxGranted = 256 << 20
+	// An upload may hold trustFactor times what it has sent. It has stalled if it has not filled that share of its
+	// buffer within stallAfter, and then loses its memory to any upload that needs it.
+	trustFactor = 16
+	stallAfter  = 500 * time.Millisecond
+)
+
+// Memory grants room to uploads. The zero Memory is ready for use.
+type Memory struct {
+	mu      sync.Mutex
+	granted int
+	grants  list.List // of *grant, the one that has gone longest without progress first
+}
+
+type grant struct {
+	bytes   int
+	movedAt time.Duration
+	revoke  func()
+	place   *list.Element // nil while it has no bytes
+}
+
+// resize reports whether there is room for the grant's new size. To make room it revokes grants that have stalled.
+func (m *Memory) resize(g *grant, bytes int) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for m.granted-g.bytes+bytes > maxGranted && bytes > g.bytes {
+		first := m.grants.Front()
+		if first == g.place {
+			first = first.Next()
+		}
+		stalled := first.Value.(*grant)
+		if elapsed()-stalled.movedAt < stallAfter {
+			return false
+		}
+		m.setLocked(stalled, 0)
+		go stalled.revoke()
+	}
+	m.setLocked(g, bytes)
+	return true
+}
+
+func (m *Memory) setLocked(g *grant, bytes int) {
+	if g.place != nil {
+		m.grants.Remove(g.place)
+	}
+	m.granted += bytes - g.bytes
+	g.bytes, g.movedAt, g.place = bytes, elapsed(), nil
+	if bytes > 0 {
+		g.place = m.grants.PushBack(g)
+	}
+}
+
+func (m *Memory) moved(g *grant) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if g.place != nil {
+		g.movedAt = elapsed()
+		m.grants.MoveToBack(g.place)
+	}
+}
+
+// Pin counts memory that a slow reader keeps in use, until release is called. If others need it, revoke is called.
+func (m *Memory) Pin(bytes int, revoke func()) (release func()) {
+	if bytes <= FreeBytes {
+		return func() {}
+	}
+	g := &grant{revoke: revoke}
+	if !m.resize(g, min(bytes, maxGranted)) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.setLocked(g, min(bytes, maxGranted))
+	}
+	return func() { m.resize(g, 0) }
+}
+
+// Granted returns the bytes that are counted now.
+func (m *Memory) Granted() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.granted
+}
+
+// An Upload is a body that is arriving. It is read whole before any of it is parsed, because a request that turns out
+// too large or broken must store nothing.
+type Upload struct {
+	Body
+	memory *Memory
+	limit  int
+	revoke func()
+	grant  *grant // nil while the buffer is free
+	mark   int    // the length at its last progress
+}
+
+// Begin starts an upload of at most limit bytes. If it stalls and loses its memory, revoke is called on a goroutine of
+// its own, and should see to it that End is called.
+func (m *Memory) Begin(limit int, revoke func()) Upload {
+	return Upload{memory: m, limit: limit, revoke: revoke}
+}
+
+// Start takes the first bytes, which are no more than FreeBytes or the limit.
+func (u *Upload) Start(first []byte) {
+	if !u.reserve(min(u.limit, trustFactor*len(first))) {
+		u.reserve(FreeBytes)
+	}
+	u.Bytes = append(u.Bytes, first...)
+}
+
+// Space returns where the next bytes go, short of the limit. It is empty if the caller has to wait for memory.
+func (u *Upload) Space() []byte {
+	if n := len(u.Bytes); n == cap(u.Bytes) && !u.reserve(min(u.limit, max(trustFactor*n, FreeBytes))) {
+		return nil
+	}
+	return u.Bytes[len(u.Bytes):min(cap(u.Bytes), u.limit)]
+}
+
+func (u *Upload) reserve(size int) bool {
+	if size > FreeBytes {
+		if u.grant == nil {
+			u.grant = &grant{revoke: u.revoke}
+		}
+		if !u.memory.resize(u.grant, bufferSize(size)) {
+			return false
+		}
+	}
+	u.grow(size)
+	return true
+}
+
+// Filled takes the first n bytes of Space.
+func (u *Upload) Filled(n int) {
+	u.Bytes = u.Bytes[:len(u.Bytes)+n]
+	if u.grant != nil && len(u.Bytes)-u.mark >= cap(u.Bytes)/trustFactor {
+		u.mark = len(u.Bytes)
+		u.memory.moved(u.grant)
+	}
+}
+
+// End gives up the grant, and returns the body for the caller to queue or release.
+func (u *Upload) End() Body {
+	if u.grant != nil {
+		u.memory.resize(u.grant, 0)
+	}
+	body := u.Body
+	*u = Upload{}
+	return body
+}
