@@ -37,8 +37,13 @@ func fleetSeries(t testing.TB, alter func(*fleet.Config), meters, reports int) [
 	}
 	roster := f.Roster(fleet.Whole, 1)
 	all := make([]point.Series, roster.Len())
+	// A tier hands over each piece as it makes it, so the pieces lie side by side, where the processor fetches them ahead.
+	ids, times, values := make([]byte, meters*config.IDBytes), make([]int64, meters*reports), make([]point.Value, 3*meters*reports)
 	for i := range all {
-		s := point.Series{Meter: roster.Meter(i).AppendID(nil), Partition: 1, Values: make([][]point.Value, 3)}
+		s := point.Series{Meter: roster.Meter(i).AppendID(ids[i*config.IDBytes:][:0:config.IDBytes]), Partition: 1, Times: times[i*reports:][:0:reports]}
+		for field := range 3 {
+			s.Values = append(s.Values, values[(3*i+field)*reports:][:0:reports])
+		}
 		for report := range roster.Meter(i).Reports(0, math.MaxInt64) {
 			s.Times = append(s.Times, report.Stamp())
 			for field, value := range report.Values() {
@@ -135,7 +140,7 @@ func benchmarkQuestions(b *testing.B, name string, pieces []point.Series) {
 
 func BenchmarkPoints(b *testing.B) {
 	for _, kind := range traffic {
-		for _, reports := range []int{4, 20, 60, 240, 5760} {
+		for _, reports := range []int{4, 20, 40, 240, 5760} {
 			b.Run(fmt.Sprint(kind.name, "/", reports), func(b *testing.B) {
 				pieces := fleetSeries(b, kind.alter, 500_000/reports, reports)
 				benchmarkFile(b, "all", pieces)

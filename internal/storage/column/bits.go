@@ -94,7 +94,7 @@ func (w *bitWriter) round(n int64) {
 	w.number(n)
 }
 
-// bitReader reads what a bitWriter wrote. Past the end, or after nonsense, it sets bad and yields zeros.
+// bitReader reads what a bitWriter wrote. Past the end, or after nonsense, it has failed and yields anything.
 type bitReader struct {
 	in       []byte // the input, with slack
 	at, size uint   // in bits
@@ -114,18 +114,19 @@ func (r *bitReader) begin(input []byte) {
 
 func load(in []byte, at uint) uint64 { return binary.LittleEndian.Uint64(in[at>>3:]) >> (at & 7) }
 
+func (r *bitReader) failed() bool { return r.bad || r.at > r.size }
+
 // has reports whether so many bits are left.
 func (r *bitReader) has(count uint) bool {
 	r.bad = r.bad || r.at+count > r.size
 	return !r.bad
 }
 
+// bits reads up to wordBits.
 func (r *bitReader) bits(width uint) uint64 {
-	if !r.has(width) {
-		return 0
-	}
-	r.at += width
-	return field(r.in, r.at-width, width)
+	at := r.at
+	r.at = min(at+width, r.size+1)
+	return binary.LittleEndian.Uint64(r.in[at>>3:]) >> (at & 7) & (1<<(width&63) - 1)
 }
 
 // field returns the width bits, up to 64, that start at a position.
@@ -137,20 +138,24 @@ func (r *bitReader) flag() bool { return r.bits(1) == 1 }
 
 // count reads a number that must be at most limit.
 func (r *bitReader) count(width, limit uint) uint {
-	n := r.bits(width)
-	if n == mask(width) {
-		n = r.bits(escapeBits)
+	n := uint(r.bits(width))
+	if n == 1<<(width&63)-1 {
+		n = uint(r.bits(escapeBits))
 	}
-	r.bad = r.bad || uint(n) > limit
-	return min(uint(n), limit)
+	if n > limit {
+		r.bad = true
+		return limit
+	}
+	return n
 }
 
 func (r *bitReader) number() int64 {
 	length := r.count(4, 64)
-	if length == 0 {
+	if length == 0 || !r.has(length-1) {
 		return 0
 	}
-	return varint.Unzigzag(r.bits(length-1) | 1<<(length-1))
+	r.at += length - 1
+	return varint.Unzigzag(field(r.in, r.at-(length-1), length-1) | 1<<((length-1)&63))
 }
 
 func (r *bitReader) round() int64 {

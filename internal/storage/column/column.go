@@ -121,7 +121,7 @@ func (c *Codec) readTimes(times []int64, chunk []byte, first int64) []int64 {
 
 // verdict fails unless the chunk made sense, and was used up.
 func (c *Codec) verdict() error {
-	if r := &c.reader; r.bad || (r.at+7)/8 != r.size/8 {
+	if r := &c.reader; r.failed() || (r.at+7)/8 != r.size/8 {
 		return ErrMalformed
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
 // The methods in this file read a chunk of points a field at a time, so that a reader pays only for what it needs.
@@ -27,7 +28,7 @@ func (c *Codec) Begin(times []int64, chunk []byte, first int64) []int64 {
 
 // Err fails unless what was read made sense.
 func (c *Codec) Err() error {
-	if c.reader.bad {
+	if c.reader.failed() {
 		return ErrMalformed
 	}
 	return nil
@@ -90,11 +91,20 @@ func (c *Codec) ReadOne(row int) point.Value {
 		}
 		return point.FromDecimal(p.member(c.reader.in, row), p.scale)
 	}
-	scaled, values := c.ReadScaled()
-	if values != nil {
-		return values[row]
+	r := &c.reader
+	if !r.flag() {
+		c.readMixed(c.mixed[:c.rows])
+		return c.mixed[row]
 	}
-	return point.FromDecimal(scaled.Integers[row], scaled.Scale)
+	scale, first := int(r.bits(plainScaleBits)), r.number()
+	codes, factor := c.readCodes(c.rows - 1)
+	var steps int64
+	if factor != 0 {
+		for _, code := range codes[:row] {
+			steps += varint.Unzigzag(code)
+		}
+	}
+	return scaledDown(&usualValues()[scale], first+steps*factor, scale)
 }
 
 func (c *Codec) skipResiduals(n int) {
@@ -121,17 +131,14 @@ func (r *bitReader) skipRice(n int) {
 		word := load(r.in, r.at) & mask(wordBits)
 		ones := bits.OnesCount64(word)
 		if ones > left {
-			beyond := word
-			for range left {
-				beyond &= beyond - 1
-			}
-			word, ones = word^beyond, left
+			word, ones = word&mask(throughOnes(word, uint(left))), left
 		}
 		// The next word begins after this one's last code, so no run of zeros is cut.
 		zeros := ^word & (^word << 1)
 		escapes += bits.OnesCount64(word & (zeros << 1) & (zeros << 3))
 		r.at, left, r.bad = r.at+uint(bits.Len64(word)), left-ones, word == 0
 	}
+	r.at = min(r.at, r.size+1)
 	if rest := uint(escapes)*excess + uint(n)*low; r.has(rest) {
 		r.at += rest
 	}

@@ -146,14 +146,34 @@ func (c *Codec) readQuotients(n int) []byte {
 			done, spare = done+uint(e.ones), e.spare
 		}
 		if done >= uint(n) {
-			for ; wanted > 1; wanted-- {
-				word &= word - 1
-			}
-			r.at += uint(bits.TrailingZeros64(word)) + 1
+			r.at += throughOnes(word&mask(wordBits), wanted)
 			break
 		}
 	}
+	r.at = min(r.at, r.size+1)
 	return c.quotients[:n]
+}
+
+// onesInByte[n][b] is the length of byte b up to and including its one number n, counted from 0.
+var onesInByte = func() (table [8][256]uint8) {
+	for b := range 256 {
+		for rest, n := uint8(b), 0; rest != 0; rest, n = rest&(rest-1), n+1 {
+			table[n][b] = uint8(bits.TrailingZeros8(rest) + 1)
+		}
+	}
+	return table
+}()
+
+// throughOnes returns the length of the word up to and including its first n ones, which it must have. It has no branch.
+func throughOnes(word uint64, n uint) uint {
+	const each = 0x0101010101010101
+	counts := word - word>>1&(0x55*each)
+	counts = counts&(0x33*each) + counts>>2&(0x33*each)
+	running := ((counts + counts>>4) & (0x0f * each)) * each
+	// Each byte by whose end fewer than n have come is passed.
+	passed := uint((((uint64(n-1)*each|0x80*each)-running)>>7&each)*each>>56) * 8 & 63
+	before := uint(running << 8 >> passed & 0xff)
+	return passed + uint(onesInByte[(n-1-before)&7][uint8(word>>passed)])
 }
 
 // findEscapes returns the indexes of those of the first n quotients that stand for a larger one.
