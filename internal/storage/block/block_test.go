@@ -304,8 +304,8 @@ func FuzzRead(f *testing.F) {
 	r, _ := mustOpen(f, sound)
 	_, root, _ := parseTail(sound, int64(len(sound)))
 	pages := []span{root, {root.end(), int64(len(sound)-trailerBytes) - root.end()}}
-	for _, entry := range r.root.entries {
-		pages = append(pages, entry.child)
+	for parser := (pageParser{rest: r.root.payload}); len(parser.rest) > 0 && parser.advance(); {
+		pages = append(pages, r.root.child(parser.body))
 	}
 	for range 300 {
 		f.Add(rng.Uint32(), rng.Uint32(), []byte{byte(rng.Uint32())})

@@ -65,7 +65,7 @@ type placed struct {
 }
 
 func (p *pageFetcher) start(sel point.Selector, ahead ReadAhead) {
-	p.walk, p.ahead = pageWalk{sel: sel, target: p.walk.target}, ahead
+	p.walk.sel, p.walk.done, p.ahead = sel, false, ahead
 	p.pages, p.visited, p.end = p.pages[:0], 0, 0
 	p.walk.aim(key{time: math.MinInt64})
 }
@@ -88,6 +88,11 @@ func (p *pageFetcher) next(f *file) (page []byte, offset int64, err error) {
 func (p *pageFetcher) fetch(f *file) error {
 	if stopped := p.walk.sel.Stopped; stopped != nil && p.end > 0 {
 		if err := stopped(); err != nil {
+			return err
+		}
+	}
+	if p.ahead.First > indexPageBytes && len(p.walk.sel.Meters) > 1 && f.levels > 1 {
+		if err := p.walk.readIndexAhead(f, int(p.ahead.First/indexPageBytes), p.ahead.Run); err != nil {
 			return err
 		}
 	}

@@ -9,67 +9,147 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// indexPage is a parsed node of the index: the first key and the place of each page below it.
+// indexPage is a node of the index: the first key and the place of each page below it. It stays as it is stored, which takes a
+// sixth of the memory of parsed entries. A search starts at one of its marks.
 type indexPage struct {
-	ids     []byte
-	entries []indexEntry
+	offset  int64
+	payload []byte
+	marks   []mark
+	ids     []byte // of the marks
 }
 
-type indexEntry struct {
+// mark is one in markEvery of the entries, parsed.
+type mark struct {
 	idStart, idEnd uint32
 	time           int64
 	child          span
+	rest           int // where the next entry starts
 }
 
-const indexEntryBytes = 32
+const markEvery, markBytes = 32, 40
 
 func appendSpan(dst []byte, s span) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.offset)), uint64(s.size))
 }
 
-// parseIndexPage parses the page at offset. Its children lie before it, and its keys rise.
+// parseIndexPage checks the page at offset, and keeps it.
 func parseIndexPage(page []byte, offset int64) (*indexPage, error) {
 	payload, err := checkedPayload(page, offset)
 	if err != nil {
 		return nil, err
 	}
-	index, parser := &indexPage{}, pageParser{rest: payload}
-	for len(parser.rest) > 0 {
+	p, parser := &indexPage{offset: offset, payload: payload}, pageParser{rest: payload}
+	for i := 0; len(parser.rest) > 0; i++ {
 		if !parser.advance() {
 			return nil, errMalformed
 		}
-		at, n := binary.Uvarint(parser.body)
-		size, m := binary.Uvarint(parser.body[max(n, 0):])
-		last := len(index.entries) - 1
-		if n <= 0 || m <= 0 || size > maxPageBytes || at > uint64(offset) || at+size > uint64(offset) ||
-			last >= 0 && index.key(last).compare(parser.key) >= 0 {
-			return nil, errMalformed
+		if i%markEvery == 0 {
+			start := uint32(len(p.ids))
+			p.ids = append(p.ids, parser.key.meter...)
+			p.marks = append(p.marks, mark{start, uint32(len(p.ids)), parser.key.time, p.child(parser.body), len(payload) - len(parser.rest)})
 		}
-		start := uint32(len(index.ids))
-		index.ids = append(index.ids, parser.key.meter...)
-		entry := indexEntry{start, uint32(len(index.ids)), parser.key.time, span{int64(at), int64(size)}}
-		index.entries = append(index.entries, entry)
 	}
-	return index, nil
+	return p, nil
 }
 
-func (p *indexPage) key(i int) key {
-	e := &p.entries[i]
-	return key{p.ids[e.idStart:e.idEnd], e.time}
+// child reads an entry's pointer. It is empty unless it lies before the page.
+func (p *indexPage) child(body []byte) span {
+	at, n := binary.Uvarint(body)
+	size, m := binary.Uvarint(body[max(n, 0):])
+	if n <= 0 || m <= 0 || size > maxPageBytes || at > uint64(p.offset) || at+size > uint64(p.offset) {
+		return span{}
+	}
+	return span{int64(at), int64(size)}
 }
 
-// find returns the entry whose page would hold k.
-func (p *indexPage) find(k key) int {
-	return sort.Search(len(p.entries)-1, func(i int) bool { return p.key(i+1).compare(k) > 0 })
+func (p *indexPage) key(m *mark) key { return key{p.ids[m.idStart:m.idEnd], m.time} }
+
+func (p *indexPage) bytes() int64 { return int64(cap(p.payload) + cap(p.ids) + cap(p.marks)*markBytes) }
+
+// indexSearch is the memory and the results of searches in one file's index.
+type indexSearch struct {
+	parser pageParser
+	// following is the first key of the page after the one that was found. It has no meter at the end of the file.
+	following key
+	// held has pages that were read ahead, whatever the cache does with them.
+	held map[int64]*indexPage
 }
 
-func (p *indexPage) bytes() int64 { return int64(cap(p.ids) + cap(p.entries)*indexEntryBytes) }
+// pick returns the child of the page's last entry that does not lie beyond, or of its first if all do. If an entry follows
+// that one, its key becomes s.following, and its child is returned too.
+func (s *indexSearch) pick(p *indexPage, beyond func(k key, pointer []byte) bool, markBeyond func(*mark) bool) (child, next span) {
+	if len(p.marks) == 0 {
+		return span{}, span{}
+	}
+	m := &p.marks[sort.Search(len(p.marks)-1, func(i int) bool { return markBeyond(&p.marks[i+1]) })]
+	parser := &s.parser
+	parser.reset(p.payload[m.rest:])
+	parser.key = key{append(parser.id[:0], p.key(m).meter...), m.time}
+	var pointer []byte
+	for len(parser.rest) > 0 && parser.advance() {
+		if beyond(parser.key, parser.body) {
+			s.following.set(parser.key)
+			next = p.child(parser.body)
+			break
+		}
+		pointer = parser.body
+	}
+	if pointer == nil {
+		return m.child, next
+	}
+	return p.child(pointer), next
+}
+
+// locate returns the page of a level that would hold k. Data pages are level 0.
+func (s *indexSearch) locate(f *file, k key, level int) (child span, err error) {
+	s.following.meter = s.following.meter[:0]
+	for page, below := f.root, f.levels-1; ; below-- {
+		child, _ = s.pick(page, func(entry key, _ []byte) bool { return entry.compare(k) > 0 }, func(m *mark) bool { return page.key(m).compare(k) > 0 })
+		if child.size == 0 {
+			return child, f.damaged(page.offset, errMalformed)
+		}
+		if below <= level {
+			return child, nil
+		}
+		if page = s.held[child.offset]; page == nil {
+			if page, err = f.indexPage(child); err != nil {
+				return child, err
+			}
+		}
+	}
+}
+
+// passOffset sets s.following to the first key of a data page that lies at that offset, or soon after it.
+func (s *indexSearch) passOffset(f *file, offset int64) (err error) {
+	for page, level := f.root, f.levels; ; {
+		s.following.meter = s.following.meter[:0]
+		child, next := s.pick(page, func(_ key, pointer []byte) bool { return page.child(pointer).offset >= offset },
+			func(m *mark) bool { return m.child.offset >= offset })
+		// An index page lies after the pages that it points to, so the offset is under the first that lies beyond it.
+		if child.offset < offset {
+			child = next
+		}
+		switch {
+		case level <= 1 && next.size > 0, page == f.root && (level <= 1 || child.size == 0):
+			return nil
+		case level <= 1 || child.size == 0:
+			// It lies between this page and the last that this page points to.
+			offset, page, level = max(offset, page.offset)+1, f.root, f.levels
+		default:
+			if page, err = f.indexPage(child); err != nil {
+				return err
+			}
+			level--
+		}
+	}
+}
 
 // pageWalk lists, in order, the data pages that may hold rows of a selector.
 type pageWalk struct {
 	sel    point.Selector // its Meters shrink as they are passed
 	target key            // no selected row below it is left
 	done   bool
+	search indexSearch
 }
 
 // aim moves the target to the first key at or above k that the selector could choose.
@@ -98,33 +178,43 @@ func (w *pageWalk) aim(k key) {
 
 // next returns the page that would hold the target, and aims past it. The walk must not be done.
 func (w *pageWalk) next(f *file) (span, error) {
-	page, following, err := f.locate(w.target)
-	if w.sel.Newest && following.time < w.sel.To && bytes.Equal(following.meter, w.target.meter) {
+	page, err := w.search.locate(f, w.target, 0)
+	following := &w.search.following
+	if err == nil && w.sel.Newest && following.time < w.sel.To && bytes.Equal(following.meter, w.target.meter) {
 		// The meter has later rows, and may have thousands of pages of them.
 		w.target.time = w.sel.To - 1
-		page, following, err = f.locate(w.target)
+		page, err = w.search.locate(f, w.target, 0)
 	}
-	if w.done = following.meter == nil; !w.done {
-		w.aim(following)
+	w.done = len(following.meter) == 0
+	if !w.done {
+		w.aim(*following)
 	}
 	return page, err
 }
 
-// locate returns the data page that would hold k, and the first key of the next one, which has no meter at the end.
-func (f *file) locate(k key) (_ span, following key, err error) {
-	for page, level := f.root, f.levels; ; level-- {
-		if len(page.entries) == 0 {
-			return span{}, key{}, f.damaged(0, errMalformed)
+// readIndexAhead reads side by side the lowest index pages of the next listed meters, at most so many. In a large file each
+// scattered meter has a page of its own, and a walk would wait for them one after the other.
+func (w *pageWalk) readIndexAhead(f *file, meters int, run func(int, func(int) error) error) error {
+	var wanted []span
+	for _, meter := range w.sel.Meters[:min(meters, len(w.sel.Meters))] {
+		page, err := w.search.locate(f, key{[]byte(meter), w.sel.From}, 1)
+		if err != nil {
+			return err
 		}
-		i := page.find(k)
-		if i+1 < len(page.entries) {
-			following = page.key(i + 1)
-		}
-		if level <= 1 {
-			return page.entries[i].child, following, nil
-		}
-		if page, err = f.indexPage(page.entries[i].child); err != nil {
-			return span{}, key{}, err
+		if len(wanted) == 0 || wanted[len(wanted)-1] != page {
+			wanted = append(wanted, page)
 		}
 	}
+	pages := make([]*indexPage, len(wanted))
+	err := run(len(wanted), func(i int) (err error) {
+		if pages[i] = w.search.held[wanted[i].offset]; pages[i] == nil {
+			pages[i], err = f.indexPage(wanted[i])
+		}
+		return err
+	})
+	w.search.held = make(map[int64]*indexPage, len(pages))
+	for i, page := range pages {
+		w.search.held[wanted[i].offset] = page
+	}
+	return err
 }

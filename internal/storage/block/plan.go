@@ -3,7 +3,6 @@ package block
 import (
 	"math"
 	"slices"
-	"sort"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -106,27 +105,15 @@ func (p *SumPlan) Stretches(bytes int64, most int) (stretches []point.KeyRange, 
 
 // meterAfter returns an id above start that lies about so many bytes further on, or "" if the file ends before.
 func (f *file) meterAfter(start string, bytes int64) (string, error) {
-	first, _, err := f.locate(key{[]byte(start), math.MinInt64})
-	var found key
-	for page, level := f.root, f.levels; err == nil; level-- {
-		// An index page lies after the pages that it points to.
-		i := sort.Search(len(page.entries), func(i int) bool { return page.entries[i].child.offset >= first.offset+bytes })
-		if i == len(page.entries) {
-			break
-		}
-		if level <= 1 {
-			found = page.key(i)
-			break
-		}
-		if i+1 < len(page.entries) {
-			found = page.key(i + 1)
-		}
-		page, err = f.indexPage(page.entries[i].child)
+	var search indexSearch
+	first, err := search.locate(f, key{[]byte(start), math.MaxInt64}, 0)
+	if err == nil {
+		err = search.passOffset(f, first.offset+bytes)
 	}
-	if found.meter == nil {
+	if len(search.following.meter) == 0 {
 		return "", err
 	}
-	return max(string(found.meter), start+"\x00"), err
+	return max(string(search.following.meter), start+"\x00"), err
 }
 
 // AddTotals adds what need not be scanned.

@@ -136,3 +136,24 @@ func TestNeitherAFleetsSumNorABusyMetersNewestRowReadsTheFile(t *testing.T) {
 		t.Errorf("the sum took %d bytes", reads.bytes)
 	}
 }
+
+func TestStretchesTileAFileWithSeveralLevelsOfIndex(t *testing.T) {
+	rng := rand.New(rand.NewPCG(6, 6))
+	pieces := make([]point.Series, 60_000)
+	for i := range pieces {
+		// Long ids that share little fill index pages soon.
+		id := fmt.Appendf(nil, "%05d%0120d", i, rng.Uint64())
+		pieces[i] = point.Series{Meter: id, Times: []int64{1}, Values: [][]point.Value{{point.Missing}, {point.Missing}, {point.Missing}}}
+	}
+	r := fileOf(t, &sliceCursor[point.Series]{pieces})
+	for _, bytes := range []int64{1, 8 << 10, 100 << 10, 3 << 20, 1 << 30} {
+		plan, into := &SumPlan{file: r, sel: everything, scanned: []point.KeyRange{{}}}, NewSums(3, 0, stepsOf(10, 0), func(int) error { return nil })
+		stretches, more, err := plan.Stretches(bytes, int(r.Info().Size/max(bytes, 8<<10))+2)
+		for i := 0; i < len(stretches) && err == nil; i++ {
+			err = plan.AddStretch(stretches[i], into)
+		}
+		if least := r.Info().Size / (bytes + 20<<10); err != nil || more || r.levels < 2 || int64(len(stretches)) < least || into.At(1).Count != int64(len(pieces)) {
+			t.Errorf("%d stretches of %d bytes have %d rows: %v, %v", len(stretches), bytes, into.At(1).Count, more, err)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package block
 import (
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -40,7 +41,7 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 	if f.Kind != shapeOf[T]().kind() {
 		return nil, r.damaged(size, errors.New("it holds another kind of row"))
 	}
-	if r.root, err = parseIndexPage(tail[root.offset-start:][:root.size], root.offset); err != nil {
+	if r.root, err = parseIndexPage(slices.Clone(tail[root.offset-start:][:root.size]), root.offset); err != nil {
 		return nil, r.damaged(root.offset, err)
 	}
 	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)

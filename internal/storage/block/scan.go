@@ -73,7 +73,7 @@ func (s *scan[T]) Close() {
 	if s.scanState != nil {
 		s.chunks.pages.release()
 		s.chunks.parser.reset(nil)
-		s.chunks.file = nil
+		s.chunks.file, s.chunks.pages.walk.search.held = nil, nil
 		scanPools[s.shape.kind()].Put(s.scanState)
 		s.scanState = nil
 	}
