@@ -37,9 +37,20 @@ type Selector struct {
 	Newest bool
 	// Skip is a hint: these fields will not be read. Their columns keep their length, but may hold anything.
 	Skip FieldSet
+	// During is a hint: if it is not empty, the chosen meters have no points outside these spans, which are in order.
+	During []Span
 	// Stopped, if set, fails once the rows are no longer wanted. A cursor that can work for long between two pieces
 	// calls it now and then, from any task, and ends with its error.
 	Stopped func() error
+}
+
+// Span is the times from From up to To.
+type Span struct{ From, To int64 }
+
+// Overlaps reports whether the selector may choose a point in [from, to).
+func (s Selector) Overlaps(from, to int64) bool {
+	from, to = max(from, s.From), min(to, s.To)
+	return from < to && (len(s.During) == 0 || slices.ContainsFunc(s.During, func(d Span) bool { return d.From < to && from < d.To }))
 }
 
 // FieldSet is some of the fields, by their index.

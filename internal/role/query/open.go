@@ -29,6 +29,8 @@ const (
 	forkRows         = 480
 	// wantedRowBytes is a guess at what a page takes for a meter's only row.
 	wantedRowBytes = 64
+	// maxSpans bounds the spans of time that a request names.
+	maxSpans = 256
 	// boundBytes is what the bound of a step takes in a list or a request.
 	boundBytes = 16
 	day        = int64(24 * time.Hour)
@@ -214,14 +216,14 @@ func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {
 	return slices.Compact(groups)
 }
 
-// shareOf narrows the selector to the meters and the span of time that the group's partitions have, so that a
+// shareOf narrows the selector to the meters and the spans of time that the group's partitions have, so that a
 // meter which has moved costs each group only the segments of its own years.
 func shareOf(group timeline.GroupID, partitions []*timeline.Partition, sel point.Selector, grain int64) point.Selector {
 	share, owned := sel, make([]bool, len(sel.Meters))
-	share.Meters, share.From, share.To = nil, sel.To, sel.From
+	share.Meters = nil
 	for _, p := range partitions {
 		if p.Group == group {
-			share.From, share.To = min(share.From, p.From), max(share.To, p.Until)
+			share.During = append(share.During, point.Span{From: p.From, To: p.Until})
 			i, _ := slices.BinarySearch(sel.Meters, p.Keys.Start)
 			for ; i < len(owned) && (p.Keys.End == "" || sel.Meters[i] < p.Keys.End); i++ {
 				owned[i] = true
@@ -233,6 +235,25 @@ func shareOf(group timeline.GroupID, partitions []*timeline.Partition, sel point
 			share.Meters = append(share.Meters, meter)
 		}
 	}
-	share.From, share.To = max(sel.From, roundDown(share.From, grain)), min(sel.To, roundUp(share.To, grain))
+	share.During = joined(share.During, grain)
+	share.From, share.To = max(sel.From, share.During[0].From), min(sel.To, share.During[len(share.During)-1].To)
+	if len(share.During) == 1 || len(share.During) > maxSpans {
+		share.During = nil
+	}
 	return share
+}
+
+// joined widens the spans to multiples of grain, and makes one of those that meet.
+func joined(spans []point.Span, grain int64) []point.Span {
+	slices.SortFunc(spans, func(a, b point.Span) int { return cmp.Compare(a.From, b.From) })
+	all := spans[:0]
+	for _, s := range spans {
+		s = point.Span{From: roundDown(s.From, grain), To: roundUp(s.To, grain)}
+		if last := len(all) - 1; last >= 0 && s.From <= all[last].To {
+			all[last].To = max(all[last].To, s.To)
+		} else {
+			all = append(all, s)
+		}
+	}
+	return all
 }

@@ -139,6 +139,10 @@ func (r *request) encode() []byte {
 	for _, meter := range r.sel.Meters {
 		out = appendText(out, meter)
 	}
+	out = appendInts(out, int64(len(r.sel.During)))
+	for _, span := range r.sel.During {
+		out = appendInts(out, span.From, span.To)
+	}
 	return appendInts(appendInts(out, r.steps.width, r.steps.offset, r.steps.lag, int64(len(r.steps.bounds))), r.steps.bounds...)
 }
 
@@ -150,6 +154,9 @@ func decodeRequest(body []byte) (*request, error) {
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {
 		r.sel.Meters = append(r.sel.Meters, string(p.text()))
+	}
+	for range p.count() {
+		r.sel.During = append(r.sel.During, point.Span{From: p.Int(), To: p.Int()})
 	}
 	r.steps.width, r.steps.offset, r.steps.lag = p.Int(), p.Int(), p.Int()
 	for range p.count() {

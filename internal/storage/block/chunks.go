@@ -16,7 +16,7 @@ type chunkScan struct {
 }
 
 func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
-	s.file, s.sel, s.done = f, sel, max(sel.From, f.info.From) >= min(sel.To, f.info.To)
+	s.file, s.sel, s.done = f, sel, !sel.Overlaps(f.info.From, f.info.To)
 	s.parser.reset(nil)
 	s.pages.start(sel, ahead)
 }

@@ -1,45 +1,55 @@
 package block
 
-import "github.com/veltra-grid/wattshed/internal/data/point"
+import (
+	"cmp"
+	"math"
+	"slices"
 
-// Newest stands in for Merge where only each meter's newest row is wanted. The cursors must cover disjoint
-// times, oldest first. Each meter's rows come from the last cursor that has any, and the chunks that earlier
-// files hold for it are passed without being decoded. If the cursors hold only the listed meters, earlier files
-// are not even read until a meter is missing from the later ones. Closing the result closes the cursors.
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Newest stands in for Merge where only each meter's newest row is wanted, and yields just that. The cursors may overlap in
+// time. A file's chunks are not decoded if it ends before a row that has been found. If the cursors hold only the listed
+// meters, such a file is not even read. Closing the result closes the cursors.
 func Newest[T Piece](listed []string, cursors ...point.Cursor[T]) point.Cursor[T] {
-	n := &newest[T]{shape: shapeOf[T](), heads: make([]lazyHead[T], len(cursors)), at: len(cursors) - 1}
-	if len(listed) > 0 && len(cursors) > 0 {
-		n.listed, n.at = listed, -1
-	}
+	n := &newest[T]{shape: shapeOf[T](), heads: make([]lazyHead[T], len(cursors)), listed: listed, byList: len(listed) > 0}
 	for i, cursor := range cursors {
-		file, _ := cursor.(*scan[T])
-		n.heads[i] = lazyHead[T]{cursor: cursor, file: file, used: true}
+		n.heads[i] = lazyHead[T]{cursor: cursor, last: math.MaxInt64}
+		if file, ok := cursor.(*scan[T]); ok {
+			n.heads[i].file, n.heads[i].last = file, min(file.chunks.file.info.To, file.chunks.sel.To)-1
+		}
 	}
+	slices.SortStableFunc(n.heads, func(a, b lazyHead[T]) int { return cmp.Compare(b.last, a.last) })
 	return n
 }
 
 type newest[T Piece] struct {
 	shape  shape[T]
-	heads  []lazyHead[T]
-	listed []string // those that are left; nil if the meters are found in the cursors
+	heads  []lazyHead[T] // those that may have the latest rows first
+	byList bool
+	listed []string // those that are left
 	meter  []byte
-	at     int // the head that is being searched for the meter
-	found  int // one more than the head that had rows of the meter, or 0
-	err    error
+	// row is the meter's newest so far, if found is set, and time is its time.
+	row   T
+	found bool
+	time  int64
+	err   error
 }
 
 // lazyHead is a cursor's next piece or, if it scans a file, the chunk that holds it.
 type lazyHead[T Piece] struct {
 	cursor point.Cursor[T]
 	file   *scan[T]
+	last   int64 // no row is later
+	begun  bool
 	meter  []byte // nil at the end
 	piece  *T
 	chunk  *record
-	used   bool
 }
 
 func (h *lazyHead[T]) advance(shape shape[T]) (err error) {
-	if h.meter, h.used = nil, false; h.file != nil {
+	h.meter, h.begun = nil, true
+	if h.file != nil {
 		if h.chunk, err = h.file.chunks.next(); h.chunk != nil {
 			h.meter = h.chunk.key.meter
 		}
@@ -51,47 +61,76 @@ func (h *lazyHead[T]) advance(shape shape[T]) (err error) {
 
 // Next implements point.Cursor.
 func (n *newest[T]) Next() (*T, error) {
-	for n.err == nil && (n.at >= 0 || n.nextMeter()) {
-		switch h := &n.heads[n.at]; {
-		case n.listed != nil && n.found > n.at+1:
-			n.at = -1
-		case h.used || h.meter != nil && string(h.meter) < string(n.meter):
-			n.err = h.advance(n.shape)
-		case h.meter == nil || string(h.meter) != string(n.meter):
-			n.at--
-		case n.found > n.at+1:
-			h.used = true
-		default:
-			if h.used = true; h.file != nil {
-				h.piece, n.err = h.file.decode(h.chunk)
+	for n.err == nil && n.nextMeter() {
+		n.found = false
+		for i := 0; i < len(n.heads) && n.err == nil; i++ {
+			h := &n.heads[i]
+			if n.byList && !n.mayImprove(h) {
+				break
 			}
-			if h.piece != nil {
-				n.found = n.at + 1
-				return h.piece, nil
-			}
+			n.err = n.passMeter(h)
+		}
+		if n.found && n.err == nil {
+			return &n.row, nil
 		}
 	}
 	return nil, n.err
 }
 
-// nextMeter starts the search for the least meter that any head has, and reports whether there is one.
+func (n *newest[T]) mayImprove(h *lazyHead[T]) bool { return !n.found || h.last > n.time }
+
+// passMeter moves the head beyond the meter, and takes its last row if that is newer.
+func (n *newest[T]) passMeter(h *lazyHead[T]) (err error) {
+	for err == nil && (!h.begun || h.meter != nil && string(h.meter) < string(n.meter)) {
+		err = h.advance(n.shape)
+	}
+	for err == nil && string(h.meter) == string(n.meter) {
+		if n.mayImprove(h) {
+			err = n.take(h)
+		}
+		if err == nil {
+			err = h.advance(n.shape)
+		}
+	}
+	return err
+}
+
+func (n *newest[T]) take(h *lazyHead[T]) (err error) {
+	if h.file != nil {
+		h.piece, err = h.file.decode(h.chunk)
+	}
+	if h.piece == nil {
+		return err
+	}
+	header := n.shape.header(h.piece)
+	if last := len(header.times) - 1; !n.found || header.times[last] > n.time {
+		n.shape.reset(&n.row, n.meter, header.partition, header.fields)
+		n.shape.extend(&n.row, h.piece, last, last+1)
+		n.found, n.time = true, header.times[last]
+	}
+	return nil
+}
+
+// nextMeter moves on to the next listed meter, or to the least that any head has, and reports whether there is one.
 func (n *newest[T]) nextMeter() bool {
-	var least []byte
-	if n.listed != nil {
+	if n.byList {
 		if len(n.listed) == 0 {
 			return false
 		}
-		n.meter, n.listed, n.at, n.found = append(n.meter[:0], n.listed[0]...), n.listed[1:], len(n.heads)-1, 0
+		n.meter, n.listed = append(n.meter[:0], n.listed[0]...), n.listed[1:]
 		return true
 	}
-	for i := range n.heads {
-		if meter := n.heads[i].meter; meter != nil && (least == nil || string(meter) < string(least)) {
-			least = meter
+	var least []byte
+	for i := 0; i < len(n.heads) && n.err == nil; i++ {
+		h := &n.heads[i]
+		if !h.begun {
+			n.err = h.advance(n.shape)
+		}
+		if h.meter != nil && (least == nil || string(h.meter) < string(least)) {
+			least = h.meter
 		}
 	}
-	if least != nil {
-		n.meter, n.at, n.found = append(n.meter[:0], least...), len(n.heads)-1, 0
-	}
+	n.meter = append(n.meter[:0], least...)
 	return least != nil
 }
 
@@ -100,5 +139,5 @@ func (n *newest[T]) Close() {
 	for i := range n.heads {
 		n.heads[i].cursor.Close()
 	}
-	n.heads, n.listed, n.at = nil, nil, -1
+	n.heads, n.listed = nil, nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-func TestNewestFindsEachMetersLastRowAcrossFiles(t *testing.T) {
+func TestNewestFindsEachMetersLastRowAcrossFilesThatOverlap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(6, 6))
 	rows := randomRows(rng, 30, 3000)
 	byTime := slices.SortedFunc(slices.Values(rows), func(a, b row) int { return cmp.Compare(a.time, b.time) })
@@ -20,6 +20,19 @@ func TestNewestFindsEachMetersLastRowAcrossFiles(t *testing.T) {
 		file, _ := mustOpen(t, encodeRows(t, selected(rows, point.Selector{From: from, To: to}), rng))
 		files, from = append(files, file), to
 	}
+	// A layer of late rows overlaps them all, and so lacks some of their meters' newest.
+	late := randomRows(rng, 30, 40)
+	for i := range late {
+		late[i].meter, late[i].time = rows[rng.IntN(len(rows))].meter, byTime[rng.IntN(len(rows))].time
+	}
+	byKey := func(a, b row) int { return cmp.Or(cmp.Compare(a.meter, b.meter), cmp.Compare(a.time, b.time)) }
+	slices.SortFunc(late, byKey)
+	late = slices.DeleteFunc(slices.CompactFunc(late, func(a, b row) bool { return byKey(a, b) == 0 }), func(r row) bool {
+		_, stored := slices.BinarySearchFunc(rows, r, byKey)
+		return stored
+	})
+	layer, _ := mustOpen(t, encodeRows(t, late, rng))
+	files, rows = append(files, layer), slices.SortedFunc(slices.Values(slices.Concat(rows, late)), byKey)
 	for range 200 {
 		sel := randomSelector(rng, rows)
 		sel.Newest = true
