@@ -83,6 +83,7 @@ paths:
     parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain,
       &step {name: step, in: query, description: "A duration, or day or month", schema: {type: string}, example: 5m},
       &tz {name: tz, in: query, description: IANA zone of days and months, schema: {type: string, default: UTC}},
+      {name: field, in: query, description: Compute only these fields, explode: true, schema: {type: array, items: {type: string}}},
       {name: by, in: query, schema: {type: string, enum: [meter]}, example: meter}]
     get: &aggregate {tags: [router], summary: "Count, minimum, maximum and sum for each step", x-scope: read, responses: *rows}
     post: *aggregate
