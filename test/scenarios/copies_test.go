@@ -64,7 +64,7 @@ func (r *rig) survey(from, to time.Time) (missing int, lost []lostSpan, err erro
 			continue
 		}
 		if missing++; !slices.ContainsFunc(answer.Lost, func(s lostSpan) bool { return s.holds(k) }) {
-			return 0, nil, fmt.Errorf("%v is missing, and only %v is declared", k, answer.Lost)
+			r.Fatalf("%v is missing, and only %v is declared", k, answer.Lost)
 		}
 	}
 	return missing, answer.Lost, nil
@@ -259,6 +259,17 @@ func TestStoresThatAreAllRolledBackServeWhatTheyHoldAndDeclareTheRest(t *testing
 	r.write(spread(time.Now()))
 	r.acceptLoss(since)
 	r.audit()
+}
+
+func TestARouterTellsStoresThatWereRolledBackWithEveryWitness(t *testing.T) {
+	r := start(t, local.Config{Stores: 1}, "--lead=1s", "--replicas=1")
+	r.writeFor(r.api, 300*time.Millisecond)
+	restore := r.snapshot("s1")
+	since := r.writeFor(r.api, 300*time.Millisecond)
+	restore()
+	r.restart("s1")
+	r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing == since })
+	r.write(spread(time.Now()))
 }
 
 func TestAMajorityThatForgetsGetsItsPointsBackFromTheStoreThatDidNot(t *testing.T) {

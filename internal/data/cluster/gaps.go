@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -19,7 +20,41 @@ type Stamp struct {
 // Echo is what a router repeats to a group's leader of the last acknowledgment that it had.
 type Echo struct {
 	Stamp
-	ReckonedAt int64 // as in the group's record then. An echo from before a gap was declared says nothing new.
+	ReckonedAt int64 // as in the router's view of the group
+}
+
+// The lengths of the encodings.
+const (
+	StampBytes = 16
+	EchoBytes  = StampBytes + 8
+)
+
+// Append adds the encoding of s to dst.
+func (s Stamp) Append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(dst, s.Reign), s.Index)
+}
+
+// ReadStamp decodes the first StampBytes of data.
+func ReadStamp(data []byte) Stamp {
+	return Stamp{binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint64(data[8:])}
+}
+
+// Append adds the encoding of e to dst.
+func (e Echo) Append(dst []byte) []byte {
+	return binary.LittleEndian.AppendUint64(e.Stamp.Append(dst), uint64(e.ReckonedAt))
+}
+
+// ReadEcho decodes the first EchoBytes of data.
+func ReadEcho(data []byte) Echo {
+	return Echo{ReadStamp(data), int64(binary.LittleEndian.Uint64(data[StampBytes:]))}
+}
+
+// ReckonedAt returns when a gap was last declared in a group, or 0.
+func (v *View) ReckonedAt(group timeline.GroupID) int64 {
+	if int(group) >= len(v.Groups) {
+		return 0
+	}
+	return v.Groups[group].ReckonedAt
 }
 
 // AsideFolder returns where, within its folder, a node keeps a copy that it has set aside.

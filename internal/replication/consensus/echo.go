@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -18,26 +19,22 @@ type echoes struct {
 	lacks   cluster.Gap
 }
 
-// Echo returns what to send with an acknowledgment, for the router to repeat. It takes no lock, so a proposal's
-// done may call it. A zero Echo says nothing, and the router should keep its last.
-func (r *Replica) Echo() cluster.Echo {
-	stamp, group := r.stored.Load(), r.host.group(r.Group)
-	if stamp == nil || group == nil {
-		return cluster.Echo{}
-	}
-	return cluster.Echo{Stamp: *stamp, ReckonedAt: group.ReckonedAt}
+// Stamp returns what to send with an acknowledgment, for the router to repeat. It takes no lock, so a proposal's
+// done may call it. A zero Stamp says nothing, and the router should keep its last.
+func (r *Replica) Stamp() cluster.Stamp {
+	return *cmp.Or(r.stored.Load(), &cluster.Stamp{})
 }
 
-// CheckEcho comes before a leader serves a router's write or read. It refuses them all from when an echo shows
-// that the log has lost acknowledged entries until control has declared the gap.
-func (r *Replica) CheckEcho(echo cluster.Echo) error {
+// Admit is Redirect for a router's write or read. A leader also refuses them all from when an echo shows that the log
+// has lost acknowledged entries until control has declared the gap, and a read until its router has heard of that.
+func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if group == nil || !r.leading {
-		return nil
+	if !r.leading || group == nil {
+		return r.notLeader()
 	}
-	if r.doubted.Index != 0 && r.doubted.ReckonedAt == group.ReckonedAt {
+	if r.doubted.Index != 0 && r.doubted.ReckonedAt == group.ReckonedAt || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
 	if echo.Index == 0 || echo.ReckonedAt != group.ReckonedAt || r.holds(echo.Stamp) {

@@ -256,6 +256,8 @@ func (r *Replica) commit(m *pb.Message) {
 	for _, e := range m.Entries {
 		if e.GetType() == pb.EntryConfChange {
 			r.changeConf(e)
+			// In a quiet group no entry may follow. Members that all restarted would count the old voters again.
+			r.host.write(nil, []wal.Note{r.hard.note(r.hardKey)}, func() {})
 		}
 		r.committed = e.GetIndex()
 	}

@@ -26,14 +26,38 @@ const (
 	minRetry, maxRetry = 2 * time.Millisecond, 50 * time.Millisecond
 
 	groupCallVersion = 2
+	groupCallHead    = 5 + cluster.EchoBytes
 )
 
 var errNoLeader = errors.New("it has no leader")
 
-// leaders remembers for each group which node to try first.
+// leaders remembers for each group which node to try first, and the last acknowledgment.
 type leaders struct {
-	mu    sync.Mutex
-	addrs map[timeline.GroupID]string
+	mu     sync.Mutex
+	addrs  map[timeline.GroupID]string
+	echoes map[timeline.GroupID]cluster.Echo
+}
+
+// echo leaves out an acknowledgment from before the last gap was declared, since that gap covers it.
+func (l *leaders) echo(group timeline.GroupID, reckonedAt int64) cluster.Echo {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if last := l.echoes[group]; last.ReckonedAt == reckonedAt {
+		return last
+	}
+	return cluster.Echo{ReckonedAt: reckonedAt}
+}
+
+// remember keeps an echo, unless it is empty or a later one of the same leadership has overtaken it.
+func (l *leaders) remember(group timeline.GroupID, echo cluster.Echo) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.echoes == nil {
+		l.echoes = map[timeline.GroupID]cluster.Echo{}
+	}
+	if last := l.echoes[group]; echo.Index != 0 && (echo.Reign != last.Reign || echo.Index >= last.Index) {
+		l.echoes[group] = echo
+	}
 }
 
 func (l *leaders) get(group timeline.GroupID) string {
@@ -56,17 +80,23 @@ func (a *Agent) Beat() *rpc.Beat { return a.Endpoint.Beat() }
 
 // CallGroup sends a request to the leader of a data group, and retries across changes of leader until the
 // timeout. The request may take effect more than once. The body is the caller's again afterwards.
+//
+// The reply to a write ends in a Stamp, which CallGroup takes off and repeats in its later calls.
 func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	head := binary.LittleEndian.AppendUint32(append(make([]byte, 0, 32), groupCallVersion), uint32(group))
-	head = append(head, a.View().Cluster...)
-	request := append([][]byte{head}, body...)
+	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
 	doubt := false
 	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
+		head := binary.LittleEndian.AppendUint32(append(request[0][:0], groupCallVersion), uint32(group))
+		request[0] = a.leaders.echo(group, a.View().ReckonedAt(group)).Append(head)
 		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	})
+	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
+		a.leaders.remember(group, cluster.Echo{Stamp: cluster.ReadStamp(reply[end:]), ReckonedAt: a.View().ReckonedAt(group)})
+		reply = reply[:end]
+	}
 	if doubt && kind == rpc.KindWrite {
 		return Doubted(reply, err)
 	}
@@ -89,13 +119,12 @@ func Doubted(reply []byte, err error) ([]byte, error) {
 	return reply, err
 }
 
-// OpenGroupCall returns the group and the body of a request that CallGroup sent.
-func (a *Agent) OpenGroupCall(request []byte) (timeline.GroupID, []byte, error) {
-	id := a.View().Cluster
-	if end := 5 + len(id); id != "" && len(request) >= end && request[0] == groupCallVersion && string(request[5:end]) == id {
-		return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), request[end:], nil
+// OpenGroupCall returns the parts of a request that CallGroup sent.
+func (a *Agent) OpenGroupCall(request []byte) (group timeline.GroupID, echo cluster.Echo, body []byte, err error) {
+	if len(request) < groupCallHead || request[0] != groupCallVersion {
+		return 0, echo, nil, rpc.Errorf(rpc.Unavailable, "the store runs another version than the caller")
 	}
-	return 0, nil, rpc.Errorf(rpc.Unavailable, "the store has not joined the caller's cluster, or runs another version")
+	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadEcho(request[5:]), request[groupCallHead:], nil
 }
 
 func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {

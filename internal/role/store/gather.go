@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -122,7 +123,7 @@ func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
 	g.mu.Unlock()
 	for i, c := range calls {
 		n := min(c.points, len(outcomes))
-		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Outcomes: outcomes[:n]}.Append(make([]byte, 0, 8+n)), err)
+		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Outcomes: outcomes[:n]}.Append(make([]byte, 0, 8+n+cluster.StampBytes)), err)
 		outcomes = outcomes[n:]
 	}
 }

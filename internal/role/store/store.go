@@ -75,7 +75,12 @@ func (s *Store) coldTier(settings *cluster.Settings) (*cold.Tier, error) {
 
 // leaderFor returns the replica that a group call is for, if it leads, and the call's body.
 func (s *Store) leaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) {
-	group, body, err := s.agent.OpenGroupCall(req.Body)
+	return s.admit(req, true)
+}
+
+// admit is leaderFor for a call that may be no read.
+func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, error) {
+	group, echo, body, err := s.agent.OpenGroupCall(req.Body)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -83,7 +88,7 @@ func (s *Store) leaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) 
 	if r == nil || group == cluster.ControlGroup {
 		return nil, nil, &rpc.Error{Code: rpc.NotLeader}
 	}
-	return r, body, r.Redirect()
+	return r, body, r.Admit(echo, read)
 }
 
 func (s *Store) machine(group timeline.GroupID) *machine {

@@ -54,7 +54,7 @@ func (s *Store) serveWrite(req *rpc.Request) {
 }
 
 func (s *Store) decode(w *write) error {
-	r, segments, err := s.leaderFor(w.request)
+	r, segments, err := s.admit(w.request, false)
 	if err != nil {
 		return err
 	}
@@ -82,8 +82,12 @@ func (s *Store) conclude(w *write, err error) {
 	case !hasRoom(view, w.replica.Group):
 		w.request.Reply(nil, errNoRoom)
 	default:
-		w.gatherer.offer(call{w.entry, points, w.request.From, w.request.Reply}, s.agent.Beat())
+		w.gatherer.offer(call{w.entry, points, w.request.From, w.reply}, s.agent.Beat())
 	}
+}
+
+func (w *write) reply(answer []byte, err error) {
+	w.request.Reply(w.replica.Stamp().Append(answer), err)
 }
 
 var errNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
