@@ -63,6 +63,7 @@ type ReplicaReport struct {
 	CaughtUp            bool   // it votes, knows its leader, and has applied nearly all that is committed
 	LastTerm, LastIndex uint64 // the end of its log
 	Commit              uint64
+	Votes               bool
 	Floor               int64 // it holds every point that its group ever accepts below this
 	Meters              int64
 	HotBytes            int64

@@ -102,6 +102,7 @@ func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision)
 	r.Lacks.code(c)
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
+	c.flag(&r.Votes)
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)
 	numbers(c, &r.Bucket)

@@ -181,7 +181,7 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 			w.aside = append(w.aside, best(copies))
 		case r.LastIndex > 0:
 			w.running = append(w.running, relic{cluster.AsideReport{
-				ID: m.Replica, Replica: m.Replica, Whole: true, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Floor: r.Floor,
+				ID: m.Replica, Replica: m.Replica, Whole: r.Votes, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Floor: r.Floor,
 			}, m.Node})
 		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
 			w.absent = append(w.absent, m)
@@ -223,25 +223,27 @@ func best(relics []relic) (found relic) {
 
 func (w wreck) lost() bool { return 2*len(w.running) <= len(w.group.Members) }
 
-// gap returns what rebuilding the group is known to cost. Its Needed is 0 if that is nothing. Every majority has a
-// member among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on
-// from whole copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
+// gap returns what rebuilding the group may cost. Its Needed is 0 if that is nothing. Every majority has a member
+// among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on from
+// sound copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
 func (w wreck) gap() cluster.Gap {
-	gap := cluster.Gap{From: w.heir.Floor, Needed: int64(len(w.group.Staying())+1) / 2}
-	doubted := !w.heir.Whole
-	for _, m := range w.absent {
-		gap.GivenUp = append(gap.GivenUp, m.Replica)
-	}
-	for _, r := range slices.Concat(w.running, w.aside) {
-		if r.Whole {
-			gap.Needed--
-		} else {
-			gap.GivenUp, doubted = append(gap.GivenUp, r.Replica), true
+	gap := cluster.Gap{From: w.heir.Floor}
+	for _, m := range w.group.Members {
+		if m.Replica != w.heir.Replica || !w.heir.Whole {
+			gap.GivenUp = append(gap.GivenUp, m.Replica)
 		}
 	}
-	if !doubted || gap.Needed <= 0 {
-		return cluster.Gap{}
+	if !w.heir.Whole || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
+		gap.Needed = int64(len(w.group.Staying())+1)/2 - int64(len(w.group.Members)-len(gap.GivenUp))
 	}
+	// Histories may have parted, so each other whole copy has to be held against the heir.
+	var others int64
+	for _, r := range slices.Concat(w.running, w.aside) {
+		if r.Whole && r.Replica != w.heir.Replica && len(w.aside) > 0 {
+			others++
+		}
+	}
+	gap.Needed = max(gap.Needed, others)
 	return gap
 }
 
