@@ -87,6 +87,10 @@ type NodeStatus struct {
 	State         string `json:"state"`
 	ControlLeader bool   `json:"control_leader"`
 	PointsApplied uint64 `json:"points_applied"`
+	// Leads is how many data groups the node leads.
+	Leads int `json:"leads"`
+	// MaintenanceUntil is zero unless the node is in maintenance.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 }
 
 // Schemes lists the schemes of [from, to). A zero time leaves that side open.
@@ -107,11 +111,16 @@ func (c *Client) Partitions(ctx context.Context, from, to time.Time) ([]Partitio
 // and Effective. The same requestID again gives the same answer; an empty one
 // is drawn at random.
 func (c *Client) Change(ctx context.Context, requestID string, changes ...Change) (Scheme, error) {
+	return c.ChangeAndHold(ctx, requestID, 24*time.Hour, changes...)
+}
+
+// ChangeAndHold is Change with the time for which the autopilot must not undo the changes, in place of a day.
+func (c *Client) ChangeAndHold(ctx context.Context, requestID string, hold time.Duration, changes ...Change) (Scheme, error) {
 	if requestID == "" {
 		requestID = rand.Text()
 	}
 	var scheme Scheme
-	err := c.Call(ctx, http.MethodPost, "/v1/schemes", map[string]any{"request_id": requestID, "changes": changes}, &scheme)
+	err := c.Call(ctx, http.MethodPost, "/v1/schemes", map[string]any{"request_id": requestID, "changes": changes, "hold": hold}, &scheme)
 	return scheme, err
 }
 

@@ -27,6 +27,8 @@ for url in "$@"; do
     sleep $((balanced_at > SECONDS ? balanced_at - SECONDS : 0))
   fi
   wattshed status --url "$url" --wait "${patience}s" >/dev/null
+  # With every node up, this is refused only where no restart could keep a majority, as with one control member.
+  wattshed maintenance --self --url "$url" --for "${patience}s" >/dev/null || echo "$url is restarted all the same" >&2
   echo "Restarting $url"
   ssh "${host//[][]/}" sudo systemctl restart wattshed
   # Control can lag a quick restart by a second, so the node itself must say that it is ready.
@@ -34,6 +36,7 @@ for url in "$@"; do
     echo "$url is not ready after $patience s; no other node was restarted after it" >&2
     exit 1
   }
+  wattshed maintenance --self --url "$url" --for 0 >/dev/null
   if $router; then balanced_at=$((SECONDS + rebalance)); fi
 done
 wattshed status --url "$1" --wait "${patience}s"

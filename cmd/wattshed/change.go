@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 func newSplitCommand() *cobra.Command {
@@ -47,6 +48,8 @@ func newMoveCommand() *cobra.Command {
 func withChange(cmd *cobra.Command, change func([]client.PartitionID) client.Change) *cobra.Command {
 	cmd.GroupID = groupManage
 	requestID := cmd.Flags().String("request-id", "", "repeating a request with the same id changes nothing more (default: a random one)")
+	hold := cluster.DefaultHold
+	cmd.Flags().Var((*duration)(&hold), "hold", "the autopilot does not undo the change for this long")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		ids := make([]client.PartitionID, len(args))
@@ -57,7 +60,7 @@ func withChange(cmd *cobra.Command, change func([]client.PartitionID) client.Cha
 			}
 			ids[i] = client.PartitionID(id)
 		}
-		scheme, err := api.Change(cmd.Context(), *requestID, change(ids))
+		scheme, err := api.ChangeAndHold(cmd.Context(), *requestID, hold, change(ids))
 		if err != nil {
 			return err
 		}

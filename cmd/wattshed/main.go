@@ -74,6 +74,8 @@ func newRootCommand() *cobra.Command {
 		newMergeCommand(),
 		newMoveCommand(),
 		newRetireCommand(),
+		newMaintenanceCommand(),
+		newAcceptClocksCommand(),
 		newRecoverCommand(),
 		newSettingsCommand(),
 		newTokenCommand(),

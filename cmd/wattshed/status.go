@@ -63,7 +63,11 @@ func describeStatus(out io.Writer, status client.Status) {
 		if n.ControlLeader {
 			roles += " (leads control)"
 		}
-		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\n", n.Name, n.State, roles, cmp.Or(n.Zone, "-"), n.HTTP, n.PointsApplied)
+		state := n.State
+		if !n.MaintenanceUntil.IsZero() {
+			state += ", in maintenance until " + formatInstant(n.MaintenanceUntil)
+		}
+		fmt.Fprintf(out, "%s\t%s\t%s\t%s\t%s\t%d\n", n.Name, state, roles, cmp.Or(n.Zone, "-"), n.HTTP, n.PointsApplied)
 	}
 	if status.Settled {
 		fmt.Fprintln(out, "Settled: every partition has all its replicas, caught up.")

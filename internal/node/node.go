@@ -45,6 +45,7 @@ type Node struct {
 
 	cfg     Config
 	control *control.Service
+	gauges  gauges
 }
 
 // Start reads the node's disk, and then runs it in the background.
@@ -140,6 +141,7 @@ func (n *Node) report() *cluster.Report {
 	if n.Store != nil {
 		n.Store.Describe(report)
 	}
+	n.measure(report)
 	return report
 }
 

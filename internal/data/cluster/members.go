@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -39,7 +40,10 @@ type Node struct {
 	Revision uint64 // when this record last changed
 	Down     bool   // control has not heard from it for a few seconds
 	Full     bool   // its disk has only its reserve left
-	Retiring bool   // it is to hold no replica; once it holds none it is retired
+	Stuck    bool   `json:",omitempty"` // it cannot write its log
+	// MaintenanceUntil is when an operator's leave for it to be away ends.
+	MaintenanceUntil int64 `json:",omitempty"`
+	Retiring         bool  // it is to hold no replica; once it holds none it is retired
 }
 
 // ControlGroup is the group of the control members. It carries no partition.
@@ -69,12 +73,21 @@ type Member struct {
 	Node    string
 	Disk    uint64 // 0 once the replica has been set aside, though its disk goes on
 	Leaving bool   // it is to be removed once its replacement votes
+	Away    bool   `json:",omitempty"` // it is leaving only because its node stayed away
 	Since   uint64 // the revision at which it joined or, if it is leaving, began to
 	// Inherits is set by a recovery: the replica, or the copy set aside, on the same disk whose log this one takes over.
 	Inherits uint64 `json:",omitempty"`
 	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
 	// until control knows a bound on all that the earlier members pledged.
 	WitnessFrom int64
+}
+
+// Name returns what messages call the group.
+func (g *Group) Name() string {
+	if g.ID == ControlGroup {
+		return "control"
+	}
+	return fmt.Sprint("group ", g.ID)
 }
 
 // Staying returns the members that are not leaving.

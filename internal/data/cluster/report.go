@@ -19,6 +19,7 @@ type Report struct {
 	Ready         bool   // it can do the job of each of its roles
 	Pledge        Pledge // a store's standing pledge, without its fences
 	PointsApplied int64
+	Lines         Lines // a router's
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status
 	Aside         []AsideReport
@@ -52,6 +53,7 @@ type Mark struct {
 // Usage is how much of its machine a node takes.
 type Usage struct {
 	CPU                      float64 // how busy its cores were, with any work, since the last report
+	Background               float64 // the part of CPU that went to work which gives way to live writes
 	MemoryBytes, MemoryLimit int64
 	DiskFree, DiskTotal      int64
 }

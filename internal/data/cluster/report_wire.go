@@ -72,6 +72,8 @@ func (r *Report) code(c *coder) {
 	numbers(c, &r.Format)
 	numbers(c, &r.Clock, &r.Reckoned, &r.Pledge.Below, &r.PointsApplied, &r.Usage.MemoryBytes, &r.Usage.MemoryLimit, &r.Usage.DiskFree, &r.Usage.DiskTotal)
 	c.float(&r.Usage.CPU)
+	c.float(&r.Usage.Background)
+	numbers(c, &r.Lines.Stored, &r.Lines.Refused)
 	c.flag(&r.Ready)
 	list(c, &r.Problems, func(p *Problem) { texts(c, &p.Kind, &p.Message) })
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })

@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"time"
+
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -16,6 +18,8 @@ type InitRequest struct {
 type ChangeRequest struct {
 	RequestID string   `json:"request_id"`
 	Changes   []Change `json:"changes"`
+	// Hold is how long the autopilot must not undo them. Nil stands for DefaultHold.
+	Hold *time.Duration `json:"hold,omitempty"`
 }
 
 // Change is one of a split, a merge or a move.
@@ -71,13 +75,15 @@ type Problem struct {
 
 // NodeStatus is one node's part of a Status.
 type NodeStatus struct {
-	Name          string `json:"name"`
-	Roles         []Role `json:"roles"`
-	Zone          string `json:"zone,omitempty"`
-	HTTP          string `json:"http"`
-	State         State  `json:"state"`
-	ControlLeader bool   `json:"control_leader"`
-	PointsApplied int64  `json:"points_applied"`
+	Name             string    `json:"name"`
+	Roles            []Role    `json:"roles"`
+	Zone             string    `json:"zone,omitempty"`
+	HTTP             string    `json:"http"`
+	State            State     `json:"state"`
+	ControlLeader    bool      `json:"control_leader"`
+	PointsApplied    int64     `json:"points_applied"`
+	Leads            int       `json:"leads"` // how many data groups
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 }
 
 // State is a node's condition.

@@ -77,6 +77,12 @@ func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.Gr
 	for i, m := range g.Members {
 		if !m.Leaving && slices.Contains(change.Remove, m.Replica) {
 			g.Members[i].Leaving, g.Members[i].Since, place = true, view.Revision+1, i+1
+			g.Members[i].Away = change.Away
+		}
+		// No one has needed its pledge since it began to leave, so it may fence only as a new member may.
+		if slices.Contains(change.Keep, m.Replica) {
+			m.Leaving, m.Away, m.Since, m.WitnessFrom = false, false, view.Revision+1, timeline.Open
+			g.Members[i] = m
 		}
 	}
 	for _, name := range change.Add {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 func (l *leader) chores() error {
@@ -19,20 +18,19 @@ func (l *leader) chores() error {
 func (l *leader) recordNodes(d *draft) error {
 	reports := l.fresh(downAfter)
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
-		id, old := reports[name].Identity, d.view.Node(name)
-		full := isFull(reports[name].Usage, old != nil && old.Full)
+		old := d.view.Node(name)
+		n := recordOf(reports[name], old, d.view)
 		switch {
 		case old == nil:
 			l.log.Info("a node joined", "name", name)
-			d.setNode(cluster.Node{Identity: id, Full: full})
-		case old.Down || !reflect.DeepEqual(old.Identity, id):
-			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == id.Disk)
-			// A new disk under a retired node's name is a new node.
-			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring && (old.Disk == id.Disk || d.view.HoldsReplica(name))})
-		case old.Full != full:
-			l.log.Warn("the room on a node's disk changed", "name", name, "full", full)
-			d.setNode(cluster.Node{Identity: id, Full: full, Retiring: old.Retiring})
+		case old.Down || !reflect.DeepEqual(old.Identity, n.Identity):
+			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == n.Disk)
+		case old.Full != n.Full || old.Stuck != n.Stuck:
+			l.log.Warn("the state of a node's disk changed", "name", name, "full", n.Full, "stuck", n.Stuck)
+		default:
+			continue
 		}
+		d.setNode(n)
 	}
 	if l.listened() < downAfter {
 		return nil
@@ -47,13 +45,21 @@ func (l *leader) recordNodes(d *draft) error {
 	return nil
 }
 
-// Points may not use a disk's reserve, since freeing space takes some: old data is dropped only after an entry in
-// the log and a checkpoint. The reserve is a twentieth of the disk within these bounds, and never over a quarter.
-const minReserveBytes, maxReserveBytes = 64 << 20, 2 << 30
+// recordOf returns the record that follows from a node's report and its old record, which may be nil.
+func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) cluster.Node {
+	n := cluster.Node{Identity: report.Identity, Full: isFull(report.Usage, old != nil && old.Full)}
+	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" })
+	if old != nil {
+		n.MaintenanceUntil = old.MaintenanceUntil
+		// A new disk under a retired node's name is a new node.
+		n.Retiring = old.Retiring && (old.Disk == n.Disk || view.HoldsReplica(n.Name))
+	}
+	return n
+}
 
 // isFull reports whether a disk is down to its reserve. One that was stays so until it has half as much again.
 func isFull(usage cluster.Usage, was bool) bool {
-	reserve := min(max(usage.DiskTotal/20, minReserveBytes), maxReserveBytes, usage.DiskTotal/4)
+	reserve := usage.Reserve()
 	if was {
 		reserve += reserve / 2
 	}
@@ -68,18 +74,4 @@ func (l *leader) raiseFormat(d *draft) error {
 		d.Format = common
 	}
 	return nil
-}
-
-func (l *leader) retire(name string) (none, error) {
-	return none{}, l.amend(func(d *draft) error {
-		old := d.view.Node(name)
-		if old == nil {
-			return rpc.Errorf(rpc.NotFound, "the cluster has no node of that name")
-		}
-		if n := *old; !n.Retiring {
-			n.Retiring = true
-			d.setNode(n)
-		}
-		return nil
-	})
 }

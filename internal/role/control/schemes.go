@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,10 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 	if len(req.RequestID) > maxRequestID {
 		return result, rpc.Errorf(rpc.Invalid, "request_id is longer than %d bytes", maxRequestID)
 	}
+	hold := *cmp.Or(req.Hold, new(cluster.DefaultHold))
+	if hold < 0 {
+		return result, rpc.Errorf(rpc.Invalid, "hold must not be negative")
+	}
 	for limit := sched.After(l.rt, loadWait); l.blind(req.Changes) && limit.Left() > 0; {
 		sched.Sleep(l.rt, loadPoll)
 	}
@@ -54,7 +59,7 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 		if err != nil {
 			return err
 		}
-		scheme.RequestID, scheme.Request = req.RequestID, asked
+		scheme.RequestID, scheme.Request, scheme.Hold = req.RequestID, asked, &hold
 		if err := checkRoom(d.view.Timeline, &scheme); err != nil {
 			return err
 		}

@@ -52,6 +52,8 @@ func (s *Service) Start() {
 	handle(s, rpc.KindChange, (*leader).change)
 	handle(s, rpc.KindPlan, (*leader).plan)
 	handle(s, rpc.KindRetire, (*leader).retire)
+	handle(s, rpc.KindMaintain, (*leader).maintain)
+	handle(s, rpc.KindAcceptClocks, (*leader).acceptClocks)
 	handle(s, rpc.KindConfigure, (*leader).configure)
 	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindToken, (*leader).token)

@@ -44,10 +44,13 @@ func (l *leader) status(none) (*cluster.Status, error) {
 	}
 	status := &cluster.Status{Settled: view.Formed() && l.mayIssue() == nil, Leaders: make([]string, len(view.Groups))}
 	leaders := leadersOf(reports)
-	holding, behind := map[string]bool{}, map[string]bool{}
+	holding, behind, leads := map[string]bool{}, map[string]bool{}, map[string]int{}
 	for _, g := range view.Groups {
 		status.Leaders[g.ID] = leaders[g.ID].node
 		control := g.ID == cluster.ControlGroup
+		if !control {
+			leads[leaders[g.ID].node]++
+		}
 		whole := control || leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true
@@ -60,18 +63,21 @@ func (l *leader) status(none) (*cluster.Status, error) {
 	}
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{
-			Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, ControlLeader: n.Name == l.host.Name,
+			Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, ControlLeader: n.Name == l.host.Name, Leads: leads[n.Name],
 			State: stateOf(n, reports[n.Name], holding[n.Name], behind[n.Name]),
 		}
 		if report := reports[n.Name]; report != nil {
 			node.PointsApplied = report.PointsApplied
+		}
+		if view.InMaintenance(&n) {
+			node.MaintenanceUntil = time.Unix(0, n.MaintenanceUntil).UTC()
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
 	status.Problems = slices.Concat(l.historyProblems(), gapProblems(view), problemsOf(view, reports))
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	status.Rates = l.planner.Rates()
+	status.Rates, status.Problems = l.planner.Rates(), append(status.Problems, l.planner.Problems()...)
 	return status, nil
 }
 

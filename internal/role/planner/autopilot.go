@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// lostFor is how long a group must have been without a majority before its ranges leave.
-	lostFor = 3 * time.Second
 	// leastLoad is the cluster's load, in points a second, below which balance is not worth a scheme.
 	leastLoad = 50
+	// leastRelief is the part of a spared store's distance from its share that a scheme must make up. Its neighbours may
+	// never let it get all the way.
+	leastRelief = 0.2
 	// movesPerCut is how many partitions a merge may end for each cut that it saves.
 	movesPerCut = 6
 	// tidyAfter is how long the layout must have stood before a scheme is made only to save cuts.
@@ -24,9 +25,6 @@ const (
 	spreadPerGroup = 8
 	maxSpread      = 2048
 )
-
-// holdFor returns how long the autopilot leaves an operator's partition alone.
-func holdFor(s cluster.Settings) time.Duration { return max(time.Minute, s.LateWindow*2/3) }
 
 // Next returns the autopilot's next scheme, without its version and threshold, or nil if the layout should
 // stay. It changes nothing, so it serves as the dry run too. It does not look at Settings.Autopilot.
@@ -50,29 +48,6 @@ func (p *Planner) Next(view *cluster.View, now time.Duration) *timeline.Scheme {
 	return new(l.scheme(reason))
 }
 
-// evacuate moves every range off the groups that have lost their majority. Like the other steps, it returns
-// its reason, or "" if the draft is not to be used.
-func (l *layout) evacuate() string {
-	var lost []timeline.GroupID
-	for _, record := range dataGroups(l.view) {
-		g := l.groups[record.ID]
-		if g.usable || len(g.pieces) == 0 || !peek(l.planner.groups, g.id).lost.lasted(lostFor) || !witnessed(l.view, &record) {
-			continue
-		}
-		lost = append(lost, g.id)
-		for len(g.pieces) > 0 {
-			g.pieces[0].moveTo(l.roomiest(anyGroup))
-		}
-	}
-	switch len(lost) {
-	case 0:
-		return ""
-	case 1:
-		return fmt.Sprintf("group %d lost its majority", lost[0])
-	}
-	return fmt.Sprintf("group %d and %d more lost their majority", lost[0], len(lost)-1)
-}
-
 func (l *layout) improve() string {
 	known := l.planner.secondsKnown()
 	switch {
@@ -80,14 +55,18 @@ func (l *layout) improve() string {
 		return ""
 	case l.view.Timeline.Version() == 1 && len(l.pieces) == 1:
 		return l.spread()
-	case known < periodSeconds || l.ebbing():
+	case known < periodSeconds || l.ebbing() || l.restrained():
 		return ""
 	}
-	for _, step := range []func(*layout) string{(*layout).mergeBack, (*layout).rebalance, (*layout).tidy} {
-		if reason := step(l); reason != "" {
+	steps := []func(*layout) string{(*layout).mergeBack, (*layout).rebalance, (*layout).rebalanceHeld, (*layout).consolidate, (*layout).tidy}
+	if l.planner.weather.troubled.on {
+		steps = []func(*layout) string{(*layout).rebalance, (*layout).rebalanceHeld}
+	}
+	for _, step := range steps {
+		if reason := step(l); reason != "" && l.harmless() {
 			return reason
 		}
-		if slices.ContainsFunc(l.pieces, (*piece).changed) {
+		if slices.ContainsFunc(l.pieces, func(p *piece) bool { return p.changed() || p.yielding && !p.held }) {
 			*l = *l.planner.newLayout(l.view)
 		}
 	}
@@ -116,10 +95,21 @@ func (l *layout) rebalance() string {
 	if len(alarms) == 0 {
 		return ""
 	}
-	if l.merge(nil); len(l.alarms()) > 0 {
+	if !l.planner.weather.troubled.on {
+		l.merge(nil)
+	}
+	if len(l.alarms()) > 0 {
 		l.balance()
 	}
 	return l.relief(alarms)
+}
+
+// rebalanceHeld is the last resort for a store or group that has too much.
+func (l *layout) rebalanceHeld() string {
+	if !slices.ContainsFunc(l.alarms(), func(a alarm) bool { return a.was > 1 }) || !l.release() {
+		return ""
+	}
+	return l.rebalance()
 }
 
 func (l *layout) tidy() string {
@@ -132,8 +122,8 @@ func (l *layout) tidy() string {
 	return ""
 }
 
-// unsettled reports whether some group cannot take writes but soon may: it is starting, or has only just lost
-// its majority.
+// unsettled reports whether some group cannot take writes but soon may: it is starting, or has only just
+// ceased to.
 func (l *layout) unsettled() bool {
 	return slices.ContainsFunc(l.groups[1:], func(g *group) bool {
 		return !g.usable && !peek(l.planner.groups, g.id).lost.lasted(lostFor)
@@ -158,8 +148,9 @@ func (l *layout) spread() string {
 	if len(l.usable) == 1 || !p.group.usable {
 		return ""
 	}
-	rounds := max(1, min(spreadPerGroup, maxSpread/len(l.usable)))
-	for left := rounds * len(l.usable); left > 1 && len(l.sampled(p)) > 1; left-- {
+	homes := slices.DeleteFunc(slices.Clone(l.usable), func(g *group) bool { return !g.sound && p.group.sound })
+	rounds := max(1, min(spreadPerGroup, maxSpread/len(homes)))
+	for left := rounds * len(homes); left > 1 && len(l.sampled(p)) > 1; left-- {
 		count, _ := take(l.sampled(p), p.rate/float64(left), false)
 		p = l.cutAt(p, max(count, 1))
 	}
@@ -167,7 +158,7 @@ func (l *layout) spread() string {
 		return ""
 	}
 	for i, p := range l.pieces {
-		p.moveTo(l.usable[i%len(l.usable)])
+		p.moveTo(homes[i%len(homes)])
 	}
 	return fmt.Sprintf("one partition took all %.0f points/s, so it is cut where the traffic divides evenly", l.total)
 }
@@ -181,7 +172,7 @@ type alarm struct {
 func (l *layout) alarms() []alarm {
 	var alarms []alarm
 	for _, r := range l.resources {
-		if r.alarming() {
+		if r.alarming() && (!l.planner.roomless() || r.ratio() >= grossRatio) {
 			alarms = append(alarms, alarm{r, r.ratio()})
 		}
 	}
@@ -194,7 +185,11 @@ func (l *layout) relief(alarms []alarm) string {
 	most := 0.0
 	for i, a := range alarms {
 		relief := math.Abs(a.was-1) - math.Abs(a.ratio()-1)
-		if relief >= (a.tooHigh-a.high)/2 && relief*a.importance > most {
+		enough := (a.tooHigh - a.high) / 2
+		if peek(l.planner.nodes, a.store).shed > 0 {
+			enough = max(enough, leastRelief*math.Abs(a.was-1))
+		}
+		if relief >= enough && relief*a.importance > most {
 			best, most = &alarms[i], relief*a.importance
 		}
 	}

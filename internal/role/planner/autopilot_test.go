@@ -166,7 +166,7 @@ func TestAnOperatorsChangeStandsForAWhile(t *testing.T) {
 			return slices.ContainsFunc(s.Begins, func(p timeline.Partition) bool { return slices.Contains(later.Ends, p.ID) })
 		})
 	}
-	w.stays(holdFor(w.view.Settings), "the operator's partitions", standing)
+	w.stays(settleTime(w.view.Settings), "the operator's partitions", standing)
 	if !w.balanced() {
 		t.Fatalf("the other partitions did not make room\n%s", w.reasons())
 	}
@@ -175,7 +175,7 @@ func TestAnOperatorsChangeStandsForAWhile(t *testing.T) {
 func TestAHeldPartitionIsSplitOnceItsTimeIsUp(t *testing.T) {
 	w := newWorld(t, 1, 6).addCollectors(60, false).form(2)
 	w.request(cluster.Change{Merge: ids{2, 1}})
-	w.quiet(holdFor(w.view.Settings))
+	w.quiet(settleTime(w.view.Settings))
 	w.until(15*time.Second, "balance", w.balanced)
 }
 
@@ -304,16 +304,15 @@ func TestAStoreIsSparedForAFullCoreButNotForFlushesOrSealing(t *testing.T) {
 	}
 	w.run(40 * time.Second)
 	for range 3 {
-		w.usage["s0004"] = cluster.Usage{CPU: 1}
+		w.usage["s0004"] = cluster.Usage{CPU: 1, Background: 0.6}
 		w.quiet(6 * time.Second)
 		w.usage["s0004"] = cluster.Usage{CPU: 0.4}
 		w.quiet(39 * time.Second)
 	}
-	w.usage["s0004"] = cluster.Usage{CPU: 0.85}
-	w.quiet(time.Minute)
+	w.usage["s0004"] = cluster.Usage{CPU: 0.99, Background: 0.5}
+	if w.quiet(time.Minute); w.census().leads["s0004"] != 1 {
+		t.Error("the store gave up its leadership")
+	}
 	w.usage["s0004"] = cluster.Usage{CPU: 0.99}
 	w.until(time.Minute, "relief", func() bool { return w.share("s0004") < 0.75 })
-	if leads := slices.IndexFunc(dataGroups(w.view), func(g cluster.Group) bool { return g.Leader == "s0004" }); leads < 0 {
-		t.Error("the store's one group was handed to a store that had its own")
-	}
 }

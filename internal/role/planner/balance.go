@@ -70,7 +70,7 @@ func (l *layout) flows() []flow {
 	for sweep, shifted := 0, true; shifted && sweep < maxSweeps; sweep++ {
 		shifted = false
 		slices.SortStableFunc(order, func(a, b *group) int { return cmp.Compare(b.price(), a.price()) })
-		cheapest := l.roomiest(anyGroup)
+		cheapest := l.roomiest((*group).open, anyGroup)
 		for _, g := range order {
 			to, rate := bestTaker(g, cheapest)
 			if to == nil {
@@ -86,7 +86,7 @@ func (l *layout) flows() []flow {
 			to.add(rate)
 			given[g.id] += rate
 			given[to.id] -= rate
-			shifted, cheapest = true, l.roomiest(anyGroup)
+			shifted, cheapest = true, l.roomiest((*group).open, anyGroup)
 		}
 	}
 	flows := make([]flow, len(l.usable))
@@ -104,7 +104,7 @@ func bestTaker(g, cheapest *group) (best *group, bestRate float64) {
 	consider := func(other *group) {
 		needed := false
 		g.differences(other, func(r *resource, sign float64) { needed = needed || r.astray() && (r.ratio()-1)*sign < 0 })
-		if !needed || !other.whole && cheapest.whole {
+		if !needed || !other.mayTake(g) || !other.whole && cheapest.whole {
 			return
 		}
 		if rate, gain := g.bestShift(other); gain > bestGain {

@@ -85,13 +85,21 @@ func (p *Planner) survey(view *cluster.View) {
 	}
 	l, peaks := p.newLayout(view), map[timeline.PartitionID]float64{}
 	for _, piece := range l.pieces {
-		// Only a steady rate that was counted makes a peak, not one inherited by samples or seen in a surge.
-		if peaks[piece.origin.ID] = peakDecay * piece.peak; piece.span == periodSeconds && l.age(piece.origin) >= period {
+		// Only a steady rate that was counted makes a peak: not one inherited by samples, or seen in a surge or a backlog.
+		peaks[piece.origin.ID] = peakDecay * piece.peak
+		if piece.span == periodSeconds && l.age(piece.origin) >= period && !p.weather.troubled.on {
 			peaks[piece.origin.ID] = max(peakDecay*piece.peak, piece.rate)
 		}
 	}
 	p.surveyed, p.peaks = p.now, peaks
-	if p.secondsKnown() == keptSeconds && l.total >= leastLoad && len(l.usable) > 0 {
+	for _, r := range l.resources {
+		if node := p.nodes[r.store]; node != nil {
+			node.share = r.ratio() * (1 - node.shed)
+		}
+	}
+	totals := p.weather.totals[:]
+	totals[copy(totals, totals[1:])] = l.total
+	if p.secondsKnown() == keptSeconds && l.total >= leastLoad && len(l.usable) > 0 && !p.weather.troubled.on {
 		p.unrest.add(l)
 	}
 }

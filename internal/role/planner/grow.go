@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -14,31 +15,32 @@ const (
 	minGroups = 6
 	// maxGroupsPerStore bounds the groups that come of adding and retiring stores, since a group never ends.
 	maxGroupsPerStore = 4
+	// smallBytes is the size of a group that is copied in seconds.
+	smallBytes = 1 << 30
 	// gatherFor lets stores that are started together form groups with each other.
 	gatherFor = 2 * time.Second
 )
 
-// grow gives every store as many groups as a group has members. New groups hold nothing, so a new store can
-// take load at once and nothing is copied.
+// grow gives every store as many groups as a group has members. It takes seats in groups that are there if that
+// costs little, since a group never ends. Otherwise it makes new ones, which hold nothing, so that nothing is copied.
 func (r *roster) grow() {
 	replicas := r.view.Settings.Replicas
 	want := replicas
 	if len(r.teams) < minGroups && len(r.ready) > 0 {
 		want *= (minGroups + len(r.ready) - 1) / len(r.ready)
 	}
-	lacking := func(h *host) bool { return len(h.teams) < want }
+	lacking := func(h *host) bool { return len(h.teams) < want && !h.Full }
 	r.planner.newcomer.note(r.planner.now, len(r.ready) >= replicas && slices.ContainsFunc(r.ready, lacking))
-	if !r.planner.newcomer.on || len(r.teams) > 0 && !r.planner.newcomer.lasted(gatherFor) {
+	for _, h := range r.ready {
+		h.state.displaced = h.state.displaced && lacking(h)
+	}
+	if !r.planner.newcomer.on || len(r.teams) > 0 && !r.planner.newcomer.lasted(gatherFor) || r.reuse(lacking, want) {
 		return
 	}
-	for {
+	for len(r.teams) < r.mostGroups() {
 		t := &team{}
 		founder := r.recruit(t, nil)
 		if !lacking(founder) {
-			return
-		}
-		if len(r.teams) >= max(minGroups, maxGroupsPerStore*len(r.ready)) {
-			r.takeSeat(founder)
 			return
 		}
 		t.change = GroupChange{Group: timeline.GroupID(len(r.teams) + 1), New: true, Reason: fmt.Sprintf("store %s has too few groups", founder.Name)}
@@ -52,22 +54,44 @@ func (r *roster) grow() {
 	}
 }
 
-// takeSeat moves a replica to h from the store that has the most groups.
-func (r *roster) takeSeat(h *host) {
-	var best *team
-	var leaver *host
+func (r *roster) mostGroups() int { return max(minGroups, maxGroupsPerStore*len(r.ready)) }
+
+// reuse moves replicas to the stores that lack groups, from those that have over want. It reports whether it has, or can
+// once the copies under way are done.
+func (r *roster) reuse(lacking func(*host) bool, want int) (pending bool) {
+	plenty, full := len(r.teams) >= len(r.ready) && len(r.teams) > 2*minGroups, len(r.teams) >= r.mostGroups()
+	for _, h := range r.ready {
+		if !lacking(h) || h.maintained {
+			continue
+		}
+		offered := func(t *team) bool { return full || h.state.displaced || plenty && t.bytes <= smallBytes }
+		t, leaver := r.bestSeat(h, want, offered)
+		if t == nil {
+			continue
+		}
+		if pending = true; t.change.Reason == "" && r.steady(t) {
+			t.replace(leaver, h, fmt.Sprintf("store %s has too few groups", h.Name))
+		}
+	}
+	return pending
+}
+
+// bestSeat returns the group in which h should replace a member, and that member. It prefers a group that can change
+// now, then the member with the most groups, then the smallest copy.
+func (r *roster) bestSeat(h *host, want int, offered func(*team) bool) (best *team, leaver *host) {
+	busy := func(t *team) int { return oneIf(t.change.Reason != "" || !r.steady(t)) }
 	for _, t := range r.teams {
-		if t.record == nil || t.change.Reason != "" || !r.steady(t) || !t.admits(h) {
+		if !offered(t) || !t.admits(h) || !h.fits(t) || !whole(r.view, t.record) {
 			continue
 		}
 		for _, m := range t.members {
-			keepsZones := t.inZone(h.Zone, m) <= t.inZone(m.Zone, m)
-			if keepsZones && len(m.teams) > len(h.teams)+1 && (leaver == nil || len(m.teams) > len(leaver.teams)) {
+			if len(m.teams) <= want || t.inZone(h.Zone, m) > t.inZone(m.Zone, m) {
+				continue
+			}
+			if best == nil || cmp.Or(busy(t)-busy(best), len(leaver.teams)-len(m.teams), cmp.Compare(t.bytes, best.bytes)) < 0 {
 				best, leaver = t, m
 			}
 		}
 	}
-	if best != nil {
-		best.replace(leaver, h, fmt.Sprintf("store %s has too few groups", h.Name))
-	}
+	return best, leaver
 }

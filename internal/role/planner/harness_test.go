@@ -31,7 +31,9 @@ type world struct {
 	offered map[timeline.GroupID]*offered
 	changed map[timeline.GroupID]time.Duration
 	changes []GroupChange
-	moved   int // meters whose group a scheme changed
+	moved   int   // meters whose group a scheme changed
+	farm    *farm // nil where stores have no limits
+	frozen  bool  // no group changes
 }
 
 // offered is what a group's leader has been sent since its last report.
@@ -189,20 +191,20 @@ func (w *world) send() {
 func (w *world) report() {
 	// The planner runs only while control has a leader.
 	w.Observe(w.clock, &cluster.Report{Replicas: []cluster.ReplicaReport{{Group: cluster.ControlGroup, Leads: true, Term: 1}}})
+	if w.farm != nil {
+		if w.clock%time.Second == 0 {
+			w.farm.second()
+		}
+		return
+	}
 	for name, usage := range w.usage {
 		w.Observe(w.clock, &cluster.Report{Identity: w.view.Node(name).Identity, Usage: usage})
 	}
 	for _, g := range dataGroups(w.view) {
-		o := w.offered[g.ID]
-		if w.clock < o.due {
+		if w.clock < w.offered[g.ID].due {
 			continue
 		}
-		load := &cluster.Load{Period: w.clock - o.since, Points: o.points}
-		for range min(o.total, cluster.MaxSamples) {
-			i, _ := slices.BinarySearchFunc(o.batches, w.rng.IntN(o.total)+1, func(b offer, n int) int { return b.upTo - n })
-			load.Samples = append(load.Samples, o.batches[i].meter)
-		}
-		load.Thin(len(w.view.Groups))
+		load := w.takeLoad(g.ID)
 		living := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool { return !alive(w.view, m) })
 		if len(living) > len(g.Staying())/2 {
 			w.Observe(w.clock, &cluster.Report{
@@ -210,8 +212,20 @@ func (w *world) report() {
 				Replicas: []cluster.ReplicaReport{{Group: g.ID, Leads: true, Term: 1, Load: load}},
 			})
 		}
-		w.restart(g.ID)
 	}
+}
+
+// takeLoad returns what a group has been offered since the last call.
+func (w *world) takeLoad(g timeline.GroupID) *cluster.Load {
+	o := w.offered[g]
+	load := &cluster.Load{Period: w.clock - o.since, Points: o.points}
+	for range min(o.total, cluster.MaxSamples) {
+		i, _ := slices.BinarySearchFunc(o.batches, w.rng.IntN(o.total)+1, func(b offer, n int) int { return b.upTo - n })
+		load.Samples = append(load.Samples, o.batches[i].meter)
+	}
+	load.Thin(len(w.view.Groups))
+	w.restart(g)
+	return load
 }
 
 func (w *world) restart(g timeline.GroupID) {
@@ -221,7 +235,7 @@ func (w *world) restart(g timeline.GroupID) {
 func (w *world) planGroups() {
 	for i := range w.view.Groups {
 		g := &w.view.Groups[i]
-		if g.Live = true; w.clock-w.changed[g.ID] >= copyTime {
+		if g.Live = true; w.clock-w.changed[g.ID] >= copyTime && (w.farm == nil || !w.farm.copying(g)) {
 			g.Members = g.Staying()
 			for j := range g.Members {
 				g.Members[j].WitnessFrom = 0
@@ -229,7 +243,11 @@ func (w *world) planGroups() {
 		}
 	}
 	for _, change := range w.Groups(w.view, w.clock) {
+		if w.frozen {
+			break
+		}
 		w.changes = append(w.changes, change)
+		w.view.Revision++
 		witnessFrom := int64(timeline.Open)
 		if change.New {
 			w.view.Groups, witnessFrom = append(w.view.Groups, cluster.Group{ID: timeline.GroupID(len(w.view.Groups))}), 0
@@ -237,10 +255,15 @@ func (w *world) planGroups() {
 		}
 		g := &w.view.Groups[change.Group]
 		for i, m := range g.Members {
-			g.Members[i].Leaving = m.Leaving || slices.Contains(change.Remove, m.Replica)
+			if slices.Contains(change.Remove, m.Replica) || slices.Contains(change.Keep, m.Replica) {
+				g.Members[i].Leaving, g.Members[i].Away, g.Members[i].Since = !m.Leaving, change.Away, w.view.Revision
+			}
 		}
 		for _, name := range change.Add {
-			g.Members = append(g.Members, cluster.Member{Replica: w.rng.Uint64(), Node: name, Disk: w.view.Node(name).Disk, WitnessFrom: witnessFrom})
+			g.Members = append(g.Members, cluster.Member{Replica: w.rng.Uint64(), Node: name, Disk: w.view.Node(name).Disk, WitnessFrom: witnessFrom, Since: w.view.Revision})
+			if w.farm != nil && !change.New {
+				w.farm.copied[g.Members[len(g.Members)-1].Replica] = 0
+			}
 		}
 		if len(change.Add)+len(change.Remove) > 0 {
 			w.changed[g.ID] = w.clock

@@ -21,21 +21,38 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	var cpu, stores float64
 	for i := range view.Nodes {
 		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
-		state.down.note(now, node.Down)
+		if away := !node.Serves(); node.Has(cluster.Store) && away != state.away.on && state.away.last != 0 {
+			p.weather.shakenAt = now
+			if !away {
+				state.returned = now
+			}
+		}
+		state.away.note(now, !node.Serves())
 		if node.Has(cluster.Store) && !node.Down {
 			cpu, stores = cpu+state.cpu, stores+1
 		}
 	}
 	p.meanCPU = cpu / max(stores, 1)
+	p.watchWeather()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)
 		state.short.note(now, !mostAlive(view, g))
-		state.lost.note(now, !g.Live || !p.hasMajority(view, g))
+		state.lost.note(now, !p.usable(view, g))
 	}
 }
 
 func alive(view *cluster.View, m cluster.Member) bool {
-	return view.Intact(m) && !view.Node(m.Node).Down
+	return view.Intact(m) && view.Node(m.Node).Serves()
+}
+
+// usable reports whether a group can take writes.
+func (p *Planner) usable(view *cluster.View, g *cluster.Group) bool {
+	return g.Live && p.hasMajority(view, g) && view.HasRoom(g)
+}
+
+// overdue reports whether a node has been away for so long, and no maintenance excuses it.
+func (p *Planner) overdue(view *cluster.View, node *cluster.Node, patience time.Duration) bool {
+	return peek(p.nodes, node.Name).away.lasted(patience) && !view.InMaintenance(node)
 }
 
 func mostAlive(view *cluster.View, g *cluster.Group) bool {
@@ -66,58 +83,3 @@ func witnessed(view *cluster.View, g *cluster.Group) bool {
 }
 
 func dataGroups(view *cluster.View) []cluster.Group { return view.Groups[min(1, len(view.Groups)):] }
-
-// A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
-// share of the load holds still, which keeps load from swinging back once it has been shed.
-const (
-	cpuHigh, cpuLow       = 0.90, 0.60
-	memoryHigh, memoryLow = 0.90, 0.75
-	diskHigh, diskLow     = 0.95, 0.90
-
-	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. Meters that move cost
-	// their new stores extra at first, so without that much room a move only passes the trouble on.
-	cpuMargin = 0.25
-	// cpuMemory is about how long a node's CPU is averaged over, which evens out its flushes.
-	cpuMemory = 8 * time.Second
-
-	strainDelay    = 10 * time.Second
-	shedPerSecond  = 0.02
-	easePerSecond  = 0.001
-	maxShed        = 0.75
-	maxStrainSteps = 2 * time.Second // a node that was silent for longer is not judged for that time
-)
-
-// strain lowers the share of the load that a node is given while it is short of CPU, memory or disk.
-type strain struct {
-	pressed spell
-	cpu     float64 // a moving average
-	shed    float64 // the part of an equal share that the node is spared
-	short   string  // the resource that it was last short of
-}
-
-func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
-	elapsed := min(now-s.pressed.last, maxStrainSteps).Seconds()
-	s.cpu += (u.CPU - s.cpu) * elapsed / cpuMemory.Seconds()
-	memory, disk := fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)
-	short := ""
-	switch {
-	case disk > diskHigh:
-		short = "disk"
-	case memory > memoryHigh:
-		short = "memory"
-	case s.cpu > max(cpuHigh, meanCPU+cpuMargin):
-		short = "CPU"
-	case s.cpu < cpuLow && memory < memoryLow && disk < diskLow:
-		s.shed = max(0, s.shed-easePerSecond*elapsed)
-	}
-	if s.pressed.note(now, short != ""); s.pressed.lasted(strainDelay) {
-		s.shed, s.short = min(maxShed, s.shed+shedPerSecond*elapsed), short
-	}
-}
-
-func fraction(part, total int64) float64 {
-	if total <= 0 {
-		return 0
-	}
-	return float64(part) / float64(total)
-}

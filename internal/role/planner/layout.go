@@ -27,28 +27,27 @@ type layout struct {
 
 // A piece is a range of meters in a layout.
 type piece struct {
-	keys    point.KeyRange
-	group   *group
-	origin  *timeline.Partition // the partition that it still is, or nil once it is cut or joined
-	renewed bool                // it begins anew even if it is unchanged
-	held    bool                // an operator made it not long ago
-	rate    float64
-	peak    float64            // the highest rate that it has lately had
-	span    int                // the seconds that the rate rests on
-	swing   float64            // how much more it got in the last period than in the one before, each second
-	sources []timeline.GroupID // the groups that were lately offered its meters
-	samples []sample           // filled when first needed
+	keys     point.KeyRange
+	group    *group
+	origin   *timeline.Partition // the partition that it still is, or nil once it is cut or joined
+	renewed  bool                // it begins anew even if it is unchanged
+	held     bool                // a request made it, and its hold lasts
+	yielding bool                // the hold gives way if nothing else helps
+	rate     float64
+	peak     float64            // the highest rate that it has lately had
+	span     int                // the seconds that the rate rests on
+	swing    float64            // how much more it got in the last period than in the one before, each second
+	sources  []timeline.GroupID // the groups that were lately offered its meters
+	samples  []sample           // filled when first needed
 }
 
 func (p *Planner) newLayout(view *cluster.View) *layout {
 	l := &layout{planner: p, view: view}
 	current := view.Timeline.Current()
 	for _, part := range current {
-		began := view.Timeline.After(part.Version - 1)[0]
-		byOperator := began.Version == part.Version && began.RequestID != ""
-		l.pieces = append(l.pieces, &piece{
-			keys: part.Keys, origin: part, peak: p.peaks[part.ID], held: byOperator && l.age(part) < holdFor(view.Settings),
-		})
+		piece := &piece{keys: part.Keys, origin: part, peak: p.peaks[part.ID]}
+		l.hold(piece)
+		l.pieces = append(l.pieces, piece)
 	}
 	erratic := p.unrest.level() > erraticFrom
 	for i, load := range l.attribute() {
@@ -59,9 +58,14 @@ func (p *Planner) newLayout(view *cluster.View) *layout {
 			l.recent[second] += points
 		}
 	}
+	l.addRefused()
 	l.addGroups()
 	for i, part := range current {
 		l.pieces[i].moveTo(l.groups[part.Group])
+	}
+	for _, r := range l.resources {
+		r.before = r.load
+		r.closed = r.closed || r.ratio() > 1 && peek(p.nodes, r.store).shed > 0
 	}
 	return l
 }
@@ -153,8 +157,8 @@ func anyGroup(*group) bool { return true }
 
 func compareRoom(a, b *group) int {
 	const negligible = 1e-9
-	if a.whole != b.whole {
-		return cmp.Compare(oneIf(b.whole), oneIf(a.whole))
+	if order := cmp.Or(oneIf(b.whole)-oneIf(a.whole), oneIf(b.sound)-oneIf(a.sound), oneIf(a.surplus)-oneIf(b.surplus)); order != 0 {
+		return order
 	}
 	if gap := a.price() - b.price(); gap > negligible || gap < -negligible {
 		return cmp.Compare(gap, 0)

@@ -49,10 +49,7 @@ func (l *layout) spent() map[*piece]bool {
 // merge removes every cut that balance can do without, and those beside a spent piece whatever that does to
 // the balance. It returns how many. The pieces must be in key order.
 func (l *layout) merge(spent map[*piece]bool) (merged int) {
-	var lasting []string
-	for _, part := range l.foundation().Begins {
-		lasting = append(lasting, part.Keys.Start)
-	}
+	lasting := l.lastingCuts()
 	ripe := func(p *piece) bool {
 		return !p.held && !p.surging() && p.group.usable && (p.origin == nil || l.age(p.origin) >= mergeAge)
 	}
@@ -83,7 +80,7 @@ func commonHome(a, b *piece, forced bool) *group {
 	costUp, okUp := moveCost(a, b.group)
 	costDown, okDown := moveCost(b, a.group)
 	if forced {
-		okUp, okDown = b.group.whole, a.group.whole
+		okUp, okDown = b.group.sound && b.group.mayTake(a.group), a.group.sound && a.group.mayTake(b.group)
 	}
 	switch {
 	case okUp && (!okDown || costUp < costDown):
@@ -97,7 +94,7 @@ func commonHome(a, b *piece, forced bool) *group {
 // moveCost returns what moving p adds to the imbalance, and whether the move is harmless: it is tiny or
 // improves the balance, and it leaves within the inner band every resource that it pushes outward.
 func moveCost(p *piece, to *group) (cost float64, harmless bool) {
-	harmless = to.whole || to == p.group
+	harmless = to.sound && to.mayTake(p.group) || to == p.group
 	p.group.differences(to, func(r *resource, sign float64) {
 		after := r.load + sign*p.rate
 		cost += r.importance * (after*after - r.load*r.load) / r.fair / 2

@@ -21,12 +21,19 @@ type Planner struct {
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
 	outageUntil time.Duration
+	patience    time.Duration // how long a node may be away before it is replaced
+	weather     weather
+	problems    []cluster.Problem                // of the last call to Groups
 	meanCPU     float64                          // of the stores that are up
 	peaks       map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
 type nodeState struct {
-	down spell
+	away      spell         // how long it has been down or stuck
+	returned  time.Duration // when that last ended, or 0
+	displaced bool          // its replicas were rebuilt elsewhere, and it has yet to get as many back
+	usage     cluster.Usage
+	lines     cluster.Lines
 	strain
 }
 
@@ -36,6 +43,15 @@ type groupState struct {
 	short   spell         // how long most of its members have been down or without their disks
 	lost    spell         // how long the group has been unable to take writes
 	history history
+	leader  string               // the node that last reported so
+	conf    []uint64             // its voters and learners
+	copies  map[string]copyState // by node
+}
+
+// copyState is what a node last said of its replica of a group.
+type copyState struct {
+	caughtUp bool
+	bytes    int64
 }
 
 // A spell is a stretch of time during which something held.
@@ -62,13 +78,23 @@ func New() *Planner {
 // Observe takes in one node's report.
 func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.now = now
-	entry(p.nodes, r.Name).observe(now, r.Usage, p.meanCPU)
+	node := entry(p.nodes, r.Name)
+	node.observe(now, r.Usage, p.meanCPU)
+	p.weather.count(now, node.lines, r.Lines)
+	node.usage, node.lines = r.Usage, r.Lines
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)
+		if g.copies == nil {
+			g.copies = map[string]copyState{}
+		}
+		g.copies[r.Name] = copyState{replica.CaughtUp, replica.HotBytes}
+		if !replica.CaughtUp && node.returned != 0 && now-node.returned < longestReturn {
+			p.weather.shakenAt = now
+		}
 		if !replica.Leads || replica.Term < g.term {
 			continue
 		}
-		g.term, g.led = replica.Term, now
+		g.term, g.led, g.leader, g.conf = replica.Term, now, r.Name, replica.Conf
 		if replica.Load != nil && g.history.add(now, replica.Load) {
 			if now-p.traffic.last > remembered {
 				p.traffic.on = false
@@ -77,6 +103,9 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		}
 	}
 }
+
+// Problems says which repairs and retirements cannot go ahead, and why.
+func (p *Planner) Problems() []cluster.Problem { return p.problems }
 
 // Rates returns the points a second that each partition was offered over the last reporting period.
 func (p *Planner) Rates() map[timeline.PartitionID]float64 {

@@ -59,10 +59,10 @@ func (r *roster) repair() {
 			m.copies += oneIf(t.changing())
 		}
 	}
-	patience := r.patience()
+	r.planner.patience = r.patience()
 	for _, t := range able {
-		if !r.fill(t) {
-			r.replaceMissing(t, patience)
+		if !r.fill(t) && !r.reinstate(t) {
+			r.replaceMissing(t)
 		}
 	}
 	for _, t := range able {
@@ -80,6 +80,7 @@ func (r *roster) fill(t *team) bool {
 			break
 		}
 		t.seat(h)
+		h.incoming += t.bytes
 		t.change.Add, t.change.Reason = append(t.change.Add, h.Name), "the group is short of replicas"
 	}
 	return t.change.Reason != ""
@@ -97,7 +98,8 @@ func (r *roster) steady(t *team) bool {
 	return t.record.Live && !t.changing() && whole(r.view, t.record) && t.allWitness()
 }
 
-func (r *roster) replaceMissing(t *team, patience time.Duration) {
+func (r *roster) replaceMissing(t *team) {
+	p := r.planner
 	for _, m := range t.record.Members {
 		h := r.hosts[m.Node]
 		if m.Leaving || alive(r.view, m) {
@@ -105,12 +107,20 @@ func (r *roster) replaceMissing(t *team, patience time.Duration) {
 		}
 		var done bool
 		switch {
-		case !h.Down && h.wanted():
-			done = t.replace(h, h, fmt.Sprintf("store %s lost its disk", h.Name))
 		case !h.wanted():
-			done = t.replace(h, r.recruit(t, h), fmt.Sprintf("store %s is retiring", h.Name))
-		case r.planner.nodes[h.Name].down.lasted(patience):
-			done = t.replace(h, r.recruit(t, h), fmt.Sprintf("store %s has been down for %v", h.Name, patience))
+			done = r.replaceElsewhere(t, h, fmt.Sprintf("store %s is retiring", h.Name))
+		case h.Serves() && h.fitsAgain(t):
+			done = t.replace(h, h, fmt.Sprintf("store %s lost its disk", h.Name))
+		case h.Serves():
+			done = r.replaceElsewhere(t, h, fmt.Sprintf("store %s lost its disk, and has no room for the copy", h.Name))
+		case p.overdue(r.view, h.Node, p.patience):
+			trouble := "been unable to write"
+			if h.Down {
+				trouble = "been down"
+			}
+			if done = r.replaceElsewhere(t, h, fmt.Sprintf("store %s has %s for %v", h.Name, trouble, p.patience)); done {
+				t.change.Away, h.state.displaced = true, true
+			}
 		}
 		if done {
 			return
@@ -118,10 +128,53 @@ func (r *roster) replaceMissing(t *team, patience time.Duration) {
 	}
 }
 
+// fitsAgain reports whether a member that has lost its copy has room for it. It is counted among the incoming already.
+func (h *host) fitsAgain(t *team) bool {
+	disk := h.state.usage
+	return disk.DiskTotal == 0 || disk.DiskFree-min(h.incoming, t.bytes) >= disk.Reserve()
+}
+
+// replaceElsewhere is replace with the best joiner. If there is none, it notes the problem.
+func (r *roster) replaceElsewhere(t *team, leaver *host, reason string) bool {
+	joiner := r.recruit(t, leaver)
+	if joiner == nil {
+		lack := "every other store is in the group already, or away; add a store"
+		if slices.ContainsFunc(r.ready, t.admits) {
+			lack = "no other store has the disk space and processor time for a copy, or all are in maintenance; add a store"
+		}
+		problem := cluster.Problem{Kind: "repair_blocked", Message: fmt.Sprintf("Replicas cannot move, though %s: %s.", reason, lack)}
+		if !slices.Contains(r.planner.problems, problem) {
+			r.planner.problems = append(r.planner.problems, problem)
+		}
+	}
+	return t.replace(leaver, joiner, reason)
+}
+
+// reinstate drops an unfinished copy whose original has returned with its disk, and reports whether it did.
+func (r *roster) reinstate(t *team) bool {
+	state, members := r.planner.groups[t.record.ID], t.record.Members
+	for _, old := range members {
+		h := r.hosts[old.Node]
+		if !old.Leaving || !old.Away || !alive(r.view, old) || !h.wanted() || !slices.Contains(state.conf, old.Replica) {
+			continue
+		}
+		i := slices.IndexFunc(members, func(m cluster.Member) bool { return !m.Leaving && m.Since == old.Since })
+		if i < 0 || state.copies[members[i].Node].caughtUp && alive(r.view, members[i]) {
+			continue
+		}
+		t.unseat(r.hosts[members[i].Node])
+		t.seat(h)
+		t.change.Keep, t.change.Remove = []uint64{old.Replica}, []uint64{members[i].Replica}
+		t.change.Reason = fmt.Sprintf("store %s is back with its replica", h.Name)
+		return true
+	}
+	return false
+}
+
 func (r *roster) replaceMisplaced(t *team) {
 	for _, h := range t.members {
 		if !h.wanted() {
-			t.replace(h, r.recruit(t, h), fmt.Sprintf("store %s is retiring", h.Name))
+			r.replaceElsewhere(t, h, fmt.Sprintf("store %s is retiring", h.Name))
 			return
 		}
 	}
@@ -157,6 +210,7 @@ func (t *team) replace(leaver, joiner *host, reason string) bool {
 		t.unseat(leaver)
 		t.seat(joiner)
 	}
+	joiner.incoming += t.bytes
 	t.change.Add, t.change.Reason = []string{joiner.Name}, reason
 	for _, m := range t.members {
 		m.copies++
@@ -192,5 +246,15 @@ func controlChange(view *cluster.View) GroupChange {
 			return GroupChange{Remove: []uint64{m.Replica}, Reason: fmt.Sprintf("control member %s is retiring", n.Name)}
 		}
 	}
-	return GroupChange{}
+	return controlLeader(view, g)
+}
+
+// controlLeader keeps control's leadership off the members that are in maintenance.
+func controlLeader(view *cluster.View, g *cluster.Group) GroupChange {
+	able := slices.DeleteFunc(g.Staying(), func(m cluster.Member) bool { return !alive(view, m) || view.InMaintenance(view.Node(m.Node)) })
+	excused := slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return view.InMaintenance(view.Node(m.Node)) })
+	if !excused || len(able) == 0 || slices.ContainsFunc(able, func(m cluster.Member) bool { return m.Node == g.Leader }) {
+		return GroupChange{}
+	}
+	return GroupChange{Leader: able[0].Node, Reason: "a control member is in maintenance"}
 }

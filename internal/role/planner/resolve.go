@@ -40,7 +40,7 @@ func (p *Planner) Resolve(view *cluster.View, changes []cluster.Change) (timelin
 	}
 	l := p.newLayout(view)
 	if len(l.usable) == 0 {
-		return timeline.Scheme{}, rpc.Errorf(rpc.Unavailable, "no replica group has a majority")
+		return timeline.Scheme{}, rpc.Errorf(rpc.Unavailable, "no replica group has a majority and room on its disks")
 	}
 	var reasons []string
 	for _, c := range changes {

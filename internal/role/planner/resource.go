@@ -33,6 +33,8 @@ type resource struct {
 	load, fair float64 // points a second
 	chance     float64 // how far the load may swing with no change in the fleet
 	groups     []*group
+	closed     bool    // it may be given no more load
+	before     float64 // its load before the draft
 }
 
 func (r *resource) ratio() float64 { return r.load / r.fair }
@@ -47,11 +49,13 @@ func (r *resource) alarming() bool {
 
 // A group is a replica group as a place for load.
 type group struct {
-	id     timeline.GroupID
-	usable bool        // it can take writes
-	whole  bool        // none of its members is missing
-	uses   []*resource // its own task, then its stores
-	pieces []*piece
+	id      timeline.GroupID
+	usable  bool        // it can take writes
+	whole   bool        // none of its members is missing
+	sound   bool        // it is whole, and none of its stores is full
+	surplus bool        // the cluster does better if it takes no points
+	uses    []*resource // its own task, then its stores
+	pieces  []*piece
 }
 
 func (g *group) task() *resource     { return g.uses[0] }
@@ -59,6 +63,16 @@ func (g *group) stores() []*resource { return g.uses[1:] }
 
 func (g *group) on(store string) bool {
 	return slices.ContainsFunc(g.stores(), func(r *resource) bool { return r.store == store })
+}
+
+// open reports whether every store of g may be given more load.
+func (g *group) open() bool {
+	return !slices.ContainsFunc(g.stores(), func(r *resource) bool { return r.closed })
+}
+
+// mayTake reports whether load may move to g from another group.
+func (g *group) mayTake(from *group) bool {
+	return !g.surplus && !slices.ContainsFunc(g.stores(), func(r *resource) bool { return r.closed && !slices.Contains(from.uses, r) })
 }
 
 func (g *group) add(rate float64) {
@@ -108,29 +122,41 @@ func (l *layout) addGroups() {
 	stores := map[string]*resource{}
 	l.groups = make([]*group, len(l.view.Groups))
 	for _, record := range dataGroups(l.view) {
-		g := &group{id: record.ID, usable: record.Live && l.planner.hasMajority(l.view, &record), whole: whole(l.view, &record)}
+		g := &group{id: record.ID, usable: l.planner.usable(l.view, &record), whole: whole(l.view, &record)}
 		g.uses = []*resource{{band: groupBand, importance: groupImportance, fair: 1, groups: []*group{g}}}
 		if l.groups[g.id] = g; !g.usable {
 			continue
 		}
-		l.usable = append(l.usable, g)
+		l.usable, g.sound = append(l.usable, g), g.whole
 		for _, m := range record.Staying() {
 			if stores[m.Node] == nil {
-				stores[m.Node] = &resource{band: storeBand, store: m.Node, importance: 1}
+				stores[m.Node] = l.newStore(l.view.Node(m.Node))
 				l.resources = append(l.resources, stores[m.Node])
 			}
 			stores[m.Node].groups = append(stores[m.Node].groups, g)
-			g.uses = append(g.uses, stores[m.Node])
+			g.uses, g.sound = append(g.uses, stores[m.Node]), g.sound && !l.view.Node(m.Node).Full
 		}
 	}
+	l.markSurplus()
 	l.shareOut(l.view.Settings)
+}
+
+// newStore returns a store's resource, with its share still as a part of an equal one.
+func (l *layout) newStore(node *cluster.Node) *resource {
+	r := &resource{band: storeBand, store: node.Name, importance: 1, fair: 1 - peek(l.planner.nodes, node.Name).shed}
+	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name); r.closed {
+		r.tooLow, r.low = 0, 0
+	}
+	if node.Full {
+		r.fair = 1 - maxShed
+	}
+	return r
 }
 
 // shareOut sets the fair shares, and adds the groups' tasks to the resources, which so far are the stores.
 func (l *layout) shareOut(settings cluster.Settings) {
 	sum := 0.0
 	for _, store := range l.resources {
-		store.fair = 1 - peek(l.planner.nodes, store.store).shed
 		sum += store.fair
 	}
 	for _, store := range l.resources {
@@ -139,13 +165,13 @@ func (l *layout) shareOut(settings cluster.Settings) {
 	everywhere := len(l.resources) <= settings.Replicas
 	for _, g := range l.usable {
 		task := g.task()
-		task.fair = max(l.total, 1) / float64(len(l.usable))
+		task.fair = max(l.total, 1) / float64(countNeeded(l.usable))
 		if everywhere {
 			task.band = onlyGroupsBand
 		} else {
 			// A store with few groups can get its share only if those groups carry more than the others.
 			for _, store := range g.stores() {
-				task.fair = max(task.fair, store.fair/float64(len(store.groups)))
+				task.fair = max(task.fair, store.fair/float64(max(countNeeded(store.groups), 1)))
 			}
 		}
 		l.resources = append(l.resources, task)
@@ -154,4 +180,11 @@ func (l *layout) shareOut(settings cluster.Settings) {
 	for _, r := range l.resources {
 		r.chance = 3 * max(math.Sqrt(r.fair/surgeSeconds), groupSwing*math.Sqrt(float64(len(r.groups))))
 	}
+}
+
+func countNeeded(groups []*group) (count int) {
+	for _, g := range groups {
+		count += oneIf(needed(g))
+	}
+	return count
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ type GroupChange struct {
 	New    bool     // the group takes the next free id, and Add names its founders
 	Add    []string // the nodes that get a new replica, on their present disk
 	Remove []uint64 // the replicas to mark as leaving
+	Away   bool     // they leave only because their node is away
+	Keep   []uint64 // the leaving replicas that are to stay after all
 	Leader string   // the node that should lead; empty for no change
 	Reason string
 }
@@ -24,6 +27,7 @@ type GroupChange struct {
 func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watch(view, now)
 	p.survey(view)
+	p.problems = nil
 	var changes []GroupChange
 	if len(view.Groups) > 0 && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
 		if change := controlChange(view); change.Reason != "" {
@@ -33,8 +37,10 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	r := p.newRoster(view)
 	r.repair()
 	r.grow()
+	r.relieve()
 	r.spreadLeaders()
 	r.spreadStandbys()
+	p.shed(view)
 	for _, t := range r.teams {
 		if t.change.Reason != "" {
 			changes = append(changes, t.change)
@@ -57,9 +63,12 @@ type roster struct {
 // A host is a node in a roster.
 type host struct {
 	*cluster.Node
-	teams  []*team
-	leads  int
-	copies int // the replicas under construction in its groups
+	state          *nodeState
+	maintained     bool
+	teams          []*team
+	held, incoming int64 // the bytes of its replicas, and those that it has yet to copy
+	leads          int
+	copies         int // the replicas under construction in its groups
 }
 
 // A team is a data group in a roster.
@@ -68,13 +77,14 @@ type team struct {
 	members []*host        // those that are to stay
 	leader  *host
 	change  GroupChange
+	bytes   int64 // the size of a replica
 }
 
 func (p *Planner) newRoster(view *cluster.View) *roster {
 	r := &roster{planner: p, view: view, hosts: make(map[string]*host, len(view.Nodes))}
 	for i := range view.Nodes {
-		h := &host{Node: &view.Nodes[i]}
-		if r.hosts[h.Name] = h; h.wanted() && !h.Down {
+		h := &host{Node: &view.Nodes[i], state: p.nodes[view.Nodes[i].Name], maintained: view.InMaintenance(&view.Nodes[i])}
+		if r.hosts[h.Name] = h; h.wanted() && h.Serves() {
 			r.ready, r.zones = append(r.ready, h), append(r.zones, h.Zone)
 		}
 	}
@@ -92,9 +102,34 @@ func (p *Planner) newRoster(view *cluster.View) *roster {
 			t.leader = leader
 			leader.leads++
 		}
+		r.weigh(t)
 		r.teams = append(r.teams, t)
 	}
 	return r
+}
+
+// weigh finds the size of a group, and what its members hold of it and have yet to copy.
+func (r *roster) weigh(t *team) {
+	copies := r.planner.groups[t.record.ID].copies
+	maps.DeleteFunc(copies, func(node string, _ copyState) bool {
+		return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.Node == node })
+	})
+	for _, m := range t.record.Members {
+		t.bytes = max(t.bytes, copies[m.Node].bytes)
+	}
+	for _, h := range t.members {
+		own := copies[h.Name]
+		if h.held += own.bytes; !own.caughtUp {
+			h.incoming += t.bytes - own.bytes
+		}
+	}
+}
+
+// fits reports whether h can take a copy of t, and still has room to merge its files and to grow.
+func (h *host) fits(t *team) bool {
+	const growth = 5 // one part in this many
+	disk, added := h.state.usage, h.incoming+t.bytes
+	return disk.DiskTotal == 0 || t.record == nil || !h.Full && disk.DiskFree-added >= disk.Reserve()*3/2+(h.held+added)/growth
 }
 
 // wanted reports whether the node should hold data.
@@ -136,7 +171,7 @@ func (t *team) inZone(zone string, except *host) int {
 }
 
 // recruit returns the best store to join t in place of leaver, which may be nil, or nil if none can.
-// It takes the emptiest zone, then the fewest groups, then one that lags its peers, then the next in turn. Taking
+// It takes one that is not full, then the emptiest zone, the fewest groups, one that lags its peers, and the next in turn. Taking
 // turns lays new groups out as a ring, in which a store has the same few peers however large the cluster is.
 func (r *roster) recruit(t *team, leaver *host) *host {
 	var best *host
@@ -144,13 +179,13 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 	for i := range r.ready {
 		at := (r.cursor + i) % len(r.ready)
 		h := r.ready[at]
-		if !t.admits(h) {
+		if !t.admits(h) || !h.fits(t) || t.record != nil && (h.maintained || r.planner.tight(h.Name)) {
 			continue
 		}
 		crowd := t.inZone(h.Zone, leaver)
 		order := -1
 		if best != nil {
-			order = cmp.Or(crowd-bestCrowd, len(h.teams)-len(best.teams))
+			order = cmp.Or(oneIf(h.Full)-oneIf(best.Full), crowd-bestCrowd, len(h.teams)-len(best.teams))
 		}
 		if order < 0 || order == 0 && h.lags() && !best.lags() {
 			best, bestAt, bestCrowd = h, at, crowd

@@ -258,6 +258,21 @@ paths:
       x-scope: admin
       parameters: [{name: name, in: path, required: true, schema: {type: string}, example: r2}]
       responses: {"202": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/maintenance:
+    post:
+      summary: Excuse nodes, or with none the node that is asked, for a time; 0 ends it. A 409 if a group would lose its majority
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, properties: {nodes: {type: array, items: {type: string}}, for: {type: integer, description: Nanoseconds}}}
+            example: {nodes: [r1], for: 60000000000}
+      responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/clocks/accept:
+    post:
+      summary: Have cluster time follow a jump of the clocks now
+      x-scope: admin
+      responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
   /v1/tokens:
     get:
       summary: The names and scopes of the revocable tokens
@@ -402,7 +417,8 @@ components:
       additionalProperties: false
       required: [changes]
       properties:
-        request_id: {type: string, description: The same id again gives the same answer}
+        request_id: {type: string, description: The same id again gives the same answer; with other changes it is a 409}
+        hold: {type: integer, description: For how many nanoseconds the autopilot must not undo the changes; a day by default}
         changes:
           type: array
           items:
@@ -534,6 +550,8 @@ components:
         roles: {type: array, items: {type: string, enum: [control, store, router]}}
         zone: *text
         http: *text
+        leads: {type: integer, description: How many data groups it leads}
+        maintenance_until: {type: string, format: date-time}
         state: {type: string, enum: [up, down, catching_up, retiring, retired]}
         control_leader: *flag
         points_applied: *integer

@@ -112,7 +112,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	p.collect(func(m metrics) { nodeMetrics(m, n) })
 	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
-		api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.ColdRoutes(n.Agent),
+		api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
 		api.ManageRoutes(n.Agent, func(url string) error { return p.prepareBucket(n.Agent, url) }))
 	if slices.Contains(roles, cluster.Control) {
 		p.collect(func(m metrics) { controlMetrics(m, n.Agent.View()) })
@@ -125,6 +125,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	if slices.Contains(roles, cluster.Router) {
 		writer, reader := router.New(n.Agent.Runtime, n.Agent, cores), query.NewReader(n.Agent.Runtime, n.Agent)
 		writer.JoinRelays(n.Agent.Endpoint)
+		n.CountLines(writer.Lines)
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = slices.Concat(routes, door.writeRoutes(writer, ready), api.ReadRoutes(reader), console.Routes())
 	}

@@ -1,0 +1,48 @@
+package cluster
+
+import "time"
+
+// Serves reports whether the node's replicas can take part in their groups.
+func (n *Node) Serves() bool { return !n.Down && !n.Stuck }
+
+// InMaintenance reports whether an operator has excused the node for now.
+func (v *View) InMaintenance(n *Node) bool { return n.MaintenanceUntil > v.Clock.Now() }
+
+// HasRoom reports whether a group can take points without a majority that has to use a disk's reserve.
+func (v *View) HasRoom(g *Group) bool {
+	var members, roomy, full int
+	for _, m := range g.Members {
+		if m.Leaving {
+			continue
+		}
+		members++
+		if node := v.Node(m.Node); node.Full {
+			full++
+		} else if node.Serves() {
+			roomy++
+		}
+	}
+	return full == 0 || 2*roomy > members
+}
+
+// Reserve returns the part of the disk that points may not use, since freeing space takes some: old data is dropped only
+// after an entry in the log and a checkpoint. It is a twentieth of the disk within bounds, and never over a quarter.
+func (u Usage) Reserve() int64 {
+	const least, most = 64 << 20, 2 << 30
+	return min(max(u.DiskTotal/20, least), most, u.DiskTotal/4)
+}
+
+// Lines counts what a router has been sent since it started.
+type Lines struct {
+	Stored  int64
+	Refused int64 // because the cluster was too busy, or did not answer
+}
+
+// MaintenanceRequest excuses nodes for a time from now. A time of 0 ends that.
+type MaintenanceRequest struct {
+	Nodes []string      `json:"nodes"`
+	For   time.Duration `json:"for"`
+}
+
+// DefaultHold is how long the autopilot leaves a requested change alone, unless the request says.
+const DefaultHold = day

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// maxMaintenance bounds how long repair may be put off.
+const maxMaintenance = 7 * 24 * time.Hour
+
+// maintain excuses nodes, unless a group could not do without them.
+func (l *leader) maintain(req cluster.MaintenanceRequest) (none, error) {
+	if req.For < 0 || req.For > maxMaintenance {
+		return none{}, rpc.Errorf(rpc.Invalid, "maintenance lasts from 0 to 7 days")
+	}
+	return none{}, l.amend(func(d *draft) error {
+		for _, name := range slices.Compact(slices.Sorted(slices.Values(req.Nodes))) {
+			old := d.view.Node(name)
+			if old == nil {
+				return rpc.Errorf(rpc.NotFound, "the cluster has no node named %.140q", name)
+			}
+			n := *old
+			n.MaintenanceUntil = 0
+			if req.For > 0 {
+				n.MaintenanceUntil = d.view.Clock.Now() + int64(req.For)
+			}
+			d.setNode(n)
+		}
+		if req.For == 0 {
+			return nil
+		}
+		return l.checkMajorities(d.view, req.Nodes)
+	})
+}
+
+// checkMajorities returns an error if one of the nodes' groups needs it for a majority that has caught up.
+func (l *leader) checkMajorities(view *cluster.View, excused []string) error {
+	if l.listened() < currentFor {
+		return rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+	}
+	reports := l.fresh(downAfter)
+	for _, g := range view.Groups {
+		var asked, absent []string
+		members := g.Staying()
+		for _, m := range members {
+			switch node := view.Node(m.Node); {
+			case slices.Contains(excused, m.Node):
+				asked = append(asked, m.Node)
+			case !node.Serves() || view.InMaintenance(node) || !replicaOf(reports[m.Node], m).CaughtUp:
+				absent = append(absent, m.Node)
+			}
+		}
+		if len(asked) == 0 || 2*(len(asked)+len(absent)) < len(members) {
+			continue
+		}
+		if len(absent) > 0 {
+			return rpc.Errorf(rpc.Conflict, "%s would lose its majority without %s, since it lacks %s already", g.Name(), list(asked), list(absent))
+		}
+		return rpc.Errorf(rpc.Conflict, "%s would lose its majority without %s", g.Name(), list(asked))
+	}
+	return nil
+}
+
+func list(names []string) string { return strings.Join(names, " and ") }
+
+func (l *leader) retire(name string) (none, error) {
+	return none{}, l.amend(func(d *draft) error {
+		old := d.view.Node(name)
+		switch {
+		case old == nil:
+			return rpc.Errorf(rpc.NotFound, "the cluster has no node of that name")
+		case old.Retiring:
+			return nil
+		}
+		n := *old
+		n.Retiring = true
+		d.setNode(n)
+		return checkRetirement(d.view, old)
+	})
+}
+
+// checkRetirement returns an error if a node's replicas have nowhere to go, or control would be left unable to lose
+// a member, as it can now.
+func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
+	const safeControl = 3
+	var stores, controls int
+	for i := range view.Nodes {
+		n := &view.Nodes[i]
+		if n == leaver || n.Retiring {
+			continue
+		}
+		if n.Has(cluster.Store) {
+			stores++
+		}
+		if n.Has(cluster.Control) {
+			controls++
+		}
+	}
+	switch {
+	case leaver.Has(cluster.Control) && (controls == 0 || controls+1 == safeControl):
+		return rpc.Errorf(rpc.Conflict, "without %s, control would go from %d members to %d; first start another node with the control role", leaver.Name, controls+1, controls)
+	case leaver.Has(cluster.Store) && stores < view.Settings.Replicas && view.HoldsReplica(leaver.Name):
+		return rpc.Errorf(rpc.Conflict, "without %s, %d stores would be left for %d replicas; first add a store", leaver.Name, stores, view.Settings.Replicas)
+	}
+	return nil
+}
+
+// acceptClocks takes an operator's word that the jump of the clocks is right.
+func (l *leader) acceptClocks(none) (none, error) {
+	return none{}, l.edit(func(d *draft) error {
+		l.log.Warn("an operator accepts the clocks", "jump", d.Clock.Jump)
+		d.Clock.JumpFor = d.view.Settings.AgePatience()
+		return nil
+	})
+}

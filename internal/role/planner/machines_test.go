@@ -1,0 +1,202 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// What a point costs each member, against the one that stands by. A meter costs its new group as much again until it
+// has reported there once, and a backlog is sent as fast as there is room.
+const (
+	leaderCost, spareCost = 1.6, 0.4
+	bytesPerPoint         = 4
+	copyBytesPerSecond    = 50 << 20
+	gigabyte              = 1 << 30
+	// A store that returns applies its log for catchUpTime, in all the time that live writes leave it.
+	catchUpTime = 20 * time.Second
+)
+
+// A machine is a store's hardware.
+type machine struct {
+	speed    float64 // the points a second that it could apply as a standby
+	disk     int64
+	work     float64 // what it was asked for in the last second, as a part of its speed
+	returned time.Duration
+}
+
+// A farm is a world whose stores have limits. What a group's leader and standby cannot take is refused, never reaches
+// the leader, and is sent again later.
+type farm struct {
+	*world
+	machines map[string]*machine
+	bytes    map[timeline.GroupID]int64
+	copied   map[uint64]int64 // by replica, for those still being copied
+	backlog  map[timeline.GroupID]float64
+	lines    cluster.Lines
+	arrivals map[timeline.GroupID]float64 // how many times the fresh load reached the leader in the last second
+}
+
+// newFarm returns a formed cluster of equal stores, each about so busy.
+func newFarm(w *world, partitions int, busy float64) *farm {
+	f := &farm{
+		world: w.form(partitions), machines: map[string]*machine{}, bytes: map[timeline.GroupID]int64{}, copied: map[uint64]int64{},
+		backlog: map[timeline.GroupID]float64{}, arrivals: map[timeline.GroupID]float64{}, lines: cluster.Lines{Stored: 1},
+	}
+	stores, _ := w.loads()
+	for name := range stores {
+		f.machines[name] = &machine{speed: mean(stores) * (leaderCost + 1 + spareCost) / 3 / busy, disk: 1000 * gigabyte}
+	}
+	w.farm = f
+	return f
+}
+
+func (f *farm) add(name string) {
+	f.addNode(name, "", cluster.Store)
+	f.machines[name] = new(*f.machines[storeName(0)])
+	f.machines[name].disk = 1000 * gigabyte
+}
+
+func (f *farm) start(name string) { f.view.Node(name).Down, f.machines[name].returned = false, f.clock }
+
+func (f *farm) catchingUp(name string) bool {
+	m := f.machines[name]
+	return m.returned != 0 && f.clock-m.returned < catchUpTime
+}
+
+// serving returns a group's voters that are alive, from its leader on.
+func (f *farm) serving(g *cluster.Group) (members []cluster.Member) {
+	first := max(0, slices.IndexFunc(g.Members, func(m cluster.Member) bool { return m.Node == g.Leader }))
+	for i := range g.Members {
+		m := g.Members[(first+i)%len(g.Members)]
+		if _, copying := f.copied[m.Replica]; alive(f.view, m) && !copying {
+			members = append(members, m)
+		}
+	}
+	slices.SortStableFunc(members, func(a, b cluster.Member) int { return oneIf(f.catchingUp(a.Node)) - oneIf(f.catchingUp(b.Node)) })
+	return members
+}
+
+// demand returns what each group is offered, and what that costs with the meters that have just moved to it.
+func (f *farm) demand() (offered, cost map[timeline.GroupID]float64) {
+	offered, cost = map[timeline.GroupID]float64{}, map[timeline.GroupID]float64{}
+	now := f.view.Clock.Time
+	for _, c := range f.fleet {
+		rate := float64(c.weight) / c.every.Seconds()
+		for _, meter := range c.meters {
+			group := f.place(meter, now).Group
+			offered[group] += rate
+			cost[group] += rate * float64(1+oneIf(f.place(meter, now-int64(c.every)).Group != group))
+		}
+	}
+	return offered, cost
+}
+
+// second plays one second of the stores' work, and sends their reports.
+func (f *farm) second() {
+	offered, cost := f.demand()
+	groups := dataGroups(f.view)
+	for _, m := range f.machines {
+		m.work = 0
+	}
+	for i := range groups {
+		for place, m := range f.serving(&groups[i]) {
+			f.machines[m.Node].work += cost[groups[i].ID] * [...]float64{leaderCost, 1, spareCost}[min(place, 2)] / f.machines[m.Node].speed
+		}
+	}
+	for i := range groups {
+		f.serve(&groups[i], offered[groups[i].ID])
+	}
+	for i := range f.view.Nodes {
+		if n := &f.view.Nodes[i]; !n.Down {
+			report := f.describe(n)
+			n.Full = report.Usage.DiskFree < report.Usage.Reserve()*int64(2+oneIf(n.Full))/2
+			f.Observe(f.clock, report)
+		}
+	}
+	f.Observe(f.clock, &cluster.Report{Identity: cluster.Identity{Name: "router"}, Lines: f.lines})
+}
+
+func (f *farm) serve(g *cluster.Group, offered float64) {
+	could, members := 0.0, f.serving(g)
+	if len(members) >= 2 && f.view.HasRoom(g) {
+		could = offered / max(f.machines[members[0].Node].work, f.machines[members[1].Node].work, 0.3)
+	}
+	stored := min(could, offered+f.backlog[g.ID])
+	f.backlog[g.ID] += offered - stored
+	f.arrivals[g.ID] = stored / max(offered, 1)
+	f.lines.Stored += int64(stored)
+	f.lines.Refused += int64(max(0, offered-stored))
+	f.bytes[g.ID] += int64(stored) * bytesPerPoint
+	for _, m := range g.Staying() {
+		if _, copying := f.copied[m.Replica]; copying && alive(f.view, m) {
+			if f.copied[m.Replica] += copyBytesPerSecond; f.copied[m.Replica] >= f.bytes[g.ID] {
+				delete(f.copied, m.Replica)
+			}
+		}
+	}
+}
+
+func (f *farm) copying(g *cluster.Group) bool {
+	return slices.ContainsFunc(g.Staying(), func(m cluster.Member) bool {
+		_, copying := f.copied[m.Replica]
+		return copying
+	})
+}
+
+func (f *farm) describe(n *cluster.Node) *cluster.Report {
+	m := f.machines[n.Name]
+	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work), DiskTotal: m.disk, DiskFree: m.disk}}
+	if f.catchingUp(n.Name) {
+		report.Usage.Background, report.Usage.CPU = 1-report.Usage.CPU, 1
+	}
+	for _, g := range dataGroups(f.view) {
+		own := g.On(n.Disk)
+		if own == nil {
+			continue
+		}
+		replica := cluster.ReplicaReport{Group: g.ID, Replica: own.Replica, Term: 1, HotBytes: f.bytes[g.ID], CaughtUp: !f.catchingUp(n.Name)}
+		if bytes, copying := f.copied[own.Replica]; copying {
+			replica.HotBytes, replica.CaughtUp = bytes, false
+		}
+		if members := f.serving(&g); len(members) >= 2 && members[0] == *own {
+			replica.Leads, replica.Load = true, f.takeLoad(g.ID)
+			for id := range replica.Load.Points {
+				replica.Load.Points[id] = int64(float64(replica.Load.Points[id]) * f.arrivals[g.ID])
+			}
+			for _, member := range g.Members {
+				replica.Conf = append(replica.Conf, member.Replica)
+			}
+		}
+		report.Usage.DiskFree -= replica.HotBytes
+		report.Replicas = append(report.Replicas, replica)
+	}
+	return report
+}
+
+// refusedIn runs for a time, and returns the part of the offered points that was refused.
+func (f *farm) refusedIn(d time.Duration) float64 {
+	before := f.lines
+	f.run(d)
+	refused := float64(f.lines.Refused - before.Refused)
+	return refused / (refused + float64(f.lines.Stored-before.Stored))
+}
+
+// fill gives every group the same size, such that the first store's disk is so full.
+func (f *farm) fill(disk int64, share float64) {
+	for _, m := range f.machines {
+		m.disk = disk
+	}
+	for _, g := range dataGroups(f.view) {
+		f.bytes[g.ID] = int64(share * float64(disk) / float64(f.census().groups[storeName(0)]))
+	}
+}
+
+func (f *farm) addedSince(changes int) (replicas int) {
+	for _, c := range f.changes[changes:] {
+		replicas += len(c.Add)
+	}
+	return replicas
+}

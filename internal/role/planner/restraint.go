@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// A leader counts only the points that reach it. In a fault, the groups that suffer most look idlest, and afterwards
+// their senders' backlog looks like a heatwave. So the autopilot stands still until the figures mean something again.
+
+const (
+	// The cluster is refusing while the routers turn away over refusedShare of their lines, averaged over refusalMemory.
+	refusedShare  = 0.02
+	refusalMemory = 3 * time.Second
+	// Refusals are put down to a heatwave once the load is over grownBy times that of a minute ago.
+	grownBy = 1.1
+	// longestReturn bounds how long the catching up of a store that has returned holds the autopilot back.
+	longestReturn = 5 * time.Minute
+	// chronicAfter is how long trouble may hold the autopilot back. After that it is taken for the normal state.
+	chronicAfter = 2 * time.Minute
+	// In a cluster with no room, only a load of grossRatio times the share is worth a move.
+	grossRatio = 1.5
+	// busyWindow is how far back the autopilot's own schemes count towards its pause.
+	busyWindow = 2 * time.Minute
+)
+
+// pauses is how long the last scheme must have been in force before the next, by the number made within busyWindow.
+// A heatwave takes one or two. Any more mean that they are not working.
+var pauses = [...]time.Duration{0, 0, 5 * time.Second, 15 * time.Second, 30 * time.Second}
+
+// weather is what distorts the figures of load. Its moments are 0 for never.
+type weather struct {
+	stored, refused float64 // fading sums of the routers' lines
+	faded           time.Duration
+	refusedAt       time.Duration // when the cluster was last refusing
+	shakenAt        time.Duration // when a store last left, returned, or was catching up after that
+	troubled        spell
+	totals          [time.Minute / surveyEvery]float64 // the load at each of the last surveys, oldest first
+}
+
+func (w *weather) fade(now time.Duration) {
+	kept := math.Exp(-float64(now-w.faded) / float64(refusalMemory))
+	w.stored, w.refused, w.faded = w.stored*kept, w.refused*kept, now
+}
+
+// count takes the lines of a router between two of its reports.
+func (w *weather) count(now time.Duration, before, after cluster.Lines) {
+	if before == (cluster.Lines{}) || after.Stored < before.Stored || after.Refused < before.Refused {
+		return // it has only just started, or this planner has
+	}
+	w.fade(now)
+	w.stored += float64(after.Stored - before.Stored)
+	w.refused += float64(after.Refused - before.Refused)
+}
+
+func (w *weather) refusing() bool {
+	return w.refused > max(leastLoad, refusedShare*(w.stored+w.refused))
+}
+
+func (p *Planner) lately(moment time.Duration) bool { return moment != 0 && p.now-moment < remembered }
+
+func (p *Planner) watchWeather() {
+	w := &p.weather
+	if w.fade(p.now); w.refusing() {
+		w.refusedAt = p.now
+	}
+	w.troubled.note(p.now, p.lately(w.shakenAt) || p.lately(w.refusedAt))
+}
+
+// shaken reports whether a store's fault still shows in the figures.
+func (p *Planner) shaken() bool {
+	return p.lately(p.weather.shakenAt) && !p.weather.troubled.lasted(chronicAfter)
+}
+
+// roomless reports whether the stores are too busy on the whole for any move to help.
+func (p *Planner) roomless() bool { return p.weather.troubled.on && p.meanCPU > cpuHigh }
+
+// addRefused makes the pieces' rates what they were offered. A piece is taken to get no less than it lately did. What was
+// refused beyond that belongs to the stores that are short of CPU, though it at most doubles a rate, since senders repeat it.
+func (l *layout) addRefused() {
+	p := l.planner
+	if !p.weather.refusing() {
+		return
+	}
+	var throttled []*piece
+	unexplained, sum := p.weather.refused/refusalMemory.Seconds(), 0.0
+	for _, piece := range l.pieces {
+		lift := max(0, piece.peak-piece.rate)
+		piece.rate, l.total, unexplained = piece.rate+lift, l.total+lift, unexplained-lift
+		if slices.ContainsFunc(l.view.Groups[piece.origin.Group].Members, func(m cluster.Member) bool { return peek(p.nodes, m.Node).choked.on }) {
+			throttled, sum = append(throttled, piece), sum+piece.rate
+		}
+	}
+	if unexplained <= 0 || sum == 0 {
+		return
+	}
+	for _, piece := range throttled {
+		more := piece.rate * min(1, unexplained/sum)
+		piece.rate, l.total = piece.rate+more, l.total+more
+	}
+}
+
+// restrained reports whether the autopilot must leave the balance as it is for now.
+func (l *layout) restrained() bool {
+	p, w := l.planner, &l.planner.weather
+	heatwave := w.refusing() && l.total > grownBy*w.totals[0]
+	slowStore := slices.ContainsFunc(l.resources, func(r *resource) bool {
+		node := peek(p.nodes, r.store)
+		return node.pressed.on && node.shed > 0
+	})
+	return p.shaken() || w.troubled.on && !heatwave && !slowStore && !w.troubled.lasted(chronicAfter) || l.sinceLastScheme() < l.pause()
+}
+
+func (l *layout) pause() time.Duration {
+	made := 0
+	for _, s := range slices.Backward(l.view.Timeline.Schemes()) {
+		if made == len(pauses)-1 || s.Version == 1 || time.Duration(l.view.Clock.Now()-s.Effective) > busyWindow {
+			break
+		}
+		made += oneIf(!requested(&s))
+	}
+	return pauses[made]
+}
+
+func requested(s *timeline.Scheme) bool { return s.RequestID != "" }
+
+// harmless reports whether the draft spares every store that may be given nothing more.
+func (l *layout) harmless() bool {
+	const rounding = 0.05
+	return !slices.ContainsFunc(l.resources, func(r *resource) bool { return r.closed && r.load > r.before+rounding*r.fair })
+}

@@ -1,0 +1,134 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// A store that is short of something is relieved by the cheapest means first, and one step at a time. For CPU that is
+// handing over a group's leadership, which moves no meter. If the store is still short once that has had its effect,
+// its share of the load is cut. CPU here is always less what background work took, since that only fills idle time.
+
+// A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
+// share of the load holds still, which keeps load from swinging back once it has been shed.
+const (
+	cpuHigh, cpuLow       = 0.85, 0.60
+	memoryHigh, memoryLow = 0.90, 0.75
+	diskHigh, diskLow     = 0.95, 0.90
+
+	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. Without that much room
+	// elsewhere, relief only passes the trouble on.
+	cpuMargin = 0.20
+	// A store above cpuTight, and cpuMargin/2 above the mean, is given nothing more.
+	cpuTight = 0.70
+	// cpuMemory is about how long a node's CPU is averaged over.
+	cpuMemory = 8 * time.Second
+
+	// handOverAfter is how long a store must have been short of CPU in every report before it gives up a leadership.
+	handOverAfter = 2 * time.Second
+	// effectTime is how long the last relief has to show before the next.
+	effectTime = 10 * time.Second
+	// A store takes a leadership back after it has been at ease for firstReturn. If that proves too much, the next wait
+	// is twice as long, up to lastReturn.
+	firstReturn, lastReturn = 2 * time.Minute, time.Hour
+
+	// Each cut leaves a store keptShare of its share, down to 1-maxShed of an equal one.
+	keptShare, maxShed = 0.7, 0.75
+	easePerSecond      = 0.001
+	maxStrainSteps     = 2 * time.Second // a node that was silent for longer is not judged for that time
+)
+
+// strain is what a node is short of, and what it has been spared for that.
+type strain struct {
+	cpu     float64 // a moving average
+	choked  spell   // how long every report has shown it short of CPU
+	pressed spell   // how long it has been short of something on average
+	atEase  spell
+	share   float64 // its load at the last survey, as a part of an equal share
+	short   string  // the resource that it was last short of
+
+	relieved   time.Duration // when it was last given relief, or took over another's leadership; 0 for never
+	yielded    int           // the leaderships that it has given up
+	returnWait time.Duration
+	shed       float64 // the part of an equal share that it is spared
+}
+
+func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
+	elapsed, cpu := min(now-s.pressed.last, maxStrainSteps).Seconds(), max(0, u.CPU-u.Background)
+	if s.pressed.last == 0 {
+		s.cpu = cpu
+	}
+	s.cpu += (cpu - s.cpu) * elapsed / cpuMemory.Seconds()
+	tooBusy := max(cpuHigh, meanCPU+cpuMargin)
+	s.choked.note(now, cpu > tooBusy)
+
+	memory, disk := fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)
+	short := ""
+	switch {
+	case disk > diskHigh:
+		short = "disk"
+	case memory > memoryHigh:
+		short = "memory"
+	case s.cpu > tooBusy:
+		short = "CPU"
+	}
+	s.pressed.note(now, short != "")
+	if short != "" {
+		s.short = short
+	}
+	s.atEase.note(now, s.cpu < cpuLow && memory < memoryLow && disk < diskLow)
+	if s.atEase.on {
+		s.ease(now, elapsed)
+	}
+}
+
+// ease gives back the share first, and then the leaderships.
+func (s *strain) ease(now time.Duration, seconds float64) {
+	s.shed = max(0, s.shed-easePerSecond*seconds)
+	switch {
+	case s.yielded > 0 && s.shed == 0 && s.atEase.lasted(s.returnWait):
+		s.yielded, s.atEase.first = s.yielded-1, now
+	case s.yielded == 0 && s.atEase.lasted(lastReturn):
+		s.returnWait = 0
+	}
+}
+
+// rested reports whether the last relief has had its time.
+func (s *strain) rested(now time.Duration) bool {
+	return s.relieved == 0 || now-s.relieved >= effectTime
+}
+
+func (s *strain) yield(now time.Duration) {
+	if s.yielded == 0 {
+		s.returnWait = min(max(firstReturn, 2*s.returnWait), lastReturn)
+	}
+	s.yielded, s.relieved = s.yielded+1, now
+}
+
+// tight reports whether a store has no CPU to spare while others have.
+func (p *Planner) tight(name string) bool {
+	s := peek(p.nodes, name)
+	return s.choked.on || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
+}
+
+// shed cuts the share of each store that is still short once every earlier change has had its effect. One that has
+// over an equal share needs no cut to be relieved.
+func (p *Planner) shed(view *cluster.View) {
+	if p.shaken() || time.Duration(view.Clock.Now()-view.Timeline.LastThreshold()) < effectTime {
+		return
+	}
+	for i := range view.Nodes {
+		s := p.nodes[view.Nodes[i].Name]
+		if !view.Nodes[i].Down && s.pressed.lasted(effectTime) && s.rested(p.now) && s.share <= storeBand.tooHigh {
+			s.shed, s.relieved = min(maxShed, 1-(1-s.shed)*keptShare), p.now
+		}
+	}
+}
+
+func fraction(part, total int64) float64 {
+	if total <= 0 {
+		return 0
+	}
+	return float64(part) / float64(total)
+}
