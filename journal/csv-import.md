@@ -36,6 +36,11 @@ that cause named.
 
 ## Speed
 
-Two million rows with the date and time in separate columns took 9.2 s of CPU, against 3.2 s for RFC 3339, which had a path of its own. The
-difference was the pattern that splits a time. Its groups depend only on where the digits are, so it now runs only when that shape changes. The same file takes
-4.6 s. RFC 3339 lost its special path and takes 3.7 s. These are single runs on a busy machine.
+The pattern that splits a time runs only when the places of the digits change, and the meanings of the last 4,096 times are kept, since each meter of a file has the same ones.
+Plain decimals are read and spelt without `strconv`. Two million rows of three values, with the command and a one-store cluster on the same two cores, three runs each:
+
+| Input | `af08deb`, s | Now, s | The command's processor time, s |
+|---|---|---|---|
+| RFC 3339 and decimal points | 3.2 to 3.9 | 2.7 to 2.9 | From 3.8 to 2.2 |
+| Date and time apart, in a zone, with decimal commas | 4.6 to 5.0 | 2.4 to 2.8 | From 5.1 to 2.4 |
+| The same points as line protocol | 2.1 to 2.2 | 2.1 to 2.2 | From 1.0 to 0.9 |

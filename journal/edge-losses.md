@@ -34,3 +34,11 @@ fastparquet ended with a segmentation fault on the old files, which had pages of
 fastparquet and DuckDB. Both were changed at once, so which was the cause is not known. The router now writes Parquet, and the command line copies it.
 
 Workbooks come from excelize. It makes the program larger, and its start-up adds 5 to 10 ms to every command. More rows than a sheet holds are refused, since most readers would look only at the first sheet.
+
+Exporting 500,000 rows on two cores, three runs each, took 0.14 to 0.19 s as CSV or JSON, 0.31 to 0.42 s as Parquet (0.50 to 0.55 s when the command line made it),
+0.41 to 0.60 s as a table, and 4.1 to 4.3 s as a workbook. The Parquet file is a tenth larger than before.
+
+## Telegraf
+
+With its buffer on disk, Telegraf 1.37.2 took about 2,000 readings a second, since it syncs each one. It still resends only its oldest batch. A collector that needs
+more can pipe into `wattshed write`, which kept up with 5,000 healthy points a second while it held as many for a frozen store.

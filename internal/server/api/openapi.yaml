@@ -71,6 +71,7 @@ paths:
       - &precision {$ref: "#/components/parameters/precision"}
       - &format {$ref: "#/components/parameters/format"}
       - &ids {$ref: "#/components/parameters/ids"}
+      - &end_mark {$ref: "#/components/parameters/end_mark"}
       - &timeout {$ref: "#/components/parameters/timeout"}
       - &explain {$ref: "#/components/parameters/explain"}
     get: &readings
@@ -80,7 +81,7 @@ paths:
       responses: &rows {"200": {$ref: "#/components/responses/Rows"}, default: *error}
     post: *readings
   /v1/aggregate:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain,
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
       &step {name: step, in: query, description: "A duration, or day or month", schema: {type: string}, example: 5m},
       &tz {name: tz, in: query, description: IANA zone of days and months, schema: {type: string, default: UTC}},
       {name: field, in: query, description: Compute only these fields, explode: true, schema: {type: array, items: {type: string}}},
@@ -88,27 +89,27 @@ paths:
     get: &aggregate {tags: [router], summary: "Count, minimum, maximum and sum for each step", x-scope: read, responses: *rows}
     post: *aggregate
   /v1/band:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain, *step, *tz,
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz,
       &field {name: field, in: query, required: true, schema: {type: string}, example: voltage},
       {name: min, in: query, schema: {type: number}, example: 207},
       {name: max, in: query, schema: {type: number}, example: 253}]
     get: &band {tags: [router], summary: The meters whose field left a band, x-scope: read, responses: *rows}
     post: *band
   /v1/top:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain, *step, *tz, *field,
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *step, *tz, *field,
       {name: "n", in: query, schema: {type: integer, default: 10}},
       {name: rank, in: query, schema: {type: string, default: mean, enum: [mean, min, max, sum, count]}},
       {name: order, in: query, schema: {type: string, default: desc, enum: [desc, asc]}}]
     get: &top {tags: [router], summary: The meters that rank highest or lowest by a field, x-scope: read, responses: *rows}
     post: *top
   /v1/latest:
-    parameters: &listing [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain,
-      &limit {name: limit, in: query, description: Most meters in the answer, schema: {type: integer}, example: 1},
+    parameters: &listing [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
+      &limit {name: limit, in: query, description: "Most meters in the answer, or all", schema: {type: string, pattern: "^([0-9]+|all)$"}, example: "1"},
       &after {name: after, in: query, description: The `next` of the page before, schema: {type: string}}]
     get: &latest {tags: [router], summary: Each meter's last row, x-scope: read, responses: *rows}
     post: *latest
   /v1/silent:
-    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *timeout, *explain, *limit, *after,
+    parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain, *limit, *after,
       {name: since, in: query, required: true, schema: {type: string}, example: "2100-01-01T00:00:00Z"}]
     get: &silent {tags: [router], summary: The last row of each meter that has none since a time, x-scope: read, responses: *rows}
     post: *silent
@@ -327,8 +328,9 @@ components:
     from: {name: from, in: query, description: "RFC 3339, or an integer with precision", schema: {type: string}, example: "2000-01-01T00:00:00Z"}
     to: {name: to, in: query, description: "RFC 3339, or an integer with precision", schema: {type: string}, example: "2100-01-01T00:00:00Z"}
     precision: {name: precision, in: query, description: "Times are integers in this unit, in and out", schema: {type: string, enum: [ns, us, ms, s]}}
-    format: {name: format, in: query, schema: {type: string, default: json, enum: [json, csv]}}
-    ids: {name: ids, in: query, description: "In CSV, leave ids unguarded against spreadsheets", schema: {type: string, enum: [exact]}}
+    format: {name: format, in: query, schema: {type: string, default: json, enum: [json, csv, parquet]}}
+    end_mark: {name: end_mark, in: query, description: "Text to follow the answer, before a JSON answer with no rows that says whether it was whole", schema: {type: string}}
+    ids: {name: ids, in: query, description: "In CSV, leave even an id that looks like a formula unguarded", schema: {type: string, enum: [exact]}}
     timeout: {name: timeout, in: query, description: Deadline of the whole answer, schema: {type: string, default: 10m}}
     explain: {name: explain, in: query, description: Say what was read, schema: {type: boolean}, example: true}
 
@@ -347,6 +349,7 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Rows"}}
         text/csv: {schema: {type: string}}
+        application/vnd.apache.parquet: {schema: {type: string, format: binary}}
 
   schemas:
     Time:
