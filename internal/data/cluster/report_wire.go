@@ -119,7 +119,7 @@ func (r *ReplicaReport) code(c *coder) {
 }
 
 func (l *Load) code(c *coder) {
-	numbers(c, &l.Period)
+	numbers(c, &l.Period, &l.Wait)
 	partitions := slices.Sorted(maps.Keys(l.Points))
 	list(c, &partitions, func(id *timeline.PartitionID) {
 		points := l.Points[*id]

@@ -9,23 +9,24 @@ import (
 // maxLeaderChains bounds the chains of handovers that one call starts.
 const maxLeaderChains = 64
 
-// relieve has each store that is short of CPU hand one leadership to the member that stands by. That member applies the
-// log already, and the store becomes the group's spare, which does not.
+// relieve has a store that is short of CPU hand over one leadership, and one that lags all of them. Each goes to the
+// member that stands by. That member applies the log already, and the store becomes the group's spare, which does not.
 func (r *roster) relieve() {
 	now := r.planner.now
 	for _, h := range r.ready {
-		if !h.state.choked.lasted(handOverAfter) || !h.state.rested(now) {
+		lagging := h.state.lagging.lasted(handOverAfter)
+		if !lagging && !h.state.choked.lasted(handOverAfter) || !h.state.rested(now) {
 			continue
 		}
-		var best *team
-		for _, t := range h.teams {
-			if r.mayRelieve(t, h) && (best == nil || t.after(h).state.cpu < best.after(h).state.cpu) {
-				best = t
-			}
+		given := slices.DeleteFunc(slices.Clone(h.teams), func(t *team) bool { return !r.mayRelieve(t, h) })
+		slices.SortStableFunc(given, func(a, b *team) int { return cmp.Compare(a.after(h).state.cpu, b.after(h).state.cpu) })
+		reason := fmt.Sprintf("store %s answers slowly", h.Name)
+		if !lagging {
+			given, reason = given[:min(1, len(given))], fmt.Sprintf("store %s is short of CPU", h.Name)
 		}
-		if best != nil {
-			heir := best.after(h)
-			best.lead(heir, fmt.Sprintf("store %s is short of CPU", h.Name))
+		for _, t := range given {
+			heir := t.after(h)
+			t.lead(heir, reason)
 			h.state.yield(now)
 			heir.state.relieved = now
 		}
@@ -38,7 +39,7 @@ func (r *roster) mayRelieve(t *team, h *host) bool {
 		return false
 	}
 	heir, copies := t.after(h), r.planner.groups[t.record.ID].copies
-	roomless := func(m *host) bool { return m != h && (m.state.cpu > cpuTight || m.state.choked.on) }
+	roomless := func(m *host) bool { return m != h && (m.state.cpu > cpuTight || r.planner.tight(m.Name)) }
 	// An heir that is no idler would only be where h is now.
 	swap := r.acting(heir)+1 == r.acting(h) && heir.state.cpu > cpuHigh/2
 	return heir.canLead() && heir.state.rested(r.planner.now) && copies[heir.Name].caughtUp && !swap && !slices.ContainsFunc(t.members, roomless)

@@ -3,6 +3,8 @@
 package planner
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -22,6 +24,7 @@ type Planner struct {
 	// outageUntil is when repair stops allowing for the last outage.
 	outageUntil time.Duration
 	patience    time.Duration // how long a node may be away before it is replaced
+	usualWait   time.Duration // the median of the groups' waits
 	weather     weather
 	problems    []cluster.Problem                // of the last call to Groups
 	meanCPU     float64                          // of the stores that are up
@@ -43,6 +46,7 @@ type groupState struct {
 	short   spell         // how long most of its members have been down or without their disks
 	lost    spell         // how long the group has been unable to take writes
 	history history
+	wait    time.Duration        // its leader's, in the last period that had entries
 	leader  string               // the node that last reported so
 	conf    []uint64             // its voters and learners
 	copies  map[string]copyState // by node
@@ -82,6 +86,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	node.observe(now, r.Usage, p.meanCPU)
 	p.weather.count(now, node.lines, r.Lines)
 	node.usage, node.lines = r.Usage, r.Lines
+	node.lagging.note(now, slices.ContainsFunc(r.Replicas, p.lags))
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)
 		if g.copies == nil {
@@ -95,6 +100,9 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 			continue
 		}
 		g.term, g.led, g.leader, g.conf = replica.Term, now, r.Name, replica.Conf
+		if replica.Load != nil {
+			g.wait = cmp.Or(replica.Load.Wait, g.wait)
+		}
 		if replica.Load != nil && g.history.add(now, replica.Load) {
 			if now-p.traffic.last > remembered {
 				p.traffic.on = false

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -25,7 +26,10 @@ const (
 	// cpuMemory is about how long a node's CPU is averaged over.
 	cpuMemory = 8 * time.Second
 
-	// handOverAfter is how long a store must have been short of CPU in every report before it gives up a leadership.
+	// A leader lags if its entries take over longWait, and waitRatio times as long as the usual.
+	longWait, waitRatio = 80 * time.Millisecond, 4
+
+	// handOverAfter is how long a store must have lagged or been short of CPU in every report before it gives up a leadership.
 	handOverAfter = 2 * time.Second
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
@@ -43,6 +47,7 @@ const (
 type strain struct {
 	cpu     float64 // a moving average
 	choked  spell   // how long every report has shown it short of CPU
+	lagging spell   // how long it has answered far more slowly than other leaders
 	pressed spell   // how long it has been short of something on average
 	atEase  spell
 	share   float64 // its load at the last survey, as a part of an equal share
@@ -77,7 +82,7 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 	if short != "" {
 		s.short = short
 	}
-	s.atEase.note(now, s.cpu < cpuLow && memory < memoryLow && disk < diskLow)
+	s.atEase.note(now, !s.lagging.on && s.cpu < cpuLow && memory < memoryLow && disk < diskLow)
 	if s.atEase.on {
 		s.ease(now, elapsed)
 	}
@@ -106,10 +111,28 @@ func (s *strain) yield(now time.Duration) {
 	s.yielded, s.relieved = s.yielded+1, now
 }
 
-// tight reports whether a store has no CPU to spare while others have.
+// lags reports whether a leader keeps its writes waiting far longer than most do. A majority can do without one slow
+// follower, so the cause is the leader's own: its disk, its link, or a limit on its CPU that its machine does not show.
+func (p *Planner) lags(r cluster.ReplicaReport) bool {
+	return r.Leads && r.Load != nil && r.Load.Wait > max(longWait, waitRatio*p.usualWait)
+}
+
+func (p *Planner) watchWaits(view *cluster.View) {
+	var waits []time.Duration
+	for _, g := range dataGroups(view) {
+		if wait := peek(p.groups, g.ID).wait; wait > 0 {
+			waits = append(waits, wait)
+		}
+	}
+	if slices.Sort(waits); len(waits) > 0 {
+		p.usualWait = waits[(len(waits)-1)/2]
+	}
+}
+
+// tight reports whether a store has nothing to spare while others have.
 func (p *Planner) tight(name string) bool {
 	s := peek(p.nodes, name)
-	return s.choked.on || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
+	return s.choked.on || s.lagging.on || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
 }
 
 // shed cuts the share of each store that is still short once every earlier change has had its effect. One that has

@@ -92,20 +92,8 @@ func (w *write) reply(answer []byte, err error) {
 
 var errNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
 
-// hasRoom reports whether a group can take points without a majority that has to use a disk's reserve.
 func hasRoom(view *cluster.View, group timeline.GroupID) bool {
-	var members, roomy, full int
-	for _, m := range view.Groups[group].Members {
-		if m.Leaving {
-			continue
-		}
-		if members++; view.Node(m.Node).Full {
-			full++
-		} else if !view.Node(m.Node).Down {
-			roomy++
-		}
-	}
-	return full == 0 || 2*roomy > members
+	return view.HasRoom(&view.Groups[group])
 }
 
 // awaitView places a write's points once this node's view has caught up. The router's word counts for nothing,

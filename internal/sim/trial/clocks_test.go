@@ -1,7 +1,10 @@
 package trial
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -53,14 +56,16 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 	for name, c := range map[string]struct {
 		by, length         time.Duration
 		restart, everyNode bool
+		controlAway        bool
 		delaysSchemes      bool
 	}{
-		"ahead for seconds":                  {by: day, length: 6 * time.Second},
-		"ahead for seconds, on every node":   {by: day, length: 6 * time.Second, everyNode: true},
-		"ahead for seconds, from a restart":  {by: day, length: 6 * time.Second, restart: true},
-		"behind for seconds":                 {by: -day, length: 6 * time.Second},
-		"behind for minutes, from a restart": {by: -day, length: 2 * time.Minute, restart: true},
-		"ahead for minutes":                  {by: day, length: 2 * time.Minute, delaysSchemes: true},
+		"ahead for seconds":                                       {by: day, length: 6 * time.Second},
+		"ahead for seconds, on every node":                        {by: day, length: 6 * time.Second, everyNode: true},
+		"ahead for seconds, from a restart":                       {by: day, length: 6 * time.Second, restart: true},
+		"ahead for seconds, on every node, while control is away": {by: day, length: 6 * time.Second, everyNode: true, controlAway: true},
+		"behind for seconds":                                      {by: -day, length: 6 * time.Second},
+		"behind for minutes, from a restart":                      {by: -day, length: 2 * time.Minute, restart: true},
+		"ahead for minutes":                                       {by: day, length: 2 * time.Minute, delaysSchemes: true},
 	} {
 		test.Run(name, func(test *testing.T) {
 			var longest time.Duration
@@ -77,8 +82,14 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 					t.restart(struck, 5*time.Second)
 				}
 				setClocks(struck, c.by)
+				if c.controlAway {
+					w.Go(func() { t.restart(t.with(cluster.Control), c.length) })
+				}
 				w.Sleep(c.length)
-				if trouble := strings.Join(t.routersView().ClockTrouble(), " "); !strings.Contains(trouble, "Cluster time is") {
+				if t.routersView().Clock.Aged > w.Now() {
+					w.Fail(errors.New("ages are judged ahead of the true time"))
+				}
+				if trouble := strings.Join(t.routersView().ClockTrouble(), " "); !c.controlAway && !strings.Contains(trouble, "Cluster time is") {
 					w.Fail(fmt.Errorf("the trouble with the clocks is %q", trouble))
 				}
 				setClocks(struck, 0)
@@ -125,5 +136,29 @@ func TestTheTimeOfAStopOfAllNodesIsBelievedSlowly(test *testing.T) {
 	})
 	if err != nil {
 		test.Fatal(err)
+	}
+}
+
+// clockBugs are planted like the others, and must be caught by a jump of most clocks.
+var clockBugs = map[string]edit{
+	"ages follow a jump at once":           {"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(agreed)"},
+	"cluster time follows a jump too soon": {"role/control/clock.go", "c.JumpFor >= settings.AgePatience()", "c.JumpFor >= cluster.HorizonPatience"},
+	"the horizon follows a jump at once":   {"role/control/clock.go", "c.JumpFor >= cluster.HorizonPatience", "true"},
+	"a new leader forgets the time away":   {"role/control/clock.go", "now-l.clock.began < reckoningFor", "false"},
+	"the future follows a jump back":       {"data/cluster/view.go", "max(v.Present, v.Clock.Now())", "max(v.Present, v.Clock.Aged) - max(0, v.Clock.Time-v.Clock.Aged)"},
+	"a pledge follows a jump at once":      {"replication/member/clock.go", "a.wallSteadyFor() < cluster.HorizonPatience", "false"},
+}
+
+func TestPlantedClockBugsAreCaught(t *testing.T) {
+	const judge = "TestAJumpOfMostClocksCostsNoWriteAndAgesNothing"
+	for name, bug := range clockBugs {
+		t.Run(name, func(t *testing.T) {
+			if bug.apply(t); !*plant {
+				return
+			}
+			if output, _ := exec.Command(buildWith(t, ".", bug), "-test.run", judge).CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+judge)) {
+				t.Errorf("%s missed it:\n%s", judge, output)
+			}
+		})
 	}
 }
