@@ -137,6 +137,11 @@ func (r *Router) keepTime() {
 	}
 }
 
+// takeCall reports whether a small call may start before the next beat. With few lanes, eagerCalls is bound enough.
+func (r *Router) takeCall() bool {
+	return len(*r.lanes.Load()) <= callsPerBeat || r.spareCalls.Add(-1) >= 0
+}
+
 // tick lets every lane refuse, and as many send as the router's cores allow. It begins with the lane whose turn it
 // is, and returns the next such.
 func (r *Router) tick(turn int) (next int) {

@@ -91,7 +91,7 @@ func (l *lane) offer(p *parcel, now time.Duration) {
 	}
 	p.queued, q.parcels, q.points = now, append(q.parcels, p), q.points+len(p.lines)
 	eager := !l.router.beating.Load() && !p.request.relayed && !l.starting && len(l.calls) < eagerCalls
-	if q.points >= fullCall || eager && l.router.spareCalls.Add(-1) >= 0 {
+	if q.points >= fullCall || eager && l.router.takeCall() {
 		l.start()
 	}
 	l.countBehind()
