@@ -40,8 +40,8 @@ type Answer struct {
 	deadline sched.Deadline
 	codec    *rowCodec
 	calls    calls
-	// brief is set if the caller wants only the first few rows.
-	brief bool
+	// depth is how many pages each stream fetches ahead: none if the caller wants only the first few rows.
+	depth int
 	// Time is divided among streams at multiples of grain, and each may have forksOfEach beside it.
 	grain       int64
 	forksOfEach int

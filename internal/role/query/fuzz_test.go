@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,8 +52,11 @@ func FuzzMessages(f *testing.F) {
 	rng := rand.New(rand.NewPCG(3, 3))
 	cluster := querytest.New(querytest.Settings(time.Duration(bucket)), querytest.Timeline(rng, 1, ids), querytest.Points(rng, ids[:2], begin, end, time.Minute))
 	cluster.SetTiers(querytest.Tiers{ColdBelow: begin + 10*bucket})
+	var adding sync.Mutex
 	askEverything(f.Context(), tapped{cluster, func(request []byte) ([]byte, error) {
 		page, err := cluster.CallGroup(1, rpc.KindQuery, 0, request)
+		adding.Lock()
+		defer adding.Unlock()
 		f.Add(request)
 		f.Add(page)
 		f.Add(append([]byte{query.WireVersion + 1}, request[1:]...))

@@ -90,8 +90,16 @@ func (m *merger) next() (*Rows, error) {
 // fold adds up the summary that comes first and all that starts before its end.
 func (m *merger) fold(top *stream) (_ *Rows, err error) {
 	start, end := m.steps.span(top.time())
-	m.out.reset(top.rows.Meter, len(m.sum.Fields))
-	for top != nil && top.time() < end && bytes.Equal(top.rows.Meter, m.out.Meter) {
+	m.out.copyRow(top.rows, top.at)
+	top.at++
+	overlaps := func() bool { return top != nil && top.time() < end && bytes.Equal(top.rows.Meter, m.out.Meter) }
+	top, err = m.first()
+	if !overlaps() {
+		return &m.out, err
+	}
+	m.sum.add(&m.out, 0, 1)
+	m.out.reset(m.out.Meter, len(m.sum.Fields))
+	for overlaps() {
 		m.out.mixed = m.out.mixed || top.rows.Raw()
 		top.addBefore(end, m.sum)
 		top, err = m.first()

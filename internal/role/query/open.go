@@ -22,6 +22,8 @@ const (
 	// The groups of one query share sharedPageBytes, but each may send minPageBytes.
 	sharedPageBytes = 8 << 20
 	minPageBytes    = 16 << 10
+	// aheadBytes is how much more they may send ahead.
+	aheadBytes = 32 << 20
 	// An aggregate forks each unfinished stream at most maxForks times, and into maxForkedStreams in all. Each
 	// fork must have about forkRows of each meter, since it finds every meter anew.
 	maxForks         = 7
@@ -81,7 +83,10 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	for range maxAttempts {
 		a := &Answer{
 			Extent: known.extent(q.From, q.To, grain), Fields: kept(nil, view.Settings.Fields, q.Skip),
-			reader: r, ctx: ctx, deadline: deadline, brief: q.Wanted > 0, grain: grain,
+			reader: r, ctx: ctx, deadline: deadline, grain: grain,
+		}
+		if q.Wanted == 0 {
+			a.depth = 1
 		}
 		a.Widened = a.From != q.From || a.To != q.To
 		a.begin()
@@ -161,14 +166,14 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, 
 			s.req.sel = shareOf(group, a.partitions, req.sel, a.grain)
 		}
 		// The caller's own task makes the last call, so a read of one group hands nothing over.
-		if call := s.prepare(); i < len(groups)-1 {
-			a.reader.rt.Go(call)
+		if i < len(groups)-1 {
+			s.fetchAhead(1)
 		} else {
-			call()
+			s.fetchHere()
 		}
 	}
 	for _, s := range streams {
-		if err := s.receive(); err != nil {
+		if _, err := s.receive(); err != nil {
 			return nil, err
 		}
 	}
@@ -192,6 +197,9 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 		}
 	}
 	a.forksOfEach = min(maxForks, maxForkedStreams/max(1, unfinished)-1)
+	if unfinished > 1 && a.depth > 0 && op != opSumOverall {
+		a.deepen(unfinished * streams[0].req.pageBytes)
+	}
 	for _, s := range streams {
 		if err := s.proceed(); err != nil {
 			return err
@@ -205,6 +213,16 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 		a.rows = merge(streams, &a.steps, fields)
 	}
 	return nil
+}
+
+// deepen lets each stream fetch more pages ahead if the router has memory to spare. Rows are merged in order of meter, so the
+// other groups would otherwise wait while one has the next meters. A page of every stream takes so many bytes.
+func (a *Answer) deepen(bytes int) {
+	more := aheadBytes / bytes
+	if a.reader.memory.Acquire(int64(more*bytes+routerMemory/2), 0) {
+		a.reader.memory.Release(routerMemory / 2)
+		a.depth, a.reserved, a.used = a.depth+more, a.reserved+more*bytes, a.used+more*bytes
+	}
 }
 
 func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {

@@ -1,34 +1,21 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-const (
-	// pageTimeout leaves room for an election and a slow cold store.
-	pageTimeout = 8 * time.Second
-	// maxListed is how many of a query's listed meters one request names.
-	maxListed = 4096
-	// pollInterval is how soon a waiting query notices that its client has left.
-	pollInterval = 50 * time.Millisecond
-	// farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
-	farSpans = 4
-)
+// farSpans is how many times the span of a first page's rows a bound may lie from them, and still guide a fork.
+const farSpans = 4
 
-// stream is one group's part of an answer. It fetches a page ahead of the one being read.
+// stream is one group's part of an answer.
 type stream struct {
 	lookahead
-	answer  *Answer
-	group   timeline.GroupID
-	req     request
+	pages
 	page    page
-	ahead   *fetch // nil if no page has been asked for
 	decoded Rows
 	// divided is set once the stream has had its chance to hand parts of its time to others.
 	divided bool
@@ -37,77 +24,34 @@ type stream struct {
 }
 
 func newStream(a *Answer, group timeline.GroupID, req request) *stream {
-	s := &stream{answer: a, group: group, req: req}
+	s := &stream{pages: pages{answer: a, group: group, req: req, signal: a.reader.rt.NewSignal()}}
 	s.source = s.nextRows
 	return s
 }
 
-// fetch is one call for a page. Its results may be read once done has been notified.
-type fetch struct {
-	done  sched.Signal
-	reply []byte
-	err   error
-	// unasked is where the listed meters go on that the request left out, if it left any.
-	unasked position
+// receive waits for the next page, and reports whether there was one.
+func (s *stream) receive() (some bool, err error) {
+	s.page, some, err = s.take()
+	if some {
+		s.answer.cost.add(&s.page)
+	}
+	return some, err
 }
 
-// prepare returns the task that fetches the stream's next page.
-func (s *stream) prepare() func() {
-	a, req := s.answer, s.req
-	f := &fetch{done: a.reader.rt.NewSignal()}
-	first, _ := slices.BinarySearch(req.sel.Meters, req.resume.meter)
-	if req.sel.Meters = req.sel.Meters[first:]; len(req.sel.Meters) > maxListed {
-		req.sel.Meters, f.unasked = req.sel.Meters[:maxListed], position{meter: req.sel.Meters[maxListed]}
-	}
-	request, deadline := req.encode(), sched.After(a.reader.rt, min(pageTimeout, a.deadline.Left()))
-	s.ahead = f
-	return func() {
-		f.reply, f.err = a.calls.page(s.group, request, deadline)
-		f.done.Notify()
-	}
-}
-
-// receive waits for the page that is being fetched.
-func (s *stream) receive() (err error) {
-	for arrived := false; !arrived; {
-		arrived = s.ahead.done.Wait(pollInterval)
-		if err := s.answer.interrupted(); err != nil {
-			return err
-		}
-	}
-	if err = s.ahead.err; err == nil {
-		s.page, err = decodePage(s.ahead.reply)
-	}
-	if rpc.CodeOf(err) == rpc.Invalid {
-		return err
-	} else if err != nil {
-		return rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", s.group, err)
-	}
-	s.answer.cost.add(&s.page)
-	s.req.resume = cmp.Or(s.page.next, s.ahead.unasked)
-	s.ahead, s.req.inOrder = nil, s.req.inOrder || s.page.flags&flagInOrder != 0
-	return nil
-}
-
-// unfinished reports whether a page follows the one that was received.
+// unfinished reports whether a page follows the first. No page may have been asked for since.
 func (s *stream) unfinished() bool { return s.req.resume.meter != "" }
-
-// readAhead starts to fetch that page, unless the caller is likely to stop before it.
-func (s *stream) readAhead() {
-	if s.unfinished() && !s.answer.brief {
-		s.answer.reader.rt.Go(s.prepare())
-	}
-}
 
 // proceed follows a page that was received. After the first it may divide the stream's time, by the page's cuts or into
 // forks. Then it reads ahead.
 func (s *stream) proceed() error {
 	var parts []*stream
 	switch {
+	case len(s.page.cuts) > 0 && (s.divided || s.unfinished() || s.req.op != opSumOverall):
+		return errMalformed
 	case len(s.page.cuts) > 0:
 		bounds := slices.Concat([]int64{s.req.sel.From}, s.page.cuts, []int64{s.req.sel.To})
 		for i, to := range bounds[1:] {
-			if bounds[i] >= to || s.divided || s.req.op != opSumOverall {
+			if bounds[i] >= to {
 				return errMalformed
 			}
 			part := newStream(s.answer, s.group, s.req)
@@ -124,10 +68,10 @@ func (s *stream) proceed() error {
 		if err := s.answer.reserveStreams(1, part.req.pageBytes); err != nil {
 			return err
 		}
-		s.answer.reader.rt.Go(part.prepare())
+		part.fetchAhead(1)
 	}
 	s.parts = append(s.parts, parts...)
-	s.readAhead()
+	s.fetchAhead(s.answer.depth)
 	return nil
 }
 
@@ -169,13 +113,10 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 // nextRows is the stream's cursor.
 func (s *stream) nextRows() (*Rows, error) {
 	for len(s.page.body) == 0 {
-		if s.ahead == nil && !s.unfinished() {
-			return nil, nil
+		if s.answer.depth == 0 {
+			s.fetchHere()
 		}
-		if s.ahead == nil {
-			s.prepare()()
-		}
-		if err := s.receive(); err != nil {
+		if some, err := s.receive(); !some || err != nil {
 			return nil, err
 		}
 		if s.page.flags&flagShifted != 0 {

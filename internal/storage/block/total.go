@@ -213,6 +213,10 @@ func (t *Total) Result() (count int64, least, greatest, sum point.Value) {
 	}
 	if t.batched {
 		low, high := point.FromDecimal(t.batchLeast, batchScale), point.FromDecimal(t.batchGreatest, batchScale)
+		if t.above == 0 {
+			// Nothing else was added.
+			return t.count, low, high, t.decimalSum()
+		}
 		t.widen(low, rank(low), high, rank(high))
 	}
 	if t.mayCancelOverflow() {
