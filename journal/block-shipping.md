@@ -19,3 +19,5 @@ waited past the short late window and were refused. So the waits say nothing abo
 
 Copying stays. Its price is the blocks' bytes on the network, and that replicas no longer code a block independently: a fault in the leader's coding
 reaches all three.
+
+Copying by label has since given way to [the catalog](one-catalog.md).

@@ -17,6 +17,7 @@ var sizes = map[string][]string{
 	"rollback.pml": {""},
 	"floor.pml":    {""},
 	"handover.pml": {""},
+	"catalog.pml":  {""},
 	"pledges.pml":  {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -101,12 +102,12 @@ func (c *coldCheck) againstCluster(ctx context.Context) ([]cold.GroupReport, err
 	for _, group := range known.Groups {
 		folders = append(folders, cold.Folder(known.Cluster, group))
 	}
-	return tier.CheckAgainst(known.Cluster, folders, func(folder string) (*cold.Catalog, error) {
+	return tier.CheckAgainst(known.Cluster, folders, func(folder string) (*catalog.Catalog, error) {
 		var encoded json.RawMessage
 		if err := router.Call(ctx, http.MethodGet, "/v1/cold/"+path.Base(folder), nil, &encoded); err != nil {
 			return nil, fmt.Errorf("asking for the catalog of %s: %w", folder, err)
 		}
-		return cold.Decode(encoded)
+		return catalog.Decode(encoded)
 	}, c.deep)
 }
 

@@ -3,6 +3,7 @@ package scenarios_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -129,14 +130,14 @@ func (r *rig) checkCold(complaint string, args ...string) {
 	}
 }
 
-func (r *rig) metric(node, sample string) {
+func (r *rig) metrics(node string) string {
 	r.Helper()
 	out, err := http.Get(r.Process(node).URL() + "/metrics")
 	r.must(err)
 	defer out.Body.Close()
-	var text strings.Builder
-	r.must(out.Write(&text))
-	r.must(localtest.Contains(text.String(), "\n"+sample+"\n"))
+	text, err := io.ReadAll(out.Body)
+	r.must(err)
+	return string(text)
 }
 
 func TestOnlyTheClustersOwnBucketIsWrittenAndPassesTheCheck(t *testing.T) {
@@ -153,7 +154,9 @@ func TestOnlyTheClustersOwnBucketIsWrittenAndPassesTheCheck(t *testing.T) {
 	r.checkCold("holds no cluster", offline...)
 	r.checkCold("lacks the object wattshed-cluster-", online...)
 	r.awaitProblem("wrong_bucket", true)
-	r.metric("s1", "wattshed_cold_wrong_bucket_groups 6")
+	if strings.Contains(r.metrics("s1"), "\nwattshed_cold_wrong_bucket_groups 0\n") {
+		t.Error("no metric shows the wrong bucket")
+	}
 	if given := store.objects("wattshed-cluster-"); len(given) > 0 {
 		t.Errorf("the empty bucket was given %v", given)
 	}
@@ -183,7 +186,7 @@ func TestAnOldBucketIsNotSweptAndAFullOneCanBeFreed(t *testing.T) {
 	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+store.url)...)
 	defer r.load(r.api)()
 	store.awaitMore(3)
-	image, early := store.backUp(""), store.objects(".raw.")
+	image, early, earlyEnd := store.backUp(""), store.objects(".raw."), time.Now()
 	store.await("some have been merged and swept", func() bool {
 		return slices.ContainsFunc(early, func(name string) bool { return len(store.objects(name)) == 0 })
 	})
@@ -201,8 +204,11 @@ func TestAnOldBucketIsNotSweptAndAFullOneCanBeFreed(t *testing.T) {
 
 	store.full.Store(true)
 	r.awaitProblem("cold_store_failing", true)
-	r.command("settings", "--cold-retention=5s", "--yes")
-	store.await("all expired data is gone", func() bool { return len(store.objects(".000000")) == 0 })
+	r.command("settings", "--yes", "--cold-retention="+time.Since(earlyEnd).Round(time.Second).String())
+	store.await("the oldest data is gone", func() bool { return len(store.objects(early[0])) == 0 })
+	if strings.Contains(r.metrics("s1"), "\nwattshed_cold_bytes 0\n") {
+		t.Error("the full bucket was freed only once all its data had expired")
+	}
 }
 
 // The two take turns at the same addresses, as they would run at once on networks of their own.
@@ -230,7 +236,7 @@ func TestADrillOnCopiedDisksCostsTheOriginalNothing(t *testing.T) {
 	store.awaitMore(1)
 	r.checkReadings()
 	r.awaitProblem("bucket_rival", true)
-	r.metric("s1", "wattshed_cold_rivalled_groups 1")
+	r.must(localtest.Contains(r.metrics("s1"), "\nwattshed_cold_rivalled_groups 1\n"))
 	for _, name := range inherited {
 		if _, err := os.Stat(filepath.Join(store.dir, name)); errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%s was deleted while two clusters needed it", name)

@@ -3,7 +3,6 @@ package consensus
 import (
 	"bytes"
 	"path"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -21,28 +20,9 @@ type stretch struct{ Since, Index uint64 }
 
 func (cp checkpoint) stretch() stretch { return stretch{cp.Since, cp.Index} }
 
-type labelRequest struct {
-	peerRequest
-	Label string
-}
-
 type stateRequest struct {
 	peerRequest
 	stretch
-}
-
-// Borrow copies the leader's sealed file with the label into the replica's folder, and returns its name. It
-// returns "" if there is no such file yet, or the machine closes first.
-func (r *Replica) Borrow(label string) string {
-	addr := rpc.LeaderOf(r.Redirect())
-	if addr == "" {
-		return ""
-	}
-	name, err := rpc.CallJSON[string](r.host.Endpoint, addr, rpc.KindLabel, borrowTimeout, labelRequest{r.peerRequest(), label})
-	if err != nil || disk.LabelOf(name) != label || !r.Fetch(name) {
-		return ""
-	}
-	return name
 }
 
 // Fetch copies one of the leader's sealed files into the replica's folder, and reports whether it could.
@@ -67,19 +47,6 @@ func (r *Replica) LeadersState(patience time.Duration) []byte {
 		}
 	}
 	return nil
-}
-
-// serveLabel returns the name of the sealed file with a label, or "".
-func (h *Host) serveLabel(_ string, req labelRequest) (string, error) {
-	r, err := h.replicaFor(req.peerRequest)
-	if err != nil {
-		return "", err
-	}
-	names, err := h.FS.List(r.dir)
-	if i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == req.Label }); i >= 0 {
-		return names[i], nil
-	}
-	return "", err
 }
 
 // serveState returns nil if, after some wait, the checkpoint may still come.

@@ -59,6 +59,7 @@ type Config struct {
 // Host is all the Raft replicas of one node.
 type Host struct {
 	Config
+	sharer
 	wal    *wal.Log
 	outbox outbox
 	marks  marks
@@ -106,7 +107,7 @@ func Open(cfg Config) (*Host, error) {
 	h.Endpoint.OnBroken(h.lostTouch)
 	h.Endpoint.Handle(rpc.KindFile, h.serveFile)
 	rpc.HandleJSON(h.Endpoint, rpc.KindImage, h.serveImage)
-	rpc.HandleJSON(h.Endpoint, rpc.KindLabel, h.serveLabel)
+	rpc.HandleJSON(h.Endpoint, rpc.KindHolding, h.serveHolding)
 	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)

@@ -32,12 +32,11 @@ type agingWorld struct {
 	written int64 // every point below it has been applied
 }
 
-// agingGroup is a cold.Group.
+// agingGroup is a cold.Group and a sealed.Group.
 type agingGroup struct {
 	*agingWorld
-	id      timeline.GroupID
-	engine  *hot.Engine
-	catalog *cold.Catalog
+	id     timeline.GroupID
+	engine *hot.Engine
 }
 
 func must[T any](value T, err error) T {
@@ -67,15 +66,15 @@ func newAgingWorld(s *sim.World, seed uint64) *agingWorld {
 }
 
 func (w *agingWorld) startGroup(id timeline.GroupID) *agingGroup {
-	g := &agingGroup{agingWorld: w, id: id, catalog: new(cold.Catalog)}
+	g := &agingGroup{agingWorld: w, id: id}
 	must(0, w.sim.FS().MakeDir(fmt.Sprint("group", id)))
 	// These two ages set the spans of the group's blocks, and how many levels of merging it has.
 	lateWindow := time.Duration(3+3*w.rng.IntN(4)) * time.Second
 	g.engine = must(hot.Open(hot.Config{
-		Runtime: w.sim, FS: w.sim.FS(), Dir: fmt.Sprint("group", id), Fields: 3, Shared: hot.NewShared(),
+		Runtime: w.sim, FS: w.sim.FS(), Dir: fmt.Sprint("group", id), Fields: 3, Shared: hot.NewShared(), Log: g, Turn: uint64(id),
 		LateWindow: lateWindow, HotRetention: lateWindow * time.Duration(20+w.rng.IntN(300)),
 	}, nil))
-	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, w.tier.NewKeeper(g).Step} {
+	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, g.engine.Seal, g.engine.Merge, w.tier.NewKeeper(g, g.engine.Editor()).Step} {
 		longest := w.sim.Between(time.Second, 15*time.Second)
 		w.sim.Go(func() {
 			for {
@@ -121,54 +120,45 @@ func (w *agingWorld) write(points []querytest.Point) {
 func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
 	w.sim.Sleep(w.sim.Between(0, 100*time.Millisecond))
 	g := w.groups[id]
-	tiers := bothTiers{g.engine.Snapshot(), g, g.catalog}
+	tiers := bothTiers{g.engine.Snapshot(), g}
 	defer tiers.Release()
 	return querytest.Serve(w.Stores, tiers, slices.Concat(body...))
 }
 
-func (g *agingGroup) ID() (string, string)        { return "aging", fmt.Sprint("aging/", g.id) }
-func (g *agingGroup) Bucket() cluster.BucketState { return cluster.BucketUnused }
-func (g *agingGroup) RebuiltAt() int64            { return 0 }
-func (g *agingGroup) AwaitedFrom() int64          { return math.MaxInt64 }
-func (g *agingGroup) Settings() *cluster.Settings { return &g.Current.Settings }
-func (g *agingGroup) Aged() int64                 { return g.Current.Clock.Time }
-func (g *agingGroup) Leading() bool               { return true }
-func (g *agingGroup) Catalog() *cold.Catalog      { return g.catalog }
+func (g *agingGroup) ID() (string, string)         { return "aging", fmt.Sprint("aging/", g.id) }
+func (g *agingGroup) Bucket() cluster.BucketState  { return cluster.BucketUnused }
+func (g *agingGroup) RebuiltAt() int64             { return 0 }
+func (g *agingGroup) AwaitedFrom() int64           { return math.MaxInt64 }
+func (g *agingGroup) Settings() *cluster.Settings  { return &g.Current.Settings }
+func (g *agingGroup) Aged() int64                  { return g.Current.Clock.Time }
+func (g *agingGroup) Leading() bool                { return true }
+func (g *agingGroup) Obtain(string) bool           { return false }
+func (g *agingGroup) HeldByMajority([]string) bool { return true }
 
-func (g *agingGroup) Snapshot() (cold.Snapshot, error) {
-	s := g.engine.Snapshot()
-	oldest, some := s.Oldest()
-	if !some {
-		oldest = math.MaxInt64
-	}
-	return cold.Snapshot{Catalog: g.catalog, Floor: g.engine.Floor(), Oldest: oldest, Scan: s.Scan, Release: s.Release}, nil
-}
+func (g *agingGroup) Snapshot() (cold.Snapshot, error) { return g.engine.Snapshot(), nil }
 
-func (g *agingGroup) Commit(op []byte) error {
+func (g *agingGroup) Commit(edit []byte) ([]byte, error) {
 	g.sim.Sleep(g.sim.Between(0, 100*time.Millisecond))
-	g.catalog = must(g.catalog.Apply(op))
-	g.engine.DropBelow(g.catalog.Below())
-	return nil
+	return g.engine.Edit(edit)
 }
 
 // bothTiers is a query.Source.
 type bothTiers struct {
 	*hot.Snapshot
 	*agingGroup
-	catalog *cold.Catalog
 }
 
-func (b bothTiers) ColdBelow() int64    { return b.catalog.Below() }
-func (b bothTiers) RetainedFrom() int64 { return b.catalog.RetainedFrom() }
+func (b bothTiers) ColdBelow() int64    { return b.Catalog().Below }
+func (b bothTiers) RetainedFrom() int64 { return b.Catalog().RetainedFrom }
 
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 
 func (b bothTiers) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
-	return b.tier.Raw(b.catalog, sel)
+	return b.tier.Raw(b.Catalog(), sel)
 }
 
 func (b bothTiers) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
-	return b.tier.Summaries(b.catalog, sel)
+	return b.tier.Summaries(b.Catalog(), sel)
 }
 
 // The same points must give the same answers whatever the splits, merges and moves, and however far each group has

@@ -21,15 +21,17 @@ func (m *machine) startChores() {
 	rt := m.store.rt
 	step := m.Settings().LateWindow / floorSteps
 	pause := min(step, maxChorePause)
-	rt.Go(func() {
-		m.repeat("maintain the hot tier", m.maintain, func() time.Duration { return pause })
-		m.maintained.Notify()
-	})
+	for _, chore := range []struct {
+		what string
+		step func() (bool, error)
+	}{{"maintain the open window", m.engine.Maintain}, {"seal a block", m.engine.Seal}, {"merge blocks", m.engine.Merge}} {
+		rt.Go(func() { m.repeat(chore.what, m.unlessResting(chore.step), func() time.Duration { return pause }) })
+	}
 	rt.Go(func() {
 		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
 	})
 	if m.tier != nil {
-		m.keeper = m.tier.NewKeeper(m)
+		m.keeper = m.tier.NewKeeper(m, m.engine.Editor())
 		rt.Go(func() {
 			m.repeat("keep the cold tier", func() (bool, error) {
 				if !m.Leading() {
@@ -41,8 +43,10 @@ func (m *machine) startChores() {
 	}
 }
 
+// repeat pauses after a step with no more to do. A change of the catalog ends the pause, unless the step failed.
 func (m *machine) repeat(what string, step func() (more bool, err error), pause func() time.Duration) {
 	for failing := false; !m.closed.Load(); {
+		seen := m.Catalog()
 		more, err := step()
 		if err != nil && !failing && !m.closed.Load() {
 			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
@@ -51,16 +55,18 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 		if failing = err != nil; failing || !more {
 			// All the chores of a store wake at the same moments, since waking costs more than an idle step.
 			period := pause()
-			m.closing.Await(m.store.rt, period-m.store.rt.Elapsed()%period, m.closed.Load)
+			m.changed.Await(m.store.rt, period-m.store.rt.Elapsed()%period, func() bool { return m.closed.Load() || !failing && m.Catalog() != seen })
 		}
 	}
 }
 
-func (m *machine) maintain() (more bool, err error) {
-	if m.replica.Resting() {
-		return false, nil
+func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) {
+	return func() (more bool, err error) {
+		if m.replica.Resting() {
+			return false, nil
+		}
+		return step()
 	}
-	return m.engine.Maintain()
 }
 
 // raiseFloor closes the time that has left the late window. It follows cluster time alone, so the floor
@@ -104,8 +110,6 @@ func (m *machine) Moved(id []byte, partition uint32) bool {
 	owner := view.Timeline.Place(id, view.Clock.Now())
 	return owner != nil && owner.Group != m.replica.Group
 }
-
-func (m *machine) Borrow(label string) string { return m.replica.Borrow(label) }
 
 func (m *machine) Fetch(name string) bool { return m.replica.Fetch(name) }
 

@@ -7,10 +7,11 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
-// The methods below make a machine a cold.Group.
+// The methods below make a machine a cold.Group and a sealed.Group.
 
 func (m *machine) ID() (clusterID, folder string) {
 	clusterID = m.store.agent.View().Cluster
@@ -37,24 +38,23 @@ func (m *machine) Aged() int64 { return m.store.agent.View().Clock.Aged }
 
 func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() != 0 }
 
-func (m *machine) Catalog() *cold.Catalog {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return m.catalog
-}
+func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
 
 func (m *machine) Snapshot() (cold.Snapshot, error) {
 	snap, err := m.snapshot()
 	if err != nil {
-		return cold.Snapshot{}, err
+		return nil, err
 	}
-	return cold.Snapshot{Catalog: snap.catalog, Floor: snap.floor, Oldest: snap.oldest(), Scan: snap.Scan, Release: snap.Release}, nil
+	return snap, nil
 }
 
-func (m *machine) Commit(op []byte) error {
-	_, err := m.replica.Commit(append([]byte{entryCold}, op...), commitTimeout)
-	return err
+func (m *machine) Commit(edit []byte) (answer []byte, err error) {
+	return m.replica.Commit(append([]byte{entryEdit}, edit...), commitTimeout)
 }
+
+func (m *machine) Obtain(name string) bool { return m.replica.Obtain(name) }
+
+func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }
 
 // coldHealth is empty unless the replica leads a group with a cold tier.
 func (m *machine) coldHealth() cold.Health {
@@ -86,7 +86,7 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	}
 }
 
-// serveCatalog answers with the group's current cold catalog.
+// serveCatalog answers with the group's current catalog.
 func (s *Store) serveCatalog(req *rpc.Request) {
 	r, _, err := s.leaderFor(req)
 	if err != nil {

@@ -21,17 +21,19 @@ import (
 const (
 	entryPoints = iota + 1 // batch segments
 	entryFloor             // a timestamp
-	entryCold              // an op for the cold catalog
+	entryEdit              // an edit of the catalog
 	entryFlush             // nothing: every replica takes a checkpoint here
 )
 
-const stateVersion = 1
+// stateVersion is what is written. Version 1 is also read.
+const stateVersion = 2
 
 // state is a checkpoint of a machine.
 type state struct {
-	Version   int
-	Hot, Cold []byte
-	Extents   []extent
+	Version int
+	Hot     []byte
+	Cold    []byte `json:",omitempty"` // the catalog, in version 1; it is now part of Hot
+	Extents []extent
 }
 
 // machine is the state machine of one data replica. What it holds depends on the log alone.
@@ -45,14 +47,11 @@ type machine struct {
 	load     loadMeter
 	gatherer gatherer
 
-	// mu makes the tiers' boundary move in one step for readers.
-	mu      sync.Mutex
-	catalog *cold.Catalog
+	mu      sync.Mutex // guards extents
 	extents extents
 
-	closed     atomic.Bool
-	closing    sched.Watch
-	maintained sched.Signal // the maintenance task has ended
+	closed  atomic.Bool
+	changed sched.Watch // of closed and the catalog
 
 	points   batch.Points
 	outcomes []point.Outcome
@@ -74,11 +73,11 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 			return nil, err
 		}
 	}
-	if saved.Version != stateVersion {
+	if saved.Version < 1 || saved.Version > stateVersion {
 		return nil, fmt.Errorf("the checkpoint has version %d, which this program does not know", saved.Version)
 	}
 	settings := &view.Settings
-	m := &machine{store: s, replica: r, fields: len(settings.Fields), maintained: s.rt.NewSignal()}
+	m := &machine{store: s, replica: r, fields: len(settings.Fields)}
 	m.gatherer.rt, m.gatherer.propose = s.rt, r.Propose
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
@@ -86,12 +85,9 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	if m.tier, err = s.coldTier(settings); err != nil {
 		return nil, err
 	}
-	if m.catalog, err = cold.Decode(saved.Cold); err != nil {
-		return nil, err
-	}
 	m.engine, err = hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
-		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
 	}, saved.Hot)
 	if err != nil {
 		return nil, err
@@ -112,8 +108,9 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	case kind == entryFloor && len(body) == 8:
 		m.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(body)))
 		return nil, 0, nil
-	case kind == entryCold:
-		return nil, 0, m.applyCold(body)
+	case kind == entryEdit:
+		answer, err := m.applyEdit(body)
+		return answer, 0, err
 	default:
 		return nil, 0, fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind)
 	}
@@ -143,19 +140,16 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	return m.replays.spread(m.outcomes), stored, nil
 }
 
-func (m *machine) applyCold(op []byte) error {
-	next, err := m.catalog.Apply(op)
-	if err != nil {
-		return err
+func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
+	before := m.engine.Catalog()
+	answer, err = m.engine.Edit(edit)
+	if below := m.engine.Catalog().Below; below > before.Below {
+		m.mu.Lock()
+		m.extents.dropBelow(below)
+		m.mu.Unlock()
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if next.Below() > m.catalog.Below() {
-		m.engine.DropBelow(next.Below())
-		m.extents.dropBelow(next.Below())
-	}
-	m.catalog = next
-	return nil
+	m.changed.Changed()
+	return answer, err
 }
 
 // WantsCheckpoint also has the leader mark the place for the group's next one.
@@ -184,21 +178,17 @@ func (m *machine) Crowded() bool { return m.engine.Crowded() }
 
 func (m *machine) Freeze() consensus.Frozen {
 	m.atFlush = false
-	return &frozen{m.engine.Freeze(), m.catalog, m.extents.list()}
+	return &frozen{m.engine.Freeze(), m.extents.list()}
 }
 
 func (m *machine) Close() {
-	m.mu.Lock()
 	m.closed.Store(true)
-	m.mu.Unlock()
-	m.closing.Changed()
+	m.changed.Changed()
 	m.engine.Close()
-	m.maintained.Wait(sched.Forever)
 }
 
 type frozen struct {
 	*hot.Checkpoint
-	catalog *cold.Catalog
 	extents []extent
 }
 
@@ -207,6 +197,6 @@ func (f *frozen) Write() (encoded []byte, files []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	encoded, err = json.Marshal(state{stateVersion, hotState, f.catalog.Encode(), f.extents})
+	encoded, err = json.Marshal(state{Version: stateVersion, Hot: hotState, Extents: f.extents})
 	return encoded, files, err
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
@@ -25,28 +26,24 @@ var errClosed = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state"
 // snapshot is both tiers of a replica at one position in its log.
 type snapshot struct {
 	*hot.Snapshot
-	catalog  *cold.Catalog
-	floor    int64
+	catalog  *catalog.Catalog
 	tier     *cold.Tier
 	settings *cluster.Settings
 }
 
 func (m *machine) snapshot() (*snapshot, error) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.closed.Load() {
+	points := m.engine.Snapshot()
+	if points.Catalog() == nil {
 		return nil, errClosed
 	}
-	// The floor comes first, so that the snapshot holds every point below it.
-	floor := m.engine.Floor()
-	return &snapshot{m.engine.Snapshot(), m.catalog, floor, m.tier, &m.store.agent.View().Settings}, nil
+	return &snapshot{points, points.Catalog(), m.tier, &m.store.agent.View().Settings}, nil
 }
 
 func (s *snapshot) Settings() *cluster.Settings { return s.settings }
 
-func (s *snapshot) ColdBelow() int64 { return s.catalog.Below() }
+func (s *snapshot) ColdBelow() int64 { return s.catalog.Below }
 
-func (s *snapshot) RetainedFrom() int64 { return s.catalog.RetainedFrom() }
+func (s *snapshot) RetainedFrom() int64 { return s.catalog.RetainedFrom }
 
 func (s *snapshot) Hot(sel point.Selector) point.Cursor[point.Series] { return s.Scan(sel) }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -58,13 +57,10 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 			return v.leftover, err
 		}
 	}
-	catalog, err := cold.Decode(saved.Cold)
-	if err != nil {
-		return v.leftover, err
-	}
+	var err error
 	v.engine, err = hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.host.FS, Dir: surplus.Dir, Fields: v.fields, Shared: hot.NewShared(),
-		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold,
 	}, saved.Hot)
 	if err != nil {
 		return v.leftover, err
@@ -73,8 +69,8 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageTime/2)
 	defer v.job.End()
 	if surplus.InCheckpoint {
-		if surplus.From < catalog.Below() {
-			v.leftover.Cover(surplus.From, catalog.Below())
+		if below := v.engine.Catalog().Below; surplus.From < below {
+			v.leftover.Cover(surplus.From, below)
 		}
 		err = v.scan(surplus.From)
 	}

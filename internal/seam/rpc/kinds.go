@@ -32,7 +32,7 @@ const (
 	KindToken
 	KindRelay // points for another router to pass on
 	KindHistory
-	KindLabel      // have you a sealed file with this label?
+	KindHolding    // have you these sealed files?
 	KindState      // what is the state of your checkpoint of these entries?
 	KindPledges    // what has your share of the stores pledged?
 	KindPassReport // a report for a deputy to pass on

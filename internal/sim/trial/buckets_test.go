@@ -18,7 +18,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
-// The faults of this file put another bucket behind the cluster, or another cluster in front of the bucket.
+// bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
+// They have nothing to do with rest, so restful trials spend no time on them.
+var bucketFaults = []fault{
+	{"empty bucket", (*trial).swapBucket},
+	{"old copy of the bucket", (*trial).rollBackBucket},
+	{"drill on copied disks", (*trial).drill},
+}
 
 // contents is a copy of a bucket's objects, by name.
 type contents map[string][]byte

@@ -25,9 +25,6 @@ var lastingFaults = []fault{
 	{"damaged file", (*trial).damageFile},
 	{"lost store", (*trial).loseStore},
 	{"replaced node", (*trial).replace},
-	{"empty bucket", (*trial).swapBucket},
-	{"old copy of the bucket", (*trial).rollBackBucket},
-	{"drill on copied disks", (*trial).drill},
 }
 
 const (
@@ -39,11 +36,15 @@ const (
 
 func (t *trial) keepLosing() {
 	defer func() { t.losing = false }()
+	kinds := lastingFaults
+	if !t.restful {
+		kinds = slices.Concat(kinds, bucketFaults)
+	}
 	for t.Sleep(t.Between(0, 10*time.Second)); !t.calm; t.Sleep(t.Between(0, time.Second)) {
 		if t.whole() != nil || t.calm {
 			continue
 		}
-		f, h := pick(t.World, lastingFaults...), pick(t.World, t.where(hasReplicas)...)
+		f, h := pick(t.World, kinds...), pick(t.World, t.where(hasReplicas)...)
 		t.counts["fault: "+f.name]++
 		t.countAtRest(f.name, h)
 		t.log.Warn("FAULT", "kind", f.name, "host", h.Name)
@@ -133,6 +134,10 @@ func (t *trial) loseMajority(h *host) {
 	t.resting = true
 	t.Sleep(witnessTime)
 	other := pick(t.World, t.where(func(peer *host) bool { return peer != h && peer.Has(h.Roles[0]) })...)
+	if sleepers := t.sleepers(); t.restful && len(sleepers) > 0 {
+		s := pick(t.World, sleepers...)
+		h, other = s.leader, s.standbys[0]
+	}
 	for _, s := range t.sleepers() {
 		if (s.leader == h || s.leader == other) && (s.standbys[0] == h || s.standbys[0] == other) {
 			t.counts["groups recovered from a resting survivor"]++

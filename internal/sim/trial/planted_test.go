@@ -79,32 +79,48 @@ var plantedBugs = map[string][]edit{
 		{"replication/consensus/marks.go", "Disk: h.Runtime.Rand() | 1,", "Disk: uint64(h.Name[len(h.Name)-1]) | uint64(len(h.Name))<<8,"},
 	},
 	"drop before the cold commit": {
-		{"storage/cold/upload.go", "op{Intent: s.Name}", "op{Intent: s.Name, Below: s.To}"},
+		{"storage/catalog/edit.go", "c.Intents = append(c.Intents,", "c.raiseBelow(e.To)\nc.Intents = append(c.Intents,"},
 	},
 	"hand over time that is still open": {
-		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, hot.Floor)", "k.ripe(k.settings.HotRetention/2, 1<<62)"},
+		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))", "k.ripe(k.settings.HotRetention/2, 1<<62)"},
+		{"storage/catalog/edit.go", "c.Blocks, c.Below = slices.Concat(cut,", "c.Sealed = max(c.Sealed, e.To)\nc.Blocks, c.Below = slices.Concat(cut,"},
 	},
 	"sweep an upload in progress": {
-		{"storage/cold/sweep.go", "if !c.committed(o) {\n\t\treturn o.until < c.RetainedFrom()\n\t}\n\treturn o.owner != c.state.Intent &&", "return"},
+		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.until < c.RetainedFrom\n\t}\n\treturn !c.Stands(catalog.Uploading, o.Revision) &&", "return"},
 	},
 	"adopt a manifest that the log did not commit": {
-		{"storage/cold/manifest.go", "if rebuiltAt <= k.catalog.state.RebuiltAt {", "if heir, _ := k.lostHistory(); heir == nil && rebuiltAt <= k.catalog.state.RebuiltAt {"},
+		{"role/store/cold.go", "return m.group().RebuiltAt", "return m.store.rt.Now() - int64(m.store.rt.Elapsed())"},
 	},
 	"delete while a rival runs": {
 		{"storage/cold/sweep.go", "return v.contested || ", "return "},
 	},
 	"delete inherited objects without a wait": {
-		{"storage/cold/sweep.go", " || !v.settled && !v.tier.signed(o.writer)", ""},
+		{"storage/cold/sweep.go", " || !v.settled && !v.tier.signed(o.Writer)", ""},
 	},
 	"write to a bucket without the mark": {
 		{"storage/cold/mark.go", "marked || state == cluster.BucketUnused", "true"},
 	},
 	"sweep a bucket that lacks the replacement": {
-		{"storage/cold/sweep.go", "replaced := o.revision > v.unsoundFrom", "replaced := true"},
+		{"storage/cold/sweep.go", "replaced := o.Revision > v.unsoundFrom", "replaced := true"},
 	},
 	"a merge drops every block that overlaps it": {
-		{"storage/hot/build.go", "!slices.Contains(b.sources.blocks, old) })\n\t\tif len(others)+len(b.sources.blocks) != len(next.blocks) {",
-			"old.Info().To <= b.from || old.Info().From >= b.to })\nif false {"},
+		{"storage/hot/sealed/plan.go", "return s.mergeOf(v, from, from+span, rest[:within])", "b := s.mergeOf(v, from, from+span, rest[:within])\n" +
+			"if b != nil && within < len(rest) && rest[within].From < b.to {\nb.edit.Inputs = append(b.edit.Inputs, rest[within].Name)\n}\nreturn b"},
+		{"storage/catalog/edit.go", "merged.Points < least || ", ""},
+		{"storage/hot/sealed/follow.go", "ready && !st.accounted(c.Below)", "false"},
+	},
+	"drop the window before the block is here": {
+		{"storage/hot/sealed/follow.go", "max(sealed, st.from)", "max(sealed, c.Sealed)"},
+	},
+	"drop a merge's inputs before its output is here": {
+		{"storage/hot/sealed/follow.go", "case st.to <= sealed:\n\t\t\tblocks = append(blocks, st.own...)", "case st.to <= sealed:"},
+	},
+	"seal time that is still open": {
+		{"storage/hot/sealed/plan.go", "s.cfg.Window.Floor()-limits.delay(0, s.cfg.Turn)", "s.cfg.Window.Floor()+limits.Spans[0]"},
+		{"storage/catalog/edit.go", "if e.To > floor {", "if false {"},
+	},
+	"never build a lost block again": {
+		{"storage/hot/sealed/lane.go", "b = l.planAgain(v, lacked)", ""},
 	},
 	"store a resent point again": {
 		{"storage/hot/window/apply.go", " || stamp < e.warmFrom {", " {"},

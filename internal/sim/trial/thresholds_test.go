@@ -8,7 +8,7 @@ var smallThresholds = []edit{
 	{"replication/member/hearsay.go", " || stores < max(sharedFrom, 2*len(addrs))", ""},
 	{"data/cluster/section.go", "sectionSize = 16", "sectionSize = 3"},
 	{"storage/cold/merge.go", "minMergeRows = 1 << 26", "minMergeRows = 4"},
-	{"storage/hot/limits.go", "stepRows: 1 << 15", "stepRows: 16"},
+	{"storage/hot/sealed/limits.go", "StepRows: 1 << 12", "StepRows: 16"},
 	{"storage/hot/window/window.go", "SmallTable: 1 << 16, SmallFlush: 1 << 16, StepRows: 1 << 15", "SmallTable: 2, SmallFlush: 2, StepRows: 16"},
 	{"storage/hot/window/borrow.go", "maxLists = 512", "maxLists = 2"},
 	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"path"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // GroupReport is what a check found in one group's folder.
@@ -13,7 +15,7 @@ type GroupReport struct {
 	Folder string `json:"folder"`
 	// Manifest is the newest one, or empty if the group has none.
 	Manifest string `json:"manifest"`
-	Usage
+	catalog.Usage
 	// Unlisted counts the bytes of uploads in progress, of objects that wait to be swept, and of a rival's.
 	Unlisted int64 `json:"unlisted_bytes"`
 	// Rival is the newest manifest that a copy of the cluster has written.
@@ -50,7 +52,7 @@ func (t *Tier) Check(deep bool) ([]GroupReport, error) {
 
 // CheckAgainst is like Check, but holds the bucket against what a running cluster knows that it holds. It calls
 // catalogOf for the current catalog of each folder.
-func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*Catalog, error), deep bool) ([]GroupReport, error) {
+func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
 	marked, err := isMarked(t.bucket, clusterID)
 	if err != nil {
 		return nil, err
@@ -63,7 +65,7 @@ func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(f
 	return reports, err
 }
 
-func (t *Tier) checkFolders(folders []string, catalogOf func(string) (*Catalog, error), deep bool) ([]GroupReport, error) {
+func (t *Tier) checkFolders(folders []string, catalogOf func(string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
 	for _, folder := range folders {
 		report, err := t.checkSettled(folder, catalogOf, deep)
@@ -81,11 +83,11 @@ func (t *Tier) checkFolders(folders []string, catalogOf func(string) (*Catalog, 
 type survey struct {
 	inventory
 	// The folder must hold the segments of before, and every manifest of the cluster's is committed in after.
-	before, after *Catalog
+	before, after *catalog.Catalog
 	problem       error
 }
 
-func (t *Tier) survey(folder string, catalogOf func(string) (*Catalog, error)) (s survey, err error) {
+func (t *Tier) survey(folder string, catalogOf func(string) (*catalog.Catalog, error)) (s survey, err error) {
 	if catalogOf != nil {
 		if s.before, err = catalogOf(folder); err != nil {
 			return s, err
@@ -101,21 +103,21 @@ func (t *Tier) survey(folder string, catalogOf func(string) (*Catalog, error)) (
 		s.after, err = catalogOf(folder)
 	case len(s.manifests) > 0:
 		if s.before, err = t.readManifest(s.manifests[len(s.manifests)-1]); errors.Is(err, ErrDamaged) {
-			s.before, s.problem, err = &Catalog{}, err, nil
+			s.before, s.problem, err = &catalog.Catalog{}, err, nil
 		}
 		s.after = s.before
 	default:
-		s.before, s.after = &Catalog{}, &Catalog{}
+		s.before, s.after = &catalog.Catalog{}, &catalog.Catalog{}
 	}
 	return s, err
 }
 
 // checkSettled looks twice at a folder with problems, since a merge or an expiry during the check looks like loss.
-func (t *Tier) checkSettled(folder string, catalogOf func(string) (*Catalog, error), deep bool) (report GroupReport, err error) {
+func (t *Tier) checkSettled(folder string, catalogOf func(string) (*catalog.Catalog, error), deep bool) (report GroupReport, err error) {
 	var last survey
 	for attempt := range checkAttempts {
 		s, err := t.survey(folder, catalogOf)
-		if err != nil || attempt > 0 && s.before.state.Edition == last.before.state.Edition && maps.Equal(s.bytes, last.bytes) {
+		if err != nil || attempt > 0 && s.before.Edition == last.before.Edition && maps.Equal(s.bytes, last.bytes) {
 			return report, err
 		}
 		report, err = t.checkFolder(folder, &s, deep)
@@ -130,14 +132,14 @@ func (t *Tier) checkSettled(folder string, catalogOf func(string) (*Catalog, err
 func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, error) {
 	report := GroupReport{Folder: folder, Usage: s.before.Usage()}
 	for _, o := range s.manifests {
-		if s.after.committed(o) {
+		if s.after.Committed(o.Stamp) {
 			report.Manifest = o.name
 		} else if s.problem == nil {
 			report.Rival = o.name
 		}
 	}
 	for owner, size := range s.bytes {
-		if !s.before.names(owner) {
+		if !s.before.NamesSegment(owner) {
 			report.Unlisted += size
 		}
 	}
@@ -147,7 +149,7 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0 && len(s.bytes) > 0):
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
 	}
-	for _, segment := range s.before.state.Segments {
+	for _, segment := range s.before.Segments {
 		err := s.lacks(segment)
 		if err == nil && deep {
 			err = t.verify(segment)

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 func TestDefaultsGoColdByTheDayAndMergeByTheMonth(t *testing.T) {
@@ -27,11 +28,11 @@ func TestDataGoesColdAndAwayOnTime(t *testing.T) {
 		starts := map[string]int64{}
 		for range 700 {
 			r.mustRun(k, unit, k.Pause())
-			hot, kept := time.Duration(r.now-r.catalog.Below()), time.Duration(r.now-r.catalog.RetainedFrom())
+			hot, kept := time.Duration(r.now-r.catalog.Below), time.Duration(r.now-r.catalog.RetainedFrom)
 			if hot < 60*unit || hot > 90*unit || kept < 200*unit {
 				t.Fatalf("at %v, %v is hot and %v is kept", r.Elapsed(), hot, kept)
 			}
-			for _, s := range r.catalog.state.Segments {
+			for _, s := range r.catalog.Segments {
 				starts[s.Name] = s.From
 			}
 			for _, object := range r.objects() {
@@ -59,7 +60,7 @@ func TestAnEmptyGroupAdvancesWithoutStoringAnything(t *testing.T) {
 		return nil
 	}
 	r.mustRun(k, 1000*time.Second, time.Second)
-	if r.now-r.catalog.Below() > 88e9 || r.now-r.catalog.RetainedFrom() > 228e9 || r.commits > 2*51 {
+	if r.now-r.catalog.Below > 88e9 || r.now-r.catalog.RetainedFrom > 228e9 || r.commits > 2*51 {
 		t.Fatalf("%d commits led to %+v", r.commits, r.catalog)
 	}
 }
@@ -105,12 +106,12 @@ func TestMergesFinishUnderLeadersThatNeverLast(t *testing.T) {
 			return nil
 		}
 		_ = r.run(k, 3*time.Hour, 3*time.Hour) // A deposed leader fails.
-		if behind := time.Duration(r.now - r.catalog.Below()); behind > 9*day {
+		if behind := time.Duration(r.now - r.catalog.Below); behind > 9*day {
 			t.Fatalf("at %v a merge holds up the handover", r.Elapsed())
 		}
 	}
 	r.audit(r.catalog)
-	windows := windowsOf(r.catalog.state.Segments)
+	windows := windowsOf(r.catalog.Segments)
 	if month := windows[1]; len(windows) > 3+fanIn || month[0].To-month[0].From != int64(32*day) || len(month) < 10 || len(month) > fanIn {
 		t.Fatalf("there are %d windows, and the second is %+v", len(windows), month)
 	}
@@ -126,7 +127,7 @@ func TestMergedWindowsMergeAgain(t *testing.T) {
 	_, k := r.newLeader()
 	r.mustRun(k, 600*time.Second, time.Second)
 	r.audit(r.catalog)
-	if window := windowsOf(r.catalog.state.Segments)[0]; window[0].To-window[0].From != k.ages.widths[2] || len(window) < 2 {
+	if window := windowsOf(r.catalog.Segments)[0]; window[0].To-window[0].From != k.ages.widths[2] || len(window) < 2 {
 		t.Fatalf("the widths are %v, and the first window is %+v", k.ages.widths, window)
 	}
 	r.settle(k)
@@ -137,7 +138,7 @@ func TestAReaderOutlivesMergesAndExpiryByTheGracePeriod(t *testing.T) {
 	t.Parallel()
 	r := newMergingRig(t)
 	_, k := r.newLeader()
-	var held []*Catalog
+	var held []*catalog.Catalog
 	for range 300 {
 		held = append(held, r.catalog)
 		r.mustRun(k, time.Second, time.Second)
@@ -164,6 +165,7 @@ func TestALeaderPausedAtAnyCallDoesNoHarm(t *testing.T) {
 			return nil
 		}
 		for calls < pauseAt+25 {
+			r.seal()
 			_, _ = deposed.Step() // It may fail, as long as it does no harm.
 			r.now += 1e9
 		}
@@ -216,10 +218,10 @@ func TestAGroupRebuiltFromAStaleSurvivorKeepsWhatItMissed(t *testing.T) {
 		r.mustRun(lost, 45*time.Second, time.Second)
 		survived := r.catalog
 		r.mustRun(lost, missed, time.Second)
-		reached := r.catalog.Below()
+		reached := r.catalog.Below
 		r.catalog, r.rebuiltAt = survived, 1
 		_, survivor := r.newLeader()
-		if _, err := survivor.Step(); err != nil || r.catalog.Below() < reached {
+		if _, err := survivor.Step(); err != nil || r.catalog.Below < reached {
 			t.Fatalf("after missing %v, the survivor's first step gave %v and %+v", missed, err, r.catalog)
 		}
 		r.audit(r.catalog)
@@ -236,7 +238,7 @@ func TestADeposedLeadersSweepSparesAnUploadInProgress(t *testing.T) {
 	r.mustRun(k, 30*time.Second, time.Second)
 	swept := 0
 	slow.before = func(call string) (err error) {
-		if _, deposed := r.newLeader(); call == "commit" && r.catalog.state.Intent != "" {
+		if _, deposed := r.newLeader(); call == "commit" && r.catalog.Intent(catalog.Uploading) != nil {
 			swept++
 			deposed.catalog, deposed.ages, deposed.tier.started = r.catalog, k.ages, -day
 			_, err = deposed.sweepBy(r.catalog)
@@ -253,12 +255,14 @@ func TestAnUploadThatReadsBackWrongStaysHot(t *testing.T) {
 	r := newRig(t, time.Second)
 	l, k := r.newLeader()
 	l.before = func(call string) error {
-		if name := fileOf[point.Summaries](segment{Name: r.catalog.state.Intent}).stripe(0); call == "read" && r.catalog.state.Intent != "" {
+		if in := r.catalog.Intent(catalog.Uploading); call == "read" && in != nil {
+			upload := segment{Name: segmentName(k.folder, catalog.Stamp{Revision: in.Revision, Writer: k.editor.Writer}, in.Until)}
+			name := fileOf[point.Summaries](upload).stripe(0)
 			return r.bucket.Put(name, bytes.NewReader(make([]byte, 1<<10)), 1<<10)
 		}
 		return nil
 	}
-	if err := r.run(k, 150*time.Second, time.Second); !errors.Is(err, ErrDamaged) || r.catalog.Below() > origin {
+	if err := r.run(k, 150*time.Second, time.Second); !errors.Is(err, ErrDamaged) || r.catalog.Below > origin {
 		t.Fatalf("got %v and %+v", err, r.catalog)
 	}
 }
@@ -282,7 +286,7 @@ func TestDamageIsAnErrorAndHoldsUpNothingElse(t *testing.T) {
 		r := newMergingRig(t)
 		_, k := r.newLeader()
 		r.mustRun(k, 20*time.Second, time.Second)
-		victim := fileOf[point.Summaries](r.catalog.state.Segments[0])
+		victim := fileOf[point.Summaries](r.catalog.Segments[0])
 		data := make([]byte, victim.size)
 		err := errors.Join(r.bucket.ReadAt(victim.stripe(0), data, 0), r.bucket.Delete(victim.stripe(0)))
 		if data = damage(data); data != nil {
@@ -298,7 +302,7 @@ func TestDamageIsAnErrorAndHoldsUpNothingElse(t *testing.T) {
 		if reports, err := tier.Check(true); err != nil || len(reports[0].Problems) != 1 {
 			t.Errorf("%s: the check gave %+v and %v", name, reports, err)
 		}
-		if err := r.run(k, 120*time.Second, time.Second); !errors.Is(err, ErrDamaged) || len(windowsOf(r.catalog.state.Segments)) > 12 {
+		if err := r.run(k, 120*time.Second, time.Second); !errors.Is(err, ErrDamaged) || len(windowsOf(r.catalog.Segments)) > 12 {
 			t.Errorf("%s: the keeper gave %v, and left %+v", name, err, r.catalog.Usage())
 		}
 	}
@@ -309,7 +313,7 @@ func TestDamageThatTheScrubFindsIsKnownUntilItIsRestored(t *testing.T) {
 	_, k := r.newLeader()
 	r.mustRun(k, 150*time.Second, time.Second)
 	r.settings.ColdRetention, r.settings.HotRetention = 100*day, 100*day
-	victim := fileOf[point.Summaries](r.catalog.state.Segments[1])
+	victim := fileOf[point.Summaries](r.catalog.Segments[1])
 	data := make([]byte, victim.size)
 	if err := errors.Join(r.bucket.ReadAt(victim.stripe(0), data, 0), r.bucket.Delete(victim.stripe(0))); err != nil {
 		t.Fatal(err)
@@ -329,18 +333,4 @@ func TestDamageThatTheScrubFindsIsKnownUntilItIsRestored(t *testing.T) {
 		t.Fatal("a restored segment still counts as damaged")
 	}
 	r.audit(r.catalog)
-}
-
-func FuzzCatalog(f *testing.F) {
-	f.Add([]byte(`{"follows":0,"below":9,"add":{"name":"","from":1,"to":5,"summary_bytes":3}}`))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = Decode(body)
-		next, err := new(Catalog).Apply(sealBytes(body))
-		if err != nil {
-			return
-		}
-		if again, err := Decode(next.Encode()); err != nil || !bytes.Equal(again.Encode(), next.Encode()) {
-			t.Fatalf("%s does not survive encoding: %v", next.Encode(), err)
-		}
-	})
 }

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
@@ -23,8 +25,8 @@ type publication struct {
 // publish puts a manifest after each change of the segments, and once a beat while there are any. Each has a
 // revision of its own, or a copy could take it for one from before the two parted.
 func (k *Keeper) publish() (bool, error) {
-	state, now := &k.catalog.state, k.tier.rt.Elapsed()
-	holding := len(state.Segments) > 0 || k.uploading != ""
+	state, now := k.catalog, k.tier.rt.Elapsed()
+	holding := len(state.Segments) > 0 || k.uploading != 0
 	if state.Edition <= k.published.revision && (!holding || now < k.published.due) {
 		return false, nil
 	}
@@ -32,15 +34,15 @@ func (k *Keeper) publish() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if !holding && !slices.ContainsFunc(manifests, k.catalog.committed) {
+	if !holding && !slices.ContainsFunc(manifests, func(o object) bool { return state.Committed(o.Stamp) }) {
 		k.published = publication{revision: state.Revision}
 		return false, nil
 	}
-	if err := k.commit(op{Intent: k.uploading, Written: k.group.Aged()}); err != nil {
+	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged()}); err != nil {
 		return false, err
 	}
-	data, state := k.catalog.Encode(), &k.catalog.state
-	name := manifestName(k.folder, state.Revision, k.writer, state.Below)
+	state = k.catalog
+	data, name := state.Encode(), manifestName(k.folder, state.Stamp(), state.Below)
 	err = k.tier.bucket.Put(name, bytes.NewReader(data), int64(len(data)))
 	if err == nil {
 		k.published = publication{name, state.Revision, now + k.ages.beat}
@@ -66,51 +68,38 @@ func (k *Keeper) lookAround() ([]object, error) {
 
 // resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
 // survivor, the log that was lost may have committed merges and handovers that the survivor missed. Nothing else
-// changes the catalog until it has looked for them.
+// changes the cold tier until it has looked for them.
 func (k *Keeper) resume() error {
-	rebuiltAt := k.group.RebuiltAt()
-	if rebuiltAt <= k.catalog.state.RebuiltAt {
+	survived := k.catalog.SurvivedAt(k.editor.RebuiltAt())
+	if survived == nil {
 		return nil
 	}
 	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
 		return err
 	}
-	heir, err := k.lostHistory()
+	heir, err := k.lostHistory(*survived)
 	if err != nil {
 		return err
 	}
-	o := op{RebuiltAt: rebuiltAt}
-	if heir != nil {
-		hot, err := k.group.Snapshot()
-		if err != nil {
-			return err
-		}
-		hot.Release()
-		// Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
-		if hot.Floor < heir.Below() {
-			return errOvertaken
-		}
-		o.Adopt = &heir.state
-	}
-	return k.propose(o)
+	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: heir})
 }
 
-// lostHistory returns the newest manifest that continues k.catalog. It returns nil if there is none, or if two
+// lostHistory returns the newest manifest that continues a revision. It returns nil if there is none, or if two
 // continue it in different ways, since one of those is a copy's.
-func (k *Keeper) lostHistory() (heir *Catalog, err error) {
+func (k *Keeper) lostHistory(survived catalog.Stamp) (heir *catalog.Catalog, err error) {
 	manifests, err := k.tier.listManifests(k.folder)
 	for _, o := range slices.Backward(manifests) {
-		if err != nil || o.revision <= k.catalog.state.Revision {
+		if err != nil || o.Revision <= survived.Revision {
 			break
 		}
-		if heir != nil && heir.committed(o) {
+		if heir != nil && heir.Committed(o.Stamp) {
 			continue
 		}
 		later, err := k.tier.readManifest(o)
 		switch {
 		case err != nil:
 			return nil, err
-		case !later.state.descendsFrom(&k.catalog.state):
+		case !later.Continues(survived):
 		case heir != nil:
 			return nil, nil
 		default:
@@ -120,7 +109,7 @@ func (k *Keeper) lostHistory() (heir *Catalog, err error) {
 	return heir, err
 }
 
-func (t *Tier) readManifest(o object) (*Catalog, error) {
+func (t *Tier) readManifest(o object) (*catalog.Catalog, error) {
 	if o.size == 0 || o.size > maxManifestBytes {
 		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, o.name, o.size)
 	}
@@ -128,9 +117,9 @@ func (t *Tier) readManifest(o object) (*Catalog, error) {
 	if err := t.bucket.ReadAt(o.name, data, 0); err != nil {
 		return nil, blameBucket(err)
 	}
-	catalog, err := Decode(data)
+	decoded, err := catalog.Decode(data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, o.name, err)
 	}
-	return catalog, nil
+	return decoded, nil
 }

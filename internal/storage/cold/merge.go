@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // minMergeRows is how many summaries a segment of a merge holds at least, unless it is the last: about 600 MB.
@@ -19,7 +20,7 @@ func (k *Keeper) merge() (bool, error) {
 	merged, sources := k.nextMerge()
 	var inputs []segment
 	for _, s := range sources {
-		if s.keys().Contains([]byte(merged.Start)) {
+		if s.Keys().Contains([]byte(merged.Start)) {
 			inputs = append(inputs, s)
 			if s.End != "" && (merged.End == "" || s.End < merged.End) {
 				merged.End = s.End
@@ -29,15 +30,17 @@ func (k *Keeper) merge() (bool, error) {
 	if inputs == nil {
 		return false, nil
 	}
-	rows := max(k.tier.minMergeRows, usageOf(sources).Rows/int64(len(inputs)))
+	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
-		err := k.addSegment(merged, func(s *segment) error {
-			if err := k.uploadMerged(s, inputs, rows); err != nil {
-				return err
+		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(sources), Segment: &merged}
+		err := k.addSegment(edit, func(s *segment) (err error) {
+			if err = k.uploadMerged(s, inputs, rows); err == nil {
+				// The catalog holds the count against that of the sources.
+				s.Points, _, err = k.tier.count(*s, "", math.MaxInt64)
 			}
-			return k.verifyMerged(s, sources)
+			return err
 		})
-		if errors.Is(err, ErrDamaged) && !errors.Is(err, errOvertaken) {
+		if errors.Is(err, ErrDamaged) && !errors.Is(err, catalog.ErrOvertaken) {
 			for _, s := range inputs {
 				err = errors.Join(err, k.noteHealth(s, k.tier.verify(s)))
 			}
@@ -48,11 +51,11 @@ func (k *Keeper) merge() (bool, error) {
 
 // nextMerge returns where the next merged segment begins, and all the segments that its window will replace.
 func (k *Keeper) nextMerge() (next segment, sources []segment) {
-	state := &k.catalog.state
+	state := k.catalog
 	if n := len(state.Merging); n > 0 {
 		last := state.Merging[n-1]
-		sources = slices.DeleteFunc(slices.Clone(state.Segments), func(s segment) bool { return !s.within(last) })
-		if usageOf(sources).Damaged == 0 {
+		sources = state.SegmentsWithin(last)
+		if catalog.UsageOf(sources).Damaged == 0 {
 			return segment{From: last.From, To: last.To, Start: last.End}, sources
 		}
 	}
@@ -66,15 +69,15 @@ func (k *Keeper) nextMerge() (next segment, sources []segment) {
 // lowest level, or nil. A width that is still filling, or has begun to expire, is left alone, so each row is
 // rewritten once a level.
 func (k *Keeper) mergeable() []segment {
-	windows := windowsOf(k.catalog.state.Segments)
+	windows := windowsOf(k.catalog.Segments)
 	for _, width := range k.ages.widths[1:] {
 		for first := range windows {
 			start := point.AlignDown(windows[first][0].From, width)
-			if start < k.catalog.RetainedFrom() || start+width > k.catalog.Below() {
+			if start < k.catalog.RetainedFrom || start+width > k.catalog.Below {
 				continue
 			}
 			end, limit := first, min(len(windows), first+2*fanIn)
-			for end < limit && windows[end][0].To <= start+width && usageOf(windows[end]).Damaged == 0 {
+			for end < limit && windows[end][0].To <= start+width && catalog.UsageOf(windows[end]).Damaged == 0 {
 				end++
 			}
 			if end-first >= 2 {
@@ -110,18 +113,6 @@ func (k *Keeper) uploadMerged(s *segment, inputs []segment, rows int64) error {
 	return err
 }
 
-// verifyMerged reads s back to count its points. If it completes its window, that must hold what the sources do.
-func (k *Keeper) verifyMerged(s *segment, sources []segment) (err error) {
-	if s.Points, _, err = k.tier.count(*s, "", math.MaxInt64); err != nil || s.End != "" {
-		return err
-	}
-	points := s.Points
-	if merging := k.catalog.state.Merging; s.continues(merging) {
-		points += usageOf(merging).Points
-	}
-	return samePoints(*s, points, usageOf(sources).Points)
-}
-
 func uploadJoined[T block.Piece](k *Keeper, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
 	readers := make([]*block.Reader[T], len(inputs))
 	for i, s := range inputs {
@@ -132,7 +123,7 @@ func uploadJoined[T block.Piece](k *Keeper, merged segment, inputs []segment, ro
 		readers[i] = r.WithReadAhead(k.tier.readAhead(scanBytes / len(inputs)))
 	}
 	info, err = upload[T](k, merged, func(out io.Writer) (info block.Info, err error) {
-		info, rest, err = block.Compact(out, readers, merged.keys(), rows)
+		info, rest, err = block.Compact(out, readers, merged.Keys(), rows)
 		return info, err
 	})
 	return info, rest, blameBucket(err)

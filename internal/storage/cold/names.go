@@ -6,6 +6,8 @@ import (
 	"path"
 	"strconv"
 	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // manifestPrefix lets a listing find the manifests without walking over the data.
@@ -18,27 +20,26 @@ func Folder[Group ~uint32](cluster string, group Group) string {
 
 // object is a segment's part or a manifest, with all that its name says.
 type object struct {
-	name     string
-	size     int64
-	owner    string // the name of the segment or manifest
-	revision uint64
-	writer   uint64 // 0 in a name of version 2
+	name          string
+	size          int64
+	owner         string // the name of the segment or manifest
+	catalog.Stamp        // of the revision that gave the name; a name of version 2 has no writer
 	// until is above every time that it holds or describes; math.MaxInt64 in a name of version 2.
 	until    int64
 	manifest bool
 }
 
 // segmentName is never reused: the revision is the intent's own, and the writer is random.
-func segmentName(folder string, revision, writer uint64, until int64) string {
-	return path.Join(folder, stem(revision, writer, until))
+func segmentName(folder string, s catalog.Stamp, until int64) string {
+	return path.Join(folder, stem(s, until))
 }
 
-func manifestName(folder string, revision, writer uint64, until int64) string {
-	return path.Join(folder, manifestPrefix+stem(revision, writer, until))
+func manifestName(folder string, s catalog.Stamp, until int64) string {
+	return path.Join(folder, manifestPrefix+stem(s, until))
 }
 
-func stem(revision, writer uint64, until int64) string {
-	return fmt.Sprintf("%012d-%016x-%d", revision, writer, until)
+func stem(s catalog.Stamp, until int64) string {
+	return fmt.Sprintf("%012d-%016x-%d", s.Revision, s.Writer, until)
 }
 
 // parseName returns false for a name that the cold tier never gives.
@@ -49,9 +50,9 @@ func parseName(name string) (o object, ok bool) {
 	base, o.manifest = strings.CutPrefix(base, manifestPrefix)
 	parts := strings.Split(base, "-")
 	var err error
-	o.revision, err = strconv.ParseUint(parts[0], 10, 64)
+	o.Revision, err = strconv.ParseUint(parts[0], 10, 64)
 	if err == nil && len(parts) == 3 {
-		o.writer, err = strconv.ParseUint(parts[1], 16, 64)
+		o.Writer, err = strconv.ParseUint(parts[1], 16, 64)
 	}
 	if err == nil && len(parts) == 3 {
 		o.until, err = strconv.ParseInt(parts[2], 10, 64)

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 const (
@@ -30,7 +32,7 @@ type rig struct {
 	rng         *rand.Rand
 	settings    cluster.Settings
 	bucket      *membucket.Bucket
-	catalog     *Catalog
+	catalog     *catalog.Catalog
 	now         int64
 	interval    int64
 	quietFrom   int64
@@ -46,7 +48,7 @@ func newRig(t *testing.T, unit time.Duration) *rig {
 	s.LateWindow, s.HotRetention, s.ColdBucket, s.ColdRetention = 20*unit, 60*unit, 20*unit, 200*unit
 	s.Fields = []string{"load"}
 	r := &rig{
-		t: t, rng: rand.New(rand.NewPCG(1, 2)), settings: s, bucket: membucket.New(), catalog: &Catalog{},
+		t: t, rng: rand.New(rand.NewPCG(1, 2)), settings: s, bucket: membucket.New(), catalog: &catalog.Catalog{},
 		now: origin, interval: int64(3 * unit), quietFrom: math.MaxInt64, meters: 3, awaitedFrom: math.MaxInt64, state: cluster.BucketMarked,
 	}
 	if err := Mark(r.bucket, clusterID); err != nil {
@@ -93,7 +95,7 @@ func (*seriesList) Close() {}
 // leader is one replica that believes that it leads. It calls before ahead of each commit and bucket call.
 type leader struct {
 	*rig
-	stale  *Catalog // if set, the replica has applied nothing newer
+	stale  *catalog.Catalog // if set, the replica has applied nothing newer
 	before func(call string) error
 	full   bool // the bucket takes nothing more
 }
@@ -102,7 +104,7 @@ func (r *rig) newLeader() (*leader, *Keeper) {
 	l := &leader{rig: r, before: func(string) error { return nil }}
 	tier := NewTier(r, l, 1<<20)
 	tier.minMergeRows = 1
-	return l, tier.NewKeeper(l)
+	return l, tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()))
 }
 
 func (l *leader) ID() (string, string)        { return clusterID, clusterID + "/1" }
@@ -113,37 +115,50 @@ func (l *leader) Settings() *cluster.Settings { return &l.settings }
 func (l *leader) Aged() int64                 { return l.now }
 func (l *leader) Leading() bool               { return true }
 
-func (l *leader) Catalog() *Catalog {
+func (l *leader) Catalog() *catalog.Catalog {
 	if l.stale != nil {
 		return l.stale
 	}
 	return l.catalog
 }
 
-func (l *leader) Snapshot() (Snapshot, error) {
-	c := l.Catalog()
-	oldest := max(origin, c.Below())
-	if oldest >= l.quietFrom {
-		oldest = math.MaxInt64
-	}
-	scan := func(sel point.Selector) point.Cursor[point.Series] {
-		return l.written(max(sel.From, c.Below()), sel.To)
-	}
-	return Snapshot{Catalog: c, Floor: l.floor(), Oldest: oldest, Scan: scan, Release: func() {}}, nil
+// snapshot has the points that are not cold in a catalog.
+type snapshot struct {
+	*rig
+	of *catalog.Catalog
 }
 
-// Commit applies the op even when it reports a failure, as a log may.
-func (l *leader) Commit(op []byte) error {
+func (l *leader) Snapshot() (Snapshot, error) { return snapshot{l.rig, l.Catalog()}, nil }
+
+func (s snapshot) Catalog() *catalog.Catalog { return s.of }
+func (snapshot) Release()                    {}
+
+func (s snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
+	return s.written(max(sel.From, s.of.Below), sel.To)
+}
+
+// seal stands in for the hot tier. It gives the catalog one block, of all the closed time that is not cold.
+func (r *rig) seal() {
+	next := *r.catalog
+	next.Sealed, next.Blocks = max(next.Sealed, r.floor()), nil
+	first := (max(next.Below, origin) - origin + r.interval - 1) / r.interval
+	if end := (max(min(next.Sealed, r.quietFrom), origin) - origin + r.interval - 1) / r.interval; end > first {
+		from, to := origin+first*r.interval, origin+(end-1)*r.interval+1
+		next.Blocks = []catalog.Block{{Name: "block", From: from, To: to, Points: (end - first) * int64(r.meters)}}
+	}
+	r.catalog = &next
+}
+
+// Commit applies the edit even when it reports a failure, as a log may.
+func (l *leader) Commit(edit []byte) ([]byte, error) {
 	failure := l.before("commit")
-	next, err := l.catalog.Apply(op)
+	next, answer, err := l.catalog.Apply(edit, l.floor())
 	if err != nil {
 		l.t.Fatal(err)
 	}
-	if l.catalog, err = Decode(next.Encode()); err != nil {
-		l.t.Fatal(err)
-	}
+	l.catalog = next
 	l.commits++
-	return failure
+	return answer, failure
 }
 
 func (l *leader) Put(name string, data io.Reader, size int64) error {
@@ -177,6 +192,7 @@ func (l *leader) List(prefix string, visit func(string, int64) error) error {
 // run steps the keeper as a store does, while the clock advances by d in ticks, and returns its errors.
 func (r *rig) run(k *Keeper, d, tick time.Duration) (failures error) {
 	for end := r.now + int64(d); r.now < end; r.now += int64(tick) {
+		r.seal()
 		for worked := true; worked; {
 			var err error
 			worked, err = k.Step()
@@ -214,10 +230,13 @@ func flatten(cursor point.Cursor[point.Summaries]) (rows [][]any, err error) {
 var everything = point.Selector{From: math.MinInt64, To: math.MaxInt64}
 
 // audit checks that the catalog's objects hold exactly the points that are cold and retained.
-func (r *rig) audit(c *Catalog) {
+func (r *rig) audit(c *catalog.Catalog) {
 	r.t.Helper()
+	if again, err := catalog.Decode(c.Encode()); err != nil || !bytes.Equal(again.Encode(), c.Encode()) {
+		r.t.Fatalf("%s does not survive encoding: %v", c.Encode(), err)
+	}
 	tier, width := NewTier(r, r.bucket, 1<<20), int64(r.settings.ColdBucket)
-	want, _ := flatten(block.Summarize(r.written(c.RetainedFrom(), c.Below()), width))
+	want, _ := flatten(block.Summarize(r.written(c.RetainedFrom, c.Below), width))
 	cursors := []point.Cursor[point.Summaries]{tier.Summaries(c, everything)}
 	if r.settings.KeepRaw {
 		cursors = append(cursors, block.Summarize(tier.Raw(c, everything), width))
@@ -232,7 +251,7 @@ func (r *rig) audit(c *Catalog) {
 	if got, err := flatten(tier.Summaries(c, listed)); err != nil || !reflect.DeepEqual(got, want) {
 		r.t.Fatalf("at %v two meters have %d cold rows (%v), and should have %d", r.Elapsed(), len(got), err, len(want))
 	}
-	if c.Below() > max(0, r.floor()) {
+	if c.Below > max(0, r.floor()) {
 		r.t.Fatalf("at %v open time is cold", r.Elapsed())
 	}
 }
@@ -248,7 +267,7 @@ func (r *rig) auditBucket() {
 		r.t.Fatalf("the check gave %+v and %v for %+v", reports, err, r.catalog.Usage())
 	}
 	for _, name := range r.objects() {
-		if o, _ := parseName(name); o.manifest && o.revision < r.catalog.state.Edition || !o.manifest && !r.catalog.names(o.owner) {
+		if o, _ := parseName(name); o.manifest && o.Revision < r.catalog.Edition || !o.manifest && !r.catalog.NamesSegment(o.owner) {
 			r.t.Fatalf("%s was not swept", name)
 		}
 	}

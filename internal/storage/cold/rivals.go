@@ -27,11 +27,11 @@ func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + quiet
 
 // noteRivals takes in a whole listing of the group's manifests.
 func (k *Keeper) noteRivals(manifests []object) error {
-	r, now, current := &k.rivals, k.tier.rt.Elapsed(), k.group.Catalog()
+	r, now, current := &k.rivals, k.tier.rt.Elapsed(), k.editor.Catalog()
 	newest := map[uint64]object{}
 	for _, o := range manifests {
-		if !current.committed(o) {
-			newest[o.writer] = o
+		if !current.Committed(o.Stamp) {
+			newest[o.Writer] = o
 		}
 	}
 	maps.DeleteFunc(r.latest, func(writer uint64, s sighting) bool { return newest[writer].name == "" && now-s.seenAt >= k.ages.wait })
@@ -62,8 +62,8 @@ func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	switch {
 	case errors.Is(err, ErrDamaged):
 		return s, nil
-	case err == nil && theirs.state.Written > 0:
-		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.state.Written))
+	case err == nil && theirs.Written > 0:
+		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
 	}
 	return s, err
 }
@@ -71,9 +71,9 @@ func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 // rival returns the name of a rival's manifest that counts, or "". A Keeper whose log lags takes its successor for
 // a rival, so each is judged again by the current catalog.
 func (k *Keeper) rival(counts func(sighting) bool) string {
-	current := k.group.Catalog()
+	current := k.editor.Catalog()
 	for _, writer := range slices.Sorted(maps.Keys(k.rivals.latest)) {
-		if s := k.rivals.latest[writer]; counts(s) && !current.committed(s.object) {
+		if s := k.rivals.latest[writer]; counts(s) && !current.Committed(s.Stamp) {
 			return s.name
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // clone returns a copy of the group that shares its bucket, and whose meters report otherwise from now on.
@@ -110,7 +111,7 @@ func TestASurvivorTakesNeitherOfTwoHistories(t *testing.T) {
 	r.catalog, r.rebuiltAt = survived, 1
 	_, survivor := r.newLeader()
 	r.mustRun(survivor, 30*time.Second, time.Second)
-	if r.audit(r.catalog); r.catalog.state.made(survived.state.Revision+1, kd.writer) {
+	if r.audit(r.catalog); r.catalog.Committed(catalog.Stamp{Revision: survived.Revision + 1, Writer: kd.editor.Writer}) {
 		t.Error("the survivor took the clone's history")
 	}
 }
@@ -160,8 +161,8 @@ func TestABucketSwappedAtAnyCallIsGivenNothingThatIsNeeded(t *testing.T) {
 
 // unsigned turns the group and its bucket into what version 2 would have left.
 func (r *rig) unsigned() {
-	old, renamed := r.catalog.state, membucket.New()
-	old.Lineage, old.Unsigned, old.Segments = nil, 0, slices.Clone(old.Segments)
+	old, renamed := *r.catalog, membucket.New()
+	old.Lineage, old.Unsigned, old.Segments = nil, old.Revision, slices.Clone(old.Segments)
 	plain := func(name string) string { return name[:strings.LastIndex(name, "-")] }
 	for i := range old.Segments {
 		old.Segments[i].Name = plain(old.Segments[i].Name)
@@ -174,13 +175,10 @@ func (r *rig) unsigned() {
 		name := plain(o.owner) + strings.TrimPrefix(o.name, o.owner)
 		return errors.Join(r.bucket.ReadAt(o.name, data, 0), renamed.Put(name, bytes.NewReader(data), o.size))
 	})
-	if err == nil {
-		r.catalog, err = Decode(seal(old))
-	}
 	if err != nil {
 		r.t.Fatal(err)
 	}
-	r.bucket, r.state = renamed, cluster.BucketUnknown
+	r.catalog, r.bucket, r.state = &old, renamed, cluster.BucketUnknown
 }
 
 func TestAnUpgradedClusterMarksOnlyTheBucketWithItsObjects(t *testing.T) {
@@ -191,7 +189,7 @@ func TestAnUpgradedClusterMarksOnlyTheBucketWithItsObjects(t *testing.T) {
 	own := r.bucket
 	r.bucket = membucket.New()
 	idle := r.clone()
-	idle.catalog = &Catalog{}
+	idle.catalog = &catalog.Catalog{}
 	_, k = r.newLeader()
 	_, ki := idle.newLeader()
 	idle.mustRun(ki, 10*time.Second, time.Second)
@@ -216,7 +214,7 @@ func TestAFullBucketIsFreedByAShorterRetention(t *testing.T) {
 	l, k := r.newLeader()
 	r.mustRun(k, 150*time.Second, time.Second)
 	l.full, r.settings.ColdRetention = true, 60*time.Second
-	before := r.catalog.state.Segments
+	before := r.catalog.Segments
 	_ = r.run(k, 10*time.Second, time.Second) // Every upload fails.
 	held := strings.Join(r.objects(), " ")
 	for _, s := range before[:3] {
@@ -236,21 +234,21 @@ func TestTheLineageStaysShortAndKeepsTheWritersOfLiveSegments(t *testing.T) {
 	t.Parallel()
 	r := newMergingRig(t)
 	var k *Keeper
-	for range 3 * keptEras {
+	for range 3 * catalog.KeptEras {
 		_, k = r.newLeader()
 		r.mustRun(k, time.Second, time.Second)
 	}
 	r.settle(k)
 	r.auditBucket()
 	writers := map[uint64]bool{}
-	for _, s := range r.catalog.state.Segments {
+	for _, s := range r.catalog.Segments {
 		o, _ := parseName(s.Name)
-		writers[o.writer] = true
-		if !r.catalog.committed(o) {
+		writers[o.Writer] = true
+		if !r.catalog.Committed(o.Stamp) {
 			t.Errorf("%s has lost its era", s.Name)
 		}
 	}
-	if n := len(r.catalog.state.Lineage); n > keptEras+len(writers) {
+	if n := len(r.catalog.Lineage); n > catalog.KeptEras+len(writers) {
 		t.Errorf("the lineage has %d eras", n)
 	}
 }
@@ -259,11 +257,11 @@ func TestAGroupMadeAgainFromNothingServesItsColdDataAndKeepsAGapHot(t *testing.T
 	r := newMergingRig(t)
 	_, k := r.newLeader()
 	r.mustRun(k, 60*time.Second, time.Second)
-	reached := r.catalog.Below()
-	r.catalog, r.rebuiltAt, r.awaitedFrom = &Catalog{}, r.now, reached+int64(5*time.Second)
+	reached := r.catalog.Below
+	r.catalog, r.rebuiltAt, r.awaitedFrom = &catalog.Catalog{}, r.now, reached+int64(5*time.Second)
 	_, k = r.newLeader()
 	r.mustRun(k, 60*time.Second, time.Second)
-	if r.audit(r.catalog); r.catalog.Below() <= reached || r.catalog.Below() > r.awaitedFrom || k.Health().Rival != "" {
-		t.Errorf("it went on from %d to %d, and reports %+v", reached, r.catalog.Below(), k.Health())
+	if r.audit(r.catalog); r.catalog.Below <= reached || r.catalog.Below > r.awaitedFrom || k.Health().Rival != "" {
+		t.Errorf("it went on from %d to %d, and reports %+v", reached, r.catalog.Below, k.Health())
 	}
 }

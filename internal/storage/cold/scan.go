@@ -3,6 +3,7 @@ package cold
 import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // scan merges the windows that a selector touches.
@@ -16,11 +17,11 @@ type scan[T block.Piece] struct {
 	err     error
 }
 
-func newScan[T block.Piece](t *Tier, c *Catalog, sel point.Selector) *scan[T] {
-	sel.From = max(sel.From, c.RetainedFrom())
+func newScan[T block.Piece](t *Tier, c *catalog.Catalog, sel point.Selector) *scan[T] {
+	sel.From = max(sel.From, c.RetainedFrom)
 	var touched []segment
-	for _, s := range c.state.Segments {
-		if max(s.From, sel.From) < min(s.To, sel.To) && sel.Touches(s.keys()) {
+	for _, s := range c.Segments {
+		if max(s.From, sel.From) < min(s.To, sel.To) && sel.Touches(s.Keys()) {
 			touched = append(touched, s)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 const (
@@ -78,12 +79,12 @@ func (t *Tier) verify(s segment) error {
 
 // noteHealth records in the catalog what reading a segment back has shown, so that every later leader knows it.
 func (k *Keeper) noteHealth(s segment, outcome error) error {
-	k.catalog = k.group.Catalog()
 	switch {
+	case !k.editor.Catalog().NamesSegment(s.Name):
 	case !s.Damaged && errors.Is(outcome, ErrDamaged):
-		return k.commit(op{Damaged: s.Name})
+		return k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
 	case s.Damaged && outcome == nil:
-		return k.commit(op{Sound: s.Name})
+		return k.edit(catalog.Edit{Kind: catalog.Sound, Inputs: []string{s.Name}})
 	}
 	return nil
 }
@@ -91,7 +92,7 @@ func (k *Keeper) noteHealth(s segment, outcome error) error {
 // recheck reads the damaged segments back now and then, since an operator may have restored them.
 func (k *Keeper) recheck() (_ bool, err error) {
 	if now := k.tier.rt.Elapsed(); now >= k.recheckDue && k.catalog.Usage().Damaged > 0 {
-		for _, s := range k.catalog.state.Segments {
+		for _, s := range k.catalog.Segments {
 			if s.Damaged {
 				outcome := k.tier.verify(s)
 				err = errors.Join(err, outcome, k.noteHealth(s, outcome))
@@ -111,7 +112,7 @@ type scrubPosition struct {
 // scrubSome reads back a little of the tier, at the pace that covers all of it in ages.scrub. Each Keeper starts
 // at a random segment, so that changes of leader do not favour the oldest.
 func (k *Keeper) scrubSome() (bool, error) {
-	at, segments, now := &k.scrub, k.catalog.state.Segments, k.tier.rt.Elapsed()
+	at, segments, now := &k.scrub, k.catalog.Segments, k.tier.rt.Elapsed()
 	if len(segments) == 0 || at.due == 0 {
 		at.due = now + k.ages.sweep
 	}
@@ -125,7 +126,7 @@ func (k *Keeper) scrubSome() (bool, error) {
 	}
 	points, stop, err := k.tier.count(segments[i], at.meter, scrubPoints)
 	switch {
-	case !k.group.Catalog().names(at.segment):
+	case !k.editor.Catalog().NamesSegment(at.segment):
 		return false, nil
 	case errors.Is(err, ErrDamaged):
 		err = errors.Join(err, k.noteHealth(segments[i], err))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // sweeper deletes what a catalog no longer names, once that catalog is a grace period old. An object that is
@@ -14,24 +15,24 @@ type sweeper struct {
 	sweptAt time.Duration
 	doubt   bool // the bucket should be held against the catalog at once
 
-	next   *Catalog // the catalog of the next sweep, or nil
+	next   *catalog.Catalog // the catalog of the next sweep, or nil
 	nextAt time.Duration
 }
 
 // sweep writes nothing to the bucket, so it frees a full one too.
 func (k *Keeper) sweep() (_ bool, err error) {
-	s, state, now := &k.sweeper, &k.catalog.state, k.tier.rt.Elapsed()
+	s, state, now := &k.sweeper, k.catalog, k.tier.rt.Elapsed()
 	switch {
 	case s.next != nil && now-s.nextAt >= k.ages.grace:
 		var finished bool
 		if finished, err = k.sweepBy(s.next); finished {
-			s.swept = s.next.state.Revision
+			s.swept = s.next.Revision
 		}
 		if finished || err == nil {
 			s.sweptAt, s.next, s.doubt = now, nil, false
 		}
 	case s.doubt:
-		_, err = k.sweepBy(&Catalog{})
+		_, err = k.sweepBy(&catalog.Catalog{})
 		s.doubt = err != nil
 	}
 	if s.next == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.sweptAt >= k.ages.sweep) {
@@ -43,7 +44,7 @@ func (k *Keeper) sweep() (_ bool, err error) {
 // verdict says which objects one sweep deletes.
 type verdict struct {
 	*Keeper
-	by *Catalog
+	by *catalog.Catalog
 	// unsoundFrom is the newest revision whose segment the bucket does not hold whole. Anything older may be
 	// what that segment was made from, and now the last copy.
 	unsoundFrom uint64
@@ -53,28 +54,28 @@ type verdict struct {
 	contested, settled bool
 }
 
-// dead reports whether the catalog will never need an object again.
-func (c *Catalog) dead(o object) bool {
-	if !c.committed(o) {
-		return o.until < c.RetainedFrom()
+// dead reports whether a catalog, and every later one, will never need an object.
+func (o object) dead(c *catalog.Catalog) bool {
+	if !c.Committed(o.Stamp) {
+		return o.until < c.RetainedFrom
 	}
-	return o.owner != c.state.Intent && !c.names(o.owner)
+	return !c.Stands(catalog.Uploading, o.Revision) && !c.NamesSegment(o.owner)
 }
 
 // deletes reports whether an object may go now.
 func (v *verdict) deletes(o object) bool {
-	replaced := o.revision > v.unsoundFrom || o.until <= v.by.RetainedFrom()
-	return v.by.dead(o) && replaced && !v.waits(o) && (!o.manifest || o.revision != v.lastManifest)
+	replaced := o.Revision > v.unsoundFrom || o.until <= v.by.RetainedFrom
+	return o.dead(v.by) && replaced && !v.waits(o) && (!o.manifest || o.Revision != v.lastManifest)
 }
 
 // waits reports whether a copy of the cluster may still need an object.
 func (v *verdict) waits(o object) bool {
-	return v.contested || !v.settled && !v.tier.signed(o.writer)
+	return v.contested || !v.settled && !v.tier.signed(o.Writer)
 }
 
 // sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
 // nothing is left that only has to wait.
-func (k *Keeper) sweepBy(earlier *Catalog) (finished bool, err error) {
+func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if _, err := k.recognize(); err != nil {
 		return false, err
 	}
@@ -83,7 +84,7 @@ func (k *Keeper) sweepBy(earlier *Catalog) (finished bool, err error) {
 	remaining := 0 // objects of segments
 	err = k.tier.list(k.folder+"/", func(o object) error {
 		held.add(o)
-		if earlier.dead(o) {
+		if o.dead(earlier) {
 			dead = append(dead, o)
 		}
 		if !o.manifest {
@@ -101,7 +102,7 @@ func (k *Keeper) sweepBy(earlier *Catalog) (finished bool, err error) {
 	finished = !slices.ContainsFunc(dead, v.waits)
 	// Segments are listed before manifests.
 	for _, o := range dead {
-		if remaining == 0 && len(earlier.state.Segments) == 0 && earlier.state.Intent == "" {
+		if remaining == 0 && len(earlier.Segments) == 0 && earlier.Intent(catalog.Uploading) == nil {
 			v.lastManifest = 0
 		}
 		if !v.deletes(o) {
@@ -118,40 +119,39 @@ func (k *Keeper) sweepBy(earlier *Catalog) (finished bool, err error) {
 	return finished && purged, k.noteMissing(&held)
 }
 
-func (k *Keeper) judge(earlier *Catalog, held *inventory) (*verdict, error) {
+func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, error) {
 	if err := k.noteRivals(held.manifests); err != nil {
 		return nil, err
 	}
 	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled()}
-	for _, s := range k.catalog.state.Segments {
-		if o, _ := parseName(s.Name); s.Damaged || held.lacks(s) != nil {
-			v.unsoundFrom = max(v.unsoundFrom, o.revision)
+	for _, s := range k.catalog.Segments {
+		if s.Damaged || held.lacks(s) != nil {
+			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
 	}
 	for _, o := range held.manifests {
-		if earlier.committed(o) {
-			v.lastManifest = o.revision
+		if earlier.Committed(o.Stamp) {
+			v.lastManifest = o.Revision
 		}
 	}
 	return v, nil
 }
 
-// noteMissing marks the segments that a listing lacks. A Keeper whose catalog is stale commits nothing.
+// noteMissing marks the segments that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
 func (k *Keeper) noteMissing(held *inventory) error {
-	for _, s := range slices.Concat(k.catalog.state.Segments, k.catalog.state.Merging) {
-		if held.lacks(s) != nil && !s.Damaged {
-			if err := k.commit(op{Damaged: s.Name}); err != nil {
-				return err
-			}
-		}
+	missing := slices.DeleteFunc(slices.Concat(k.catalog.Segments, k.catalog.Merging), func(s segment) bool {
+		return s.Damaged || held.lacks(s) == nil
+	})
+	if len(missing) == 0 {
+		return nil
 	}
-	return nil
+	return k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: catalog.Names(missing)})
 }
 
 // purge removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.
 func (k *Keeper) purge(v *verdict) (done bool) {
 	versioned, ok := k.tier.bucket.Bucket.(bucket.Versioned)
-	if !ok || v.by.state.Revision == 0 {
+	if !ok || v.by.Revision == 0 {
 		return true
 	}
 	err := versioned.Purge(k.folder+"/", func(name string) bool {
@@ -160,9 +160,4 @@ func (k *Keeper) purge(v *verdict) (done bool) {
 	})
 	k.health.update(func(h *Health) { h.purging = err })
 	return err == nil
-}
-
-func (c *Catalog) names(name string) bool {
-	named := func(s segment) bool { return s.Name == name }
-	return slices.ContainsFunc(c.state.Segments, named) || slices.ContainsFunc(c.state.Merging, named)
 }

@@ -1,3 +1,5 @@
+// Package cold is the cold tier of one replica group: the Tier that reads the segments which its catalog names, and
+// the Keeper that hands sealed time over, merges, expires and sweeps. docs/formats/cold.md describes the objects.
 package cold
 
 import (
@@ -10,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 const (
@@ -28,6 +31,8 @@ const (
 	// uploadsAtOnce bounds the handovers and merges of one process, and so their memory and CPU.
 	uploadsAtOnce = 2
 )
+
+type segment = catalog.Segment
 
 // Tier is one process's access to the bucket, shared by all its groups. It is safe for concurrent use.
 type Tier struct {
@@ -75,12 +80,12 @@ func (t *Tier) Traffic() (reads, writtenBytes int64) {
 
 // Summaries returns the selected meters' retained buckets that start in the selected time. Nothing is read
 // until the first call of Next. A missing or corrupt object gives ErrDamaged.
-func (t *Tier) Summaries(c *Catalog, sel point.Selector) point.Cursor[point.Summaries] {
+func (t *Tier) Summaries(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Summaries] {
 	return newScan[point.Summaries](t, c, sel)
 }
 
 // Raw is like Summaries, for the points that a cluster with keep-raw holds at full resolution.
-func (t *Tier) Raw(c *Catalog, sel point.Selector) point.Cursor[point.Series] {
+func (t *Tier) Raw(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Series] {
 	return newScan[point.Series](t, c, sel)
 }
 

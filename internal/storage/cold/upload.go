@@ -6,11 +6,12 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// handOver makes the oldest closed and aged width of hot time cold.
+// handOver makes the oldest sealed and aged width of hot time cold.
 func (k *Keeper) handOver() (bool, error) {
-	if k.ripe(k.settings.HotRetention, k.group.AwaitedFrom()) <= k.catalog.Below() {
+	if _, due := k.nextHandover(); !due {
 		return false, nil
 	}
 	return k.withUploadTurn(func() (bool, error) {
@@ -19,23 +20,36 @@ func (k *Keeper) handOver() (bool, error) {
 			return false, err
 		}
 		defer hot.Release()
-		k.catalog = hot.Catalog
-		below, bound, width := k.catalog.Below(), k.ripe(k.settings.HotRetention, hot.Floor), k.ages.widths[0]
-		bound = min(bound, point.AlignDown(k.group.AwaitedFrom(), width))
+		k.catalog = hot.Catalog()
+		edit, due := k.nextHandover()
 		switch {
-		case bound <= below:
+		case !due:
 			return false, nil
-		case hot.Oldest >= bound:
-			return true, k.commit(op{Below: bound})
+		case edit.Segment == nil:
+			return true, k.edit(edit)
 		}
-		start := point.AlignDown(max(hot.Oldest, below), width)
-		return true, k.addSegment(segment{From: max(start, below), To: start + width}, func(s *segment) error {
+		return true, k.addSegment(edit, func(s *segment) error {
 			if err := k.uploadHot(s, hot); err != nil || s.Points == 0 {
 				return err
 			}
 			return k.tier.verify(*s)
 		})
 	})
+}
+
+// nextHandover plans the edit for the oldest width that has points, or for all the time that is due if none has.
+func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
+	c, width := k.catalog, k.ages.widths[0]
+	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, To: k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))}
+	if edit.To <= c.Below {
+		return edit, false
+	}
+	if blocks := c.BlocksBelow(edit.To); len(blocks) > 0 {
+		start := point.AlignDown(max(blocks[0].From, c.Below), width)
+		edit.To, edit.Segment = start+width, &segment{From: max(start, c.Below), To: start + width}
+		edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
+	}
+	return edit, true
 }
 
 func (k *Keeper) uploadHot(s *segment, hot Snapshot) error {
@@ -74,42 +88,36 @@ func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer)
 	}
 }
 
-// addSegment is the fenced protocol: commit an intent, let fill upload and verify the segment, and commit it if the
-// intent still stands.
-func (k *Keeper) addSegment(s segment, fill func(*segment) error) error {
-	s.Name = segmentName(k.folder, k.catalog.state.Revision+1, k.writer, s.To)
+// addSegment commits an intent, lets fill upload and verify the edit's segment, and then proposes the edit.
+func (k *Keeper) addSegment(edit catalog.Edit, fill func(*segment) error) (err error) {
 	if err := k.claim(); err != nil {
 		return err
 	}
-	if err := k.commit(op{Intent: s.Name}); err != nil {
+	if edit.Intent, err = k.commit(catalog.Edit{Kind: catalog.Intend, Task: catalog.Uploading, To: edit.To}); err != nil {
 		return err
 	}
-	k.uploading = s.Name
-	defer func() { k.uploading = "" }()
-	if err := k.intentStands(); err != nil {
-		return err
-	}
+	k.uploading = edit.Intent
+	defer func() { k.uploading = 0 }()
+	s := edit.Segment
+	s.Name = segmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, s.To)
 	// Once the intent has fallen, the new leader may have swept the upload away.
-	if err := errors.Join(fill(&s), k.intentStands()); err != nil {
+	if err := errors.Join(fill(s), k.intentStands()); err != nil {
 		return err
 	}
 	if s.Points == 0 {
-		return k.propose(op{Below: s.To})
+		edit.Segment = nil
 	}
 	// Another bucket may have taken the place of the cluster's during the upload.
 	if err := k.claim(); err != nil {
 		return err
 	}
-	return k.propose(op{Below: s.To, Add: &s})
+	return k.edit(edit)
 }
 
 // intentStands renews k.catalog, and fails once the upload under way can no longer be committed.
 func (k *Keeper) intentStands() error {
-	k.catalog = k.group.Catalog()
-	if !k.group.Leading() || k.catalog.state.Intent != k.uploading {
-		return errOvertaken
-	}
-	return nil
+	k.catalog = k.editor.Catalog()
+	return k.editor.Pursues(catalog.Uploading, k.uploading)
 }
 
 // beforePut keeps the manifests coming through an upload of any length, and puts the first ahead of any data.

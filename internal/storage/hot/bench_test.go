@@ -54,7 +54,7 @@ func newLife(b *testing.B, s shape) *life {
 		shape: s, meters: *benchMeters, random: rand.New(rand.NewPCG(1, 2)),
 		late: map[int64][]report{}, replays: map[int64][][]report{},
 	}}
-	l.cfg = Config{&l.clock, nil, disk.OS(l.dir), ".", testFields, 15 * time.Minute, 7 * 24 * time.Hour, NewShared(), alone{}, 0}
+	l.cfg = testConfig(&l.clock, disk.OS(l.dir), ".", 15*time.Minute, 7*24*time.Hour)
 	l.open()
 	return l
 }
@@ -95,7 +95,7 @@ func (l *life) checkpoint() {
 func (l *life) maintain() time.Duration {
 	return threadTime(func() {
 		for worked, err := true, error(nil); worked; check(err) {
-			worked, err = l.engine.Maintain()
+			worked, err = l.engine.upkeep()
 		}
 	})
 }
@@ -133,7 +133,7 @@ func (l *life) query(length time.Duration, choose func(sel *point.Selector, id s
 
 func (l *life) report() {
 	var sealedBytes, sealedRows int64
-	for _, b := range l.engine.current.blocks {
+	for _, b := range l.engine.blocks() {
 		sealedBytes, sealedRows = sealedBytes+b.Size, sealedRows+b.Info().Rows
 	}
 	perPoint := func(total time.Duration) float64 { return float64(total) / float64(l.points) }
@@ -209,7 +209,7 @@ func BenchmarkColdReplay(b *testing.B) {
 	l.open()
 	defer l.engine.Close()
 	var waited time.Duration
-	for tick := range int64(l.engine.limits.window.FlushPeriod / benchTick) {
+	for tick := range int64(defaultLimits(l.cfg).window.FlushPeriod / benchTick) {
 		clear(l.fleet.replays) // a store knows those by their digests
 		l.fleet.tick(int64(*benchLength/benchTick)+tick, func(pts *batch.Points) {
 			start := time.Now()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -19,10 +20,7 @@ func (e *Engine) Urge() window.Urge {
 		return window.Content
 	}
 	defer e.leave()
-	e.mu.Lock()
-	changed := e.filesChanged
-	e.mu.Unlock()
-	return e.window.Urge(changed)
+	return e.window.Urge(e.shelf.Changed())
 }
 
 // Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.
@@ -37,7 +35,7 @@ func (e *Engine) Crowded() bool {
 // Checkpoint is an engine's state at one place in the log, on its way to the disk.
 type Checkpoint struct {
 	engine  *Engine
-	frozen  *version
+	catalog *catalog.Catalog
 	flush   *window.Flush
 	figures manifest
 	state   []byte
@@ -50,13 +48,7 @@ func (e *Engine) Freeze() *Checkpoint {
 		return c
 	}
 	defer e.leave()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	v := e.current
-	v.Retain()
-	c.frozen, c.flush = v, e.window.Freeze()
-	c.figures = manifest{Sealed: v.sealed, Dropped: v.dropped, UnsealedPoints: e.unsealedPoints, Blocks: v.names()}
-	e.pending, e.filesChanged = c, false
+	c.figures.sealedState, c.catalog = e.shelf.Freeze(func() { c.flush = e.window.Freeze() })
 	return c
 }
 
@@ -69,16 +61,13 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 	}
 	defer e.leave()
 	if c.state == nil {
-		if c.figures.State, err = c.flush.Write(e.leadersWindow); err != nil {
+		if c.figures.openState, err = c.flush.Write(e.leadersWindow); err != nil {
 			return nil, nil, err
 		}
+		c.figures.Catalog = c.catalog.Encode()
 		if c.state, err = c.figures.encode(); err != nil {
 			return nil, nil, err
 		}
-		e.mu.Lock()
-		e.pending = nil
-		e.mu.Unlock()
-		c.frozen.Release()
 	}
 	return c.state, slices.Sorted(slices.Values(append(c.figures.Files(), c.figures.Blocks...))), nil
 }
@@ -86,7 +75,7 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 func (e *Engine) leadersWindow(patience time.Duration) (window.State, bool) {
 	state := e.cfg.Group.Flushed(patience)
 	theirs, err := decodeManifest(state, e.cfg.Dir)
-	return theirs.State, state != nil && err == nil
+	return theirs.openState, state != nil && err == nil
 }
 
 // Commit declares that the state from Write is durable, and removes the files that nothing needs any more.
@@ -97,9 +86,5 @@ func (c *Checkpoint) Commit() {
 	}
 	defer e.leave()
 	c.flush.Commit()
-	e.owned.Sweep(e.cfg.Runtime, e.cfg.FS, e.cfg.Dir, func() []string {
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		return append(e.current.names(), c.figures.Blocks...)
-	})
+	e.shelf.Sweep(c.figures.sealedState)
 }

@@ -1,16 +1,15 @@
 // Package hot is the processor and the hot tier of one replica of one group.
 //
 // New points go into the open window. Once the floor has passed a span of time, that span is sealed into a block, and
-// blocks are merged as they age.
+// blocks are merged as they age. The engine also holds the group's catalog, so that a Snapshot has both tiers at one moment.
 //
-// Apply, RaiseFloor, DropBelow and Freeze follow the group's log, and must be called from one task. The other
+// Apply, RaiseFloor, Edit and Freeze follow the group's log, and must be called from one task. The other
 // methods may be called from any.
 package hot
 
 import (
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +18,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -32,7 +32,6 @@ var ErrClosed = errors.New("the hot tier of this replica is closed")
 type Shared struct {
 	cache   *block.Cache
 	windows window.Shared
-	pausing atomic.Int64 // engines that pause between two steps of upkeep
 }
 
 // NewShared returns the Shared for one process.
@@ -48,30 +47,32 @@ type Config struct {
 	LateWindow   time.Duration
 	HotRetention time.Duration
 	Shared       *Shared
-	Group        Group // nil for an engine that has no peers
-	// Turn sets the moments at which flushes are due. Engines with neighbouring turns flush well apart.
+	Group        Group        // nil for an engine that has no peers
+	Log          sealed.Group // likewise
+	// ColdCatalog is the catalog of a state that the first release saved, which kept it apart.
+	ColdCatalog []byte
+	// Turn sets the moments at which flushes and seals are due. Engines with neighbouring turns work well apart.
 	Turn uint64
 }
 
 // Engine holds one replica's hot points.
 type Engine struct {
 	cfg     Config
-	limits  limits
 	closed  atomic.Bool
 	calls   atomic.Int32 // under way, for which Close waits
 	changed sched.Watch  // of closed and calls
 	window  *window.Window
-	written atomic.Int64 // bytes of blocks
-	owned   held.Names   // the blocks that Commit may remove
+	shelf   *sealed.Shelf
+}
 
-	// mu also makes the boundary between the blocks and the window move in one step for readers.
-	mu             sync.Mutex
-	current        *version
-	unsealedPoints int64
-	pending        *Checkpoint // frozen and not yet written
-	filesChanged   bool        // since the last Freeze
+// limits holds the sizes that an engine works by. None of them changes an outcome or an answer.
+type limits struct {
+	window window.Limits
+	sealed sealed.Limits
+}
 
-	builds []*build // belongs to Maintain; by level, and nil where none is under way
+func defaultLimits(cfg Config) limits {
+	return limits{window.DefaultLimits(cfg.LateWindow), sealed.DefaultLimits(cfg.LateWindow, cfg.HotRetention)}
 }
 
 // Open returns the engine that a checkpoint's state describes, or an empty one for a nil state. It reads only
@@ -91,22 +92,30 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	if cfg.Group == nil {
 		cfg.Group = alone{}
 	}
-	e := &Engine{cfg: cfg, limits: limits}
-	files := e.newOpener()
-	defer files.Release()
-	sealed, err := saved.open(&files)
+	encoded := cfg.ColdCatalog
+	if saved.Catalog != nil {
+		encoded = saved.Catalog
+	}
+	files, err := catalog.Decode(encoded)
 	if err != nil {
 		return nil, err
 	}
+	e := &Engine{cfg: cfg}
 	e.window, err = window.Open(window.Config{
 		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, LateWindow: cfg.LateWindow,
 		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped,
-	}, saved.State, saved.Sealed)
+	}, saved.openState, saved.Sealed)
 	if err != nil {
 		return nil, err
 	}
-	e.current, e.unsealedPoints = sealed.hold(), saved.UnsealedPoints
-	e.owned.Add(saved.Blocks...)
+	e.shelf, err = sealed.Open(sealed.Config{
+		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, Cache: cfg.Shared.cache,
+		Limits: limits.sealed, Group: cfg.Log, Turn: cfg.Turn, Window: e.window, Scan: e.scan, Stopped: e.stopped,
+	}, saved.sealedState, files)
+	if err != nil {
+		e.window.Close()
+		return nil, err
+	}
 	return e, nil
 }
 
@@ -133,18 +142,6 @@ func (e *Engine) leave() {
 	}
 }
 
-// update replaces the current version by an edited one. It calls edit with mu held.
-func (e *Engine) update(edit func(next *contents)) {
-	e.mu.Lock()
-	old := e.current
-	next := old.contents
-	edit(&next)
-	e.current = next.pruned().hold()
-	e.filesChanged = e.filesChanged || len(e.current.blocks) < len(next.blocks)
-	e.mu.Unlock()
-	old.Release() // closing a removed file can take a while
-}
-
 // Apply takes the points in order, and sets each one's outcome as window.Window.Apply does. After an error the engine must be
 // closed, and opened from a checkpoint.
 func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
@@ -153,9 +150,7 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
 	}
 	defer e.leave()
 	added, err := e.window.Apply(pts, outcomes)
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.unsealedPoints += added
+	e.shelf.CountNew(added)
 	return err
 }
 
@@ -172,12 +167,43 @@ func (e *Engine) Floor() int64 { return e.window.Floor() }
 // RaiseFloor closes the time below t, unless it is closed already.
 func (e *Engine) RaiseFloor(t int64) { e.window.RaiseFloor(t) }
 
-// DropBelow gives up the points below t, which must not be above the floor. Later snapshots never show them.
-func (e *Engine) DropBelow(t int64) {
-	if e.enter() {
-		defer e.leave()
-		e.update(func(next *contents) { next.dropped = max(next.dropped, t) })
+// Edit applies an edit of the catalog, and returns the answer for the replica that proposed it. Later snapshots
+// never show the points that it has made cold.
+func (e *Engine) Edit(encoded []byte) (answer []byte, err error) {
+	if !e.enter() {
+		return nil, ErrClosed
 	}
+	defer e.leave()
+	return e.shelf.Edit(encoded)
+}
+
+// Catalog returns the applied catalog.
+func (e *Engine) Catalog() *catalog.Catalog { return e.shelf.Catalog() }
+
+// Editor proposes this replica's edits of the catalog.
+func (e *Engine) Editor() *catalog.Editor { return e.shelf.Editor() }
+
+// Maintain, Seal and Merge are the engine's background work: on the window, on new blocks and on old ones. Each does one
+// piece of it and reports whether there may be more. Each must be called from one task at a time, and may be called again
+// after an error.
+func (e *Engine) Maintain() (worked bool, err error) { return e.work(e.window.Maintain) }
+
+// Seal is described with Maintain.
+func (e *Engine) Seal() (worked bool, err error) { return e.work(e.shelf.Seal) }
+
+// Merge is described with Maintain.
+func (e *Engine) Merge() (worked bool, err error) { return e.work(e.shelf.Merge) }
+
+func (e *Engine) work(step func() (bool, error)) (bool, error) {
+	if !e.enter() {
+		return false, nil
+	}
+	defer e.leave()
+	worked, err := step()
+	if errors.Is(err, ErrClosed) {
+		return false, nil
+	}
+	return worked, err
 }
 
 // Stats describes an Engine. Points includes dropped points whose file is still there.
@@ -191,16 +217,11 @@ func (e *Engine) Stats() Stats {
 		return Stats{}
 	}
 	defer e.leave()
-	open := e.window.Stats()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	s := Stats{open.Meters, e.unsealedPoints, open.DiskBytes, open.MemoryBytes, open.BytesWritten + e.written.Load()}
-	for _, b := range e.current.blocks {
-		s.Points += b.Info().Rows
-		s.DiskBytes += b.Size
-		s.MemoryBytes += b.Index
+	open, blocks := e.window.Stats(), e.shelf.Stats()
+	return Stats{
+		Meters: open.Meters, Points: blocks.Points, DiskBytes: open.DiskBytes + blocks.DiskBytes,
+		MemoryBytes: open.MemoryBytes + blocks.MemoryBytes, BytesWritten: open.BytesWritten + blocks.BytesWritten,
 	}
-	return s
 }
 
 // Close ends the calls under way, waits for them, and frees what no snapshot holds. After it returns, the
@@ -211,14 +232,6 @@ func (e *Engine) Close() {
 	}
 	e.changed.Changed()
 	e.changed.Await(e.cfg.Runtime, sched.Forever, func() bool { return e.calls.Load() == 0 })
-	for _, b := range e.builds {
-		if b != nil {
-			b.close()
-		}
-	}
-	if e.pending != nil {
-		e.pending.frozen.Release()
-	}
 	e.window.Close()
-	e.current.Release()
+	e.shelf.Close()
 }

@@ -3,6 +3,7 @@ package hot
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -12,9 +13,12 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -27,7 +31,7 @@ const (
 type entry struct {
 	rows        []row
 	outcomes    []point.Outcome
-	floor, drop int64
+	floor, drop int64 // the replica hands the time below drop over once it has sealed it
 }
 
 // replica runs an engine as a store does, on a simulated machine.
@@ -37,6 +41,7 @@ type replica struct {
 	process   *sim.Process
 	engine    *Engine
 	group     Group
+	drop      int64
 	applied   int
 	writing   bool
 	cut       [2]int               // the places in the log of the last checkpoint begun, and the one before
@@ -55,6 +60,45 @@ func check(err error) {
 	}
 }
 
+func testConfig(rt sched.Runtime, fsys disk.FS, dir string, lateWindow, hotRetention time.Duration) Config {
+	return Config{Runtime: rt, FS: fsys, Dir: dir, Fields: testFields, LateWindow: lateWindow, HotRetention: hotRetention, Shared: NewShared()}
+}
+
+// upkeep does one piece of the engine's background work, of whichever kind is the most urgent.
+func (e *Engine) upkeep() (worked bool, err error) {
+	for _, step := range []func() (bool, error){e.Maintain, e.Seal, e.Merge} {
+		if worked, err = step(); worked || err != nil {
+			break
+		}
+	}
+	return worked, err
+}
+
+func (e *Engine) blocks() []*sealed.Block {
+	snapshot := e.Snapshot()
+	defer snapshot.Release()
+	return snapshot.version.Blocks
+}
+
+// handOver makes the sealed time below a bound cold, as a cold tier would that uploads nothing.
+func (e *Engine) handOver(bound int64) {
+	snapshot := e.Snapshot()
+	defer snapshot.Release()
+	c := snapshot.Catalog()
+	if c == nil || min(bound, c.Sealed) <= c.Below {
+		return
+	}
+	edit := catalog.Edit{Kind: catalog.HandOver, From: c.Below, To: min(bound, c.Sealed)}
+	rows, err := readAll(snapshot.Scan(point.Selector{To: edit.To}))
+	check(err)
+	edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
+	edit.Segment = &catalog.Segment{Name: fmt.Sprint(c.Revision), From: edit.From, To: edit.To, Points: int64(len(rows)), SummaryBytes: 1}
+	edit.Intent, err = e.Editor().Propose(catalog.Edit{Kind: catalog.Intend, Task: catalog.Uploading})
+	check(err)
+	_, err = e.Editor().Propose(edit)
+	check(err)
+}
+
 func (r *replica) boot() {
 	r.process = r.machine.Boot()
 	p, fsys := r.process, r.process.FS()
@@ -66,17 +110,19 @@ func (r *replica) boot() {
 			check(fsys.Remove(path.Join(testDir, name)))
 		}
 	}
-	cfg := Config{p, nil, fsys, testDir, testFields, testWindow, 180 * time.Second, NewShared(), r.group, p.Rand()}
+	cfg := testConfig(p, fsys, testDir, testWindow, 180*time.Second)
+	cfg.Group, cfg.Turn = r.group, p.Rand()
 	random, l := r.world.Random, defaultLimits(cfg)
 	l.window.SmallTable, l.window.SmallFlush, l.window.StepRows = random.IntN(40), random.IntN(100), 1+random.IntN(500)
-	l.spans, l.stepRows = []int64{1e9, 3e9, 9e9}, 1+random.IntN(500)
+	l.sealed.Spans, l.sealed.StepRows = []int64{1e9, 3e9, 9e9}, 1+random.Int64N(500)
 	e, err := open(cfg, l, r.state)
 	check(err)
 	r.engine, r.applied, r.writing = e, r.index, false
 	pause := r.world.Between(0, 100*time.Millisecond)
 	p.Go(func() {
 		for !e.closed.Load() {
-			worked, err := e.Maintain()
+			worked, err := e.upkeep()
+			e.handOver(r.drop)
 			if err != nil && !errors.Is(err, syscall.ENOSPC) {
 				panic(err)
 			}
@@ -99,7 +145,7 @@ func (r *replica) catchUp(log []entry) {
 			}
 		}
 		r.engine.RaiseFloor(next.floor)
-		r.engine.DropBelow(next.drop)
+		r.drop = next.drop
 		r.applied++
 	}
 }
@@ -138,7 +184,9 @@ func (r *replica) settle() {
 }
 
 func (r *replica) verify(m *model, sel point.Selector) {
-	snapshot, want, offered := r.engine.Snapshot(), m.scan(sel), m.offered
+	snapshot, retained := r.engine.Snapshot(), sel
+	retained.From = max(sel.From, snapshot.Catalog().Below)
+	want, offered := m.scan(retained), m.offered
 	oldest, some := snapshot.Oldest()
 	if slices.ContainsFunc(want, func(r row) bool { return !some || r.time < oldest }) {
 		panic("Oldest is not a lower bound")
@@ -210,7 +258,7 @@ func runModel(w *sim.World, seed uint64) {
 			[]*replica{calm, unlucky}[t.IntN(2)].verify(m, t.selector(w.Now()))
 		}
 	}
-	m.floor = w.Now() + int64(2*testWindow)
+	m.floor = w.Now() + int64(5*testWindow)
 	log = append(log, entry{floor: m.floor, drop: m.dropped})
 	for _, r := range []*replica{calm, unlucky} {
 		r.catchUp(log)
@@ -219,7 +267,8 @@ func runModel(w *sim.World, seed uint64) {
 		r.verify(m, everything)
 		names, err := r.process.FS().List(testDir)
 		check(err)
-		if stats := r.engine.Stats(); !slices.Equal(names, blocksOf(r)) || stats.Meters != 0 || r.engine.unsealedPoints != 0 {
+		if stats := r.engine.Stats(); !slices.Equal(names, blocksOf(r)) || stats.Meters != 0 || r.engine.Catalog().Below != m.dropped ||
+			stats.Points < int64(len(m.scan(point.Selector{From: m.dropped, To: math.MaxInt64}))) {
 			panic(fmt.Sprintf("a closed window left %v and %+v", names, stats))
 		}
 		r.engine.Close()

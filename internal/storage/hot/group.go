@@ -6,14 +6,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
-// Group is what an engine asks about its replica group. No answer changes an outcome or what a scan finds.
+// Group is what an engine's window asks about its replica group. No answer changes an outcome or what a scan finds.
 //
-// A block depends only on the points of its span, and the runs of a checkpoint only on its entries. So the leader
-// makes them, and the others copy them if they come in time.
+// The files of a flush depend only on its entries. So the leader makes them, and the others copy them if they come in time.
 type Group interface {
 	window.Group
-	// Borrow copies a peer's sealed file with the label into Dir, and returns its name, or "" if it cannot.
-	Borrow(label string) string
 	// Flushed returns the state of a peer's checkpoint that was frozen at the same place in the log as the one
 	// being written, and whose predecessor was too. It returns nil if there is none in time.
 	Flushed(patience time.Duration) []byte
@@ -25,6 +22,5 @@ type alone struct{}
 func (alone) Leading() bool                { return true }
 func (alone) Behind() bool                 { return false }
 func (alone) Moved([]byte, uint32) bool    { return false }
-func (alone) Borrow(string) string         { return "" }
 func (alone) Flushed(time.Duration) []byte { return nil }
 func (alone) Fetch(string) bool            { return false }

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -15,12 +16,15 @@ const manifestVersion = 1
 // manifest is a checkpoint's state.
 type manifest struct {
 	Version int `json:"version"`
-	window.State
-	Sealed         int64    `json:"sealed"`
-	Dropped        int64    `json:"dropped"`
-	UnsealedPoints int64    `json:"unsealed_points"`
-	Blocks         []string `json:"blocks"`
+	openState
+	sealedState
+	Catalog json.RawMessage `json:"catalog"`
 }
+
+type (
+	openState   = window.State
+	sealedState = sealed.State
+)
 
 func (m manifest) encode() ([]byte, error) {
 	m.Version = manifestVersion
@@ -41,17 +45,4 @@ func decodeManifest(state []byte, dir string) (m manifest, err error) {
 		return m, fmt.Errorf("the hot tier in %s has format version %d, and this build reads only %d", dir, m.Version, manifestVersion)
 	}
 	return m, nil
-}
-
-// open opens the blocks that m names.
-func (m manifest) open(files *opener) (c contents, err error) {
-	c.sealed, c.dropped = m.Sealed, m.Dropped
-	for _, name := range m.Blocks {
-		b, err := files.block(name)
-		if err != nil {
-			return c, err
-		}
-		c.blocks = append(c.blocks, b)
-	}
-	return c, nil
 }

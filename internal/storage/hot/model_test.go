@@ -66,7 +66,7 @@ func (m *model) apply(offered row) point.Outcome {
 func (m *model) scan(sel point.Selector) (rows []row) {
 	for key := range maps.Keys(m.rows) {
 		chosen := slices.Contains(sel.Meters, key.meter) || len(sel.Meters) == 0 && sel.Keys.Contains([]byte(key.meter))
-		if chosen && key.time >= max(sel.From, m.dropped) && key.time < sel.To {
+		if chosen && key.time >= sel.From && key.time < sel.To {
 			rows = append(rows, m.rows[key])
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"path"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -28,19 +27,10 @@ type lender struct {
 	alone
 	leader, follower *replica
 	away             bool
-	blocks, runs     int // how many were lent
+	runs             int // how many were lent
 }
 
 func (l *lender) Leading() bool { return false }
-
-func (l *lender) Borrow(label string) string {
-	names, err := l.leader.process.FS().List(testDir)
-	i := slices.IndexFunc(names, func(name string) bool { return disk.LabelOf(name) == label })
-	if check(err); i < 0 || !l.Fetch(names[i]) {
-		return ""
-	}
-	return names[i]
-}
 
 func (l *lender) Flushed(patience time.Duration) []byte {
 	sched.Sleep(l.follower.process, patience/2)
@@ -59,15 +49,14 @@ func (l *lender) Fetch(name string) bool {
 	check(err)
 	_, _ = file.WriteTo(w)
 	_, err = w.Seal()
-	if check(err); strings.HasPrefix(name, "block") {
-		l.blocks++
-	} else if strings.HasPrefix(name, "run") {
+	check(err)
+	if strings.HasPrefix(name, "run") {
 		l.runs++
 	}
 	return true
 }
 
-func TestAFollowerCopiesFilesOrMakesThemWhenNoneCome(t *testing.T) {
+func TestAFollowerCopiesFlushesOrMakesThemWhenNoneCome(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		traffic := &traffic{Rand: rand.New(rand.NewPCG(1, 1)), window: testWindow, grain: 1e6, fleet: 50}
 		leader, follower := &replica{world: w, machine: w.NewMachine("leader")}, &replica{world: w, machine: w.NewMachine("follower")}
@@ -92,8 +81,8 @@ func TestAFollowerCopiesFilesOrMakesThemWhenNoneCome(t *testing.T) {
 		follower.flushesAt = nil
 		follower.verify(m, everything)
 		follower.settle()
-		if sealed := follower.engine.current.sealed; peers.blocks < 5 || peers.runs < 20 || sealed < m.floor-2e9 {
-			t.Errorf("the follower copied %d blocks and %d runs, and has sealed up to %d with the floor at %d", peers.blocks, peers.runs, sealed, m.floor)
+		if peers.runs < 20 {
+			t.Errorf("the follower copied %d runs", peers.runs)
 		}
 	})
 	if err != nil {

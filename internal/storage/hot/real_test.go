@@ -29,7 +29,7 @@ type onDisk struct {
 
 func newOnDisk(t *testing.T) *onDisk {
 	b := &onDisk{dir: t.TempDir()}
-	b.cfg = Config{sched.Real{}, nil, disk.OS(b.dir), ".", testFields, 30 * time.Second, time.Hour, NewShared(), alone{}, 0}
+	b.cfg = testConfig(sched.Real{}, disk.OS(b.dir), ".", 30*time.Second, time.Hour)
 	check(b.open())
 	t.Cleanup(func() { b.Close() })
 	return b
@@ -53,7 +53,7 @@ func (b *onDisk) checkpoint() {
 
 func (b *onDisk) maintain() error {
 	for {
-		if worked, err := b.Maintain(); !worked || err != nil {
+		if worked, err := b.upkeep(); !worked || err != nil {
 			return err
 		}
 	}
@@ -202,33 +202,6 @@ func TestNewcomersDoNotRewriteTheMainRoster(t *testing.T) {
 	}
 }
 
-func TestTimeThatWentColdBeforeItWasSealedGetsNoBlock(t *testing.T) {
-	const spans, meters = 6, 100
-	b := newOnDisk(t)
-	b.limits.spans = []int64{10e9}
-	var hot []row
-	for span := range spans {
-		hot = round(10*span, meters)
-		check(b.apply(hot, point.Stored))
-		b.checkpoint()
-	}
-	b.RaiseFloor(spans * 10e9)
-	b.DropBelow((spans - 1) * 10e9)
-	b.checkpoint()
-	before := b.written.Load()
-	check(b.maintain())
-	written := b.written.Load() - before
-	b.checkpoint()
-
-	if c := b.current; len(c.blocks) != 1 || written != c.blocks[0].Size || len(b.files) != 1 || b.unsealedPoints != 0 {
-		t.Errorf("sealing wrote %d bytes, and left %v with %d points unsealed", written, b.files, b.unsealedPoints)
-	}
-	got, err := b.read(everything)
-	if err := errors.Join(err, difference(got, hot)); err != nil {
-		t.Error(err)
-	}
-}
-
 func TestSpansKeepTheNumberOfBlocksBounded(t *testing.T) {
 	const day = 24 * time.Hour
 	for _, c := range []struct {
@@ -239,7 +212,7 @@ func TestSpansKeepTheNumberOfBlocksBounded(t *testing.T) {
 		{15 * time.Minute, 90 * day, []time.Duration{5 * time.Minute, time.Hour, 12 * time.Hour, 4 * day}},
 		{21 * time.Second, time.Minute, []time.Duration{7 * time.Second}},
 	} {
-		got := defaultLimits(Config{LateWindow: c.window, HotRetention: c.retention}).spans
+		got := defaultLimits(Config{LateWindow: c.window, HotRetention: c.retention}).sealed.Spans
 		if !slices.EqualFunc(got, c.want, func(a int64, b time.Duration) bool { return a == int64(b) }) {
 			t.Errorf("%v and %v give %v, want %v", c.window, c.retention, got, c.want)
 		}

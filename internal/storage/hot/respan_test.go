@@ -3,15 +3,10 @@ package hot
 import (
 	"errors"
 	"fmt"
-	"math"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 // live stores a point for each of two meters in every second of [from, to), and seals and merges all that it can.
@@ -49,40 +44,5 @@ func TestChangingTheRetentionLosesNoPoint(t *testing.T) {
 				t.Error(err)
 			}
 		})
-	}
-}
-
-// neighbour lends the blocks of another engine.
-type neighbour struct {
-	alone
-	from, to *onDisk
-}
-
-func (n neighbour) Borrow(label string) string {
-	i := slices.IndexFunc(n.from.files, func(name string) bool { return disk.LabelOf(name) == label })
-	if i < 0 {
-		return ""
-	}
-	name := n.from.files[i]
-	content, err := os.ReadFile(filepath.Join(n.from.dir, name))
-	check(errors.Join(err, os.WriteFile(filepath.Join(n.to.dir, name), content, 0o600)))
-	return name
-}
-
-func TestAPeersMergeOfOtherBlocksIsNotTaken(t *testing.T) {
-	peer, m := newOnDisk(t), newModel()
-	peer.restartWith(160 * time.Second)
-	peer.live(0, 17, newModel())
-	peer.restartWith(240 * time.Second)
-	peer.live(17, 25, newModel())
-
-	// This one was away until the change, so its block for seconds 12 to 24 has four seconds more than the peer's.
-	b := newOnDisk(t)
-	b.cfg.Group = neighbour{from: peer, to: b}
-	b.restartWith(240 * time.Second)
-	b.live(0, 25, m)
-	got, err := b.read(point.Selector{To: math.MaxInt64})
-	if err := errors.Join(err, difference(got, m.scan(everything))); err != nil {
-		t.Error(err)
 	}
 }

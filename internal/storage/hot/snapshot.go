@@ -5,6 +5,8 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -17,7 +19,7 @@ const blocksPerTask = 4
 type Snapshot struct {
 	engine  *Engine
 	open    window.Snapshot
-	version *version // nil if the engine was closed, and after Release
+	version *sealed.Version // nil if the engine was closed, and after Release
 }
 
 // Snapshot returns everything applied so far.
@@ -26,10 +28,24 @@ func (e *Engine) Snapshot() *Snapshot {
 		return &Snapshot{}
 	}
 	defer e.leave()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.current.Retain()
-	return &Snapshot{e, e.window.Snapshot(), e.current}
+	s := &Snapshot{engine: e}
+	s.version = e.shelf.Hold(func() { s.open = e.window.Snapshot() })
+	return s
+}
+
+// scan reads everything applied so far.
+func (e *Engine) scan(sel point.Selector) point.Cursor[point.Series] {
+	s := e.Snapshot()
+	defer s.Release()
+	return s.Scan(sel)
+}
+
+// Catalog returns that of the snapshot's moment, or nil if the engine was closed.
+func (s *Snapshot) Catalog() *catalog.Catalog {
+	if s.version == nil {
+		return nil
+	}
+	return s.version.Catalog
 }
 
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
@@ -48,10 +64,10 @@ func (s *Snapshot) Oldest() (int64, bool) {
 		return 0, true // nothing is known, and a scan fails
 	}
 	oldest := s.open.Oldest()
-	if len(v.blocks) > 0 {
-		oldest = v.blocks[0].Info().From
+	if len(v.Blocks) > 0 {
+		oldest = v.Blocks[0].Info().From
 	}
-	return max(oldest, v.dropped), oldest != math.MaxInt64
+	return max(oldest, v.Catalog.Below), oldest != math.MaxInt64
 }
 
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
@@ -60,14 +76,14 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 		return &heldCursor{}
 	}
 	v := s.version
-	sel.From = max(sel.From, v.dropped)
+	sel.From = max(sel.From, v.Catalog.Below)
 	var cursors []point.Cursor[point.Series]
-	for _, b := range v.blocks {
+	for _, b := range v.Blocks {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, b.Scan(sel))
 		}
 	}
-	if sel.To > v.sealed {
+	if sel.To > v.Sealed {
 		cursors = append(cursors, s.open.Scan(sel))
 	}
 	v.Retain()
@@ -83,7 +99,7 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 // heldCursor holds the version that its cursor reads. Without one it fails.
 type heldCursor struct {
 	cursor  point.Cursor[point.Series]
-	version *version
+	version *sealed.Version
 }
 
 func (c *heldCursor) Next() (*point.Series, error) {

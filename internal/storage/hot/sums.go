@@ -13,8 +13,8 @@ func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Serie
 	if s.version == nil {
 		return nil, sel
 	}
-	sel.From = max(sel.From, s.version.dropped)
-	for _, b := range s.version.blocks {
+	sel.From = max(sel.From, s.version.Catalog.Below)
+	for _, b := range s.version.Blocks {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			files = append(files, b.Reader)
 		}
@@ -38,6 +38,6 @@ func (s *Snapshot) SumOpen(sel point.Selector, share, _ int, into *block.Sums) e
 	if share > 0 {
 		return nil
 	}
-	sel.From = max(sel.From, s.version.sealed)
+	sel.From = max(sel.From, s.version.Sealed)
 	return block.Each(s.Scan(sel), into.AddSeries)
 }

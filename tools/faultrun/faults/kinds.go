@@ -52,6 +52,10 @@ func (b *breaker) kinds() []kind {
 		{name: "damage: flip bits on a stopped node", alone: true, inject: func() string { return b.flipBits(true) }},
 		{name: "damage: flip a bit in the cold store", inject: b.flipColdBit},
 	}
+	if b.Duration >= retentionRunWindows*b.Load.Settings.LateWindow {
+		change := kind{name: "change the hot retention", alone: true, inject: b.changeRetention}
+		kinds = append(kinds, change, change)
+	}
 	if b.Load.Restful {
 		kinds = slices.Concat(kinds, b.raids(), b.raids(), b.raids())
 	}

@@ -56,6 +56,7 @@ type breaker struct {
 
 	// Only damaged may lose or corrupt data until damageEnds, by when a flipped bit has been found or has aged out.
 	damaged    *local.Process
+	retentions int // how often the hot retention has been changed
 	damageEnds time.Time
 }
 

@@ -1,0 +1,85 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A machine may name sealed files in its log's entries. The leader asks first whether a majority has them, and
+// the others fetch them by name.
+
+// holdingWait is how long a replica that is asked for files waits for them to arrive.
+const holdingWait = borrowTimeout / 4
+
+type holdingRequest struct {
+	peerRequest
+	Names []string
+}
+
+// Obtain copies a sealed file into the replica's folder, from the leader or else any peer that has it whole. It reports
+// whether it could before the machine closed.
+func (r *Replica) Obtain(name string) bool {
+	peers := r.peers()
+	if i := slices.Index(peers, rpc.LeaderOf(r.Redirect())); i > 0 {
+		peers[0], peers[i] = peers[i], peers[0]
+	}
+	for _, addr := range peers {
+		if r.Machine() != nil && r.copyFile(addr, name, r.host.Scheduler, func() bool { return r.machine == nil }) == nil {
+			r.host.obtained.Add(1)
+			r.host.obtaining.Changed()
+			return true
+		}
+	}
+	return false
+}
+
+// HeldByMajority reports whether a majority of the voters, counting this one, have some sealed files. It returns as
+// soon as they do, and otherwise within about a second.
+func (r *Replica) HeldByMajority(names []string) bool {
+	var voters []uint64
+	r.locked(func() { voters = r.conf().Voters })
+	var holders, open atomic.Int64
+	var answered sched.Watch
+	for _, id := range voters {
+		if id == r.ID {
+			holders.Add(1)
+			continue
+		}
+		open.Add(1)
+		addr, request := r.host.addressOf(r.Group, id), holdingRequest{r.peerRequest(), names}
+		r.host.Runtime.Go(func() {
+			if holds, err := rpc.CallJSON[bool](r.host.Endpoint, addr, rpc.KindHolding, borrowTimeout, request); err == nil && holds {
+				holders.Add(1)
+			}
+			open.Add(-1)
+			answered.Changed()
+		})
+	}
+	enough := func() bool { return 2*holders.Load() > int64(len(voters)) }
+	answered.Await(r.host.Runtime, sched.Forever, func() bool { return enough() || open.Load() == 0 })
+	return enough()
+}
+
+func (h *Host) serveHolding(_ string, req holdingRequest) (holds bool, err error) {
+	r, err := h.replicaFor(req.peerRequest)
+	if err != nil {
+		return false, err
+	}
+	for deadline := sched.After(h.Runtime, holdingWait); ; {
+		obtained := h.obtained.Load()
+		present, err := h.FS.List(r.dir)
+		holds = !slices.ContainsFunc(req.Names, func(name string) bool { return !slices.Contains(present, name) })
+		if holds || err != nil || !h.obtaining.Await(h.Runtime, deadline.Left(), func() bool { return h.obtained.Load() != obtained }) {
+			return holds, err
+		}
+	}
+}
+
+// sharer counts the files that a host's replicas have obtained.
+type sharer struct {
+	obtained  atomic.Int64
+	obtaining sched.Watch
+}

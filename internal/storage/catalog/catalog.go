@@ -1,0 +1,206 @@
+// Package catalog is a replica group's record of the files that hold its closed time: blocks on the replicas'
+// disks, and segments in the bucket. The leader makes a file and commits an Edit through the group's log, so
+// every replica has the same Catalog at the same place in the log. docs/formats/catalog.md has the rules.
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Catalog must not be changed, except by Apply, which makes a new one. It has no clock and does no I/O. The zero
+// Catalog is that of a new group.
+type Catalog struct {
+	// Revision counts the edits that took effect.
+	Revision uint64 `json:"revision"`
+	// Edition is the last revision that changed the segments or ended an upload.
+	Edition uint64 `json:"edition"`
+
+	// Three bounds, which only rise, cut time into four. Under RetainedFrom it has expired, under Below it is in
+	// Segments, under Sealed it is in Blocks, and the rest is in the open window. The first two are whole buckets.
+	RetainedFrom int64 `json:"retained_from"`
+	Below        int64 `json:"below"`
+	Sealed       int64 `json:"sealed"`
+
+	Segments []Segment `json:"segments"`         // disjoint, in order of time and then of id
+	Blocks   []Block   `json:"blocks,omitempty"` // disjoint, in order of time
+	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
+	Merging []Segment `json:"merging,omitempty"`
+	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
+
+	// Lineage says who made the revisions above Unsigned, in order.
+	Lineage  []Era  `json:"lineage,omitempty"`
+	Unsigned uint64 `json:"unsigned,omitempty"`
+	// RebuiltAt is when the group was last made again. Survived is the revision that it then had, until the bucket
+	// has been searched for the history that was lost.
+	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
+	Survived  *Stamp `json:"survived,omitempty"`
+	// Written is the cluster time of the last manifest.
+	Written int64 `json:"written,omitempty"`
+}
+
+// Block is a file on every replica with all of the group's points in a range of time.
+type Block struct {
+	Name string `json:"name"` // ends in a hash of its bytes
+	From int64  `json:"from"` // its first point
+	To   int64  `json:"to"`   // just after its last
+	// Points counts those that have not gone cold. If it is Uncounted, there may be fewer.
+	Points    int64 `json:"points"`
+	Uncounted bool  `json:"uncounted,omitempty"`
+	Bytes     int64 `json:"bytes"`
+}
+
+// Segment is all of a group's cold data for one range of time and one range of ids. The segments of one range of
+// time are a window, and together cover every id.
+type Segment struct {
+	Name         string `json:"name"` // begins, after its folder, with the revision of its intent
+	From         int64  `json:"from"`
+	To           int64  `json:"to"`
+	Start        string `json:"start,omitempty"`
+	End          string `json:"end,omitempty"`
+	Points       int64  `json:"points"`
+	Rows         int64  `json:"rows"` // summaries
+	SummaryBytes int64  `json:"summary_bytes"`
+	RawBytes     int64  `json:"raw_bytes,omitempty"`
+	// Damaged keeps the segment out of joins, so that it does not hold up the sound ones.
+	Damaged bool `json:"damaged,omitempty"`
+}
+
+// Task is a kind of work of which a leader does one piece at a time.
+type Task string
+
+// The tasks.
+const (
+	Sealing   Task = "seal"
+	Merging   Task = "merge"
+	Uploading Task = "upload"
+)
+
+// Intent announces files that are not live yet, and keeps them from being removed. It ends when its edit commits,
+// when its Task has another, and at the first edit of another leader. It never stands again.
+type Intent struct {
+	Task     Task   `json:"task"`
+	Revision uint64 `json:"revision"` // identifies it
+	// Blocks are for the followers to fetch.
+	Blocks []Block `json:"blocks,omitempty"`
+	// Until keeps merges off the blocks that are being handed over.
+	Until int64 `json:"until,omitempty"`
+}
+
+// Intent returns the standing intent of a task, or nil.
+func (c *Catalog) Intent(task Task) *Intent {
+	if i := slices.IndexFunc(c.Intents, func(in Intent) bool { return in.Task == task }); i >= 0 {
+		return &c.Intents[i]
+	}
+	return nil
+}
+
+// Stands reports whether a task's intent is the one that was made at a revision.
+func (c *Catalog) Stands(task Task, revision uint64) bool {
+	in := c.Intent(task)
+	return in != nil && in.Revision == revision
+}
+
+// BlocksBelow returns the blocks that begin before a time.
+func (c *Catalog) BlocksBelow(t int64) []Block {
+	if i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.From >= t }); i >= 0 {
+		return c.Blocks[:i]
+	}
+	return c.Blocks
+}
+
+// NamesSegment reports whether a segment is live, or part of an unfinished join.
+func (c *Catalog) NamesSegment(name string) bool {
+	named := func(s Segment) bool { return s.Name == name }
+	return slices.ContainsFunc(c.Segments, named) || slices.ContainsFunc(c.Merging, named)
+}
+
+func (b Block) name() string   { return b.Name }
+func (s Segment) name() string { return s.Name }
+
+// Names returns the name of each block or segment.
+func Names[File interface{ name() string }](files []File) []string {
+	var names []string
+	for _, f := range files {
+		names = append(names, f.name())
+	}
+	return names
+}
+
+// Keys returns the segment's range of ids.
+func (s Segment) Keys() point.KeyRange { return point.KeyRange{Start: s.Start, End: s.End} }
+
+// SegmentsWithin returns the live segments within the time of another.
+func (c *Catalog) SegmentsWithin(window Segment) []Segment {
+	return slices.DeleteFunc(slices.Clone(c.Segments), func(s Segment) bool { return !s.within(window) })
+}
+
+func (s Segment) within(window Segment) bool { return window.From <= s.From && s.To <= window.To }
+
+// continues reports whether s comes next in the window of the last of the segments.
+func (s Segment) continues(segments []Segment) bool {
+	if len(segments) == 0 {
+		return false
+	}
+	last := segments[len(segments)-1]
+	return s.From == last.From && s.To == last.To && s.Start == last.End
+}
+
+// Usage is how much some segments hold.
+type Usage struct {
+	Segments     int64 `json:"segments"`
+	Points       int64 `json:"points"`
+	Rows         int64 `json:"rows"` // summaries
+	SummaryBytes int64 `json:"summary_bytes"`
+	RawBytes     int64 `json:"raw_bytes"`
+	// Damaged counts the segments that the cluster has found damaged, and not sound since.
+	Damaged int64 `json:"-"`
+}
+
+// Usage adds up the catalog's live segments.
+func (c *Catalog) Usage() Usage { return UsageOf(c.Segments) }
+
+// UsageOf adds up segments.
+func UsageOf(segments []Segment) Usage {
+	u := Usage{Segments: int64(len(segments))}
+	for _, s := range segments {
+		u.Points, u.Rows = u.Points+s.Points, u.Rows+s.Rows
+		u.SummaryBytes, u.RawBytes = u.SummaryBytes+s.SummaryBytes, u.RawBytes+s.RawBytes
+		if s.Damaged {
+			u.Damaged++
+		}
+	}
+	return u
+}
+
+// check returns an error unless each retained time and id has at most one file, on its side of the bounds.
+func (c *Catalog) check() error {
+	if c.RetainedFrom > c.Below || c.Below > c.Sealed {
+		return errors.New("the catalog's bounds are out of order")
+	}
+	if n := len(c.Segments); n > 0 && c.Segments[n-1].End != "" {
+		return errors.New("the catalog lacks a segment")
+	}
+	for i, b := range c.Blocks {
+		if b.To <= max(b.From, c.Below) || b.To > c.Sealed || b.Points < 1 || i > 0 && b.From < c.Blocks[i-1].To {
+			return fmt.Errorf("block %s is empty or out of place", b.Name)
+		}
+	}
+	return errors.Join(checkOrder(c.Segments, c.Below), checkOrder(c.Merging, c.Below))
+}
+
+// checkOrder requires windows that follow each other below the bound, and leave no gap in their ids.
+func checkOrder(segments []Segment, below int64) error {
+	var last Segment
+	for i, s := range segments {
+		placed := last.End == "" && s.Start == "" && s.From >= last.To || last.End != "" && s.continues(segments[:i])
+		if !placed || s.To <= s.From || s.To > below || s.End != "" && s.End <= s.Start || min(s.SummaryBytes-1, s.RawBytes) < 0 {
+			return fmt.Errorf("cold segment %s is empty or out of place", s.Name)
+		}
+		last = s
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package catalog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Kind says what an Edit does, and which of its fields count.
+type Kind string
+
+// The kinds of edit.
+const (
+	// Intend makes an Intent for Task, with Blocks and To.
+	Intend Kind = "intend"
+	// Abandon ends the intent of Task.
+	Abandon Kind = "abandon"
+	// Seal says that Blocks hold all the points from From, which is the catalog's Sealed, up to To.
+	Seal Kind = "seal"
+	// Merge replaces the neighbouring blocks Inputs by the one in Blocks. Its intent is of Task.
+	Merge Kind = "merge"
+	// HandOver says that Segment, or nothing, holds all the points from From, which is the catalog's Below, up to
+	// To. Inputs are all the blocks with some of that time.
+	HandOver Kind = "hand_over"
+	// Join adds Segment to the window that is to replace the segments Inputs, and replaces them if it is the last.
+	Join Kind = "join"
+	// Expire gives up the time below To.
+	Expire Kind = "expire"
+	// Damaged and Sound mark the segments Inputs.
+	Damaged Kind = "damaged"
+	Sound   Kind = "sound"
+	// Announce makes a revision for a manifest that is written at the cluster time To.
+	Announce Kind = "announce"
+	// Resume ends the search for lost history, and takes the cold tier of Lost if there is one.
+	Resume Kind = "resume"
+)
+
+// Edit is one change to a Catalog. It names what it was made from, and takes effect only while all of that is live.
+// So leaders may be as stale as they like, edits may repeat, and one task's edits do not disturb another's.
+type Edit struct {
+	Kind Kind `json:"kind"`
+	Task Task `json:"task,omitempty"`
+	// Intent is the revision of the intent that an edit with new files fulfils.
+	Intent  uint64   `json:"intent,omitempty"`
+	From    int64    `json:"from,omitempty"`
+	To      int64    `json:"to,omitempty"`
+	Inputs  []string `json:"inputs,omitempty"`
+	Blocks  []Block  `json:"blocks,omitempty"`
+	Segment *Segment `json:"segment,omitempty"`
+	Lost    *Catalog `json:"lost,omitempty"`
+	// Swept says that the bucket holds nothing that is dead at this revision.
+	Swept uint64 `json:"swept,omitempty"`
+
+	// An Editor sets these.
+	Writer    uint64 `json:"writer,string"`
+	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
+}
+
+// ErrOvertaken voids an edit that was decided on an earlier catalog. It is no failure.
+var ErrOvertaken = errors.New("the catalog has changed meanwhile")
+
+// after returns the catalog after an edit, or why the edit is void. The group accepts no point below floor.
+func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
+	next := *c
+	next.Revision++
+	if e.Writer != c.Stamp().Writer {
+		next.Intents = nil
+	}
+	if survived := c.SurvivedAt(e.RebuiltAt); survived != nil {
+		next.RebuiltAt, next.Survived = max(c.RebuiltAt, e.RebuiltAt), survived
+		if e.touchesBucket() {
+			return nil, ErrOvertaken
+		}
+	}
+	if err := next.change(e, floor); err != nil {
+		return nil, err
+	}
+	upload := c.Intent(Uploading)
+	if upload != nil && !next.Stands(Uploading, upload.Revision) || len(next.Segments) != len(c.Segments) || len(next.Merging) != len(c.Merging) {
+		next.Edition = next.Revision
+	}
+	next.sign(e.Writer)
+	next.forget(e.Swept)
+	return &next, next.check()
+}
+
+// touchesBucket reports whether an edit would make the cold tier part from a history that was lost.
+func (e *Edit) touchesBucket() bool {
+	if e.Kind == Intend {
+		return e.Task == Uploading
+	}
+	return !slices.Contains([]Kind{Abandon, Seal, Merge, Resume}, e.Kind)
+}
+
+// change works on a copy of a catalog, which shares its slices with the original.
+func (c *Catalog) change(e *Edit, floor int64) error {
+	switch e.Kind {
+	case Intend:
+		c.end(e.Task)
+		c.Intents = append(c.Intents, Intent{Task: e.Task, Revision: c.Revision, Blocks: e.Blocks, Until: e.To})
+	case Abandon:
+		c.end(e.Task)
+	case Seal:
+		return c.seal(e, floor)
+	case Merge:
+		return c.merge(e)
+	case HandOver:
+		return c.handOver(e)
+	case Join:
+		return c.join(e)
+	case Expire:
+		c.expire(e.To)
+	case Damaged, Sound:
+		c.mark(e.Inputs, e.Kind == Damaged)
+	case Announce:
+		c.Written = e.To
+	case Resume:
+		return c.resume(e.Lost, floor)
+	default:
+		return fmt.Errorf("the catalog knows no edit of kind %q", e.Kind)
+	}
+	return nil
+}
+
+func (c *Catalog) end(task Task) {
+	c.Intents = slices.DeleteFunc(slices.Clone(c.Intents), func(in Intent) bool { return in.Task == task })
+}
+
+// fulfil ends the intent of an edit's new files, and reports whether it stood. Once it has fallen, they may
+// have been removed.
+func (c *Catalog) fulfil(task Task, e *Edit) bool {
+	stood := c.Stands(task, e.Intent)
+	c.end(task)
+	return stood || len(e.Blocks) == 0 && e.Segment == nil
+}
+
+func (c *Catalog) seal(e *Edit, floor int64) error {
+	if !c.fulfil(Sealing, e) || e.From != c.Sealed || e.To <= e.From {
+		return ErrOvertaken
+	}
+	if e.To > floor {
+		return errors.New("time that is still open cannot be sealed")
+	}
+	c.Blocks, c.Sealed = slices.Clip(c.Blocks), e.To
+	for _, b := range e.Blocks {
+		if max(b.From, c.Below) < e.From {
+			return fmt.Errorf("block %s begins in time that is sealed already", b.Name)
+		}
+		b.Uncounted = b.From < c.Below
+		c.Blocks = append(c.Blocks, b)
+	}
+	return nil
+}
+
+func (c *Catalog) merge(e *Edit) error {
+	first := slices.IndexFunc(c.Blocks, func(b Block) bool { return slices.Contains(e.Inputs, b.Name) })
+	end := first + len(e.Inputs)
+	if !c.fulfil(e.Task, e) || first < 0 || end > len(c.Blocks) || !slices.Equal(Names(c.Blocks[first:end]), e.Inputs) {
+		return ErrOvertaken
+	}
+	if len(e.Blocks) != 1 {
+		return errors.New("a merge makes one block")
+	}
+	merged := e.Blocks[0]
+	least, most := pointsOf(c.Blocks[first:end])
+	if merged.Points < least || merged.Points > most {
+		return unaccounted(merged.Name, merged.Points, least)
+	}
+	merged.Uncounted = least != most
+	c.Blocks = slices.Concat(c.Blocks[:first], []Block{merged}, c.Blocks[end:])
+	return nil
+}
+
+// pointsOf returns the bounds of how many hot points some blocks hold.
+func pointsOf(blocks []Block) (least, most int64) {
+	for _, b := range blocks {
+		most += b.Points
+		if !b.Uncounted {
+			least += b.Points
+		}
+	}
+	return least, most
+}
+
+func unaccounted(name string, has, want int64) error {
+	return fmt.Errorf("%s has %d points, and its inputs had %d", name, has, want)
+}
+
+func (c *Catalog) handOver(e *Edit) error {
+	inputs := c.BlocksBelow(e.To)
+	if !c.fulfil(Uploading, e) || e.From != c.Below || e.To <= e.From || !slices.Equal(Names(inputs), e.Inputs) {
+		return ErrOvertaken
+	}
+	segment := cmp.Or(e.Segment, &Segment{Name: "a handover of nothing"})
+	// The last input may go on beyond the handover. It gives the points that the others do not account for.
+	whole, cut := inputs, []Block(nil)
+	if n := len(inputs); n > 0 && inputs[n-1].To > e.To {
+		whole, cut = inputs[:n-1], []Block{inputs[n-1]}
+	}
+	least, most := pointsOf(whole)
+	if _, room := pointsOf(cut); segment.Points < least || segment.Points > most+room {
+		return unaccounted(segment.Name, segment.Points, least)
+	}
+	if cut != nil {
+		cut[0].Points -= max(0, segment.Points-most)
+		cut[0].Uncounted = cut[0].Uncounted || least != most
+	}
+	c.Blocks, c.Below = slices.Concat(cut, c.Blocks[len(inputs):]), e.To
+	if e.Segment != nil {
+		c.Segments = append(slices.Clip(c.Segments), *e.Segment)
+	}
+	return nil
+}
+
+func (c *Catalog) join(e *Edit) error {
+	if e.Segment == nil {
+		return errors.New("a join makes one segment")
+	}
+	s := *e.Segment
+	inputs := c.SegmentsWithin(s)
+	if !c.fulfil(Uploading, e) || !slices.Equal(Names(inputs), e.Inputs) || s.Start != "" && !s.continues(c.Merging) {
+		return ErrOvertaken
+	}
+	if has, want := UsageOf(c.windowOf(s)).Points, UsageOf(inputs).Points; s.End == "" && has != want {
+		return unaccounted(s.Name, has, want)
+	}
+	c.add(s)
+	return nil
+}
+
+// windowOf returns s, after the segments of the unfinished join that it continues.
+func (c *Catalog) windowOf(s Segment) []Segment {
+	if s.continues(c.Merging) {
+		return append(slices.Clip(c.Merging), s)
+	}
+	return []Segment{s}
+}
+
+// add takes a segment into its window. A window that then covers every id replaces the segments within its time.
+func (c *Catalog) add(s Segment) {
+	window := c.windowOf(s)
+	if s.End != "" {
+		c.Merging = window
+		return
+	}
+	if len(c.Merging) > 0 && c.Merging[0].From < s.To && s.From < c.Merging[0].To {
+		c.Merging = nil
+	}
+	c.Segments = append(slices.DeleteFunc(slices.Clone(c.Segments), func(old Segment) bool { return old.within(s) }), window...)
+	slices.SortStableFunc(c.Segments, func(a, b Segment) int { return cmp.Compare(a.From, b.From) })
+}
+
+func (c *Catalog) expire(bound int64) {
+	c.RetainedFrom = max(c.RetainedFrom, bound)
+	c.Segments = slices.DeleteFunc(slices.Clone(c.Segments), func(s Segment) bool { return s.To <= c.RetainedFrom })
+	if len(c.Merging) > 0 && c.Merging[0].From < c.RetainedFrom {
+		c.Merging = nil
+	}
+}
+
+// mark also gives up an unfinished join that has a damaged segment.
+func (c *Catalog) mark(names []string, damaged bool) {
+	c.Segments = slices.Clone(c.Segments)
+	for i, s := range c.Segments {
+		if slices.Contains(names, s.Name) {
+			c.Segments[i].Damaged = damaged
+		}
+	}
+	if damaged && slices.ContainsFunc(c.Merging, func(s Segment) bool { return slices.Contains(names, s.Name) }) {
+		c.Merging = nil
+	}
+}
+
+// resume takes the cold tier and the lineage of a later catalog of the history that was lost. The blocks stay the
+// survivor's own, less what that history has made cold.
+func (c *Catalog) resume(lost *Catalog, floor int64) error {
+	survived := c.Survived
+	c.Survived = nil
+	switch {
+	case survived == nil:
+		return ErrOvertaken
+	case lost == nil:
+		return nil
+	case !lost.Continues(*survived) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
+		return errors.New("the manifest does not continue the survivor's catalog")
+	case floor < lost.Below:
+		return ErrOvertaken // Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
+	}
+	c.Revision = max(c.Revision, lost.Revision+1)
+	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
+	c.Segments, c.Merging, c.RetainedFrom = lost.Segments, lost.Merging, lost.RetainedFrom
+	c.raiseBelow(lost.Below)
+	return nil
+}
+
+// raiseBelow makes time cold without counting the points that leave the blocks.
+func (c *Catalog) raiseBelow(bound int64) {
+	if bound <= c.Below {
+		return
+	}
+	c.Below, c.Sealed = bound, max(c.Sealed, bound)
+	c.Blocks = slices.DeleteFunc(slices.Clone(c.Blocks), func(b Block) bool { return b.To <= bound })
+	if len(c.Blocks) > 0 && c.Blocks[0].From < bound {
+		c.Blocks[0].Uncounted = true
+	}
+}

@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"cmp"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A copy of a cluster has the same id, folders and revisions as its original. Only the lineage tells their
+// objects apart: each leader draws a random number, signs its edits and its objects with it, and the catalog
+// remembers which revisions each such writer made.
+
+// KeptEras is how many of the newest eras are remembered in any case, for the sake of late uploads and stale
+// survivors. An object of a forgotten era is taken for a rival's, and so stays until it expires.
+const KeptEras = 32
+
+// Stamp names one revision of one history. Writer 0 stands for the first release, which signed nothing.
+type Stamp struct {
+	Revision uint64 `json:"revision"`
+	Writer   uint64 `json:"writer,string"`
+}
+
+// Era is a run of revisions that one writer made.
+type Era struct {
+	Writer uint64 `json:"writer,string"`
+	First  uint64 `json:"first"`
+	Last   uint64 `json:"last"`
+	// Used is the last revision at which it wrote, or had a live segment.
+	Used uint64 `json:"used"`
+}
+
+// Stamp returns that of the catalog's last revision.
+func (c *Catalog) Stamp() Stamp {
+	if len(c.Lineage) == 0 {
+		return Stamp{Revision: c.Revision}
+	}
+	return Stamp{c.Revision, c.Lineage[len(c.Lineage)-1].Writer}
+}
+
+// eraOf returns the era that made a revision, or nil.
+func (c *Catalog) eraOf(revision uint64) *Era {
+	i, _ := slices.BinarySearchFunc(c.Lineage, revision, func(e Era, revision uint64) int { return cmp.Compare(e.Last, revision) })
+	if i < len(c.Lineage) && c.Lineage[i].First <= revision {
+		return &c.Lineage[i]
+	}
+	return nil
+}
+
+// Committed reports whether this catalog's own log made a revision.
+func (c *Catalog) Committed(s Stamp) bool {
+	if s.Writer == 0 {
+		return s.Revision <= c.Unsigned
+	}
+	era := c.eraOf(s.Revision)
+	return era != nil && era.Writer == s.Writer
+}
+
+// Continues reports whether the catalog is a later state of the history that made a revision.
+func (c *Catalog) Continues(s Stamp) bool { return c.Revision > s.Revision && c.Committed(s) }
+
+// SurvivedAt returns the revision from which a group that was rebuilt at a time must still look for lost
+// history, or nil.
+func (c *Catalog) SurvivedAt(rebuiltAt int64) *Stamp {
+	if c.Survived == nil && rebuiltAt > c.RebuiltAt {
+		return new(c.Stamp())
+	}
+	return c.Survived
+}
+
+// Revision returns that of the segment's intent.
+func (s Segment) Revision() uint64 { return revisionOf(s.Name) }
+
+func revisionOf(segment string) uint64 {
+	digits, _, _ := strings.Cut(path.Base(segment), "-")
+	revision, _ := strconv.ParseUint(digits, 10, 64) // A name without one belongs to no era.
+	return revision
+}
+
+// sign records who made the current revision.
+func (c *Catalog) sign(writer uint64) {
+	c.Lineage = slices.Clone(c.Lineage)
+	if len(c.Lineage) == 0 || c.Stamp().Writer != writer {
+		c.Lineage = append(c.Lineage, Era{Writer: writer, First: c.Revision})
+	}
+	current := &c.Lineage[len(c.Lineage)-1]
+	current.Last, current.Used = c.Revision, c.Revision
+	for _, s := range slices.Concat(c.Segments, c.Merging) {
+		if era := c.eraOf(s.Revision()); era != nil {
+			era.Used = c.Revision
+		}
+	}
+}
+
+// forget drops the eras whose objects were all dead in a catalog that has been swept by, or that had none.
+func (c *Catalog) forget(swept uint64) {
+	if c.Edition == 0 {
+		swept = c.Revision
+	}
+	old := max(0, len(c.Lineage)-KeptEras)
+	c.Lineage = append(slices.DeleteFunc(slices.Clone(c.Lineage[:old]), func(e Era) bool { return e.Used < swept }), c.Lineage[old:]...)
+}

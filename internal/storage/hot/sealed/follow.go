@@ -1,0 +1,160 @@
+package sealed
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
+)
+
+// update calls change with mu held, and then takes as many of the catalog's blocks as are here.
+func (s *Shelf) update(change func()) {
+	s.follow(func(v *Version) *catalog.Catalog {
+		change()
+		return v.Catalog
+	})
+}
+
+// follow is update for a change that may give another catalog.
+func (s *Shelf) follow(change func(*Version) *catalog.Catalog) {
+	s.mu.Lock()
+	old := s.current
+	c := change(old)
+	blocks, sealed := s.closestTo(c)
+	s.current = newVersion(c, blocks, sealed)
+	if sealed > old.Sealed {
+		s.leaveWindow(sealed)
+	}
+	unstaged := s.unstage()
+	s.changed = s.changed || len(unstaged) > 0 || !slices.Equal(blocks, old.Blocks)
+	s.mu.Unlock()
+	// Closing a removed file can take a while.
+	old.Release()
+	release(unstaged)
+}
+
+// leaveWindow also corrects the count of unsealed points, which cannot follow time that goes cold without a block.
+func (s *Shelf) leaveWindow(below int64) {
+	s.cfg.Window.DropBelow(below)
+	open := s.cfg.Window.Snapshot()
+	defer open.Release()
+	if open.Oldest() == math.MaxInt64 {
+		s.unsealed = 0
+	}
+}
+
+// closestTo returns blocks that hold all the replica's points below a bound. Wherever the catalog's own are all here,
+// they take the place of what they were made from.
+func (s *Shelf) closestTo(c *catalog.Catalog) (blocks []*Block, sealed int64) {
+	own := held.Keep(s.current.Blocks, func(b *Block) bool { return b.Info().To > c.Below })
+	sealed, s.surplus = max(s.current.Sealed, c.Below), nil
+	for _, st := range stretches(own, c.Blocks) {
+		named, here := s.findAll(st.named)
+		ready := here && st.to <= c.Sealed
+		if ready && !st.accounted(c.Below) {
+			ready, s.surplus = false, fmt.Errorf("%s has points that the group's catalog lacks, so it is kept", st.own[0].Name)
+		}
+		switch {
+		case ready:
+			blocks, sealed = append(blocks, named...), max(sealed, st.to)
+		case st.to <= sealed:
+			blocks = append(blocks, st.own...)
+		default:
+			// The window gives up only its oldest time, so all later blocks wait for this one.
+			return append(blocks, st.own...), max(sealed, st.from)
+		}
+	}
+	return blocks, max(sealed, c.Sealed)
+}
+
+func (s *Shelf) findAll(named []catalog.Block) (blocks []*Block, all bool) {
+	for _, b := range named {
+		blocks = append(blocks, s.find(b.Name))
+	}
+	return blocks, !slices.Contains(blocks, nil)
+}
+
+// stretch is a range of time that no block of the replica's or the catalog's reaches out of.
+type stretch struct {
+	from, to int64
+	own      []*Block
+	named    []catalog.Block
+}
+
+// stretches cuts two lists of blocks, each in order of time, wherever both allow it.
+func stretches(own []*Block, named []catalog.Block) (all []stretch) {
+	for len(own)+len(named) > 0 {
+		takeOwn := len(named) == 0 || len(own) > 0 && own[0].Info().From <= named[0].From
+		var next catalog.Block
+		if takeOwn {
+			next = own[0].entry()
+		} else {
+			next = named[0]
+		}
+		if len(all) == 0 || all[len(all)-1].to <= next.From {
+			all = append(all, stretch{from: next.From, to: math.MinInt64})
+		}
+		st := &all[len(all)-1]
+		st.to = max(st.to, next.To)
+		if takeOwn {
+			st.own, own = append(st.own, own[0]), own[1:]
+		} else {
+			st.named, named = append(st.named, next), named[1:]
+		}
+	}
+	return all
+}
+
+// accounted reports whether the catalog's blocks have as many points as the replica's. Those that reach into cold
+// time cannot be compared.
+func (st stretch) accounted(cold int64) bool {
+	var spare int64
+	for _, b := range st.named {
+		spare += b.Points
+	}
+	for _, b := range st.own {
+		spare -= b.Info().Rows
+	}
+	return len(st.named) > 0 && (spare >= 0 || st.from < cold)
+}
+
+// unstage returns the staged blocks that have been taken, or that no one will take.
+func (s *Shelf) unstage() (unstaged []*Block) {
+	c := s.current.Catalog
+	wanted := catalog.Names(c.Blocks)
+	for _, in := range c.Intents {
+		wanted = append(wanted, catalog.Names(in.Blocks)...)
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.staged)) {
+		b := s.staged[name]
+		if slices.Contains(s.current.Blocks, b) || !slices.Contains(wanted, name) && !s.claimed[disk.LabelOf(name)] {
+			unstaged = append(unstaged, b)
+			delete(s.staged, name)
+		}
+	}
+	return unstaged
+}
+
+// stage opens a file that has just been made or fetched. The caller has claimed its label.
+func (s *Shelf) stage(name string) (entry catalog.Block, err error) {
+	b, err := s.open(name)
+	var twin []*Block
+	s.update(func() {
+		s.owned[name], s.changed = true, s.changed || err != nil
+		switch {
+		case err != nil:
+		case s.find(name) != nil:
+			entry, twin = b.entry(), []*Block{b}
+		default:
+			entry, s.staged[name], s.written = b.entry(), b, s.written+b.Size
+		}
+	})
+	release(twin)
+	return entry, err
+}
+
+func (s *Shelf) unclaim(label string) { s.update(func() { delete(s.claimed, label) }) }
