@@ -156,7 +156,7 @@ func TestAConnectionGoesToNetHTTPAndComesBack(t *testing.T) {
 				w.post("", "", r.line(fmt.Sprint(i)), http.StatusNoContent, "")
 			}
 		}
-		r.revoked.Store(true)
+		r.revocations.Add(1)
 		w.post("", "", r.line("revoked"), http.StatusUnauthorized, "revoked")
 	})
 }

@@ -49,9 +49,9 @@ type writeRig struct {
 	address  string
 	stop     context.CancelFunc
 	now      time.Time
-	// revoked makes the token "writer" unknown, and looped counts the answers that the loop gives.
-	revoked atomic.Bool
-	looped  atomic.Int64
+	// A revocation makes the token "writer" unknown, and looped counts the answers that the loop gives.
+	revocations atomic.Uint64
+	looped      atomic.Int64
 }
 
 var testCertificates = sync.OnceValue(func() []tls.Certificate {
@@ -63,7 +63,7 @@ var testCertificates = sync.OnceValue(func() []tls.Certificate {
 func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *writeRig {
 	r := &writeRig{portKind: kind, t: t, cluster: routertest.New(sched.Real{}, 2, "m"), registry: prometheus.NewRegistry(), now: time.Now()}
 	guard := &auth.Guard{LoopbackOnly: true, Credentials: &auth.Credentials{}, Tokens: func(hash auth.Hash) (auth.Scope, bool) {
-		if r.revoked.Load() {
+		if r.revocations.Load() > 0 {
 			return "", true
 		}
 		return map[auth.Hash]auth.Scope{auth.HashToken("writer"): auth.Write, auth.HashToken("reader"): auth.Read}[hash], true
@@ -79,7 +79,7 @@ func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *wr
 		config.TLS = &tls.Config{Certificates: testCertificates()}
 	}
 	if kind.loop {
-		config.Recognise = r.counting(handler.PlainWrites(guard))
+		config.Recognise = r.counting(handler.PlainWrites(guard, r.revocations.Load))
 	}
 	for _, adjust := range adjust {
 		adjust(&config)

@@ -71,7 +71,8 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 		// The loop cannot wait for control, so it leaves a token that this node does not know to the handler.
 		known := p.guard
 		known.Tokens = func(hash auth.Hash) (auth.Scope, bool) { return scopeOf(n.Agent.View(), hash), false }
-		port.Queue, port.Cores, port.Recognise, port.Explain = d.queue, cores, handler.PlainWrites(&known), api.ExplainWrite
+		port.Recognise = handler.PlainWrites(&known, func() uint64 { return n.Agent.View().Revision })
+		port.Queue, port.Cores, port.Explain = d.queue, cores, api.ExplainWrite
 	}
 	server, err := front.New(port)
 	if err != nil {

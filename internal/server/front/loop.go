@@ -1,18 +1,19 @@
 package front
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
 const (
-	// While the router keeps a beat, writes wait for it anyway, so a round begins only every roundEvery. One begins
-	// beatLead before each beat. Without a beat, each arrival starts a round.
-	roundEvery, beatLead = 5 * time.Millisecond, 2 * time.Millisecond
+	// retryRound is the longest pause while connections wait for memory.
+	retryRound = 5 * time.Millisecond
 	// readerShare is the part of a round that is worth waking another processor for.
 	readerShare = 2 * time.Millisecond
 	maxEvents   = 1024
@@ -21,6 +22,10 @@ const (
 	// roundBytes bounds what is read of one connection in a round, and is how much is gathered for the queue.
 	roundBytes = 1 << 20
 )
+
+// roundLeads is how long before a beat the rounds begin, while the router keeps one. Writes wait for the beat anyway,
+// and the rounds get shorter so that the last ends in time. Without a beat, each arrival starts a round.
+var roundLeads = []time.Duration{20 * time.Millisecond, 9 * time.Millisecond, 4 * time.Millisecond, 1500 * time.Microsecond}
 
 // The loop reads the connections that send plain writes, all that are ready in each round.
 type loop struct {
@@ -74,7 +79,6 @@ func (l *loop) run() {
 		} else if ready, err = l.poller.wait(events); err != nil {
 			return
 		}
-		start := elapsed()
 		visits = l.find(visits, ready)
 		for len(readers) < crew {
 			readers = append(readers, new(reader))
@@ -89,7 +93,7 @@ func (l *loop) run() {
 		}
 		crew = min(l.server.Cores, 1+int(work/readerShare))
 		if !hurried {
-			l.pause(start, len(visits) > 0)
+			l.pause(len(visits) > 0)
 		}
 	}
 }
@@ -117,16 +121,20 @@ func (l *loop) share(visits []visit, readers []*reader) {
 	others.Wait()
 }
 
-// pause waits until the next round is due. While connections wait for memory, it pauses even without a beat.
-func (l *loop) pause(start time.Duration, waiting bool) {
+// pause waits until the next round is due.
+func (l *loop) pause(waiting bool) {
 	untilBeat, kept := l.server.Queue.NextBeat()
-	if !kept && !waiting {
-		return
+	var pause time.Duration
+	if kept {
+		pause = untilBeat + rpc.BeatLength - roundLeads[0]
+		for _, lead := range slices.Backward(roundLeads) {
+			if lead < untilBeat {
+				pause = untilBeat - lead
+			}
+		}
 	}
-	pause := start + roundEvery - elapsed()
-	// A round that would leave little for the one before the beat is put off until then.
-	if last := untilBeat - beatLead; kept && last > 0 && last < pause+roundEvery/2 {
-		pause = last
+	if waiting && (!kept || pause > retryRound) {
+		pause = retryRound
 	}
 	time.Sleep(pause)
 }
