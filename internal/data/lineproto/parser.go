@@ -18,7 +18,7 @@ import (
 const MaxLineLen = 64 << 10
 
 // padding is how far past a line's newline the parser may read, so that it can load whole words.
-const padding = len(tail{})
+const padding = len(window{})
 
 // AnyUnit stands for the unit that puts a timestamp nearest to the present, whichever line it is on.
 const AnyUnit time.Duration = -1
@@ -86,6 +86,8 @@ func (p *Parser) Next() bool {
 		}
 		switch {
 		case start == end || line[start] == '#':
+			rest := bytes.TrimLeft(p.rest, "\n")
+			p.Line, p.rest = p.Line+len(p.rest)-len(rest), rest
 			continue
 		case end > MaxLineLen:
 			p.Fault, p.Culprit = LongLine, nil
@@ -105,14 +107,17 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 	if fault != 0 {
 		return fault
 	}
-	if i = skipSpaces(s, i); end-i >= maxTail {
+	i = skipSpaces(s, i)
+	if end-i >= maxTail || i < lookBack {
 		return p.parseTail(s, i)
 	}
-	t := (*tail)(s[i:])
+	t := (*window)(s[i-lookBack:])
 	known := &p.dialect.shapes[t.slot(end-i)]
-	if *known != nil && (*known).matches(t) {
-		p.values = noValues
-		if count, ok := (*known).read(t, &p.values); ok && count <= uint64(p.maxCount) {
+	if shape := *known; shape != nil && shape.matches(t) {
+		if shape.sparse {
+			p.values = noValues
+		}
+		if count, ok := shape.read(t, &p.values); ok && count <= uint64(p.maxCount) {
 			p.Time = p.nanoseconds(int64(count))
 			return 0
 		}
@@ -122,7 +127,7 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 		if *known == nil {
 			*known = new(shape)
 		}
-		(*known).learn(s[i:end+1], p.dialect.order[:])
+		(*known).learn(s[i:end+1], p.dialect.order[:], len(p.Values))
 	}
 	return fault
 }
@@ -181,12 +186,10 @@ type literal struct {
 // nothing is a literal that no line has.
 var nothing = literal{words: [2]uint64{1}}
 
-func (l *literal) set(text []byte) {
+func newLiteral(text []byte) literal {
 	var first [16]byte
 	n := copy(first[:], text)
-	l.text = append(l.text[:0], text...)
-	l.words = [2]uint64{word(first[:], 0), word(first[:], 8)}
-	l.masks = [2]uint64{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}
+	return literal{text, [2]uint64{word(first[:], 0), word(first[:], 8)}, [2]uint64{1<<(8*n) - 1, 1<<(8*max(n-8, 0)) - 1}}
 }
 
 // starts reports whether s[i:] starts with the literal.

@@ -8,20 +8,48 @@ import (
 )
 
 // A line's head is its text up to the meter id, and its foot is the tags after the id. The settings are applied only
-// when one of the two differs from the last line's.
+// when one of the two differs from the last line's in more than the values of tags that choose no field.
 
 // A part is a head or a foot, with what its tags come to. Its slices are valid until Reset.
 type part struct {
-	literal
-	fault   Fault // the first setting that it breaks
+	pieces  []literal // its text between those values; none if it is not known
+	start   int       // where in the line the piece that is being learned begins
+	fault   Fault     // the first setting that it breaks
 	culprit []byte
 	tagged  bool                         // it has a tag beside the meter's
 	chosen  [cluster.MaxFieldTags][]byte // its value for each field tag
 }
 
-func (t *part) forget() {
-	t.text, t.fault, t.culprit, t.tagged = t.text[:0], 0, nil, false
+// forget starts to learn a new part, at the given place in its line.
+func (t *part) forget(start int) {
+	t.pieces, t.start, t.fault, t.culprit, t.tagged = t.pieces[:0], start, 0, nil, false
 	clear(t.chosen[:])
+}
+
+// cut ends a piece at one place in the line, and begins the next at another.
+func (t *part) cut(s []byte, end, next int) {
+	t.pieces = append(t.pieces, newLiteral(s[t.start:end]))
+	t.start = next
+}
+
+// match returns where the part ends if s[i:] starts with it, and otherwise 0.
+func (t *part) match(s []byte, i int) int {
+	for n := range t.pieces {
+		if n > 0 {
+			value := i
+			if i = nameEnd(s, i); i == value {
+				return 0
+			}
+		}
+		if !t.pieces[n].starts(s, i) {
+			return 0
+		}
+		i += len(t.pieces[n].text)
+		if n == len(t.pieces)-1 {
+			return i
+		}
+	}
+	return 0
 }
 
 func (t *part) refuse(fault Fault, culprit []byte) {
@@ -44,8 +72,8 @@ func (p *Parser) adopt(settings *cluster.Settings) {
 		p.fields, p.Values, p.dialects = settings.Fields, p.values[:len(settings.Fields)], nil
 	}
 	p.settings, p.Dropped = settings, nil
-	p.head.forget()
-	p.foot.forget()
+	p.head.forget(0)
+	p.foot.forget(0)
 }
 
 func indexOf(names []string, name []byte) int {
@@ -77,10 +105,11 @@ func (p *Parser) takeMeasurement(name []byte) {
 	}
 }
 
-// takeTag applies the settings to a tag that is not the meter's.
-func (p *Parser) takeTag(t *part, key, value []byte) {
+// takeTag applies the settings to a tag that is not the meter's, and reports whether its value matters.
+func (p *Parser) takeTag(t *part, key, value []byte) bool {
 	t.tagged = true
-	switch i := indexOf(p.settings.FieldTags, key); {
+	i := indexOf(p.settings.FieldTags, key)
+	switch {
 	case i >= 0 && t.chosen[i] != nil:
 		t.refuse(RepeatedTag, key)
 	case i >= 0:
@@ -90,6 +119,7 @@ func (p *Parser) takeTag(t *part, key, value []byte) {
 	default:
 		t.refuse(UnknownTag, key)
 	}
+	return i >= 0
 }
 
 // drop notes a name that is not stored, if the cluster keeps a list of those and it is not there yet.
@@ -153,7 +183,7 @@ func (p *Parser) dialectOf(suffix []byte) *dialect {
 	for i, field := range p.settings.Fields {
 		d.keys[i] = nothing
 		if stem(field) > 0 {
-			d.keys[i].set([]byte(field[:stem(field)] + "="))
+			d.keys[i] = newLiteral([]byte(field[:stem(field)] + "="))
 		}
 	}
 	p.dialects = append(p.dialects, d)

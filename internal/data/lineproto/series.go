@@ -15,14 +15,11 @@ const (
 
 // parseSeries reads the measurement and the tags, and returns where they end.
 func (p *Parser) parseSeries(s []byte, i int) (int, Fault) {
-	if len(p.head.text) > 0 && p.head.starts(s, i) {
-		i += len(p.head.text)
-	} else {
-		start, fault := i, Fault(0)
-		if i, fault = p.findMeter(s, i); fault != 0 {
-			return 0, fault
-		}
-		p.head.set(s[start:i])
+	var fault Fault
+	if head := p.head.pieces; len(head) == 1 && head[0].starts(s, i) {
+		i += len(head[0].text)
+	} else if i, fault = p.parseHead(s, i); fault != 0 {
+		return 0, fault
 	}
 	end := plainEnd(s, i)
 	p.Meter = s[i:end]
@@ -37,10 +34,7 @@ func (p *Parser) parseSeries(s []byte, i int) (int, Fault) {
 	if len(p.Meter) > point.MaxMeterLen {
 		return 0, p.blame(LongMeter, p.Meter)
 	}
-	if n := len(p.foot.text); n > 0 && p.foot.starts(s, end) {
-		end += n - 1
-	} else {
-		var fault Fault
+	if s[end] != ' ' || p.foot.tagged {
 		if end, fault = p.parseFoot(s, end); fault != 0 {
 			return 0, fault
 		}
@@ -54,9 +48,12 @@ func (p *Parser) parseSeries(s []byte, i int) (int, Fault) {
 	return end, 0
 }
 
-// findMeter reads a new head, and returns where the meter id starts.
-func (p *Parser) findMeter(s []byte, i int) (int, Fault) {
-	p.head.forget()
+// parseHead returns where the meter id starts.
+func (p *Parser) parseHead(s []byte, i int) (int, Fault) {
+	if end := p.head.match(s, i); end > 0 {
+		return end, 0
+	}
+	p.head.forget(i)
 	p.dialect = nil
 	end := nameEnd(s, i)
 	for s[end] == '=' {
@@ -67,22 +64,32 @@ func (p *Parser) findMeter(s []byte, i int) (int, Fault) {
 	}
 	p.takeMeasurement(p.unescape(s[i:end]))
 	end, found, fault := p.readTags(&p.head, s, end)
-	if !found && fault == 0 {
-		return 0, p.blame(NoMeter, nil)
+	if found {
+		p.head.cut(s, end, end)
+		return end, 0
 	}
-	return end, fault
+	p.head.forget(0)
+	if fault == 0 {
+		fault = p.blame(NoMeter, nil)
+	}
+	return 0, fault
 }
 
-// parseFoot reads a new foot, and returns where it ends. The foot is remembered with the byte after it.
+// parseFoot returns where the foot ends. A foot is learned with the space after it.
 func (p *Parser) parseFoot(s []byte, i int) (int, Fault) {
-	p.foot.forget()
+	if end := p.foot.match(s, i); end > 0 {
+		return end - 1, 0
+	}
+	p.foot.forget(i)
 	p.dialect = nil
 	end, found, fault := p.readTags(&p.foot, s, i)
 	if found {
-		return 0, p.blame(TwoMeters, nil)
+		fault = p.blame(TwoMeters, nil)
 	}
 	if fault == 0 && s[end] == ' ' {
-		p.foot.set(s[i : end+1])
+		p.foot.cut(s, end+1, end+1)
+	} else {
+		p.foot.pieces = p.foot.pieces[:0]
 	}
 	return end, fault
 }
@@ -102,7 +109,9 @@ func (p *Parser) readTags(t *part, s []byte, i int) (end int, atMeter bool, faul
 		if i = nameEnd(s, equals+1); i == equals+1 || s[i] == '=' {
 			return 0, false, p.blame(BadTag, s[start:tokenEnd(s, start)])
 		}
-		p.takeTag(t, key, s[equals+1:i])
+		if !p.takeTag(t, key, s[equals+1:i]) {
+			t.cut(s, equals+1, i)
+		}
 	}
 	return i, false, 0
 }

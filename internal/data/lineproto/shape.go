@@ -12,64 +12,70 @@ import (
 // is valid too, and has its numbers at known places.
 
 const (
-	maxTail   = 255
-	shapeBits = 10 // the parser keeps up to 1<<shapeBits shapes
+	// lookBack is how much of the line before its tail a window holds, so that a word can end at any digit.
+	lookBack = 8
+	// A tail has a shape only if it is shorter than maxTail.
+	maxTail   = 255 - lookBack
+	blockLen  = 32
+	shapeBits = 10 // the parser keeps up to 1<<shapeBits shapes for each dialect
 	digitBits = 0x0f * eachByte
+	// Every digit has this bit, which the signs, points and separators lack.
+	digitMark = 0x10 * eachByte
 )
 
-// A tail is the text from a line's first field on. A whole word can be read at any offset that a byte holds.
-type tail [maxTail + 9]byte
+// A window is the text around a tail. A whole block can be read at any offset that a byte holds.
+type window [256 + blockLen]byte
 
-func (t *tail) word(at uint8) uint64 { return word(t[:], int(at)) }
+func (t *window) word(at uint8) uint64 { return word(t[:], int(at)) }
 
-// slot returns where the shape of a tail of the given length is kept. It hashes one bit of each character,
-// which all digits share and the signs, points and separators lack.
-func (t *tail) slot(length int) uint64 {
+// slot returns where the shape of a tail of the given length is kept. It hashes the digitMark of each character but
+// the last few, which are the timestamp's.
+func (t *window) slot(length int) uint64 {
 	const golden = 0x9e3779b97f4a7c15
 	hash := uint64(length)
-	for at := 0; at+8 <= length; at += 8 {
-		hash = bits.RotateLeft64(hash, 9) + t.word(uint8(at))&(0x10*eachByte)
+	for at := uint8(lookBack); int(at) <= length-lookBack; at += 16 {
+		hash = bits.RotateLeft64(hash, 2) + t.word(at)&digitMark + word(t[:], int(at)+8)&digitMark*2
 	}
 	return hash * golden >> (64 - shapeBits)
 }
 
 type shape struct {
-	words   []pattern
-	last    int // where the last word starts
+	blocks  []block // none if it matches nothing
 	numbers []number
 	stamp   [3]digitRun // the timestamp's last 8 digits, the 8 before them, and the rest
+	sparse  bool        // some of the cluster's fields are missing
 }
 
-// A pattern matches 8 characters. Each of them, xored with text and added to slack, must stay below 0x80.
-type pattern struct{ text, slack uint64 }
+// A block matches blockLen characters, each by the bits of its mask. Of a digit those are the upper four, and read
+// checks the rest.
+type block [blockLen / 8]struct{ mask, text uint64 }
 
-// A digitRun takes adjacent digits from the word at some offset, and moves them to where eightDigits needs them.
+// A digitRun is up to 8 adjacent digits, which end the word at some offset.
 type digitRun struct {
-	mask, shift uint64
-	at          uint8
+	mask uint64
+	at   uint8
 }
 
-// newRun returns the run of the digits from one offset to another, which are followed by more digits.
-func newRun(at, from, to, more int) digitRun {
+// maskOf returns the mask of the digits from one offset to another, in the word that ends at end.
+func maskOf(from, to, end int) uint64 {
 	if from >= to {
-		return digitRun{}
+		return 0
 	}
-	return digitRun{digitBits >> (64 - 8*(to-from)) << (8 * (from - at)), 1 << (8 * (8 - more - (to - at))), uint8(at)}
+	return digitBits << (64 - 8*(to-from)) >> (8 * (end - to))
 }
 
-func (r *digitRun) digits(t *tail) uint64 { return (t.word(r.at) & r.mask) * r.shift }
-
-// A number is one field's value. One of up to 8 digits and points is short, and is read from its runs.
+// A number is one field's value. One of up to 8 digits and points is short, and is read from the word that it ends.
 type number struct {
-	whole, fraction digitRun
-	fractionBits    int   // 8 for each digit
-	sign            int64 // 0 unless the number is short
-	field           uint8
-	start, end      uint8
+	beforePoint, rest uint64 // masks of its digits
+	fractionBits      int    // 8 for each digit
+	sign              int64  // 0 unless the number is short
+	field             uint8
+	at                uint8 // where that word is
+	start, end        uint8
 }
 
 func newNumber(text []byte, start, end int, field uint8) number {
-	n, sign := number{field: field, start: uint8(start), end: uint8(end)}, int64(1)
+	n, sign := number{field: field, start: uint8(lookBack + start), end: uint8(lookBack + end)}, int64(1)
 	if text[start] == '-' {
 		sign, start = -1, start+1
 	}
@@ -78,17 +84,20 @@ func newNumber(text []byte, start, end int, field uint8) number {
 	if text[dot] == '.' {
 		last = skipDigits(text, dot+1)
 	}
-	if decimals := max(last-dot-1, 0); last-start <= 8 && text[last] != 'e' && text[last] != 'E' {
-		n.whole, n.fraction = newRun(start, start, dot, decimals), newRun(start, dot+1, last, 0)
-		n.sign, n.fractionBits = sign, 8*decimals
+	if last-start > 8 || text[last] == 'e' || text[last] == 'E' {
+		return n
+	}
+	n.sign, n.at, n.rest = sign, uint8(last), maskOf(start, dot, last)
+	if last > dot {
+		n.beforePoint, n.rest, n.fractionBits = n.rest, maskOf(dot+1, last, last), 8*(last-dot-1)
 	}
 	return n
 }
 
 // learn makes s the shape of a valid tail, given with its newline, whose fields come in the given order. If
 // the timestamp is negative or overlong, s matches nothing.
-func (s *shape) learn(text []byte, order []uint8) {
-	s.words, s.numbers = s.words[:0], s.numbers[:0]
+func (s *shape) learn(text []byte, order []uint8, fields int) {
+	s.blocks, s.numbers = s.blocks[:0], s.numbers[:0]
 	var free [maxTail]bool // where any digit may stand
 	at := 0
 	for more := true; more; more = text[at] == ',' {
@@ -97,17 +106,18 @@ func (s *shape) learn(text []byte, order []uint8) {
 		s.numbers = append(s.numbers, newNumber(text, start, at, order[len(s.numbers)]))
 		markDigits(text[start:at], free[start:])
 	}
+	s.sparse = len(s.numbers) < fields
 	start := skipSpaces(text, at)
 	end := skipDigits(text, start)
 	if end == start || end-start > safeDigits {
 		return
 	}
 	for i := range s.stamp {
-		from := max(start, end-8*(i+1))
-		s.stamp[i] = newRun(from, from, end-8*i, 0)
+		to := max(start, end-8*i)
+		s.stamp[i] = digitRun{maskOf(max(start, to-8), to, to), uint8(to)}
 	}
 	markDigits(text[start:], free[start:])
-	s.setPatterns(text, free[:])
+	s.setBlocks(text, free[:])
 }
 
 func isDigit(c byte) bool { return c-'0' <= 9 }
@@ -125,50 +135,67 @@ func markDigits(text []byte, marks []bool) {
 	}
 }
 
-// setPatterns covers the text with words. The last one ends with the text, and so may overlap the one before.
-func (s *shape) setPatterns(text []byte, free []bool) {
-	for at := 0; at < len(text) && len(text) >= 8; at += 8 {
-		var p pattern
-		for i, from := 7, min(at, len(text)-8); i >= 0; i-- {
-			c, slack := text[from+i], uint64(0x7f)
-			if free[from+i] {
-				c, slack = '0', 0x7f-9
-			}
-			p = pattern{p.text<<8 | uint64(c), p.slack<<8 | slack}
+func (s *shape) setBlocks(text []byte, free []bool) {
+	for i, c := range text {
+		if i%blockLen == 0 {
+			s.blocks = append(s.blocks, block{})
 		}
-		s.words = append(s.words, p)
+		mask := byte(0xff)
+		if free[i] {
+			mask = 0xf0
+		}
+		w := &s.blocks[i/blockLen][i%blockLen/8]
+		w.mask |= uint64(mask) << (i % 8 * 8)
+		w.text |= uint64(c&mask) << (i % 8 * 8)
 	}
-	s.last = len(text) - 8
 }
 
-// matches reports whether t has the shape.
-func (s *shape) matches(t *tail) bool {
+// matches reports whether the tail has the shape, if what stands for its digits are digits.
+func (s *shape) matches(t *window) bool {
 	var wrong uint64
-	for i, p := range s.words {
-		difference := t.word(uint8(min(8*i, s.last))) ^ p.text
-		wrong |= difference | (difference + p.slack)
+	at := uint8(lookBack)
+	for i := range s.blocks {
+		b, text := &s.blocks[i], (*[blockLen]byte)(t[at:])
+		wrong |= (word(text[:], 0)&b[0].mask ^ b[0].text) | (word(text[:], 8)&b[1].mask ^ b[1].text) |
+			(word(text[:], 16)&b[2].mask ^ b[2].text) | (word(text[:], 24)&b[3].mask ^ b[3].text)
+		at += blockLen
 	}
-	return wrong&highBits == 0 && len(s.words) > 0
+	return wrong == 0 && len(s.blocks) > 0
 }
 
-// read stores the values of a tail that matches, and returns its timestamp's count. It fails if a number is
-// out of range.
-func (s *shape) read(t *tail, values *[point.MaxFields]point.Value) (count uint64, ok bool) {
+// read stores the values of a tail that matches, and returns its timestamp's count. It fails if a number is out of
+// range, or has one of the six characters that follow the digits in ASCII.
+func (s *shape) read(t *window, values *[point.MaxFields]point.Value) (count uint64, ok bool) {
+	const pastNine = 6 * eachByte // carries into the digitMark
+	low, middle, high := t.word(s.stamp[0].at)&s.stamp[0].mask, t.word(s.stamp[1].at)&s.stamp[1].mask, t.word(s.stamp[2].at)&s.stamp[2].mask
+	carries, long := (low+pastNine)|(middle+pastNine)|(high+pastNine), false
+	count = eightDigits(low) + 1e8*eightDigits(middle) + 1e16*fourDigits(uint32(high>>32))
 	for i := range s.numbers {
 		n := &s.numbers[i]
-		digits := n.whole.digits(t) | n.fraction.digits(t)
+		text := t.word(n.at)
+		digits := text&n.beforePoint<<8 | text&n.rest
 		if n.sign <= 0 && digits == 0 {
-			// The number is not short, or is a negative zero, which is no decimal.
-			var fault Fault
-			if values[n.field], fault = parseNumber(t[n.start:n.end]); fault != 0 {
-				return 0, false
-			}
+			long = true
 			continue
 		}
+		carries |= digits + pastNine
 		zeros := min(bits.LeadingZeros64(digits|1)&^7, n.fractionBits)
 		values[n.field%point.MaxFields] = point.FromReduced(n.sign*int64(eightDigits(digits<<(zeros&63))), (n.fractionBits-zeros)>>3)
 	}
-	return eightDigits(s.stamp[0].digits(t)) + 1e8*eightDigits(s.stamp[1].digits(t)) + 1e16*eightDigits(s.stamp[2].digits(t)), true
+	return count, carries&digitMark == 0 && (!long || s.readLong(t, values))
+}
+
+// readLong stores the values that read leaves: those that are not short, and negative zeros, which are no decimals.
+func (s *shape) readLong(t *window, values *[point.MaxFields]point.Value) bool {
+	for i := range s.numbers {
+		if n := &s.numbers[i]; n.sign <= 0 && t.word(n.at)&(n.beforePoint|n.rest) == 0 {
+			var fault Fault
+			if values[n.field], fault = parseNumber(t[n.start:n.end]); fault != 0 {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // eightDigits returns the number whose decimal digits are the bytes of a word, the first one lowest.
@@ -176,4 +203,9 @@ func eightDigits(digits uint64) uint64 {
 	pairs := digits * (10<<8 + 1) >> 8 & 0x00ff00ff00ff00ff
 	fours := pairs * (100<<16 + 1) >> 16 & 0x0000ffff0000ffff
 	return fours * (10000<<32 + 1) >> 32
+}
+
+func fourDigits(digits uint32) uint64 {
+	pairs := digits * (10<<8 + 1) >> 8 & 0x00ff00ff
+	return uint64(pairs * (100<<16 + 1) >> 16)
 }
