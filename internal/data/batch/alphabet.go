@@ -54,11 +54,14 @@ func pack(text []byte) bool {
 }
 
 // appendUnpacked appends the text of the given length that pack turned into data.
-func appendUnpacked(dst, data []byte, textLen int) []byte {
+func (s *scratch) appendUnpacked(dst, data []byte, textLen int) []byte {
 	letters, places := alphabet(data), data[alphabetLen:packedLen(textLen)]
-	var pairs [256]uint16
-	for both := range pairs {
-		pairs[both] = uint16(letters[both&15]) | uint16(letters[both>>4])<<8
+	pairs := &s.pairs
+	if letters != s.letters {
+		s.letters = letters
+		for both := range pairs {
+			pairs[both] = uint16(letters[both&15]) | uint16(letters[both>>4])<<8
+		}
 	}
 	start := len(dst)
 	dst = extend(dst, 2*len(places))

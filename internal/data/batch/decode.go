@@ -75,60 +75,69 @@ func (p *Points) AddSegment(data []byte) ([]byte, error) {
 	case int(data[1]) != p.Fields || p.Fields > point.MaxFields:
 		return nil, fmt.Errorf("batch: a segment has %d fields, not %d", data[1], p.Fields)
 	}
-	var buffer [maxSegmentPoints]int64
-	numbers, prefixLen := buffer[:int(data[2])+1], int(data[3])
-	first := p.Len()
-	p.Partitions, p.Times = extend(p.Partitions, len(numbers)), extend(p.Times, len(numbers))
-	p.Values = extend(p.Values, len(numbers)*p.Fields)
+	rows, prefixLen, first := int(data[2])+1, int(data[3]), p.Len()
+	p.Partitions, p.Times, p.Values = extend(p.Partitions, rows), extend(p.Times, rows), extend(p.Values, rows*p.Fields)
 
-	data, _ = readColumn(data[headerLen:], numbers)
-	for i, partition := range numbers {
-		p.Partitions[first+i] = uint32(partition)
-	}
-	data, millis := readColumn(data, p.Times[first:])
-	if millis {
-		for i := first; i < len(p.Times); i++ {
-			p.Times[i] *= millisecond
-		}
-	}
+	partitions, _, data := openColumn(data[headerLen:], rows)
+	readPartitions(partitions, p.Partitions[first:])
+	times, millis, data := openColumn(data, rows)
+	readTimes(times, p.Times[first:], int64(1+bit(millis)*(millisecond-1)))
 	for field := range p.Fields {
-		data = readValues(data, p.Values[first*p.Fields+field:], p.Fields, numbers)
+		data = readValues(data, rows, p.Values[first*p.Fields+field:], p.Fields)
 	}
-	data, packed := readColumn(data, numbers)
+	lengths, packed, data := openColumn(data, rows)
 	if data == nil {
 		return nil, errTruncated
 	}
-	return p.decodeMeters(data, prefixLen, numbers, packed)
+	return p.decodeMeters(data, prefixLen, lengths, rows, packed)
+}
+
+func readPartitions(c column, into []uint32) {
+	for i := range into {
+		into[i] = uint32(c.at(i))
+	}
+}
+
+func readTimes(c column, into []int64, unit int64) {
+	for i := range into {
+		into[i] = c.at(i) * unit
+	}
 }
 
 // readValues reads a column into every stride-th value.
-func readValues(data []byte, values []point.Value, stride int, numbers []int64) []byte {
-	data, decimals := readColumn(data, numbers)
-	for i, n := range numbers {
-		v := point.Value(n)
-		if decimals {
-			if v = point.FromReduced(n>>scaleBits, int(n&missingScale)); n == missingScale {
-				v = point.Missing
-			}
+func readValues(data []byte, rows int, values []point.Value, stride int) []byte {
+	c, decimals, rest := openColumn(data, rows)
+	if decimals {
+		readDecimals(c, rows, values, stride)
+		return rest
+	}
+	for i := range rows {
+		values[i*stride] = point.Value(c.at(i))
+	}
+	return rest
+}
+
+func readDecimals(c column, rows int, values []point.Value, stride int) {
+	for i := range rows {
+		n := c.at(i)
+		v := point.FromReduced(n>>scaleBits, int(n&missingScale))
+		if n == missingScale {
+			v = point.Missing
 		}
 		values[i*stride] = v
 	}
-	return data
 }
 
 // decodeMeters appends the ids of the given lengths, and returns what follows the segment.
-func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64, packed bool) ([]byte, error) {
+func (p *Points) decodeMeters(data []byte, prefixLen int, lengths column, rows int, packed bool) ([]byte, error) {
 	first, start := len(p.IDEnds), len(p.IDs)
-	p.IDEnds = extend(p.IDEnds, len(lengths))
-	end := start
-	for i, length := range lengths {
-		if length < int64(max(1, prefixLen)) || length > point.MaxMeterLen {
-			return nil, errLength
-		}
-		end += int(length)
-		p.IDEnds[first+i] = uint32(end)
+	p.IDEnds = extend(p.IDEnds, rows)
+	ends := p.IDEnds[first:]
+	shortest, longest := readEnds(lengths, ends, uint32(start))
+	if shortest < int64(max(1, prefixLen)) || longest > point.MaxMeterLen {
+		return nil, errLength
 	}
-	textLen := end - start - len(lengths)*prefixLen
+	textLen := int(ends[rows-1]) - start - rows*prefixLen
 	size := prefixLen + textLen
 	if packed {
 		size = prefixLen + packedLen(textLen)
@@ -137,27 +146,65 @@ func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64, packe
 		return nil, errTruncated
 	}
 	prefix, text := data[:prefixLen], data[prefixLen:size]
+	if p.scratch == nil {
+		p.scratch = new(scratch)
+	}
+	s := p.scratch
 	switch {
 	case prefixLen == 0 && packed:
-		p.IDs = appendUnpacked(p.IDs, text, textLen)
+		p.IDs = s.appendUnpacked(p.IDs, text, textLen)
 	case prefixLen == 0:
 		p.IDs = append(p.IDs, text...)
 	case packed:
-		p.text = appendUnpacked(p.text[:0], text, textLen)
-		p.IDs = appendPrefixed(p.IDs, prefix, p.text, lengths)
+		s.text = s.appendUnpacked(s.text[:0], text, textLen)
+		p.IDs = s.appendPrefixed(p.IDs, prefix, ends, int(longest))
 	default:
-		p.IDs = appendPrefixed(p.IDs, prefix, text, lengths)
+		s.text = append(s.text[:0], text...)
+		p.IDs = s.appendPrefixed(p.IDs, prefix, ends, int(longest))
 	}
 	return data[size+padLen:], nil
 }
 
-// appendPrefixed appends ids of the given lengths, each of which is the prefix and then the next part of text.
-func appendPrefixed(ids, prefix, text []byte, lengths []int64) []byte {
-	for _, length := range lengths {
-		n := int(length) - len(prefix)
-		ids, text = appendShort(appendShort(ids, prefix), text[:n]), text[n:]
+// readEnds adds up a column of lengths.
+func readEnds(c column, ends []uint32, end uint32) (shortest, longest int64) {
+	shortest, longest = c.at(0), c.at(0)
+	for i := range ends {
+		length := c.at(i)
+		shortest, longest, end = min(shortest, length), max(longest, length), end+uint32(length)
+		ends[i] = end
 	}
-	return ids
+	return shortest, longest
+}
+
+// scratch is what decoding keeps from one segment to the next.
+type scratch struct {
+	text    []byte // the rests of a segment's ids
+	letters alphabet
+	pairs   [256]uint16 // the two letters that each packed byte stands for
+}
+
+// appendPrefixed appends the ids with the given ends, each of which is the prefix and then the next part of the text.
+func (s *scratch) appendPrefixed(ids, prefix []byte, ends []uint32, longest int) []byte {
+	at, last := len(ids), int(ends[len(ends)-1])
+	s.text, ids = slices.Grow(s.text, shortLen), extend(ids, last-at+shortLen)
+	text := s.text[:cap(s.text)]
+	if len(prefix) > shortLen || longest-len(prefix) > shortLen {
+		for _, end := range ends {
+			at += copy(ids[at:], prefix)
+			text, at = text[copy(ids[at:end], text):], int(end)
+		}
+		return ids[:last]
+	}
+	var head [shortLen]byte
+	copy(head[:], prefix)
+	read := 0
+	for _, end := range ends {
+		moveShort(ids[at:], head[:])
+		at += len(prefix)
+		moveShort(ids[at:], text[read:])
+		read, at = read+int(end)-at, int(end)
+	}
+	return ids[:last]
 }
 
 // canonical reports whether v is finite, and the one Value that stands for its float.

@@ -1,6 +1,11 @@
 package batch
 
 import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
@@ -49,35 +54,30 @@ func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point
 	}
 }
 
+// columns holds the space in which a column is worked out.
+var columns = sync.Pool{New: func() any { return new([maxSegmentPoints]int64) }}
+
 func appendSegment(dst []byte, p *Points) []byte {
-	var buffer [maxSegmentPoints]int64
-	numbers, prefix := buffer[:p.Len()], p.Meter(0)
-	for i := 1; i < len(numbers) && len(prefix) > 0; i++ {
-		prefix = prefix[:point.SharedPrefix(prefix, p.Meter(i))]
-	}
+	buffer := columns.Get().(*[maxSegmentPoints]int64)
+	defer columns.Put(buffer)
+	numbers, prefix := buffer[:p.Len()], p.sharedPrefix()
 	dst = append(dst, version, byte(p.Fields), byte(len(numbers)-1), byte(len(prefix)))
 
-	for i, partition := range p.Partitions {
+	for i, partition := range p.Partitions[:len(numbers)] {
 		numbers[i] = int64(partition)
 	}
-	dst = appendTimes(appendColumn(dst, numbers, false), p.Times, numbers)
+	dst = appendTimes(appendColumn(dst, numbers), p.Times, numbers)
 	for field := range p.Fields {
 		dst = appendValues(dst, p.Values[field:], p.Fields, numbers)
 	}
 	start := uint32(0)
-	for i, end := range p.IDEnds {
+	for i, end := range p.IDEnds[:len(numbers)] {
 		numbers[i], start = int64(end-start), end
 	}
 	flagAt := len(dst)
-	dst = append(appendColumn(dst, numbers, false), prefix...)
+	dst = append(appendColumn(dst, numbers), prefix...)
 	textAt := len(dst)
-	if len(prefix) == 0 {
-		dst = append(dst, p.IDs...)
-	} else {
-		for i := range numbers {
-			dst = appendShort(dst, p.Meter(i)[len(prefix):])
-		}
-	}
+	dst = p.appendRests(dst, len(prefix))
 	if text := dst[textAt:]; pack(text) {
 		dst = dst[:textAt+packedLen(len(text))]
 		dst[flagAt] |= flagBit
@@ -85,32 +85,82 @@ func appendSegment(dst []byte, p *Points) []byte {
 	return append(dst, make([]byte, padLen)...)
 }
 
-func appendTimes(dst []byte, times, numbers []int64) []byte {
-	for i, time := range times {
-		if numbers[i] = time / millisecond; numbers[i]*millisecond != time {
-			return appendColumn(dst, times, false)
+// sharedPrefix returns what all the ids begin with. Most ids only have to be seen to begin with it too.
+func (p *Points) sharedPrefix() []byte {
+	const known = 16
+	p.IDs = slices.Grow(p.IDs, shortLen)
+	ids, prefix := p.IDs[:cap(p.IDs)], p.Meter(0)
+	low, high := binary.LittleEndian.Uint64(ids), binary.LittleEndian.Uint64(ids[8:])
+	var lowMask, highMask uint64
+	for i := 1; i < len(p.IDEnds) && len(prefix) > 0; i++ {
+		start, end := p.IDEnds[i-1], p.IDEnds[i]
+		id := (*[known]byte)(ids[start:])
+		differs := (binary.LittleEndian.Uint64(id[:])^low)&lowMask | (binary.LittleEndian.Uint64(id[8:])^high)&highMask
+		if differs != 0 || int(end-start) < len(prefix) || len(prefix) > known || i == 1 {
+			prefix = prefix[:point.SharedPrefix(prefix, ids[start:end])]
+			lowMask, highMask = 1<<(8*len(prefix))-1, 1<<(8*max(len(prefix)-8, 0))-1
 		}
 	}
-	return appendColumn(dst, numbers, true)
+	return prefix
+}
+
+// appendRests appends what each id has after the prefix. The ids must have shortLen of spare capacity.
+func (p *Points) appendRests(dst []byte, prefixLen int) []byte {
+	if prefixLen == 0 {
+		return append(dst, p.IDs...)
+	}
+	at, ids, start := len(dst), p.IDs[:cap(p.IDs)], 0
+	dst = extend(dst, len(p.IDs)+shortLen)
+	for _, end := range p.IDEnds {
+		n := int(end) - start - prefixLen
+		if n <= shortLen {
+			moveShort(dst[at:], ids[start+prefixLen:])
+		} else {
+			copy(dst[at:], ids[start+prefixLen:end])
+		}
+		at, start = at+n, int(end)
+	}
+	return dst[:at]
+}
+
+func appendTimes(dst []byte, times, numbers []int64) []byte {
+	lowest, highest := int64(math.MaxInt64), int64(math.MinInt64)
+	for i, time := range times[:len(numbers)] {
+		n := time / millisecond
+		if n*millisecond != time {
+			return appendColumn(dst, times)
+		}
+		numbers[i], lowest, highest = n, min(lowest, n), max(highest, n)
+	}
+	return appendBounded(dst, numbers, lowest, highest, true)
 }
 
 // appendValues appends the column of every stride-th value.
 func appendValues(dst []byte, values []point.Value, stride int, numbers []int64) []byte {
-	for i := range numbers {
-		mantissa, scale, decimal := values[i*stride].Decimal()
-		switch {
-		case decimal && scale < missingScale:
-			numbers[i] = mantissa<<scaleBits | int64(scale)
-		case values[i*stride] == point.Missing:
-			numbers[i] = missingScale
-		default:
-			for i := range numbers {
-				numbers[i] = int64(values[i*stride])
-			}
-			return appendColumn(dst, numbers, false)
-		}
+	if lowest, highest, ok := decimals(values, stride, numbers); ok {
+		return appendBounded(dst, numbers, lowest, highest, true)
 	}
-	return appendColumn(dst, numbers, true)
+	for i := range numbers {
+		numbers[i] = int64(values[i*stride])
+	}
+	return appendColumn(dst, numbers)
+}
+
+// decimals fills numbers from every stride-th value, unless one is neither a decimal nor missing.
+func decimals(values []point.Value, stride int, numbers []int64) (lowest, highest int64, ok bool) {
+	lowest, highest = math.MaxInt64, math.MinInt64
+	for i := range numbers {
+		mantissa, scale := values[i*stride].Parts()
+		n := mantissa<<scaleBits | int64(scale)
+		if scale >= missingScale {
+			if values[i*stride] != point.Missing {
+				return 0, 0, false
+			}
+			n = missingScale
+		}
+		numbers[i], lowest, highest = n, min(lowest, n), max(highest, n)
+	}
+	return lowest, highest, true
 }
 
 // Encode appends the encoding of all of p to dst.

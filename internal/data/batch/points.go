@@ -12,7 +12,7 @@ type Points struct {
 	Values     []point.Value // point i has Values[i*Fields : (i+1)*Fields]
 	IDs        []byte        // the meter ids, end to end
 	IDEnds     []uint32      // where each point's id ends in IDs
-	text       []byte        // scratch space for decoding
+	scratch    *scratch
 }
 
 // Len returns the number of points.
@@ -52,5 +52,5 @@ func (p *Points) Truncate(n int) {
 	if n > 0 {
 		idBytes = p.IDEnds[n-1]
 	}
-	*p = Points{p.Fields, p.Partitions[:n], p.Times[:n], p.Values[:n*p.Fields], p.IDs[:idBytes], p.IDEnds[:n], p.text}
+	*p = Points{p.Fields, p.Partitions[:n], p.Times[:n], p.Values[:n*p.Fields], p.IDs[:idBytes], p.IDEnds[:n], p.scratch}
 }

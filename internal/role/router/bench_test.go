@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,13 +16,23 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// sink is a cluster that accepts everything at no cost.
-type sink struct{ *routertest.Cluster }
+// sink is a cluster that accepts everything at no cost but that of counting it.
+type sink struct {
+	*routertest.Cluster
+	points *batch.Points
+	mu     *sync.Mutex
+}
 
-func (sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) ([]byte, error) {
-	var points batch.Points
-	err := points.Decode(slices.Concat(body...), 3)
-	return batch.Answer{Points: points.Len(), Credit: batch.LeastCredit}.Append(nil), err
+func (s sink) CallGroup(_ timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.points.Reset(3)
+	for _, rest := range body {
+		for len(rest) > 0 && err == nil {
+			rest, err = s.points.AddSegment(rest)
+		}
+	}
+	return batch.Answer{Points: s.points.Len(), Credit: batch.LeastCredit}.Append(nil), err
 }
 
 // BenchmarkWrite times all that a router does between HTTP and the network, with 2,000 partitions.
@@ -40,7 +51,7 @@ func BenchmarkWrite(b *testing.B) {
 			cuts[i] = shape.id(rng.IntN(800))
 		}
 		slices.Sort(cuts)
-		r := New(sched.Real{}, sink{routertest.New(sched.Real{}, 3, slices.Compact(cuts)...)}, runtime.GOMAXPROCS(0))
+		r := New(sched.Real{}, sink{routertest.New(sched.Real{}, 3, slices.Compact(cuts)...), new(batch.Points), new(sync.Mutex)}, runtime.GOMAXPROCS(0))
 		var texts [bodies][]byte
 		for i := range points * bodies {
 			texts[i%bodies] = fmt.Appendf(texts[i%bodies], "reading,meter=%s voltage=%.1f,load=%.3f,temperature=%.1f %d\n", shape.id(i%bodies*97),

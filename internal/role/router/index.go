@@ -22,7 +22,9 @@ type index[T any] struct {
 	// tree is a B-tree of keys, root first. Node n of a tier holds the lowest key of each of the fanOut nodes
 	// from n*fanOut on in the next tier. The first key is 0, and spare places hold one above all others.
 	tree [][][fanOut]uint64
-	// For each key of the last tier: the value of the last range whose start has that key or a lower one, and
+	// keys are those of the last tier, and then one above all others.
+	keys []uint64
+	// For each of them: the value of the last range whose start has that key or a lower one, and
 	// the next level if the starts with that key go on.
 	values []T
 	deeper []*index[T]
@@ -56,38 +58,50 @@ func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] 
 		}
 		x.tree = slices.Insert(x.tree, 0, tier)
 	}
+	x.keys = slices.Concat(keys, []uint64{math.MaxUint64})
 	return x
 }
 
-// A trail is the way from the top of one index to the level that the last look-up reached. A collector's ids
-// usually share a prefix, so the next look-up can follow it without a search.
-type trail[T any] []turn[T]
+// A trail is the way from the top of one index to the range that the last look-up reached. A collector's ids
+// usually share a prefix, and often a range, so the next look-up can follow it without a search.
+type trail[T any] struct {
+	turns []turn[T]
+	// At the level after the last turn, the span keys from low on have the value at a place.
+	low, span, place uint64
+}
 
 type turn[T any] struct {
 	key    uint64
 	deeper *index[T]
 }
 
+func (t *trail[T]) reset() { t.turns, t.span = t.turns[:0], 0 }
+
 // find returns the value of the range that holds id, without reading it.
 func (x *index[T]) find(id []byte, t *trail[T]) *T {
 	for depth := 0; ; depth, id = depth+1, id[stride:] {
 		key, at := point.LeadKey(id), uint64(0)
-		if depth < len(*t) && (*t)[depth].key == key {
-			x = (*t)[depth].deeper
+		if depth == len(t.turns) {
+			if key-t.low < t.span {
+				return &x.values[t.place]
+			}
+		} else if t.turns[depth].key == key {
+			x = t.turns[depth].deeper
 			continue
 		}
-		var node *[fanOut]uint64
 		for _, tier := range x.tree {
-			node = &tier[at]
+			node := &tier[at]
 			higher := countHigher(countHigher(countHigher(countHigher(0, node[1], key), node[2], key), node[3], key), node[4], key)
 			higher += countHigher(countHigher(countHigher(0, node[5], key), node[6], key), node[7], key)
 			at = at*fanOut + fanOut - 1 - higher
 		}
-		if node[at%fanOut] != key || x.deeper[at] == nil {
+		t.turns = t.turns[:depth]
+		if x.keys[at] != key || x.deeper[at] == nil {
+			t.low, t.span, t.place = x.keys[at]+1, x.keys[at+1]-x.keys[at]-1, at
 			return &x.values[at]
 		}
 		x = x.deeper[at]
-		*t = append((*t)[:depth], turn[T]{key, x})
+		t.turns, t.span = append(t.turns, turn[T]{key, x}), 0
 	}
 }
 

@@ -113,7 +113,8 @@ func (p *pass) finish() {
 	for _, c := range chains {
 		p.send(p.layout.groups[c.group], c, now)
 	}
-	p.request, p.view, p.layout, p.trail = nil, nil, nil, p.trail[:0]
+	p.request, p.view, p.layout = nil, nil, nil
+	p.trail.reset()
 	passes.Put(p)
 }
 
