@@ -61,6 +61,8 @@ type Change struct {
 
 // Status is the health of a cluster.
 type Status struct {
+	// Health is ok, degraded or failing. Problems says why, with the worst first.
+	Health string `json:"health"`
 	// Settled means that every partition has all its replicas, caught up.
 	Settled bool         `json:"settled"`
 	Nodes   []NodeStatus `json:"nodes"`
@@ -83,7 +85,7 @@ type NodeStatus struct {
 	Roles []string `json:"roles"`
 	Zone  string   `json:"zone,omitempty"`
 	HTTP  string   `json:"http"`
-	// State is up, down, catching_up, retiring or retired.
+	// State is up, down, catching_up, retiring or retired, or unknown while control cannot be reached.
 	State         string `json:"state"`
 	ControlLeader bool   `json:"control_leader"`
 	PointsApplied uint64 `json:"points_applied"`

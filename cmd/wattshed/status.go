@@ -74,8 +74,9 @@ func describeStatus(out io.Writer, status client.Status) {
 	} else {
 		fmt.Fprintln(out, "Not settled: some partition lacks a replica, or one is catching up.")
 	}
+	fmt.Fprintf(out, "Health: %s\n", status.Health)
 	for _, problem := range status.Problems {
-		fmt.Fprintln(out, problem.Message)
+		fmt.Fprintf(out, "  %s: %s\n", problem.Kind, problem.Message)
 	}
 	describeDropping(out, status.Dropping)
 }

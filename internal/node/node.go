@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/control"
+	"github.com/veltra-grid/wattshed/internal/role/health"
 	"github.com/veltra-grid/wattshed/internal/role/store"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -42,6 +43,7 @@ type Node struct {
 	Agent *member.Agent
 	Store *store.Store    // nil without the role
 	Host  *consensus.Host // nil on a node that is only a router
+	Probe *health.Probe   // nil on a node that is no router
 
 	cfg     Config
 	control *control.Service
@@ -66,6 +68,9 @@ func Start(cfg Config) (*Node, error) {
 		if err := n.startReplicas(); err != nil {
 			return nil, err
 		}
+	}
+	if cfg.Identity.Has(cluster.Router) {
+		n.Probe = health.Start(agent)
 	}
 	cfg.Runtime.Go(func() { agent.KeepReporting(n.report) })
 	return n, nil
@@ -142,8 +147,12 @@ func (n *Node) report() *cluster.Report {
 		n.Store.Describe(report)
 	}
 	n.measure(report)
+	report.Problems = append(report.Problems, n.Probe.Problems()...)
 	return report
 }
+
+// Status returns the health of the cluster, with or without control.
+func (n *Node) Status() (*cluster.Status, error) { return health.Status(n.Agent, n.Probe.Problems()) }
 
 // Ready returns why the node cannot do its job yet, or nil.
 func (n *Node) Ready() error {
@@ -154,8 +163,8 @@ func (n *Node) Ready() error {
 	if record := view.Node(id.Name); record == nil || record.Disk != id.Disk {
 		return errors.New("the node has not joined the cluster on this disk yet")
 	}
-	if id.Has(cluster.Router) && !n.Agent.Live() {
-		return errors.New("the router has no current horizon")
+	if err := n.Probe.Ready(); err != nil {
+		return err
 	}
 	for _, group := range view.Groups {
 		for _, m := range group.Members {

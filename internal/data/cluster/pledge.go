@@ -95,11 +95,19 @@ func (v *View) Sure(p *timeline.Partition) int64 {
 	if v.extension == nil {
 		return v.Clock.Horizon
 	}
-	bound := v.extension.groups[p.Group]
+	bound := v.Pledged(p.Group)
 	if threshold, ok := v.extension.fenced[p.ID]; ok {
 		bound = min(bound, threshold)
 	}
 	return max(v.Clock.Horizon, bound)
+}
+
+// Pledged returns the bound below which the pledges in v vouch for a group's partitions that have no fence, or the horizon.
+func (v *View) Pledged(group timeline.GroupID) int64 {
+	if v.extension == nil || int(group) >= len(v.extension.groups) {
+		return v.Clock.Horizon
+	}
+	return max(v.Clock.Horizon, v.extension.groups[group])
 }
 
 // Unended reports whether the pledges in v show that p, which is open in v, had no end below a time at the

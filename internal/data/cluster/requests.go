@@ -96,6 +96,7 @@ const (
 	CatchingUp State = "catching_up"
 	Retiring   State = "retiring"
 	Retired    State = "retired"
+	Unknown    State = "unknown" // control, which would know, cannot be reached
 )
 
 // ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.

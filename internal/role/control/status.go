@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -105,7 +104,7 @@ func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) clust
 	return cluster.Up
 }
 
-// problemsOf lists what control and the nodes have found wrong, each thing once.
+// problemsOf lists what control and the nodes have found wrong.
 func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problems []cluster.Problem) {
 	for _, sentence := range view.ClockTrouble() {
 		problems = append(problems, cluster.Problem{Kind: "clock", Message: sentence})
@@ -113,8 +112,5 @@ func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problem
 	for _, report := range reports {
 		problems = append(problems, report.Problems...)
 	}
-	slices.SortFunc(problems, func(a, b cluster.Problem) int {
-		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Message, b.Message))
-	})
-	return slices.Compact(problems)
+	return slices.Concat(problems, nodeProblems(view, reports), groupProblems(view, reports))
 }

@@ -53,6 +53,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
+	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
 	agent.Endpoint.HandleBlocking(rpc.KindSalvage, s.serveSalvage)
 	agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
@@ -103,6 +104,7 @@ func (s *Store) machine(group timeline.GroupID) *machine {
 func (s *Store) Describe(report *cluster.Report) {
 	report.PointsApplied, report.Pledge = s.host.Tally(), s.witness.pledge()
 	report.Pledge.Fences = nil
+	report.Problems = append(report.Problems, s.overdueWork()...)
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		if m := s.machine(r.Group); m != nil {

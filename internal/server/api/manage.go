@@ -17,12 +17,11 @@ type manager struct {
 	prepareBucket func(url string) error
 }
 
-// ManageRoutes form the cluster, report its health, and change its settings and members.
+// ManageRoutes form the cluster, and change its settings and members.
 func ManageRoutes(control Control, prepareBucket func(url string) error) []Route {
 	m := manager{control, prepareBucket}
 	return []Route{
 		{"POST /v1/init", auth.Admin, answerJSON(http.StatusOK, m.form)},
-		{"GET /v1/status", auth.Read, answerJSON(http.StatusOK, m.status)},
 		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, m.retire)},
 		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
 		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},
@@ -42,20 +41,6 @@ func (m manager) form(r *http.Request) (any, error) {
 		}
 	}
 	return request.Settings, m.control.Init(request)
-}
-
-func (m manager) status(*http.Request) (any, error) {
-	status, err := m.control.Status()
-	if err != nil {
-		return nil, err
-	}
-	view := m.control.View()
-	problems := append([]cluster.Problem{}, status.Problems...)
-	answer := map[string]any{"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(), "problems": problems}
-	if len(view.Settings.Dropping) > 0 {
-		answer["dropping"] = view.Settings.Dropping
-	}
-	return answer, nil
 }
 
 func (m manager) retire(r *http.Request) (any, error) {

@@ -537,8 +537,9 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [settled, nodes, time, problems]
+      required: [health, settled, nodes, time, problems]
       properties:
+        health: {type: string, enum: [ok, degraded, failing]}
         settled: *flag
         dropping: *dropping
         nodes: {type: array, items: {$ref: "#/components/schemas/Node"}}
@@ -555,7 +556,7 @@ components:
         http: *text
         leads: {type: integer, description: How many data groups it leads}
         maintenance_until: {type: string, format: date-time}
-        state: {type: string, enum: [up, down, catching_up, retiring, retired]}
+        state: {type: string, enum: [up, down, catching_up, retiring, retired, unknown]}
         control_leader: *flag
         points_applied: *integer
     TokenGrant:

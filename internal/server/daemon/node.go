@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/role/health"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -110,9 +111,10 @@ func (p *process) startNode(config NodeConfig) (*node.Node, error) {
 // nodeRoutes starts what the roles serve over HTTP, and registers its metrics.
 func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []api.Route {
 	p.collect(func(m metrics) { nodeMetrics(m, n) })
+	p.collect(func(m metrics) { healthMetrics(m, n) })
 	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
-		api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
+		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
 		api.ManageRoutes(n.Agent, func(url string) error { return p.prepareBucket(n.Agent, url) }))
 	if slices.Contains(roles, cluster.Control) {
 		p.collect(func(m metrics) { controlMetrics(m, n.Agent.View()) })
@@ -126,6 +128,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		writer, reader := router.New(n.Agent.Runtime, n.Agent, cores), query.NewReader(n.Agent.Runtime, n.Agent)
 		writer.JoinRelays(n.Agent.Endpoint)
 		n.CountLines(writer.Lines)
+		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = slices.Concat(routes, door.writeRoutes(writer, ready), api.ReadRoutes(reader), console.Routes())
 	}

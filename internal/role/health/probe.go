@@ -1,0 +1,233 @@
+// Package health finds out what callers meet. Control knows what each node says of itself; a router also tries the way
+// from itself to the groups' leaders, even with no traffic, and watches what becomes of its writes.
+package health
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	roundPause = 3 * time.Second
+	// eagerPause replaces roundPause while no group answers, so that a router is ready as soon as it can be.
+	eagerPause = 100 * time.Millisecond
+	// probeTimeout outlasts an election.
+	probeTimeout = 2500 * time.Millisecond
+	// lasting is how long trouble must have lasted to count. It spans two rounds.
+	lasting = 4 * time.Second
+	// leastProbed is how many groups each router tries at least. Beyond that the routers share them out.
+	leastProbed = 8
+	probeWidth  = 64
+)
+
+// Writes counts the lines that a router has accepted, and the lines or whole requests that it has told to come again.
+type Writes struct{ Accepted, Deferred int64 }
+
+// Probe is one router's picture of what it can serve. A nil Probe, of a node that is no router, is ready and has no problems.
+type Probe struct {
+	agent *member.Agent
+	rt    sched.Runtime
+
+	mu      sync.Mutex
+	groups  []probed // of the last round
+	writes  func() Writes
+	counted Writes
+	refused trouble
+	unsure  trouble
+}
+
+type probed struct {
+	id       timeline.GroupID
+	answered bool // ever
+	trouble
+}
+
+// trouble is a failure that has come in every round since some moment.
+type trouble struct {
+	err          error
+	since, until time.Duration
+}
+
+func (t *trouble) note(err error, began, now time.Duration) {
+	if t.err == nil {
+		t.since = began
+	}
+	t.err, t.until = err, now
+}
+
+func (t *trouble) lasts() bool { return t.err != nil && t.until-t.since >= lasting }
+
+// Start probes for as long as the node runs.
+func Start(agent *member.Agent) *Probe {
+	p := &Probe{agent: agent, rt: agent.Runtime, writes: func() Writes { return Writes{} }}
+	p.rt.Go(func() {
+		agent.Await(sched.Forever, (*cluster.View).Formed)
+		for {
+			next := sched.After(p.rt, roundPause)
+			if !p.round() {
+				next = sched.After(p.rt, eagerPause)
+			}
+			sched.Sleep(p.rt, next.Left())
+		}
+	})
+	return p
+}
+
+// Watch has the Probe follow the outcomes of the router's writes.
+func (p *Probe) Watch(writes func() Writes) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.writes = writes
+}
+
+// share returns the groups that this router tries. They stay the same, so its connections do not grow with the cluster.
+func (p *Probe) share(view *cluster.View) (ids []timeline.GroupID) {
+	live := slices.DeleteFunc(slices.Clone(view.Groups), func(g cluster.Group) bool { return g.ID == cluster.ControlGroup || !g.Live })
+	routers := slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down && n.Name != p.agent.Identity.Name })
+	place := max(0, slices.IndexFunc(routers, func(n *cluster.Node) bool { return n.Name == p.agent.Identity.Name }))
+	each := len(live)/max(1, len(routers)) + 1
+	for i := range min(len(live), max(each, leastProbed)) {
+		ids = append(ids, live[(place*each+i)%len(live)].ID)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// round tries each group of the share once, and reports whether any answered.
+func (p *Probe) round() (answered bool) {
+	ids, began := p.share(p.agent.View()), p.rt.Elapsed()
+	errs := make([]error, len(ids))
+	_ = sched.Parallel(p.rt, len(ids), probeWidth, func(i int) error {
+		_, errs[i] = p.agent.CallGroup(ids[i], rpc.KindProbe, probeTimeout)
+		if errs[i] == nil {
+			p.firstAnswer(ids[i])
+		}
+		return nil
+	})
+	unsure, now := p.unsureOf(ids), p.rt.Elapsed()
+	// Time for which this process was paused is no evidence against another.
+	began = max(began, now-probeTimeout)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	groups := make([]probed, len(ids))
+	for i, id := range ids {
+		groups[i] = probed{id: id}
+		if at := slices.IndexFunc(p.groups, func(g probed) bool { return g.id == id }); at >= 0 {
+			groups[i] = p.groups[at]
+		}
+		groups[i].note(errs[i], began, now)
+		groups[i].answered = groups[i].answered || errs[i] == nil
+	}
+	p.groups = groups
+	p.unsure.note(unsureError(unsure), now, now)
+	p.refused.note(p.refusals(), now, now)
+	return slices.Contains(errs, nil)
+}
+
+// firstAnswer makes a starting router ready without waiting for the groups that are silent.
+func (p *Probe) firstAnswer(id timeline.GroupID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.groups) == 0 {
+		p.groups = []probed{{id: id, answered: true}}
+	}
+}
+
+// unsureOf returns those of the groups for which the router cannot place a point of the present.
+func (p *Probe) unsureOf(ids []timeline.GroupID) (unsure []timeline.GroupID) {
+	if p.agent.Live() {
+		return nil
+	}
+	view, now := p.agent.View(), p.rt.Now()
+	return slices.DeleteFunc(slices.Clone(ids), func(id timeline.GroupID) bool { return view.Pledged(id) > now })
+}
+
+func unsureError(unsure []timeline.GroupID) error {
+	if len(unsure) == 0 {
+		return nil
+	}
+	return errors.New(cluster.Named("group", unsure))
+}
+
+// refusals fails if writes were told to come again since the last round.
+func (p *Probe) refusals() error {
+	before := p.counted
+	p.counted = p.writes()
+	if p.counted.Deferred == before.Deferred {
+		return nil
+	}
+	if p.counted.Accepted == before.Accepted {
+		return errors.New("all")
+	}
+	return errors.New("some")
+}
+
+// Ready returns why the router can store nothing, or nil. One that can store a part is ready, since in an outage of
+// control or of stores its peers can do no better.
+func (p *Probe) Ready() error {
+	if p == nil {
+		return nil
+	}
+	var reached []timeline.GroupID
+	var cause error
+	p.mu.Lock()
+	for _, g := range p.groups {
+		if g.answered && !g.lasts() {
+			reached = append(reached, g.id)
+		} else {
+			cause = g.err
+		}
+	}
+	p.mu.Unlock()
+	switch {
+	case len(reached) == 0 && cause == nil:
+		return errors.New("the router has not reached a store yet")
+	case len(reached) == 0:
+		return fmt.Errorf("no group takes writes from this router: %w", cause)
+	case len(p.unsureOf(reached)) == len(reached):
+		return errors.New("the router has no current horizon")
+	}
+	return nil
+}
+
+// Problems returns the lasting trouble of the router's callers.
+func (p *Probe) Problems() (problems []cluster.Problem) {
+	if p == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	name := p.agent.Identity.Name
+	var failed []timeline.GroupID
+	var cause error
+	for _, g := range p.groups {
+		if g.lasts() {
+			failed, cause = append(failed, g.id), g.err
+		}
+	}
+	if len(failed) > 0 {
+		problems = append(problems, cluster.Problemf("unreachable",
+			"Router %s cannot write to %s (%v). If their stores are up and have room, check the network from the router to them.",
+			name, cluster.Named("group", failed), cause))
+	}
+	if p.unsure.lasts() {
+		problems = append(problems, cluster.Problemf("no_horizon",
+			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Bring back a majority of control, or the router's link to it.",
+			name, p.unsure.err))
+	}
+	if p.refused.lasts() && len(problems) == 0 {
+		problems = append(problems, cluster.Problemf("writes_refused",
+			"Router %s keeps telling %v writes to come again, and their points age meanwhile. wattshed_points_refused_total has the reason; for overloaded, add stores or routers.",
+			name, p.refused.err))
+	}
+	return problems
+}

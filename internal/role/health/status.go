@@ -1,0 +1,37 @@
+package health
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// Status returns control's picture of the cluster, with this node's own problems, which control may be unable to hear.
+// Without control it answers from the node's last view.
+func Status(agent *member.Agent, own []cluster.Problem) (*cluster.Status, error) {
+	status, err := agent.Status()
+	if view := agent.View(); rpc.CodeOf(err) == rpc.Unavailable && view.Formed() {
+		status, err = withoutControl(view, agent.Identity.Name, err), nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	status.Problems = cluster.Ranked(slices.Concat(status.Problems, own))
+	return status, nil
+}
+
+func withoutControl(view *cluster.View, self string, cause error) *cluster.Status {
+	status := &cluster.Status{Problems: []cluster.Problem{cluster.Problemf("control_unreachable",
+		"Node %s cannot reach control (%v). Scheme changes, repair and retention wait, and writes go on only in groups that have all their stores. Bring back a majority of the control members.",
+		self, cause)}}
+	for _, n := range view.Nodes {
+		state := cluster.Unknown
+		if n.Name == self {
+			state = cluster.Up
+		}
+		status.Nodes = append(status.Nodes, cluster.NodeStatus{Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, State: state})
+	}
+	return status
+}

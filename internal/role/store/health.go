@@ -1,0 +1,32 @@
+package store
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// stuckAfter is how far background work may be overdue before it counts against the cluster's health.
+const stuckAfter = 5 * time.Minute
+
+// serveProbe answers as a write to the group would be answered before it is proposed.
+func (s *Store) serveProbe(req *rpc.Request) {
+	r, _, err := s.leaderFor(req)
+	if err == nil && !hasRoom(s.agent.View(), r.Group) {
+		err = errNoRoom
+	}
+	req.Reply(nil, err)
+}
+
+func (s *Store) overdueWork() (problems []cluster.Problem) {
+	for class, stats := range s.host.Scheduler.Stats() {
+		if stats.Arrears > stuckAfter {
+			problems = append(problems, cluster.Problemf("work_overdue",
+				"The %v work of store %s is over %v behind, so its disk and memory fill. Give it more processor time, or add stores.",
+				sched.Class(class), s.host.Name, stuckAfter))
+		}
+	}
+	return problems
+}

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+// StatusRoutes report the health of the cluster.
+func StatusRoutes(current func() (*cluster.Status, error), latest func() *cluster.View) []Route {
+	return []Route{{"GET /v1/status", auth.Read, answerJSON(http.StatusOK, func(*http.Request) (any, error) {
+		status, err := current()
+		if err != nil {
+			return nil, err
+		}
+		view := latest()
+		answer := map[string]any{
+			"health": cluster.HealthOf(status.Problems).String(), "problems": status.Problems,
+			"settled": status.Settled, "nodes": status.Nodes, "time": time.Unix(0, view.Clock.Time).UTC(),
+		}
+		if len(view.Settings.Dropping) > 0 {
+			answer["dropping"] = view.Settings.Dropping
+		}
+		return answer, nil
+	})}}
+}
