@@ -3,6 +3,43 @@
 groups:
   - name: wattshed
     rules:
+      - alert: WattshedFailing
+        expr: max by (job, kind) (wattshed_problem) == 2
+        labels: {severity: page}
+        annotations:
+          summary: "Some data cannot be written or read: {{ $labels.kind }}"
+      - alert: WattshedDegraded
+        expr: max by (job, kind) (wattshed_problem) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The cluster has less redundancy, or work that is stuck: {{ $labels.kind }}"
+      - alert: WattshedAllDown
+        expr: max by (job) (up{job="wattshed"}) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No process of the cluster answers
+      - alert: WattshedMostPointsRejected
+        expr: >-
+          sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict"}[2m]))
+          > sum by (job) (rate(wattshed_points_accepted_total[2m]))
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: More lines are refused for good than are stored
+      - alert: WattshedWritersUnauthorized
+        expr: sum by (job) (rate(wattshed_http_requests_total{route=~"POST .*/write.*", code=~"401|403"}[1m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: Collectors keep sending a token that the cluster does not take
+      - alert: WattshedReadsFailing
+        expr: sum by (job) (rate(wattshed_http_requests_total{route!~".*(/write.*|/admit|/ready|/health)", code=~"5.."}[1m])) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: Queries keep failing
       - alert: WattshedHorizonRunningOut
         expr: wattshed_horizon_remaining_seconds < wattshed_lead_seconds / 4
         for: 20s

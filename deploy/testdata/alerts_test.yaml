@@ -4,6 +4,12 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'wattshed_problem{kind="no_router"}', values: 0x39 2x40}
+      - {series: 'wattshed_problem{kind="node_down"}', values: 0x36 1x2 1x40}
+      - {series: wattshed_points_accepted_total, values: 0+100x39 3900x40}
+      - {series: 'wattshed_http_requests_total{route="POST /api/v2/write", code="401"}', values: 2x39 3+1x40}
+      - {series: 'wattshed_http_requests_total{route="GET /v1/readings", code="503"}', values: 2x39 3+1x40}
+      - {series: 'wattshed_http_requests_total{route="GET /ready", code="503"}', values: 0+1x80}
       - {series: wattshed_lead_seconds, values: 4x80}
       - {series: wattshed_hot_retention_seconds, values: 604800x80}
       - {series: wattshed_cold_bucket_seconds, values: 300x80}
@@ -27,4 +33,4 @@ tests:
       - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
     promql_expr_test:
       - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
-      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 13}]}
+      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 19}]}

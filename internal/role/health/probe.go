@@ -84,6 +84,9 @@ func Start(agent *member.Agent) *Probe {
 
 // Watch has the Probe follow the outcomes of the router's writes.
 func (p *Probe) Watch(writes func() Writes) {
+	if p == nil {
+		return
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.writes = writes
