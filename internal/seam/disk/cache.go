@@ -30,16 +30,6 @@ func StopReadAhead(file File) {
 	}
 }
 
-// Preload has the kernel start to read the first bytes of a real file into the page cache.
-func Preload(file File, bytes int64) {
-	const step = 128 << 10 // the kernel cuts a request down to the device's read-ahead, which is rarely less
-	if f, ok := file.(osFile); ok {
-		for offset := int64(0); offset < bytes; offset += step {
-			_ = unix.Fadvise(int(f.Fd()), offset, step, unix.FADV_WILLNEED)
-		}
-	}
-}
-
 // WholeBlocks rounds n up to a multiple of BlockBytes.
 func WholeBlocks(n int) int { return (n + BlockBytes - 1) &^ (BlockBytes - 1) }
 

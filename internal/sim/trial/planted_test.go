@@ -123,16 +123,16 @@ var plantedBugs = map[string][]edit{
 		{"storage/hot/sealed/lane.go", "b = l.planAgain(v, lacked)", ""},
 	},
 	"store a resent point again": {
-		{"storage/hot/window/apply.go", " || stamp < e.warmFrom {", " {"},
+		{"storage/hot/window/load.go", "w.loaded, w.blindBelow = true, v.runsBelow", "if w.loaded = true; w.loaded {\nreturn\n}"},
 	},
 	"copy the runs of other entries": {
 		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
 	},
-	"forget the times of a meter that moved": {
-		{"storage/hot/window/meters/table.go", "rec.until = t.forgotten; ", ""},
+	"a thinned table forgets its meters' times": {
+		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "*t.next.states.At(heir) = state{until: 1}"},
 	},
-	"a sieve lacks its last points": {
-		{"storage/hot/window/run/sieve.go", "m.addWaiting()\n\t\t\treturn", "return"},
+	"a late point leaves its gap open": {
+		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},
 	},
 	"serve a block that fails its checksum": {
 		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},

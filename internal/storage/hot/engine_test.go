@@ -246,7 +246,6 @@ func runModel(w *sim.World, seed uint64) {
 	t.fleet = 1 + t.IntN(1<<(2+t.IntN(9)))
 	m, log := newModel(), []entry{}
 	calm, unlucky := &replica{world: w, machine: w.NewMachine("calm")}, &replica{world: w, machine: w.NewMachine("unlucky")}
-	unlucky.group = fickle{World: w}
 	calm.boot()
 	unlucky.boot()
 	for range 500 {

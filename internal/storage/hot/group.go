@@ -19,8 +19,5 @@ type Group interface {
 // alone is the group of an engine that has no peers.
 type alone struct{}
 
-func (alone) Leading() bool                { return true }
-func (alone) Behind() bool                 { return false }
-func (alone) Moved([]byte, uint32) bool    { return false }
 func (alone) Flushed(time.Duration) []byte { return nil }
 func (alone) Fetch(string) bool            { return false }

@@ -13,24 +13,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// fickle gives random hints.
-type fickle struct {
-	alone
-	*sim.World
-}
-
-func (f fickle) Behind() bool              { return f.Chance(0.9) }
-func (f fickle) Moved([]byte, uint32) bool { return f.Chance(0.2) }
-
 // lender gives a follower the files of a leader, while that can be reached.
 type lender struct {
-	alone
 	leader, follower *replica
 	away             bool
 	runs             int // how many were lent
 }
-
-func (l *lender) Leading() bool { return false }
 
 func (l *lender) Flushed(patience time.Duration) []byte {
 	sched.Sleep(l.follower.process, patience/2)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -149,8 +150,8 @@ func TestDamageIsNeverServed(t *testing.T) {
 	check(b.maintain())
 	b.checkpoint()
 	b.Close()
-	if len(b.files) != 3 {
-		t.Fatalf("the files are %v, want a block, a roster and a run", b.files)
+	if len(b.files) != 5 {
+		t.Fatalf("the files are %v, want a block, a dictionary, a history, a roster and a run", b.files)
 	}
 	for _, name := range b.files {
 		file := filepath.Join(b.dir, name)
@@ -158,16 +159,24 @@ func TestDamageIsNeverServed(t *testing.T) {
 		check(err)
 		damaged := slices.Clone(sound)
 		damaged[20] ^= 4
+		hint := strings.HasPrefix(name, "dictionary") || strings.HasPrefix(name, "history")
 		check(os.WriteFile(file, damaged, 0o600))
 		if err = b.open(); err == nil {
 			_, err = b.read(everything)
 			if name[0] == 'r' && !errors.As(b.apply(round(15, 300), point.Repeat), new(*disk.CorruptError)) {
 				t.Errorf("Apply did not report the damage in %s", name)
 			}
+			if hint { // the window does without it
+				check(errors.Join(err, b.apply(round(15, 300), point.Repeat)))
+			}
 			b.Close()
 		}
 		check(os.Remove(file))
-		for _, err := range []error{err, b.open()} {
+		reports := []error{b.open()}
+		if !hint || err != nil {
+			reports = append(reports, err)
+		}
+		for _, err := range reports {
 			if corrupt := new(disk.CorruptError); !errors.As(err, &corrupt) || corrupt.Path != name {
 				t.Errorf("damage to %s gave %v", name, err)
 			}

@@ -31,13 +31,10 @@ func (s *Snapshot) OpenFrom() int64 {
 }
 
 // SumOpen adds one of so many shares of the selected points that are in no sealed file.
-func (s *Snapshot) SumOpen(sel point.Selector, share, _ int, into *block.Sums) error {
+func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
 	if s.version == nil {
 		return ErrClosed
 	}
-	if share > 0 {
-		return nil
-	}
-	sel.From = max(sel.From, s.version.Sealed)
-	return block.Each(s.Scan(sel), into.AddSeries)
+	sel.From = max(sel.From, s.version.Sealed, s.version.Catalog.Below)
+	return s.open.Sum(sel, share, shares, into)
 }

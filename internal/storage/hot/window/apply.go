@@ -1,165 +1,277 @@
 package window
 
 import (
-	"math/bits"
+	"bytes"
+	"cmp"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// applier is the scratch space of Apply.
+// Era is a span of time of about 18 minutes.
+const Era = meters.Era
+
+// applier is the state of Apply. A point is new unless the table suspects it. A suspect is looked for in the memtables,
+// and then in the runs.
 type applier struct {
-	rt       sched.Runtime
-	refs     [meters.Group]meters.Ref
-	numbers  [meters.Group]uint32
-	rows     run.Rows
-	finder   run.Finder
-	sieved   []*runFile // the runs that had sieves when the last call ended
-	touched  uint64     // takes the results of loads that are made only to fill the cache
-	searched bool       // the last look-up went to the disk
-	novel    []int32    // see Window.Novel
-	added    int64      // the points of this call, less those found to be too old or known
+	*Window
+	version  *version
+	pts      *batch.Points
+	outcomes []point.Outcome
+	added    int64 // the points that were not there before
+
+	numbers   [meters.Group]uint32
+	marks     meters.Marks
+	packed    packed
+	stored    row // of the suspect in hand
+	partition [1]uint32
+	suspects  [meters.Group]suspect
+	novel     []int32
+	deferred  []suspect // those that the runs may hold
+	searcher  searcher
+	sample    sample
+	unsample  int // how many points are to pass before the next is sampled
+}
+
+// suspect is a point that may have come before.
+type suspect struct {
+	at    int // in the batch
+	meter uint32
+}
+
+// row is what is stored of one point.
+type row struct {
+	found     bool
+	partition uint32
+	values    [point.MaxFields]point.Value
+}
+
+func (r *row) reset(fields int) {
+	r.found = false
+	for field := range fields {
+		r.values[field] = point.Missing
+	}
+}
+
+// fill sets a field that the row lacks.
+func (r *row) fill(field int, loose point.Value) {
+	if r.values[field] == point.Missing {
+		r.values[field] = run.Reduce(loose)
+	}
+}
+
+func (r *row) join(rows *run.Rows, at int) {
+	r.found, r.partition = true, rows.Partitions[at]
+	for field, values := range rows.Values {
+		r.fill(field, values[at])
+	}
 }
 
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
 // add fields to an earlier one; if it would change a value, all of it is refused. The outcomes depend only on
-// the calls that follow the log. After an error the engine must be closed, and opened from a checkpoint.
-// It returns how many points were not there before.
-func (e *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64, err error) {
-	v := e.acquire()
-	defer v.Release()
-	e.applier.added, e.applier.novel = int64(pts.Len()), e.applier.novel[:0]
+// the calls that follow the log. It returns how many points were not there before. After an error the window must be
+// closed, and opened from a checkpoint.
+func (w *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64, err error) {
+	if !w.loaded {
+		w.load()
+	}
+	a := &w.applier
+	a.version, a.pts, a.outcomes = w.acquire(), pts, outcomes
+	defer a.version.Release()
+	a.added, a.novel, a.deferred = 0, a.novel[:0], a.deferred[:0]
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
-		err = e.applyGroup(v, pts, first, outcomes[first:min(first+meters.Group, pts.Len())])
+		err = a.applyGroup(first, min(first+meters.Group, pts.Len()))
 	}
-	e.applier.settleDebts(v.runs, pts.Len())
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.flushDue == 0 && v.live().count > 0 {
-		e.filled = e.cfg.Runtime.Elapsed()
-		e.flushDue = e.filled + e.untilTurn()
+	if err == nil {
+		err = a.applyDeferred()
 	}
-	return e.applier.added, err
+	w.noteFilled(a.version.live())
+	return a.added, err
 }
-
-// Era is a span of time of about 18 minutes.
-const Era = meters.Era
 
 // Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
 // the partition and the aligned Era of a point that Novel has named since Open.
-func (e *Window) Novel() []int32 { return e.applier.novel }
+func (w *Window) Novel() []int32 { return w.applier.novel }
 
-// untilTurn returns how long it is until the engine's next turn to flush. Turns go by the wall clock, so that
-// they are apart even for groups that different nodes lead. Steps of the golden ratio spread any number of them.
-func (e *Window) untilTurn() time.Duration {
-	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 2^64
-	period := uint64(e.limits.FlushPeriod)
-	offset, _ := bits.Mul64(e.cfg.Turn*goldenRatio, period)
-	return time.Duration(period - (uint64(e.cfg.Runtime.Now())+offset)%period)
-}
-
-// applyGroup applies one point for each of the outcomes, from first on.
-func (e *Window) applyGroup(v *version, pts *batch.Points, first int, outcomes []point.Outcome) error {
-	e.window.Lock()
-	defer e.window.Unlock()
-	a, m := &e.applier, v.live()
-	refs := a.refs[:len(outcomes)]
-	if err := m.table.Resolve(pts, first, e.Floor(), refs); err != nil {
+// applyGroup stores the points in [from, to) that are certainly new, and then turns to the suspects. That changes no
+// outcome, since only a suspect can repeat an earlier point.
+func (a *applier) applyGroup(from, to int) error {
+	a.lock.Lock()
+	defer a.lock.Unlock()
+	m, pts, numbers, floor := a.version.live(), a.pts, a.numbers[:to-from], a.Floor()
+	times, outcomes := pts.Times[from:to], a.outcomes[from:to]
+	if err := m.table.Resolve(pts, from, floor, numbers); err != nil {
 		return err
 	}
-	m.table.Numbers(refs, a.numbers[:])
-	m.touched += m.cache(a.numbers[:len(refs)])
-	a.cacheSieves(pts, first, len(refs))
-	oldest, last := m.oldest.Load(), m.last.Load()
-	for i, ref := range refs {
-		if ref == 0 {
+	m.table.Note(numbers, times, pts.Partitions[from:to], &a.marks)
+	for _, i := range a.marks.Novel {
+		a.novel = append(a.novel, int32(from+int(i)))
+	}
+	clear(outcomes) // to Stored
+	oldest, last := bounds(times)
+	fresh := len(numbers)
+	if oldest < max(floor, a.blindBelow) {
+		fresh -= a.markOld(times, outcomes)
+	}
+	suspects := a.suspects[:0]
+	for _, i := range a.marks.Suspects {
+		suspects, numbers[i] = append(suspects, suspect{from + int(i), numbers[i]}), meters.None
+	}
+	fresh -= len(suspects)
+	a.chooseLayout(m, from, to)
+	if fresh > 0 {
+		p := &a.packed
+		p.numbers, p.times, p.partitions, p.values = numbers, times, pts.Partitions[from:to], pts.Values[from*pts.Fields:to*pts.Fields]
+		a.added += int64(fresh)
+		if err := m.add(p, fresh, max(oldest, floor), last); err != nil {
+			return err
+		}
+	}
+	for _, s := range suspects {
+		holder := a.findInMemory(s)
+		if holder == nil && pts.Times[s.at] < a.version.runsBelow {
+			a.deferred = append(a.deferred, s)
+		} else if err := a.settle(s, holder); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func bounds(times []int64) (oldest, last int64) {
+	oldest, last = times[0], times[0]
+	for _, time := range times {
+		oldest, last = min(oldest, time), max(last, time)
+	}
+	return oldest, last
+}
+
+// markOld refuses the points of a group that are below the floor, and returns how many. It makes suspects of those
+// that the table is blind to.
+func (a *applier) markOld(times []int64, outcomes []point.Outcome) (refused int) {
+	for i, time := range times {
+		if a.numbers[i] == meters.None {
 			outcomes[i] = point.TooOld
-			a.added--
+			refused++
+		} else if time < a.blindBelow {
+			a.marks.Suspects = append(a.marks.Suspects, uint8(i))
+		}
+	}
+	slices.Sort(a.marks.Suspects)
+	a.marks.Suspects = slices.Compact(a.marks.Suspects)
+	return refused
+}
+
+const (
+	// A layout is learnt again once more than one in misfitShare of the points, and minMisfits, have not suited it. That
+	// minimum grows with each layout, so that a memtable's few are not used up on a bad start.
+	misfitShare = 16
+	minMisfits  = 32
+	// layoutPeriods is for how many flush periods ahead a layout has room for times.
+	layoutPeriods = 4
+)
+
+// chooseLayout samples the points in [from, to), and gives the memtable a new layout if it needs one.
+func (a *applier) chooseLayout(m *memtable, from, to int) {
+	misfitting := m.misfits > max((m.points-m.laidAt)/misfitShare, minMisfits<<(2*m.current)) && m.current+1 < maxLayouts
+	// The sample spans about one report of every meter, unless the latest points are what matters.
+	stride := m.table.Len()/sampleRows | 1
+	if misfitting || a.sample.Len() < sampleRows {
+		stride, a.unsample = 1, 0
+	}
+	at := from + a.unsample
+	for ; at < to; at += stride {
+		a.sample.add(a.pts.Times[at], a.pts.ValuesOf(at))
+	}
+	a.unsample = at - to
+	if m.current != plain && !misfitting {
+		return
+	}
+	// Half of the sample or the batch is recent, and no late or early point can move its middle.
+	now := max(middle(a.sample.Times), middle(a.pts.Times[from:to]))
+	m.current, m.misfits, m.laidAt = m.current+1, 0, m.points
+	m.layouts[m.current] = a.sample.learn(now-int64(a.cfg.LateWindow), now+layoutPeriods*int64(a.cfg.Limits.FlushPeriod))
+}
+
+func middle(times []int64) int64 { return slices.Sorted(slices.Values(times))[len(times)/2] }
+
+// findInMemory sets stored to what the memtables have of a point, and returns the one that has it, or nil. A point that
+// gains fields is written again whole, so the latest has all of it.
+func (a *applier) findInMemory(s suspect) *memtable {
+	stored := &a.stored
+	stored.reset(a.pts.Fields)
+	time, live := a.pts.Times[s.at], a.version.live()
+	for _, m := range slices.Backward(a.version.memtables) {
+		if !m.overlaps(time, time+1) {
 			continue
 		}
-		at := first + i
-		stamp, values := pts.Times[at], pts.Values[at*pts.Fields:(at+1)*pts.Fields]
-		partition, outcome := pts.Partitions[at], point.Stored
-		if m.table.Place(ref, stamp, partition) {
-			a.novel = append(a.novel, int32(at))
+		meter := s.meter
+		if m.table != live.table {
+			meter = m.table.Find(a.pts.Meter(s.at))
 		}
-		if m.table.Note(ref, stamp) || stamp < e.warmFrom {
-			if err := a.lookUp(v, pts.Meter(at), a.numbers[i], stamp, values); err != nil {
-				return err
-			}
-			if a.searched && stamp < e.warmFrom {
-				e.coldLookUps.Add(1)
-			}
-			if a.rows.Len() > 0 {
-				stored := a.rows.Row(0)
-				outcome = compare(stored.Values(), values)
-				stored.Fill(values)
-				partition, values = stored.Partition(), stored.Values()
-				a.added--
-			}
+		m.find(stored, meter, time)
+		if stored.found {
+			return m
 		}
-		if outcomes[i] = outcome; outcome == point.Stored {
-			if err := m.add(a.numbers[i], stamp, partition, values); err != nil {
-				return err
-			}
-		}
-		oldest, last = min(oldest, stamp), max(last, stamp)
 	}
-	m.oldest.Store(oldest)
-	m.last.Store(last)
 	return nil
 }
 
-// lookUp leaves in a.rows what is stored for a meter and time, if anything. It stops early once it has found
-// every field of values, since a field never changes.
-func (a *applier) lookUp(v *version, id []byte, number uint32, stamp int64, values []point.Value) error {
-	a.rows.Reset()
-	a.searched = false
-	for _, m := range slices.Backward(v.memtables) {
-		if m.table != v.live().table {
-			ref := m.table.Find(id)
-			if ref == 0 {
-				continue
-			}
-			number = m.table.Number(ref)
+// applyDeferred reads the runs with no lock held, and in their own order, so that neighbours share a page.
+func (a *applier) applyDeferred() error {
+	pts := a.pts
+	slices.SortFunc(a.deferred, func(x, y suspect) int {
+		if x.meter != y.meter {
+			return bytes.Compare(pts.Meter(x.at), pts.Meter(y.at))
 		}
-		if m.find(&a.rows, number, stamp); a.rows.Len() > 0 {
-			// A point that gains fields is written again whole, so its latest entry is all of it.
-			a.rows.Settle()
-			return nil
-		}
-	}
-	return a.searchRuns(v.runs, id, stamp, values)
-}
-
-func (a *applier) searchRuns(runs []*runFile, id []byte, stamp int64, values []point.Value) error {
-	a.finder.Choose(id)
-	end, key := stamp+1, run.KeyOf(id, stamp)
-	for _, r := range runs {
-		if !r.Overlaps(stamp, end) {
-			continue
-		}
-		before := a.rows.Len()
-		if !r.sieve.Load().Lacks(key) {
-			start := a.rt.Elapsed()
-			a.searched = true
-			if err := a.finder.Collect(&a.rows, r.Run, stamp, end); err != nil {
+		return cmp.Or(cmp.Compare(pts.Times[x.at], pts.Times[y.at]), x.at-y.at)
+	})
+	a.searcher.use(a.version.runs)
+	for _, s := range a.deferred {
+		holder := a.findInMemory(s)
+		if holder == nil {
+			if err := a.searcher.find(&a.stored, pts.Meter(s.at), pts.Times[s.at]); err != nil {
 				return err
 			}
-			r.noteSearch(a.rt.Elapsed() - start)
 		}
-		if a.rows.Len() == before {
-			r.debt += vainCost
-		} else if a.rows.Settle(); compare(a.rows.Row(0).Values(), values) != point.Stored {
-			break
+		a.lock.Lock()
+		err := a.settle(s, holder)
+		a.lock.Unlock()
+		if err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// settle sets a suspect's outcome, given which memtable has what is stored of it, and stores what is new.
+func (a *applier) settle(s suspect, holder *memtable) error {
+	stored, values, time, m := &a.stored, a.pts.ValuesOf(s.at), a.pts.Times[s.at], a.version.live()
+	a.outcomes[s.at] = point.Stored
+	if stored.found {
+		a.outcomes[s.at] = compare(stored.values[:], values)
+	}
+	switch {
+	case a.outcomes[s.at] != point.Stored:
+		return nil
+	case !stored.found:
+		stored.partition = a.pts.Partitions[s.at]
+		a.added++
+	case holder == m:
+		m.amended = true
+	default:
+		a.amendedBelow.Store(max(a.amendedBelow.Load(), time+1))
+	}
+	for field, value := range values {
+		stored.fill(field, value)
+	}
+	p := &a.packed
+	a.numbers[0], a.partition[0] = s.meter, stored.partition
+	p.numbers, p.times, p.partitions, p.values = a.numbers[:1], a.pts.Times[s.at:s.at+1], a.partition[:], stored.values[:len(values)]
+	return m.add(p, 1, time, time)
 }
 
 // compare returns the outcome of offering values for a point that has the stored ones.
@@ -175,4 +287,38 @@ func compare(stored, values []point.Value) point.Outcome {
 		}
 	}
 	return outcome
+}
+
+// searcher finds single points in runs. It keeps a page of each for as long as the runs stay the same.
+type searcher struct {
+	runs   []*runFile
+	finder run.Finder
+	rows   run.Rows
+}
+
+func (s *searcher) use(runs []*runFile) {
+	if !slices.Equal(s.runs, runs) {
+		s.runs = runs
+		s.finder.Reset(true)
+	}
+}
+
+// find sets stored, which must be empty, to what the runs have of a point.
+func (s *searcher) find(stored *row, id []byte, time int64) error {
+	s.finder.Choose(id)
+	sel := point.Selector{From: time, To: time + 1}
+	for _, r := range slices.Backward(s.runs) {
+		if !r.Overlaps(sel.From, sel.To) {
+			continue
+		}
+		s.rows.Resize(0)
+		if _, err := s.finder.Collect(&s.rows, r.Run, &sel); err != nil {
+			return err
+		}
+		if s.rows.Len() > 0 {
+			stored.join(&s.rows, 0)
+			return nil
+		}
+	}
+	return nil
 }

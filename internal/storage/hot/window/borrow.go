@@ -1,66 +1,22 @@
 package window
 
-import (
-	"cmp"
-	"time"
-)
+import "slices"
 
-// maxLists is how many sorted lists of meters an engine lets stand while it copies all its runs. Joining them is
+// maxLists is how many sorted lists of meters a window lets stand while it copies all its files. Joining them is
 // needed only for a flush of its own, but a scan of a range searches each.
 const maxLists = 512
 
-// borrow tries to take the runs of the frozen memtable from the peer that wrote them. It asks only once for a
-// checkpoint.
-func (f *flush) borrow(ask func(time.Duration) (State, bool)) bool {
-	e := f.engine
-	if f.asked || f.cells.count == 0 {
-		return false
+// borrow tries to copy the files that a peer's flush of the same points has written, and returns what write would.
+func (f *flush) borrow(theirs State) (runs [][2]string, saved Meters, ok bool) {
+	if theirs.NewRuns < 1 || theirs.NewRuns > len(theirs.Runs) || theirs.History == "" {
+		return nil, Meters{}, false
 	}
-	f.asked = true
-	theirs, ok := ask(e.limits.FlushPeriod)
-	if !ok || theirs.NewRuns < 1 || theirs.NewRuns > len(theirs.Runs) {
-		return false
-	}
-	var runs []*runFile
-	for _, names := range theirs.Runs[len(theirs.Runs)-theirs.NewRuns:] {
-		r := f.fetchRun(names[0], names[1], contents{runs: runs})
-		if r == nil {
-			return false
+	runs = theirs.Runs[len(theirs.Runs)-theirs.NewRuns:]
+	for _, name := range slices.DeleteFunc(State{Runs: runs, Meters: theirs.Meters}.Files(), f.files.has) {
+		f.window.owned.Add(name) // even a copy that fails may leave the file
+		if !f.cfg.Group.Fetch(name) {
+			return nil, Meters{}, false
 		}
-		runs = append(runs, r)
 	}
-	f.runs = runs
-	if len(f.meters.Lists) > maxLists {
-		f.formCohorts()
-	}
-	return true
-}
-
-// fetchRun copies and opens a run, and its roster unless that is here already. It returns nil if it cannot.
-func (f *flush) fetchRun(name, rosterName string, fetched contents) *runFile {
-	roster := cmp.Or(f.frozen.roster(rosterName), fetched.roster(rosterName))
-	if roster == nil {
-		if !f.fetch(rosterName) {
-			return nil
-		}
-		var err error
-		if roster, err = f.files.roster(rosterName); err != nil {
-			return nil
-		}
-		f.engine.written.Add(roster.Size)
-	}
-	if !f.fetch(name) {
-		return nil
-	}
-	r, err := f.files.run(name, roster)
-	if err != nil {
-		return nil
-	}
-	f.engine.written.Add(r.Size)
-	return r
-}
-
-func (f *flush) fetch(name string) bool {
-	f.engine.owned.Add(name) // even a copy that fails may leave the file
-	return f.engine.cfg.Group.Fetch(name)
+	return runs, theirs.Meters, len(f.meters.Lists) <= maxLists || f.formCohorts() == nil
 }

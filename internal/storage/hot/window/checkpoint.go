@@ -2,6 +2,7 @@ package window
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -11,14 +12,14 @@ import (
 // A memtable is flushed early once the process holds more than sharedMemtableBytes in memtables, and this
 // one more than its meters' allowance.
 const (
-	sharedMemtableBytes   = 256 << 20
-	memtableBytesPerMeter = 128
-	minMemtableBytes      = 4 << 20
+	sharedMemtableBytes = 128 << 20
+	cellsPerMeter       = 4
+	minMemtableBytes    = 4 << 20
 	// At crowding times those sizes, checkpoints are not keeping up with the points.
 	crowding = 4
 )
 
-// Urge says how much an engine wants a checkpoint.
+// Urge says how much a window wants a checkpoint.
 type Urge uint8
 
 // The urges, from the weakest.
@@ -31,70 +32,86 @@ const (
 )
 
 // Urge returns the present Urge. It is told whether the checkpoint would save anything beside the window.
-func (e *Window) Urge(more bool) Urge {
-	e.window.RLock()
-	defer e.window.RUnlock()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	switch now, live := e.cfg.Runtime.Elapsed(), e.current.live(); {
-	case e.flushDue == 0 && !more && !e.filesChanged && !e.tableStale:
+func (w *Window) Urge(more bool) Urge {
+	w.lock.RLock()
+	defer w.lock.RUnlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch now, live := w.cfg.Runtime.Elapsed(), w.current.live(); {
+	case w.flushDue == 0 && !more && !w.filesChanged && !w.upkeep.ready:
 		return Content
-	case e.flushDue == 0 || now >= e.filled+2*e.limits.FlushPeriod || live.outgrown(2):
+	case w.flushDue == 0 || now >= w.filled+2*w.cfg.Limits.FlushPeriod || live.outgrown(2):
 		return Pressing
-	case now >= e.flushDue || live.outgrown(1):
+	case now >= w.flushDue || live.outgrown(1):
 		return Due
 	}
 	return Content
 }
 
+// noteFilled sets when the next flush is due, once the live memtable has its first point.
+func (w *Window) noteFilled(live *memtable) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.flushDue == 0 && live.points > 0 {
+		w.filled = w.cfg.Runtime.Elapsed()
+		w.flushDue = w.filled + w.untilTurn()
+	}
+}
+
+// untilTurn returns how long it is until the window's next turn to flush. Turns go by the wall clock, so that
+// they are apart even for groups that different nodes lead. Steps of the golden ratio spread any number of them.
+func (w *Window) untilTurn() time.Duration {
+	const goldenRatio = 0x9e3779b97f4a7c15 // as a fraction of 2^64
+	period := uint64(w.cfg.Limits.FlushPeriod)
+	offset, _ := bits.Mul64(w.cfg.Turn*goldenRatio, period)
+	return time.Duration(period - (uint64(w.cfg.Runtime.Now())+offset)%period)
+}
+
 // Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.
-func (e *Window) Crowded() bool {
+func (w *Window) Crowded() bool {
 	// Nearly every call ends here, and takes no lock.
-	if e.cfg.Shared.unflushed.Load() <= crowding*sharedMemtableBytes {
+	if w.cfg.Shared.unflushed.Load() <= crowding*sharedMemtableBytes {
 		return false
 	}
-	e.window.RLock()
-	defer e.window.RUnlock()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.current.live().outgrown(crowding)
+	w.lock.RLock()
+	defer w.lock.RUnlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.current.live().outgrown(crowding)
 }
 
 // outgrown reports whether m has passed a multiple of the size at which it is flushed early, or half its limit.
 func (m *memtable) outgrown(times int) bool {
-	overAllowance := m.size > times*(minMemtableBytes+memtableBytesPerMeter*m.table.Len())
+	overAllowance := m.size > times*(minMemtableBytes+cellsPerMeter*8*m.cellWords(m.current)*m.table.Len())
 	return m.size > maxMemtableBytes/2 || overAllowance && m.shared.unflushed.Load() > int64(times)*sharedMemtableBytes
 }
 
-// Flush is an engine's state at one place in the log, on its way to the disk.
+// Flush is a window's state at one place in the log, on its way to the disk.
 type Flush struct {
-	engine  *Window
-	frozen  *version
-	meters  meters.View
-	figures State
-	asked   bool // the leader has been asked for its runs
-	written bool
+	window     *Window
+	frozen     *version
+	meters     *meters.View
+	blindBelow int64
+	began      time.Duration
+	state      State
+	asked      bool // the leader has been asked for its files
+	written    bool
 }
 
 // Freeze starts a checkpoint of everything applied so far. The previous one must have been committed.
-func (e *Window) Freeze() *Flush {
-	c := &Flush{engine: e}
-	e.window.Lock()
-	defer e.window.Unlock()
-	e.update(func(next *contents) {
+func (w *Window) Freeze() *Flush {
+	c := &Flush{window: w, blindBelow: w.blindBelow, began: w.cfg.Runtime.Elapsed()}
+	w.lock.Lock()
+	defer w.lock.Unlock()
+	w.update(func(next *contents) {
 		c.frozen = next.hold()
 		t := c.frozen.live().table
 		t.ListAll()
 		c.meters = t.View()
-		if e.tableStale && !e.cfg.Shared.replacing.Swap(true) {
-			t.Retain()
-			e.parent, t = t, newTable(t.Successor())
-			e.inheritAt = e.cfg.Runtime.Elapsed() + e.limits.FlushPeriod/2
-		}
-		next.memtables = []*memtable{c.frozen.live(), newMemtable(&e.cfg, t)}
-		e.flushes++
-		c.figures = State{Floor: e.Floor(), Flushes: e.flushes}
-		e.pending, e.flushDue, e.filesChanged, e.tableStale = c, 0, false, false
+		next.memtables = []*memtable{c.frozen.live(), newMemtable(&w.cfg, w.nextTable(t))}
+		w.flushes++
+		c.state = State{Floor: w.Floor(), Flushes: w.flushes, AmendedBelow: w.amendedBelow.Load()}
+		w.pending, w.flushDue, w.filesChanged = c, 0, false
 	})
 	return c
 }
@@ -104,35 +121,67 @@ func (e *Window) Freeze() *Flush {
 // It first asks theirs for the State of a peer's Flush that was frozen at the same place in the log, and whose predecessor
 // was too. If one comes in time, its files are copied.
 func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State, error) {
-	e := c.engine
 	if c.written {
-		return c.figures, nil
+		return c.state, nil
 	}
-	f := newFlush(c)
+	w := c.window
+	f := &flush{Flush: c, cfg: &w.cfg, files: newOpener(&w.cfg, c.frozen.contents)}
 	defer f.files.Release()
-	if !f.borrow(theirs) {
-		if err := f.write(); err != nil {
+	added := contents{saved: c.frozen.saved}
+	if c.frozen.live().points > 0 {
+		var err error
+		if added, err = f.obtain(theirs); err != nil {
 			return State{}, err
 		}
 	}
-	for _, r := range slices.Concat(c.frozen.runs, f.runs) {
-		c.figures.Runs = append(c.figures.Runs, [2]string{r.Name, r.roster.Name})
+	for _, r := range slices.Concat(c.frozen.runs, added.runs) {
+		c.state.Runs = append(c.state.Runs, [2]string{r.Name, r.roster.Name})
 	}
-	c.figures.NewRuns, c.written = len(f.runs), true
+	c.state.NewRuns, c.state.Meters, c.written = len(added.runs), added.saved.Meters, true
+	before := c.frozen.files()
+	for name, file := range added.files() {
+		if before[name] == nil {
+			w.written.Add(file.Size)
+		}
+	}
 	f.keepOrder()
-	e.update(func(next *contents) {
-		next.runs, next.memtables, e.pending = slices.Concat(next.runs, f.runs), []*memtable{next.memtables[1]}, nil
+	w.update(func(next *contents) {
+		next.runs, next.saved, next.memtables = slices.Concat(next.runs, added.runs), added.saved, []*memtable{next.live()}
+		w.pending = nil
 	})
 	c.frozen.Release()
-	return c.figures, nil
+	return c.state, nil
+}
+
+// obtain copies or writes the files of the frozen points, and opens them.
+func (f *flush) obtain(theirs func(time.Duration) (State, bool)) (added contents, err error) {
+	var runs [][2]string
+	var saved Meters
+	var borrowed bool
+	if !f.asked {
+		f.asked = true
+		if state, ok := theirs(f.cfg.Limits.FlushPeriod); ok {
+			runs, saved, borrowed = f.borrow(state)
+		}
+	}
+	if !borrowed {
+		runs, saved, err = f.write()
+	}
+	if err == nil {
+		added.runs, err = f.files.runs(runs)
+	}
+	if err == nil {
+		added.saved, err = f.files.table(saved)
+	}
+	return added, err
 }
 
 // Commit declares that the State from Write is durable, and removes the files that nothing needs any more.
 func (c *Flush) Commit() {
-	e := c.engine
-	e.owned.Sweep(e.cfg.Runtime, e.cfg.FS, e.cfg.Dir, func() []string {
-		v := e.acquire()
+	w := c.window
+	w.owned.Sweep(w.cfg.Runtime, w.cfg.FS, w.cfg.Dir, func() []string {
+		v := w.acquire()
 		defer v.Release()
-		return slices.AppendSeq(c.figures.Files(), maps.Keys(v.files()))
+		return slices.AppendSeq(c.state.Files(), maps.Keys(v.files()))
 	})
 }

@@ -18,7 +18,7 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	defer e.Close()
 	var pts batch.Points
 	pts.Reset(1)
-	for i := range crowding * minMemtableBytes / rawBytes {
+	for i := range crowding * minMemtableBytes / 16 {
 		pts.Add(1, []byte("m"), int64(i), []point.Value{point.FromFloat(math.Pi)})
 	}
 	_, err = e.Apply(&pts, make([]point.Outcome, pts.Len()))
@@ -31,11 +31,5 @@ func TestAnEngineIsCrowdedOnlyIfItAndItsProcessHoldTooMuch(t *testing.T) {
 	}
 	if e.Freeze(); e.Crowded() {
 		t.Error("it is crowded with no points since the freeze")
-	}
-}
-
-func check(err error) {
-	if err != nil {
-		panic(err)
 	}
 }

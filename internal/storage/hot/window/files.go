@@ -3,12 +3,59 @@ package window
 import (
 	"io"
 	"slices"
-	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
+
+// State is what a checkpoint saves of a window.
+type State struct {
+	Floor   int64  `json:"floor"`
+	Flushes uint64 `json:"flushes"`
+	// Runs holds the name of each run, and that of its roster.
+	Runs [][2]string `json:"runs"`
+	// NewRuns is how many of those, at the end, hold the points since the checkpoint before.
+	NewRuns int `json:"new_runs"`
+	// AmendedBelow is above the time of every point that gained a field after it had been frozen, and so is in two runs.
+	AmendedBelow int64 `json:"amended_below,omitempty"`
+	Meters
+}
+
+// Meters names the files from which the table of meters is loaded.
+type Meters struct {
+	Cohorts []Cohort `json:"cohorts,omitempty"`
+	History string   `json:"history,omitempty"`
+	// BlindBelow is the time below which the table may not know of a point.
+	BlindBelow int64 `json:"blind_below,omitempty"`
+}
+
+// Cohort names the files that list some of the meters: by number, and by id. The roster is "" until a run needs it, and
+// is not kept once none does.
+type Cohort struct {
+	Dictionary string `json:"dictionary"`
+	Roster     string `json:"roster,omitempty"`
+}
+
+// names returns those of the dictionaries, and then that of the history.
+func (m Meters) names() (names []string) {
+	for _, c := range m.Cohorts {
+		names = append(names, c.Dictionary)
+	}
+	if m.History != "" {
+		names = append(names, m.History)
+	}
+	return names
+}
+
+// Files returns the sorted names of the files that the state needs.
+func (s State) Files() []string {
+	names := s.names()
+	for _, pair := range s.Runs {
+		names = append(names, pair[:]...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
 
 type rosterFile struct {
 	*held.File
@@ -19,86 +66,74 @@ type runFile struct {
 	*held.File
 	*run.Run
 	roster *rosterFile
-	sifting
-	searchTime time.Duration // of Apply, since the run was last preloaded
 }
 
-// A disk reads about this many bytes in sequence in a microsecond.
-const bytesPerMicrosecond = 1000
-
-// noteSearch loads the whole run into the cache once Apply's searches in it have taken as long as that would. They wait for the
-// disk one after another, and a replica that replays its log makes one for each late point, in runs that it has never read.
-func (r *runFile) noteSearch(took time.Duration) {
-	if r.searchTime += took; r.searchTime.Microseconds()*bytesPerMicrosecond > r.Size+r.roster.Size {
-		r.searchTime = 0
-		disk.Preload(r.Source, r.Size)
-		disk.Preload(r.roster.Source, r.roster.Size)
-	}
+type pagesFile struct {
+	*held.File
+	*run.Pages
 }
 
-// opener opens files, and holds them until it is released.
+// savedTable is the open files of some Meters, in the order of their names.
+type savedTable struct {
+	Meters
+	files []*pagesFile
+}
+
+// opener opens files, and holds them until it is released. It opens none that it or its known contents have.
 type opener struct {
 	held.Opener
-	cfg *Config
+	fields  int
+	rosters map[string]*rosterFile
+	pages   map[string]*pagesFile
 }
 
-func newOpener(cfg *Config) opener { return opener{held.Opener{FS: cfg.FS, Dir: cfg.Dir}, cfg} }
-
-func (o *opener) roster(name string) (*rosterFile, error) {
-	f, reader, err := held.Open(&o.Opener, name, run.OpenRoster)
-	return &rosterFile{f, reader}, err
-}
-
-func (o *opener) run(name string, roster *rosterFile) (*runFile, error) {
-	f, reader, err := held.Open(&o.Opener, name, func(source io.ReaderAt, size int64, where string) (*run.Run, error) {
-		return run.Open(source, size, where, roster.Roster, o.cfg.Fields)
-	})
-	return &runFile{File: f, Run: reader, roster: roster}, err
-}
-
-// State is what a checkpoint saves of a window.
-type State struct {
-	Floor   int64  `json:"floor"`
-	Flushes uint64 `json:"flushes"`
-	// Runs holds the name of each run, and that of its roster.
-	Runs [][2]string `json:"runs"`
-	// NewRuns is how many of those, at the end, hold the points since the checkpoint before.
-	NewRuns int `json:"new_runs"`
-}
-
-// Files returns the sorted names of the files that the state needs.
-func (s State) Files() (names []string) {
-	for _, pair := range s.Runs {
-		names = append(names, pair[:]...)
+func newOpener(cfg *Config, known contents) *opener {
+	o := &opener{held.Opener{FS: cfg.FS, Dir: cfg.Dir}, cfg.Fields, map[string]*rosterFile{}, map[string]*pagesFile{}}
+	for _, r := range known.runs {
+		o.rosters[r.roster.Name] = r.roster
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	for _, f := range known.saved.files {
+		o.pages[f.Name] = f
+	}
+	return o
 }
 
-// open opens the files that m names.
-func (m State) open(files *opener) (c contents, err error) {
-	for _, names := range m.Runs {
-		roster := c.roster(names[1])
+func (o *opener) has(name string) bool { return o.rosters[name] != nil || o.pages[name] != nil }
+
+// runs opens runs with their rosters.
+func (o *opener) runs(names [][2]string) (runs []*runFile, _ error) {
+	for _, pair := range names {
+		roster := o.rosters[pair[1]]
 		if roster == nil {
-			if roster, err = files.roster(names[1]); err != nil {
-				return c, err
+			f, reader, err := held.Open(&o.Opener, pair[1], run.OpenRoster)
+			if err != nil {
+				return nil, err
 			}
+			roster = &rosterFile{f, reader}
+			o.rosters[f.Name] = roster
 		}
-		r, err := files.run(names[0], roster)
+		f, reader, err := held.Open(&o.Opener, pair[0], func(source io.ReaderAt, size int64, where string) (*run.Run, error) {
+			return run.Open(source, size, where, roster.Roster, o.fields)
+		})
 		if err != nil {
-			return c, err
+			return nil, err
 		}
-		c.runs = append(c.runs, r)
+		runs = append(runs, &runFile{f, reader, roster})
 	}
-	return c, nil
+	return runs, nil
 }
 
-// roster returns the roster of the given name if a run uses it, and otherwise nil.
-func (c contents) roster(name string) *rosterFile {
-	for _, r := range c.runs {
-		if r.roster.Name == name {
-			return r.roster
+func (o *opener) table(m Meters) (savedTable, error) {
+	saved := savedTable{Meters: m}
+	for _, name := range m.names() {
+		if o.pages[name] == nil {
+			f, reader, err := held.Open(&o.Opener, name, run.OpenPages)
+			if err != nil {
+				return savedTable{}, err
+			}
+			o.pages[name] = &pagesFile{f, reader}
 		}
+		saved.files = append(saved.files, o.pages[name])
 	}
-	return nil
+	return saved, nil
 }

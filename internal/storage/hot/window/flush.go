@@ -1,194 +1,120 @@
 package window
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// flush is one attempt to write a frozen memtable as runs.
+// flush is one attempt to write a frozen memtable as runs, and to save its table.
 //
-// The meters fall into at most two cohorts, each with a roster: the main one, and the newcomers since it was
-// written. So a trickle of new meters rewrites only a small roster, until those rewrites have cost as much as one
-// of the main roster would. Each cohort gets a run of the points that came on time and one of the late points, so
-// that most runs cover only a short time.
+// The meters fall into at most two cohorts: the main one, and the newcomers since its files were written. So a trickle of
+// new meters rewrites only small files, until those rewrites have cost as much as one of the main cohort would. Each
+// cohort gets a run of the points that came on time and one of the late points, so that most runs cover only a short time.
 type flush struct {
 	*Flush
-	cells     cellReader
-	files     opener
-	cohorts   [][]uint32
-	rosters   []string // of each cohort; "" until it is written
-	runs      []*runFile
+	cfg       *Config
+	job       *sched.Job
+	files     *opener
+	lists     [][]uint32 // of each cohort
+	cohorts   []Cohort
 	rewritten int // see table.rewritten
 }
 
-func newFlush(c *Flush) *flush {
-	m := c.frozen.live()
-	return &flush{Flush: c, cells: cellReader{memtable: m}, files: newOpener(&c.engine.cfg)}
-}
-
-func (f *flush) write() error {
-	f.formCohorts()
-	lateBelow := f.lateBelow()
-	for cohort := 0; cohort < len(f.cohorts) && f.cells.count > 0; cohort++ {
-		if err := f.writeCohort(cohort, lateBelow); err != nil {
-			return err
+// write returns the names of the new runs with those of their rosters, and those of the saved table.
+func (f *flush) write() (runs [][2]string, saved Meters, err error) {
+	f.job = f.cfg.Scheduler.Begin(sched.Flush, f.cfg.Limits.FlushPeriod/2-(f.cfg.Runtime.Elapsed()-f.began))
+	defer f.job.End()
+	if err := f.formCohorts(); err != nil {
+		return nil, Meters{}, err
+	}
+	lateBelow, first := f.lateBelow(), 0
+	for i, list := range f.lists {
+		names, err := f.writeRuns(i, lateBelow)
+		if err == nil {
+			err = f.writeLists(&f.cohorts[i], list, first, len(names) > 0)
 		}
+		if err != nil {
+			return nil, Meters{}, err
+		}
+		for _, name := range names {
+			runs = append(runs, [2]string{name, f.cohorts[i].Roster})
+		}
+		first += len(list)
 	}
-	return nil
+	saved = Meters{Cohorts: f.cohorts, BlindBelow: f.blindBelow}
+	saved.History, err = f.create("history", func(out io.Writer) error { return f.writeHistory(out, first) })
+	return runs, saved, err
 }
 
-func (f *flush) formCohorts() {
-	lists, known := f.meters.Lists, f.cells.table.rosters
-	f.rewritten = f.cells.table.rewritten
-	if len(lists) == len(known) {
-		f.cohorts, f.rosters = lists, slices.Clone(known)
-		return
+// pause lets other work run, and fails once the flush is no longer wanted.
+func (f *flush) pause() error {
+	f.job.Yield()
+	return f.cfg.Stopped()
+}
+
+func (f *flush) formCohorts() error {
+	t, lists := f.frozen.live().table, f.meters.Lists
+	f.rewritten = t.rewritten
+	if len(lists) == len(t.cohorts) {
+		f.lists, f.cohorts = lists, slices.Clone(t.cohorts)
+		return nil
 	}
-	total := 0
-	for _, list := range lists {
-		total += len(list)
-	}
+	total := f.meters.Len()
 	f.rewritten += total - len(lists[0])
-	if len(known) > 0 && total > f.engine.limits.SmallTable && f.rewritten < len(lists[0]) {
-		f.cohorts, f.rosters = [][]uint32{lists[0]}, []string{known[0]}
+	if len(t.cohorts) > 0 && total > f.cfg.Limits.SmallTable && f.rewritten < len(lists[0]) {
+		f.lists, f.cohorts = [][]uint32{lists[0]}, []Cohort{t.cohorts[0]}
 		lists, total = lists[1:], total-len(lists[0])
 	} else {
 		f.rewritten = 0
 	}
-	merged, walk := make([]uint32, total), f.meters.Merge(lists...)
-	for i := range merged {
-		merged[i], _ = walk.Next()
+	merged, walk := make([]uint32, 0, total), f.meters.Merge(lists...)
+	for len(merged) < total {
+		merged = walk.Next(merged, min(len(merged)+meters.Group, total))
+		if err := f.pause(); err != nil {
+			return err
+		}
 	}
-	f.cohorts, f.rosters = append(f.cohorts, merged), append(f.rosters, "")
+	f.lists, f.cohorts = append(f.lists, merged), append(f.cohorts, Cohort{})
+	return nil
 }
 
 // keepOrder hands the cohorts, if any were formed, to the table, for scans and the next flush.
 func (f *flush) keepOrder() {
-	f.engine.window.Lock()
-	defer f.engine.window.Unlock()
-	if f.cohorts != nil {
-		f.cells.table.ReplaceLists(len(f.meters.Lists), f.cohorts)
-		f.cells.table.rosters, f.cells.table.rewritten = f.rosters, f.rewritten
+	f.window.lock.Lock()
+	defer f.window.lock.Unlock()
+	if t := f.frozen.live().table; f.lists != nil {
+		t.ReplaceLists(len(f.meters.Lists), f.lists)
+		t.cohorts, t.rewritten = f.cohorts, f.rewritten
 	}
 }
 
 // lateBelow returns a time somewhat before the bulk of the points. It judges their spread by the newer half,
 // which late points do not disturb.
 func (f *flush) lateBelow() int64 {
-	if f.cells.count <= f.engine.limits.SmallFlush {
+	m := f.frozen.live()
+	if m.points <= f.cfg.Limits.SmallFlush {
 		return 0
 	}
-	samples := slices.Sorted(slices.Values(f.cells.samples))
-	middle, high := samples[len(samples)/2], samples[len(samples)*9/10]
-	return middle - (high-middle)/2*3 - int64(f.engine.limits.FlushPeriod/16)
+	times := slices.Sorted(slices.Values(m.times))
+	middle, high := times[len(times)/2], times[len(times)*9/10]
+	return middle - (high-middle)/2*3 - int64(f.cfg.Limits.FlushPeriod/16)
 }
 
-// runOutput is a run that is created when its first rows come.
-type runOutput struct {
-	label  string
-	file   *disk.SealedWriter
-	writer *run.Writer
-}
-
-func (f *flush) writeCohort(cohort int, lateBelow int64) error {
-	label := fmt.Sprintf("run-%d-%d", f.figures.Flushes, cohort)
-	outputs := [2]runOutput{{label: label + "-late"}, {label: label}}
-	err := f.fill(&outputs, f.cohorts[cohort], lateBelow)
-	var roster *rosterFile
-	for _, out := range outputs {
-		if out.file == nil {
-			continue
-		}
-		if err == nil && roster == nil {
-			roster, err = f.roster(cohort)
-		}
-		if err == nil {
-			err = f.finishRun(out, roster)
-		} else {
-			out.file.Abandon()
-		}
-	}
-	return err
-}
-
-// fill writes the rows of the listed meters to the late output and the other.
-func (f *flush) fill(outputs *[2]runOutput, list []uint32, lateBelow int64) (err error) {
-	cfg := &f.engine.cfg
-	rows := run.NewRows(cfg.Fields)
-	for rank := range list {
-		if rank%readGroup == 0 {
-			if err := cfg.Stopped(); err != nil {
-				return err
-			}
-			f.cells.load(list[rank:min(rank+readGroup, len(list))])
-		}
-		rows.Reset()
-		f.cells.collect(&rows, rank%readGroup, f.frozen.sealed, math.MaxInt64)
-		rows.Settle()
-		bounds := [3]int{0, 0, rows.Len()}
-		for bounds[1] < rows.Len() && rows.Row(bounds[1]).Time() < lateBelow {
-			bounds[1]++
-		}
-		for i := range outputs {
-			out := &outputs[i]
-			if bounds[i] == bounds[i+1] {
-				continue
-			}
-			if out.file == nil {
-				if out.file, err = disk.CreateSealed(cfg.FS, cfg.Dir, out.label); err != nil {
-					return err
-				}
-				out.writer = run.NewWriter(out.file, cfg.Fields, len(list))
-			}
-			out.writer.Add(uint32(rank), &rows, bounds[i], bounds[i+1])
-		}
-	}
-	return nil
-}
-
-// roster returns a cohort's roster, which it writes unless a run still uses it.
-func (f *flush) roster(cohort int) (*rosterFile, error) {
-	if roster := f.frozen.roster(f.rosters[cohort]); roster != nil {
-		return roster, nil
-	}
-	out, err := disk.CreateSealed(f.engine.cfg.FS, f.engine.cfg.Dir, "roster")
+// create writes a sealed file, and returns its name.
+func (f *flush) create(label string, write func(io.Writer) error) (string, error) {
+	out, err := disk.CreateSealed(f.cfg.FS, f.cfg.Dir, label)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	walk := f.meters.Merge(f.cohorts[cohort])
-	name, err := f.seal(out, run.WriteRoster(out, func() []byte {
-		_, id := walk.NextID()
-		return id
-	}))
-	if err != nil {
-		return nil, err
-	}
-	f.rosters[cohort] = name
-	if roster := f.frozen.roster(name); roster != nil {
-		return roster, nil
-	}
-	roster, err := f.files.roster(name)
-	if err == nil {
-		f.engine.written.Add(roster.Size)
-	}
-	return roster, err
-}
-
-func (f *flush) finishRun(out runOutput, roster *rosterFile) error {
-	name, err := f.seal(out.file, out.writer.Close())
-	if err != nil {
-		return err
-	}
-	r, err := f.files.run(name, roster)
-	f.runs = append(f.runs, r)
-	if err == nil {
-		f.engine.written.Add(r.Size)
-	}
-	return err
+	return f.seal(out, write(out))
 }
 
 // seal finishes a file, or abandons it if writing it failed.
@@ -199,7 +125,149 @@ func (f *flush) seal(out *disk.SealedWriter, failure error) (string, error) {
 	}
 	name, err := out.Seal()
 	if name != "" {
-		f.engine.owned.Add(name)
+		f.window.owned.Add(name)
 	}
 	return name, err
+}
+
+// writeLists writes those files of a cohort that are needed and no longer there. Its lowest number is first.
+func (f *flush) writeLists(c *Cohort, list []uint32, first int, withRoster bool) (err error) {
+	if withRoster && !f.files.has(c.Roster) {
+		c.Roster, err = f.create("roster", func(out io.Writer) error { return f.writeRoster(out, list) })
+	}
+	if err != nil || f.files.has(c.Dictionary) {
+		return err
+	}
+	c.Dictionary, err = f.create("dictionary", func(out io.Writer) error {
+		w := run.NewPageWriter(out)
+		err := f.meters.WriteDictionary(list, first, func(page []byte) error { return cmp.Or(w.Add(page), f.pause()) })
+		return cmp.Or(err, w.Close())
+	})
+	return err
+}
+
+func (f *flush) writeRoster(out io.Writer, list []uint32) error {
+	var buffer [meters.Group][]byte
+	var ids [][]byte
+	var stopped error
+	err := run.WriteRoster(out, func() (id []byte) {
+		if len(ids) == 0 {
+			count := min(len(list), meters.Group)
+			ids, list, stopped = f.meters.IDs(buffer[:], list[:count]), list[count:], f.pause()
+		}
+		if len(ids) > 0 && stopped == nil {
+			id, ids = ids[0], ids[1:]
+		}
+		return id
+	})
+	return cmp.Or(stopped, err)
+}
+
+// writeHistory saves the times of the first meters. Apply goes on meanwhile, so it may tell of some later points too,
+// which only makes them suspects.
+func (f *flush) writeHistory(out io.Writer, count int) error {
+	m, w := f.frozen.live(), run.NewPageWriter(out)
+	until := max(f.frozen.runsBelow, m.last.Load()+1)
+	var page []byte
+	for from := 0; from < count; from += meters.PageMeters {
+		f.window.readLocked(func() { page = m.table.AppendHistory(page[:0], from, min(from+meters.PageMeters, count), until) })
+		if err := cmp.Or(w.Add(page), f.pause()); err != nil {
+			return err
+		}
+	}
+	return w.Close()
+}
+
+// runOutput is a run that is created when its first rows come.
+type runOutput struct {
+	label  string
+	file   *disk.SealedWriter
+	writer *run.Writer
+}
+
+// runPair is the late run of a cohort, and the other.
+type runPair struct {
+	cfg       *Config
+	outputs   [2]runOutput
+	meters    int
+	lateBelow int64
+	err       error
+}
+
+// writeRuns returns the names of a cohort's runs.
+func (f *flush) writeRuns(cohort int, lateBelow int64) (names []string, err error) {
+	label := fmt.Sprintf("run-%d-%d", f.state.Flushes, cohort)
+	pair := runPair{cfg: f.cfg, outputs: [2]runOutput{{label: label + "-late"}, {label: label}}, meters: len(f.lists[cohort]), lateBelow: lateBelow}
+	err = f.fill(&pair, f.lists[cohort])
+	for _, out := range pair.outputs {
+		if out.file == nil {
+			continue
+		}
+		if err == nil {
+			err = out.writer.Close()
+		}
+		var name string
+		name, err = f.seal(out.file, err)
+		names = append(names, name)
+	}
+	return names, err
+}
+
+// fill writes the rows of the listed meters.
+func (f *flush) fill(pair *runPair, list []uint32) error {
+	m := f.frozen.live()
+	cells, leaf := newCellReader(m), run.Batch{}
+	for rank := 0; rank < len(list) && pair.err == nil; rank += readGroup {
+		numbers := list[rank:min(rank+readGroup, len(list))]
+		cells.copy(numbers)
+		cells.decode(0)
+		cells.Settle(0, math.MaxInt64)
+		for i, busy := 0, cells.busy; i < len(numbers); i++ {
+			if len(busy) == 0 || busy[0] != i {
+				pair.add(uint32(rank+i), &cells.Rows, cells.Of(i))
+				continue
+			}
+			pair.release(&cells.Rows)
+			for _, rows := range m.busy[numbers[i]].leaves {
+				leaf.Rows = *rows
+				leaf.InOrder()
+				pair.add(uint32(rank+i), rows, leaf.Order)
+				pair.release(rows)
+				f.job.Yield()
+			}
+			busy = busy[1:]
+		}
+		pair.release(&cells.Rows)
+		pair.err = cmp.Or(pair.err, f.pause())
+	}
+	return pair.err
+}
+
+func (p *runPair) add(rank uint32, rows *run.Rows, places []int32) {
+	late := 0
+	for late < len(places) && rows.Times[places[late]] < p.lateBelow {
+		late++
+	}
+	if late > 0 && p.open(&p.outputs[0]) {
+		p.outputs[0].writer.Add(rank, rows, places[:late])
+	}
+	if late < len(places) && p.open(&p.outputs[1]) {
+		p.outputs[1].writer.Add(rank, rows, places[late:])
+	}
+}
+
+func (p *runPair) open(out *runOutput) bool {
+	if out.file == nil && p.err == nil {
+		out.file, p.err = disk.CreateSealed(p.cfg.FS, p.cfg.Dir, out.label)
+		out.writer = run.NewWriter(out.file, p.cfg.Fields, p.meters)
+	}
+	return p.err == nil
+}
+
+func (p *runPair) release(rows *run.Rows) {
+	for _, out := range p.outputs {
+		if out.file != nil {
+			out.writer.Release(rows)
+		}
+	}
 }

@@ -1,71 +1,83 @@
 package window
 
 import (
-	"encoding/binary"
 	"math"
-	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
-// A parcel is a link to the meter's previous parcel, a length, and that many bytes of entries.
+// A cell is a head and cellEntries entries of one meter, partition and layout. An unused entry is zero. The head has the
+// partition above a link to the meter's next cell. A page is a byte for each of its meters, which counts that meter's
+// further cells, and then the meters' first cells.
 const (
-	linkBytes   = 4
-	parcelHead  = linkBytes + 1
-	cellBytes   = 64
-	cellsInPage = 64
-	// maxSpills is how many spills a search reads before it indexes them instead.
-	maxSpills = 16
-	// readGroup is how many meters are read at a time, and loadedSpills how many of the spills of each.
-	readGroup, loadedSpills = 64, 4
-	// sampleEvery is how many points there are for each sampled time.
-	sampleEvery = 1 << 10
+	cellEntries = 3
+	pageMeters  = 64
+	pageHead    = pageMeters / 8
+	lineWords   = 8
+	// A meter with more than maxCells is busy.
+	maxCells = 32
+
+	layoutBits = 3
+	maxLayouts = 1 << layoutBits
+	plain      = 0 // the number of the plain layout
+	// maxMemtableBytes is what a link can reach. At half of it, the window is crowded.
+	maxMemtableBytes = 8 << (32 - layoutBits)
+	// timesEvery is how many points there are for each sampled time.
+	timesEvery = 1 << 10
 )
 
-// memtable holds the points applied since a checkpoint. Window.window guards it until it is frozen, and then it
+// link is the address of a cell or a page, above the number of its layout. It is 0 for none.
+type link uint32
+
+// busyLink is in the first cell of a busy meter, which stays empty.
+const busyLink link = 1
+
+func (l link) address() uint32 { return uint32(l) >> layoutBits }
+
+func (l link) layout() int { return int(l) % maxLayouts }
+
+// memtable holds the points applied since a checkpoint. Window.lock guards it until it is frozen, and then it
 // never changes.
 //
-// Points come in order of time and leave in order of id, so one of the two sides misses the cache. Each meter
-// therefore gathers its entries in a cell, a parcel of one cache line. Cells lie in order of number, which is how
-// meters tend to report, and a flush misses once for a meter's several points. A cell that would overflow is
-// moved to a spill, a parcel of just its own length.
-//
-// A meter that is newer than the memtable has a cell with no room, so each of its entries spills. When a whole fleet is
-// new, that spreads the taking of fresh memory over the memtable's life, where full cells would take it all at once.
+// It is a few frames of fixed width, by meter number, interleaved so that a meter's points share a cache line. Meters
+// are numbered in the order in which they report, so Apply walks through it in sequence. A flush leaves in order of id,
+// and misses the cache once for a meter. A cell that is full is moved out, and linked from the empty one.
 type memtable struct {
 	held.Count
-	arena
+	shared  *Shared
 	table   *table
-	fields  int
-	pages   []uint32 // the address of each page of cells, or 0
-	roomy   uint32   // how many of the pages have cells with room
-	base    int64    // the time of the first entry
-	count   int
-	touched byte // takes the results of loads that are made only to fill the cache
-	samples []int64
-	busy    map[uint32]*spillIndex // by meter number
-	scratch [maxEntryBytes + numberSlack]byte
+	words   region.Array[uint64]
+	pages   []link
+	layouts [maxLayouts]*layout
+	current int                // the layout of new cells
+	busy    map[uint32]*series // by meter number
+	points  int
+	misfits int     // since the current layout was learnt
+	laidAt  int     // how many points there were then
+	amended bool    // some point has two entries
+	times   []int64 // a sample
+	heap    int     // the bytes of the busy meters' rows
+	size    int     // in bytes, as Shared counts it
+	touched uint64  // takes the results of loads that are made only to fill the cache
 
 	oldest, last atomic.Int64 // of the times; may be read without the lock
 }
 
-// spillIndex finds the spilled entries of a very busy meter by their time.
-type spillIndex struct {
-	spills map[int64]uint32
-	upTo   uint32
-}
-
 func newMemtable(cfg *Config, t *table) *memtable {
-	m := &memtable{arena: newArena(cfg.Shared), table: t, fields: cfg.Fields, busy: map[uint32]*spillIndex{}}
-	m.roomy = uint32(t.Len()+cellsInPage-1) / cellsInPage
+	m := &memtable{shared: cfg.Shared, table: t, busy: map[uint32]*series{}}
+	m.words.Pool, m.layouts[plain] = &cfg.Shared.chunks, plainLayout(cfg.Fields)
+	_, _ = m.words.Take(lineWords) // so little comes from the heap, and cannot fail; no cell has address 0
 	m.oldest.Store(math.MaxInt64)
 	m.last.Store(-1)
 	t.Retain()
 	m.Free = func() {
-		m.giveBack()
+		m.words.Free()
+		m.shared.unflushed.Add(-int64(m.size))
 		t.Release()
 	}
 	return m
@@ -75,169 +87,225 @@ func (m *memtable) overlaps(from, to int64) bool {
 	return m.oldest.Load() < to && m.last.Load() >= from
 }
 
-// width returns the size of a meter's cell.
-func (m *memtable) width(meter uint32) uint32 {
-	if meter/cellsInPage < m.roomy {
-		return cellBytes
+func (m *memtable) cellWords(layout int) int { return 1 + cellEntries*m.layouts[layout].words }
+
+func (m *memtable) cell(l link) []uint64 { return m.words.From(l.address())[:m.cellWords(l.layout())] }
+
+// first returns a meter's first cell, or 0 if it has none.
+func (m *memtable) first(meter uint32) link {
+	if int(meter/pageMeters) >= len(m.pages) || m.pages[meter/pageMeters] == 0 {
+		return 0
 	}
-	return parcelHead
+	page := m.pages[meter/pageMeters]
+	return page + link(pageHead+int(meter%pageMeters)*m.cellWords(page.layout()))<<layoutBits
 }
 
-// cell returns the address of a meter's cell, or 0 if it has none.
-func (m *memtable) cell(meter uint32) uint32 {
-	if page := meter / cellsInPage; int(page) < len(m.pages) && m.pages[page] != 0 {
-		return m.pages[page] + meter%cellsInPage*m.width(meter)
+func (m *memtable) take(words, layout int) (link, error) {
+	address, err := m.words.Take(words)
+	if err == nil && m.words.Bytes() > maxMemtableBytes {
+		err = region.ErrFull
 	}
-	return 0
+	return link(address<<layoutBits) + link(layout), err
 }
 
-func (m *memtable) addPage(meter uint32) error {
-	page, size := int(meter/cellsInPage), cellsInPage*int(m.width(meter))
-	m.pages = append(m.pages, make([]uint32, max(page+1-len(m.pages), 0))...)
-	address, err := m.take(size, cellBytes)
-	if m.pages[page] = address; err == nil {
-		clear(m.at(address)[:size])
-	}
-	return err
-}
-
-// cache brings the cells of some meters into the processor's cache. These loads do not wait for each other.
-func (m *memtable) cache(numbers []uint32) (touched byte) {
-	for _, meter := range numbers {
-		touched += m.at(m.cell(meter))[0]
-	}
-	return touched
-}
-
-func (m *memtable) add(meter uint32, time int64, partition uint32, values []point.Value) error {
-	address := m.cell(meter)
-	if address == 0 {
-		if err := m.addPage(meter); err != nil {
+// openPage gives a meter's page the current layout. The cells that it had become its meters' second.
+func (m *memtable) openPage(meter uint32) error {
+	number := int(meter / pageMeters)
+	m.pages = append(m.pages, make([]link, max(number+1-len(m.pages), 0))...)
+	if padding := -m.words.Len() & (lineWords - 1); padding > 0 {
+		if _, err := m.words.Take(padding); err != nil {
 			return err
 		}
-		address = m.cell(meter)
 	}
-	if m.count%sampleEvery == 0 {
-		m.samples = append(m.samples, time)
-		m.base = m.samples[0]
-	}
-	m.count++
-	entry := m.scratch[:putEntry(m.scratch[:], time-m.base, partition, values)]
-	cell := m.at(address)[:m.width(meter)]
-	used := parcelHead + int(cell[linkBytes])
-	if used+len(entry) > len(cell) {
-		return m.spill(address, used, entry)
-	}
-	cell[linkBytes] += byte(copy(cell[used:], entry))
-	return nil
-}
-
-// spill moves the used bytes of a cell to a new spill, with one more entry.
-func (m *memtable) spill(cellAddress uint32, used int, entry []byte) error {
-	address, err := m.take(used+len(entry), 1)
+	page, err := m.take(pageHead+pageMeters*m.cellWords(m.current), m.current)
 	if err != nil {
 		return err
 	}
-	cell, spill := m.at(cellAddress), m.at(address)
-	copy(spill, cell[:used])
-	spill[linkBytes] += byte(copy(spill[used:], entry))
-	binary.LittleEndian.PutUint32(cell, address)
-	cell[linkBytes] = 0
+	if old := m.pages[number]; old != 0 {
+		words := m.words.From(page.address())
+		copy(words[:pageHead], m.words.From(old.address()))
+		for i := range pageMeters {
+			next := m.first(uint32(number*pageMeters + i))
+			if cell := m.cell(next); cell[1] == 0 {
+				next = link(cell[0])
+			}
+			words[pageHead+i*m.cellWords(m.current)] = uint64(next)
+		}
+	}
+	m.pages[number] = page
 	return nil
 }
 
-func (m *memtable) link(parcel uint32) uint32 { return binary.LittleEndian.Uint32(m.at(parcel)) }
-
-// copyParcel appends a parcel's entries that are stamped in [from, to) to dst, in the order of their arrival.
-func (m *memtable) copyParcel(dst *run.Rows, parcel uint32, from, to int64) {
-	bytes := m.at(parcel)
-	for at, end := parcelHead, parcelHead+int(bytes[linkBytes]); at < end; {
-		distance, partition, values := getHead(bytes, at)
-		if time := m.base + distance; time >= from && time < to {
-			at = getValues(bytes, values, dst.Add(time, partition))
-		} else {
-			at = skipValues(bytes, values, m.fields)
-		}
-	}
+// packed is at most a meters.Group of points, with their entries in the current layout.
+type packed struct {
+	numbers    []uint32 // meters.None leaves a point out
+	times      []int64
+	partitions []uint32
+	values     []point.Value
+	entries    [meters.Group * (1 + point.MaxFields)]uint64
+	misfit     [meters.Group]bool
 }
 
-// find appends to dst, which must be empty, a meter's entries of the given time in the latest parcel that has any.
-// Only Apply may call it.
-func (m *memtable) find(dst *run.Rows, meter uint32, time int64) {
-	parcel := m.cell(meter)
-	for range maxSpills {
-		if parcel == 0 {
+// add stores some points, at least one, whose times lie from oldest to last.
+func (m *memtable) add(p *packed, count int, oldest, last int64) error {
+	l, before := m.layouts[m.current], m.points
+	l.pack(p.entries[:], p.misfit[:], p.times, p.values)
+	var places [meters.Group]uint8
+	for _, i := range m.addUsual(p, places[:0]) {
+		if err := m.addOther(p, int(i)); err != nil {
+			return err
+		}
+	}
+	m.points += count
+	if oldest < m.oldest.Load() {
+		m.oldest.Store(oldest)
+	}
+	if last > m.last.Load() {
+		m.last.Store(last)
+	}
+	if (before+timesEvery-1)/timesEvery != (m.points+timesEvery-1)/timesEvery {
+		m.times = append(m.times, p.times[len(m.times)%len(p.times)])
+	}
+	if size := int(m.words.Bytes()) + m.heap; size != m.size {
+		m.shared.unflushed.Add(int64(size - m.size))
+		m.size = size
+	}
+	return nil
+}
+
+// addUsual stores the points that have room in their meters' first cells, and appends the places of the others.
+func (m *memtable) addUsual(p *packed, others []uint8) []uint8 {
+	// The first loop brings the cells into the processor's cache. Its loads do not wait for each other.
+	var cells [meters.Group]*uint64
+	words, touched := m.layouts[m.current].words, m.touched
+	pages, current, cellWords := m.pages, m.current, uint32(m.cellWords(m.current))
+	for i, meter := range p.numbers {
+		if page := int(meter / pageMeters); page < len(pages) && pages[page].layout() == current {
+			cell := m.words.At(pages[page].address() + pageHead + meter%pageMeters*cellWords)
+			cells[i%meters.Group], touched = cell, touched+*cell
+		}
+	}
+	m.touched = touched
+	for i, partition := range p.partitions {
+		i %= meters.Group
+		switch {
+		case p.numbers[i] == meters.None:
+			continue
+		case cells[i] == nil || p.misfit[i] || link(*cells[i]) == busyLink:
+		case words > 1:
+			if enter(unsafe.Slice(cells[i], cellWords), partition, p.entries[i*words:][:words]) {
+				continue
+			}
+		default:
+			cell := (*[1 + cellEntries]uint64)(unsafe.Pointer(cells[i]))
+			if cell[1] == 0 {
+				cell[0], cell[1] = uint64(partition)<<32|uint64(link(cell[0])), p.entries[i]
+				continue
+			}
+			if cell[3] == 0 && uint32(cell[0]>>32) == partition {
+				cell[2+cell[2]&1] = p.entries[i]
+				continue
+			}
+		}
+		others = append(others, uint8(i))
+	}
+	return others
+}
+
+// addOther stores any point.
+func (m *memtable) addOther(p *packed, i int) error {
+	meter, partition, fields := p.numbers[i], p.partitions[i], len(m.layouts[plain].fields)
+	values := p.values[i*fields:][:fields]
+	if m.first(meter).layout() != m.current {
+		if err := m.openPage(meter); err != nil {
+			return err
+		}
+	}
+	first, words := m.first(meter), m.layouts[m.current].words
+	behind, entry := link(m.cell(first)[0]), p.entries[i*words:][:words]
+	if behind == busyLink {
+		m.heap += m.busy[meter].put(p.times[i], partition, values)
+		return nil
+	}
+	target, layout := first, m.current
+	if p.misfit[i] {
+		var whole [1 + point.MaxFields]uint64
+		target, layout, entry = behind, plain, whole[:1+fields]
+		m.layouts[plain].pack(entry, p.misfit[i:], p.times[i:i+1], values)
+		m.misfits++
+	}
+	if target != 0 && target.layout() == layout && enter(m.cell(target), partition, entry) {
+		return nil
+	}
+	// A new cell goes right behind the first. It takes that one's entries, or else the misfit.
+	added, err := m.take(m.cellWords(layout), layout)
+	if err != nil {
+		return err
+	}
+	head, cell := m.cell(first), m.cell(added)
+	if layout == plain {
+		cell[0], head[0] = uint64(behind), head[0]&^math.MaxUint32|uint64(added)
+		enter(cell, partition, entry)
+	} else {
+		copy(cell, head)
+		clear(head)
+		head[0] = uint64(added)
+		enter(head, partition, entry)
+	}
+	counts, shift := m.words.At(m.pages[meter/pageMeters].address()+meter%pageMeters/8), meter%8*8
+	*counts += 1 << shift
+	if byte(*counts>>shift) >= maxCells {
+		m.makeBusy(meter)
+	}
+	return nil
+}
+
+// enter puts an entry into a cell, unless that is full or of another partition.
+func enter(cell []uint64, partition uint32, entry []uint64) bool {
+	if cell[1] == 0 {
+		cell[0] = uint64(partition)<<32 | uint64(link(cell[0]))
+	}
+	for at := 1; at < len(cell) && cell[0]>>32 == uint64(partition); at += len(entry) {
+		if cell[at] == 0 {
+			copy(cell[at:], entry)
+			return true
+		}
+	}
+	return false
+}
+
+// makeBusy moves a meter's points from its cells to a series.
+func (m *memtable) makeBusy(meter uint32) {
+	fields := len(m.layouts[plain].fields)
+	r, s := newCellReader(m), newSeries(fields)
+	r.copy([]uint32{meter})
+	r.decode(0)
+	r.Settle(0, math.MaxInt64)
+	s.leaves[0].Pick(&r.Rows, r.Order, 0)
+	m.busy[meter], m.heap = s, m.heap+len(r.Order)*rowBytes(fields)
+	head := m.cell(m.first(meter))
+	clear(head)
+	head[0] = uint64(busyLink)
+}
+
+// find joins into stored what the memtable has of a meter's point. Only Apply may call it.
+func (m *memtable) find(stored *row, meter uint32, time int64) {
+	for at := m.first(meter); at != 0; {
+		if at == busyLink {
+			m.busy[meter].find(stored, time)
 			return
 		}
-		if m.copyParcel(dst, parcel, time, time+1); dst.Len() > 0 {
-			return
+		l, cell := m.layouts[at.layout()], m.cell(at)
+		for entry := cell[1:]; len(entry) > 0 && entry[0] != 0; entry = entry[l.words:] {
+			if l.timeOf(entry[0]) != time {
+				continue
+			}
+			stored.found, stored.partition = true, uint32(cell[0]>>32)
+			for field := range l.fields {
+				p := &l.fields[field]
+				stored.fill(field, p.value(entry[p.word]))
+			}
 		}
-		parcel = m.link(parcel)
-	}
-	if parcel = m.indexSpills(meter)[time]; parcel != 0 {
-		m.copyParcel(dst, parcel, time, time+1)
-	}
-}
-
-// indexSpills returns, for each time, the latest of a meter's spills that has it.
-func (m *memtable) indexSpills(meter uint32) map[int64]uint32 {
-	index := m.busy[meter]
-	if index == nil {
-		index = &spillIndex{spills: map[int64]uint32{}}
-		m.busy[meter] = index
-	}
-	var added []uint32
-	for spill := m.link(m.cell(meter)); spill != index.upTo; spill = m.link(spill) {
-		added = append(added, spill)
-	}
-	rows := run.NewRows(m.fields)
-	for _, spill := range slices.Backward(added) {
-		rows.Reset()
-		m.copyParcel(&rows, spill, 0, math.MaxInt64)
-		for i := range rows.Len() {
-			index.spills[rows.Row(i).Time()] = spill
-		}
-		index.upTo = spill
-	}
-	return index.spills
-}
-
-// cellReader reads the entries of a few meters at a time.
-type cellReader struct {
-	*memtable
-	cells   [readGroup]uint32
-	chain   []uint32
-	touched byte
-}
-
-// load brings the cells of at most a readGroup of meters into the processor's cache, and their latest spills. It
-// does so in stages, so that the misses of each overlap.
-func (r *cellReader) load(numbers []uint32) {
-	var all [readGroup]uint32
-	parcels, touched := all[:len(numbers)], r.touched
-	for i, meter := range numbers {
-		parcels[i] = r.cell(meter)
-	}
-	copy(r.cells[:], parcels)
-	for stage, links := 0, uint32(1); stage <= loadedSpills && links != 0; stage++ {
-		links = 0
-		for i, parcel := range parcels {
-			bytes := r.at(parcel)
-			touched += bytes[min(stage, 1)*cellBytes]
-			parcels[i] = binary.LittleEndian.Uint32(bytes)
-			links |= parcels[i]
-		}
-	}
-	r.touched = touched
-}
-
-// collect appends the rows in [from, to) of the i-th loaded meter to dst, in the order of their arrival.
-func (r *cellReader) collect(dst *run.Rows, i int, from, to int64) {
-	r.chain = r.chain[:0]
-	for parcel := r.cells[i]; parcel != 0; parcel = r.link(parcel) {
-		r.chain = append(r.chain, parcel)
-	}
-	for i := len(r.chain) - 1; i >= 0; i-- {
-		r.copyParcel(dst, r.chain[i], from, to)
+		at = link(cell[0])
 	}
 }

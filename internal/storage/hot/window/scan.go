@@ -10,209 +10,312 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// source yields the meters of a range, in order, from some of the runs or from a memtable.
-type source interface {
-	// Next returns the next meter, or nil at the end.
-	Next() ([]byte, error)
-	// Collect appends the rows of that meter, which may be none.
-	Collect(dst *run.Rows) error
-}
-
-// windowCursor reads the points that are not sealed yet. It gathers one meter's rows at a time from all the
-// runs and memtables.
-type windowCursor struct {
+// cursor reads a window's points. The meters of a range come in batches from sources. A listed meter is looked up, and
+// so is a busy one, a stretch of time after another. So it never holds more than a few thousand rows.
+type cursor struct {
+	window *Window
 	sel    point.Selector
-	window *sync.RWMutex
 	runs   []*runFile
-	cells  []cellReader
-	finder *run.Finder // for listed meters; nil if a range is read, from sources
-	heads  []head      // nil until the sources are opened
+	cells  []*cellReader
+	heads  []*head // of a range, by their meters; nil until the sources are opened
+	next   int64   // the time from which the meter in hand is yet to be looked up, or sel.To
 	rows   run.Rows
 	given  int // how many of the rows Next has returned
 	series point.Series
 	err    error
+	*lookUp
 }
 
-var finders = sync.Pool{New: func() any { return new(run.Finder) }}
-
-type head struct {
-	source
-	meter []byte
+// lookUp is the memory for looking up meters, which outlives a cursor.
+type lookUp struct {
+	finder run.Finder
+	found  run.Batch
 }
 
-// newWindowCursor reads only the given number of fields. The version must be held until it is closed.
-func newWindowCursor(e *Window, v *version, sel point.Selector, fields int) *windowCursor {
-	c := &windowCursor{sel: sel, window: &e.window, runs: v.runs}
-	if len(sel.Meters) > 0 {
-		c.finder = finders.Get().(*run.Finder)
-		c.finder.Reset(len(sel.Meters) > 1)
+var lookUps = sync.Pool{New: func() any { return new(lookUp) }}
+
+// newCursor returns a cursor that the snapshot must outlive.
+func newCursor(s Snapshot, sel point.Selector) *cursor {
+	fields := s.window.cfg.Fields
+	c := &cursor{window: s.window, sel: sel, runs: s.version.runsOf(sel.From, sel.To), next: sel.To, rows: run.NewRows(fields)}
+	c.series.Values, c.lookUp = make([][]point.Value, fields), lookUps.Get().(*lookUp)
+	if len(c.found.Values) != fields {
+		c.found.Rows = run.NewRows(fields)
 	}
-	c.rows, c.series.Values = run.NewRows(fields), make([][]point.Value, fields)
-	for _, m := range v.memtables {
+	c.finder.Reset(len(sel.Meters) != 1)
+	for _, m := range s.version.memtables {
 		if m.overlaps(sel.From, sel.To) {
-			c.cells = append(c.cells, cellReader{memtable: m})
+			c.cells = append(c.cells, newCellReader(m))
 		}
+	}
+	if len(sel.Meters) > 0 || sel.From >= sel.To {
+		c.heads = []*head{}
 	}
 	return c
 }
 
-func (c *windowCursor) Close() {
-	if c.finder != nil {
-		c.finder.Reset(false)
-		finders.Put(c.finder)
-	}
+func (c *cursor) Close() {
+	c.finder.Reset(false)
+	lookUps.Put(c.lookUp)
 }
 
-func (c *windowCursor) Next() (*point.Series, error) {
+func (c *cursor) Next() (*point.Series, error) {
 	for c.given == c.rows.Len() && c.err == nil {
-		c.rows.Reset()
+		c.rows.Resize(0)
 		c.given = 0
-		var more bool
-		if c.finder == nil {
-			more, c.err = c.gatherNext()
-		} else {
-			more, c.err = c.gatherListed()
+		switch {
+		case c.next < c.sel.To:
+			c.err = c.lookUpMore()
+		case len(c.sel.Meters) > 0:
+			c.series.Meter, c.sel.Meters, c.next = append(c.series.Meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:], c.sel.From
+		case c.heads == nil:
+			c.err = c.openSources()
+		case len(c.heads) > 0:
+			c.err = c.gather()
+		default:
+			return nil, nil
 		}
-		if !more {
-			return nil, c.err
-		}
-		if c.rows.Settle(); c.sel.Newest {
+		if c.sel.Newest {
 			c.given = max(c.rows.Len()-1, 0) // the older rows may lack fields that were not read
 		}
 	}
 	if c.err != nil {
 		return nil, c.err
 	}
-	c.rows.Piece(&c.series, c.given)
-	c.given += len(c.series.Times)
+	from, partitions := c.given, c.rows.Partitions
+	for c.given < len(partitions) && partitions[c.given] == partitions[from] {
+		c.given++
+	}
+	c.series.Partition, c.series.Times = partitions[from], c.rows.Times[from:c.given]
+	for field, values := range c.rows.Values {
+		c.series.Values[field] = values[from:c.given]
+	}
 	return &c.series, nil
 }
 
-// gatherListed gathers the rows of the next listed meter, and reports whether there was one.
-func (c *windowCursor) gatherListed() (bool, error) {
-	if len(c.sel.Meters) == 0 {
-		return false, nil
+func stopped(sel *point.Selector) error {
+	if sel.Stopped == nil {
+		return nil
 	}
-	c.series.Meter, c.sel.Meters = append(c.series.Meter[:0], c.sel.Meters[0]...), c.sel.Meters[1:]
-	id := c.series.Meter
-	c.finder.Choose(id)
-	for i := range c.runs {
-		if c.sel.Newest {
-			i = len(c.runs) - 1 - i
-		}
-		if err := c.finder.Collect(&c.rows, c.runs[i].Run, c.rows.WantedFrom(&c.sel), c.sel.To); err != nil {
-			return false, err
-		}
-	}
-	readLocked(c.window, func() {
-		for i := range c.cells {
-			m := &c.cells[i]
-			if ref := m.table.Find(id); ref != 0 {
-				m.load([]uint32{m.table.Number(ref)})
-				m.collect(&c.rows, 0, c.sel.From, c.sel.To)
-			}
-		}
-	})
-	return true, nil
+	return sel.Stopped()
 }
 
-// gatherNext gathers the rows of the range's next meter, and reports whether there was one.
-func (c *windowCursor) gatherNext() (more bool, err error) {
-	if c.heads == nil {
-		if err := c.openSources(); err != nil {
-			return false, err
-		}
+// lookUpMore sets the rows to the next ones of the meter in hand. Each run or memtable gives only so many, and the first
+// that has more ends the stretch for all.
+func (c *cursor) lookUpMore() (err error) {
+	sel := c.sel
+	sel.From = c.next
+	c.found.Reset()
+	c.finder.Choose(c.series.Meter)
+	if sel.Newest {
+		c.lookUpInMemory(&sel)
 	}
-	var least []byte
-	for _, h := range c.heads {
-		if h.meter != nil && (least == nil || bytes.Compare(h.meter, least) < 0) {
-			least = h.meter
-		}
-	}
-	if least == nil {
-		return false, nil
-	}
-	c.series.Meter = append(c.series.Meter[:0], least...)
-	for i := 0; i < len(c.heads) && err == nil; i++ {
-		if h := &c.heads[i]; bytes.Equal(h.meter, c.series.Meter) {
-			if err = h.Collect(&c.rows); err == nil {
-				h.meter, err = h.Next()
+	for i := 0; i < len(c.runs) && err == nil; i++ {
+		r := c.runs[i]
+		if sel.Newest {
+			r = c.runs[len(c.runs)-1-i]
+			for _, time := range c.found.Times {
+				if time < sel.To {
+					sel.From = max(sel.From, time+1)
+				}
 			}
 		}
+		sel.To, err = c.finder.Collect(&c.found.Rows, r.Run, &sel)
 	}
-	return true, err
+	if err != nil {
+		return err
+	}
+	if !sel.Newest {
+		c.lookUpInMemory(&sel)
+	}
+	c.settleFound(c.next, sel.To)
+	c.next = sel.To
+	if c.rows.Len() == 0 {
+		return stopped(&sel)
+	}
+	return nil
 }
 
-func (c *windowCursor) openSources() (err error) {
-	c.heads = []head{}
-	left := contents{runs: c.runs}.runsOf(c.sel.From, c.sel.To).runs
-	for len(left) > 0 {
-		var sharing []*run.Run
-		roster := left[0].roster
-		for _, r := range left {
-			if r.roster == roster {
-				sharing = append(sharing, r.Run)
+func (c *cursor) lookUpInMemory(sel *point.Selector) {
+	for _, cells := range c.cells {
+		c.window.readLocked(func() {
+			number := cells.memtable.table.Find(c.series.Meter)
+			cells.copy([]uint32{number})
+			if len(cells.busy) > 0 {
+				sel.To = cells.memtable.busy[number].collect(&c.found.Rows, sel)
+			}
+		})
+		cells.decode(sel.Skip)
+		c.found.Append(&cells.Rows, 0, cells.Len())
+	}
+}
+
+// settleFound sets the rows to those of found that are stamped in [from, to).
+func (c *cursor) settleFound(from, to int64) {
+	c.found.InOrder()
+	c.found.Ends = append(c.found.Ends[:0], int32(c.found.Len()))
+	c.found.Settle(from, to)
+	c.rows.Resize(0)
+	c.rows.Pick(&c.found.Rows, c.found.Order, c.sel.Skip)
+}
+
+// source yields the meters of a range in order, from some of the runs or from a memtable.
+type source interface {
+	// next reads a batch, which is nil at the end. It also lists the meters in it that are busy, and have no rows there.
+	next() (batch *run.Batch, busy []int, err error)
+	// id returns that of one of the batch's meters. It is valid until the next call.
+	id(meter int) ([]byte, error)
+}
+
+// head is a source's next meter that has rows.
+type head struct {
+	source
+	age   int
+	meter []byte // nil at the end
+	batch *run.Batch
+	busy  []int // from at on
+	at    int
+}
+
+func (h *head) isBusy() bool { return len(h.busy) > 0 && h.busy[0] == h.at }
+
+func (h *head) advance(sel *point.Selector) (err error) {
+	if h.isBusy() {
+		h.busy = h.busy[1:]
+	}
+	for h.at++; ; h.at = 0 {
+		for ; h.at < len(h.batch.Ends); h.at++ {
+			if len(h.batch.Of(h.at)) > 0 || h.isBusy() {
+				h.meter, err = h.id(h.at)
+				return err
 			}
 		}
-		left = slices.DeleteFunc(left, func(r *runFile) bool { return r.roster == roster })
-		c.heads = append(c.heads, head{source: run.NewScan(sharing, c.sel)})
+		h.meter = nil
+		if err := stopped(sel); err != nil {
+			return err
+		}
+		if h.batch, h.busy, err = h.next(); h.batch == nil {
+			return err
+		}
+	}
+}
+
+func (c *cursor) openSources() error {
+	var sources []source
+	for _, sharing := range byRoster(c.runs) {
+		scan, err := run.NewScan(sharing, c.sel)
+		if err != nil {
+			return err
+		}
+		sources = append(sources, runSource{scan})
 	}
 	for _, cells := range c.cells {
-		var view meters.View
-		readLocked(c.window, func() { view = cells.table.View() })
-		s := &memtableSource{cursor: c, cells: cells, walk: view.Range(c.sel.Keys)}
-		s.rows = run.NewRows(len(c.series.Values))
-		c.heads = append(c.heads, head{source: s})
+		s := &memtableSource{cursor: c, cells: newCellReader(cells.memtable)}
+		c.window.readLocked(func() { s.view = cells.memtable.table.View() })
+		s.walk = s.view.Merge(s.view.Range(c.sel.Keys)...)
+		sources = append(sources, s)
 	}
-	for i := 0; i < len(c.heads) && err == nil; i++ {
-		c.heads[i].meter, err = c.heads[i].Next()
+	c.heads = []*head{}
+	for age, s := range sources {
+		c.heads = append(c.heads, &head{source: s, age: age, batch: new(run.Batch)})
 	}
-	return err
+	return c.advance(len(c.heads))
 }
 
-// memtableSource copies the rows of a few meters at a time, so that it holds up Apply only briefly.
+func byRoster(runs []*runFile) (groups [][]*run.Run) {
+	for _, r := range runs {
+		i := slices.IndexFunc(groups, func(group []*run.Run) bool { return group[0].Roster == r.Roster })
+		if i < 0 {
+			i, groups = len(groups), append(groups, nil)
+		}
+		groups[i] = append(groups[i], r.Run)
+	}
+	return groups
+}
+
+// advance moves the first heads on, and back into order.
+func (c *cursor) advance(count int) error {
+	for i := count - 1; i >= 0; i-- {
+		h := c.heads[i]
+		if err := h.advance(&c.sel); err != nil {
+			return err
+		}
+		if h.meter == nil {
+			c.heads = slices.Delete(c.heads, i, i+1)
+			continue
+		}
+		for at := i + 1; at < len(c.heads); at++ {
+			if order := bytes.Compare(h.meter, c.heads[at].meter); order < 0 || order == 0 && h.age < c.heads[at].age {
+				break
+			}
+			c.heads[at-1], c.heads[at] = c.heads[at], h
+		}
+	}
+	return nil
+}
+
+// gather sets the rows to those of the range's next meter, or leaves a busy one to be looked up.
+func (c *cursor) gather() error {
+	c.series.Meter = append(c.series.Meter[:0], c.heads[0].meter...)
+	count, sorted := 0, true
+	for ; count < len(c.heads) && (count == 0 || bytes.Equal(c.heads[count].meter, c.series.Meter)); count++ {
+		h := c.heads[count]
+		if h.isBusy() {
+			c.next = c.sel.From
+			continue
+		}
+		places := h.batch.Of(h.at)
+		if c.sel.Newest {
+			places = places[len(places)-1:]
+		}
+		sorted = sorted && (c.rows.Len() == 0 || c.rows.Times[c.rows.Len()-1] < h.batch.Times[places[0]])
+		c.rows.Pick(&h.batch.Rows, places, c.sel.Skip)
+	}
+	switch {
+	case c.next < c.sel.To:
+		c.rows.Resize(0)
+	case !sorted:
+		c.found.Reset()
+		c.found.Append(&c.rows, 0, c.rows.Len())
+		c.settleFound(c.sel.From, c.sel.To)
+	}
+	return c.advance(count)
+}
+
+type runSource struct{ *run.Scan }
+
+func (s runSource) id(meter int) ([]byte, error) { return s.ID(meter) }
+
+func (s runSource) next() (*run.Batch, []int, error) {
+	switch more, err := s.Next(); {
+	case !more:
+		return nil, nil, err
+	case s.Busy:
+		return &s.Batch, []int{0}, nil
+	}
+	return &s.Batch, nil, nil
+}
+
 type memtableSource struct {
-	cursor  *windowCursor
-	cells   cellReader
+	cursor  *cursor
+	cells   *cellReader
+	view    *meters.View
 	walk    *meters.Walk
 	numbers []uint32
 	ids     [][]byte
-	starts  []int // where each meter's rows start, and where the last one's end
-	rows    run.Rows
-	next    int
 }
 
-func (s *memtableSource) Next() ([]byte, error) {
-	if s.next == len(s.ids) {
-		s.refill()
-	}
-	if len(s.ids) == 0 {
-		return nil, nil
-	}
-	s.next++
-	return s.ids[s.next-1], nil
-}
+func (s *memtableSource) id(meter int) ([]byte, error) { return s.ids[meter], nil }
 
-func (s *memtableSource) refill() {
-	s.numbers, s.ids, s.starts, s.next = s.numbers[:0], s.ids[:0], append(s.starts[:0], 0), 0
-	for len(s.ids) < readGroup {
-		number, id := s.walk.NextID()
-		if id == nil {
-			break
-		}
-		s.numbers, s.ids = append(s.numbers, number), append(s.ids, id)
+func (s *memtableSource) next() (*run.Batch, []int, error) {
+	s.numbers = s.walk.Next(s.numbers[:0], readGroup)
+	if len(s.numbers) == 0 {
+		return nil, nil, nil
 	}
-	s.rows.Reset()
-	readLocked(s.cursor.window, func() {
-		s.cells.load(s.numbers)
-		for i := range s.numbers {
-			s.cells.collect(&s.rows, i, s.cursor.sel.From, s.cursor.sel.To)
-			s.starts = append(s.starts, s.rows.Len())
-		}
-	})
-}
-
-func (s *memtableSource) Collect(dst *run.Rows) error {
-	dst.Append(&s.rows, s.starts[s.next-1], s.starts[s.next])
-	return nil
+	sel := &s.cursor.sel
+	s.cursor.window.readLocked(func() { s.cells.copy(s.numbers) })
+	s.cells.decode(sel.Skip)
+	s.cells.Settle(sel.From, sel.To)
+	s.ids = s.view.IDs(s.ids, s.numbers)
+	return &s.cells.Batch, s.cells.busy, nil
 }

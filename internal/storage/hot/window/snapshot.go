@@ -2,7 +2,6 @@ package window
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -10,40 +9,44 @@ import (
 // Snapshot holds the points that a window had at one moment, whatever is dropped afterwards. Its scans may also show
 // some of what was applied later. It stays valid until Release, even if the window is closed, and is safe for concurrent use.
 type Snapshot struct {
-	window  *Window
-	version *version
+	window       *Window
+	version      *version
+	amendedBelow int64 // see State
 }
 
 // Snapshot returns everything applied so far.
-func (e *Window) Snapshot() Snapshot { return Snapshot{e, e.acquire()} }
+func (w *Window) Snapshot() Snapshot {
+	v := w.acquire()
+	return Snapshot{w, v, w.amendedBelow.Load()}
+}
 
 // Span returns the points stamped in [from, to), which must be closed time, and perhaps others. It fails while some of
 // them wait for a flush, since the result would keep them in memory for much longer.
-func (e *Window) Span(from, to int64) (_ Snapshot, flushed bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if slices.ContainsFunc(e.current.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
+func (w *Window) Span(from, to int64) (_ Snapshot, flushed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if slices.ContainsFunc(w.current.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
 		return Snapshot{}, false
 	}
-	return Snapshot{e, e.current.runsOf(from, to).hold()}, true
+	return Snapshot{w, contents{runs: w.current.runsOf(from, to)}.hold(), w.amendedBelow.Load()}, true
 }
 
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
 func (s Snapshot) Release() { s.version.Release() }
 
 // Oldest returns a lower bound of the times held, or math.MaxInt64 if there are certainly none.
-func (s Snapshot) Oldest() int64 { return s.version.oldestUnsealed() }
+func (s Snapshot) Oldest() int64 { return s.version.oldest() }
 
 // OldestUnflushed is Oldest for the points that wait for a flush.
 func (s Snapshot) OldestUnflushed() int64 {
-	return contents{memtables: s.version.memtables, sealed: s.version.sealed}.oldestUnsealed()
+	return contents{memtables: s.version.memtables, sealed: s.version.sealed}.oldest()
 }
 
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
 func (s Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	sel.From = max(sel.From, s.version.sealed)
 	s.version.Retain()
-	return &heldCursor{newWindowCursor(s.window, s.version, sel, s.window.cfg.Fields), s.version}
+	return &heldCursor{newCursor(s, sel), s.version}
 }
 
 // heldCursor holds the version that its cursor reads.
@@ -58,11 +61,4 @@ func (c *heldCursor) Close() {
 		c.version.Release()
 		c.version = nil
 	}
-}
-
-// readLocked runs read while Apply cannot change the memtables or their tables.
-func readLocked(window *sync.RWMutex, read func()) {
-	window.RLock()
-	defer window.RUnlock()
-	read()
 }

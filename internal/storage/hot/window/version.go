@@ -11,10 +11,9 @@ import (
 type table struct {
 	held.Count
 	*meters.Table
-	// rosters names the roster of each of the table's first lists, or "" if none was written. Only a
-	// checkpoint uses it.
-	rosters []string
-	// rewritten is how many ids have gone into rosters of newcomers since the main one was written.
+	// cohorts names the files of each of the table's first lists. Only a flush uses it.
+	cohorts []Cohort
+	// rewritten is how many ids have gone into the files of newcomers since those of the main cohort were written.
 	rewritten int
 }
 
@@ -24,6 +23,7 @@ func newTable(t *meters.Table) *table { return &table{Table: t, Count: held.Coun
 type contents struct {
 	runs      []*runFile  // by age
 	memtables []*memtable // by age; the last is live
+	saved     savedTable  // knows the times in the runs
 	sealed    int64       // points below this no longer count
 }
 
@@ -31,15 +31,23 @@ type contents struct {
 type version struct {
 	held.Count
 	contents
+	runsBelow int64 // every point in a run is stamped below this
 }
 
 // hold returns a version of c with one holder.
 func (c contents) hold() *version {
-	v := &version{contents: c}
+	v := &version{contents: c, runsBelow: below(c.runs)}
 	v.Free = func() { c.each((*held.Count).Release) }
 	c.each((*held.Count).Retain)
 	v.Retain()
 	return v
+}
+
+func below(runs []*runFile) (until int64) {
+	for _, r := range runs {
+		until = max(until, r.Last+1)
+	}
+	return until
 }
 
 func (c contents) each(visit func(*held.Count)) {
@@ -47,10 +55,15 @@ func (c contents) each(visit func(*held.Count)) {
 		visit(&r.Count)
 		visit(&r.roster.Count)
 	}
+	for _, f := range c.saved.files {
+		visit(&f.Count)
+	}
 	for _, m := range c.memtables {
 		visit(&m.Count)
 	}
 }
+
+func (c *contents) live() *memtable { return c.memtables[len(c.memtables)-1] }
 
 // files returns the files of c by name, each once.
 func (c contents) files() map[string]*held.File {
@@ -58,16 +71,19 @@ func (c contents) files() map[string]*held.File {
 	for _, r := range c.runs {
 		files[r.Name], files[r.roster.Name] = r.File, r.roster.File
 	}
+	for _, f := range c.saved.files {
+		files[f.Name] = f.File
+	}
 	return files
 }
 
 // runsOf returns the runs of c that may hold points stamped in [from, to).
-func (c contents) runsOf(from, to int64) contents {
-	return contents{runs: held.Keep(c.runs, func(r *runFile) bool { return r.Overlaps(from, to) })}
+func (c contents) runsOf(from, to int64) []*runFile {
+	return held.Keep(c.runs, func(r *runFile) bool { return r.Overlaps(from, to) })
 }
 
-// oldestUnsealed returns a lower bound of the times from sealed on, or math.MaxInt64 if there are none.
-func (c contents) oldestUnsealed() int64 {
+// oldest returns a lower bound of the times from sealed on, or math.MaxInt64 if there are none.
+func (c contents) oldest() int64 {
 	oldest := int64(math.MaxInt64)
 	for _, r := range c.runs {
 		oldest = min(oldest, r.First)
@@ -83,5 +99,8 @@ func (c contents) oldestUnsealed() int64 {
 // pruned returns c without the files that hold nothing that counts.
 func (c contents) pruned() contents {
 	c.runs = held.Keep(c.runs, func(r *runFile) bool { return r.Last >= c.sealed })
+	if len(c.runs) == 0 {
+		c.saved = savedTable{}
+	}
 	return c
 }

@@ -1,5 +1,8 @@
 // Package window holds a replica's open window: the points that are not sealed yet.
 //
+// A table numbers the meters, and tells that nearly every new point is new. Points go into a memtable, by number. A flush
+// writes it to disk as runs, in order of id, and saves the table beside them.
+//
 // Apply, RaiseFloor and Freeze follow the group's log, and must be called from one task. The other methods may be called
 // from any, but none during or after Close.
 package window
@@ -21,19 +24,14 @@ import (
 type Shared struct {
 	chunks    region.Pool  // for memtables
 	unflushed atomic.Int64 // bytes in memtables
-	replacing atomic.Bool  // a window holds two tables; only one may at a time
+	thinning  atomic.Bool  // a window holds two tables; only one may at a time
 }
 
 // Unflushed returns how many bytes of memory the points that wait for a flush take.
 func (s *Shared) Unflushed() int64 { return s.unflushed.Load() }
 
-// Group is what a window asks about its replica group. No answer changes an outcome or what a scan finds.
+// Group is what a window asks of its replica group.
 type Group interface {
-	Leading() bool
-	// Behind reports whether many committed entries wait to be applied.
-	Behind() bool
-	// Moved reports whether a meter's new points go to another group, as meters.Need asks. It must not call the window.
-	Moved(id []byte, partition uint32) bool
 	// Fetch copies the leader's sealed file into Dir, and reports whether it could.
 	Fetch(name string) bool
 }
@@ -41,11 +39,11 @@ type Group interface {
 // Limits holds the sizes that a window works by. None of them changes an outcome or an answer.
 type Limits struct {
 	FlushPeriod time.Duration
-	// A table with more meters than SmallTable keeps its newcomers in a roster of their own.
+	// A table with more meters than SmallTable keeps its newcomers in files of their own.
 	SmallTable int
 	// A memtable with more points than SmallFlush keeps its late points in runs of their own.
 	SmallFlush int
-	// StepRows is about how many meters one step of Maintain works on.
+	// StepRows is about how many meters Maintain works on while it holds up Apply.
 	StepRows int
 }
 
@@ -57,7 +55,7 @@ const (
 
 // DefaultLimits returns the Limits that suit a late window.
 func DefaultLimits(lateWindow time.Duration) Limits {
-	return Limits{FlushPeriod: min(lateWindow/flushesPerWindow, maxFlushPeriod), SmallTable: 1 << 16, SmallFlush: 1 << 16, StepRows: 1 << 15}
+	return Limits{FlushPeriod: min(lateWindow/flushesPerWindow, maxFlushPeriod), SmallTable: 1 << 16, SmallFlush: 1 << 16, StepRows: 1 << 12}
 }
 
 // Config describes a Window.
@@ -79,21 +77,20 @@ type Config struct {
 
 // Window holds one replica's unsealed points.
 type Window struct {
-	cfg     Config
-	limits  Limits
-	floor   atomic.Int64
-	written atomic.Int64
-	owned   held.Names
+	cfg          Config
+	floor        atomic.Int64
+	written      atomic.Int64
+	amendedBelow atomic.Int64 // see State; changed only under lock
+	owned        held.Names
 
-	openedWith  int          // about how many meters the runs had at Open
-	coldLookUps atomic.Int64 // that read runs for times below warmFrom, since the last pass of warming
+	// These belong to the task that follows the log.
+	applier    applier
+	loaded     bool
+	blindBelow int64 // see Meters
 
-	// window guards the live memtable and its table, and these fields. It is taken before mu.
-	window    sync.RWMutex
-	parent    *table // the table that the live one still inherits from
-	inheritAt time.Duration
-	warmFrom  int64 // the table knows of all points from this time on
-	applier   applier
+	// lock guards the live memtable and its table. It is taken before mu.
+	lock   sync.RWMutex
+	upkeep upkeep
 
 	mu           sync.Mutex
 	current      *version
@@ -102,66 +99,68 @@ type Window struct {
 	filled       time.Duration // when the live memtable took its first point
 	flushDue     time.Duration // when it is old enough; 0 while it is empty
 	filesChanged bool          // since the last Freeze
-	tableStale   bool          // the next Freeze starts a new table
-
-	upkeep upkeep // belongs to Maintain
 }
 
-// Open returns the window that a State describes, less the points below sealed.
-func Open(cfg Config, saved State, sealed int64) (*Window, error) {
-	e := &Window{cfg: cfg, limits: cfg.Limits}
-	files := newOpener(&e.cfg)
+// Open returns the window that a State describes, less the points below sealed. It reads only the indexes of the files.
+func Open(cfg Config, state State, sealed int64) (*Window, error) {
+	files := newOpener(&cfg, contents{})
 	defer files.Release()
-	c, err := saved.open(&files)
+	runs, err := files.runs(state.Runs)
 	if err != nil {
 		return nil, err
 	}
-	c.sealed, c.memtables = sealed, []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))}
-	e.current, e.flushes = c.hold(), saved.Flushes
-	e.floor.Store(saved.Floor)
-	e.applier.rt, e.applier.rows = cfg.Runtime, run.NewRows(cfg.Fields)
-	e.owned.Add(saved.Files()...)
-	for _, r := range c.runs {
-		e.warmFrom = max(e.warmFrom, r.Last+1)
+	saved, err := files.table(state.Meters)
+	if err != nil {
+		return nil, err
 	}
-	// The newest runs tell how many meters report now. A flush writes up to four.
-	for _, r := range c.runs[max(len(c.runs)-4, 0):] {
-		e.openedWith = max(e.openedWith, r.roster.Len())
+	w := &Window{cfg: cfg, flushes: state.Flushes}
+	w.current = contents{runs, []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))}, saved, sealed}.hold()
+	w.floor.Store(state.Floor)
+	w.amendedBelow.Store(state.AmendedBelow)
+	if state.History == "" {
+		w.amendedBelow.Store(below(runs)) // such a state does not say
 	}
-	return e, nil
+	w.owned.Add(state.Files()...)
+	w.applier.Window, w.applier.searcher.rows, w.applier.sample.Rows = w, run.NewRows(cfg.Fields), run.NewRows(cfg.Fields)
+	return w, nil
+}
+
+// readLocked runs read while Apply cannot change the memtables or their tables.
+func (w *Window) readLocked(read func()) {
+	w.lock.RLock()
+	defer w.lock.RUnlock()
+	read()
 }
 
 // acquire returns the current version, held for the caller.
-func (e *Window) acquire() *version {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.current.Retain()
-	return e.current
+func (w *Window) acquire() *version {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.current.Retain()
+	return w.current
 }
 
 // update replaces the current version by an edited one. It calls edit with mu held.
-func (e *Window) update(edit func(next *contents)) {
-	e.mu.Lock()
-	old := e.current
+func (w *Window) update(edit func(next *contents)) {
+	w.mu.Lock()
+	old := w.current
 	next := old.contents
 	edit(&next)
-	e.current = next.pruned().hold()
-	e.filesChanged = e.filesChanged || len(e.current.runs) < len(next.runs)
-	e.mu.Unlock()
+	w.current = next.pruned().hold()
+	w.filesChanged = w.filesChanged || len(w.current.runs) < len(next.runs)
+	w.mu.Unlock()
 	old.Release() // closing a removed file can take a while
 }
 
-func (v *version) live() *memtable { return v.memtables[len(v.memtables)-1] }
-
 // Floor returns the time below which points are refused. It starts at 0.
-func (e *Window) Floor() int64 { return e.floor.Load() }
+func (w *Window) Floor() int64 { return w.floor.Load() }
 
 // RaiseFloor closes the time below t, unless it is closed already.
-func (e *Window) RaiseFloor(t int64) { e.floor.Store(max(t, e.Floor())) }
+func (w *Window) RaiseFloor(t int64) { w.floor.Store(max(t, w.Floor())) }
 
-// DropBelow gives up the points below t, all of which have been flushed and sealed. Later snapshots never show them.
-func (e *Window) DropBelow(t int64) {
-	e.update(func(next *contents) { next.sealed = max(next.sealed, t) })
+// DropBelow gives up the points below t, which are sealed or cold. Later snapshots never show them.
+func (w *Window) DropBelow(t int64) {
+	w.update(func(next *contents) { next.sealed = max(next.sealed, t) })
 }
 
 // Stats describes a Window.
@@ -170,23 +169,17 @@ type Stats struct {
 }
 
 // Stats returns the present figures.
-func (e *Window) Stats() Stats {
-	e.window.RLock()
-	defer e.window.RUnlock()
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	t := e.current.live().table
-	s := Stats{Meters: int64(t.Len()), MemoryBytes: t.Bytes(), BytesWritten: e.written.Load()}
-	if e.parent != nil {
-		s.MemoryBytes += e.parent.Bytes()
-	}
-	for _, m := range e.current.memtables {
+func (w *Window) Stats() Stats {
+	w.lock.RLock()
+	defer w.lock.RUnlock()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	t := w.current.live().table
+	s := Stats{Meters: int64(t.Len()), MemoryBytes: t.Bytes(), BytesWritten: w.written.Load()}
+	for _, m := range w.current.memtables {
 		s.MemoryBytes += int64(4*len(m.pages) + m.size)
 	}
-	for _, r := range e.current.runs {
-		s.MemoryBytes += r.sieve.Load().Memory()
-	}
-	for _, f := range e.current.files() {
+	for _, f := range w.current.files() {
 		s.DiskBytes += f.Size
 		s.MemoryBytes += f.Index
 	}
@@ -194,13 +187,13 @@ func (e *Window) Stats() Stats {
 }
 
 // Close frees what no snapshot holds.
-func (e *Window) Close() {
-	e.upkeep.abandon()
-	if e.pending != nil {
-		e.pending.frozen.Release()
+func (w *Window) Close() {
+	if w.upkeep.thinning != nil {
+		w.upkeep.thinning.Free()
+		w.endThinning()
 	}
-	if e.parent != nil {
-		e.dismiss(e.parent)
+	if w.pending != nil {
+		w.pending.frozen.Release()
 	}
-	e.current.Release()
+	w.current.Release()
 }

@@ -1,83 +1,266 @@
 package meters
 
-import "github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
+import (
+	"math/bits"
 
-const (
-	historyWords    = 3
-	historySlots    = historyWords * 64
-	historiesInPage = 64
-	pageWords       = historiesInPage * historyWords
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
 )
 
-// history tells in which slots of time a meter has had points. Bit i stands for the slot that lies i before the
-// newest point's, so the slots cover one late window. Bit 0 counts as set, whatever it holds.
-type history [historyWords]uint64
+// A point is certainly new if it is newer than all its meter's others, older than all of them, or falls in a gap:
+// a stretch in which the meter was silent for longer than is its habit. A steady meter has no gaps, and takes no memory
+// for them. Time is counted in slots, of which gapSlots cover the late window, and in ticks.
+const (
+	gapWords     = 3
+	gapSlots     = 64 * gapWords
+	ticksPerSlot = 4
 
-// slotScale returns the factor that turns a time into its slot, as the high half of their product.
-func slotScale(lateWindow int64) uint64 {
-	return (1<<64 - 1) / uint64(lateWindow/(historySlots-2)+1)
+	stepBits = 8
+	maxStep  = 1<<stepBits - 1
+	// firstStep is the step that a meter is taken to have until it shows its own: 19 s at the default late window.
+	firstStep = 16
+	// maxSpan stands for any span that reaches beyond the late window.
+	maxSpan = 1<<10 - 1
+	maxGaps = 1<<(32-stepBits) - 1 - maxSpan
+
+	// Era is the grain of time that Marks.Novel goes by.
+	Era = 1 << 40
+)
+
+// state is what is known of one meter's times.
+type state struct {
+	until  int64  // just past the newest time; 0 if there is none
+	placed uint32 // one more than the partition of the newest point, or 0 if that is not known
+	// The low stepBits of pace are the ticks that the meter usually leaves between two points. The others are its past: up
+	// to maxSpan the ticks from its oldest point to its newest, and above that the place of its gaps.
+	pace uint32
 }
 
-// mark sets the slot of an age, and reports whether it may have been set already.
-func (h *history) mark(age uint64) bool {
-	if age == 0 || age >= historySlots {
-		return true
+func (s *state) past() uint32 { return s.pace >> stepBits }
+
+func (s *state) setPast(past uint32) { s.pace = past<<stepBits | s.pace&maxStep }
+
+// gaps tells in which slots a meter certainly has no point.
+type gaps struct {
+	empty  [gapWords]uint64 // bit i stands for the slot that lies i before anchor
+	anchor int64
+	owner  uint32 // None if these gaps are free
+}
+
+// open marks the slots in [from, to) as empty, none of which lies after the anchor.
+func (g *gaps) open(from, to int64) {
+	for word := range g.empty {
+		low, high := g.anchor-to+1-64*int64(word), g.anchor-from+1-64*int64(word)
+		if low < 64 && high > 0 && low < high {
+			g.empty[word] |= (1<<high - 1) &^ (1<<max(low, 0) - 1)
+		}
 	}
-	word, bit := &h[age/64], uint64(1)<<(age%64)
-	seen := *word&bit != 0
-	*word |= bit
-	return seen
 }
 
-func (h *history) advance(by uint64) {
-	low, middle, high := h[0]|1, h[1], h[2]
-	for by = min(by, historySlots); by >= 64; by -= 64 {
+// fill reports whether a slot was empty, which it then no longer is.
+func (g *gaps) fill(slot int64) bool {
+	age := uint64(g.anchor - slot)
+	if age >= gapSlots {
+		return false
+	}
+	word, bit := &g.empty[age/64], uint64(1)<<(age%64)
+	empty := *word&bit != 0
+	*word &^= bit
+	return empty
+}
+
+// advance moves the anchor to a later slot.
+func (g *gaps) advance(anchor int64) {
+	low, middle, high := g.empty[0], g.empty[1], g.empty[2]
+	by := min(anchor-g.anchor, gapSlots)
+	for ; by >= 64; by -= 64 {
 		low, middle, high = 0, low, middle
 	}
-	*h = history{low << by, middle<<by | low>>(64-by), high<<by | middle>>(64-by)}
+	g.empty, g.anchor = [gapWords]uint64{low << by, middle<<by | low>>(64-by), high<<by | middle>>(64-by)}, anchor
 }
 
-// histories holds a history for each meter number. A page of them is touched only once one of its meters has a second
-// point, so a new fleet takes this memory an interval later than the rest.
-type histories struct {
-	words region.Array[uint64] // the first page stays empty
-	pages []uint32             // where each page starts in words, or 0
-	used  int
+// history holds the states of a table's meters.
+type history struct {
+	scale    uint64
+	states   region.Array[state] // by number
+	gaps     region.Array[gaps]
+	freeGaps []uint32
 }
 
-func newHistories() histories {
-	x := histories{words: region.New[uint64](maxMeters*historyWords + pageWords)}
-	_ = x.words.Extend(pageWords) // so little comes from the heap, and cannot fail
-	return x
+// tickScale returns the factor that turns a time into its tick, as the high half of their product.
+func tickScale(lateWindow int64) uint64 {
+	return (1<<64 - 1) / uint64(lateWindow/((gapSlots-2)*ticksPerSlot)+1)
 }
 
-// reserve makes sure that a page can be found for the meter with the next number.
-func (x *histories) reserve(number int) error {
-	if number/historiesInPage < len(x.pages) {
+func (h *history) tick(time int64) int64 {
+	tick, _ := bits.Mul64(uint64(time), h.scale)
+	return int64(tick)
+}
+
+// Marks tells about the points of one call of Note, by their places in it.
+type Marks struct {
+	// Suspects may have the meter and time of an earlier point. No other point has.
+	Suspects []uint8
+	// Each point that is not Novel has the meter, the partition and the aligned Era of an earlier one that was.
+	Novel []uint8
+}
+
+// Note records that at most a Group of meters have points at the given times, which must not be negative. It leaves out
+// those numbered None.
+func (t *Table) Note(numbers []uint32, times []int64, partitions []uint32, marks *Marks) {
+	marks.Suspects, marks.Novel = marks.Suspects[:0], marks.Novel[:0]
+	// The first loop brings the states into the processor's cache. Its loads do not wait for each other.
+	var states [Group]*state
+	touched := t.touched
+	for i, number := range numbers {
+		if number != None {
+			s := t.states.At(number)
+			states[i%Group], touched = s, touched+uint64(s.until)
+		}
+	}
+	t.touched = touched
+	for i := 0; ; i++ {
+		i += t.noteUsual(states[i:len(numbers)], times[i:], partitions[i:])
+		if i == len(numbers) {
+			return
+		}
+		if states[i] != nil {
+			t.noteOther(numbers[i], times[i], partitions[i], uint8(i), marks)
+		}
+	}
+}
+
+// noteUsual takes the first points as long as each is its meter's newest, leaves no gap and is not novel. It returns how many.
+func (h *history) noteUsual(states []*state, times []int64, partitions []uint32) int {
+	times, partitions = times[:len(states)], partitions[:len(states)]
+	for i, s := range states {
+		time := times[i]
+		if s == nil || time < s.until || s.novel(time, partitions[i]) {
+			return i
+		}
+		ticks := h.tick(time) - h.tick(s.until-1)
+		if s.leavesGap(ticks) {
+			return i
+		}
+		s.advance(time, ticks)
+	}
+	return len(states)
+}
+
+func (s *state) novel(time int64, partition uint32) bool {
+	return uint64(s.placed) != uint64(partition)+1 || uint64(time^(s.until-1)) >= Era
+}
+
+func (s *state) leavesGap(ticks int64) bool {
+	step := s.pace & maxStep
+	return ticks > int64(max(step+step/2, ticksPerSlot+1))
+}
+
+// advance takes a meter's newest time, which comes so many ticks after the one before.
+func (s *state) advance(time, ticks int64) {
+	past, step, passed := s.pace>>stepBits, s.pace&maxStep, uint32(min(ticks, maxSpan))
+	// The step follows a meter that speeds up at once, and one that slows down only by degrees.
+	s.until, s.pace = time+1, max(past, min(past+passed, maxSpan))<<stepBits|min(passed, step+step/8+1, maxStep)
+}
+
+// noteOther takes any point.
+func (h *history) noteOther(number uint32, time int64, partition uint32, place uint8, marks *Marks) {
+	s := h.states.At(number)
+	if s.novel(time, partition) {
+		marks.Novel = append(marks.Novel, place)
+		if time >= s.until {
+			s.placed = partition + 1
+		}
+	}
+	switch {
+	case time < s.until:
+		if !h.noteLate(number, time) {
+			marks.Suspects = append(marks.Suspects, place)
+		}
+	case s.until == 0:
+		s.until, s.pace = time+1, firstStep
+	default:
+		ticks := h.tick(time) - h.tick(s.until-1)
+		if s.leavesGap(ticks) {
+			h.noteGap(number, time)
+		}
+		s.advance(time, ticks)
+	}
+}
+
+// noteLate takes a time that is not after the meter's newest, and reports whether it is certainly new.
+func (h *history) noteLate(number uint32, time int64) bool {
+	s, tick := h.states.At(number), h.tick(time)
+	past := s.past()
+	if past > maxSpan {
+		return h.gaps.At(past - maxSpan - 1).fill(tick / ticksPerSlot)
+	}
+	if past == maxSpan || tick >= h.tick(s.until-1)-int64(past) {
+		return false
+	}
+	if g := h.gapsOf(number); g != nil {
+		g.fill(tick / ticksPerSlot)
+	}
+	return true
+}
+
+// noteGap takes a time that is well after the meter's newest.
+func (h *history) noteGap(number uint32, time int64) {
+	if g := h.gapsOf(number); g != nil {
+		g.advance(h.tick(time) / ticksPerSlot)
+		g.open(h.tick(h.states.At(number).until-1)/ticksPerSlot+1, g.anchor)
+	}
+}
+
+// gapsOf returns a meter's gaps. If it had none, they begin with the time before its oldest point. Without memory for
+// them it returns nil, and all the meter's past is suspect.
+func (h *history) gapsOf(number uint32) *gaps {
+	s := h.states.At(number)
+	past := s.past()
+	if past > maxSpan {
+		return h.gaps.At(past - maxSpan - 1)
+	}
+	g, newest := h.newGaps(number), h.tick(s.until-1)
+	if g != nil {
+		g.anchor = newest / ticksPerSlot
+		if past < maxSpan {
+			g.open(0, (newest-int64(past))/ticksPerSlot)
+		}
+	}
+	return g
+}
+
+// newGaps gives a meter gaps with no empty slot, or returns nil as gapsOf does.
+func (h *history) newGaps(number uint32) *gaps {
+	s := h.states.At(number)
+	s.setPast(maxSpan)
+	if len(h.freeGaps) == 0 && h.gaps.Len() < maxGaps {
+		if place, err := h.gaps.Take(1); err == nil {
+			h.freeGaps = append(h.freeGaps, place)
+		}
+	}
+	if len(h.freeGaps) == 0 {
 		return nil
 	}
-	err := x.words.Extend((len(x.pages) + 2) * pageWords)
-	if err == nil {
-		x.pages = append(x.pages, 0)
+	place := h.freeGaps[len(h.freeGaps)-1]
+	h.freeGaps = h.freeGaps[:len(h.freeGaps)-1]
+	s.setPast(maxSpan + 1 + place)
+	g := h.gaps.At(place)
+	*g = gaps{owner: number}
+	return g
+}
+
+// CloseGaps frees those of some gaps, from a place on, that no point above the floor can fall in. It returns the
+// place at which to go on, or 0 after the last.
+func (t *Table) CloseGaps(from, count int, floor int64) (next int) {
+	end, closed := min(from+count, t.gaps.Len()), t.tick(floor)/ticksPerSlot
+	for place := uint32(from); int(place) < end; place++ {
+		if g := t.gaps.At(place); g.owner != None && (g.anchor < closed || g.empty == [gapWords]uint64{}) {
+			t.states.At(g.owner).setPast(maxSpan)
+			g.owner, t.freeGaps = None, append(t.freeGaps, place)
+		}
 	}
-	return err
-}
-
-// start returns where in words a meter's history is.
-func (x *histories) start(number uint32) uint32 {
-	return x.pages[number/historiesInPage] + number%historiesInPage*historyWords
-}
-
-// read returns a meter's history, which must not be changed.
-func (x *histories) read(number uint32) *history { return (*history)(x.words.Items[x.start(number):]) }
-
-// edit returns a meter's history.
-func (x *histories) edit(number uint32) *history {
-	if page := &x.pages[number/historiesInPage]; *page == 0 {
-		x.used += pageWords
-		*page = uint32(x.used)
+	if end == t.gaps.Len() {
+		return 0
 	}
-	return x.read(number)
+	return end
 }
-
-func (x *histories) bytes() int64 { return int64(8*x.used + 4*len(x.pages)) }

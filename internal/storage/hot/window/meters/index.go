@@ -12,9 +12,9 @@ const (
 	segmentFull  = segmentSlots * 13 / 16
 )
 
-// index is an extendible hash table from a 32-bit hash to Refs. It grows by splitting one small segment at a
-// time, so no insertion pauses for long. A slot holds the hash above the Ref, or 0. The high bits of a hash
-// choose the segment, and the low bits the slot at which linear probing starts.
+// index is an extendible hash table from a 32-bit hash to meters' numbers. It grows by splitting one small segment at a
+// time, so no insertion pauses for long. A slot holds the hash above one more than the number, or 0. The high bits of a
+// hash choose the segment, and the low bits the slot at which linear probing starts.
 type index struct {
 	slots     region.Array[uint64]
 	directory []uint32 // for each prefix of depth bits, a segment
@@ -28,8 +28,8 @@ type segment struct {
 }
 
 func newIndex() index {
-	x := index{slots: region.New[uint64](4 * maxMeters), directory: []uint32{0}, segments: []segment{{}}}
-	_ = x.slots.Extend(segmentSlots) // so little comes from the heap, and cannot fail
+	x := index{directory: []uint32{0}, segments: []segment{{}}}
+	_, _ = x.slots.Take(segmentSlots) // so little comes from the heap, and cannot fail
 	return x
 }
 
@@ -49,11 +49,11 @@ func (x *index) home(hash uint32) uint32 {
 
 func following(slot uint32) uint32 { return slot&^segmentMask | (slot+1)&segmentMask }
 
-// probe returns the first Ref with the hash at or after a slot, or 0, and the slot where it stopped.
-func (x *index) probe(slot, hash uint32) (Ref, uint32) {
+// probe returns the first number with the hash at or after a slot, or None, and the slot where it stopped.
+func (x *index) probe(slot, hash uint32) (number, stop uint32) {
 	for ; ; slot = following(slot) {
-		if entry := x.slots.Items[slot]; uint32(entry>>32) == hash || entry == 0 {
-			return Ref(entry), slot
+		if entry := *x.slots.At(slot); uint32(entry>>32) == hash || entry == 0 {
+			return uint32(entry) - 1, slot
 		}
 	}
 }
@@ -70,20 +70,20 @@ func (x *index) makeRoom(hash, slot uint32) (uint32, error) {
 
 func (x *index) free(hash uint32) uint32 {
 	slot := x.home(hash)
-	for x.slots.Items[slot] != 0 {
+	for *x.slots.At(slot) != 0 {
 		slot = following(slot)
 	}
 	return slot
 }
 
-func (x *index) set(slot, hash uint32, ref Ref) {
-	x.slots.Items[slot] = uint64(hash)<<32 | uint64(ref)
+func (x *index) set(slot, hash, number uint32) {
+	*x.slots.At(slot) = uint64(hash)<<32 | uint64(number+1)
 	x.segments[slot/segmentSlots].used++
 }
 
 // split moves the upper half of the hashes of the segment that holds hash to a new segment.
 func (x *index) split(hash uint32) error {
-	if err := x.slots.Extend(len(x.slots.Items) + segmentSlots); err != nil {
+	if _, err := x.slots.Take(segmentSlots); err != nil {
 		return err
 	}
 	old := x.home(hash) / segmentSlots
@@ -103,12 +103,12 @@ func (x *index) split(hash uint32) error {
 	x.segments[old] = segment{depth: depth}
 	x.segments = append(x.segments, segment{depth: depth})
 
-	slots := (*[segmentSlots]uint64)(x.slots.Items[old*segmentSlots:])
+	slots := (*[segmentSlots]uint64)(x.slots.From(old * segmentSlots))
 	entries := *slots
 	clear(slots[:])
 	for _, entry := range &entries {
 		if hash := uint32(entry >> 32); entry != 0 {
-			x.set(x.free(hash), hash, Ref(entry))
+			x.set(x.free(hash), hash, uint32(entry)-1)
 		}
 	}
 	return nil

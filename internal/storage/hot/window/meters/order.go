@@ -18,14 +18,13 @@ const walkAhead = 32
 // View reads the ids of the meters that a table held at one moment. It may be used while the table changes.
 type View struct {
 	// Lists holds meter numbers, each list in order of id. No meter is in two, and no list ever changes.
-	Lists   [][]uint32
-	listed  int
-	records records
-	refs    []uint32
+	Lists  [][]uint32
+	listed int
+	names
 }
 
 // View returns the table's present View.
-func (t *Table) View() View { return View{t.lists, t.listed, t.records.Items, t.refs.Items} }
+func (t *Table) View() *View { return &View{t.lists, t.listed, t.names} }
 
 // ListAll puts the meters that are in no list into a new one.
 func (t *Table) ListAll() {
@@ -37,24 +36,22 @@ func (t *Table) ListAll() {
 // ReplaceLists replaces the first n lists by others that hold the same meters.
 func (t *Table) ReplaceLists(n int, lists [][]uint32) { t.lists = slices.Concat(lists, t.lists[n:]) }
 
-func (v View) id(number uint32) []byte { return v.records.id(Ref(v.refs[number])) }
-
-// Range walks through the meters of a range.
-func (v View) Range(keys point.KeyRange) *Walk {
+// Range returns the meters of a range, as lists that are each in order of id.
+func (v *View) Range(keys point.KeyRange) [][]uint32 {
 	lists := [][]uint32{v.unlisted(keys)}
 	for _, list := range v.Lists {
-		list = list[sort.Search(len(list), func(i int) bool { return string(v.id(list[i])) >= keys.Start }):]
+		list = list[sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.Start }):]
 		if keys.End != "" {
-			list = list[:sort.Search(len(list), func(i int) bool { return string(v.id(list[i])) >= keys.End })]
+			list = list[:sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.End })]
 		}
 		lists = append(lists, list)
 	}
-	return v.Merge(lists...)
+	return lists
 }
 
 // Walk yields the meters of some lists in order of id.
 type Walk struct {
-	view View
+	view *View
 	heap []*walker // by id
 }
 
@@ -69,7 +66,7 @@ type walker struct {
 }
 
 // Merge walks through the given lists.
-func (v View) Merge(lists ...[]uint32) *Walk {
+func (v *View) Merge(lists ...[]uint32) *Walk {
 	w := &Walk{view: v}
 	for _, list := range lists {
 		if len(list) > 0 {
@@ -82,20 +79,20 @@ func (v View) Merge(lists ...[]uint32) *Walk {
 }
 
 // load sets id to that of the list's first meter.
-func (w *walker) load(v View) {
+func (w *walker) load(v *View) {
 	if len(w.copied) == 0 {
-		var refs [walkAhead]uint32
+		var offsets [walkAhead]uint32
 		var lengths [walkAhead]uint8
 		next := w.list[:min(len(w.list), walkAhead)]
 		for i, number := range next {
-			refs[i] = v.refs[number]
+			offsets[i] = *v.offsets.At(number)
 		}
 		for i := range next {
-			lengths[i] = v.records.at(Ref(refs[i])).idLen
+			lengths[i] = *v.text.At(offsets[i])
 		}
 		w.buffer = w.buffer[:0]
 		for i := range next {
-			w.buffer = append(append(w.buffer, lengths[i]), v.records.id(Ref(refs[i]))...)
+			w.buffer = append(w.buffer, v.text.From(offsets[i])[:1+int(lengths[i])]...)
 		}
 		w.copied = w.buffer
 	}
@@ -108,28 +105,38 @@ func (w *walker) before(other *walker) bool {
 	return w.key < other.key || w.key == other.key && string(w.id) < string(other.id)
 }
 
-// Next returns the next meter, or false at the end.
-func (w *Walk) Next() (number uint32, ok bool) {
-	if len(w.heap) == 0 {
-		return 0, false
+// Next appends the next meters to numbers until it has the given length, or the walk ends.
+func (w *Walk) Next(numbers []uint32, length int) []uint32 {
+	for len(numbers) < length && len(w.heap) > 1 {
+		top := w.heap[0]
+		numbers, top.list = append(numbers, top.list[0]), top.list[1:]
+		if len(top.list) > 0 {
+			top.load(w.view)
+		} else {
+			last := len(w.heap) - 1
+			w.heap[0], w.heap = w.heap[last], w.heap[:last]
+		}
+		w.sink()
 	}
-	top := w.heap[0]
-	if number, top.list = top.list[0], top.list[1:]; len(top.list) > 0 {
-		top.load(w.view)
-	} else {
-		last := len(w.heap) - 1
-		w.heap[0], w.heap = w.heap[last], w.heap[:last]
+	if len(w.heap) == 1 { // no id has to be read any more
+		top := w.heap[0]
+		taken := min(length-len(numbers), len(top.list))
+		numbers, top.list = append(numbers, top.list[:taken]...), top.list[taken:]
 	}
-	w.sink()
-	return number, true
+	return numbers
 }
 
-// NextID is Next with the meter's id, which is nil at the end and stays valid as long as the table does.
-func (w *Walk) NextID() (number uint32, id []byte) {
-	if number, ok := w.Next(); ok {
-		return number, w.view.id(number)
+// IDs sets ids to those of at most a Group of meters. It reads them in stages, so that their cache misses overlap.
+func (v *View) IDs(ids [][]byte, numbers []uint32) [][]byte {
+	var offsets [Group]uint32
+	for i, number := range numbers {
+		offsets[i] = *v.offsets.At(number)
 	}
-	return 0, nil
+	ids = ids[:0]
+	for _, offset := range offsets[:len(numbers)] {
+		ids = append(ids, v.idAt(offset))
+	}
+	return ids
 }
 
 // sink moves the top of the heap down to its place.

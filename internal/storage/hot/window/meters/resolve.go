@@ -1,102 +1,174 @@
 package meters
 
-import "github.com/veltra-grid/wattshed/internal/data/batch"
+import (
+	"encoding/binary"
+	"math/bits"
 
-const (
-	// A guess may pass over this many meters that did not report.
-	maxSkipped = 2
-	// Each hitsPerSearch right guesses pay for one search that finds the trail again.
-	hitsPerSearch = 8
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 )
 
-// Resolve sets refs, at most a Group, to the meters of the points from first on, and adds the meters that
-// are new. A point stamped below floor gets 0.
-func (t *Table) Resolve(pts *batch.Points, first int, floor int64, refs []Ref) (err error) {
-	var places [Group]uint8
-	var hashes, slots [Group]uint32
-	var found [Group]Ref
-	left := t.guess(pts, first, floor, refs, places[:0])
-	if len(left) == 0 {
-		return nil
+// A collector tends to keep its order, and meters are numbered in that order. So most points are resolved by
+// following a trail of rising numbers, which reads memory in sequence. The index finds where trails begin.
+const (
+	// anchorEvery is how many points there are for each that is looked up in the hope of a trail.
+	anchorEvery = 8
+	// maxSkipped is how many meters that did not report a trail may pass over.
+	maxSkipped = 16
+	// maxStrays is how many points in a row, such as late ones, may lie off a trail.
+	maxStrays = 3
+
+	unresolved = None - 1
+)
+
+// resolver finds the numbers of at most a Group of points.
+type resolver struct {
+	*Table
+	pts     *batch.Points
+	first   int
+	numbers []uint32
+}
+
+// Resolve sets numbers, at most a Group, to the meters of the points from first on, and adds the meters that
+// are new. A point stamped below floor gets None.
+func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uint32) error {
+	for i, stamp := range pts.Times[first:][:len(numbers)] {
+		numbers[i] = unresolved
+		if stamp < floor {
+			numbers[i] = None
+		}
 	}
-	for i, place := range left {
-		hashes[i] = t.hash(pts.Meter(first + int(place)))
+	r := resolver{t, pts, first, numbers}
+	var buffer [Group]uint8
+	places := r.open(buffer[:0], r.follow(0, t.expected), anchorEvery)
+	r.lookUp(places)
+	for _, place := range places {
+		if number := numbers[place]; number != unresolved {
+			r.followBack(int(place)-1, number-1)
+			r.follow(int(place)+1, number+1)
+		}
 	}
-	t.probeAll(hashes[:len(left)], found[:len(left)], &slots, len(pts.Meter(first)))
-	segments := len(t.index.segments)
-	for i, place := range left {
-		id, ref := pts.Meter(first+int(place)), found[i]
-		if ref == 0 || !records(t.records.Items).is(ref, id) {
-			if len(t.index.segments) != segments {
-				slots[i] = t.index.home(hashes[i]) // a split has moved the slots
-			}
-			if ref, err = t.intern(id, hashes[i], slots[i]); err != nil {
+	places = r.open(buffer[:0], 0, 1)
+	hashes := r.lookUp(places)
+	for i, place := range places {
+		if numbers[place] == unresolved {
+			number, err := t.intern(pts.Meter(first+int(place)), hashes[i])
+			if err != nil {
 				return err
 			}
+			numbers[place] = number
 		}
-		refs[place] = ref
 	}
+	if len(numbers) > 0 {
+		t.expected = numbers[len(numbers)-1] + 1
+	}
+	t.listIfDue()
 	return nil
 }
 
-// guess resolves the points that it can without the index, and appends the places of the others to left.
-// Records lie in the order in which the meters first reported, and a collector tends to keep to its order.
-func (t *Table) guess(pts *batch.Points, first int, floor int64, refs []Ref, left []uint8) []uint8 {
-	all, expected, credit, misses := records(t.records.Items), t.expected, hitsPerSearch, 0
-	for i := range refs {
-		if refs[i] = 0; pts.Times[first+i] < floor {
-			continue
+// open appends the places of the unresolved points among those at a stride.
+func (r *resolver) open(places []uint8, from, stride int) []uint8 {
+	for i := from; i < len(r.numbers); i += stride {
+		if r.numbers[i] == unresolved {
+			places = append(places, uint8(i))
 		}
-		if misses >= 2 && credit < hitsPerSearch {
-			left = append(left, uint8(i))
-			continue
-		}
-		id := pts.Meter(first + i)
-		ref := all.near(expected, id)
-		if ref != 0 {
-			credit++
-		} else if misses++; misses > 2 { // a miss or two are more likely to be late points
-			ref, credit = t.Find(id), credit-hitsPerSearch
-		}
-		if ref == 0 {
-			left = append(left, uint8(i))
-			continue
-		}
-		refs[i], expected, misses = ref, ref+Ref(recordWords(len(id))), 0
 	}
-	t.expected = expected
-	return left
+	return places
 }
 
-// near returns the record of an id if it is at ref or soon after, and otherwise 0.
-func (r records) near(ref Ref, id []byte) Ref {
-	for skipped := 0; skipped <= maxSkipped && int(ref) < len(r); skipped++ {
-		if r.is(ref, id) {
-			return ref
+// follow resolves the points from a place on for as long as they keep to a trail, and returns where it stopped.
+func (r *resolver) follow(place int, expected uint32) int {
+	for strays := maxStrays; ; place++ {
+		if count := r.inSequence(place, expected); count > 0 {
+			place, expected, strays = place+count, expected+uint32(count), 0
 		}
-		ref += Ref(recordWords(int(r.at(ref).idLen)))
+		if place >= len(r.numbers) || r.numbers[place] != unresolved {
+			return place
+		}
+		number := r.near(expected, r.pts.Meter(r.first+place))
+		switch {
+		case number != None:
+			r.numbers[place], expected, strays = number, number+1, 0
+		case strays == maxStrays:
+			return place
+		default:
+			strays++
+		}
 	}
-	return 0
 }
 
-// probeAll sets found to the first record with each hash, or 0, and stops to the slots at which the searches
-// ended. It brings those records into the cache.
-func (t *Table) probeAll(hashes []uint32, found []Ref, stops *[Group]uint32, idLen int) {
-	var homes [Group]uint32
-	for i, hash := range hashes {
-		homes[i] = t.index.home(hash)
+// inSequence resolves the points from a place on for as long as they have consecutive meters, and returns how many.
+func (r *resolver) inSequence(place int, number uint32) int {
+	if int(number) >= r.Len() || place >= len(r.numbers) {
+		return 0
 	}
-	slots, all, touched := t.index.slots.Items, t.records.Items, uint64(0)
-	for _, home := range homes[:len(hashes)] {
-		touched += slots[home] + slots[home&^segmentMask|(home+7)&segmentMask]
+	// The ids lie end to end, and after the last of a chunk or of the table comes a length of 0.
+	text, numbers := r.text.From(*r.offsets.At(number)), r.numbers[place:]
+	ids, ends := r.pts.IDs, r.pts.IDEnds[r.first+place:][:len(numbers)]
+	start := int(ends[0]) - len(r.pts.Meter(r.first+place))
+	for i, end := range ends {
+		length := int(end) - start
+		if numbers[i] != unresolved || len(text) <= length || int(text[0]) != length || string(text[1:1+length]) != string(ids[start:end]) {
+			return i
+		}
+		numbers[i], text, start = number+uint32(i), text[1+length:], int(end)
 	}
-	for i, hash := range hashes {
-		found[i], stops[i] = t.index.probe(homes[i], hash)
+	return len(numbers)
+}
+
+func (r *resolver) followBack(place int, expected uint32) {
+	for ; place >= 0 && r.numbers[place] == unresolved && r.is(expected, r.pts.Meter(r.first+place)); place, expected = place-1, expected-1 {
+		r.numbers[place] = expected
 	}
-	if reach, last := recordWords(idLen)-1, len(all)-1; last >= 0 {
-		for _, ref := range found {
-			touched += all[ref] + all[min(int(ref)+reach/2, last)] + all[min(int(ref)+reach, last)]
+}
+
+// near returns a meter's number if it is the one before the expected one or comes soon after, and otherwise None.
+func (t *Table) near(expected uint32, id []byte) uint32 {
+	if t.is(expected-1, id) {
+		return expected - 1
+	}
+	if int(expected) >= t.Len() {
+		return None
+	}
+	const ones, highs = 0x0101010101010101, 0x8080808080808080
+	tags, wanted := t.tags.From(expected), uint64(byte(t.hash(id)))*ones
+	for at := 0; at < maxSkipped && at+8 <= len(tags); at += 8 {
+		differing := binary.LittleEndian.Uint64(tags[at:]) ^ wanted
+		for alike := (differing - ones) &^ differing & highs; alike != 0; alike &= alike - 1 {
+			if number := expected + uint32(at+bits.TrailingZeros64(alike)/8); t.is(number, id) {
+				return number
+			}
 		}
 	}
-	t.touched = touched
+	return None
+}
+
+// lookUp resolves the points at some places by the index, unless they are new or share their hash. It returns the hashes.
+func (r *resolver) lookUp(places []uint8) (hashes [Group]uint32) {
+	var found, offsets [Group]uint32
+	for i, place := range places {
+		hashes[i] = r.hash(r.pts.Meter(r.first + int(place)))
+	}
+	r.cacheSlots(hashes[:len(places)])
+	for i, hash := range hashes[:len(places)] {
+		found[i], _ = r.index.probe(r.index.home(hash), hash)
+	}
+	for i, number := range found[:len(places)] {
+		if number != None {
+			offsets[i] = *r.offsets.At(number)
+		}
+	}
+	touched, reach := byte(0), len(r.pts.IDs)/max(r.pts.Len(), 1)
+	for i, number := range found[:len(places)] {
+		if number != None {
+			text := r.text.From(offsets[i])
+			touched += text[0] + text[min(reach, len(text)-1)]
+		}
+	}
+	r.touched += uint64(touched)
+	for i, place := range places {
+		if found[i] != None && string(r.idAt(offsets[i])) == string(r.pts.Meter(r.first+int(place))) {
+			r.numbers[place] = found[i]
+		}
+	}
+	return hashes
 }

@@ -16,13 +16,13 @@ type sortKey struct {
 }
 
 // unlisted returns, in order, the meters of a range that are in no list.
-func (v View) unlisted(keys point.KeyRange) []uint32 {
+func (v *View) unlisted(keys point.KeyRange) []uint32 {
 	var found []sortKey
 	if keys == (point.KeyRange{}) {
-		found = make([]sortKey, 0, len(v.refs)-v.listed)
+		found = make([]sortKey, 0, v.Len()-v.listed)
 	}
-	for number := uint32(v.listed); int(number) < len(v.refs); number++ {
-		if keys == (point.KeyRange{}) || keys.Contains(v.id(number)) {
+	for number := uint32(v.listed); int(number) < v.Len(); number++ {
+		if keys == (point.KeyRange{}) || keys.Contains(v.ID(number)) {
 			found = append(found, sortKey{number: number})
 		}
 	}
@@ -35,9 +35,9 @@ func (v View) unlisted(keys point.KeyRange) []uint32 {
 }
 
 // sort orders meters whose ids agree up to depth, a few bytes at a time.
-func (v View) sort(keys, spare []sortKey, depth int) {
+func (v *View) sort(keys, spare []sortKey, depth int) {
 	for i := range keys {
-		keys[i].bytes = point.LeadKey(v.id(keys[i].number)[depth:])
+		keys[i].bytes = point.LeadKey(v.ID(keys[i].number)[depth:])
 	}
 	if len(keys) < minRadixKeys {
 		slices.SortFunc(keys, func(a, b sortKey) int { return cmp.Compare(a.bytes, b.bytes) })

@@ -12,168 +12,234 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-func resolve(t *testing.T, table *Table, ids []string) []Ref {
+func resolve(t testing.TB, table *Table, ids []string) []uint32 {
 	var pts batch.Points
 	for _, id := range ids {
 		pts.Add(0, []byte(id), 0, nil)
 	}
-	refs := make([]Ref, len(ids))
+	numbers := make([]uint32, len(ids))
 	for first := 0; first < len(ids); first += Group {
-		if err := table.Resolve(&pts, first, 0, refs[first:min(first+Group, len(ids))]); err != nil {
+		if err := table.Resolve(&pts, first, 0, numbers[first:min(first+Group, len(ids))]); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return refs
+	return numbers
+}
+
+// suspect notes one point.
+func suspect(table *Table, number uint32, stamp int64) bool {
+	var marks Marks
+	table.Note([]uint32{number}, []int64{stamp}, []uint32{0}, &marks)
+	return len(marks.Suspects) > 0
+}
+
+func inOrder(table *Table, keys point.KeyRange) (ids []string) {
+	view := table.View()
+	for _, number := range view.Merge(view.Range(keys)...).Next(nil, view.Len()) {
+		ids = append(ids, string(view.ID(number)))
+	}
+	return ids
 }
 
 // Among this many ids, some share their 32-bit hash, and the table leaves the heap.
 func TestEachMeterIsFoundOnceAndInOrder(t *testing.T) {
-	random, table, known := rand.New(rand.NewPCG(1, 2)), New(time.Minute), map[string]Ref{}
+	random, table, known := rand.New(rand.NewPCG(1, 2)), New(time.Minute), map[string]uint32{}
 	defer table.Free()
 	ids := []string{"a", "a\x00", "abcdefg", "abcdefg\x00", "abcdefgh"}
 	for range 200_000 {
 		ids = append(ids, fmt.Sprintf("%0*x", random.IntN(40), random.Uint64()>>random.IntN(60)))
 	}
-	for round := range 3 {
-		for i, ref := range resolve(t, table, ids) {
-			if old, ok := known[ids[i]]; ok && old != ref || string(records(table.records.Items).id(ref)) != ids[i] {
-				t.Fatalf("round %d: %q has the wrong record", round, ids[i])
+	for round := range 4 {
+		for i, number := range resolve(t, table, ids) {
+			if old, ok := known[ids[i]]; ok && old != number || string(table.ID(number)) != ids[i] {
+				t.Fatalf("round %d: %q has the wrong number", round, ids[i])
 			}
-			known[ids[i]] = ref
+			known[ids[i]] = number
 		}
-		for range len(ids) >> (6 - 6*min(round, 1)) {
+		ids = slices.DeleteFunc(ids, func(string) bool { return round == 1 && random.IntN(3) == 0 })
+		for range len(ids) >> (6 - 6*(round/2)) {
 			i, j := random.IntN(len(ids)), random.IntN(len(ids))
 			ids[i], ids[j] = ids[j], ids[i]
 		}
 	}
 	sorted := slices.Sorted(maps.Keys(known))
 	for _, keys := range []point.KeyRange{{}, point.PrefixRange("000a"), point.PrefixRange("a"), {Start: "z"}} {
-		var got []string
-		walk := table.View().Range(keys)
-		for _, id := walk.NextID(); id != nil; _, id = walk.NextID() {
-			got = append(got, string(id))
-		}
-		if want := slices.DeleteFunc(slices.Clone(sorted), func(id string) bool { return !keys.Contains([]byte(id)) }); !slices.Equal(got, want) {
+		want := slices.DeleteFunc(slices.Clone(sorted), func(id string) bool { return !keys.Contains([]byte(id)) })
+		if got := inOrder(table, keys); !slices.Equal(got, want) {
 			t.Errorf("%q has %d meters, want %d in order", keys, len(got), len(want))
 		}
 	}
 }
 
+// pagesOf returns the pages of a table's dictionaries, and that of its history below a time.
+func pagesOf(table *Table, until int64) (dictionary [][]byte, history []byte) {
+	table.ListAll()
+	view, first := table.View(), 0
+	for _, list := range view.Lists {
+		_ = view.WriteDictionary(list, first, func(page []byte) error {
+			dictionary = append(dictionary, slices.Clone(page))
+			return nil
+		})
+		first += len(list)
+	}
+	return dictionary, table.AppendHistory(nil, 0, table.Len(), until)
+}
+
+func load(t *testing.T, dictionary [][]byte, history []byte) *Table {
+	loader := &Loader{Table: New(15 * time.Minute)}
+	for _, page := range dictionary {
+		if err := loader.Dictionary(page); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := loader.History(history); err != nil || !loader.Whole() {
+		t.Fatal("the table is not whole", err)
+	}
+	return loader.Table
+}
+
+func thinned(t *testing.T, table *Table, floor int64) *Table {
+	thinning := table.Thin()
+	for thinning.Visit(floor) {
+		if err := thinning.Take(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	next, err := thinning.Finish(floor)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+// A meter reports every 5 s, with jitter, and a tenth of its points come up to 10 minutes late.
 func TestHistoryAdmitsLatePointsAndForgetsNone(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(3, 4)), New(15*time.Minute)
-	defer table.Free()
-	ref := resolve(t, table, []string{"m"})[0]
+	resolve(t, table, []string{"m"})
 	var sent []int64
-	for window := range int64(50) {
-		for _, i := range random.Perm(170) {
-			stamp := 19e17 + (window*200+int64(i))*5e9 + random.Int64N(80e6)
-			if table.Note(ref, stamp) {
-				t.Fatalf("a new point of a meter that reports every 5 s is suspect in window %d", window)
+	arriving, late, suspected := map[int][]int64{}, 0, 0
+	for step := range 20_000 {
+		now, delay := 19e17+int64(step)*5e9, 0
+		if random.IntN(10) == 0 {
+			delay, late = random.IntN(120), late+1
+		}
+		arriving[step+delay] = append(arriving[step+delay], now+random.Int64N(80e6))
+		for _, stamp := range arriving[step] {
+			if sent = append(sent, stamp); suspect(table, 0, stamp) {
+				suspected++
 			}
-			if sent = append(sent, stamp); !table.Note(ref, sent[len(sent)-1-random.IntN(min(len(sent), 400))]) {
-				t.Fatalf("a repeat passes as new in window %d", window)
-			}
+		}
+		if len(sent) == 0 {
+			continue
+		}
+		switch random.IntN(100) {
+		case 0:
+			dictionary, history := pagesOf(table, slices.Max(sent)+1)
+			table = load(t, dictionary, history)
+		case 1:
+			table = thinned(t, table, now-900e9)
+		case 2:
+			table.CloseGaps(0, 1, now-900e9)
+		}
+		if again := sent[len(sent)-1-random.IntN(min(len(sent), 300))]; !suspect(table, 0, again) {
+			t.Fatalf("step %d: a repeat passes for new", step)
+		}
+	}
+	if suspected > late/20 {
+		t.Errorf("%d points are suspects, and %d were late", suspected, late)
+	}
+}
+
+// A history is written while Apply goes on. The points that it has seen too early are then applied again.
+func TestAHistorySavedAfterItsCheckpointHidesNoRepeat(t *testing.T) {
+	for seed := range uint64(300) {
+		random, table := rand.New(rand.NewPCG(seed, 0)), New(15*time.Minute)
+		resolve(t, table, []string{"m"})
+		stamps := make([]int64, 40)
+		for i := range stamps {
+			stamps[i] = 19e17 + int64(i)*10e9 - random.Int64N(1<<(30+random.IntN(9)))
+			suspect(table, 0, stamps[i])
+		}
+		saved := 1 + random.IntN(len(stamps))
+		dictionary, history := pagesOf(table, slices.Max(stamps[:saved])+1)
+		table = load(t, dictionary, history)
+		for range 20 {
+			stamps = append(stamps[:saved], 19e17+random.Int64N(500e9))
+			suspect(table, 0, stamps[saved])
+			saved++
+		}
+		if slices.ContainsFunc(stamps, func(stamp int64) bool { return !suspect(table, 0, stamp) }) {
+			t.Fatalf("seed %d: a repeat passes for new", seed)
 		}
 	}
 }
 
-func TestHistoriesTakeMemoryOnlyWithASecondPointAndStayApart(t *testing.T) {
-	const second = int64(time.Second)
-	table, ids := New(time.Minute), make([]string, 1000)
-	defer table.Free()
+func TestASteadyMeterHasNoGaps(t *testing.T) {
+	table := New(15 * time.Minute)
+	for number, interval := range []int64{1e6, 1e9, 5e9, 15e9} {
+		resolve(t, table, []string{fmt.Sprint(number)})
+		for i := range int64(1000) {
+			suspect(table, uint32(number), 19e17+i*interval+i%3*interval/20)
+		}
+	}
+	if table.gaps.Len() > 0 {
+		t.Errorf("%d meters have gaps", table.gaps.Len())
+	}
+}
+
+func FuzzSavedPagesNeverPanic(f *testing.F) {
+	table := New(15 * time.Minute)
+	for _, number := range resolve(f, table, []string{"b", "ab", "abc"}) {
+		suspect(table, number, 19e17)
+		suspect(table, number, 19e17+int64(number)*40e9)
+	}
+	dictionary, history := pagesOf(table, 2e18)
+	f.Add(dictionary[0], dictionary[1], history)
+	f.Fuzz(func(_ *testing.T, ids, list, history []byte) {
+		loader := &Loader{Table: New(15 * time.Minute)}
+		if loader.Dictionary(ids) != nil || loader.Dictionary(list) != nil || loader.History(history) != nil || !loader.Whole() {
+			return
+		}
+		inOrder(loader.Table, point.KeyRange{})
+		for number := range uint32(loader.Len()) {
+			suspect(loader.Table, number, 19e17)
+			suspect(loader.Table, number, 21e17)
+		}
+	})
+}
+
+func BenchmarkNewMeters(b *testing.B) {
+	ids := make([]string, 1<<20)
 	for i := range ids {
-		ids[i] = fmt.Sprint(i)
+		ids[i] = fmt.Sprintf("%019x", uint64(i)*0x9e3779b97f4a7c15)
 	}
-	refs := resolve(t, table, ids)
-	for i, ref := range refs {
-		table.Note(ref, int64(i%7)*second)
+	for b.Loop() {
+		table := New(time.Minute)
+		resolve(b, table, ids)
+		table.Free()
 	}
-	if table.histories.used != 0 {
-		t.Errorf("first points took %d words", table.histories.used)
-	}
-	for _, i := range rand.New(rand.NewPCG(1, 2)).Perm(len(refs)) {
-		table.Note(refs[i], 10*second)
-	}
-	for i, ref := range refs {
-		for at := range 7 {
-			if table.Note(ref, int64(at)*second) != (at == i%7) {
-				t.Fatalf("meter %d is wrong about second %d", i, at)
-			}
-		}
-	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/meter")
 }
 
-func TestSuccessorKeepsOnlyNeededMetersAndSuspectsTheTimesOfOthers(t *testing.T) {
-	const second = int64(time.Second)
-	old := New(time.Minute)
-	for i, ref := range resolve(t, old, []string{"left", "early", "stayed", "moved"}) {
-		old.Note(ref, (99+int64(i))*second)
-	}
-	need := Need{100 * second, func(id []byte, _ uint32) bool { return string(id) == "moved" }}
-	next := old.Successor()
-	defer next.Free()
-	early := resolve(t, next, []string{"early"})[0]
-	if done, err := next.Inherit(need); !done || err != nil || old.IdleShare(need) != 0.5 {
-		t.Fatal(done, err)
-	}
-	old.Free()
-	if next.Len() != 2 || !next.Note(early, 100*second) || !next.Note(next.Find([]byte("stayed")), 101*second) {
-		t.Error("the successor does not know just the meters that are needed")
-	}
-	if back := resolve(t, next, []string{"moved"})[0]; next.Note(back, 103*second) || !next.Note(back, 102*second) {
-		t.Error("a meter that comes back is not suspected of just its old times")
-	}
-}
-
-func TestPlaceNamesEachPartitionAndEraOfAMeterButFewPoints(t *testing.T) {
+func TestEachPartitionAndEraOfAMeterIsNovelButFewPoints(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(5, 6)), New(time.Minute)
-	defer table.Free()
-	ref, named, novel := resolve(t, table, []string{"m"})[0], map[[2]int64]bool{}, 0
+	numbers, named, novel := resolve(t, table, []string{"m"}), map[[2]int64]bool{}, 0
 	for i := range int64(20_000) {
 		stamp, partition := i*Era/1000+random.Int64N(Era/100), i/700
 		if random.IntN(100) == 0 {
 			stamp, partition = random.Int64N(stamp+1), random.Int64N(partition+2)
 		}
-		if random.IntN(200) == 0 {
-			table.Recall(ref, stamp+Era/100)
-			continue
-		}
+		var marks Marks
+		table.Note(numbers, []int64{stamp}, []uint32{uint32(partition)}, &marks)
 		key := [2]int64{stamp / Era, partition}
-		if table.Place(ref, stamp, uint32(partition)) {
+		if len(marks.Novel) > 0 {
 			named[key], novel = true, novel+1
 		}
-		if table.Note(ref, stamp); !named[key] {
+		if !named[key] {
 			t.Fatalf("point %d is the first of its partition and era, and is not novel", i)
 		}
 	}
 	if novel > 3000 {
 		t.Errorf("%d points were novel", novel)
 	}
-}
-
-func BenchmarkNewMeters(b *testing.B) {
-	const count = 1 << 22
-	random := rand.New(rand.NewPCG(1, 2))
-	var pts batch.Points
-	for range count {
-		pts.Add(0, fmt.Appendf(nil, "%016x-a1", random.Uint64()), 0, nil)
-	}
-	var refs [Group]Ref
-	var merging time.Duration
-	for b.Loop() {
-		table := New(time.Minute)
-		for first := 0; first < count; first += Group {
-			if err := table.Resolve(&pts, first, 0, refs[:]); err != nil {
-				b.Fatal(err)
-			}
-		}
-		start, view := b.Elapsed(), table.View()
-		for walk, more := view.Merge(view.Lists...), true; more; {
-			_, more = walk.Next()
-		}
-		merging += b.Elapsed() - start
-		table.Free()
-	}
-	b.ReportMetric(float64(b.Elapsed()-merging)/float64(b.N*count), "add-ns/meter")
-	b.ReportMetric(float64(merging)/float64(b.N*count), "merge-ns/meter")
 }

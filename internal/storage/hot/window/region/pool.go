@@ -1,9 +1,6 @@
 package region
 
-import (
-	"sync"
-	"syscall"
-)
+import "sync"
 
 // ChunkBytes is the size of a Pool's chunks, which is that of a huge page.
 const ChunkBytes = 2 << 20
@@ -22,30 +19,42 @@ const (
 type Pool struct {
 	mu     sync.Mutex
 	spare  [][]byte
+	lent   int
 	puts   int
 	unused int // the fewest spare chunks since the last trim
 }
 
-// Get returns a chunk with arbitrary contents.
-func (p *Pool) Get() ([]byte, error) {
+// get returns a chunk with arbitrary contents. A nil Pool returns a fresh one, which holds zeros.
+func (p *Pool) get() ([]byte, error) {
+	if p == nil {
+		return mapChunk()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.spare) == 0 {
-		return reserve(ChunkBytes)
+		chunk, err := mapChunk()
+		if err != nil {
+			return nil, err
+		}
+		p.spare = append(p.spare, chunk)
 	}
 	chunk := p.spare[len(p.spare)-1]
 	p.spare = p.spare[:len(p.spare)-1]
-	p.unused = min(p.unused, len(p.spare))
+	p.lent, p.unused = p.lent+1, min(p.unused, len(p.spare))
 	return chunk, nil
 }
 
-// Put takes chunks back. It is told how many bytes the borrowers still use.
-func (p *Pool) Put(chunks [][]byte, used int64) {
+// put takes chunks back. A nil Pool frees them.
+func (p *Pool) put(chunks [][]byte) {
+	if p == nil {
+		unmap(chunks)
+		return
+	}
 	p.mu.Lock()
 	p.spare = append(p.spare, chunks...)
-	p.puts += min(len(chunks), 1)
+	p.lent, p.puts = p.lent-len(chunks), p.puts+min(len(chunks), 1)
 	kept := len(p.spare)
-	if int64(kept)*ChunkBytes > maxSpareRatio*used {
+	if kept > maxSpareRatio*p.lent {
 		kept, p.puts, p.unused = 0, 0, 0
 	} else if p.puts == trimEvery {
 		kept -= p.unused
@@ -54,7 +63,5 @@ func (p *Pool) Put(chunks [][]byte, used int64) {
 	surplus := p.spare[kept:]
 	p.spare = p.spare[:kept:kept]
 	p.mu.Unlock()
-	for _, chunk := range surplus {
-		_ = syscall.Munmap(chunk)
-	}
+	unmap(surplus)
 }

@@ -2,9 +2,9 @@ package run
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
@@ -15,7 +15,7 @@ const (
 	// placeBits holds a place in a column.
 	placeBits = 9
 	// widthSamples is about how many numbers of a column decide its width.
-	widthSamples = 64
+	widthSamples = 128
 )
 
 func loadable(width int) int {
@@ -25,42 +25,83 @@ func loadable(width int) int {
 	return width
 }
 
-// columnEncoder holds the scratch space for writing columns.
+// columnEncoder writes one column of page after page.
 type columnEncoder struct {
-	places, highs [pageRows]uint64
+	width int // that suited a recent page
+	pages int
 }
+
+// A column's width is chosen again after widthPages.
+const widthPages = 8
+
+// patches is the scratch space for writing columns.
+type patches struct{ places, highs [pageRows]uint64 }
 
 // append writes the least of the numbers, and then the low bits of each one's excess over it. The few excesses
 // that need more bits are patched from a list.
-func (e *columnEncoder) append(page []byte, numbers []uint64) []byte {
-	least, most := int64(math.MaxInt64), int64(math.MinInt64)
-	for _, number := range numbers {
-		least, most = min(least, int64(number)), max(most, int64(number))
+func (e *columnEncoder) append(page []byte, numbers []uint64, list *patches) []byte {
+	least, most := extremes(numbers)
+	return e.appendAbove(page, numbers, least, loadable(bits.Len64(uint64(most-least))), list)
+}
+
+// appendAbove is append for numbers whose excesses over least are known to have at most full bits.
+func (e *columnEncoder) appendAbove(page []byte, numbers []uint64, least int64, full int, list *patches) []byte {
+	if full == 0 {
+		return append(binary.AppendVarint(page, least), 0, 0)
 	}
-	if len(numbers) == 0 {
-		least, most = 0, 0
+	count, width := 0, min(e.width, full)
+	if e.pages%widthPages != 0 && width < full {
+		count = list.find(numbers, uint64(least), width)
 	}
-	full := loadable(bits.Len64(uint64(most - least)))
-	width := chooseWidth(numbers, uint64(least), full)
-	page = appendPacked(append(binary.AppendVarint(page, least), byte(width)), numbers, uint64(least), width)
-	patches := 0
-	if width < full {
-		for place, number := range numbers {
-			high := (number - uint64(least)) >> (width & 63)
-			e.places[patches%pageRows], e.highs[patches%pageRows] = uint64(place), high
-			patches += int((high | -high) >> 63)
+	if e.pages%widthPages == 0 || count > len(numbers)/4 {
+		e.width = chooseWidth(numbers, uint64(least), full)
+		if count, width = 0, e.width; width < full {
+			count = list.find(numbers, uint64(least), width)
 		}
 	}
-	if page = binary.AppendUvarint(page, uint64(patches)); patches > 0 {
-		page = appendPacked(append(page, byte(loadable(full-width))), e.highs[:patches], 0, loadable(full-width))
-		page = appendPacked(page, e.places[:patches], 0, placeBits)
+	e.pages++
+	page = appendPacked(append(binary.AppendVarint(page, least), byte(width)), numbers, uint64(least), width)
+	if page = binary.AppendUvarint(page, uint64(count)); count > 0 {
+		page = appendPacked(append(page, byte(loadable(full-width))), list.highs[:count], 0, loadable(full-width))
+		page = appendPacked(page, list.places[:count], 0, placeBits)
 	}
 	return page
 }
 
+//go:noinline
+func extremes(numbers []uint64) (least, most int64) {
+	if len(numbers) == 0 {
+		return 0, 0
+	}
+	least, most = int64(numbers[0]), int64(numbers[0])
+	for len(numbers) > 0 && int64(numbers[0]) == least { // many a column has only one number
+		numbers = numbers[1:]
+	}
+	for _, number := range numbers {
+		least, most = min(least, int64(number)), max(most, int64(number))
+	}
+	return least, most
+}
+
+// find lists the numbers whose excess needs more than a width, and returns how many there are.
+//
+//go:noinline
+func (p *patches) find(numbers []uint64, least uint64, width int) int {
+	count, limit := uint64(0), uint64(1)<<width-1
+	for place, number := range numbers {
+		p.places[count%pageRows] = uint64(place)
+		_, above := bits.Sub64(limit, number-least, 0)
+		count += above
+	}
+	for i, place := range p.places[:count] {
+		p.highs[i] = (numbers[place] - least) >> (width & 63)
+	}
+	return int(count)
+}
+
 // chooseWidth returns the width at which a sample of the excesses, with their patches, is shortest.
 func chooseWidth(numbers []uint64, least uint64, full int) int {
-	var needing [65]uint8
+	var needing [65]uint16
 	sampled := 0
 	for i, stride := 0, len(numbers)/widthSamples|1; i < len(numbers); i += stride {
 		needing[bits.Len64(numbers[i]-least)]++
@@ -83,7 +124,14 @@ func appendPacked(page []byte, numbers []uint64, least uint64, width int) []byte
 	}
 	start, length := len(page), (len(numbers)*width+7)/8
 	page = slices.Grow(page, length+slack)
-	packed, mask, pending, filled := page[start:start+length+slack], uint64(1)<<width-1, uint64(0), 0
+	packed := page[start : start+length+slack]
+	if width <= maxWidth/4 {
+		// Eight numbers end at a byte.
+		whole := len(numbers) &^ 7
+		packEights(packed, numbers[:whole], least, uint(width))
+		packed, numbers = packed[whole/8*width:], numbers[whole:]
+	}
+	mask, pending, filled := uint64(1)<<width-1, uint64(0), 0
 	for _, number := range numbers {
 		low := (number - least) & mask
 		pending |= low << (filled & 63)
@@ -95,6 +143,20 @@ func appendPacked(page []byte, numbers []uint64, least uint64, width int) []byte
 	}
 	binary.LittleEndian.PutUint64(packed, pending)
 	return page[:start+length]
+}
+
+// packEights joins numbers by multiplying, which is cheaper than shifting by a variable.
+//
+//go:noinline
+func packEights(packed []byte, numbers []uint64, least uint64, width uint) {
+	unit := uint64(1) << width
+	mask, carried := unit-1, 4*width%8
+	for ; len(numbers) >= 8; numbers, packed = numbers[8:], packed[width:] {
+		low := (((numbers[3]-least)&mask*unit+(numbers[2]-least)&mask)*unit+(numbers[1]-least)&mask)*unit + (numbers[0]-least)&mask
+		high := (((numbers[7]-least)&mask*unit+(numbers[6]-least)&mask)*unit+(numbers[5]-least)&mask)*unit + (numbers[4]-least)&mask
+		binary.LittleEndian.PutUint64(packed, low)
+		binary.LittleEndian.PutUint64(packed[width/2:], high<<(carried&63)|low>>(width/2*8&63))
+	}
 }
 
 // packed reads what appendPacked wrote.
@@ -132,16 +194,39 @@ func (c *column) parse(d *varint.Reader, count int) {
 
 // unpack sets numbers to those of the column from a place on.
 func (c *column) unpack(numbers []uint64, first int) []uint64 {
-	bytes, width, mask, least := c.lows.bytes, c.lows.width, uint64(1)<<c.lows.width-1, c.least
-	for i, bit := 0, uint(first)*width; i < len(numbers); i, bit = i+1, bit+width {
-		numbers[i] = least + binary.LittleEndian.Uint64(bytes[bit/8:bit/8+8])>>(bit&7)&mask
-	}
-	for patch := range c.patches {
-		if place := int(c.places.at(patch)) - first; place >= len(numbers) {
-			break
-		} else if place >= 0 {
-			numbers[place] += c.highs.at(patch) << width
+	width := c.lows.width
+	if width == 0 {
+		for i := range numbers {
+			numbers[i] = c.least
 		}
+	} else {
+		unpackLows(numbers, c.lows.bytes, uint(first)*width, width, c.least)
+	}
+	patch := 0
+	if first > 0 {
+		patch = sort.Search(c.patches, func(patch int) bool { return int(c.places.at(patch)) >= first })
+	}
+	for ; patch < c.patches; patch++ {
+		place := uint(int(c.places.at(patch)) - first)
+		if place >= uint(len(numbers)) {
+			break
+		}
+		numbers[place] += c.highs.at(patch) << width
 	}
 	return numbers
+}
+
+//go:noinline
+func unpackLows(numbers []uint64, bytes []byte, bit, width uint, least uint64) {
+	mask := uint64(1)<<width - 1
+	for w := width & 63; len(numbers) >= 4 && width <= maxWidth/4; numbers, bit = numbers[4:], bit+4*w {
+		word := binary.LittleEndian.Uint64(bytes[bit/8:bit/8+8]) >> (bit & 7)
+		numbers[0], word = least+word&mask, word>>w
+		numbers[1], word = least+word&mask, word>>w
+		numbers[2], word = least+word&mask, word>>w
+		numbers[3] = least + word&mask
+	}
+	for i := range numbers {
+		numbers[i], bit = least+binary.LittleEndian.Uint64(bytes[bit/8:bit/8+8])>>(bit&7)&mask, bit+width
+	}
 }

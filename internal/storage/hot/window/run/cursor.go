@@ -3,111 +3,139 @@ package run
 import (
 	"slices"
 	"sort"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// cursor stands on one piece of a run.
-type cursor struct {
-	run       *Run
-	scratch   *scratch
-	pages     pageReader
-	index, at int    // of the page, and of the piece in it
-	rank      uint32 // of the piece; End after the last
-	decoded   Rows   // the rows of the page's pieces in [from, to)
-	from, to  int
-	ahead     int // how many pieces were to be decoded last
-	page      page
+// pieceKey names the rows of one meter in a page.
+type pieceKey struct {
+	rank uint32
+	skip point.FieldSet
 }
 
-// load moves to the first piece of a page, or to the end.
-func (c *cursor) load(index int) error {
-	c.index, c.at, c.rank, c.to = index, 0, End, 0
-	if index == c.run.pages() {
+// cursor holds one page of a run.
+type cursor struct {
+	run     *Run // nil if it holds none
+	index   int
+	scratch *scratch
+	pages   pageReader
+	page    page
+
+	// A very busy meter is read again and again, so its rows and the first times of its pages are kept.
+	decoded    Rows
+	decodedKey pieceKey // its rank is End if there are none
+	firstTimes map[int]int64
+}
+
+func (c *cursor) forget() {
+	c.run, c.pages.file = nil, nil
+	clear(c.firstTimes)
+}
+
+func (c *cursor) load(r *Run, index int) error {
+	if c.run == r && c.index == index {
 		return nil
 	}
-	data, err := c.pages.read(&c.run.file, index)
+	if c.run != r {
+		clear(c.firstTimes)
+	}
+	c.run, c.decodedKey.rank = nil, End
+	data, err := c.pages.read(&r.file, index)
 	if err != nil {
 		return err
 	}
-	if !c.page.parse(data, c.run.fields, c.run.firstRanks[index], c.scratch) {
-		return c.run.corrupt(c.run.starts[index], "a page makes no sense")
+	if !c.page.parse(data, r.fields, r.firstRanks[index], c.scratch) {
+		return r.corrupt(r.starts[index], "a page makes no sense")
 	}
-	c.rank = c.page.ranks[0]
+	c.run, c.index = r, index
 	return nil
 }
 
-// decode decodes some pieces from the present one on: more and more while none is passed over. It leaves out
-// the fields that rows of the given width have no room for.
-func (c *cursor) decode(width int) {
-	if c.at != c.to {
-		c.ahead = 0
-	}
-	c.decoded.width, c.decoded.count, c.ahead = width, 0, min(4*c.ahead+1, pageRows)
-	c.from, c.to = c.at, min(c.at+c.ahead, c.page.pieces)
-	c.page.decode(&c.decoded, c.from, c.to, c.scratch)
+// within returns the page's pieces whose ranks are in [low, high).
+func (p *page) within(low, high uint32) (from, to int) {
+	from, _ = slices.BinarySearch(p.ranks[:p.pieces], low)
+	to, _ = slices.BinarySearch(p.ranks[from:p.pieces], high)
+	return from, from + to
 }
 
-// moveTo moves to a piece of the page, or past its last to the next page.
-func (c *cursor) moveTo(piece int) error {
-	if piece == c.page.pieces {
-		return c.load(c.index + 1)
+// firstTime returns the time of a page's first row.
+func (c *cursor) firstTime(r *Run, index int) (int64, error) {
+	if time, ok := c.firstTimes[index]; ok && c.run == r {
+		return time, nil
 	}
-	c.at, c.rank = piece, c.page.ranks[piece]
-	return nil
+	if err := c.load(r, index); err != nil {
+		return 0, err
+	}
+	if c.firstTimes == nil {
+		c.firstTimes = map[int]int64{}
+	}
+	c.firstTimes[index] = int64(c.page.timeBase)
+	return int64(c.page.timeBase), nil
 }
 
-// seek moves to the first piece of a run whose rank is not below the given one. It may pass over rows of that
-// rank stamped below from.
-func (c *cursor) seek(r *Run, rank uint32, from int64) error {
-	if c.run != r || c.rank == End || rank <= c.page.ranks[0] || rank > c.page.ranks[c.page.pieces-1] {
-		if err := c.loadBefore(r, rank, from); err != nil {
-			return err
+// pageAt returns the last of the pages [first, end) that begins at or before a time. All but the first begin with the
+// same meter.
+func (c *cursor) pageAt(r *Run, first, end int, time int64) (index int, err error) {
+	later := func(index int) bool {
+		var begins int64
+		if err == nil {
+			begins, err = c.firstTime(r, index)
 		}
+		return err != nil || begins > time
 	}
-	piece, _ := slices.BinarySearch(c.page.ranks[:c.page.pieces], rank)
-	return c.moveTo(piece)
+	if at := c.index; c.run == r && first < at && at+1 < end && !later(at) && later(at+1) {
+		return at, err
+	}
+	index = first + sort.Search(end-first-1, func(i int) bool { return later(first + 1 + i) })
+	return index, err
 }
 
-// loadBefore loads the last page that begins before a rank's rows from a time on, or else the first page.
-func (c *cursor) loadBefore(r *Run, rank uint32, from int64) (err error) {
-	c.run, c.ahead = r, 0
-	first, _ := slices.BinarySearch(r.firstRanks, rank)
-	if first+1 < r.pages() && r.firstRanks[first+1] == rank { // a very busy meter, with pages to itself
-		end, _ := slices.BinarySearch(r.firstRanks, rank+1)
-		first += sort.Search(end-first, func(i int) bool {
-			if err == nil {
-				err = c.load(first + i)
-			}
-			return err != nil || int64(c.page.timeBase) > from
-		})
+// rowsOf returns a meter's rows in a page. They are valid until the next call.
+func (c *cursor) rowsOf(r *Run, index int, key pieceKey) (*Rows, error) {
+	if err := c.load(r, index); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		return err
+	if c.decodedKey != key {
+		c.decoded.Values = resized(c.decoded.Values, r.fields)
+		c.decoded.Resize(0)
+		from, to := c.page.within(key.rank, key.rank+1)
+		c.page.decode(&c.decoded, from, to, key.skip, c.scratch)
+		c.decodedKey = key
 	}
-	return c.load(max(first-1, 0))
+	return &c.decoded, nil
 }
 
-// take appends the meter's rows in [from, to) to dst, and moves to the next meter. If it may stop early, it
-// does so at a row that is too new.
-func (c *cursor) take(dst *Rows, from, to int64, mayStop bool) (err error) {
-	for rank := c.rank; c.rank == rank && err == nil; err = c.moveTo(c.at + 1) {
-		if from > c.run.Last {
-			continue
+// collect is Finder.Collect for a meter whose rank is known.
+func (c *cursor) collect(dst *Rows, r *Run, rank uint32, sel *point.Selector) (until int64, err error) {
+	first := r.pageOf(rank)
+	end := first + 1
+	if end < r.pages() && r.firstRanks[end] == rank {
+		end = r.pageOf(rank+1) + 1
+		time := sel.From
+		if sel.Newest {
+			time = sel.To - 1
 		}
-		if c.at < c.from || c.at >= c.to || c.decoded.width != dst.width {
-			c.decode(dst.width)
-		}
-		starts := &c.page.starts
-		low, end := int(starts[c.at]-starts[c.from]), int(starts[c.at+1]-starts[c.from])
-		high := end
-		for low < high && c.decoded.time(low) < from {
-			low++
-		}
-		for low < high && c.decoded.time(high-1) >= to {
-			high--
-		}
-		if dst.Append(&c.decoded, low, high); mayStop && high < end {
-			return nil
+		if first, err = c.pageAt(r, first, end, time); err != nil {
+			return 0, err
 		}
 	}
-	return err
+	for index, before := first, dst.Len(); ; index++ {
+		rows, err := c.rowsOf(r, index, pieceKey{rank, sel.Skip})
+		if err != nil {
+			return 0, err
+		}
+		from, _ := slices.BinarySearch(rows.Times, sel.From)
+		count, _ := slices.BinarySearch(rows.Times[from:], sel.To)
+		if sel.Newest && count > 0 {
+			from, count = from+count-1, 1
+		}
+		dst.Append(rows, from, from+count)
+		if index+1 == end || from+count < rows.Len() {
+			return sel.To, nil
+		}
+		next, err := c.firstTime(r, index+1)
+		if err != nil || next >= sel.To || dst.Len()-before >= pageRows {
+			return min(next, sel.To), err
+		}
+	}
 }

@@ -2,25 +2,12 @@ package run
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
-	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
-
-// commonValues holds the Values of small mantissas by scale. Working one out takes a branch on whether it ends
-// in a zero, which is often mispredicted.
-var commonValues = sync.OnceValue(func() *[point.MaxScale + 1][]point.Value {
-	var values [point.MaxScale + 1][]point.Value
-	for scale := range values[:4] {
-		values[scale] = make([]point.Value, 1<<14)
-		for mantissa := range values[scale] {
-			values[scale][mantissa] = point.FromDecimal(int64(mantissa), scale)
-		}
-	}
-	return &values
-})
 
 // page is a parsed page.
 type page struct {
@@ -41,6 +28,32 @@ type valueColumns struct {
 	scale          int
 	exceptions     []byte
 	firstException uint64 // its code
+}
+
+// layout maps the rows of some pieces to an array of the pieces' first numbers followed by their steps.
+type layout struct {
+	pieces int
+	places []uint16 // by row
+	steps  []int8   // by row: -1 if it has a step, and 0 if it is the first of its piece
+}
+
+// set lays out the pieces that start at the given rows. One more row is where the last one ends.
+func (l *layout) set(starts []uint16) {
+	l.pieces = len(starts) - 1
+	rows := int(starts[l.pieces] - starts[0])
+	places, steps := resized(l.places, rows), resized(l.steps, rows)
+	for row := range steps {
+		steps[row] = -1
+	}
+	for _, start := range starts[:l.pieces] {
+		steps[start-starts[0]] = 0
+	}
+	piece := -1
+	for row, step := range steps {
+		piece += 1 + int(step)
+		places[row] = uint16(piece + (l.pieces+row-1-2*piece)&int(step))
+	}
+	l.places, l.steps = places, steps
 }
 
 // scratch is the space for decoding, which any number of pages may share.
@@ -70,6 +83,9 @@ func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
 		return false
 	}
 	for piece, gap := range gaps.unpack(s.numbers[:p.pieces], 0) {
+		if gap >= uint64(End-rank) {
+			return false
+		}
 		rank += uint32(gap)
 		p.ranks[piece] = rank
 	}
@@ -95,55 +111,78 @@ func (c *valueColumns) parse(d *varint.Reader, pieces, steps int) {
 }
 
 // decode appends the rows of the pieces [from, to) to dst.
-func (p *page) decode(dst *Rows, from, to int, s *scratch) {
+func (p *page) decode(dst *Rows, from, to int, skip point.FieldSet, s *scratch) {
+	if from == to {
+		return
+	}
 	s.layout.set(p.starts[from : to+1])
-	rows, firstStep := len(s.layout.places), int(p.starts[from])-from
-	cells, width := dst.extend(rows), dst.width
-	firsts, steps := s.numbers[:to-from], s.numbers[to-from:rows]
+	start := dst.Len()
+	dst.Resize(start + len(s.layout.places))
+	partitions, piece := p.partitions.unpack(s.numbers[:to-from], from), -1
+	for row, step := range s.layout.steps {
+		piece += 1 + int(step)
+		dst.Partitions[start+row] = uint32(partitions[piece])
+	}
+	p.decodeTimes(dst.Times[start:], from, s)
+	p.decodeValues(dst, start, from, skip, s)
+}
 
-	p.partitions.unpack(firsts, from)
-	clear(steps)
-	s.join(cells[partitionCell:], width)
+// unpack sets the scratch's numbers to the firsts and the steps of the pieces in its layout, which begin with from.
+func (p *page) unpack(c *columnPair, from int, s *scratch) (firsts, steps []uint64) {
+	pieces := s.layout.pieces
+	return c.firsts.unpack(s.numbers[:pieces], from), c.steps.unpack(s.numbers[pieces:len(s.layout.places)], int(p.starts[from])-from)
+}
 
-	for i, first := range p.times.firsts.unpack(firsts, from) {
+func (p *page) decodeTimes(times []int64, from int, s *scratch) {
+	firsts, steps := p.unpack(&p.times, from, s)
+	for i, first := range firsts {
 		firsts[i] = p.timeBase + first*p.firstUnit
 	}
-	for i, step := range p.times.steps.unpack(steps, firstStep) {
+	for i, step := range steps {
 		steps[i] = step * p.stepUnit
 	}
-	s.join(cells[timeCell:], width)
-
-	for field := range width - valueCells {
-		c := &p.values[field]
-		c.firsts.unpack(firsts, from)
-		for i, step := range c.steps.unpack(steps, firstStep) {
-			steps[i] = uint64(varint.Unzigzag(step))
-		}
-		s.join(cells[valueCells+field:], width)
-		c.convert(cells[valueCells+field:], width)
-	}
-}
-
-// join adds up the first numbers and the steps, into every width-th of the cells.
-func (s *scratch) join(cells []point.Value, width int) {
-	hasStep, sum := s.layout.steps[:len(s.layout.places)], uint64(0)
-	for row, place := range s.layout.places {
+	places := s.layout.places
+	hasStep, sum := s.layout.steps[:len(places)], uint64(0)
+	times = times[:len(places)]
+	for row, place := range places {
 		sum = sum&uint64(hasStep[row]) + s.numbers[place%pageRows]
-		cells[row*width] = point.Value(sum)
+		times[row] = int64(sum)
 	}
 }
 
-// convert turns every width-th of the cells from a code into its value.
-func (c *valueColumns) convert(cells []point.Value, width int) {
-	first, listed, common := c.firstException, uint64(len(c.exceptions)/8), commonValues()[c.scale]
-	for at := 0; at < len(cells); at += width {
-		switch code := uint64(cells[at]); {
-		case code-first < listed:
-			cells[at] = point.Value(binary.LittleEndian.Uint64(c.exceptions[8*(code-first):]))
-		case code < uint64(len(common)):
-			cells[at] = common[code]
-		default:
-			cells[at] = point.FromDecimal(int64(code), c.scale)
+func (p *page) decodeValues(dst *Rows, start, from int, skip point.FieldSet, s *scratch) {
+	for field := range p.values {
+		if skip.Has(field) {
+			continue
 		}
+		c := &p.values[field]
+		firsts, _ := p.unpack(&c.columnPair, from, s)
+		for i, first := range firsts {
+			firsts[i] = varint.Zigzag(int64(first))
+		}
+		values, zero := dst.Values[field][start:], point.FromReduced(0, c.scale)
+		if len(c.exceptions) == 0 {
+			s.join(values, zero, mantissaMask)
+			continue
+		}
+		s.join(values, 0, math.MaxUint64)
+		listed := uint64(len(c.exceptions) / 8)
+		for row, code := range values {
+			values[row] = zero | code&mantissaMask
+			if place := uint64(code) - c.firstException; place < listed {
+				values[row] = point.Value(binary.LittleEndian.Uint64(c.exceptions[8*place:]))
+			}
+		}
+	}
+}
+
+// join adds up the zigzag firsts and steps, and sets each value to zero with the masked bits of its sum.
+func (s *scratch) join(values []point.Value, zero, mask point.Value) {
+	places := s.layout.places
+	hasStep, sum := s.layout.steps[:len(places)], int64(0)
+	values = values[:len(places)]
+	for row, place := range places {
+		sum = sum&int64(hasStep[row]) + varint.Unzigzag(s.numbers[place%pageRows])
+		values[row] = zero | point.Value(sum)&mask
 	}
 }

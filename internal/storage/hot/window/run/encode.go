@@ -3,7 +3,7 @@ package run
 import (
 	"encoding/binary"
 	"math"
-	"slices"
+	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -14,98 +14,88 @@ import (
 // fixed widths, so that a look-up decodes only the piece that it wants.
 const pageRows = 1 << placeBits
 
-// layout maps the rows of some pieces to an array of the pieces' first numbers followed by their steps.
-type layout struct {
-	pieces int
-	places []uint16 // by row
-	steps  []int8   // by row: -1 if it has a step, and 0 if it is the first of its piece
-}
-
-// set lays out the pieces that start at the given rows. One more row is where the last one ends.
-func (l *layout) set(starts []uint16) {
-	l.pieces = len(starts) - 1
-	rows := int(starts[l.pieces] - starts[0])
-	places, steps := slices.Grow(l.places[:0], rows)[:rows], slices.Grow(l.steps[:0], rows)[:rows]
-	for row := range steps {
-		steps[row] = -1
-	}
-	for _, start := range starts[:l.pieces] {
-		steps[start-starts[0]] = 0
-	}
-	piece := -1
-	for row, step := range steps {
-		piece += 1 + int(step)
-		places[row] = uint16(piece + (l.pieces+row-1-2*piece)&int(step))
-	}
-	l.places, l.steps = places, steps
-}
-
 // pageEncoder gathers the rows of a page.
 type pageEncoder struct {
-	rows   Rows
-	gaps   []uint64 // by piece: from its rank to that of the piece before
-	starts []uint16 // by piece: its first row
+	times  [pageRows]int64
+	values [][pageRows]point.Value // by field
+	rows   int
+	pieces int
 
-	layout         layout
-	columns        columnEncoder
-	codes, numbers [pageRows]uint64
-	scales         [point.MaxFields]int // that the last page needed
-	exceptions     []point.Value
+	gaps       [pageRows]uint64     // by piece: from its rank to that of the piece before
+	partitions [pageRows]uint64     // by piece
+	starts     [pageRows + 1]uint16 // by piece: its first row
+	stepped    [pageRows]uint16     // the other rows
+
+	columns       [3 + 2*(1+point.MaxFields)]columnEncoder
+	column        int // the next of them
+	patches       patches
+	codes         [pageRows]point.Value
+	firsts, steps [pageRows]uint64
+	exceptions    []point.Value
 }
 
 // encode appends the page, and forgets its rows.
 func (e *pageEncoder) encode(page []byte) []byte {
-	e.starts = append(e.starts, uint16(e.rows.Len()))
-	e.layout.set(e.starts)
-	numbers := e.numbers[:len(e.gaps)]
-	page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(len(e.gaps)-1)), uint64(e.rows.Len()-len(e.gaps)))
-	page = e.columns.append(page, e.gaps)
-	for piece := range numbers {
-		numbers[piece] = uint64(e.starts[piece+1] - e.starts[piece])
+	lengths := e.firsts[:e.pieces]
+	e.starts[e.pieces] = uint16(e.rows)
+	for piece := range lengths {
+		lengths[piece] = uint64(e.starts[piece+1] - e.starts[piece])
 	}
-	page = e.columns.append(page, numbers)
-	for piece := range numbers {
-		numbers[piece] = uint64(e.rows.Row(int(e.starts[piece])).Partition())
+	page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(e.pieces-1)), uint64(e.rows-e.pieces))
+	page = e.append(e.append(page, e.gaps[:e.pieces]), lengths)
+	page = e.appendTimes(e.append(page, e.partitions[:e.pieces]))
+	for field := range e.values {
+		page = e.appendValues(page, &e.values[field])
 	}
-	page = e.appendTimes(e.columns.append(page, numbers))
-	for field := range e.rows.width - valueCells {
-		page = e.appendValues(page, field)
-	}
-	e.rows.Reset()
-	e.gaps, e.starts = e.gaps[:0], e.starts[:0]
+	e.rows, e.pieces, e.column = 0, 0, 0
 	return page
 }
 
-// split turns one code for each row into the first codes and the steps.
-func (e *pageEncoder) split(codes []uint64) (firsts, steps []uint64) {
-	places, hasStep, previous := e.layout.places[:len(codes)], e.layout.steps[:len(codes)], uint64(0)
-	for row, code := range codes {
-		e.numbers[places[row]%pageRows] = code - previous&uint64(hasStep[row])
-		previous = code
-	}
-	return e.numbers[:e.layout.pieces], e.numbers[e.layout.pieces:len(codes)]
+func (e *pageEncoder) append(page []byte, numbers []uint64) []byte {
+	e.column++
+	return e.columns[e.column-1].append(page, numbers, &e.patches)
+}
+
+// appendSteps is append for zigzag steps, which have only the used bits.
+func (e *pageEncoder) appendSteps(page []byte, steps []uint64, used uint64) []byte {
+	e.column++
+	return e.columns[e.column-1].appendAbove(page, steps, 0, loadable(bits.Len64(used)), &e.patches)
 }
 
 func (e *pageEncoder) appendTimes(page []byte) []byte {
-	codes, base := e.codes[:e.rows.Len()], e.rows.time(0)
-	for row := range codes {
-		codes[row] = uint64(e.rows.time(row) - base)
+	firsts, steps, base := e.firsts[:e.pieces], e.steps[:e.rows-e.pieces], e.times[0]
+	for piece, row := range e.starts[:len(firsts)] {
+		firsts[piece] = uint64(e.times[row%pageRows] - base)
 	}
-	firsts, steps := e.split(codes)
+	for i, row := range e.stepped[:len(steps)] {
+		steps[i] = uint64(e.times[row%pageRows] - e.times[(row-1)%pageRows])
+	}
 	page = binary.AppendUvarint(page, uint64(base))
-	page = e.columns.append(binary.AppendUvarint(page, divide(firsts)), firsts)
-	return e.columns.append(binary.AppendUvarint(page, divide(steps)), steps)
+	page = e.append(binary.AppendUvarint(page, divide(firsts)), firsts)
+	return e.append(binary.AppendUvarint(page, divide(steps)), steps)
 }
 
-// divide divides signed numbers by their greatest common divisor, which it returns. A number is often the
-// same as the one before it.
+// divide divides signed numbers by their greatest common divisor, which it returns. That is mostly a millisecond, or
+// the number that most of them are.
 func divide(numbers []uint64) uint64 {
+	const millisecond = 1_000_000
 	divisor, previous := int64(0), uint64(0)
-	for _, number := range numbers {
-		if number != previous && (divisor == 0 || int64(number)%divisor != 0) {
-			for rest := max(int64(number), -int64(number)); rest != 0; {
-				divisor, rest = rest, divisor%rest
+	for i, number := range numbers {
+		if number == previous || divisor != 0 && int64(number)%divisor == 0 {
+			previous = number
+			continue
+		}
+		for rest := max(int64(number), -int64(number)); rest != 0; {
+			divisor, rest = rest, divisor%rest
+		}
+		if divisor == 1 {
+			return 1
+		}
+		if divisor == millisecond && allMultiples(numbers[i:], millisecond) {
+			for i, number := range numbers {
+				numbers[i] = uint64(int64(number) / millisecond)
 			}
+			return millisecond
 		}
 		previous = number
 	}
@@ -119,67 +109,95 @@ func divide(numbers []uint64) uint64 {
 	return uint64(divisor)
 }
 
-// exception is the code of the first value that has no mantissa, until the least mantissa is known.
-const exception = 1 << 62
+// allMultiples is inlined, and so divides by a constant.
+func allMultiples(numbers []uint64, divisor int64) bool {
+	for _, number := range numbers {
+		if int64(number)%divisor != 0 {
+			return false
+		}
+	}
+	return true
+}
 
-// appendValues writes a field as mantissas at one scale. The values that do not fit are listed as they are,
+func mantissa(v point.Value) int64 { return int64(v<<(64-scaleShift)) >> (64 - scaleShift) }
+
+// appendValues writes a field as mantissas at one scale. The values that have none are listed as they are,
 // and the codes just below the least mantissa point into that list.
-func (e *pageEncoder) appendValues(page []byte, field int) []byte {
-	codes := e.codes[:e.rows.Len()]
-	for needed := e.toMantissas(codes, field); needed != e.scales[field]; needed = e.toMantissas(codes, field) {
-		e.scales[field] = needed
+func (e *pageEncoder) appendValues(page []byte, values *[pageRows]point.Value) []byte {
+	firsts, steps := e.firsts[:e.pieces], e.steps[:e.rows-e.pieces]
+	_, scale, decimal := values[0].Decimal()
+	unlike, used := e.split(values)
+	if decimal && unlike>>scaleShift == 0 {
+		page = append(page, byte(scale), 0)
+	} else {
+		page = e.appendScale(page, values[:e.rows])
+		_, used = e.split(&e.codes)
 	}
-	page = binary.AppendUvarint(append(page, byte(e.scales[field])), uint64(len(e.exceptions)))
-	if len(e.exceptions) > 0 {
-		page = e.appendExceptions(page, codes)
-	}
-	firsts, steps := e.split(codes)
-	for i, step := range steps {
-		steps[i] = varint.Zigzag(int64(step))
-	}
-	return e.columns.append(e.columns.append(page, firsts), steps)
+	return e.appendSteps(e.append(page, firsts), steps, used)
 }
 
-// toMantissas sets the codes of a field at the scale that the last page needed, and returns the one that this
-// page needs.
-func (e *pageEncoder) toMantissas(codes []uint64, field int) (needed int) {
+// split sets the firsts and the steps from the values' mantissas. It returns the bits in which any two values differ, and
+// those that any step has.
+func (e *pageEncoder) split(values *[pageRows]point.Value) (unlike point.Value, used uint64) {
+	firsts, lead := e.firsts[:e.pieces], values[0]
+	for piece, row := range e.starts[:len(firsts)] {
+		value := values[row%pageRows]
+		firsts[piece], unlike = uint64(mantissa(value)), unlike|(value^lead)
+	}
+	// Two values of one scale and sign differ as their mantissas do, so the mantissas are taken out only if need be.
+	steps := e.steps[:e.rows-e.pieces]
+	stepped := e.stepped[:len(steps)]
+	for i, row := range stepped {
+		value := values[row%pageRows]
+		step := varint.Zigzag(int64(value - values[(row-1)%pageRows]))
+		steps[i], used, unlike = step, used|step, unlike|(value^lead)
+	}
+	if unlike>>(scaleShift-1) == 0 {
+		return unlike, used
+	}
+	used = 0
+	for i, row := range stepped {
+		steps[i] = varint.Zigzag(mantissa(values[row%pageRows]) - mantissa(values[(row-1)%pageRows]))
+		used |= steps[i]
+	}
+	return unlike, used
+}
+
+// appendScale appends the scale and the exceptions of values of any kind, and sets their codes.
+func (e *pageEncoder) appendScale(page []byte, values []point.Value) []byte {
+	// Codes stay within a mantissa's bits, with room below for those of the exceptions.
+	const codeLimit, exception = point.MantissaLimit - 2*pageRows, 1 << 62
+	scale := 0
+	for _, value := range values {
+		if _, own, ok := value.Decimal(); ok {
+			scale = max(scale, own)
+		}
+	}
 	var factors, limits [16]int64 // by scale
-	for scale := range e.scales[field] + 1 {
-		factors[scale] = point.Pow10[e.scales[field]-scale]
-		limits[scale] = point.MantissaLimit / factors[scale]
+	for own := range scale + 1 {
+		factors[own] = point.Pow10[scale-own]
+		limits[own] = codeLimit / factors[own]
 	}
+	codes, least := e.codes[:len(values)], int64(math.MaxInt32)
 	e.exceptions = e.exceptions[:0]
-	cells, width := e.rows.cells, e.rows.width
-	for row, cell := 0, valueCells+field; row < len(codes); row, cell = row+1, cell+width {
-		mantissa, scale, ok := cells[cell].Decimal()
-		if ok {
-			needed = max(needed, scale)
+	for row, value := range values {
+		if mantissa, own, ok := value.Decimal(); ok && mantissa < limits[own] && -mantissa < limits[own] {
+			codes[row], least = point.Value(mantissa*factors[own]), min(least, mantissa*factors[own])
+			continue
 		}
-		if ok && mantissa < limits[scale] && -mantissa < limits[scale] {
-			codes[row] = uint64(mantissa * factors[scale])
-		} else {
-			codes[row] = e.except(cells[cell])
+		if value = Reduce(value); len(e.exceptions) == 0 || value != e.exceptions[len(e.exceptions)-1] {
+			e.exceptions = append(e.exceptions, value)
 		}
+		codes[row] = point.Value(exception + len(e.exceptions) - 1)
 	}
-	return needed
-}
-
-func (e *pageEncoder) except(value point.Value) uint64 {
-	if len(e.exceptions) == 0 || value != e.exceptions[len(e.exceptions)-1] {
-		e.exceptions = append(e.exceptions, value)
-	}
-	return exception + uint64(len(e.exceptions)-1)
-}
-
-func (e *pageEncoder) appendExceptions(page []byte, codes []uint64) []byte {
-	least := int64(math.MaxInt32)
-	for _, code := range codes {
-		least = min(least, int64(code))
+	page = binary.AppendUvarint(append(page, byte(scale)), uint64(len(e.exceptions)))
+	if len(e.exceptions) == 0 {
+		return page
 	}
 	first := least - int64(len(e.exceptions))
 	for row, code := range codes {
 		if int64(code) >= exception {
-			codes[row] = code - exception + uint64(first)
+			codes[row] = code - exception + point.Value(first)
 		}
 	}
 	page = binary.AppendVarint(page, first)

@@ -129,7 +129,7 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 }
 
 // open reads the index. It calls key to read each page's key, and figures to read and check what follows.
-func (f *file) open(size int64, magic string, key func(*varint.Reader), figures func(*varint.Reader) bool) error {
+func (f *file) open(size int64, magic string, maxPage int, key func(*varint.Reader), figures func(*varint.Reader) bool) error {
 	index, start, err := f.readIndex(size, magic)
 	if err != nil {
 		return err
@@ -141,7 +141,7 @@ func (f *file) open(size int64, magic string, key func(*varint.Reader), figures 
 	}
 	f.starts = make([]int64, 1+d.Below(len(d.Rest)))
 	for page := range f.pages() {
-		f.starts[page+1] = f.starts[page] + int64(d.Below(maxPageBytes))
+		f.starts[page+1] = f.starts[page] + int64(d.Below(maxPage))
 		key(&d)
 	}
 	if !figures(&d) || d.Bad || f.starts[f.pages()] != start {
@@ -154,9 +154,10 @@ func (f *file) memory() int64 { return 8 * int64(len(f.starts)+len(f.keys)) }
 
 // pageReader reads the pages of files, further and further ahead while they are asked for in sequence.
 type pageReader struct {
-	file   *file
-	buffer []byte
-	start  int64 // where buffer lies in file
+	file     *file
+	buffer   []byte
+	start    int64 // where buffer lies in file
+	verified int   // the page of buffer that was verified last, or -1
 }
 
 // read returns a page, verified, that has slack after it and is valid until the next call.
@@ -167,12 +168,20 @@ func (r *pageReader) read(f *file, page int) ([]byte, error) {
 		if f == r.file && from > r.start && from <= end {
 			length = max(length, min(2*int64(len(r.buffer)), maxReadAhead, f.starts[f.pages()]-from))
 		}
-		r.file, r.start = nil, from
+		r.file, r.start, r.verified = nil, from, -1
 		r.buffer = slices.Grow(r.buffer[:0], int(length)+slack)[:length]
 		if err := f.readAt(r.buffer, from); err != nil {
 			return nil, err
 		}
 		r.file = f
 	}
-	return f.verify(from, r.buffer[from-r.start:to-r.start])
+	data := r.buffer[from-r.start : to-r.start]
+	if page == r.verified {
+		return data[:len(data)-checksumBytes], nil
+	}
+	data, err := f.verify(from, data)
+	if err == nil {
+		r.verified = page
+	}
+	return data, err
 }

@@ -55,7 +55,7 @@ type Roster struct {
 // OpenRoster reads the index of a roster. The name is for errors.
 func OpenRoster(source io.ReaderAt, size int64, name string) (*Roster, error) {
 	r := &Roster{file: file{source: source, name: name}, firstEnds: []uint32{0}}
-	return r, r.open(size, rosterMagic, func(d *varint.Reader) {
+	return r, r.open(size, rosterMagic, maxPageBytes, func(d *varint.Reader) {
 		if length := d.Take(1); length != nil {
 			r.firstIDs = append(r.firstIDs, d.Take(int(length[0]))...)
 		}
@@ -133,6 +133,18 @@ func (c *rosterCursor) seek(r *Roster, id []byte) (rank uint32, found bool, err 
 		}
 	}
 	return rank, false, nil
+}
+
+// ranks returns the ranks of a range of ids.
+func (c *rosterCursor) ranks(r *Roster, keys point.KeyRange) (low, high uint32, err error) {
+	high = r.count
+	if keys.End != "" {
+		high, _, err = c.seek(r, []byte(keys.End))
+	}
+	if err == nil {
+		low, _, err = c.seek(r, []byte(keys.Start))
+	}
+	return low, high, err
 }
 
 // cutID takes one id from the rest of a page. The suffix is nil if there is none.

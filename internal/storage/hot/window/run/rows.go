@@ -1,162 +1,204 @@
 package run
 
 import (
+	"cmp"
 	"slices"
-	"sort"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// The cells of a row.
-const (
-	timeCell = iota
-	partitionCell
-	valueCells
-)
-
-// maxInsertedRows is the most rows that are sorted by insertion, which is quickest when few are out of place.
-const maxInsertedRows = 256
-
-// Row is one point: its time, its partition and its values.
-type Row []point.Value
-
-// Time returns the point's timestamp.
-func (r Row) Time() int64 { return int64(r[timeCell]) }
-
-// Partition returns the partition that the point was stored under.
-func (r Row) Partition() uint32 { return uint32(r[partitionCell]) }
-
-// Values returns the point's values.
-func (r Row) Values() []point.Value { return r[valueCells:] }
-
-// Fill gives r the fields that it lacks and values has.
-func (r Row) Fill(values []point.Value) {
-	for field, value := range values {
-		if r[valueCells+field] == point.Missing {
-			r[valueCells+field] = value
-		}
-	}
-}
-
-// Rows gathers one meter's points, in any order. A point that gained fields may be there several times.
+// Rows is some points, column by column. Its values are loose: a decimal may have trailing zeros, so that a column keeps
+// one scale and is coded without a branch. Only values that have been through Reduce may be compared or shown.
 type Rows struct {
-	width, count int
-	cells        []point.Value // row after row
+	Times      []int64
+	Partitions []uint32
+	Values     [][]point.Value // by field
 }
 
 // NewRows returns no rows of the given number of fields.
-func NewRows(fields int) Rows { return Rows{width: valueCells + fields} }
+func NewRows(fields int) Rows { return Rows{Values: make([][]point.Value, fields)} }
 
 // Len returns the number of rows.
-func (r *Rows) Len() int { return r.count }
+func (r *Rows) Len() int { return len(r.Times) }
 
-// Row returns row i.
-func (r *Rows) Row(i int) Row { return r.cells[i*r.width : (i+1)*r.width] }
-
-func (r *Rows) time(i int) int64 { return int64(r.cells[i*r.width]) }
-
-// Reset empties r.
-func (r *Rows) Reset() { r.count = 0 }
-
-// extend appends n rows, and returns their cells for the caller to set.
-func (r *Rows) extend(n int) []point.Value {
-	start, end := r.count*r.width, (r.count+n)*r.width
-	if r.count += n; end > len(r.cells) {
-		r.cells = append(r.cells, make([]point.Value, end)...)
+// Resize sets the number of rows. Any that it adds have arbitrary contents.
+func (r *Rows) Resize(n int) {
+	r.Times, r.Partitions = resized(r.Times, n), resized(r.Partitions, n)
+	for field, values := range r.Values {
+		r.Values[field] = resized(values, n)
 	}
-	return r.cells[start:end]
 }
 
-// Add appends a row, and returns its values for the caller to set.
-func (r *Rows) Add(time int64, partition uint32) []point.Value {
-	row := r.extend(1)
-	row[timeCell], row[partitionCell] = point.Value(time), point.Value(partition)
-	return row[valueCells:]
+func resized[T any](s []T, n int) []T {
+	if n > cap(s) {
+		s = slices.Grow(s, n-len(s))
+	}
+	return s[:n]
+}
+
+// Insert adds a row before the one at a place.
+func (r *Rows) Insert(at int, time int64, partition uint32, values []point.Value) {
+	r.Times, r.Partitions = inserted(r.Times, at, time), inserted(r.Partitions, at, partition)
+	for field, value := range values {
+		r.Values[field] = inserted(r.Values[field], at, value)
+	}
+}
+
+func inserted[T any](s []T, at int, item T) []T {
+	if at == len(s) {
+		return append(s, item)
+	}
+	return slices.Insert(s, at, item)
 }
 
 // Append appends the rows [from, to) of other.
 func (r *Rows) Append(other *Rows, from, to int) {
-	copy(r.extend(to-from), other.cells[from*r.width:to*r.width])
+	r.Times, r.Partitions = append(r.Times, other.Times[from:to]...), append(r.Partitions, other.Partitions[from:to]...)
+	for field, values := range other.Values {
+		r.Values[field] = append(r.Values[field], values[from:to]...)
+	}
 }
 
-// WantedFrom returns the oldest time that a selector may still want, once r holds some of a meter's rows.
-func (r *Rows) WantedFrom(sel *point.Selector) int64 {
-	from := sel.From
-	for i := 0; sel.Newest && i < r.count; i++ {
-		from = max(from, r.time(i))
-	}
-	return from
-}
-
-// Settle sorts the rows by time, and joins those of the same time.
-func (r *Rows) Settle() {
-	settled := 1
-	for settled < r.count && r.time(settled) > r.time(settled-1) {
-		settled++
-	}
-	if settled >= r.count {
-		return
-	}
-	if r.count > maxInsertedRows {
-		sort.Stable((*byTime)(r))
-		settled = 1
-	}
-	var held [valueCells + point.MaxFields]point.Value
-	for next := settled; next < r.count; next++ {
-		time, at := r.time(next), settled
-		for at > 0 && r.time(at-1) >= time {
-			at--
-		}
-		if at < settled && r.time(at) == time {
-			r.Row(at).Fill(r.Row(next).Values())
+// Pick appends the rows of other at some places, and reduces their values. The skipped fields get arbitrary ones.
+func (r *Rows) Pick(other *Rows, places []int32, skip point.FieldSet) {
+	start, usual := r.Len(), usualValues()
+	r.Resize(start + len(places))
+	gather(r.Times[start:], other.Times, places)
+	gather(r.Partitions[start:], other.Partitions, places)
+	for field, from := range other.Values {
+		if skip.Has(field) {
 			continue
 		}
-		if at < next {
-			copy(held[:], r.Row(next))
-			copy(r.cells[(at+1)*r.width:], r.cells[at*r.width:settled*r.width])
-			copy(r.Row(at), held[:])
+		to := r.Values[field][start:][:len(places)]
+		for i, place := range places {
+			value := from[place]
+			if key := value ^ decimalZero; key&^usualKeys == 0 {
+				to[i] = usual[(key>>(scaleShift-usualBits)|key)%usualCount]
+			} else {
+				to[i] = Reduce(value)
+			}
 		}
-		settled++
-	}
-	r.count = settled
-}
-
-type byTime Rows
-
-func (r *byTime) Len() int           { return r.count }
-func (r *byTime) Less(i, j int) bool { return (*Rows)(r).time(i) < (*Rows)(r).time(j) }
-
-func (r *byTime) Swap(i, j int) {
-	a, b := (*Rows)(r).Row(i), (*Rows)(r).Row(j)
-	for cell := range a {
-		a[cell], b[cell] = b[cell], a[cell]
 	}
 }
 
-// pieceEnd returns where the rows that share the partition of row from end, which is at most at limit.
-func (r *Rows) pieceEnd(from, limit int) int {
-	end, at := from+1, from*r.width+partitionCell
-	for end < limit && r.cells[at+r.width] == r.cells[at] {
-		end, at = end+1, at+r.width
-	}
-	return end
-}
-
-// Piece sets all of s but its meter to the rows that start at from and share a partition. It reuses the
-// memory of s, which must have one column for each field.
-func (r *Rows) Piece(s *point.Series, from int) {
-	count, cells := r.pieceEnd(from, r.count)-from, r.cells[from*r.width:]
-	s.Partition, s.Times = r.Row(from).Partition(), gather(s.Times, count, cells, r.width)
-	for field := range s.Values {
-		s.Values[field] = gather(s.Values[field], count, cells[valueCells+field:], r.width)
+func gather[T any](to, from []T, places []int32) {
+	to = to[:len(places)]
+	for i, place := range places {
+		to[i] = from[place]
 	}
 }
 
-// gather returns count cells that lie width apart, in the memory of column.
-func gather[T int64 | point.Value](column []T, count int, cells []point.Value, width int) []T {
-	column = slices.Grow(column[:0], count)[:count]
-	for i := range column {
-		column[i] = T(cells[i*width])
+// Reduce returns the Value that a loose one stands for.
+func Reduce(loose point.Value) point.Value {
+	if mantissa, scale, ok := loose.Decimal(); ok {
+		return point.FromDecimal(mantissa, scale)
 	}
-	return column
+	return loose
+}
+
+// Most readings have a small mantissa and scale, and are reduced by a table. Working one out takes a branch on whether
+// it ends in a zero, which is often mispredicted.
+const (
+	scaleShift   = 47 // of a point.Value
+	mantissaMask = 1<<scaleShift - 1
+	usualBits    = 14
+	usualCount   = 4 << usualBits
+	usualKeys    = 3<<scaleShift | (1<<usualBits - 1)
+)
+
+var decimalZero = point.FromReduced(0, 0)
+
+var usualValues = sync.OnceValue(func() *[usualCount]point.Value {
+	values := new([usualCount]point.Value)
+	for i := range values {
+		values[i] = point.FromDecimal(int64(i%(1<<usualBits)), i>>usualBits)
+	}
+	return values
+})
+
+// Batch is the rows of some meters, in any order, with a list of each meter's.
+type Batch struct {
+	Rows
+	Order []int32 // places in Rows: the first meter's, then the second's, and so on
+	Ends  []int32 // by meter: where its places end in Order
+}
+
+// Reset leaves no rows and no meters.
+func (b *Batch) Reset() {
+	b.Resize(0)
+	b.Order, b.Ends = b.Order[:0], b.Ends[:0]
+}
+
+// Of returns the places of a meter's rows.
+func (b *Batch) Of(meter int) []int32 {
+	if meter == 0 {
+		return b.Order[:b.Ends[0]]
+	}
+	return b.Order[b.Ends[meter-1]:b.Ends[meter]]
+}
+
+// InOrder lists the rows as they lie.
+func (b *Batch) InOrder() {
+	b.Order = resized(b.Order, b.Len())
+	for i := range b.Order {
+		b.Order[i] = int32(i)
+	}
+}
+
+// Settle leaves in each meter's list the rows stamped in [from, to), by time. A point that gained fields may have several
+// rows, which it joins.
+func (b *Batch) Settle(from, to int64) {
+	times, order, span := b.Times, b.Order, uint64(max(to, from)-from)
+	read, kept := int32(0), int32(0)
+	for meter, end := range b.Ends {
+		start, last, sorted := kept, from-1, true
+		for _, place := range order[read:end] {
+			if time := times[place]; uint64(time-from) < span {
+				order[kept], kept = place, kept+1
+				sorted, last = sorted && time > last, time
+			}
+		}
+		if !sorted {
+			kept = start + int32(b.sort(order[start:kept]))
+		}
+		b.Ends[meter], read = kept, end
+	}
+	b.Order = order[:kept]
+}
+
+// maxInsertedRows is the most rows that are sorted by insertion, which is quickest when few are out of place.
+const maxInsertedRows = 256
+
+// sort returns how many places are left.
+func (b *Batch) sort(places []int32) int {
+	times := b.Times
+	if len(places) > maxInsertedRows {
+		slices.SortStableFunc(places, func(x, y int32) int { return cmp.Compare(times[x], times[y]) })
+	}
+	sorted := 0
+	for _, place := range places {
+		at := sorted
+		for at > 0 && times[places[at-1]] > times[place] {
+			at--
+		}
+		if at > 0 && times[places[at-1]] == times[place] {
+			b.fill(places[at-1], place)
+			continue
+		}
+		if at < sorted {
+			copy(places[at+1:], places[at:sorted])
+		}
+		places[at], sorted = place, sorted+1
+	}
+	return sorted
+}
+
+// fill gives a row the fields that it lacks and another has.
+func (r *Rows) fill(row, other int32) {
+	for _, values := range r.Values {
+		if values[row] == point.Missing {
+			values[row] = values[other]
+		}
+	}
 }

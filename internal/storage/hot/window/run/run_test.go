@@ -37,10 +37,11 @@ func drawRows(random *rand.Rand, fields, kinds int, longestStep int64) *Rows {
 	rows, time := NewRows(fields), int64(0)
 	for range 1 + random.IntN(1+random.IntN(4)+random.IntN(100)/99*3000) {
 		time += 1 + random.Int64N(min(longestStep, (math.MaxInt64-time)/2+1))
-		values := rows.Add(time, uint32(random.IntN(8)/7)*math.MaxUint32)
+		values := make([]point.Value, fields)
 		for field := range values {
 			values[field] = drawValue(random, kinds)
 		}
+		rows.Insert(rows.Len(), time, uint32(random.IntN(8)/7)*math.MaxUint32, values)
 		if time > math.MaxInt64-10 {
 			break
 		}
@@ -58,7 +59,10 @@ func drawSample(t testing.TB, seed uint64, meters int) sample {
 		id := fmt.Sprintf("%06d%0*d", 2*rank, random.IntN(point.MaxMeterLen-5), 0)
 		if s.ids = append(s.ids, id); rank == 0 || random.IntN(share) == 0 {
 			s.rows[id] = drawRows(random, s.fields, kinds, longestStep)
-			w.Add(uint32(rank), s.rows[id], 0, s.rows[id].Len())
+			all := Batch{Rows: *s.rows[id]}
+			all.InOrder()
+			w.Add(uint32(rank), &all.Rows, all.Order)
+			w.Release(&all.Rows)
 		}
 	}
 	left := s.ids
@@ -83,13 +87,46 @@ func (s sample) open() (*Run, error) {
 	return Open(bytes.NewReader(s.run), int64(len(s.run)), "run", roster, s.fields)
 }
 
-func cellsOf(rows *Rows, from, to int64) (cells []point.Value) {
+func cellsOf(rows *Rows, from, to int64) (cells []uint64) {
 	for i := 0; rows != nil && i < rows.Len(); i++ {
-		if row := rows.Row(i); row.Time() >= from && row.Time() < to {
-			cells = append(cells, row...)
+		if time := rows.Times[i]; time >= from && time < to {
+			cells = append(cells, uint64(time), uint64(rows.Partitions[i]))
+			for _, values := range rows.Values {
+				cells = append(cells, uint64(Reduce(values[i])))
+			}
 		}
 	}
 	return cells
+}
+
+// find reads a meter's rows in [from, to), a stretch after another.
+func find(finder *Finder, r *Run, id []byte, from, to int64) (rows Rows, err error) {
+	finder.Choose(id)
+	rows = NewRows(r.fields)
+	for sel := (point.Selector{From: from, To: to}); sel.From < to && err == nil; {
+		sel.From, err = finder.Collect(&rows, r, &sel)
+	}
+	return rows, err
+}
+
+// scan passes each meter that has rows to visit.
+func scan(r *Run, visit func(id []byte, rows *Rows) error) error {
+	s, err := NewScan([]*Run{r}, point.Selector{To: math.MaxInt64})
+	for more := true; more && err == nil; {
+		more, err = s.Next()
+		for meter := 0; more && meter < len(s.Ends) && err == nil; meter++ {
+			var id []byte
+			rows := NewRows(r.fields)
+			rows.Pick(&s.Rows, s.Of(meter), 0)
+			if id, err = s.ID(meter); err == nil && s.Busy {
+				rows, err = find(new(Finder), r, id, 0, math.MaxInt64)
+			}
+			if err == nil && rows.Len() > 0 {
+				err = visit(id, &rows)
+			}
+		}
+	}
+	return err
 }
 
 // scanAll reports the first error or difference in a scan of the whole sample.
@@ -98,22 +135,17 @@ func (s sample) scanAll() error {
 	if err != nil {
 		return err
 	}
-	scan, rows := NewScan([]*Run{r}, point.Selector{To: math.MaxInt64}), NewRows(s.fields)
-	for meters := 0; ; meters++ {
-		id, err := scan.Next()
-		if err != nil || id == nil && meters == len(s.rows) {
-			return err
-		}
-		if rows.Reset(); id == nil {
-			return fmt.Errorf("the scan ended after %d meters of %d", meters, len(s.rows))
-		}
-		if err := scan.Collect(&rows); err != nil {
-			return err
-		}
-		if !slices.Equal(rows.cells[:rows.count*rows.width], cellsOf(s.rows[string(id)], 0, math.MaxInt64)) {
+	meters := 0
+	err = scan(r, func(id []byte, rows *Rows) error {
+		if meters++; !slices.Equal(cellsOf(rows, 0, math.MaxInt64), cellsOf(s.rows[string(id)], 0, math.MaxInt64)) {
 			return fmt.Errorf("the rows of %s differ", id)
 		}
+		return nil
+	})
+	if err == nil && meters != len(s.rows) {
+		return fmt.Errorf("the scan ended after %d meters of %d", meters, len(s.rows))
 	}
+	return err
 }
 
 func TestRunsGiveBackWhatWasWritten(t *testing.T) {
@@ -129,44 +161,15 @@ func TestRunsGiveBackWhatWasWritten(t *testing.T) {
 		ids = append(ids, ids...)
 		slices.Reverse(ids[len(ids)/2:])
 		for _, id := range ids {
-			from, to, rows := int64(0), int64(math.MaxInt64), NewRows(s.fields)
+			from, to := int64(0), int64(math.MaxInt64)
 			if all := s.rows[id]; all != nil && seed%2 == 0 {
-				from, to = all.time(all.Len()/2), all.time(all.Len()*3/4)+1
+				from, to = all.Times[all.Len()/2], all.Times[all.Len()*3/4]+1
 			}
-			finder.Choose([]byte(id))
-			err := finder.Collect(&rows, r, from, to)
-			if err != nil || !slices.Equal(rows.cells[:rows.count*rows.width], cellsOf(s.rows[id], from, to)) {
+			rows, err := find(&finder, r, []byte(id), from, to)
+			if err != nil || !slices.Equal(cellsOf(&rows, 0, math.MaxInt64), cellsOf(s.rows[id], from, to)) {
 				t.Fatalf("seed %d: the rows of %s differ (%v)", seed, id, err)
 			}
 		}
-	}
-}
-
-func TestASieveAdmitsEveryPointOfItsRunAndFewOthers(t *testing.T) {
-	var others, admitted int
-	for seed := range uint64(40) {
-		s := drawSample(t, seed, 1+int(seed*seed))
-		r, err := s.open()
-		var sieve *Sieve
-		for maker := NewSieveMaker(r); sieve == nil && err == nil; {
-			sieve, err = maker.Step(1 + int(seed))
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		for id, rows := range s.rows {
-			for i := range rows.Len() {
-				if sieve.Lacks(KeyOf([]byte(id), rows.time(i))) {
-					t.Fatalf("seed %d: the sieve lacks row %d of %s", seed, i, id)
-				}
-				if others++; !sieve.Lacks(KeyOf([]byte(id+"x"), rows.time(i))) {
-					admitted++
-				}
-			}
-		}
-	}
-	if admitted > others/100 {
-		t.Errorf("%d of %d other points were admitted", admitted, others)
 	}
 }
 
@@ -210,27 +213,28 @@ func FuzzPagesNeverPanic(f *testing.F) {
 		if err != nil {
 			return
 		}
-		var finder Finder
-		scan, rows := NewScan([]*Run{r}, point.Selector{To: math.MaxInt64}), NewRows(s.fields)
-		for id, _ := scan.Next(); id != nil && scan.Collect(&rows) == nil; id, _ = scan.Next() {
-			finder.Choose(id)
-			_ = finder.Collect(&rows, r, 0, math.MaxInt64)
-			rows.Settle()
-		}
+		_ = scan(r, func(id []byte, _ *Rows) error {
+			_, err := find(new(Finder), r, id, 0, math.MaxInt64)
+			return err
+		})
+		_ = r.Rows(&point.Selector{}, 0, 1, true, func(*Rows) error { return nil })
 	})
 }
 
 func TestSettleSortsAndJoins(t *testing.T) {
 	for _, count := range []int{2, 40, 5 * maxInsertedRows} {
-		rows, want := NewRows(2), NewRows(2)
+		all, got, want := Batch{Rows: NewRows(2), Ends: []int32{int32(2 * count)}}, NewRows(2), NewRows(2)
 		for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(2 * count) {
-			values := rows.Add(int64(i/2), 7)
-			values[i%2], values[1-i%2] = point.Value(i), point.Missing
+			values := []point.Value{point.Missing, point.Missing}
+			values[i%2] = point.Value(i)
+			all.Insert(all.Len(), int64(i/2), 7, values)
 		}
 		for i := range count {
-			copy(want.Add(int64(i), 7), []point.Value{point.Value(2 * i), point.Value(2*i + 1)})
+			want.Insert(i, int64(i), 7, []point.Value{point.Value(2 * i), point.Value(2*i + 1)})
 		}
-		if rows.Settle(); !slices.Equal(cellsOf(&rows, 0, math.MaxInt64), cellsOf(&want, 0, math.MaxInt64)) {
+		all.InOrder()
+		all.Settle(0, math.MaxInt64)
+		if got.Pick(&all.Rows, all.Of(0), 0); !slices.Equal(cellsOf(&got, 0, math.MaxInt64), cellsOf(&want, 0, math.MaxInt64)) {
 			t.Errorf("%d rows were not settled", count)
 		}
 	}

@@ -1,0 +1,46 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+)
+
+// load fills the table from the saved one. The first Apply does it, so a replica that only copies checkpoints never pays.
+//
+// The table only spares look-ups. So if it cannot be read, or the checkpoint is older than saved tables, an empty one does:
+// every point that the runs may hold is then a suspect.
+func (w *Window) load() {
+	v := w.acquire()
+	defer v.Release()
+	w.loaded, w.blindBelow = true, v.runsBelow
+	if v.saved.History == "" {
+		return
+	}
+	loader := &meters.Loader{Table: meters.New(w.cfg.LateWindow)}
+	if err := v.saved.read(loader); err != nil {
+		loader.Free()
+		return
+	}
+	t := newTable(loader.Table)
+	t.cohorts, w.blindBelow = v.saved.Cohorts, v.saved.BlindBelow
+	w.update(func(next *contents) {
+		next.memtables = append(slices.Clone(next.memtables[:len(next.memtables)-1]), newMemtable(&w.cfg, t))
+	})
+}
+
+func (s savedTable) read(loader *meters.Loader) error {
+	for i, f := range s.files {
+		take := loader.Dictionary
+		if i == len(s.Cohorts) {
+			take = loader.History
+		}
+		if err := f.Each(take); err != nil {
+			return err
+		}
+	}
+	if !loader.Whole() || len(loader.View().Lists) != len(s.Cohorts) {
+		return meters.ErrMalformed
+	}
+	return nil
+}

@@ -1,0 +1,192 @@
+package meters
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
+)
+
+// A table is saved as pages, which docs/formats/runs.md draws. A dictionary holds the ids of one list, which has the
+// meters of a range of numbers. A history holds what is known of all the meters' times.
+
+// PageMeters is how many meters a page is about.
+const PageMeters = 1 << 12
+
+// The first byte of a dictionary's page.
+const (
+	idsPage = iota
+	listPage
+)
+
+// ErrMalformed reports a page that no Table wrote.
+var ErrMalformed = errors.New("a page of the saved meters makes no sense")
+
+// WriteDictionary passes the pages for a list to add, which must not keep them. The list's lowest number is first.
+func (v *View) WriteDictionary(list []uint32, first int, add func(page []byte) error) error {
+	var page []byte
+	for from := first; from < first+len(list); from += PageMeters {
+		var previous []byte
+		page = append(page[:0], idsPage)
+		for number := from; number < min(from+PageMeters, first+len(list)); number++ {
+			id := v.ID(uint32(number))
+			shared := point.SharedPrefix(id, previous)
+			page, previous = append(append(page, byte(shared), byte(len(id)-shared)), id[shared:]...), id
+		}
+		if err := add(page); err != nil {
+			return err
+		}
+	}
+	for ; len(list) > 0; list = list[min(PageMeters, len(list)):] {
+		page = append(page[:0], listPage)
+		for _, number := range list[:min(PageMeters, len(list))] {
+			page = binary.LittleEndian.AppendUint32(page, number)
+		}
+		if err := add(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AppendHistory appends the page for the meters numbered [from, to). It rounds their times outwards to ticks, and
+// leaves out all that lies from until on.
+func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
+	last := t.tick(until - 1)
+	page = binary.AppendUvarint(page, uint64(until))
+	for number := uint32(from); int(number) < to; {
+		s, alike := t.states.At(number), uint32(1)
+		newest, past := t.tick(s.until-1), s.past()
+		for ; int(number+alike) < to; alike++ {
+			if other := t.states.At(number + alike); other.past() != past || t.tick(other.until-1) != newest {
+				break
+			}
+		}
+		number += alike
+		page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(alike-1)), uint64(max(last-newest, 0)))
+		page = binary.AppendUvarint(page, uint64(min(past, maxSpan+1)))
+		if past > maxSpan {
+			g := t.gaps.At(past - maxSpan - 1)
+			page = binary.AppendVarint(page, last/ticksPerSlot-g.anchor)
+			for _, word := range g.empty {
+				page = binary.AppendUvarint(page, word)
+			}
+		}
+	}
+	return page
+}
+
+// Loader fills an empty table from the pages of its dictionaries, and then of its history.
+type Loader struct {
+	*Table
+	list     []uint32
+	restored int // how many meters have their history
+	ids      [][]byte
+	text     [Group][point.MaxMeterLen]byte
+}
+
+// Dictionary takes the next page of a dictionary.
+func (l *Loader) Dictionary(page []byte) error {
+	switch {
+	case len(page) > 0 && page[0] == idsPage && len(l.list) == 0:
+		return l.addIDs(page[1:])
+	case len(page)%4 != 1 || page[0] != listPage:
+		return ErrMalformed
+	}
+	if l.list == nil {
+		l.list = make([]uint32, 0, l.Len()-l.listed)
+	}
+	for page = page[1:]; len(page) > 0; page = page[4:] {
+		number := binary.LittleEndian.Uint32(page)
+		if int(number) < l.listed || int(number) >= l.Len() {
+			return ErrMalformed
+		}
+		l.list = append(l.list, number)
+	}
+	if len(l.list) == l.Len()-l.listed {
+		l.lists, l.list, l.listed = append(l.lists, l.list), nil, l.Len()
+	}
+	return nil
+}
+
+func (l *Loader) addIDs(page []byte) error {
+	for previous := []byte(nil); len(page) > 0; {
+		for l.ids = l.ids[:0]; len(page) > 0 && len(l.ids) < Group; {
+			if len(page) < 2 {
+				return ErrMalformed
+			}
+			shared, rest := int(page[0]), int(page[1])
+			if shared > len(previous) || 2+rest > len(page) || shared+rest == 0 || shared+rest > point.MaxMeterLen {
+				return ErrMalformed
+			}
+			previous = append(append(l.text[len(l.ids)][:0], previous[:shared]...), page[2:2+rest]...)
+			l.ids, page = append(l.ids, previous), page[2+rest:]
+		}
+		want := l.Len() + len(l.ids)
+		if err := l.internAll(l.ids); err != nil {
+			return err
+		}
+		if l.Len() != want {
+			return ErrMalformed
+		}
+	}
+	return nil
+}
+
+// History takes the next page of the history.
+func (l *Loader) History(page []byte) error {
+	d := varint.Reader{Rest: page}
+	until := int64(d.Below(math.MaxInt64))
+	last := l.tick(max(until-1, 0))
+	for len(d.Rest) > 0 {
+		alike, newest, past := 1+d.Below(l.Len()-l.restored), last-int64(d.Below(int(last)+1)), uint32(d.Below(maxSpan+2))
+		if d.Bad {
+			break
+		}
+		end, _ := bits.Div64(uint64(newest+1), 0, l.scale) // at least the last time of that tick
+		s := state{until: int64(min(end, uint64(max(until-1, 0)))) + 1, pace: min(past, maxSpan)<<stepBits | firstStep}
+		if later := l.tick(s.until-1) - newest; past < maxSpan {
+			s.setPast(uint32(min(int64(past)+later, maxSpan)))
+		}
+		for range alike {
+			*l.states.At(uint32(l.restored)) = s
+			l.restored++
+		}
+		if past > maxSpan {
+			l.restoreGaps(&d, last/ticksPerSlot)
+		}
+	}
+	if d.Bad {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// restoreGaps reads the gaps of the meter that was restored last. They may have been saved later than its newest time,
+// so those after that time are left out.
+func (l *Loader) restoreGaps(d *varint.Reader, lastSlot int64) {
+	number := uint32(l.restored - 1)
+	anchor, empty := lastSlot-d.Int(), [gapWords]uint64{d.Uint(), d.Uint(), d.Uint()}
+	newest := l.tick(l.states.At(number).until-1) / ticksPerSlot
+	g := l.newGaps(number)
+	if g == nil {
+		return
+	}
+	if anchor <= newest && anchor >= 0 {
+		g.anchor, g.empty = anchor, empty
+		return
+	}
+	saved := gaps{empty: empty, anchor: anchor}
+	g.anchor = newest
+	for slot := max(newest-gapSlots+1, 0); slot < newest; slot++ {
+		if saved.fill(slot) {
+			g.open(slot, slot+1)
+		}
+	}
+}
+
+// Whole reports whether every meter has been listed, and has its history.
+func (l *Loader) Whole() bool { return l.listed == l.Len() && l.restored == l.Len() }

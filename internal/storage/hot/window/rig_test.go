@@ -1,0 +1,153 @@
+package window
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+)
+
+const testFields = 3
+
+var everything = point.Selector{To: math.MaxInt64}
+
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func testConfig(rt sched.Runtime, fsys disk.FS, fields int, lateWindow time.Duration) Config {
+	return Config{
+		Runtime: rt, FS: fsys, Dir: ".", Fields: fields, LateWindow: lateWindow, Limits: DefaultLimits(lateWindow),
+		Shared: new(Shared), Stopped: func() error { return nil },
+	}
+}
+
+// flushAlone takes a checkpoint of a window that has no peers.
+func flushAlone(w *Window) State { return writeAlone(w.Freeze()) }
+
+func writeAlone(flush *Flush) State {
+	state, err := flush.Write(func(time.Duration) (State, bool) { return State{}, false })
+	check(err)
+	flush.Commit()
+	return state
+}
+
+// countingFS counts the reads of the files that it opens, and spares the tests their syncs.
+type countingFS struct {
+	disk.OS
+	reads int
+}
+
+type countedFile struct {
+	disk.File
+	fs *countingFS
+}
+
+func (c *countingFS) Open(path string) (disk.File, error) {
+	f, err := c.OS.Open(path)
+	return countedFile{f, c}, err
+}
+
+func (c *countingFS) Create(path string) (disk.File, error) {
+	f, err := c.OS.Create(path)
+	return countedFile{f, c}, err
+}
+
+func (*countingFS) SyncDir(string) error { return nil }
+
+func (countedFile) Sync() error { return nil }
+
+func (f countedFile) ReadAt(into []byte, offset int64) (int, error) {
+	f.fs.reads++
+	return f.File.ReadAt(into, offset)
+}
+
+type key struct {
+	meter string
+	time  int64
+}
+
+type reading struct {
+	key
+	partition uint32
+	values    [testFields]point.Value
+}
+
+// rig is a window on real files.
+type rig struct {
+	*testing.T
+	fs     *countingFS
+	cfg    Config
+	window *Window
+	state  State
+}
+
+func newRig(t *testing.T, lateWindow time.Duration) *rig {
+	r := &rig{T: t, fs: &countingFS{OS: disk.OS(t.TempDir())}}
+	r.cfg = testConfig(sched.Real{}, r.fs, testFields, lateWindow)
+	r.reopen()
+	t.Cleanup(func() {
+		if r.window.Close(); r.cfg.Shared.Unflushed() != 0 {
+			t.Errorf("a closed window holds %d bytes of memtables", r.cfg.Shared.Unflushed())
+		}
+	})
+	return r
+}
+
+func (r *rig) reopen() {
+	var sealed int64
+	if r.window != nil {
+		sealed = r.window.current.sealed
+		r.window.Close()
+	}
+	var err error
+	r.window, err = Open(r.cfg, r.state, sealed)
+	check(err)
+}
+
+func (r *rig) apply(rows []reading) []point.Outcome {
+	pts, outcomes := &batch.Points{Fields: testFields}, make([]point.Outcome, len(rows))
+	for _, row := range rows {
+		pts.Add(row.partition, []byte(row.meter), row.time, row.values[:])
+	}
+	_, err := r.window.Apply(pts, outcomes)
+	check(err)
+	return outcomes
+}
+
+// require applies points that must all have one outcome, and returns how many reads of files that took.
+func (r *rig) require(want point.Outcome, rows []reading) int {
+	r.Helper()
+	before := r.fs.reads
+	for i, outcome := range r.apply(rows) {
+		if outcome != want {
+			r.Fatalf("%+v is %v, want %v", rows[i], outcome, want)
+		}
+	}
+	return r.fs.reads - before
+}
+
+func (r *rig) maintain() {
+	for worked, err := true, error(nil); worked; check(err) {
+		worked, err = r.window.Maintain()
+	}
+}
+
+func (r *rig) read(sel point.Selector) (rows []reading) {
+	snapshot := r.window.Snapshot()
+	defer snapshot.Release()
+	check(block.Each(snapshot.Scan(sel), func(s *point.Series) error {
+		for i, stamp := range s.Times {
+			rows = append(rows, reading{key{string(s.Meter), stamp}, s.Partition, [...]point.Value{s.Values[0][i], s.Values[1][i], s.Values[2][i]}})
+		}
+		return nil
+	}))
+	return rows
+}

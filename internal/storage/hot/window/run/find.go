@@ -1,0 +1,91 @@
+package run
+
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// Finder reads single meters from runs. The zero Finder is ready for use, by one task at a time.
+type Finder struct {
+	id      []byte
+	hash    uint64
+	ranks   []ranked
+	roster  rosterCursor
+	several bool
+	runs    []*Run    // those that the first cursors are kept for
+	cursors []*cursor // each is large, and outlives a Reset
+	scratch scratch
+}
+
+type ranked struct {
+	roster *Roster
+	rank   uint32 // End if the meter is not there
+}
+
+// Reset forgets the files that were read. If several meters are to come, the Finder then keeps a page of each run,
+// since a list of meters tends to have neighbours in it.
+func (f *Finder) Reset(several bool) {
+	for _, c := range f.cursors[:len(f.runs)] {
+		c.forget()
+	}
+	clear(f.runs)
+	clear(f.ranks[:cap(f.ranks)])
+	f.several, f.runs, f.ranks, f.roster.roster, f.roster.pages.file = several, f.runs[:0], f.ranks[:0], nil, nil
+}
+
+func (f *Finder) cursorFor(r *Run) *cursor {
+	if !f.several {
+		f.runs = append(f.runs[:0], r)
+	}
+	i := slices.Index(f.runs, r)
+	if i < 0 {
+		i, f.runs = len(f.runs), append(f.runs, r)
+	}
+	if i == len(f.cursors) {
+		f.cursors = append(f.cursors, &cursor{scratch: &f.scratch})
+	}
+	return f.cursors[i]
+}
+
+// Choose names the meter that Collect reads.
+func (f *Finder) Choose(id []byte) {
+	if string(id) != string(f.id) {
+		f.id, f.hash, f.ranks = append(f.id[:0], id...), xxhash.Sum64(id), f.ranks[:0]
+	}
+}
+
+func (f *Finder) rankIn(roster *Roster) (uint32, error) {
+	for _, known := range f.ranks {
+		if known.roster == roster {
+			return known.rank, nil
+		}
+	}
+	if !roster.keys.admits(f.hash) {
+		return End, nil
+	}
+	rank, found, err := f.roster.seek(roster, f.id)
+	if err != nil {
+		return End, err
+	}
+	if !found {
+		rank = End
+	}
+	f.ranks = append(f.ranks, ranked{roster, rank})
+	return rank, nil
+}
+
+// Collect appends the chosen meter's rows in the selector's time to dst, or with Newest only the last. It stops after
+// about a thousand, and returns the time below which it has left out none.
+func (f *Finder) Collect(dst *Rows, r *Run, sel *point.Selector) (until int64, err error) {
+	if !r.Overlaps(sel.From, sel.To) {
+		return sel.To, nil
+	}
+	rank, err := f.rankIn(r.Roster)
+	if err != nil || rank == End || !r.keys.admits(uint64(rank)) {
+		return sel.To, err
+	}
+	return f.cursorFor(r).collect(dst, r, rank, sel)
+}

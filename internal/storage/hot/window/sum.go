@@ -1,0 +1,259 @@
+package window
+
+import (
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+)
+
+// Sum adds one of so many shares of the selected points, which must be of a range of meters. It takes each run and memtable
+// by itself, and reads no id. Only the time in which a point may be in two of them goes through a scan.
+//
+// The shares of one sum must use one Snapshot.
+func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) error {
+	sel.From, sel.Newest = max(sel.From, s.version.sealed), false
+	if amended := min(s.amendedBelow, sel.To); sel.From < amended {
+		early := sel
+		early.To, sel.From = amended, amended
+		if share == 0 {
+			if err := block.Each(s.Scan(early), into.AddSeries); err != nil {
+				return err
+			}
+		}
+	}
+	a := &adder{sel: sel, into: into}
+	for _, r := range s.version.runsOf(sel.From, sel.To) {
+		visit, timed := a.add, true
+		if step := a.stepOfAll(r.First, r.Last); step != nil {
+			visit, timed = func(rows *run.Rows) error { return a.addTo(step, rows) }, false
+		}
+		if err := r.Rows(&sel, share, shares, timed, visit); err != nil {
+			return err
+		}
+	}
+	for _, m := range s.version.memtables {
+		if m.overlaps(sel.From, sel.To) {
+			if err := s.sumMemtable(a, m, share, shares); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// sumMemtable adds a share of a memtable's points. The table's lists change, so the shares go by the meters' numbers.
+func (s Snapshot) sumMemtable(a *adder, m *memtable, share, shares int) error {
+	var view *meters.View
+	s.window.readLocked(func() { view = m.table.View() })
+	chosen := make([]uint64, view.Len()/64+1)
+	for _, list := range view.Range(a.sel.Keys) {
+		for _, number := range list {
+			chosen[number/64] |= 1 << (number % 64)
+		}
+	}
+	cells, numbers := newCellReader(m), make([]uint32, 0, readGroup)
+	for first := share * readGroup; first < view.Len(); first += shares * readGroup {
+		numbers = numbers[:0]
+		for number := first; number < min(first+readGroup, view.Len()); number++ {
+			if chosen[number/64]>>(number%64)&1 != 0 {
+				numbers = append(numbers, uint32(number))
+			}
+		}
+		if len(numbers) == 0 {
+			continue
+		}
+		if err := s.sumCells(a, cells, view, numbers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s Snapshot) sumCells(a *adder, cells *cellReader, view *meters.View, numbers []uint32) error {
+	m := cells.memtable
+	var amended bool
+	s.window.readLocked(func() {
+		cells.copy(numbers)
+		amended = m.amended
+	})
+	cells.decode(a.sel.Skip)
+	if amended || s.window.amendedBelow.Load() > s.amendedBelow {
+		cells.Settle(a.sel.From, a.sel.To)
+		times := slices.Clone(cells.Times)
+		for row := range cells.Times {
+			cells.Times[row] = leftOut
+		}
+		for meter, number := range numbers {
+			for _, row := range cells.Of(meter) {
+				cells.Times[row] = times[row]
+				if err := s.leaveOutIfOlder(m, view.ID(number), &cells.Times[row]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	if err := a.add(&cells.Rows); err != nil {
+		return err
+	}
+	for _, meter := range slices.Clone(cells.busy) {
+		for sel := a.sel; sel.From < a.sel.To; {
+			cells.Reset()
+			s.window.readLocked(func() { sel.From = m.busy[numbers[meter]].collect(&cells.Rows, &sel) })
+			for row := range cells.Times {
+				if err := s.leaveOutIfOlder(m, view.ID(numbers[meter]), &cells.Times[row]); err != nil {
+					return err
+				}
+			}
+			if err := a.add(&cells.Rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// leftOut is a time that no sum selects.
+const leftOut = math.MinInt64
+
+// leaveOutIfOlder leaves out a memtable's row if it has been written again since the snapshot was taken, for a point that a
+// run or the frozen memtable has.
+func (s Snapshot) leaveOutIfOlder(m *memtable, id []byte, time *int64) error {
+	if m != s.version.live() || *time >= s.window.amendedBelow.Load() {
+		return nil
+	}
+	older := version{contents: contents{runs: s.version.runs, memtables: s.version.memtables[:len(s.version.memtables)-1]}}
+	c := newCursor(Snapshot{window: s.window, version: &older}, point.Selector{Meters: []string{string(id)}, From: *time, To: *time + 1})
+	defer c.Close()
+	found, err := c.Next()
+	if found != nil {
+		*time = leftOut
+	}
+	return err
+}
+
+// adder adds rows to Sums.
+type adder struct {
+	sel   point.Selector
+	into  *block.Sums
+	bins  []bin // the first takes the rows that are not selected
+	binOf []int32
+}
+
+// bin gathers some rows of one step.
+type bin struct {
+	step                    *block.Step
+	from, to                int64
+	count, least, most, sum int64
+}
+
+// recentBins is how many bins a row is compared with before it gets a new one.
+const recentBins = 4
+
+// stepOfAll returns the step that holds all the times from first to last, if there is one and they are all selected.
+func (a *adder) stepOfAll(first, last int64) *block.Step {
+	if first < a.sel.From || last >= a.sel.To {
+		return nil
+	}
+	if step := a.into.At(first); last < step.End {
+		return step
+	}
+	return nil
+}
+
+// alike reports whether a value is a decimal of the same scale as another.
+func alike(value, decimal point.Value) bool {
+	_, scale := value.Parts()
+	_, other := decimal.Parts()
+	return scale == other
+}
+
+// leading returns the first decimal among some values, and its scale.
+func leading(values []point.Value) (point.Value, int) {
+	for _, value := range values {
+		if _, scale, ok := value.Decimal(); ok {
+			return value, scale
+		}
+	}
+	return point.FromReduced(0, 0), 0
+}
+
+// addTo adds all the rows to one step.
+func (a *adder) addTo(step *block.Step, rows *run.Rows) error {
+	step.Count += int64(rows.Len())
+	for field, values := range rows.Values {
+		if a.sel.Skip.Has(field) {
+			continue
+		}
+		lead, scale := leading(values)
+		count, least, most, sum := int64(len(values)), int64(math.MaxInt64), int64(math.MinInt64), int64(0)
+		for _, value := range values {
+			if !alike(value, lead) {
+				count--
+				step.Fields[field].Add([]point.Value{run.Reduce(value)})
+				continue
+			}
+			mantissa, _ := value.Parts()
+			least, most, sum = min(least, mantissa), max(most, mantissa), sum+mantissa
+		}
+		step.Fields[field].AddScaled(count, least, most, sum, scale)
+	}
+	return a.into.Spent(rows.Len())
+}
+
+// add adds the selected rows, each to its step.
+func (a *adder) add(rows *run.Rows) error {
+	if rows.Len() == 0 {
+		return nil
+	}
+	if step := a.stepOfAll(slices.Min(rows.Times), slices.Max(rows.Times)); step != nil {
+		return a.addTo(step, rows)
+	}
+	a.sort(rows.Times)
+	for field, values := range rows.Values {
+		if a.sel.Skip.Has(field) {
+			continue
+		}
+		for i := range a.bins {
+			b := &a.bins[i]
+			b.count, b.least, b.most, b.sum = 0, math.MaxInt64, math.MinInt64, 0
+		}
+		lead, scale := leading(values)
+		for row, value := range values {
+			if b := &a.bins[a.binOf[row]]; alike(value, lead) {
+				mantissa, _ := value.Parts()
+				b.count, b.least, b.most, b.sum = b.count+1, min(b.least, mantissa), max(b.most, mantissa), b.sum+mantissa
+			} else if b.step != nil {
+				b.step.Fields[field].Add([]point.Value{run.Reduce(value)})
+			}
+		}
+		for _, b := range a.bins[1:] {
+			b.step.Fields[field].AddScaled(b.count, b.least, b.most, b.sum, scale)
+		}
+	}
+	return a.into.Spent(rows.Len())
+}
+
+// sort gives each row a bin, and counts it in its step.
+func (a *adder) sort(times []int64) {
+	a.bins, a.binOf = append(a.bins[:0], bin{}), a.binOf[:0]
+	for _, time := range times {
+		if time < a.sel.From || time >= a.sel.To {
+			a.binOf = append(a.binOf, 0)
+			continue
+		}
+		at, oldest := len(a.bins)-1, max(len(a.bins)-recentBins, 1)
+		for at >= oldest && (time < a.bins[at].from || time >= a.bins[at].to) {
+			at--
+		}
+		if at < oldest {
+			step := a.into.At(time)
+			at, a.bins = len(a.bins), append(a.bins, bin{step: step, from: step.Start, to: step.End})
+		}
+		a.bins[at].step.Count++
+		a.binOf = append(a.binOf, int32(at))
+	}
+}
