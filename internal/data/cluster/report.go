@@ -19,7 +19,8 @@ type Report struct {
 	Ready         bool   // it can do the job of each of its roles
 	Pledge        Pledge // a store's standing pledge, without its fences
 	PointsApplied int64
-	Lines         Lines // a router's
+	Slow          []string // the addresses of the stores that answered its writes far more slowly than others
+	Lines         Lines    // a router's
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status
 	Aside         []AsideReport

@@ -59,6 +59,7 @@ type Agent struct {
 	deputies deputies
 	leaders  leaders
 	hearsay  hearsay
+	waits    waits
 	fresh    rounds
 	present  atomic.Int64 // from the last round
 }

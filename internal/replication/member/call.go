@@ -89,7 +89,11 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
 		head := binary.LittleEndian.AppendUint32(append(request[0][:0], groupCallVersion), uint32(group))
 		request[0] = a.leaders.echo(group, a.View().ReckonedAt(group)).Append(head)
+		sent := a.Runtime.Elapsed()
 		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
+		if kind == rpc.KindWrite {
+			a.waits.note(addr, a.Runtime.Elapsed()-sent, err)
+		}
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	})

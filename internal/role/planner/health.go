@@ -34,7 +34,6 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	}
 	p.meanCPU = cpu / max(stores, 1)
 	p.watchWeather()
-	p.watchWaits(view)
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)
 		state.short.note(now, !mostAlive(view, g))

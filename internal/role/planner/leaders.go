@@ -14,7 +14,7 @@ const maxLeaderChains = 64
 func (r *roster) relieve() {
 	now := r.planner.now
 	for _, h := range r.ready {
-		lagging := h.state.lagging.lasted(handOverAfter)
+		lagging := h.state.lagging.lasted(lagAfter)
 		if !lagging && !h.state.choked.lasted(handOverAfter) || !h.state.rested(now) {
 			continue
 		}
@@ -42,7 +42,7 @@ func (r *roster) mayRelieve(t *team, h *host) bool {
 	roomless := func(m *host) bool { return m != h && (m.state.cpu > cpuTight || r.planner.tight(m.Name)) }
 	// An heir that is no idler would only be where h is now.
 	swap := r.acting(heir)+1 == r.acting(h) && heir.state.cpu > cpuHigh/2
-	return heir.canLead() && heir.state.rested(r.planner.now) && copies[heir.Name].caughtUp && !swap && !slices.ContainsFunc(t.members, roomless)
+	return heir.canLead() && heir.state.yielded == 0 && heir.state.rested(r.planner.now) && copies[heir.Name].caughtUp && !swap && !slices.ContainsFunc(t.members, roomless)
 }
 
 // after returns the member that follows h.

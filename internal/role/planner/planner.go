@@ -3,8 +3,6 @@
 package planner
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -23,8 +21,8 @@ type Planner struct {
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
 	outageUntil time.Duration
-	patience    time.Duration // how long a node may be away before it is replaced
-	usualWait   time.Duration // the median of the groups' waits
+	patience    time.Duration            // how long a node may be away before it is replaced
+	blamed      map[string]time.Duration // when a router last called the store at an address slow
 	weather     weather
 	problems    []cluster.Problem                // of the last call to Groups
 	meanCPU     float64                          // of the stores that are up
@@ -46,7 +44,6 @@ type groupState struct {
 	short   spell         // how long most of its members have been down or without their disks
 	lost    spell         // how long the group has been unable to take writes
 	history history
-	wait    time.Duration        // its leader's, in the last period that had entries
 	leader  string               // the node that last reported so
 	conf    []uint64             // its voters and learners
 	copies  map[string]copyState // by node
@@ -76,7 +73,7 @@ func (s *spell) lasted(d time.Duration) bool { return s.on && s.last-s.first >= 
 
 // New returns a Planner that has heard nothing.
 func New() *Planner {
-	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}}
+	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}, blamed: map[string]time.Duration{}}
 }
 
 // Observe takes in one node's report.
@@ -86,7 +83,9 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	node.observe(now, r.Usage, p.meanCPU)
 	p.weather.count(now, node.lines, r.Lines)
 	node.usage, node.lines = r.Usage, r.Lines
-	node.lagging.note(now, slices.ContainsFunc(r.Replicas, p.lags))
+	for _, addr := range r.Slow {
+		p.blamed[addr] = now
+	}
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)
 		if g.copies == nil {
@@ -100,9 +99,6 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 			continue
 		}
 		g.term, g.led, g.leader, g.conf = replica.Term, now, r.Name, replica.Conf
-		if replica.Load != nil {
-			g.wait = cmp.Or(replica.Load.Wait, g.wait)
-		}
 		if replica.Load != nil && g.history.add(now, replica.Load) {
 			if now-p.traffic.last > remembered {
 				p.traffic.on = false
@@ -112,7 +108,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	}
 }
 
-// Problems says which repairs and retirements cannot go ahead, and why.
+// Problems says which stores are slow, and which repairs cannot go ahead.
 func (p *Planner) Problems() []cluster.Problem { return p.problems }
 
 // Rates returns the points a second that each partition was offered over the last reporting period.

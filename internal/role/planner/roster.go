@@ -28,6 +28,7 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watch(view, now)
 	p.survey(view)
 	p.problems = nil
+	p.watchLag(view)
 	var changes []GroupChange
 	if len(view.Groups) > 0 && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
 		if change := controlChange(view); change.Reason != "" {

@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -26,10 +26,11 @@ const (
 	// cpuMemory is about how long a node's CPU is averaged over.
 	cpuMemory = 8 * time.Second
 
-	// A leader lags if its entries take over longWait, and waitRatio times as long as the usual.
-	longWait, waitRatio = 80 * time.Millisecond, 4
-
-	// handOverAfter is how long a store must have lagged or been short of CPU in every report before it gives up a leadership.
+	// A store lags while some router has called it slow within blameFor. That spans a report with no finished call.
+	blameFor = 2500 * time.Millisecond
+	// lagAfter is how long a store must have been called slow before it gives up its leaderships.
+	lagAfter = 2500 * time.Millisecond
+	// handOverAfter is how long a store must have been short of CPU in every report before it gives up a leadership.
 	handOverAfter = 2 * time.Second
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
@@ -47,7 +48,7 @@ const (
 type strain struct {
 	cpu     float64 // a moving average
 	choked  spell   // how long every report has shown it short of CPU
-	lagging spell   // how long it has answered far more slowly than other leaders
+	lagging spell   // from the first to the last time that routers called it slow
 	pressed spell   // how long it has been short of something on average
 	atEase  spell
 	share   float64 // its load at the last survey, as a part of an equal share
@@ -111,21 +112,18 @@ func (s *strain) yield(now time.Duration) {
 	s.yielded, s.relieved = s.yielded+1, now
 }
 
-// lags reports whether a leader keeps its writes waiting far longer than most do. A majority can do without one slow
-// follower, so the cause is the leader's own: its disk, its link, or a limit on its CPU that its machine does not show.
-func (p *Planner) lags(r cluster.ReplicaReport) bool {
-	return r.Leads && r.Load != nil && r.Load.Wait > max(longWait, waitRatio*p.usualWait)
-}
-
-func (p *Planner) watchWaits(view *cluster.View) {
-	var waits []time.Duration
-	for _, g := range dataGroups(view) {
-		if wait := peek(p.groups, g.ID).wait; wait > 0 {
-			waits = append(waits, wait)
+// watchLag follows which stores the routers call slow. Just after a store has left or returned, a wait is more likely
+// a backlog's.
+func (p *Planner) watchLag(view *cluster.View) {
+	for i := range view.Nodes {
+		node := &view.Nodes[i]
+		s, blamed := p.nodes[node.Name], p.blamed[node.Addr]
+		excused := node.Down || p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
+		s.lagging.note(blamed, blamed != 0 && p.now-blamed < blameFor && !excused)
+		if s.lagging.lasted(lagAfter) || s.yielded > 0 {
+			message := fmt.Sprintf("Store %s has been slow or short of CPU, so it is to lead fewer groups.", node.Name)
+			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})
 		}
-	}
-	if slices.Sort(waits); len(waits) > 0 {
-		p.usualWait = waits[(len(waits)-1)/2]
 	}
 }
 

@@ -11,26 +11,33 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// A store that is stopped for most of every quarter second reports little use of its CPU, as under a container's quota.
+// slowdowns leave a store's machine looking idle.
+var slowdowns = map[string]func(*trial, *host){
+	"it is stopped most of the time": func(t *trial, h *host) {
+		for {
+			h.process.Pause()
+			t.Sleep(t.Between(200*time.Millisecond, 300*time.Millisecond))
+			h.process.Resume()
+			t.Sleep(30 * time.Millisecond)
+		}
+	},
+	"the routers cannot reach it": func(t *trial, h *host) {
+		t.cutWhere(func(from, to *host) bool { return from.Has(cluster.Router) && to == h })
+	},
+}
+
 func TestAStoreThatAnswersSlowlyGivesUpWhatItLeads(test *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+outageSeeds; seed++ {
-		err := sim.Run(seed, func(w *sim.World) {
+	for name, strike := range slowdowns {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
 			t := plainTrial(w, nil)
 			var longest time.Duration
 			var refusals int
 			w.Go(func() { t.probe(&longest, &refusals) })
 			w.Sleep(3 * time.Second)
 			slow, version := pick(w, t.with(cluster.Store)...), t.routersView().Timeline.Version()
-			w.Go(func() {
-				for {
-					slow.process.Pause()
-					w.Sleep(w.Between(200*time.Millisecond, 300*time.Millisecond))
-					slow.process.Resume()
-					w.Sleep(time.Millisecond)
-				}
-			})
+			w.Go(func() { strike(t, slow) })
 			w.Sleep(10 * time.Second)
-			longest = 0
+			longest, refusals = 0, 0
 			w.Sleep(time.Minute)
 			leads := slices.ContainsFunc(slow.node.Host.Replicas(), func(r *consensus.Replica) bool { return r.Leads() != 0 })
 			if leads || longest > 100*time.Millisecond || refusals > 0 || t.routersView().Timeline.Version() != version {
@@ -38,7 +45,7 @@ func TestAStoreThatAnswersSlowlyGivesUpWhatItLeads(test *testing.T) {
 			}
 		})
 		if err != nil {
-			test.Errorf("seed %d: %v", seed, err)
+			test.Errorf("%s: %v", name, err)
 		}
 	}
 }

@@ -1,0 +1,68 @@
+package member
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A store cannot see how long a write waited before it was read, so the routers say which leaders are slow. A majority
+// can do without one slow follower, so the cause is the leader's own: its disk, its link or its share of a CPU.
+
+const (
+	// A leader is slow if its answers take over longWait on average, and waitRatio times as long as most leaders'.
+	longWait, waitRatio = 60 * time.Millisecond, 3
+	// unanswered is the least that a write with no answer counts for.
+	unanswered = time.Second
+)
+
+// waits follows how long each store takes to answer this node's writes.
+type waits struct {
+	mu     sync.Mutex
+	period map[string]waitSum       // since the last report, by address
+	means  map[string]time.Duration // of each store's last period with a write
+}
+
+type waitSum struct {
+	total time.Duration
+	calls int
+}
+
+func (w *waits) note(addr string, waited time.Duration, err error) {
+	if rpc.CodeOf(err) == rpc.Unavailable {
+		waited = max(waited, unanswered)
+	} else if err != nil {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.period == nil {
+		w.period, w.means = map[string]waitSum{}, map[string]time.Duration{}
+	}
+	sum := w.period[addr]
+	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1}
+}
+
+// takeSlow returns the addresses of the stores that have been slow since the last call, in order.
+func (w *waits) takeSlow() (slow []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.period) == 0 {
+		return nil
+	}
+	for addr, sum := range w.period {
+		w.means[addr] = sum.total / time.Duration(sum.calls)
+	}
+	usual := slices.Sorted(maps.Values(w.means))[(len(w.means)-1)/2]
+	for addr := range w.period {
+		if w.means[addr] > max(longWait, waitRatio*usual) {
+			slow = append(slow, addr)
+		}
+	}
+	clear(w.period)
+	slices.Sort(slow)
+	return slow
+}
