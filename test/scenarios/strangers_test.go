@@ -7,7 +7,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -24,7 +23,6 @@ func (r *rig) stranger(listen string) *client.Client {
 	http := listener.Addr().String()
 	cmd := exec.CommandContext(r.Context(), localtest.Binary(r.T), "node", "--name", "test", "--roles", "control,store,router",
 		"--dir", r.TempDir(), "--listen", listen, "--http", http, "--control", listen)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	r.must(cmd.Start())
 	r.Cleanup(func() { _ = cmd.Wait() })
 	api, err := client.New(client.Config{URLs: []string{"http://" + http}})

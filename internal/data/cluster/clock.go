@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -62,20 +61,23 @@ func (v *View) Oldest() int64 {
 	return cmp.Or(v.Clock.Aged, v.Clock.Time) - int64(v.Settings.LateWindow)
 }
 
-// ClockTrouble returns a sentence for each way in which the cluster's time is out of step with the clocks.
-func (v *View) ClockTrouble() (sentences []string) {
+// ClockProblems says how the cluster's time is out of step with the clocks. If the horizon has followed a jump that
+// all nodes share, the cluster has most likely been stopped, and nothing is wrong.
+func (v *View) ClockProblems(shared bool) (problems []Problem) {
 	c, stamp := v.Clock, func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339) }
 	if c.Jump.Abs() > SmallJump {
-		direction := "ahead of"
+		kind, direction := "clock", "ahead of"
 		if c.Jump < 0 {
 			direction = "behind"
+		} else if shared && c.Jump-c.Followed <= SmallJump {
+			kind = "time_lags"
 		}
-		sentences = append(sentences, fmt.Sprintf("Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they stay so for %v more.",
+		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they stay so for %v more.",
 			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
 	}
 	if time.Duration(c.Horizon-c.Now()) > v.Settings.Reach()+SmallJump {
-		sentences = append(sentences, fmt.Sprintf("Cluster time is %s, and no scheme change can take effect before %s, because the clocks were ahead or the lead was longer.",
+		problems = append(problems, Problemf("clock", "Cluster time is %s, and no scheme change can take effect before %s, because the clocks were ahead or the lead was longer.",
 			stamp(c.Time), stamp(c.Horizon)))
 	}
-	return sentences
+	return problems
 }

@@ -42,6 +42,8 @@ var Kinds = map[string]Health{
 	"replicas_short":      Degraded,
 	"disk_full":           Degraded,
 	"work_overdue":        Degraded,
+	"slow_store":          Degraded,
+	"time_lags":           OK,
 	"clock":               Degraded,
 }
 

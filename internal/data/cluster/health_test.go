@@ -12,8 +12,9 @@ func TestTheManualHasEachKindOfProblemUnderItsHealth(t *testing.T) {
 		t.Fatal(err)
 	}
 	failing, degraded, _ := strings.Cut(string(page), "## Degraded")
+	degraded, ok, _ := strings.Cut(degraded, "## Ok")
 	for kind, health := range Kinds {
-		if section := map[Health]string{Failing: failing, Degraded: degraded}[health]; !strings.Contains(section, "| `"+kind+"` |") {
+		if section := map[Health]string{Failing: failing, Degraded: degraded, OK: ok}[health]; !strings.Contains(section, "| `"+kind+"` |") {
 			t.Errorf("docs/troubleshooting.md does not list %s as %v", kind, health)
 		}
 	}

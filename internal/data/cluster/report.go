@@ -86,8 +86,6 @@ type ReplicaReport struct {
 // Load is the traffic that was offered to a group's leader in some period, refused points included.
 type Load struct {
 	Period time.Duration
-	// Wait is how long the period's entries took on average, from their proposal to their answer.
-	Wait   time.Duration
 	Points map[timeline.PartitionID]int64
 	// Samples are the ids of up to MaxSamples of those points, each point as likely as any other.
 	Samples []string

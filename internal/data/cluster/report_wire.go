@@ -120,7 +120,7 @@ func (r *ReplicaReport) code(c *coder) {
 }
 
 func (l *Load) code(c *coder) {
-	numbers(c, &l.Period, &l.Wait)
+	numbers(c, &l.Period)
 	partitions := slices.Sorted(maps.Keys(l.Points))
 	list(c, &partitions, func(id *timeline.PartitionID) {
 		points := l.Points[*id]

@@ -144,7 +144,7 @@ var (
 	ErrForeign = errors.New("the nodes belong to different clusters")
 	ErrForked  = errors.New("the two views hold different histories")
 	// ErrSuperseded is ErrForked where the other history is the one that counts.
-	ErrSuperseded = errors.New("control has gone on from a state that lacks part of the history that this node holds; keep its folder, and see \"A node that was left behind\" in the manual")
+	ErrSuperseded = errors.New("control has gone on from a state that lacks part of the history that this node holds; keep its folder, and look up `forked` under Troubleshooting in the manual")
 )
 
 // With returns v brought up to date by u, or v itself if u has nothing new.

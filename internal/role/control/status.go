@@ -106,11 +106,11 @@ func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) clust
 
 // problemsOf lists what control and the nodes have found wrong.
 func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problems []cluster.Problem) {
-	for _, sentence := range view.ClockTrouble() {
-		problems = append(problems, cluster.Problem{Kind: "clock", Message: sentence})
-	}
+	shared := true
 	for _, report := range reports {
 		problems = append(problems, report.Problems...)
+		shared = shared && time.Duration(report.Clock-view.Clock.Time) > view.Clock.Jump/2
 	}
+	problems = append(problems, view.ClockProblems(shared)...)
 	return slices.Concat(problems, nodeProblems(view, reports), groupProblems(view, reports))
 }

@@ -14,7 +14,7 @@ const maxLeaderChains = 64
 func (r *roster) relieve() {
 	now := r.planner.now
 	for _, h := range r.ready {
-		lagging := h.state.lagging.lasted(lagAfter)
+		lagging := h.state.lagging
 		if !lagging && !h.state.choked.lasted(handOverAfter) || !h.state.rested(now) {
 			continue
 		}

@@ -21,8 +21,8 @@ type Planner struct {
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
 	outageUntil time.Duration
-	patience    time.Duration            // how long a node may be away before it is replaced
-	blamed      map[string]time.Duration // when a router last called the store at an address slow
+	patience    time.Duration     // how long a node may be away before it is replaced
+	blamed      map[string]*blame // by address
 	weather     weather
 	problems    []cluster.Problem                // of the last call to Groups
 	meanCPU     float64                          // of the stores that are up
@@ -73,7 +73,7 @@ func (s *spell) lasted(d time.Duration) bool { return s.on && s.last-s.first >= 
 
 // New returns a Planner that has heard nothing.
 func New() *Planner {
-	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}, blamed: map[string]time.Duration{}}
+	return &Planner{nodes: map[string]*nodeState{}, groups: map[timeline.GroupID]*groupState{}, blamed: map[string]*blame{}}
 }
 
 // Observe takes in one node's report.
@@ -84,7 +84,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.weather.count(now, node.lines, r.Lines)
 	node.usage, node.lines = r.Usage, r.Lines
 	for _, addr := range r.Slow {
-		p.blamed[addr] = now
+		entry(p.blamed, addr).note(now)
 	}
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)

@@ -26,10 +26,9 @@ const (
 	// cpuMemory is about how long a node's CPU is averaged over.
 	cpuMemory = 8 * time.Second
 
-	// A store lags while some router has called it slow within blameFor. That spans a report with no finished call.
-	blameFor = 2500 * time.Millisecond
-	// lagAfter is how long a store must have been called slow before it gives up its leaderships.
-	lagAfter = 2500 * time.Millisecond
+	// A store lags once routers have called it slow in lagStrikes seconds, none over blameFor after the last. One
+	// stall of a second makes two.
+	lagStrikes, blameFor = 3, 3500 * time.Millisecond
 	// handOverAfter is how long a store must have been short of CPU in every report before it gives up a leadership.
 	handOverAfter = 2 * time.Second
 	// effectTime is how long the last relief has to show before the next.
@@ -48,8 +47,8 @@ const (
 type strain struct {
 	cpu     float64 // a moving average
 	choked  spell   // how long every report has shown it short of CPU
-	lagging spell   // from the first to the last time that routers called it slow
-	pressed spell   // how long it has been short of something on average
+	lagging bool
+	pressed spell // how long it has been short of something on average
 	atEase  spell
 	share   float64 // its load at the last survey, as a part of an equal share
 	short   string  // the resource that it was last short of
@@ -83,7 +82,7 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 	if short != "" {
 		s.short = short
 	}
-	s.atEase.note(now, !s.lagging.on && s.cpu < cpuLow && memory < memoryLow && disk < diskLow)
+	s.atEase.note(now, !s.lagging && s.cpu < cpuLow && memory < memoryLow && disk < diskLow)
 	if s.atEase.on {
 		s.ease(now, elapsed)
 	}
@@ -112,15 +111,30 @@ func (s *strain) yield(now time.Duration) {
 	s.yielded, s.relieved = s.yielded+1, now
 }
 
+// blame counts the seconds in which routers have lately called a store slow.
+type blame struct {
+	strikes int
+	last    time.Duration
+}
+
+func (b *blame) note(now time.Duration) {
+	const aboutASecond = 800 * time.Millisecond
+	if b.strikes == 0 || now-b.last >= aboutASecond {
+		b.strikes, b.last = b.strikes+1, now
+	}
+}
+
 // watchLag follows which stores the routers call slow. Just after a store has left or returned, a wait is more likely
 // a backlog's.
 func (p *Planner) watchLag(view *cluster.View) {
 	for i := range view.Nodes {
 		node := &view.Nodes[i]
-		s, blamed := p.nodes[node.Name], p.blamed[node.Addr]
-		excused := node.Down || p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
-		s.lagging.note(blamed, blamed != 0 && p.now-blamed < blameFor && !excused)
-		if s.lagging.lasted(lagAfter) || s.yielded > 0 {
+		if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down || p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime {
+			delete(p.blamed, node.Addr)
+		}
+		s := p.nodes[node.Name]
+		s.lagging = peek(p.blamed, node.Addr).strikes >= lagStrikes
+		if s.lagging || s.yielded > 0 && p.lately(s.relieved) {
 			message := fmt.Sprintf("Store %s has been slow or short of CPU, so it is to lead fewer groups.", node.Name)
 			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})
 		}
@@ -130,7 +144,7 @@ func (p *Planner) watchLag(view *cluster.View) {
 // tight reports whether a store has nothing to spare while others have.
 func (p *Planner) tight(name string) bool {
 	s := peek(p.nodes, name)
-	return s.choked.on || s.lagging.on || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
+	return s.choked.on || s.lagging || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
 }
 
 // shed cuts the share of each store that is still short once every earlier change has had its effect. One that has

@@ -41,9 +41,6 @@ type gatherer struct {
 	tended  bool   // a task will propose them
 	entries int    // proposed, with no answer
 	credit  credit
-	// The entries that have been answered since takeWait, and how long they took in all.
-	answered int
-	waited   time.Duration
 }
 
 // offer proposes a call, now or with others, and sees that it is answered.
@@ -101,21 +98,18 @@ func (g *gatherer) commit(calls []call) {
 	if len(calls) == 0 {
 		return
 	}
-	proposed := g.rt.Elapsed()
-	answer := func(outcomes []byte, err error) { g.answer(calls, proposed, outcomes, err) }
+	answer := func(outcomes []byte, err error) { g.answer(calls, outcomes, err) }
 	if err := g.propose(joinEntries(calls), answer); err != nil {
 		answer(nil, err)
 	}
 }
 
 // answer gives each call its part of an entry's outcomes, and its credit.
-func (g *gatherer) answer(calls []call, proposed time.Duration, outcomes []byte, err error) {
+func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
 	grants := make([]int, len(calls))
 	g.mu.Lock()
 	if err == nil {
-		now := g.rt.Elapsed()
-		g.credit.observe(calls, now)
-		g.answered, g.waited = g.answered+1, g.waited+now-proposed
+		g.credit.observe(calls, g.rt.Elapsed())
 	}
 	for i, c := range calls {
 		grants[i] = g.credit.grant(c.from)
@@ -132,15 +126,6 @@ func (g *gatherer) answer(calls []call, proposed time.Duration, outcomes []byte,
 		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Outcomes: outcomes[:n]}.Append(make([]byte, 0, 8+n+cluster.StampBytes)), err)
 		outcomes = outcomes[n:]
 	}
-}
-
-// takeWait returns how long the entries since the last call took on average.
-func (g *gatherer) takeWait() time.Duration {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	mean := g.waited / time.Duration(max(g.answered, 1))
-	g.answered, g.waited = 0, 0
-	return mean
 }
 
 func joinEntries(calls []call) []byte {

@@ -186,7 +186,7 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 	if len(entry) == 0 || entry[0] != entryPoints || new(batch.Points).Decode(entry[1:], len(view.Settings.Fields)) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
-	if !hasRoom(view, r.Group) {
+	if !view.HasRoom(&view.Groups[r.Group]) {
 		return nil, errNoRoom
 	}
 	return r.Commit(entry, commitTimeout)

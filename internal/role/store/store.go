@@ -112,7 +112,7 @@ func (s *Store) Describe(report *cluster.Report) {
 			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
 				load.Thin(len(s.agent.View().Groups))
-				r.Load, load.Wait = load, m.gatherer.takeWait()
+				r.Load = load
 				m.describeCold(report, r)
 			}
 		}

@@ -79,7 +79,7 @@ func (s *Store) conclude(w *write, err error) {
 	switch {
 	case err != nil:
 		w.request.Reply(nil, err)
-	case !hasRoom(view, w.replica.Group):
+	case !view.HasRoom(&view.Groups[w.replica.Group]):
 		w.request.Reply(nil, errNoRoom)
 	default:
 		w.gatherer.offer(call{w.entry, points, w.request.From, w.reply}, s.agent.Beat())
@@ -91,10 +91,6 @@ func (w *write) reply(answer []byte, err error) {
 }
 
 var errNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
-
-func hasRoom(view *cluster.View, group timeline.GroupID) bool {
-	return view.HasRoom(&view.Groups[group])
-}
 
 // awaitView places a write's points once this node's view has caught up. The router's word counts for nothing,
 // though its copy of the timeline is as good as anyone's.

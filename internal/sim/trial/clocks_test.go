@@ -89,7 +89,7 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 				if t.routersView().Clock.Aged > w.Now() {
 					w.Fail(errors.New("ages are judged ahead of the true time"))
 				}
-				if trouble := strings.Join(t.routersView().ClockTrouble(), " "); !c.controlAway && !strings.Contains(trouble, "Cluster time is") {
+				if trouble := fmt.Sprint(t.routersView().ClockProblems(false)); !c.controlAway && !strings.Contains(trouble, "Cluster time is") {
 					w.Fail(fmt.Errorf("the trouble with the clocks is %q", trouble))
 				}
 				setClocks(struck, 0)
@@ -126,6 +126,9 @@ func TestTheTimeOfAStopOfAllNodesIsBelievedSlowly(test *testing.T) {
 		t.check(router.Name, t.writeEverywhere())
 		if behind := time.Duration(w.Now() - t.routersView().Clock.Aged); behind < 10*time.Minute {
 			w.Fail(fmt.Errorf("ages are already judged only %v behind", behind))
+		}
+		if health := cluster.HealthOf(t.routersView().ClockProblems(true)); health != cluster.OK {
+			w.Fail(fmt.Errorf("the stop leaves the cluster %v", health))
 		}
 		// The wait goes on under a new leader.
 		w.Sleep(time.Minute)
