@@ -1,8 +1,8 @@
 package main
 
 import (
-	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -28,10 +28,8 @@ func TestCheckColdFindsADamagedObject(t *testing.T) {
 		return names
 	}
 	localtest.Eventually(t, func() error {
-		if len(find("manifest-*")) == 0 {
-			return errors.New("the point is not cold")
-		}
-		return nil
+		out, _ := exec.Command(localtest.Binary(t), "check-cold", "--json", "--cold-url", store.URL()+"/wattshed").Output()
+		return localtest.Contains(string(out), `"points":1,`)
 	})
 	expect(t, check+" --deep --json", "", 0, `"points":1,`)
 	object := find("*.raw.*")[0]

@@ -32,12 +32,13 @@ func newSettingsCommand() *cobra.Command {
 	flags.Var((*duration)(&future), "max-future", maxFutureHelp)
 	flags.Var((*duration)(&hot), "hot-retention", "keep full resolution at least this long")
 	flags.Var((*duration)(&cold), "cold-retention", "keep history at least this long")
+	coldURL := flags.String("cold-url", "", "add a cold store, or give the `URL` that its bucket has moved to")
 	autopilot := flags.Bool("autopilot", false, "split, merge and move partitions as load shifts")
 	var series cluster.Series
 	addSeriesFlags(flags, &series)
 	yes := flags.Bool("yes", false, "shorten a retention without asking")
 	// A settings file or a variable that was written for `init` must not change a running cluster.
-	commandLineOnly(flags, "lead", "max-future", "hot-retention", "cold-retention", "autopilot", "ignore-tags", "field-tags", "measurements", "yes")
+	commandLineOnly(flags, "lead", "max-future", "hot-retention", "cold-retention", "cold-url", "autopilot", "ignore-tags", "field-tags", "measurements", "yes")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		change := api.SettingsChange{
@@ -45,6 +46,7 @@ func newSettingsCommand() *cobra.Command {
 			MaxFuture:     ifGiven(cmd, "max-future", &future),
 			HotRetention:  ifGiven(cmd, "hot-retention", &hot),
 			ColdRetention: ifGiven(cmd, "cold-retention", &cold),
+			ColdURL:       ifGiven(cmd, "cold-url", coldURL),
 			Autopilot:     ifGiven(cmd, "autopilot", autopilot),
 			IgnoreTags:    ifGiven(cmd, "ignore-tags", &series.IgnoreTags),
 			FieldTags:     ifGiven(cmd, "field-tags", &series.FieldTags),

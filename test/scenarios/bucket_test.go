@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,19 +28,22 @@ import (
 // With these settings data goes cold by the second and is merged by 12 s. What is replaced is deleted 4 s later.
 var quicklyCold = []string{"--late-window=3s", "--hot-retention=3s", "--cold-bucket=1s", "--cold-retention=128s", "--keep-raw"}
 
-// switchedStore is a cold store whose folder a test can exchange, or make full.
+// switchedStore is a cold store whose folder a test can exchange, and that it can fill or hang.
 type switchedStore struct {
 	*testing.T
 	url     string
 	dir     string
 	serving atomic.Pointer[coldstore.Server]
 	full    atomic.Bool
+	hung    sync.RWMutex // requests wait while a test holds it
 }
 
 func newSwitchedStore(t *testing.T) *switchedStore {
 	s := &switchedStore{T: t}
 	s.serve(s.emptyDir())
 	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.hung.RLock()
+		defer s.hung.RUnlock()
 		if s.full.Load() && r.Method == http.MethodPut {
 			http.Error(w, "no space left", http.StatusInsufficientStorage)
 			return
@@ -242,4 +246,49 @@ func TestADrillOnCopiedDisksCostsTheOriginalNothing(t *testing.T) {
 			t.Errorf("%s was deleted while two clusters needed it", name)
 		}
 	}
+}
+
+func TestAColdStoreCanBeAddedAndMovedAndIsBlamedWhenItHangs(t *testing.T) {
+	first, second := newSwitchedStore(t), newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 1}, "--late-window=3s", "--hot-retention=3s", "--cold-bucket=1s", "--cold-url=")
+	settings := func(args ...string) string {
+		out, _ := exec.Command(localtest.Binary(t), append([]string{"settings", "--url", r.RouterURLs()[0]}, args...)...).CombinedOutput()
+		return string(out)
+	}
+	r.write(spread(time.Now()))
+	r.must(localtest.Contains(settings("--cold-url", first.url), "lose their full resolution", "nothing was changed"))
+	r.command("settings", "--cold-url", first.url, "--yes")
+	coldPoints := func(want int) {
+		localtest.Eventually(t, func() error {
+			return localtest.Contains(r.command("check-cold", "--deep", "--json"), fmt.Sprintf(`"points":%d,`, want))
+		})
+	}
+	coldPoints(len(r.acked))
+
+	r.must(localtest.Contains(settings("--cold-url", second.url), "not this cluster's"))
+	r.must(localtest.Contains(settings("--cold-url", ""), "cold URL should look like"))
+	second.serve(first.backUp(""))
+	r.command("settings", "--cold-url", second.url)
+	first.serve(first.emptyDir())
+	r.write(spread(time.Now()))
+	coldPoints(len(r.acked))
+	rows, err := r.api.Readings(t.Context(), client.Query{From: time.Now().Add(-time.Hour), To: time.Now()})
+	r.must(err)
+	found := 0
+	for rows.Next() {
+		found++
+	}
+	r.must(rows.Err())
+	if found != len(r.acked) {
+		t.Errorf("%d points were written, and %d rows read back", len(r.acked), found)
+	}
+
+	second.hung.Lock()
+	resume := sync.OnceFunc(second.hung.Unlock)
+	defer resume()
+	r.awaitProblem("cold_unreadable", true)
+	_, err = r.via("r1").Readings(t.Context(), client.Query{From: time.Now().Add(-time.Hour), To: time.Now()})
+	r.must(localtest.Contains(fmt.Sprint(err), "the cold store has given no answer"))
+	resume()
+	r.awaitProblem("cold_unreadable", false)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"reflect"
 	"slices"
 
@@ -33,10 +34,10 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 			return rpc.Errorf(rpc.Conflict, "another request has just changed the settings; look at them, and ask again")
 		}
 		allowed.HotRetention, allowed.ColdRetention, allowed.Autopilot = settings.HotRetention, settings.ColdRetention, settings.Autopilot
-		allowed.Series = settings.Series
+		allowed.Series, allowed.ColdURL = settings.Series, cmp.Or(settings.ColdURL, allowed.ColdURL)
 		allowed.Lead, allowed.MaxFuture = settings.Lead, settings.MaxFuture
 		if !reflect.DeepEqual(allowed, settings) {
-			return rpc.Errorf(rpc.Invalid, "only lead, max-future, hot-retention, cold-retention, autopilot, ignore-tags, field-tags and measurements can change on a running cluster")
+			return rpc.Errorf(rpc.Invalid, "only lead, max-future, hot-retention, cold-retention, cold-url, autopilot, ignore-tags, field-tags and measurements can change on a running cluster")
 		}
 		d.revise()
 		d.Settings = &settings

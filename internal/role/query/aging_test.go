@@ -74,7 +74,7 @@ func (w *agingWorld) startGroup(id timeline.GroupID) *agingGroup {
 		Runtime: w.sim, FS: w.sim.FS(), Dir: fmt.Sprint("group", id), Fields: 3, Shared: hot.NewShared(), Log: g, Turn: uint64(id),
 		LateWindow: lateWindow, HotRetention: lateWindow * time.Duration(20+w.rng.IntN(300)),
 	}, nil))
-	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, g.engine.Seal, g.engine.Merge, w.tier.NewKeeper(g, g.engine.Editor()).Step} {
+	for _, chore := range []func() (bool, error){g.checkpoint, g.engine.Maintain, g.engine.Seal, g.engine.Merge, w.tier.NewKeeper(g, g.engine.Editor(), nil).Step} {
 		longest := w.sim.Between(time.Second, 15*time.Second)
 		w.sim.Go(func() {
 			for {

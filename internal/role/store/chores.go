@@ -30,17 +30,15 @@ func (m *machine) startChores() {
 	rt.Go(func() {
 		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
 	})
-	if m.tier != nil {
-		m.keeper = m.tier.NewKeeper(m, m.engine.Editor())
-		rt.Go(func() {
-			m.repeat("keep the cold tier", func() (bool, error) {
-				if !m.Leading() {
-					return false, nil
-				}
-				return m.keeper.Step()
-			}, m.keeper.Pause)
-		})
+	m.keeper = m.store.tier.NewKeeper(m, m.engine.Editor(), m.store.host.Scheduler)
+	rt.Go(func() { m.repeat("keep the cold tier", m.keep, m.keeper.Pause) })
+}
+
+func (m *machine) keep() (more bool, err error) {
+	if !m.Leading() || m.Settings().ColdURL == "" {
+		return false, nil
 	}
+	return m.keeper.Step()
 }
 
 // repeat pauses after a step with no more to do. A change of the catalog ends the pause, unless the step failed.
@@ -92,7 +90,7 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 	}
 	defer snap.Release()
 	due := view.Clock.Aged - int64(view.Settings.HotRetention)
-	if oldest := max(snap.oldest(), snap.ColdBelow()); m.tier != nil && oldest < due {
+	if oldest := max(snap.oldest(), snap.ColdBelow()); view.Settings.ColdURL != "" && oldest < due {
 		return time.Duration(due - oldest)
 	}
 	return 0

@@ -1,15 +1,34 @@
 package store
 
 import (
-	"fmt"
 	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
+
+const coldCacheBytes = 128 << 20
+
+// coldSide is what a Store's groups share of the cold tier. It is unused while the cluster has no cold URL.
+type coldSide struct {
+	tier *cold.Tier
+}
+
+func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
+	s.tier = cold.NewTier(s.rt, &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}, coldCacheBytes)
+	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
+	s.rt.Go(func() {
+		for ; ; sched.Sleep(s.rt, cold.ProbePeriod) {
+			view := s.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Settings.ColdURL != "" })
+			s.tier.Probe(view.Cluster)
+		}
+	})
+}
 
 // The methods below make a machine a cold.Group and a sealed.Group.
 
@@ -56,9 +75,9 @@ func (m *machine) Obtain(name string) bool { return m.replica.Obtain(name) }
 
 func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }
 
-// coldHealth is empty unless the replica leads a group with a cold tier.
+// coldHealth is empty unless the replica leads.
 func (m *machine) coldHealth() cold.Health {
-	if m.keeper == nil || !m.Leading() {
+	if !m.Leading() {
 		return cold.Health{}
 	}
 	return m.keeper.Health()
@@ -74,10 +93,16 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		replica.Bucket = cluster.BucketUnused
 	}
 	problems := health.Problems()
+	switch err := m.store.tier.Unreachable(); {
+	case err != nil && usage.Segments > 0:
+		problems = append(problems, cluster.Problemf("cold_unreadable", "Reads of cold data fail, and nothing more goes cold: %v", err))
+	case err != nil:
+		problems = append(problems, cluster.Problemf("cold_store_failing", "Nothing can go cold: %v", err))
+	}
 	if usage.Damaged > 0 {
-		problems = append(problems, cluster.Problem{Kind: "cold_damaged", Message: fmt.Sprintf(
+		problems = append(problems, cluster.Problemf("cold_damaged",
 			"The bucket lacks cold segments of group %d, or they are corrupt, so reads of their time fail. It may be an old copy. "+
-				"What they were made from is not deleted. `wattshed check-cold --deep` names them.", m.replica.Group)})
+				"What they were made from is not deleted. `wattshed check-cold --deep` names them.", m.replica.Group))
 	}
 	for _, p := range problems {
 		if !slices.Contains(report.Problems, p) {

@@ -42,8 +42,7 @@ type machine struct {
 	replica  *consensus.Replica
 	fields   int
 	engine   *hot.Engine
-	tier     *cold.Tier   // nil if the cluster has no cold tier
-	keeper   *cold.Keeper // likewise
+	keeper   *cold.Keeper
 	load     loadMeter
 	gatherer gatherer
 
@@ -82,9 +81,6 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
 	var err error
-	if m.tier, err = s.coldTier(settings); err != nil {
-		return nil, err
-	}
 	m.engine, err = hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,

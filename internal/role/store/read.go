@@ -21,7 +21,10 @@ import (
 
 const readTimeout = time.Second
 
-var errClosed = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state")
+var (
+	errClosed    = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state")
+	errNoColdURL = rpc.Errorf(rpc.Unavailable, "the store has not heard of the cluster's new cold store yet")
+)
 
 // snapshot is both tiers of a replica at one position in its log.
 type snapshot struct {
@@ -36,7 +39,12 @@ func (m *machine) snapshot() (*snapshot, error) {
 	if points.Catalog() == nil {
 		return nil, errClosed
 	}
-	return &snapshot{points, points.Catalog(), m.tier, &m.store.agent.View().Settings}, nil
+	snap := &snapshot{points, points.Catalog(), m.store.tier, m.Settings()}
+	if snap.catalog.Below > 0 && snap.settings.ColdURL == "" {
+		snap.Release()
+		return nil, errNoColdURL
+	}
+	return snap, nil
 }
 
 func (s *snapshot) Settings() *cluster.Settings { return s.settings }
@@ -62,8 +70,8 @@ func (s *Store) current(r *consensus.Replica, timeout time.Duration) (*machine, 
 			return nil, nil, err
 		}
 		// The machine may close in between, as when the replica has been resting.
-		if snap, err := applied.(*machine).snapshot(); err == nil {
-			return applied.(*machine), snap, nil
+		if snap, err := applied.(*machine).snapshot(); !errors.Is(err, errClosed) {
+			return applied.(*machine), snap, err
 		}
 	}
 }

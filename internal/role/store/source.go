@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 const (
@@ -50,6 +51,9 @@ type pageSource struct {
 }
 
 func (p *pageSource) admit() (err error) {
+	if p.tier.Hangs() {
+		return rpc.Errorf(rpc.Failed, "%v", cold.ErrHangs)
+	}
 	if !p.admitted {
 		err = p.coldPages.take()
 		p.admitted = err == nil

@@ -5,7 +5,6 @@ package store
 
 import (
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -16,28 +15,22 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-const coldCacheBytes = 128 << 20
-
 // Store is one node's data replicas.
 type Store struct {
-	rt         sched.Runtime
-	log        *slog.Logger
-	agent      *member.Agent
-	host       *consensus.Host
-	witness    *witness
-	shared     *hot.Shared
-	openBucket func(url string) (bucket.Bucket, error)
+	rt      sched.Runtime
+	log     *slog.Logger
+	agent   *member.Agent
+	host    *consensus.Host
+	witness *witness
+	shared  *hot.Shared
+	coldSide
 
 	checking  *sched.Semaphore // bytes of writes that wait for a newer view
 	pages     *query.Server
 	coldPages *coldPlaces // for the pages that read the cold tier
-
-	tierMu sync.Mutex
-	tier   *cold.Tier
 }
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
@@ -48,30 +41,16 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	}
 	rt := agent.Runtime
 	s := &Store{
-		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(), openBucket: openBucket,
+		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(),
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
+	s.startColdSide(openBucket)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
 	agent.Endpoint.HandleBlocking(rpc.KindSalvage, s.serveSalvage)
-	agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
 	return s, nil
-}
-
-// coldTier returns the cluster's cold tier, or nil if it has none.
-func (s *Store) coldTier(settings *cluster.Settings) (*cold.Tier, error) {
-	s.tierMu.Lock()
-	defer s.tierMu.Unlock()
-	if s.tier == nil && settings.ColdURL != "" {
-		b, err := s.openBucket(settings.ColdURL)
-		if err != nil {
-			return nil, err
-		}
-		s.tier = cold.NewTier(s.rt, b, coldCacheBytes)
-	}
-	return s.tier, nil
 }
 
 // leaderFor returns the replica that a group call is for, if it leads, and the call's body.
@@ -133,6 +112,7 @@ type Stats struct {
 // Stats returns the current figures.
 func (s *Store) Stats() Stats {
 	total := Stats{PointsApplied: s.host.Tally(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending()}
+	total.ColdReads, total.ColdBytesWritten = s.tier.Traffic()
 	view := s.agent.View()
 	for _, r := range s.host.Replicas() {
 		if r.Group == cluster.ControlGroup {
@@ -158,9 +138,6 @@ func (s *Store) Stats() Stats {
 				total.ColdBytes += usage.SummaryBytes + usage.RawBytes
 				total.ColdDamaged += usage.Damaged
 				total.Cold.add(m.coldHealth())
-			}
-			if m.tier != nil {
-				total.ColdReads, total.ColdBytesWritten = m.tier.Traffic()
 			}
 		}
 	}

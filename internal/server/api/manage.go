@@ -83,6 +83,7 @@ type SettingsChange struct {
 	MaxFuture     *time.Duration `json:"max_future,omitempty"`
 	HotRetention  *time.Duration `json:"hot_retention,omitempty"`
 	ColdRetention *time.Duration `json:"cold_retention,omitempty"`
+	ColdURL       *string        `json:"cold_url,omitempty"`
 	Autopilot     *bool          `json:"autopilot,omitempty"`
 	IgnoreTags    *cluster.Names `json:"ignore_tags,omitempty"`
 	FieldTags     *cluster.Names `json:"field_tags,omitempty"`
@@ -97,6 +98,7 @@ func (c SettingsChange) Apply(s cluster.Settings) cluster.Settings {
 	s.MaxFuture = *cmp.Or(c.MaxFuture, &s.MaxFuture)
 	s.HotRetention = *cmp.Or(c.HotRetention, &s.HotRetention)
 	s.ColdRetention = *cmp.Or(c.ColdRetention, &s.ColdRetention)
+	s.ColdURL = *cmp.Or(c.ColdURL, &s.ColdURL)
 	s.Autopilot = *cmp.Or(c.Autopilot, &s.Autopilot)
 	s.Series = s.Choose(c.IgnoreTags, c.FieldTags, c.Measurements)
 	return s
@@ -109,6 +111,11 @@ func (c SettingsChange) Losses(old cluster.Settings, now time.Time) []string {
 		return fmt.Sprintf("stamped from %s to %s", now.Add(-from).UTC().Format(time.RFC3339), now.Add(-to).UTC().Format(time.RFC3339))
 	}
 	var losses []string
+	if old.ColdURL == "" && next.ColdURL != "" {
+		before := func(age time.Duration) string { return now.Add(-age).UTC().Format(time.RFC3339) }
+		losses = append(losses, fmt.Sprintf("Readings stamped before %s will lose their full resolution, and all history before %s will be deleted.",
+			before(next.HotRetention), before(next.ColdRetention)))
+	}
 	if old.ColdURL != "" && !old.KeepRaw && next.HotRetention < old.HotRetention {
 		losses = append(losses, fmt.Sprintf("Readings %s will lose their full resolution, and only their summaries will stay.", stamped(old.HotRetention, next.HotRetention)))
 	}
@@ -130,6 +137,11 @@ func (m manager) configure(r *http.Request) (any, error) {
 	}
 	if losses := change.Losses(view.Settings, time.Unix(0, view.Clock.Time)); len(losses) > 0 && !change.AllowLoss {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
+	}
+	if next.ColdURL != view.Settings.ColdURL {
+		if err := m.prepareBucket(next.ColdURL); err != nil {
+			return nil, err
+		}
 	}
 	return next, m.control.Configure(view.Settings, next)
 }

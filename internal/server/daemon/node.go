@@ -10,7 +10,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -27,7 +26,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/console"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 const (
@@ -140,34 +138,6 @@ func (p *process) roots() *x509.CertPool {
 		return nil
 	}
 	return p.guard.Credentials.Roots
-}
-
-// prepareBucket makes sure that the bucket exists and is no other cluster's. Init repeats it until the cluster has
-// formed, and it leaves the mark as soon as the cluster has an id.
-func (p *process) prepareBucket(agent *member.Agent, url string) error {
-	objects, err := bucket.OpenS3(url, p.roots())
-	if err != nil {
-		return rpc.Errorf(rpc.Invalid, "%v", err)
-	}
-	if err := objects.Create(); err != nil {
-		return err
-	}
-	id := agent.View().Cluster
-	occupant, err := cold.Occupant(objects, id)
-	if occupant != "" && id == "" {
-		// This node may be the last to hear of the cluster that an earlier request has founded.
-		if view, err := agent.Fresh(tokenTimeout); err == nil && view.Cluster == occupant {
-			return nil
-		}
-	}
-	switch {
-	case occupant != "":
-		return rpc.Errorf(rpc.Conflict, "the bucket holds the cluster %s; give another bucket, or add a prefix, as in %s/second",
-			occupant, strings.TrimSuffix(url, "/"))
-	case err != nil || id == "":
-		return err
-	}
-	return cold.Mark(objects, id)
 }
 
 // tokensOf asks control before it calls a token unknown, so that a new token works on every node at

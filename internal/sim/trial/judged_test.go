@@ -24,6 +24,11 @@ var judgedBugs = []struct {
 		"storage/hot", "TestABlockWithPointsThatTheCatalogLacksIsKept",
 	},
 	{
+		"never build a lost block again",
+		edit{"storage/hot/sealed/lane.go", "b = l.planAgain(v, lacked)", ""},
+		"storage/hot", "TestACommittedBlockThatNoReplicaHasIsMadeAgain",
+	},
+	{
 		"an intent outlives its leader",
 		edit{"storage/catalog/edit.go", "if e.Writer != c.Stamp().Writer {", "if false {"},
 		"storage/catalog", "TestAnIntentOutlivesOtherTasksEditsAndEndsWithItsLeader",

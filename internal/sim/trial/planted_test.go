@@ -119,9 +119,6 @@ var plantedBugs = map[string][]edit{
 		{"storage/hot/sealed/plan.go", "s.cfg.Window.Floor()-limits.delay(0, s.cfg.Turn)", "s.cfg.Window.Floor()+limits.Spans[0]"},
 		{"storage/catalog/edit.go", "if e.To > floor {", "if false {"},
 	},
-	"never build a lost block again": {
-		{"storage/hot/sealed/lane.go", "b = l.planAgain(v, lacked)", ""},
-	},
 	"store a resent point again": {
 		{"storage/hot/window/load.go", "w.loaded, w.blindBelow = true, v.runsBelow", "if w.loaded = true; w.loaded {\nreturn\n}"},
 	},

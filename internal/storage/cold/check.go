@@ -152,7 +152,7 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	for _, segment := range s.before.Segments {
 		err := s.lacks(segment)
 		if err == nil && deep {
-			err = t.verify(segment)
+			err = (&labour{Tier: t}).verify(segment)
 		}
 		if errors.Is(err, ErrDamaged) {
 			report.Problems = append(report.Problems, err.Error())

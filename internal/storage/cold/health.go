@@ -33,9 +33,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 	case h.WrongBucket():
 		add("wrong_bucket", "Nothing goes cold and cold reads fail, since %v. Put the right bucket back. If it is lost for good, "+
 			"create that object to go on with this one.", h.reaching)
-	case h.reaching != nil && !errors.Is(h.reaching, errUnmarked):
-		add("cold_store_failing", "The cold store cannot be used: %v", h.reaching)
-	case h.writing != nil:
+	case h.writing != nil && h.reaching == nil:
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
 	if h.Rival != "" {

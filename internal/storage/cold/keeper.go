@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -36,9 +37,10 @@ type Snapshot interface {
 // Keeper does the chores of one group's cold tier. Any number may run for a group at once, however stale,
 // without harm. One Keeper is for one task.
 type Keeper struct {
-	tier   *Tier
-	group  Group
-	editor *catalog.Editor
+	tier      *Tier
+	group     Group
+	editor    *catalog.Editor
+	scheduler *sched.Scheduler
 
 	clusterID, folder string
 	health            sharedHealth
@@ -65,8 +67,8 @@ type chore struct {
 }
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
-func (t *Tier) NewKeeper(g Group, editor *catalog.Editor) *Keeper {
-	k := &Keeper{tier: t, group: g, editor: editor, rivals: rivals{latest: map[uint64]sighting{}}}
+func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
+	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, rivals: rivals{latest: map[uint64]sighting{}}}
 	k.clusterID, k.folder = g.ID()
 	k.chores = []chore{
 		{name: "watch", run: k.watch},

@@ -47,6 +47,18 @@ func isMarked(b bucket.Bucket, clusterID string) (bool, error) {
 	}
 }
 
+// Holds reports whether a bucket has a cluster's mark or, as the first release left it, any of its objects.
+func Holds(b bucket.Bucket, clusterID string) (bool, error) {
+	marked, err := isMarked(b, clusterID)
+	if err == nil && !marked {
+		err = b.List(clusterID+"/", func(string, int64) error { return errFound })
+	}
+	if errors.Is(err, errFound) {
+		return true, nil
+	}
+	return marked, err
+}
+
 // Occupant returns the id of a cluster, other than the given one, that uses the bucket, or "".
 func Occupant(b bucket.Bucket, clusterID string) (occupant string, err error) {
 	found := func(id string) error {

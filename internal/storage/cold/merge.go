@@ -33,16 +33,16 @@ func (k *Keeper) merge() (bool, error) {
 	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(sources), Segment: &merged}
-		err := k.addSegment(edit, func(s *segment) (err error) {
-			if err = k.uploadMerged(s, inputs, rows); err == nil {
+		err := k.addSegment(edit, func(l *labour, s *segment) (err error) {
+			if err = k.uploadMerged(l, s, inputs, rows); err == nil {
 				// The catalog holds the count against that of the sources.
-				s.Points, _, err = k.tier.count(*s, "", math.MaxInt64)
+				s.Points, _, err = l.count(*s, "", math.MaxInt64)
 			}
 			return err
 		})
 		if errors.Is(err, ErrDamaged) && !errors.Is(err, catalog.ErrOvertaken) {
 			for _, s := range inputs {
-				err = errors.Join(err, k.noteHealth(s, k.tier.verify(s)))
+				err = errors.Join(err, k.noteHealth(s, k.verify(s)))
 			}
 		}
 		return true, err
@@ -100,29 +100,29 @@ func windowsOf(segments []segment) (windows [][]segment) {
 }
 
 // uploadMerged fills s from the inputs, and ends it early at the first meter after so many summaries.
-func (k *Keeper) uploadMerged(s *segment, inputs []segment, rows int64) error {
-	info, rest, err := uploadJoined[point.Summaries](k, *s, inputs, rows)
+func (k *Keeper) uploadMerged(l *labour, s *segment, inputs []segment, rows int64) error {
+	info, rest, err := uploadJoined[point.Summaries](k, l, *s, inputs, rows)
 	s.Rows, s.SummaryBytes = info.Rows, info.Size
 	if rest != "" {
 		s.End = rest
 	}
 	if err == nil && inputs[0].RawBytes > 0 {
-		info, _, err = uploadJoined[point.Series](k, *s, inputs, math.MaxInt64)
+		info, _, err = uploadJoined[point.Series](k, l, *s, inputs, math.MaxInt64)
 		s.Points, s.RawBytes = info.Rows, info.Size
 	}
 	return err
 }
 
-func uploadJoined[T block.Piece](k *Keeper, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
+func uploadJoined[T block.Piece](k *Keeper, l *labour, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
 	readers := make([]*block.Reader[T], len(inputs))
 	for i, s := range inputs {
-		r, err := openFile[T](k.tier.bucket, s, k.tier.pages)
+		r, err := openFile[T](l.reader(), s, l.pages)
 		if err != nil {
 			return info, "", err
 		}
-		readers[i] = r.WithReadAhead(k.tier.readAhead(scanBytes / len(inputs)))
+		readers[i] = r.WithReadAhead(l.readAhead(scanBytes / len(inputs)))
 	}
-	info, err = upload[T](k, merged, func(out io.Writer) (info block.Info, err error) {
+	info, err = upload[T](k, l, merged, func(out io.Writer) (info block.Info, err error) {
 		info, rest, err = block.Compact(out, readers, merged.Keys(), rows)
 		return info, err
 	})

@@ -77,7 +77,7 @@ func (r stripeReader) ReadAt(p []byte, offset int64) (int, error) {
 
 // stripeWriter uploads a file, one object at a time.
 type stripeWriter struct {
-	bucket  bucket.Bucket
+	labour  *labour
 	file    file
 	proceed func() error // asked before each object
 	stripes int64
@@ -85,6 +85,7 @@ type stripeWriter struct {
 }
 
 func (w *stripeWriter) Write(p []byte) (int, error) {
+	w.labour.job.Yield()
 	for done := 0; done < len(p); {
 		n := min(len(p)-done, stripeBytes-len(w.pending))
 		w.pending, done = append(w.pending, p[done:done+n]...), done+n
@@ -101,10 +102,12 @@ func (w *stripeWriter) flush() error {
 	if len(w.pending) == 0 {
 		return nil
 	}
-	if err := w.proceed(); err != nil {
-		return err
-	}
-	err := w.bucket.Put(w.file.stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending)))
+	err := w.labour.aside(func() error {
+		if err := w.proceed(); err != nil {
+			return err
+		}
+		return w.labour.bucket.Put(w.file.stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending)))
+	})
 	w.stripes, w.pending = w.stripes+1, w.pending[:0]
 	return err
 }

@@ -104,7 +104,7 @@ func (r *rig) newLeader() (*leader, *Keeper) {
 	l := &leader{rig: r, before: func(string) error { return nil }}
 	tier := NewTier(r, l, 1<<20)
 	tier.minMergeRows = 1
-	return l, tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()))
+	return l, tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
 }
 
 func (l *leader) ID() (string, string)        { return clusterID, clusterID + "/1" }

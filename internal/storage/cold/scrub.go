@@ -22,18 +22,19 @@ const (
 
 // readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
 // points it stops at a new meter, and returns its id.
-func readBack[T block.Piece](t *Tier, s segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
-	r, err := openFile[T](t.bucket, s, block.NewCache(readBackCacheBytes))
+func readBack[T block.Piece](l *labour, s segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
+	r, err := openFile[T](l.reader(), s, block.NewCache(readBackCacheBytes))
 	if err != nil {
 		return 0, "", err
 	}
-	cursor := r.WithReadAhead(t.readAhead(scanBytes / 2)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To})
+	cursor := r.WithReadAhead(l.readAhead(scanBytes / 2)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To})
 	defer cursor.Close()
 	for last := []byte(nil); ; {
 		piece, err := cursor.Next()
 		if piece == nil {
 			return points, "", blameBucket(err)
 		}
+		l.job.Yield()
 		meter, count := weigh(piece)
 		if points >= limit && string(meter) != string(last) {
 			return points, string(meter), nil
@@ -55,12 +56,12 @@ func weigh(piece any) (meter []byte, points int64) {
 }
 
 // count reads back some meters of all the segment's files, as readBack does, and checks that they agree.
-func (t *Tier) count(s segment, start string, limit int64) (points int64, stop string, err error) {
-	points, stop, err = readBack[point.Summaries](t, s, point.KeyRange{Start: start}, limit)
+func (l *labour) count(s segment, start string, limit int64) (points int64, stop string, err error) {
+	points, stop, err = readBack[point.Summaries](l, s, point.KeyRange{Start: start}, limit)
 	if err != nil || s.RawBytes == 0 {
 		return points, stop, err
 	}
-	raw, _, err := readBack[point.Series](t, s, point.KeyRange{Start: start, End: stop}, math.MaxInt64)
+	raw, _, err := readBack[point.Series](l, s, point.KeyRange{Start: start, End: stop}, math.MaxInt64)
 	return points, stop, cmp.Or(err, samePoints(s, raw, points))
 }
 
@@ -72,9 +73,14 @@ func samePoints(s segment, found, want int64) error {
 }
 
 // verify reads back a whole segment.
-func (t *Tier) verify(s segment) error {
-	points, _, err := t.count(s, "", math.MaxInt64)
+func (l *labour) verify(s segment) error {
+	points, _, err := l.count(s, "", math.MaxInt64)
 	return cmp.Or(err, samePoints(s, points, s.Points))
+}
+
+// verify reads back a segment that is in doubt.
+func (k *Keeper) verify(s segment) error {
+	return k.labour(k.ages.sweep, func(l *labour) error { return l.verify(s) })
 }
 
 // noteHealth records in the catalog what reading a segment back has shown, so that every later leader knows it.
@@ -94,7 +100,7 @@ func (k *Keeper) recheck() (_ bool, err error) {
 	if now := k.tier.rt.Elapsed(); now >= k.recheckDue && k.catalog.Usage().Damaged > 0 {
 		for _, s := range k.catalog.Segments {
 			if s.Damaged {
-				outcome := k.tier.verify(s)
+				outcome := k.verify(s)
 				err = errors.Join(err, outcome, k.noteHealth(s, outcome))
 			}
 		}
@@ -124,7 +130,12 @@ func (k *Keeper) scrubSome() (bool, error) {
 		i = int(k.tier.rt.Rand() % uint64(len(segments)))
 		at.segment, at.meter = segments[i].Name, ""
 	}
-	points, stop, err := k.tier.count(segments[i], at.meter, scrubPoints)
+	var points int64
+	var stop string
+	err := k.labour(k.ages.sweep, func(l *labour) (err error) {
+		points, stop, err = l.count(segments[i], at.meter, scrubPoints)
+		return err
+	})
 	switch {
 	case !k.editor.Catalog().NamesSegment(at.segment):
 		return false, nil

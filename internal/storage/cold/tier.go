@@ -43,6 +43,7 @@ type Tier struct {
 	uploads *sched.Semaphore
 	wide    *sched.Semaphore
 
+	probe   probe
 	started time.Duration
 	mu      sync.Mutex
 	writers map[uint64]bool // those of its Keepers that have proposed an op

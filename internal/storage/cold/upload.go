@@ -3,8 +3,10 @@ package cold
 import (
 	"errors"
 	"io"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -28,11 +30,11 @@ func (k *Keeper) handOver() (bool, error) {
 		case edit.Segment == nil:
 			return true, k.edit(edit)
 		}
-		return true, k.addSegment(edit, func(s *segment) error {
-			if err := k.uploadHot(s, hot); err != nil || s.Points == 0 {
+		return true, k.addSegment(edit, func(l *labour, s *segment) error {
+			if err := k.uploadHot(l, s, hot); err != nil || s.Points == 0 {
 				return err
 			}
-			return k.tier.verify(*s)
+			return l.verify(*s)
 		})
 	})
 }
@@ -52,14 +54,14 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	return edit, true
 }
 
-func (k *Keeper) uploadHot(s *segment, hot Snapshot) error {
+func (k *Keeper) uploadHot(l *labour, s *segment, hot Snapshot) error {
 	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
-	points := &countedPoints{Cursor: hot.Scan(sel)}
+	points := &countedPoints{Cursor: hot.Scan(sel), job: l.job}
 	summaries := block.Summarize(points, int64(k.settings.ColdBucket))
-	info, err := upload[point.Summaries](k, *s, writeAll(summaries, fields))
+	info, err := upload[point.Summaries](k, l, *s, writeAll(summaries, fields))
 	s.Points, s.Rows, s.SummaryBytes = points.count, info.Rows, info.Size
 	if err == nil && k.settings.KeepRaw {
-		info, err = upload[point.Series](k, *s, writeAll(hot.Scan(sel), fields))
+		info, err = upload[point.Series](k, l, *s, writeAll(hot.Scan(sel), fields))
 		s.RawBytes = info.Size
 	}
 	return err
@@ -67,10 +69,12 @@ func (k *Keeper) uploadHot(s *segment, hot Snapshot) error {
 
 type countedPoints struct {
 	point.Cursor[point.Series]
+	job   *sched.Job
 	count int64
 }
 
 func (c *countedPoints) Next() (*point.Series, error) {
+	c.job.Yield()
 	piece, err := c.Cursor.Next()
 	if piece != nil {
 		c.count += int64(len(piece.Times))
@@ -89,7 +93,7 @@ func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer)
 }
 
 // addSegment commits an intent, lets fill upload and verify the edit's segment, and then proposes the edit.
-func (k *Keeper) addSegment(edit catalog.Edit, fill func(*segment) error) (err error) {
+func (k *Keeper) addSegment(edit catalog.Edit, fill func(*labour, *segment) error) (err error) {
 	if err := k.claim(); err != nil {
 		return err
 	}
@@ -100,8 +104,9 @@ func (k *Keeper) addSegment(edit catalog.Edit, fill func(*segment) error) (err e
 	defer func() { k.uploading = 0 }()
 	s := edit.Segment
 	s.Name = segmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, s.To)
+	err = k.labour(time.Duration(k.ages.widths[0]), func(l *labour) error { return fill(l, s) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
-	if err := errors.Join(fill(s), k.intentStands()); err != nil {
+	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err
 	}
 	if s.Points == 0 {
@@ -130,8 +135,8 @@ func (k *Keeper) beforePut() error {
 }
 
 // upload stores the file that write produces as the segment's file of Ts, unless it has no rows.
-func upload[T block.Piece](k *Keeper, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
-	out := &stripeWriter{bucket: k.tier.bucket, file: fileOf[T](s), proceed: k.beforePut}
+func upload[T block.Piece](k *Keeper, l *labour, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
+	out := &stripeWriter{labour: l, file: fileOf[T](s), proceed: k.beforePut}
 	info, err := write(out)
 	if err != nil || info.Rows == 0 {
 		return info, err

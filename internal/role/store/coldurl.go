@@ -1,0 +1,65 @@
+package store
+
+import (
+	"io"
+	"sync"
+
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+)
+
+// currentBucket is whichever bucket the cluster's cold URL leads to at each call.
+type currentBucket struct {
+	url  func() string
+	open func(url string) (bucket.Bucket, error)
+
+	mu       sync.Mutex
+	openedAt string
+	opened   bucket.Bucket
+}
+
+func (c *currentBucket) current() (bucket.Bucket, error) {
+	url := c.url()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.opened == nil || url != c.openedAt {
+		b, err := c.open(url)
+		if err != nil {
+			return nil, err
+		}
+		c.opened, c.openedAt = b, url
+	}
+	return c.opened, nil
+}
+
+func (c *currentBucket) call(use func(bucket.Bucket) error) error {
+	b, err := c.current()
+	if err != nil {
+		return err
+	}
+	return use(b)
+}
+
+func (c *currentBucket) Put(name string, data io.Reader, size int64) error {
+	return c.call(func(b bucket.Bucket) error { return b.Put(name, data, size) })
+}
+
+func (c *currentBucket) ReadAt(name string, p []byte, offset int64) error {
+	return c.call(func(b bucket.Bucket) error { return b.ReadAt(name, p, offset) })
+}
+
+func (c *currentBucket) Delete(name string) error {
+	return c.call(func(b bucket.Bucket) error { return b.Delete(name) })
+}
+
+func (c *currentBucket) List(prefix string, visit func(name string, size int64) error) error {
+	return c.call(func(b bucket.Bucket) error { return b.List(prefix, visit) })
+}
+
+func (c *currentBucket) Purge(prefix string, chosen func(name string) bool) error {
+	return c.call(func(b bucket.Bucket) error {
+		if versioned, ok := b.(bucket.Versioned); ok {
+			return versioned.Purge(prefix, chosen)
+		}
+		return nil
+	})
+}

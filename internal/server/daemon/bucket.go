@@ -1,0 +1,50 @@
+package daemon
+
+import (
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+)
+
+// foundingTimeout is how long a node that knows of no cluster asks control whether there is one.
+const foundingTimeout = time.Second
+
+// prepareBucket makes sure that a cold URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes
+// one that is no other's, and leaves its mark as soon as it has an id. Any other takes only its own, at a new address.
+func (p *process) prepareBucket(agent *member.Agent, url string) error {
+	objects, err := bucket.OpenS3(url, p.roots())
+	if err != nil {
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	view := agent.View()
+	if view.Formed() && view.Settings.ColdURL != "" && view.Bucket != cluster.BucketUnused {
+		own, err := cold.Holds(objects, view.Cluster)
+		if err == nil && !own {
+			err = rpc.Errorf(rpc.Conflict, "that bucket is not this cluster's; copy all the objects of %s into it first", view.Settings.ColdURL)
+		}
+		return err
+	}
+	if err := objects.Create(); err != nil {
+		return err
+	}
+	occupant, err := cold.Occupant(objects, view.Cluster)
+	if occupant != "" && view.Cluster == "" {
+		// This node may be the last to hear of the cluster that an earlier request has founded.
+		if view, err := agent.Fresh(foundingTimeout); err == nil && view.Cluster == occupant {
+			return nil
+		}
+	}
+	switch {
+	case occupant != "":
+		return rpc.Errorf(rpc.Conflict, "the bucket holds the cluster %s; give another bucket, or add a prefix, as in %s/second",
+			occupant, strings.TrimSuffix(url, "/"))
+	case err != nil || view.Cluster == "":
+		return err
+	}
+	return cold.Mark(objects, view.Cluster)
+}

@@ -1,0 +1,53 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// ProbePeriod is how often a process should call Probe.
+	ProbePeriod = 5 * time.Second
+	// hangsAfter is how long the bucket may take to give one byte.
+	hangsAfter = 4 * time.Second
+)
+
+// ErrHangs says that the cold store takes requests and answers none.
+var ErrHangs = fmt.Errorf("the cold store has given no answer for %v", hangsAfter)
+
+// probe is the state of a Tier's last look at its bucket. A Keeper's own calls cannot tell that, since one that hangs
+// holds the Keeper up for much longer.
+type probe struct {
+	mu      sync.Mutex
+	open    bool
+	askedAt time.Duration
+	failure error
+}
+
+// Probe asks the bucket for one byte, so that Unreachable is current without any traffic. It is for one task.
+func (t *Tier) Probe(clusterID string) {
+	p := &t.probe
+	p.mu.Lock()
+	p.open, p.askedAt = true, t.rt.Elapsed()
+	p.mu.Unlock()
+	_, err := isMarked(t.bucket.Bucket, clusterID)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.open, p.failure = false, err
+}
+
+// Unreachable returns why the last Probe failed, ErrHangs if one is overdue, or nil.
+func (t *Tier) Unreachable() error {
+	p := &t.probe
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.open && t.rt.Elapsed()-p.askedAt > hangsAfter {
+		return ErrHangs
+	}
+	return p.failure
+}
+
+// Hangs reports whether a read would only wait for its timeout.
+func (t *Tier) Hangs() bool { return errors.Is(t.Unreachable(), ErrHangs) }
