@@ -53,7 +53,7 @@ type Answer struct {
 	sel        point.Selector
 	partitions []*timeline.Partition
 	cost       cost
-	lost       []cluster.LostSpan // as the answer began
+	began      *cluster.View
 }
 
 var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}
@@ -78,20 +78,20 @@ func (*LostError) Error() string {
 	return "points of this range are known to be missing; see `wattshed recover --dry-run`"
 }
 
-// losses counts a span that was lost at either end of the reading, since a page may have come before its points returned.
+// losses counts the spans that were lost when the reading began, since a page may have come before their points returned.
+// One that was declared since may be closed again by now, so the answer then fails.
 func (a *Answer) losses() error {
-	if a.reader == nil {
+	if a.began == nil {
 		return nil
 	}
-	for _, span := range a.reader.View().Lost(a.sel) {
-		if !slices.Contains(a.lost, span) {
-			a.lost = append(a.lost, span)
-		}
+	view := a.reader.View()
+	if slices.ContainsFunc(a.partitions, func(p *timeline.Partition) bool { return view.ReckonedAt(p.Group) != a.began.ReckonedAt(p.Group) }) {
+		return rpc.Errorf(rpc.Unavailable, "a group was found to lack points while it was being read; ask again")
 	}
-	if len(a.lost) == 0 {
-		return nil
+	if lost := a.began.Lost(a.sel); len(lost) > 0 {
+		return &LostError{lost}
 	}
-	return &LostError{a.lost}
+	return nil
 }
 
 // End returns where the summary that begins at start ends.

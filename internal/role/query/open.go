@@ -137,7 +137,7 @@ func (a *Answer) start(req request, g Grouping, wanted int) ([]*stream, error) {
 		return nil, rpc.Errorf(rpc.Unavailable, "this router cannot confirm the layout for the end of the range: %v", err)
 	}
 	a.line, a.sel, a.partitions = view.Timeline, req.sel, view.Timeline.Touching(req.sel)
-	a.lost = view.Lost(req.sel)
+	a.began = view
 	groups := groupsOf(a.partitions)
 	if len(groups) == 0 {
 		return nil, nil
