@@ -67,6 +67,7 @@ type Host struct {
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
 	aside     atomic.Pointer[[]*Copy]
+	moved     atomic.Pointer[[]cluster.Node] // see Relocate
 	copyKept  sched.Signal
 	restoring atomic.Uint64 // while a copy is restored, the first segment of its new entries
 	draining  atomic.Bool

@@ -178,7 +178,7 @@ func (h *Host) addressOf(group timeline.GroupID, replica uint64) string {
 	if view := h.view.Load(); int(group) < len(view.Groups) {
 		for _, m := range view.Groups[group].Members {
 			if m.Replica == replica {
-				return view.Node(m.Node).Addr
+				return h.addressOfNode(view.Node(m.Node))
 			}
 		}
 	}
@@ -186,6 +186,21 @@ func (h *Host) addressOf(group timeline.GroupID, replica uint64) string {
 	defer h.learnedMu.Unlock()
 	return h.learned[replica]
 }
+
+func (h *Host) addressOfNode(n *cluster.Node) string {
+	if moved := h.moved.Load(); moved != nil {
+		for _, m := range *moved {
+			if m.Name == n.Name && m.Revision == n.Revision {
+				return m.Addr
+			}
+		}
+	}
+	return n.Addr
+}
+
+// Relocate corrects the addresses in some nodes' records, each until the view has a newer one. Control's members
+// need that to elect the leader who would record their moves.
+func (h *Host) Relocate(nodes []cluster.Node) { h.moved.Store(&nodes) }
 
 // learnAddress lets a replica with an old view answer a member that it has not heard of.
 func (h *Host) learnAddress(group timeline.GroupID, replica uint64, addr string) {

@@ -10,7 +10,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A group that has lost its majority is rebuilt from its best copy. While a member is missing, that takes an
@@ -47,48 +46,6 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 		return nil
 	})
 	return plan, err
-}
-
-// watchControl rebuilds control once most of its members have set their replicas aside, if every node answers.
-func (s *Service) watchControl() {
-	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
-		if r := s.host.Replica(cluster.ControlGroup); r != nil && r.Report().CaughtUp {
-			patience = sched.After(s.rt, electionPatience)
-		}
-		if patience.Left() > 0 || !s.controlIsStranded() {
-			continue
-		}
-		patience = sched.After(s.rt, electionPatience)
-		if loss, err := s.recoverControl(false); err != nil || len(loss.Missing) > 0 {
-			continue
-		}
-		if _, err := s.recoverControl(true); err != nil {
-			s.log.Error("cannot rebuild the control group", "error", err)
-		}
-	}
-}
-
-// controlIsStranded asks the members only on the first of them, which is the one that would rebuild the group.
-func (s *Service) controlIsStranded() bool {
-	view := s.agent.View()
-	if !view.Formed() {
-		return false
-	}
-	members := view.Groups[cluster.ControlGroup].Members
-	if slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Node < s.host.Name }) {
-		return false
-	}
-	founders, _ := s.founders()
-	aside := 0
-	for _, m := range members {
-		switch {
-		case slices.ContainsFunc(founders, func(f founder) bool { return slices.Contains(f.Aside, m.Replica) }):
-			aside++
-		case !slices.ContainsFunc(founders, func(f founder) bool { return f.Running == m.Replica }):
-			return false
-		}
-	}
-	return 2*aside >= len(members)
 }
 
 // recoverGroups describes every data group that has lost its majority, and drafts the recovery of the chosen.

@@ -1,0 +1,63 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// watchControl looks for the other members at the addresses in --control, whenever control stays without a leader.
+// They may have moved, or most of them may have set their replicas aside.
+func (s *Service) watchControl() {
+	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {
+		view := s.agent.View()
+		if r := s.host.Replica(cluster.ControlGroup); !view.Formed() || r != nil && r.Report().CaughtUp {
+			patience = sched.After(s.rt, electionPatience)
+		}
+		if patience.Left() > 0 {
+			continue
+		}
+		founders, _ := s.founders()
+		s.host.Relocate(movedNodes(view, founders))
+		if len(founders) > 0 && founders[0].Name == s.host.Name && stranded(view.Groups[cluster.ControlGroup], founders) {
+			s.rebuildControl()
+			patience = sched.After(s.rt, electionPatience)
+		}
+	}
+}
+
+// movedNodes returns the records of the founders that have their disks at other addresses, with those addresses.
+func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {
+	for _, f := range founders {
+		if n := view.Node(f.Name); n != nil && n.Disk == f.Disk && n.Addr != f.Addr {
+			moved = append(moved, cluster.Node{Identity: f.Identity, Revision: n.Revision})
+		}
+	}
+	return moved
+}
+
+// stranded reports whether every member of control is there, and at least half have set their replicas aside.
+func stranded(g cluster.Group, founders []founder) bool {
+	aside := 0
+	for _, m := range g.Members {
+		switch {
+		case slices.ContainsFunc(founders, func(f founder) bool { return slices.Contains(f.Aside, m.Replica) }):
+			aside++
+		case !slices.ContainsFunc(founders, func(f founder) bool { return f.Running == m.Replica }):
+			return false
+		}
+	}
+	return 2*aside >= len(g.Members)
+}
+
+// rebuildControl does an operator's recovery, unless a node that could hold a newer scheme does not answer.
+func (s *Service) rebuildControl() {
+	loss, err := s.recoverControl(false)
+	if err == nil && len(loss.Missing) == 0 {
+		_, err = s.recoverControl(true)
+	}
+	if err != nil {
+		s.log.Error("cannot rebuild the control group", "error", err)
+	}
+}
