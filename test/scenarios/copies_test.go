@@ -116,7 +116,7 @@ func (r *rig) snapshot(names ...string) (restore func()) {
 	}
 }
 
-// zeroInLog zeroes the first block of a batch that holds a text, and that as many such follow as skip says.
+// zeroInLog zeroes the first block of a batch near the end of a log, of those that hold a text. It leaves the last skip.
 func (r *rig) zeroInLog(name, text string, skip int) {
 	const block = 4096
 	segments, _ := filepath.Glob(filepath.Join(r.Process(name).Dir(), "wal", "*.log"))
@@ -183,7 +183,7 @@ func TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds(t *testing.T) {
 	r.writeFor(r.api, time.Second)
 	r.kill("s1", "s2", "s3")
 	for i, name := range []string{"s1", "s2", "s3"} {
-		r.zeroInLog(name, "a/1", 3+5*i)
+		r.zeroInLog(name, "hard/1", 3+5*i)
 	}
 	r.restart("s1", "s2", "s3")
 	_, lost := r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing == 0 })
@@ -200,7 +200,7 @@ func TestDamageToTheOnlyLogCostsThePointsInItAndEveryReaderIsTold(t *testing.T) 
 	began := time.Now()
 	r.writeFor(r.api, time.Second)
 	r.kill("s1")
-	r.zeroInLog("s1", "a/1", 5)
+	r.zeroInLog("s1", "hard/1", 5)
 	r.restart("s1")
 	missing, lost := r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing > 0 })
 	if missing > len(spread(began)) {
@@ -346,6 +346,19 @@ func TestAnEmptyTwinCannotTakeTheNameOfAStoreThatIsAway(t *testing.T) {
 	r.restart("s1")
 	r.awaitStates("up", "s1")
 	r.checkReadings()
+}
+
+func TestAClusterWhoseNodesAllHaveNewAddressesFormsAgain(t *testing.T) {
+	r := start(t, local.Config{}, "--lead=1s")
+	r.write(spread(time.Now()))
+	r.Close()
+	file := filepath.Join(r.config.Dir, "cluster.json")
+	plan, err := os.ReadFile(file)
+	r.must(err)
+	r.must(os.WriteFile(file, bytes.ReplaceAll(plan, []byte(`"Listen": "127.0.0.1:`), []byte(`"Listen": "127.0.0.2:`)), 0o600))
+	r.resume()
+	r.write(spread(time.Now()))
+	r.audit()
 }
 
 func port(address string) string { return address[strings.LastIndex(address, ":")+1:] }

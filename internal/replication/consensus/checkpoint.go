@@ -174,12 +174,27 @@ func (r *Replica) discardStrays(cp checkpoint) error {
 	return err
 }
 
+// requireFiles fails unless all the files of a checkpoint are there. Others in the folder may hold the only copy of
+// the points of one that is not.
+func (r *Replica) requireFiles(cp checkpoint) error {
+	names, err := r.host.FS.List(r.dir)
+	for _, name := range cp.Files {
+		if _, found := slices.BinarySearch(names, name); !found && err == nil {
+			return &disk.CorruptError{Path: path.Join(r.dir, name), Reason: "the file is missing"}
+		}
+	}
+	return err
+}
+
 // openMachine opens the machine from the checkpoint's files, and discards all others.
 func (r *Replica) openMachine() error {
 	var note replicaNote
 	r.locked(func() { note = r.note })
-	r.saveList(note)
 	cp := note.Checkpoint
+	if err := r.requireFiles(cp); err != nil {
+		return err
+	}
+	r.saveList(note)
 	err := r.discardStrays(cp)
 	var state bytes.Buffer
 	if err == nil && cp.State != "" {

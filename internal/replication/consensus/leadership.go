@@ -69,14 +69,10 @@ func (r *Replica) claim(group *cluster.Group) {
 	}
 }
 
-// readyToLead reports whether taking the lead would keep no write waiting: the machine is warm, it has applied all
-// that was committed a tick ago, and no other replica of the node is catching up.
+// readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was
+// committed a tick ago, and no other replica of the node is catching up.
 func (r *Replica) readyToLead() bool {
-	if r.standing() != current || !r.caughtUp() || r.applied < r.commitAgo(1) || r.host.replays.Load() > 0 {
-		return false
-	}
-	warming, ok := r.machine.(interface{ Warm() bool })
-	return !ok || warming.Warm()
+	return r.standing() == current && r.caughtUp() && r.applied >= r.commitAgo(1) && r.host.replays.Load() == 0
 }
 
 func (r *Replica) lead(group *cluster.Group) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"path"
 	"testing"
 	"time"
 
@@ -13,24 +14,31 @@ type slowReader struct {
 	sched.Runtime
 	disk.FS
 	perByte, spent time.Duration
+	failure        error // of every read of the log
 }
 
 func (s *slowReader) Elapsed() time.Duration { return s.Runtime.Elapsed() + s.spent }
 
-func (s *slowReader) Open(name string) (disk.File, error) { return s.slow(s.FS.Open(name)) }
+func (s *slowReader) Open(name string) (disk.File, error) {
+	file, err := s.FS.Open(name)
+	return slowFile{file, name, s}, err
+}
 
-func (s *slowReader) Create(name string) (disk.File, error) { return s.slow(s.FS.Create(name)) }
-
-func (s *slowReader) slow(file disk.File, err error) (disk.File, error) {
-	return slowFile{file, s}, err
+func (s *slowReader) Create(name string) (disk.File, error) {
+	file, err := s.FS.Create(name)
+	return slowFile{file, name, s}, err
 }
 
 type slowFile struct {
 	disk.File
+	name   string
 	reader *slowReader
 }
 
 func (f slowFile) ReadAt(p []byte, offset int64) (int, error) {
+	if f.reader.failure != nil && path.Dir(f.name) == logDir {
+		return 0, f.reader.failure
+	}
 	f.reader.spent += time.Duration(len(p)) * f.reader.perByte
 	return f.File.ReadAt(p, offset)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
@@ -152,6 +153,10 @@ func (h *Host) recoverLog() (err error) {
 		r, err := h.newReplica(stored, hard, streams[stored.Stream])
 		if n.err != nil {
 			break
+		}
+		// A list is written only after its note, so the log has lost more than a torn write.
+		if listed, ok := h.readList(stored.Group); ok && listed.ID == stored.ID && listed.Checkpoint.Index > stored.Checkpoint.Index {
+			err = &disk.CorruptError{Path: logDir, Reason: fmt.Sprintf("the last checkpoint of group %d is missing", stored.Group)}
 		}
 		if err != nil {
 			h.wal.Close()

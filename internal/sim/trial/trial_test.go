@@ -71,6 +71,10 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t := &trial{site: newSite(w, log), counts: result.Counts, crowded: seed >= firstCrowdedSeed}
 		t.restful = seed >= firstRestfulSeed && !t.crowded
 		defer func() { result.Fingerprint = w.Fingerprint() }()
+		if seed >= firstRuinousSeed {
+			t.runRuin(seed)
+			return
+		}
 		t.build()
 		t.configure()
 		t.storm()

@@ -1,0 +1,162 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// restart boots a node again on the view that it had, after a change to its disk.
+func (g *trio) restart(i int, change func(*sim.Disk)) {
+	name, view := g.hosts[i].Name, g.hosts[i].view.Load()
+	g.processes[i].Kill()
+	change(g.machines[i].Disk)
+	g.processes[i] = g.machines[i].Boot()
+	g.processes[i].Go(func() { g.start(i, name, view) })
+	g.w.Sleep(clearTimeout + time.Second)
+}
+
+// follow gives a node a newer view, with a change to the group.
+func (g *trio) follow(i int, change func(*cluster.Group)) {
+	view := *g.hosts[i].view.Load()
+	view.Revision, view.Groups = view.Revision+1, slices.Clone(view.Groups)
+	change(&view.Groups[1])
+	g.processes[i].Go(func() { g.hosts[i].Follow(&view) })
+	g.w.Sleep(5 * time.Second)
+}
+
+func (g *trio) files(i int, prefix string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.machines[i].Disk.Files())), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+}
+
+func TestOnlyAReadErrorThatLastsSetsAReplicaAside(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		for _, length := range []time.Duration{readErrorPatience / 2, 2 * readErrorPatience} {
+			g.write(80 * time.Second)
+			// The spare has to read back what it logged at rest.
+			spare := g.replica(2)
+			spare.locked(func() { spare.log.evict(spare.committed, 0) })
+			g.readers[2].failure = syscall.EIO
+			g.processes[2].Go(func() { _, _ = spare.Read(time.Second) })
+			g.w.Sleep(length)
+			g.readers[2].failure = nil
+			g.w.Sleep(time.Second)
+			if lasting := length > readErrorPatience; lasting != (len(g.hosts[2].Aside()) == 1) || !lasting && g.read(2) != g.acked {
+				t.Errorf("after errors for %v, these are set aside: %+v", length, g.hosts[2].Aside())
+			}
+		}
+		// The view still names it, and it has no memory of its votes.
+		g.restart(2, func(*sim.Disk) {})
+		g.follow(2, func(*cluster.Group) {})
+		if g.replica(2) != nil || len(g.hosts[2].Aside()) != 1 {
+			t.Error("the replica started again, or its copy went")
+		}
+	})
+}
+
+func TestAReplicaThatIsNoLongerNamedGoesOnlyOnItsLeadersWord(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(70 * time.Second)
+		state := g.replica(2).note.Checkpoint.State
+		mendA, mendB := g.w.Cut("c", "a"), g.w.Cut("c", "b")
+		g.follow(2, func(group *cluster.Group) { group.Members = group.Members[:2] })
+		g.restart(2, func(*sim.Disk) {})
+		g.w.Sleep(time.Minute)
+		kept := strings.Join(g.files(2, asideDir), " ")
+		if g.replica(2) != nil || !strings.Contains(kept, state) || !strings.Contains(kept, ".log") {
+			t.Errorf("it keeps only %s", kept)
+		}
+		mendA()
+		mendB()
+		view := *g.hosts[2].view.Load()
+		view.Settings.Replicas = 2
+		g.hosts[2].view.Store(&view)
+		if g.w.Sleep(5 * time.Second); len(g.files(2, asideDir))+len(g.files(2, groupsDir)) > 0 {
+			t.Errorf("it still keeps %v", g.files(2, ""))
+		}
+	})
+}
+
+func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(70 * time.Second)
+		// Only the log goes back, and no witness can say so.
+		if err := g.hosts[1].linkFiles(logDir, "old"); err != nil {
+			t.Fatal(err)
+		}
+		g.write(70 * time.Second)
+		state := g.replica(1).note.Checkpoint.State
+		g.processes[0].Kill()
+		g.processes[2].Kill()
+		g.restart(1, func(*sim.Disk) {
+			p := g.machines[1].Boot()
+			_ = p.FS().RemoveAll(logDir)
+			_ = p.FS().Rename("old", logDir)
+			p.Kill()
+		})
+		if kept := strings.Join(g.files(1, asideDir), " "); g.replica(1) != nil || !strings.Contains(kept, state) {
+			t.Errorf("it runs on the old log, or keeps only %s", kept)
+		}
+	})
+}
+
+func TestNoFileIsDiscardedWhileTheCheckpointLacksOne(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(70 * time.Second)
+		state := "groups/1/" + g.replica(1).note.Checkpoint.State
+		if err := g.hosts[1].FS.Rename(state, "groups/1/older.1"); err != nil {
+			t.Fatal(err)
+		}
+		g.follow(1, func(group *cluster.Group) {
+			group.Members = []cluster.Member{{Replica: 9, Inherits: 2, Node: "b", Disk: g.hosts[1].Disk()}}
+		})
+		if g.replica(1).ID != 9 || !slices.Contains(g.files(1, groupsDir), "groups/1/older.1") {
+			t.Errorf("replica %d keeps only %v", g.replica(1).ID, g.files(1, groupsDir))
+		}
+	})
+}
+
+func TestALogThatTakesNoWriteIsReportedUntilItDoes(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		for _, full := range []bool{true, false} {
+			g.machines[1].Disk.Full = full
+			g.write(2 * stuckAfter)
+			if problems := g.hosts[1].Problems(); (len(problems) == 1) != full || g.replica(1).Report().CaughtUp == full {
+				t.Errorf("with a full disk (%v), it reports %v and %+v", full, problems, g.replica(1).Report())
+			}
+		}
+	})
+}
+
+func TestLineagesShowWhereHistoriesPart(t *testing.T) {
+	own := lineage{{ID: 10, Term: 2, First: 2}, {ID: 11, Term: 3, First: 50, Floor: 7}}
+	for name, c := range map[string]struct {
+		other   lineage
+		common  uint64
+		clashes bool
+	}{
+		"the same":              {own, 100, false},
+		"it goes on":            {append(slices.Clone(own), reign{ID: 12, Term: 4, First: 80}), 79, false},
+		"it missed an election": {own[:1], 49, false},
+		"a term recurs":         {lineage{own[0], {ID: 13, Term: 3, First: 30}}, 29, true},
+		"it was made again":     {lineage{{ID: 14, Term: 2, First: 2}}, 1, true},
+		"it no longer knows":    {lineage{{ID: forgotten}, {ID: 15, Term: 90, First: 900}}, 100, false},
+	} {
+		if common, clashes := own.common(c.other, 100), own.clashes(c.other); common != c.common || clashes != c.clashes {
+			t.Errorf("%s: they agree up to %d, and clash: %v", name, common, clashes)
+		}
+	}
+	var long lineage
+	for i := range uint64(3 * reignsKept) {
+		long = long.put(2+i, slot{term: 2 + i, kind: entryReign, data: []byte{byte(2 + i), 1, 0, 0, 0, 0, 0, 0}})
+	}
+	if len(long) != reignsKept || !long.allows(cluster.Stamp{Reign: 5, Index: 3}) || long.allows(cluster.Stamp{Reign: 5, Index: 3 * reignsKept}) {
+		t.Errorf("a long lineage keeps %d reigns: %v", len(long), long)
+	}
+}

@@ -1,0 +1,402 @@
+package trial
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// A ruinous trial takes most of a group's disks at once, which no ordinary trial does. Points may then be lost. Each
+// that some copy still holds has to come back, and each other has to be declared until an operator accepts the loss.
+
+const (
+	firstRuinousSeed = 3_000_000_001
+	ruinousSeeds     = 30
+	// salvageWindow is a late window that outlasts a trial, so that salvage can add every point.
+	salvageWindow = 10 * time.Minute
+	// checkpointLimit is longer than a point waits for a checkpoint.
+	checkpointLimit = 70 * time.Second
+)
+
+// ruin is one ruinous trial.
+type ruin struct {
+	*trial
+	stores []*host
+	// writer is the router that takes the points. The other is only a way to reach control.
+	writer, console *host
+	// keptBefore is the time before which every acknowledged point is still in some copy. If that is all of them and
+	// the copies can prove it, the cluster must heal with no operator.
+	keptBefore time.Duration
+	heals      bool
+	// blind is set while no one who could be asked can know of the loss.
+	blind bool
+}
+
+var ruins = []struct {
+	name   string
+	strike func(*ruin)
+}{
+	{"every log damaged", (*ruin).damageLogs},
+	{"every log lost", (*ruin).loseLogs},
+	{"every disk rolled back", (*ruin).rollBackAll},
+	{"forked history", (*ruin).fork},
+	{"group given up while cut off", (*ruin).abandon},
+}
+
+func TestNoLastCopyIsDestroyed(t *testing.T) {
+	requirePromises(t, firstRuinousSeed-1+*firstSeed, ruinousSeeds**seedCount/defaultSeeds)
+}
+
+func (t *trial) runRuin(seed uint64) {
+	r, kind := &ruin{trial: t, keptBefore: never}, ruins[seed%uint64(len(ruins))]
+	t.counts["ruin: "+kind.name]++
+	r.form(kind.name == "group given up while cut off")
+	t.Go(r.keepWriting)
+	t.Go(r.keepSurveying)
+	t.Sleep(t.Between(time.Second, pick(t.World, 10*time.Second, checkpointLimit)))
+	t.log.Warn("RUIN", "kind", kind.name)
+	kind.strike(r)
+	if t.Chance(0.5) {
+		r.cutPowerAtEvents()
+	}
+	t.log.Warn("FAULTS ARE OVER")
+	r.settle()
+}
+
+// form makes a cluster of three stores, so that each is in every group. A wide one has three more to rebuild on.
+func (r *ruin) form(wide bool) {
+	roles := []cluster.Role{cluster.Store}
+	if !wide && r.Chance(0.5) {
+		roles = append(roles, cluster.Control)
+	}
+	for range 3 {
+		r.stores = append(r.stores, r.addHost("", roles...))
+	}
+	if len(roles) == 1 {
+		r.addHost("", cluster.Control)
+	}
+	for _, h := range r.with(cluster.Control) {
+		r.control = append(r.control, h.Name)
+	}
+	r.writer, r.console = r.addHost("", cluster.Router), r.addHost("", cluster.Router)
+	// Terms recur once a majority has forgotten them.
+	r.onEvent, r.Preemption = func(*host) { clear(r.elected) }, pick(r.World, 0, 0.01, 0.2)
+	r.settings = cluster.DefaultSettings()
+	r.settings.Autopilot, r.settings.LateWindow = false, pick(r.World, salvageWindow, salvageWindow, 6*time.Second)
+	r.meters, r.ledger = []string{"a", "b", "k", "m", "x", "z"}, newLedger(time.Second)
+	r.site.form(r.settings, []string{"b", "m"}, formLimit)
+	r.await("becoming whole", formLimit, r.whole)
+	for i := 0; wide && i < 3; i++ {
+		r.addHost("", cluster.Store)
+	}
+}
+
+func (r *ruin) keepWriting() {
+	for ; !r.quiet; r.Sleep(r.Between(0, 300*time.Millisecond)) {
+		var lines []line
+		for range 1 + r.Random.IntN(4) {
+			late := r.Between(0, pick(r.World, time.Millisecond, 4*time.Second))
+			if e := r.newPoint(pick(r.World, r.meters...), r.Now()-int64(late)); e != nil {
+				lines = append(lines, line{entry: e})
+			}
+		}
+		h := r.writer
+		h.spawn(func() { _ = r.write(h, lines) })
+	}
+}
+
+func (r *ruin) keepSurveying() {
+	for ; !r.quiet; r.Sleep(r.Between(0, 2*time.Second)) {
+		if !r.blind {
+			r.writer.spawn(func() { _, _, _ = r.survey() })
+		}
+	}
+}
+
+// survey reads everything. A point that is missing fails the run unless its span is declared, or the cluster is blind.
+func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
+	tally, blind := r.ledger.newTally(r), r.blind
+	answer, err := r.writer.reader.Readings(context.Background(), query.Query{Selector: everything(), Timeout: readTimeout})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer answer.Close()
+	err = r.readRows(r.writer, answer, tally, false)
+	if declared, ok := errors.AsType[*query.LostError](err); ok {
+		lost = declared.Spans
+	} else if err != nil {
+		return nil, nil, err
+	}
+	r.check(r.writer.Name, tally.finish(func(*entry) bool { return true }, func(e *entry) bool {
+		missing = append(missing, e)
+		return !blind && !r.blind && !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool {
+			return within(s.Keys, e.meter) && e.time >= s.From && e.time < s.Until
+		})
+	}))
+	return missing, lost, nil
+}
+
+// forgetEchoes restarts the writer, so that the disks alone have to show the loss.
+func (r *ruin) forgetEchoes() {
+	r.blind = true
+	r.writer.process.Kill()
+}
+
+// whileOff cuts the power of all the stores, changes their disks, and starts them at different moments.
+func (r *ruin) whileOff(change func(i int, d *sim.Disk)) {
+	for _, h := range r.stores {
+		r.takeDown(h, true)
+	}
+	for i, h := range r.stores {
+		change(i, h.machine.Disk)
+	}
+	for _, h := range r.stores {
+		r.Sleep(r.Between(0, pick(r.World, 0, time.Second, 6*time.Second)))
+		h.keptDown--
+	}
+}
+
+func logFiles(d *sim.Disk) map[string]int {
+	sizes := d.Files()
+	maps.DeleteFunc(sizes, func(name string, size int) bool { return !strings.HasPrefix(name, "wal/") || size == 0 })
+	return sizes
+}
+
+// garble leaves no record whole in a part of a file.
+func garble(d *sim.Disk, file string, from, to int) {
+	for offset := from; offset < min(to, d.Files()[file]); offset += 16 {
+		d.FlipBit(file, offset)
+	}
+}
+
+// damageLogs garbles a few batches of each log, which were written at different times.
+func (r *ruin) damageLogs() {
+	files, offsets := make([]string, len(r.stores)), make([]int, len(r.stores))
+	for i, h := range r.stores {
+		sizes := logFiles(h.machine.Disk)
+		files[i] = slices.Max(slices.Collect(maps.Keys(sizes)))
+		offsets[i] = sizes[files[i]]
+		r.Sleep(r.Between(3*time.Second, 4*time.Second))
+	}
+	r.whileOff(func(i int, d *sim.Disk) { garble(d, files[i], offsets[i], offsets[i]+4*disk.BlockBytes) })
+}
+
+func (r *ruin) loseLogs() {
+	r.Sleep(checkpointLimit)
+	r.keptBefore = r.Elapsed() - checkpointLimit
+	if r.Chance(0.5) {
+		r.forgetEchoes()
+	}
+	r.whileOff(func(_ int, d *sim.Disk) {
+		sizes := logFiles(d)
+		for _, name := range slices.Sorted(maps.Keys(sizes)) {
+			garble(d, name, 0, sizes[name])
+		}
+	})
+}
+
+// rollBackAll restores images that were taken together, or a moment apart.
+func (r *ruin) rollBackAll() {
+	r.keptBefore = r.Elapsed()
+	var images []sim.Image
+	for _, h := range r.stores {
+		images = append(images, h.machine.Disk.Copy())
+		r.Sleep(pick(r.World, 0, 0, 1500*time.Millisecond))
+	}
+	r.Sleep(r.Between(2*time.Second, 10*time.Second))
+	if !r.stores[0].Has(cluster.Control) && r.Chance(0.5) {
+		r.forgetEchoes()
+	}
+	r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
+}
+
+// fork lets an old copy and a member that was away go on together, while the one that holds everything reboots.
+func (r *ruin) fork() {
+	order := r.Random.Perm(3)
+	old, whole, away := r.stores[order[0]], r.stores[order[1]], r.stores[order[2]]
+	r.takeDown(away, true)
+	r.Sleep(r.Between(0, 3*time.Second))
+	image := old.machine.Disk.Copy()
+	r.Sleep(r.Between(2*time.Second, 6*time.Second))
+	if r.Chance(0.5) {
+		r.forgetEchoes()
+	}
+	// Control would tell the old copy what it is.
+	mend := r.isolate(r.where(func(h *host) bool { return h.Has(cluster.Control) && !h.Has(cluster.Store) }))
+	r.takeDown(whole, true)
+	r.takeDown(old, true)
+	old.machine.Disk.Restore(image)
+	old.keptDown--
+	away.keptDown--
+	r.Sleep(r.Between(0, 20*time.Second))
+	whole.keptDown--
+	r.Sleep(r.Between(0, 3*time.Second))
+	mend()
+	r.heals = true
+}
+
+// abandon has an operator give up on stores that go on serving the writer, on the other side of a cut.
+func (r *ruin) abandon() {
+	r.await("becoming whole", recoveryLimit, r.whole)
+	side := append(slices.Clone(r.stores), r.writer)
+	mend := r.cutWhere(func(from, to *host) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
+	r.blind = true
+	r.Sleep(witnessTime)
+	r.await("recovering", recoveryLimit, r.recoverAll)
+	r.Sleep(r.Between(0, 20*time.Second))
+	mend()
+	r.heals = true
+}
+
+func (r *ruin) recover(request cluster.RecoverRequest) (plan cluster.Recovery, err error) {
+	err = r.ask(r.console, func() (err error) {
+		plan, err = r.console.node.Agent.Recover(request)
+		return err
+	})
+	return plan, err
+}
+
+// recoverAll rebuilds whatever has no majority.
+func (r *ruin) recoverAll() error {
+	var request cluster.RecoverRequest
+	plan, err := r.recover(request)
+	for _, loss := range plan.Losses {
+		request.Groups = append(request.Groups, loss.Group)
+	}
+	if len(request.Groups) > 0 {
+		r.log.Warn("FAULT recovering", "groups", request.Groups)
+		_, err = r.recover(request)
+	}
+	return err
+}
+
+// cutPowerAtEvents strikes stores just as they set a replica aside, restore one, or do anything else of note.
+func (r *ruin) cutPowerAtEvents() {
+	left := 1 + r.Random.IntN(3)
+	r.onEvent = func(h *host) {
+		clear(r.elected)
+		if left == 0 || !h.Has(cluster.Store) || !r.Chance(0.1) {
+			return
+		}
+		left--
+		r.Go(func() {
+			r.Sleep(r.Between(0, 10*time.Millisecond))
+			r.log.Warn("FAULT", "kind", "power cut", "host", h.Name)
+			h.machine.CutPower()
+		})
+	}
+	r.Sleep(15 * time.Second)
+	left = 0
+}
+
+// settle requires the cluster to serve what its copies hold, to declare the rest, and then to let the copies go.
+func (r *ruin) settle() {
+	r.awaitWhole()
+	r.Sleep(2 * witnessTime)
+	r.quiet, r.blind = true, false
+	r.await("taking writes", recoveryLimit, r.writeEverywhere)
+	salvageable := r.settings.LateWindow == salvageWindow
+	var missing []*entry
+	r.await("serving what the copies hold", recoveryLimit, func() error {
+		return r.ask(r.writer, func() (err error) {
+			var lost []cluster.LostSpan
+			missing, lost, err = r.survey()
+			kept := slices.IndexFunc(missing, func(e *entry) bool { return e.stored < r.keptBefore })
+			switch {
+			case kept >= 0 && (salvageable || r.keptBefore != never):
+				return fmt.Errorf("%v is in a copy, and is not served", missing[kept].identity)
+			case len(lost) > 0 && salvageable && r.heals:
+				return fmt.Errorf("%d spans are declared lost, though the copies prove that nothing is", len(lost))
+			}
+			return err
+		})
+	})
+	r.counts["points lost and declared"] += len(missing)
+	for _, e := range missing {
+		e.stored = never
+	}
+	r.await("letting the copies go", recoveryLimit, func() error {
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		return errors.Join(err, r.nothingAside(), r.whole())
+	})
+	r.await("reading everything", recoveryLimit, func() error {
+		return r.ask(r.writer, func() error { return r.read(r.writer, everything(), false) })
+	})
+}
+
+// awaitWhole calls an operator only where a log is lost before its replica has any checkpoint to show.
+func (r *ruin) awaitWhole() {
+	patience := sched.After(r, recoveryLimit/2)
+	r.await("becoming whole", 2*recoveryLimit, func() error {
+		err := r.whole()
+		if err != nil && patience.Left() <= 0 && r.counts["ruin: every log lost"] > 0 {
+			return errors.Join(err, r.recoverAll())
+		}
+		return err
+	})
+}
+
+func (r *ruin) nothingAside() error {
+	for _, h := range r.hosts {
+		for _, name := range slices.Sorted(maps.Keys(h.machine.Disk.Files())) {
+			if strings.HasPrefix(name, "aside/") {
+				return fmt.Errorf("%s still has %s", h.Name, name)
+			}
+		}
+	}
+	return nil
+}
+
+// ruinousBugs each break one of the rules that keep a last copy.
+var ruinousBugs = map[string][]edit{
+	"follow a leader of another history": {
+		{"replication/consensus/lineage.go", "case leader.following == r.lineage.newest().ID:", "case true:"},
+	},
+	"take a longer log for the same history": {
+		{"replication/consensus/release.go", " && a.Lineage.allows(s) }", " }"},
+	},
+	"release a copy before salvage": {
+		{"replication/consensus/release.go", "held := a.holds(claim) ||", "held := true ||"},
+	},
+	"delete a replica that the view no longer names": {
+		{"replication/consensus/roster.go", "needed[i] = !h.superfluous(replicas[i], view)", "needed[i] = false"},
+	},
+	"delete the replicas of an old disk": {
+		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
+	},
+	"keep the list of files only in the log": {
+		{"replication/consensus/checkpoint.go", "if r.listed == note.Checkpoint.Index ||", "if true ||"},
+	},
+	"a log with holes passes for the whole": {
+		{"replication/consensus/remains.go", "if w.lost == 0 {", "if false {"},
+	},
+	"ignore what routers echo": {
+		{"replication/consensus/echo.go", "if echo.Index == 0 ||", "if true ||"},
+	},
+	"rebuild from a doubtful copy and declare nothing": {
+		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
+	},
+	"salvage forgets the points that were too old": {
+		{"role/store/salvage.go", "if !point.Outcome(outcome).Accepted() {", "if outcome == 0xff {"},
+	},
+}
+
+func TestPlantedRuinsStillFitTheSourcesAndAreCaught(t *testing.T) {
+	for _, e := range slices.Concat(slices.Collect(maps.Values(ruinousBugs))...) {
+		e.apply(t)
+	}
+	if *plant {
+		requireCaught(t, ruinousBugs, firstRuinousSeed-1+*firstSeed)
+	}
+}
