@@ -58,6 +58,9 @@ type Group struct {
 	Leader   string   // the node that should lead when it can
 	Live     bool     // the group has committed an entry, so a scheme may name it
 
+	// Origin is set in a group that was restored from a bucket.
+	Origin *Origin `json:",omitempty"`
+
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
 	Gaps      []Gap `json:",omitempty"`

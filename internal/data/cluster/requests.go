@@ -12,6 +12,8 @@ type InitRequest struct {
 	Stores   int      `json:"stores"` // how many stores to wait for
 	// Cuts are the ids at which scheme 1 is cut, sorted and distinct.
 	Cuts []string `json:"cuts"`
+	// Restore, if set, takes the place of scheme 1.
+	Restore *Restore `json:"restore,omitempty"`
 }
 
 // ChangeRequest asks for one scheme.

@@ -116,6 +116,11 @@ func ReadSealed(fsys FS, file string, w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	return CopySealed(w, f, size, file)
+}
+
+// CopySealed is ReadSealed for the bytes of a sealed file that are open already, or kept elsewhere.
+func CopySealed(w io.Writer, f io.ReaderAt, size int64, file string) error {
 	hash, buffer := xxhash.New(), make([]byte, min(size+1, sealedReadBytes))
 	if _, err := io.CopyBuffer(io.MultiWriter(hash, w), io.NewSectionReader(f, 0, size), buffer); err != nil {
 		return err

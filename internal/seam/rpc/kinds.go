@@ -45,6 +45,7 @@ const (
 	KindSalvage     // points from a copy that was set aside
 	KindRouterReady // a router has become ready, and wants its share of the connections
 	KindProbe       // would you take a write for this group?
+	KindBackup      // copy your group to this bucket; how far are you?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
