@@ -71,7 +71,7 @@ func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *wr
 	queue := intake.NewQueue(router.New(sched.Real{}, r.cluster, 1), 2)
 	handler := NewHandler(WriteRoutes(queue, func() error { return nil }), guard, r.registry)
 	config := front.Config{
-		HTTP:   &http.Server{Handler: handler, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)},
+		HTTP:   &http.Server{Handler: handler, MaxHeaderBytes: 1 << 20, ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelWarn)},
 		Places: 1000, Queue: queue, Cores: 2, Explain: ExplainWrite,
 	}
 	config.Stop, r.stop = context.WithCancel(context.Background())

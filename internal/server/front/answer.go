@@ -13,6 +13,9 @@ import (
 // shortAnswer bounds the answers that are sent without blocking. A list of refused lines can be far longer.
 const shortAnswer = 16 << 10
 
+// reservePatience outlasts the time that it takes for an upload to count as stalled.
+const reservePatience = 2 * time.Second
+
 // finish answers the connection's write. It does not block.
 func (c *conn) finish(outcome intake.Outcome) {
 	now := elapsed()
@@ -90,7 +93,10 @@ func (s *Server) explain(c *conn, outcome intake.Outcome) (status, length int, b
 	for _, refusal := range outcome.Refused {
 		lines += len(refusal.Lines)
 	}
-	release = s.Memory.Pin(4*lines, c.abort)
+	release = func() {}
+	if 4*lines > intake.SmallBytes {
+		release = c.reserve(4 * lines)
+	}
 	status, body = s.Explain(s.Queue.Conclude(outcome))
 	var size counter
 	out := bufio.NewWriter(&size)
@@ -177,6 +183,18 @@ func (c *conn) readBody(w http.ResponseWriter, r *http.Request) (intake.Body, in
 	}
 	w.Header().Set("Connection", "close")
 	return intake.Body{}, c.server.Queue.Broken()
+}
+
+// reserve waits for memory that the connection will keep in use for as long as its peer likes. If none comes in time,
+// or others need it later, the connection is closed.
+func (c *conn) reserve(bytes int) (release func()) {
+	for deadline := elapsed() + reservePatience; elapsed() < deadline; time.Sleep(retryEvery) {
+		if release = c.server.Memory.Reserve(bytes, c.abort); release != nil {
+			return release
+		}
+	}
+	c.abort()
+	return func() {}
 }
 
 // interrupt makes the read fail that net/http is in.

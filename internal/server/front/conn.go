@@ -34,6 +34,7 @@ type conn struct {
 	sender intake.Sender
 	life   life
 	place
+	longHead longHead
 
 	// The loop takes a connection after keepAfter writes in a row under net/http.
 	lentWrites, keepAfter int
@@ -96,7 +97,7 @@ func (c *conn) begin(text []byte, now time.Duration) {
 	}
 	limit := length
 	if length == chunked {
-		limit = intake.FreeBytes
+		limit = intake.SmallBytes
 	}
 	c.upload = c.server.Memory.Begin(limit, c.breakOff)
 	c.upload.Start(text[start:])
@@ -145,7 +146,7 @@ func (c *conn) framing() framing {
 		return whole
 	case c.length != chunked:
 		return partial
-	case len(got) == intake.FreeBytes:
+	case len(got) == intake.SmallBytes:
 		return unusual
 	}
 	return scanChunks(got, func([]byte) {})

@@ -145,6 +145,8 @@ func (s *Server) sweep(ended <-chan struct{}) {
 func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.Request) {
 	c, now := connOf(r), elapsed()
 	c.since.Store(int64(now))
+	c.longHead.end(true)
+	defer c.longHead.end(false)
 	c.working.Store(r.ContentLength == 0)
 	defer c.working.Store(false)
 	if r.ContentLength != 0 {

@@ -72,7 +72,9 @@ func (s *socket) Read(p []byte) (int, error) {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
-		return s.polled.Read(p)
+		n, err := s.polled.Read(p)
+		s.owner.longHead.count(s.owner, n)
+		return n, err
 	}
 	if !s.readable {
 		return 0, errDrained
@@ -128,6 +130,7 @@ func (s *socket) Close() error {
 		} else if s.fd >= 0 {
 			unix.Close(s.fd)
 		}
+		s.owner.longHead.end(false)
 		s.owner.server.places.leave(s.owner)
 	})
 	return nil

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// FreeBytes is what any connection may hold without a grant. The limit on connections bounds the sum.
-	FreeBytes = 64 << 10
-	// maxGranted bounds the memory of all the uploads that hold more.
-	maxGranted = 256 << 20
+	// SmallBytes is the size of a small buffer, which any upload may ask for.
+	SmallBytes = 64 << 10
+	// Larger buffers are granted up to maxGranted in all, and small ones up to maxGrantedSmall.
+	maxGranted, maxGrantedSmall = 256 << 20, 384 << 20
 	// An upload may hold trustFactor times what it has sent. It has stalled if it has not filled that share of its
 	// buffer within stallAfter, and then loses its memory to any upload that needs it.
 	trustFactor = 16
@@ -35,7 +35,11 @@ type grant struct {
 func (m *Memory) resize(g *grant, bytes int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for m.granted-g.bytes+bytes > maxGranted && bytes > g.bytes {
+	limit := maxGranted
+	if bytes <= SmallBytes {
+		limit = maxGrantedSmall
+	}
+	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
 		first := m.grants.Front()
 		if first == g.place {
 			first = first.Next()
@@ -71,16 +75,12 @@ func (m *Memory) moved(g *grant) {
 	}
 }
 
-// Pin counts memory that a slow reader keeps in use, until release is called. If others need it, revoke is called.
-func (m *Memory) Pin(bytes int, revoke func()) (release func()) {
-	if bytes <= FreeBytes {
-		return func() {}
-	}
+// Reserve counts memory that a slow peer keeps in use, until release is called. If others need it, revoke is called.
+// It returns nil if there is no room now.
+func (m *Memory) Reserve(bytes int, revoke func()) (release func()) {
 	g := &grant{revoke: revoke}
 	if !m.resize(g, min(bytes, maxGranted)) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.setLocked(g, min(bytes, maxGranted))
+		return nil
 	}
 	return func() { m.resize(g, 0) }
 }
@@ -96,11 +96,12 @@ func (m *Memory) Granted() int {
 // too large or broken must store nothing.
 type Upload struct {
 	Body
-	memory *Memory
-	limit  int
-	revoke func()
-	grant  *grant // nil while the buffer is free
-	mark   int    // the length at its last progress
+	memory  *Memory
+	limit   int
+	revoke  func()
+	grant   *grant // nil until it has to wait for more bytes, or needs more than a small buffer
+	granted bool
+	mark    int // the length at its last progress
 }
 
 // Begin starts an upload of at most limit bytes. If it stalls and loses its memory, revoke is called on a goroutine of
@@ -109,32 +110,39 @@ func (m *Memory) Begin(limit int, revoke func()) Upload {
 	return Upload{memory: m, limit: limit, revoke: revoke}
 }
 
-// Start takes the first bytes, which are no more than FreeBytes or the limit.
+// Start takes the first bytes, which are no more than SmallBytes or the limit.
 func (u *Upload) Start(first []byte) {
-	if !u.reserve(min(u.limit, trustFactor*len(first))) {
-		u.reserve(FreeBytes)
+	if size := min(u.limit, trustFactor*len(first)); size <= SmallBytes {
+		u.grow(size)
+	} else if !u.reserve(size) {
+		u.grow(len(first))
 	}
 	u.Bytes = append(u.Bytes, first...)
 }
 
 // Space returns where the next bytes go, short of the limit. It is empty if the caller has to wait for memory.
 func (u *Upload) Space() []byte {
-	if n := len(u.Bytes); n == cap(u.Bytes) && !u.reserve(min(u.limit, max(trustFactor*n, FreeBytes))) {
+	size := cap(u.Bytes)
+	if n := len(u.Bytes); n == size {
+		size = min(u.limit, max(trustFactor*n, SmallBytes))
+	}
+	if (!u.granted || size > cap(u.Bytes)) && !u.reserve(size) {
 		return nil
 	}
 	return u.Bytes[len(u.Bytes):min(cap(u.Bytes), u.limit)]
 }
 
 func (u *Upload) reserve(size int) bool {
-	if size > FreeBytes {
-		if u.grant == nil {
-			u.grant = &grant{revoke: u.revoke}
-		}
-		if !u.memory.resize(u.grant, bufferSize(size)) {
-			return false
-		}
+	if u.grant == nil {
+		u.grant = &grant{revoke: u.revoke}
 	}
-	u.grow(size)
+	if !u.memory.resize(u.grant, bufferSize(size)) {
+		return false
+	}
+	if size > cap(u.Bytes) {
+		u.grow(size)
+	}
+	u.granted = true
 	return true
 }
 
