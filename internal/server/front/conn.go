@@ -119,14 +119,23 @@ func (c *conn) receive(r *reader) {
 			body.Release()
 			return
 		}
+		large := c.length > intake.SmallBytes
+		if large && r.bulk >= roundBytes {
+			r.streaming = true
+			r.putOff(c)
+			return
+		}
 		space := c.upload.Space()
-		if len(space) == 0 || read >= roundBytes {
-			c.revisit, r.again, r.streaming = true, append(r.again, visit{conn: c}), r.streaming || read >= roundBytes
+		if len(space) == 0 {
+			r.putOff(c)
 			return
 		}
 		n, err := c.stream.Read(space[:min(len(space), roundBytes)])
 		c.upload.Filled(n)
 		read += n
+		if large {
+			r.bulk += n
+		}
 		switch {
 		case n > 0:
 		case drained(err):
@@ -137,6 +146,11 @@ func (c *conn) receive(r *reader) {
 			return
 		}
 	}
+}
+
+// putOff leaves a connection for the next round.
+func (r *reader) putOff(c *conn) {
+	c.revisit, r.again = true, append(r.again, visit{conn: c})
 }
 
 func (c *conn) framing() framing {

@@ -19,7 +19,8 @@ const (
 	maxEvents   = 1024
 	// firstRead bounds the read that finds a request's head. The rest of a body goes straight to its own buffer.
 	firstRead = 32 << 10
-	// roundBytes bounds what is read of one connection in a round, and is how much is gathered for the queue.
+	// roundBytes bounds what a reader takes of large bodies in a round, so that small ones never wait long for the next.
+	// It is also how much a reader gathers for the queue.
 	roundBytes = 1 << 20
 )
 
@@ -47,6 +48,7 @@ type reader struct {
 	scratch [firstRead]byte
 	writes  []*intake.Write // whose bodies are whole
 	bytes   int             // of those
+	bulk    int             // bytes of large bodies in this round
 	again   []visit         // connections that have more to read, or wait for memory
 	// streaming is set if a large body is under way, whose sender a pause would hold up.
 	streaming bool
@@ -142,7 +144,7 @@ func (l *loop) pause(waiting bool) {
 func (r *reader) read(visits []visit, queue *intake.Queue) {
 	start := elapsed()
 	clear(r.again)
-	r.again, r.streaming = r.again[:0], false
+	r.again, r.streaming, r.bulk = r.again[:0], false, 0
 	for i, v := range visits {
 		v.conn.read(r, v.events, start)
 		if len(r.writes) > 0 && (r.bytes >= roundBytes || i == len(visits)-1) {

@@ -22,6 +22,9 @@ const (
 	requestCost = 4 << 10
 	// usageHalfLife is how quickly the queue forgets what a sender has used.
 	usageHalfLife = time.Second
+	// A sender that uses less than a modestShare of what is typical needs no credit: it is not what the stores are short
+	// of, and the router shares each group fairly. What is typical is judged by the last typicalOver of cost.
+	modestShare, typicalOver = 8, 16 << 20
 	// workerShare is the cost that is worth waking another processor for.
 	workerShare = 256 << 10
 	// lookEvery is how often a queue that the router holds back asks for room again, and shedEvery how often it is
@@ -83,12 +86,14 @@ type Queue struct {
 	router Router
 	pace   pace
 
-	mu      sync.Mutex
-	lines   [2]line
-	bytes   int // that the waiting writes hold
-	shedAt  time.Duration
-	looking bool // a timer will ask for room again
-	askers  []*asker
+	mu     sync.Mutex
+	lines  [2]line
+	bytes  int // that the waiting writes hold
+	shedAt time.Duration
+	// typicalTurn is a moving mean of the turns, by cost.
+	typicalTurn int64
+	looking     bool // a timer will ask for room again
+	askers      []*asker
 }
 
 // The lines.
@@ -136,6 +141,7 @@ func (q *Queue) pushLocked(which int, w *Write) {
 	l := &q.lines[which]
 	// Its own cost counts only in part, or a sender of large bodies would get nothing while small ones overload the router.
 	w.turn = w.Sender.charge(w.cost+requestCost, w.arrived) - w.cost*3/4
+	q.typicalTurn += (w.turn - q.typicalTurn) * min(w.cost, typicalOver) / typicalOver
 	heap.Push(&l.waiting, w)
 	l.load += w.cost + requestCost
 	q.bytes += cap(w.Bytes)
@@ -218,7 +224,7 @@ func (q *Queue) take(which int, finished int64) (next *Write, shed []*Write) {
 	if len(l.waiting) > 0 {
 		shed = q.shedLocked(now)
 	}
-	if len(l.waiting) == 0 || !room {
+	if len(l.waiting) == 0 || !room && l.waiting[0].turn >= q.typicalTurn/modestShare {
 		l.workers--
 		if len(l.waiting) > 0 {
 			q.lookLaterLocked()

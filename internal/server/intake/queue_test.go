@@ -117,10 +117,10 @@ func TestAFullQueueRefusesTheGreediestAndPacesThoseAnswers(t *testing.T) {
 		if waiting := q.Waiting(); waiting*len(body) > maxQueued {
 			t.Errorf("%d writes wait", waiting)
 		}
-		time.AfterFunc(lookEvery, func() { r.full.Store(false) })
-		if stored, _ := send(q, new(Sender), Identity, make([]byte, 1000)); !stored {
-			t.Error("a small write was refused")
+		if stored, took := send(q, new(Sender), Identity, make([]byte, 1000)); !stored || took > lookEvery {
+			t.Errorf("for a small write, stored is %t after %v", stored, took)
 		}
+		r.full.Store(false)
 		senders.Wait()
 		slices.Sort(took)
 		if prompt, _ := slices.BinarySearch(took, time.Second/2); prompt == 0 || prompt > spareRate/len(body) || slices.Max(took) > router.AnswerWithin {
