@@ -53,11 +53,11 @@ func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
 		if name == "" {
 			return Result{}, true
 		}
-		if err = r.agent.Learn(cluster.Sighting{Claim: name}, deadline-r.rt.Elapsed()); err == nil {
-			_, err = r.agent.Fresh(deadline - r.rt.Elapsed())
+		if r.agent.Learn(cluster.Sighting{Claim: name}, deadline-r.rt.Elapsed()) == nil {
+			_, _ = r.agent.Fresh(deadline - r.rt.Elapsed()) // the view may also come by itself
 		}
 	}
-	if err != nil || !r.claimed() {
+	if !r.claimed() {
 		return r.Shed(point.SchemeUnsure, unclaimed), false
 	}
 	return Result{}, true
