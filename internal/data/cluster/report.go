@@ -67,7 +67,8 @@ type ReplicaReport struct {
 	LastTerm, LastIndex uint64 // the end of its log
 	Commit              uint64
 	Votes               bool
-	Floor               int64 // it holds every point that its group ever accepts below this
+	Voters              []uint64 // as far as it knows, unless it is CaughtUp
+	Floor               int64    // it holds every point that its group ever accepts below this
 	Meters              int64
 	HotBytes            int64
 	// The rest is set by the group's leader alone, once it has committed an entry in its term.

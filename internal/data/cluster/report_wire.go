@@ -106,6 +106,7 @@ func (r *ReplicaReport) code(c *coder) {
 	r.Lacks.code(c)
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.Votes)
+	list(c, &r.Voters, func(id *uint64) { numbers(c, id) })
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)
 	numbers(c, &r.Bucket)

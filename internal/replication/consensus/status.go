@@ -86,6 +86,9 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established()}
 	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.undeclared()
 	report.LastTerm, _ = r.log.term(report.LastIndex)
+	if !report.CaughtUp {
+		report.Voters = r.conf().Voters
+	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.conf().Revision
 	}

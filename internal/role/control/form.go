@@ -24,7 +24,7 @@ type founder struct {
 	cluster.Identity
 	Cluster string
 	// Running is its replica of control, and Aside those that it has set aside.
-	Running uint64
+	Running cluster.ReplicaReport
 	Aside   []uint64
 }
 
@@ -35,7 +35,7 @@ func waitingFor(format string, args ...any) error {
 func (s *Service) serveFounder(string, none) (founder, error) {
 	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster}
 	if r := s.host.Replica(cluster.ControlGroup); r != nil {
-		f.Running = r.ID
+		f.Running = r.Report()
 	}
 	for _, a := range s.host.Aside() {
 		if a.Group == cluster.ControlGroup {

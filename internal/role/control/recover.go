@@ -55,7 +55,7 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cl
 	for _, g := range d.view.Groups[1:] {
 		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
 		switch {
-		case w.lost() && !leaders[g.ID].Leads:
+		case cannotElect(w.live) && !leaders[g.ID].Leads:
 			losses = append(losses, w.describe(d.view, wanted))
 			if wanted {
 				err = cmp.Or(err, l.rebuild(d, w))
@@ -95,11 +95,32 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 		if l.unledFor(g.ID) < electionPatience {
 			continue
 		}
-		if w := assess(d.view, g, reports); w.lost() && len(w.absent) == 0 && len(w.aside) > 0 {
+		if w := assess(d.view, g, reports); len(w.absent) == 0 && len(w.aside) > 0 && cannotElect(w.live) {
 			err = cmp.Or(err, l.rebuild(d, w))
 		}
 	}
 	return err
+}
+
+// cannotElect reports whether the replicas that run are no majority of the voters, as the most up-to-date of them knows
+// those. The view does not say which members vote.
+func cannotElect(running []cluster.ReplicaReport) bool {
+	var newest cluster.ReplicaReport
+	for _, r := range running {
+		if r.CaughtUp {
+			return false
+		}
+		if cmp.Or(cmp.Compare(r.LastTerm, newest.LastTerm), cmp.Compare(r.LastIndex, newest.LastIndex), cmp.Compare(r.Commit, newest.Commit)) > 0 {
+			newest = r
+		}
+	}
+	present := 0
+	for _, r := range running {
+		if slices.Contains(newest.Voters, r.Replica) {
+			present++
+		}
+	}
+	return 2*present <= len(newest.Voters)
 }
 
 // relic is what a node has of a group: a replica that runs, or a copy that is set aside.
@@ -123,8 +144,9 @@ type wreck struct {
 	group          cluster.Group
 	reports        map[string]*cluster.Report
 	running, aside []relic
-	absent         []cluster.Member // those that have nothing to show
-	heir           relic            // its node is "" if there is no copy
+	live           []cluster.ReplicaReport // of those that run
+	absent         []cluster.Member        // those that have nothing to show
+	heir           relic                   // its node is "" if there is no copy
 }
 
 func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Report) wreck {
@@ -137,6 +159,7 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 		case len(copies) > 0:
 			w.aside = append(w.aside, best(copies))
 		case r.LastIndex > 0:
+			w.live = append(w.live, r)
 			w.running = append(w.running, relic{cluster.AsideReport{
 				ID: m.Replica, Replica: m.Replica, Whole: r.Votes, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Floor: r.Floor,
 			}, m.Node})
@@ -177,8 +200,6 @@ func best(relics []relic) (found relic) {
 	}
 	return found
 }
-
-func (w wreck) lost() bool { return 2*len(w.running) <= len(w.group.Members) }
 
 // gap returns what rebuilding the group may cost. Its Needed is 0 if that is nothing. Every majority has a member
 // among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on from

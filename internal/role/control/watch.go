@@ -37,18 +37,17 @@ func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {
 	return moved
 }
 
-// stranded reports whether every member of control is there, and at least half have set their replicas aside.
+// stranded reports whether every member of control is there, and too many have set their replicas aside.
 func stranded(g cluster.Group, founders []founder) bool {
-	aside := 0
+	var running []cluster.ReplicaReport
 	for _, m := range g.Members {
-		switch {
-		case slices.ContainsFunc(founders, func(f founder) bool { return slices.Contains(f.Aside, m.Replica) }):
-			aside++
-		case !slices.ContainsFunc(founders, func(f founder) bool { return f.Running == m.Replica }):
+		if i := slices.IndexFunc(founders, func(f founder) bool { return f.Running.Replica == m.Replica }); i >= 0 {
+			running = append(running, founders[i].Running)
+		} else if !slices.ContainsFunc(founders, func(f founder) bool { return slices.Contains(f.Aside, m.Replica) }) {
 			return false
 		}
 	}
-	return 2*aside >= len(g.Members)
+	return len(running) < len(g.Members) && cannotElect(running)
 }
 
 // rebuildControl does an operator's recovery, unless a node that could hold a newer scheme does not answer.
