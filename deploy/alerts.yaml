@@ -68,6 +68,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Points are being refused for good because of their age
+      - alert: WattshedTooManyMeters
+        expr: wattshed_meter_bytes > 0.9 * wattshed_meter_limit_bytes
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is about to refuse new meters, or already does"
       - alert: WattshedWritesRefused
         expr: sum by (job) (rate(wattshed_http_requests_total{route=~"POST (/api/v2)?/write", code="503"}[1m])) > 0
         for: 3m

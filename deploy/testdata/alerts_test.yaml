@@ -22,6 +22,8 @@ tests:
       - {series: 'wattshed_points_refused_total{reason="too_old"}', values: 7x39 8+1x40}
       - {series: 'wattshed_points_refused_total{reason="invalid"}', values: 0+5x80}
       - {series: 'wattshed_http_requests_total{route="POST /write", code="503"}', values: 2x39 3+1x40}
+      - {series: wattshed_meter_limit_bytes, values: 1000x80}
+      - {series: wattshed_meter_bytes, values: 800x39 950x40}
       - {series: wattshed_disk_free_bytes, values: 500x39 50x40}
       - {series: wattshed_tiering_lag_seconds, values: 40000x39 400000x40}
       - {series: wattshed_cold_damaged_segments, values: 0x39 1x40}
@@ -33,4 +35,4 @@ tests:
       - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
     promql_expr_test:
       - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
-      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 19}]}
+      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 20}]}

@@ -41,6 +41,7 @@ var Kinds = map[string]Health{
 	"node_down":           Degraded,
 	"replicas_short":      Degraded,
 	"disk_full":           Degraded,
+	"too_many_meters":     Degraded,
 	"work_overdue":        Degraded,
 	"slow_store":          Degraded,
 	"time_lags":           OK,

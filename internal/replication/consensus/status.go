@@ -47,13 +47,6 @@ func (r *Replica) notLeader() error {
 	return &rpc.Error{Code: rpc.NotLeader, Detail: r.host.addressOf(r.Group, r.leader)}
 }
 
-// Behind reports whether the machine has many committed entries yet to apply.
-func (r *Replica) Behind() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.lags(r.applied)
-}
-
 // Resting reports whether the machine is only a view of the checkpoint, and should leave its files alone.
 func (r *Replica) Resting() bool {
 	r.mu.Lock()

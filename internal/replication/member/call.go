@@ -116,7 +116,7 @@ func Doubted(reply []byte, err error) ([]byte, error) {
 	reply = slices.Clone(reply)
 	answer, _ := batch.ReadAnswer(reply)
 	for i, outcome := range answer.Outcomes {
-		if o := point.Outcome(outcome); o == point.TooOld || o == point.SchemeUnsure || o == point.Overloaded {
+		if o := point.Outcome(outcome); o == point.Invalid || o == point.TooOld || o == point.SchemeUnsure || o == point.Overloaded {
 			answer.Outcomes[i] = byte(point.Unavailable)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 const (
@@ -97,17 +96,6 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 }
 
 // The methods below make a machine a hot.Group.
-
-func (m *machine) Behind() bool { return m.replica.Behind() }
-
-func (m *machine) Moved(id []byte, partition uint32) bool {
-	view := m.store.agent.View()
-	if p := view.Timeline.Partition(timeline.PartitionID(partition)); p != nil && p.Until > view.Clock.Now() {
-		return false
-	}
-	owner := view.Timeline.Place(id, view.Clock.Now())
-	return owner != nil && owner.Group != m.replica.Group
-}
 
 func (m *machine) Fetch(name string) bool { return m.replica.Fetch(name) }
 

@@ -77,7 +77,8 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	}
 	settings := &view.Settings
 	m := &machine{store: s, replica: r, fields: len(settings.Fields)}
-	m.gatherer.rt, m.gatherer.propose = s.rt, r.Propose
+	m.gatherer.rt = s.rt
+	m.gatherer.propose = func(entry []byte, done func([]byte, error)) error { return r.Propose(entry, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
 	var err error
@@ -106,18 +107,21 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 		return nil, 0, nil
 	case kind == entryEdit:
 		answer, err := m.applyEdit(body)
+		if err != nil && !errors.Is(err, hot.ErrClosed) {
+			return m.refuse(err)
+		}
 		return answer, 0, err
 	default:
-		return nil, 0, fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind)
+		return m.refuse(fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind))
 	}
 }
 
 func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	if err := m.replays.decode(&m.points, segments, m.fields, m.engine.Floor()); err != nil {
-		return nil, 0, err
+		return m.refuse(err)
 	}
 	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
-	if err := m.engine.Apply(&m.points, m.outcomes); err != nil {
+	if err := m.engine.Apply(&m.points, m.outcomes); err != nil && !m.bears(err) {
 		return nil, 0, err
 	}
 	m.mu.Lock()

@@ -28,6 +28,7 @@ type Store struct {
 	shared  *hot.Shared
 	coldSide
 
+	budget    budget
 	checking  *sched.Semaphore // bytes of writes that wait for a newer view
 	pages     *query.Server
 	coldPages *coldPlaces // for the pages that read the cold tier
@@ -84,6 +85,7 @@ func (s *Store) Describe(report *cluster.Report) {
 	report.PointsApplied, report.Pledge = s.host.Tally(), s.witness.pledge()
 	report.Pledge.Fences = nil
 	report.Problems = append(report.Problems, s.overdueWork()...)
+	s.describeBudget(report)
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		if m := s.machine(r.Group); m != nil {
@@ -102,6 +104,7 @@ func (s *Store) Describe(report *cluster.Report) {
 type Stats struct {
 	PointsApplied, HotPoints, HotBytes, HotBytesWritten, MemoryBytes, Meters int64
 	BacklogEntries, LogBytes, Replicas, Leading, Resting, Mending            int64
+	Budget                                                                   BudgetStats
 	// TieringLag is how far the oldest hot point has outlived the hot retention.
 	TieringLag time.Duration
 	// ColdBytes and ColdDamaged count the groups that the node leads, so that they add up over a cluster.
@@ -111,7 +114,7 @@ type Stats struct {
 
 // Stats returns the current figures.
 func (s *Store) Stats() Stats {
-	total := Stats{PointsApplied: s.host.Tally(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending()}
+	total := Stats{PointsApplied: s.host.Tally(), LogBytes: s.host.LogBytes(), Mending: s.host.Mending(), Budget: s.budgetStats()}
 	total.ColdReads, total.ColdBytesWritten = s.tier.Traffic()
 	view := s.agent.View()
 	for _, r := range s.host.Replicas() {

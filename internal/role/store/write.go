@@ -23,12 +23,12 @@ var decoded = sync.Pool{New: func() any { return new(batch.Points) }}
 
 // A write is a router's call on its way to the log.
 type write struct {
-	request  *rpc.Request
-	replica  *consensus.Replica
-	gatherer *gatherer
-	entry    []byte
-	points   *batch.Points
-	placed   int // how many of the points are known to belong to the group
+	request *rpc.Request
+	replica *consensus.Replica
+	machine *machine
+	entry   []byte
+	points  *batch.Points
+	placed  int // how many of the points are known to belong to the group
 }
 
 // serveWrite proposes the points if all of them belong to the group, and leaves the answer to the log. It works
@@ -67,22 +67,22 @@ func (s *Store) decode(w *write) error {
 	}
 	m.load.count(w.points, s.rt.Rand())
 	// The entry's kind takes the place of the last byte of the call's header.
-	w.replica, w.gatherer, w.entry = r, &m.gatherer, w.request.Body[len(w.request.Body)-len(segments)-1:]
+	w.replica, w.machine, w.entry = r, m, w.request.Body[len(w.request.Body)-len(segments)-1:]
 	w.entry[0] = entryPoints
 	return nil
 }
 
 // conclude proposes a write, or answers it with an error.
 func (s *Store) conclude(w *write, err error) {
-	view, points := s.agent.View(), w.points.Len()
-	decoded.Put(w.points)
+	view := s.agent.View()
+	defer decoded.Put(w.points)
 	switch {
 	case err != nil:
 		w.request.Reply(nil, err)
 	case !view.HasRoom(&view.Groups[w.replica.Group]):
 		w.request.Reply(nil, errNoRoom)
 	default:
-		w.gatherer.offer(call{w.entry, points, w.request.From, w.reply}, s.agent.Beat())
+		s.offer(w, view)
 	}
 }
 

@@ -2,12 +2,15 @@ package daemon
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
@@ -17,6 +20,15 @@ import (
 
 // cores is how many the process may keep busy. Go has worked that out from its affinity, its container and GOMAXPROCS.
 var cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+
+// containerMemory returns the limit of the process's control group, if it has one.
+var containerMemory = sync.OnceValue(func() int64 {
+	limit, err := memlimit.FromCgroup()
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(limit, math.MaxInt64))
+})
 
 // usageMeter measures how much of its machine the process takes. One task at a time may read it.
 type usageMeter struct {
@@ -42,7 +54,7 @@ func (m *usageMeter) read() cluster.Usage {
 	var machine syscall.Sysinfo_t
 	if syscall.Sysinfo(&machine) == nil {
 		// A negative limit reads GOMEMLIMIT without changing it.
-		usage.MemoryLimit = min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1))
+		usage.MemoryLimit = min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1), containerMemory())
 	}
 	var mappedPages, residentPages int64
 	statm, _ := os.ReadFile("/proc/self/statm")

@@ -120,7 +120,7 @@ var plantedBugs = map[string][]edit{
 		{"storage/catalog/edit.go", "if e.To > floor {", "if false {"},
 	},
 	"store a resent point again": {
-		{"storage/hot/window/load.go", "w.loaded, w.blindBelow = true, v.runsBelow", "if w.loaded = true; w.loaded {\nreturn\n}"},
+		{"storage/hot/window/load.go", "w.blindBelow = v.runsBelow", "if v != nil {\nreturn\n}"},
 	},
 	"copy the runs of other entries": {
 		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},

@@ -37,6 +37,9 @@ type Shared struct {
 // NewShared returns the Shared for one process.
 func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)} }
 
+// MeterBytes returns the memory that the engines take for knowing their meters.
+func (s *Shared) MeterBytes() int64 { return s.windows.Tables() }
+
 // Config describes an Engine.
 type Config struct {
 	Runtime      sched.Runtime
@@ -152,6 +155,18 @@ func (e *Engine) Apply(pts *batch.Points, outcomes []point.Outcome) error {
 	added, err := e.window.Apply(pts, outcomes)
 	e.shelf.CountNew(added)
 	return err
+}
+
+// ErrUnread is the one error of Apply that a replica with no peers may go on after.
+var ErrUnread = window.ErrUnread
+
+// Strangers returns the places of the points whose meters have had none within about the late window.
+func (e *Engine) Strangers(pts *batch.Points) []int {
+	if !e.enter() {
+		return nil
+	}
+	defer e.leave()
+	return e.window.Strangers(pts)
 }
 
 // Era is a span of time of about 18 minutes.

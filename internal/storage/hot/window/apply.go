@@ -3,6 +3,8 @@ package window
 import (
 	"bytes"
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -10,6 +12,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
+
+// ErrUnread comes with the error of a run that could not be read. The points that it might hold are Unavailable, and the
+// others have been applied. Only a replica with no peers may go on, since theirs may have other outcomes.
+var ErrUnread = errors.New("some points could not be compared with the stored ones")
 
 // Era is a span of time of about 18 minutes.
 const Era = meters.Era
@@ -73,9 +79,9 @@ func (r *row) join(rows *run.Rows, at int) {
 // Apply takes the points in order, and sets each one's outcome: Stored, Repeat, Conflict or TooOld. A point may
 // add fields to an earlier one; if it would change a value, all of it is refused. The outcomes depend only on
 // the calls that follow the log. It returns how many points were not there before. After an error the window must be
-// closed, and opened from a checkpoint.
+// closed, and opened from a checkpoint, unless that is ErrUnread.
 func (w *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64, err error) {
-	if !w.loaded {
+	if !w.loaded.Load() {
 		w.load()
 	}
 	a := &w.applier
@@ -88,8 +94,23 @@ func (w *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64
 	if err == nil {
 		err = a.applyDeferred()
 	}
-	w.noteFilled(a.version.live())
+	live := a.version.live()
+	live.table.count(w.cfg.Shared, live.table.Bytes())
+	w.noteFilled(live)
 	return a.added, err
+}
+
+// Strangers returns the places of the points whose meters the window certainly does not know.
+func (w *Window) Strangers(pts *batch.Points) (places []int) {
+	if !w.loaded.Load() {
+		return nil
+	}
+	v := w.acquire()
+	defer v.Release()
+	for from := 0; from < pts.Len(); from += meters.Group {
+		w.readLocked(func() { places = v.live().table.Strangers(places, pts, from, min(from+meters.Group, pts.Len())) })
+	}
+	return places
 }
 
 // Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
@@ -221,7 +242,7 @@ func (a *applier) findInMemory(s suspect) *memtable {
 }
 
 // applyDeferred reads the runs with no lock held, and in their own order, so that neighbours share a page.
-func (a *applier) applyDeferred() error {
+func (a *applier) applyDeferred() (unread error) {
 	pts := a.pts
 	slices.SortFunc(a.deferred, func(x, y suspect) int {
 		if x.meter != y.meter {
@@ -234,7 +255,8 @@ func (a *applier) applyDeferred() error {
 		holder := a.findInMemory(s)
 		if holder == nil {
 			if err := a.searcher.find(&a.stored, pts.Meter(s.at), pts.Times[s.at]); err != nil {
-				return err
+				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
+				continue
 			}
 		}
 		a.lock.Lock()
@@ -244,7 +266,7 @@ func (a *applier) applyDeferred() error {
 			return err
 		}
 	}
-	return nil
+	return unread
 }
 
 // settle sets a suspect's outcome, given which memtable has what is stored of it, and stores what is new.

@@ -13,7 +13,8 @@ import (
 func (w *Window) load() {
 	v := w.acquire()
 	defer v.Release()
-	w.loaded, w.blindBelow = true, v.runsBelow
+	defer w.loaded.Store(true)
+	w.blindBelow = v.runsBelow
 	if v.saved.History == "" {
 		return
 	}

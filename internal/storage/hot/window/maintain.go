@@ -94,5 +94,8 @@ func (w *Window) nextTable(t *table) *table {
 		w.upkeep.thinning.Free()
 		return t
 	}
-	return newTable(thinned)
+	next := newTable(thinned)
+	t.count(w.cfg.Shared, 0)
+	next.count(w.cfg.Shared, next.Bytes())
+	return next
 }

@@ -1,10 +1,13 @@
 package window
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -245,4 +248,20 @@ func TestASumCountsOnceAPointThatGainsAFieldMeanwhile(t *testing.T) {
 	if got, want := figures(sums), sumOf([]reading{first}, 1e9); !slices.Equal(got, want) {
 		t.Errorf("the sum is %v, want %v", got, want)
 	}
+}
+
+func TestADamagedRunCostsOnlyThePointsThatItMightHold(t *testing.T) {
+	r := newRig(t, 15*time.Minute)
+	r.require(point.Stored, reports(0, 0, 1))
+	file := filepath.Join(string(r.fs.OS), flushAlone(r.window).Runs[0][0])
+	content, err := os.ReadFile(file)
+	check(err)
+	content[1] ^= 1
+	check(os.WriteFile(file, content, 0o600))
+	outcomes := make([]point.Outcome, 2)
+	added, err := r.window.Apply(batchOf(slices.Concat(reports(0, 0, 1), reports(1, 0, 1))), outcomes)
+	if !errors.Is(err, ErrUnread) || added != 1 || !slices.Equal(outcomes, []point.Outcome{point.Unavailable, point.Stored}) {
+		t.Errorf("%d points were added, with the outcomes %v (%v)", added, outcomes, err)
+	}
+	r.require(point.Repeat, reports(1, 0, 1))
 }

@@ -112,12 +112,17 @@ func (r *rig) reopen() {
 	check(err)
 }
 
-func (r *rig) apply(rows []reading) []point.Outcome {
-	pts, outcomes := &batch.Points{Fields: testFields}, make([]point.Outcome, len(rows))
+func batchOf(rows []reading) *batch.Points {
+	pts := &batch.Points{Fields: testFields}
 	for _, row := range rows {
 		pts.Add(row.partition, []byte(row.meter), row.time, row.values[:])
 	}
-	_, err := r.window.Apply(pts, outcomes)
+	return pts
+}
+
+func (r *rig) apply(rows []reading) []point.Outcome {
+	outcomes := make([]point.Outcome, len(rows))
+	_, err := r.window.Apply(batchOf(rows), outcomes)
 	check(err)
 	return outcomes
 }

@@ -15,9 +15,18 @@ type table struct {
 	cohorts []Cohort
 	// rewritten is how many ids have gone into the files of newcomers since those of the main cohort were written.
 	rewritten int
+	counted   int64 // its bytes, as Shared counts them
 }
 
 func newTable(t *meters.Table) *table { return &table{Table: t, Count: held.Count{Free: t.Free}} }
+
+// count brings Shared up to date with the table's size. A table that has been replaced counts for nothing.
+func (t *table) count(shared *Shared, bytes int64) {
+	if bytes != t.counted {
+		shared.tables.Add(bytes - t.counted)
+		t.counted = bytes
+	}
+}
 
 // contents says where a window's points are. The slices are never changed in place.
 type contents struct {

@@ -23,12 +23,16 @@ import (
 // Shared is what all the windows of a process share. The zero Shared is ready for use.
 type Shared struct {
 	chunks    region.Pool  // for memtables
+	tables    atomic.Int64 // bytes in live tables
 	unflushed atomic.Int64 // bytes in memtables
 	thinning  atomic.Bool  // a window holds two tables; only one may at a time
 }
 
 // Unflushed returns how many bytes of memory the points that wait for a flush take.
 func (s *Shared) Unflushed() int64 { return s.unflushed.Load() }
+
+// Tables returns how many bytes of memory the tables of meters take.
+func (s *Shared) Tables() int64 { return s.tables.Load() }
 
 // Group is what a window asks of its replica group.
 type Group interface {
@@ -81,11 +85,11 @@ type Window struct {
 	floor        atomic.Int64
 	written      atomic.Int64
 	amendedBelow atomic.Int64 // see State; changed only under lock
+	loaded       atomic.Bool  // the table knows the meters of the runs
 	owned        held.Names
 
 	// These belong to the task that follows the log.
 	applier    applier
-	loaded     bool
 	blindBelow int64 // see Meters
 
 	// lock guards the live memtable and its table. It is taken before mu.
@@ -195,5 +199,6 @@ func (w *Window) Close() {
 	if w.pending != nil {
 		w.pending.frozen.Release()
 	}
+	w.current.live().table.count(w.cfg.Shared, 0)
 	w.current.Release()
 }

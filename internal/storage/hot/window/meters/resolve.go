@@ -26,6 +26,8 @@ type resolver struct {
 	pts     *batch.Points
 	first   int
 	numbers []uint32
+	hashes  [Group]uint32 // of the places that were looked up last
+	touched uint64        // takes the results of loads that are made only to fill the cache
 }
 
 // Resolve sets numbers, at most a Group, to the meters of the points from first on, and adds the meters that
@@ -37,21 +39,12 @@ func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uin
 			numbers[i] = None
 		}
 	}
-	r := resolver{t, pts, first, numbers}
+	r := resolver{Table: t, pts: pts, first: first, numbers: numbers}
 	var buffer [Group]uint8
-	places := r.open(buffer[:0], r.follow(0, t.expected), anchorEvery)
-	r.lookUp(places)
-	for _, place := range places {
-		if number := numbers[place]; number != unresolved {
-			r.followBack(int(place)-1, number-1)
-			r.follow(int(place)+1, number+1)
-		}
-	}
-	places = r.open(buffer[:0], 0, 1)
-	hashes := r.lookUp(places)
+	places := r.find(buffer[:0], t.expected)
 	for i, place := range places {
 		if numbers[place] == unresolved {
-			number, err := t.intern(pts.Meter(first+int(place)), hashes[i])
+			number, err := t.intern(pts.Meter(first+int(place)), r.hashes[i])
 			if err != nil {
 				return err
 			}
@@ -63,6 +56,36 @@ func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uin
 	}
 	t.listIfDue()
 	return nil
+}
+
+// Strangers appends the places of the points in [from, to), at most a Group, whose meters the table lacks. It changes nothing.
+func (t *Table) Strangers(places []int, pts *batch.Points, from, to int) []int {
+	var numbers [Group]uint32
+	for i := range numbers {
+		numbers[i] = unresolved
+	}
+	r := resolver{Table: t, pts: pts, first: from, numbers: numbers[:to-from]}
+	for _, place := range r.find(make([]uint8, 0, Group), None) {
+		if numbers[place] == unresolved && t.Find(pts.Meter(from+int(place))) == None {
+			places = append(places, from+int(place))
+		}
+	}
+	return places
+}
+
+// find resolves all the points but those whose meters are new or share their hash. Those are among the places that it returns.
+func (r *resolver) find(places []uint8, expected uint32) []uint8 {
+	places = r.open(places, r.follow(0, expected), anchorEvery)
+	r.lookUp(places)
+	for _, place := range places {
+		if number := r.numbers[place]; number != unresolved {
+			r.followBack(int(place)-1, number-1)
+			r.follow(int(place)+1, number+1)
+		}
+	}
+	places = r.open(places[:0], 0, 1)
+	r.lookUp(places)
+	return places
 }
 
 // open appends the places of the unresolved points among those at a stride.
@@ -142,13 +165,17 @@ func (t *Table) near(expected uint32, id []byte) uint32 {
 	return None
 }
 
-// lookUp resolves the points at some places by the index, unless they are new or share their hash. It returns the hashes.
-func (r *resolver) lookUp(places []uint8) (hashes [Group]uint32) {
+// lookUp resolves the points at some places by the index, unless they are new or share their hash.
+func (r *resolver) lookUp(places []uint8) {
+	if len(places) == 0 {
+		return
+	}
 	var found, offsets [Group]uint32
+	hashes := &r.hashes
 	for i, place := range places {
 		hashes[i] = r.hash(r.pts.Meter(r.first + int(place)))
 	}
-	r.cacheSlots(hashes[:len(places)])
+	r.touched += r.cacheSlots(hashes[:len(places)])
 	for i, hash := range hashes[:len(places)] {
 		found[i], _ = r.index.probe(r.index.home(hash), hash)
 	}
@@ -170,5 +197,4 @@ func (r *resolver) lookUp(places []uint8) (hashes [Group]uint32) {
 			r.numbers[place] = found[i]
 		}
 	}
-	return hashes
 }

@@ -131,7 +131,7 @@ func (t *Table) internAll(ids [][]byte) error {
 	for i, id := range ids {
 		hashes[i] = t.hash(id)
 	}
-	t.cacheSlots(hashes[:len(ids)])
+	t.touched += t.cacheSlots(hashes[:len(ids)])
 	for i, id := range ids {
 		if _, err := t.intern(id, hashes[i]); err != nil {
 			return err
@@ -140,16 +140,15 @@ func (t *Table) internAll(ids [][]byte) error {
 	return nil
 }
 
-func (t *Table) cacheSlots(hashes []uint32) {
+func (t *Table) cacheSlots(hashes []uint32) (touched uint64) {
 	var homes [Group]uint32
 	for i, hash := range hashes {
 		homes[i] = t.index.home(hash)
 	}
-	touched := t.touched
 	for _, home := range homes[:len(hashes)] {
 		touched += *t.index.slots.At(home) + *t.index.slots.At(home&^segmentMask | (home+3)&segmentMask)
 	}
-	t.touched = touched
+	return touched
 }
 
 // listIfDue keeps the meters that wait to be sorted few.

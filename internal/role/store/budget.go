@@ -1,0 +1,94 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Every meter of the open window takes memory, so a sender that invents ids could end a store. A leader therefore keeps new
+// meters out of the log once the store's meters take their share of its memory. No replica ever has to refuse one.
+const (
+	meterShare = 0.45
+	// Meters that move here are new to the group, but not to the cluster. So a partition may bring the share up to
+	// movedShare, in the first part of a late window that movingShare gives.
+	movedShare  = 0.55
+	movingShare = 0.25
+)
+
+// budget is a store's limit on its meters.
+type budget struct {
+	memory  atomic.Int64 // that the process may use; 0 while that is not known
+	refused atomic.Int64 // points
+}
+
+// BudgetStats describes a store's limit on its meters.
+type BudgetStats struct{ Bytes, Limit, Refused int64 }
+
+func (s *Store) budgetStats() BudgetStats {
+	return BudgetStats{s.shared.MeterBytes(), int64(meterShare * float64(s.budget.memory.Load())), s.budget.refused.Load()}
+}
+
+func (s *Store) metersExceed(share float64) bool {
+	memory := s.budget.memory.Load()
+	return memory > 0 && float64(s.shared.MeterBytes()) >= share*float64(memory)
+}
+
+// describeBudget takes the store's memory from a report, and adds the problem of a store that is at its limit.
+func (s *Store) describeBudget(report *cluster.Report) {
+	s.budget.memory.Store(report.Usage.MemoryLimit)
+	if s.metersExceed(meterShare) {
+		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",
+			"Store %s has as many meters as its memory allows, and refuses new ones. Stop the sender that invents ids, or add memory or stores.",
+			s.host.Name))
+	}
+}
+
+// offer proposes a write, less the points of the meters that there is no room for.
+func (s *Store) offer(w *write, view *cluster.View) {
+	c := call{w.entry, w.points.Len(), w.request.From, w.reply}
+	if s.metersExceed(meterShare) {
+		refused := w.machine.engine.Strangers(w.points)
+		if !s.metersExceed(movedShare) {
+			refused = slices.DeleteFunc(refused, func(i int) bool { return justMoved(view, w.points, i) })
+		}
+		s.budget.refused.Add(int64(len(refused)))
+		c = without(c, w.points, refused)
+	}
+	w.machine.gatherer.offer(c, s.agent.Beat())
+}
+
+func justMoved(view *cluster.View, points *batch.Points, i int) bool {
+	p := view.Timeline.Partition(timeline.PartitionID(points.Partitions[i]))
+	return p != nil && p.From > points.Times[i]-int64(movingShare*float64(view.Settings.LateWindow))
+}
+
+// without returns a call that lacks the points at some rising places, and answers them as Invalid.
+func without(c call, points *batch.Points, refused []int) call {
+	if len(refused) == 0 {
+		return c
+	}
+	var kept batch.Encoder
+	all := make([]byte, points.Len())
+	for _, i := range refused {
+		all[i] = byte(point.Invalid)
+	}
+	for i, outcome := range all {
+		if outcome == 0 {
+			kept.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
+		}
+	}
+	return call{append([]byte{entryPoints}, kept.Bytes()...), len(all) - len(refused), c.from, func(encoded []byte, err error) {
+		answer, _ := batch.ReadAnswer(encoded)
+		for i := 0; i < len(all) && len(answer.Outcomes) > 0; i++ {
+			if all[i] == 0 {
+				all[i], answer.Outcomes = answer.Outcomes[0], answer.Outcomes[1:]
+			}
+		}
+		c.reply(batch.Answer{Points: len(all), Credit: answer.Credit, Outcomes: all}.Append(nil), err)
+	}}
+}
