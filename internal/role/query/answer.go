@@ -45,8 +45,10 @@ type Answer struct {
 	// Time is divided among streams at multiples of grain, and each may have forksOfEach beside it.
 	grain       int64
 	forksOfEach int
-	// The answer holds reserved bytes of the router's memory, and needs used of them, streamBytes for its streams.
-	reserved, used, streamBytes int
+	held        memory
+	// job is set while a large answer is read, and work counts the rows since it last yielded.
+	job  *sched.Job
+	work int
 
 	// These say what is read: the partitions of the timeline that the selector touches.
 	line       *timeline.Timeline
@@ -113,8 +115,18 @@ func (a *Answer) begin() {
 	a.release = func() {
 		untie()
 		a.calls.abandon()
-		a.reader.memory.Release(int64(a.reserved))
+		a.job.End()
+		a.freeMemory()
 		rowCodecs.Put(a.codec)
+	}
+}
+
+// spend counts rows that have been decoded, and now and then lets other work run.
+func (a *Answer) spend(rows int) {
+	a.work += rows + runWork
+	if a.work >= pauseWork {
+		a.work = 0
+		a.job.Yield()
 	}
 }
 
@@ -127,23 +139,6 @@ func Unbounded(points point.Cursor[point.Series], fields []string) *Answer {
 		Extent: Extent{To: math.MaxInt64}, Fields: fields,
 		rows: adapt(points, 0, (*Rows).setSeries), release: points.Close,
 	}
-}
-
-// Reserve takes bytes from the query's memory budget until the answer is closed.
-func (a *Answer) Reserve(bytes int) error {
-	const grant = 1 << 20
-	if a.used += bytes; a.used <= a.reserved {
-		return nil
-	}
-	if a.used > queryMemory {
-		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", queryMemory>>20)
-	}
-	more := max(a.used-a.reserved, grant)
-	if !a.reader.memory.Acquire(int64(more), min(admissionTimeout, a.deadline.Left())) {
-		return rpc.Errorf(rpc.Overloaded, "this router is running as many queries as its memory allows; ask again")
-	}
-	a.reserved += more
-	return nil
 }
 
 func (a *Answer) interrupted() error {

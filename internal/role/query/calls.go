@@ -3,6 +3,7 @@ package query
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -11,6 +12,8 @@ import (
 )
 
 const (
+	// pageTimeout leaves room for an election and a slow cold store.
+	pageTimeout = 8 * time.Second
 	// These bound the pause before a busy store is asked again.
 	minBusyPause, maxBusyPause = 20 * time.Millisecond, 400 * time.Millisecond
 	// abandonTimeout is how long a router tries to tell a store that a page is not wanted.
@@ -20,6 +23,8 @@ const (
 // calls makes one answer's calls for pages, and withdraws those that are open when the answer ends.
 type calls struct {
 	*Reader
+	// large is set once the answer is large.
+	large atomic.Bool
 
 	mu    sync.Mutex
 	open  []openCall
@@ -32,10 +37,13 @@ type openCall struct {
 }
 
 // page asks again while the store has no place for another read. The wait is here since a store cannot bound
-// how many would wait there.
-func (c *calls) page(group timeline.GroupID, request []byte, deadline sched.Deadline) ([]byte, error) {
-	call := openCall{group, c.rt.Rand()}
+// how many would wait there. A large answer waits its turn for as long as the query may take.
+func (c *calls) page(group timeline.GroupID, request []byte, query sched.Deadline) ([]byte, error) {
+	call, deadline := openCall{group, c.rt.Rand()}, sched.After(c.rt, min(pageTimeout, query.Left()))
 	for pause := minBusyPause; c.begin(call); pause = min(2*pause, maxBusyPause) {
+		if c.large.Load() {
+			deadline = sched.After(c.rt, min(pageTimeout, query.Left()))
+		}
 		c.silences.called(group, c.rt.Elapsed())
 		reply, err := c.agent.CallGroup(group, rpc.KindQuery, deadline.Left(), appendEnvelope(nil, call.id, deadline.Left()), request)
 		c.silences.returned(group, rpc.CodeOf(err) != rpc.Unavailable)

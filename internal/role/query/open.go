@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 const (
@@ -19,11 +20,6 @@ const (
 	maxAttempts = 4
 	// coveringTimeout is how long a query waits for a timeline that covers its range.
 	coveringTimeout = 3 * time.Second
-	// The groups of one query share sharedPageBytes, but each may send minPageBytes.
-	sharedPageBytes = 8 << 20
-	minPageBytes    = 16 << 10
-	// aheadBytes is how much more they may send ahead.
-	aheadBytes = 32 << 20
 	// An aggregate forks each unfinished stream at most maxForks times, and into maxForkedStreams in all. Each
 	// fork must have about forkRows of each meter, since it finds every meter anew.
 	maxForks         = 7
@@ -33,9 +29,7 @@ const (
 	wantedRowBytes = 64
 	// maxSpans bounds the spans of time that a request names.
 	maxSpans = 256
-	// boundBytes is what the bound of a step takes in a list or a request.
-	boundBytes = 16
-	day        = int64(24 * time.Hour)
+	day      = int64(24 * time.Hour)
 )
 
 var errMoving = rpc.Errorf(rpc.Unavailable, "the range keeps moving between tiers; ask again")
@@ -80,24 +74,26 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	}
 	known, deadline := edgesOf(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(op, &view.Settings)
+	large := false
 	for range maxAttempts {
 		a := &Answer{
 			Extent: known.extent(q.From, q.To, grain), Fields: kept(nil, view.Settings.Fields, q.Skip),
 			reader: r, ctx: ctx, deadline: deadline, grain: grain,
 		}
-		if q.Wanted == 0 {
-			a.depth = 1
-		}
 		a.Widened = a.From != q.From || a.To != q.To
 		a.begin()
 		a.steps.width = int64(view.Settings.ColdBucket)
-		streams, err := a.start(request{op: op, sel: q.Selector}, g, q.Wanted)
+		streams, err := a.start(request{op: op, sel: q.Selector, large: large}, g, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			if err = a.combine(op, streams); err == nil {
 				return a, nil
 			}
 		}
-		if a.Close(); err != nil {
+		a.Close()
+		if errors.Is(err, errMustWait) {
+			// It waits with nothing in hand, and starts again.
+			large = true
+		} else if err != nil {
 			return nil, err
 		}
 		for _, s := range streams {
@@ -142,19 +138,43 @@ func (a *Answer) start(req request, g Grouping, wanted int) ([]*stream, error) {
 	if len(groups) == 0 {
 		return nil, nil
 	}
-	req.pageBytes = min(a.reader.pageBytes, max(minPageBytes, sharedPageBytes/len(groups)))
-	if wanted > 0 {
-		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
-	}
 	if err := a.awaitGroups(groups); err != nil {
 		return nil, err
 	}
-	if err := a.reserveStreams(len(groups), req.pageBytes); err != nil {
+	req.pageBytes = min(a.pageBytes(len(groups)), smallPageBytes)
+	if wanted > 0 && wanted*wantedRowBytes <= smallPageBytes {
+		req.pageBytes = min(req.pageBytes, wanted*wantedRowBytes)
+	} else {
+		a.depth, req.large = 1, req.large || spansPartitions(req.sel, a.partitions)
+	}
+	if !req.large {
+		err = a.beginSmall(len(groups), req.pageBytes)
+	} else if !a.becomeLarge(len(groups), a.pageBytes(len(groups)), a.patience()) {
+		err = errRouterFull
+	}
+	if err != nil {
 		return nil, err
 	}
-	a.reader.silences.hold(a.reserved)
-	defer a.reader.silences.hold(-a.reserved)
+	a.reader.silences.hold(a.held.small)
+	defer a.reader.silences.hold(-a.held.small)
 	return a.firstPages(req, groups)
+}
+
+// spansPartitions reports whether the selector has all the meters of several partitions, and so is sure to be large.
+func spansPartitions(sel point.Selector, partitions []*timeline.Partition) bool {
+	const several = 3
+	starts := map[string]bool{}
+	for i := 0; i < len(partitions) && len(starts) < several && len(sel.Meters) == 0; i++ {
+		if keys := partitions[i].Keys; keys.Start >= sel.Keys.Start && block.LowerEnd(keys.End, sel.Keys.End) == keys.End {
+			starts[keys.Start] = true
+		}
+	}
+	return len(starts) == several
+}
+
+// pageBytes is the size of a large answer's pages.
+func (a *Answer) pageBytes(groups int) int {
+	return min(a.reader.pageBytes, max(minPageBytes, sharedPageBytes/groups))
 }
 
 func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
@@ -180,14 +200,6 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, 
 	return streams, nil
 }
 
-// reserveStreams takes the memory for a request, two pages and one decoded run of each stream.
-func (a *Answer) reserveStreams(n, pageBytes int) error {
-	// Hundreds of streams are never all at their largest.
-	bytes := min(queryMemory/2-a.streamBytes, n*(boundBytes*len(a.steps.bounds)+2*pageBytes+column.MaxRows*8*(2+4*len(a.Fields))))
-	a.streamBytes += bytes
-	return a.Reserve(bytes)
-}
-
 // combine makes the answer's rows out of streams that each hold a first page.
 func (a *Answer) combine(op operation, streams []*stream) error {
 	unfinished := 0
@@ -196,9 +208,10 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 			unfinished++
 		}
 	}
-	a.forksOfEach = min(maxForks, maxForkedStreams/max(1, unfinished)-1)
-	if unfinished > 1 && a.depth > 0 && op != opSumOverall {
-		a.deepen(unfinished * streams[0].req.pageBytes)
+	if unfinished > 0 && a.depth > 0 {
+		if err := a.widen(op, streams, unfinished); err != nil {
+			return err
+		}
 	}
 	for _, s := range streams {
 		if err := s.proceed(); err != nil {
@@ -215,14 +228,21 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 	return nil
 }
 
-// deepen lets each stream fetch more pages ahead if the router has memory to spare. Rows are merged in order of meter, so the
-// other groups would otherwise wait while one has the next meters. A page of every stream takes so many bytes.
-func (a *Answer) deepen(bytes int) {
-	more := aheadBytes / bytes
-	if a.reader.memory.Acquire(int64(more*bytes+routerMemory/2), 0) {
-		a.reader.memory.Release(routerMemory / 2)
-		a.depth, a.reserved, a.used = a.depth+more, a.reserved+more*bytes, a.used+more*bytes
+// widen makes the answer large, now that so many of its streams are unfinished after their first pages.
+func (a *Answer) widen(op operation, streams []*stream, unfinished int) error {
+	pageBytes := a.pageBytes(len(streams))
+	if !a.calls.large.Load() && !a.becomeLarge(len(streams), pageBytes, 0) {
+		return errMustWait
 	}
+	for _, s := range streams {
+		s.req.pageBytes = pageBytes
+	}
+	a.forksOfEach = min(maxForks, maxForkedStreams/unfinished-1)
+	if unfinished > 1 && op != opSumOverall {
+		a.deepen(unfinished * pageBytes)
+	}
+	a.job = a.reader.scheduler.Begin(sched.Query, DefaultTimeout)
+	return nil
 }
 
 func groupsOf(partitions []*timeline.Partition) []timeline.GroupID {

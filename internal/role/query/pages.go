@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// pageTimeout leaves room for an election and a slow cold store.
-	pageTimeout = 8 * time.Second
 	// maxListed is how many of a query's listed meters one request names.
 	maxListed = 4096
 	// pollInterval is how soon a waiting query notices that its client has left.
@@ -69,7 +67,7 @@ func (p *pages) fetch() {
 		if err == nil {
 			p.arrived = append(p.arrived, next)
 		}
-		p.failure, p.ended = err, err != nil || p.req.resume.meter == ""
+		p.failure, p.ended = err, err != nil || p.req.resume.meter == "" && next.flags&flagLarge == 0
 		more = !p.ended && len(p.arrived) < p.depth
 		p.fetching = more
 		p.mu.Unlock()
@@ -85,10 +83,14 @@ func (p *pages) call() (page, error) {
 	if len(req.sel.Meters) > maxListed {
 		req.sel.Meters, unasked = req.sel.Meters[:maxListed], position{meter: req.sel.Meters[maxListed]}
 	}
-	reply, err := a.calls.page(p.group, req.encode(), sched.After(a.reader.rt, min(pageTimeout, a.deadline.Left())))
+	req.large = a.calls.large.Load()
+	reply, err := a.calls.page(p.group, req.encode(), a.deadline)
 	var next page
 	if err == nil {
 		next, err = decodePage(reply)
+	}
+	if err == nil && req.large && next.flags&flagLarge != 0 {
+		err = errMalformed
 	}
 	if err != nil && rpc.CodeOf(err) != rpc.Invalid {
 		return next, rpc.Errorf(rpc.Unavailable, "replica group %d cannot be read: %v", p.group, err)
@@ -116,6 +118,6 @@ func (p *pages) take() (next page, some bool, err error) {
 		if err := cmp.Or(p.answer.interrupted(), err); err != nil || settled {
 			return next, some, err
 		}
-		p.signal.Wait(pollInterval)
+		p.answer.job.Aside(func() { p.signal.Wait(pollInterval) })
 	}
 }

@@ -18,15 +18,6 @@ import (
 // DefaultTimeout bounds a query that names no timeout.
 const DefaultTimeout = 10 * time.Minute
 
-const (
-	// routerMemory is shared by all the queries of a router, and so bounds how many run at once.
-	routerMemory = 512 << 20
-	// queryMemory is the most of it that one query may take.
-	queryMemory = 128 << 20
-	// admissionTimeout is how long a query waits for memory before it is refused.
-	admissionTimeout = 2 * time.Second
-)
-
 // Agent is what a Reader needs from its node's link to the cluster.
 type Agent interface {
 	View() *cluster.View
@@ -38,10 +29,11 @@ type Agent interface {
 // Reader answers queries on a router. An error with the code rpc.Invalid blames the query; any other may
 // pass if the query is asked again.
 type Reader struct {
-	rt       sched.Runtime
-	agent    Agent
-	memory   *sched.Semaphore
-	silences *silences
+	rt           sched.Runtime
+	agent        Agent
+	small, large *sched.Semaphore // of memory
+	scheduler    *sched.Scheduler
+	silences     *silences
 	// These start as the constants, and tests lower them.
 	pageBytes, forkRows int
 }
@@ -49,10 +41,14 @@ type Reader struct {
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
-		rt: rt, agent: agent, memory: sched.NewSemaphore(rt, routerMemory), silences: newSilences(),
+		rt: rt, agent: agent, small: sched.NewSemaphore(rt, smallMemory), large: sched.NewSemaphore(rt, largeMemory), silences: newSilences(),
 		pageBytes: maxPageBytes, forkRows: forkRows,
 	}
 }
+
+// Schedule makes large answers give way to live writes: their rows are read and used in the scheduler's slices. It must be
+// called before the first query.
+func (r *Reader) Schedule(s *sched.Scheduler) { r.scheduler = s }
 
 // View returns the router's newest view.
 func (r *Reader) View() *cluster.View { return r.agent.View() }

@@ -16,8 +16,8 @@ import (
 const (
 	maxPageBytes = 1 << 20
 	maxPageWork  = 1 << 19 // rows scanned
-	// probeWork ends the first page of an aggregate over hot meters early, so that the router can fork it soon.
-	probeWork = 1 << 15
+	// smallWork ends a page of hot rows early if its answer is small, or if it is the first, so that the router can soon fork.
+	smallWork = 1 << 16
 	// maxPageTime counts from the first row. A few cold rows of each meter can cost any amount of reading, and
 	// a page that outlasts its call would be asked for again and again.
 	maxPageTime = 500 * time.Millisecond
@@ -73,7 +73,11 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 		return nil, errMalformed
 	}
 	req.sel.Stopped = c.stopped
-	job := c.scheduler.Begin(sched.Query, maxPageTime)
+	if req.large && !c.takeTurn() {
+		return nil, errFull
+	}
+	defer c.endTurn()
+	job := c.beginJob(req)
 	defer job.End()
 	if err := c.stopped(); err != nil {
 		return nil, err
@@ -88,6 +92,14 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	}
 	p.coldBelow, p.retainedFrom = src.ColdBelow(), src.RetainedFrom()
 	return p.encode(), nil
+}
+
+// beginJob waits for a slice. The pages of large answers are due later, so small ones go first.
+func (c *Call) beginJob(req *request) *sched.Job {
+	if req.large {
+		return c.scheduler.Begin(sched.Query, pageTimeout)
+	}
+	return c.scheduler.Begin(sched.Query, maxPageTime)
 }
 
 // remainder returns selectors for all that lies at or after the request's position, in order.
@@ -129,6 +141,9 @@ func (p *pager) fill(fields int) error {
 		switch sums, err := p.sumInAnyOrder(); {
 		case errors.Is(err, errInOrder):
 			rows = p.sumInOrder(fields)
+		case errors.Is(err, errLarge):
+			p.page = page{flags: flagLarge}
+			return nil
 		case sums == nil:
 			return err
 		default:
@@ -182,7 +197,9 @@ func (p *pager) nextRows() (*Rows, error) {
 	if tier.at = to; tier == &p.tiers.hot {
 		p.flags |= flagHot
 	} else {
+		// Such a page mostly waits for the bucket, and has a place among those that do.
 		p.flags |= flagCold
+		p.endTurn()
 	}
 	p.count(p.run.view(tier.rows, from, to))
 	// Any run of cold rows may have waited for the bucket.
@@ -204,7 +221,8 @@ func (p *pager) pause() error {
 }
 
 func (p *pager) full() bool {
-	probed := p.work >= probeWork && p.meters > 1 && p.flags&flagCold == 0 && p.req.op.stepped() && p.req.resume.meter == ""
+	first := p.req.resume.meter == ""
+	probed := p.work >= smallWork && p.flags&flagCold == 0 && (first || !p.req.large)
 	return probed || p.late || p.starved || p.work >= maxPageWork || len(p.body)+p.unwritten >= p.req.pageBytes
 }
 

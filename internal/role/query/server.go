@@ -3,6 +3,7 @@ package query
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -11,6 +12,9 @@ import (
 const (
 	// MaxPages is how many pages a store serves at once. Each takes a few MiB at most, whatever the data.
 	MaxPages = 256
+	// A store scans hot data for at most largePages of large answers at once on each core. More would only all be late.
+	largePages = 4
+	turnWait   = 500 * time.Millisecond
 	// A page may hold ownStepMemory of sums. All pages share stepMemory for what they need beyond that.
 	ownStepMemory, stepMemory = 512 << 10, 256 << 20
 )
@@ -26,6 +30,8 @@ type Server struct {
 	rt        sched.Runtime
 	scheduler *sched.Scheduler
 	memory    *sched.Semaphore
+	turns     *sched.Semaphore // of large answers
+	waiting   atomic.Int64     // for one of those
 	// These start as the constants, and tests lower them.
 	stretchBytes int64
 	maxStretches int
@@ -37,7 +43,7 @@ type Server struct {
 // NewServer returns a Server whose pages run in the scheduler's slices.
 func NewServer(rt sched.Runtime, scheduler *sched.Scheduler) *Server {
 	return &Server{
-		rt: rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory),
+		rt: rt, scheduler: scheduler, memory: sched.NewSemaphore(rt, stepMemory), turns: sched.NewSemaphore(rt, int64(largePages*max(2, scheduler.Cores()))),
 		stretchBytes: stretchBytes, maxStretches: maxStretches, calls: map[uint64]*Call{},
 	}
 }
@@ -47,6 +53,7 @@ type Call struct {
 	*Server
 	envelope     envelope
 	deadline     sched.Deadline
+	hasTurn      bool
 	abandoned    atomic.Bool
 	held, shared atomic.Int64          // bytes of sums, and how many of them came from the Server's memory
 	replies      []func([]byte, error) // guarded by the Server's mutex
@@ -92,6 +99,24 @@ func (c *Call) Finish(page []byte, err error) {
 	c.mu.Unlock()
 	for _, reply := range c.replies {
 		reply(page, err)
+	}
+}
+
+// takeTurn waits a moment for a large answer's turn, and reports whether it came. Few wait at once, so places stay free.
+func (c *Call) takeTurn() bool {
+	wait := turnWait
+	if c.waiting.Add(1) > MaxPages/2 {
+		wait = 0
+	}
+	defer c.waiting.Add(-1)
+	c.hasTurn = c.turns.Acquire(1, wait)
+	return c.hasTurn
+}
+
+func (c *Call) endTurn() {
+	if c.hasTurn {
+		c.hasTurn = false
+		c.turns.Release(1)
 	}
 }
 

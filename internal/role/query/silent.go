@@ -14,7 +14,7 @@ const (
 	// silentAfter is how long a group may leave every call unanswered before it counts as silent.
 	silentAfter = 250 * time.Millisecond
 	// stalledMemory is how much the queries that wait for their first pages may hold before no more may join a silent group's.
-	stalledMemory = routerMemory / 2
+	stalledMemory = smallMemory / 2
 )
 
 // silences keeps the queries that wait for a dead group from taking the memory that queries of other groups need.

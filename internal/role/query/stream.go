@@ -38,14 +38,18 @@ func (s *stream) receive() (some bool, err error) {
 	return some, err
 }
 
-// unfinished reports whether a page follows the first. No page may have been asked for since.
-func (s *stream) unfinished() bool { return s.req.resume.meter != "" }
+// unfinished reports whether a page follows the last that was asked for, which must have been received.
+func (s *stream) unfinished() bool { return !s.ended }
 
 // proceed follows a page that was received. After the first it may divide the stream's time, by the page's cuts or into
 // forks. Then it reads ahead.
 func (s *stream) proceed() error {
 	var parts []*stream
 	switch {
+	case s.page.flags&flagLarge != 0:
+		// The next page is the first that says anything.
+		s.fetchAhead(1)
+		return nil
 	case len(s.page.cuts) > 0 && (s.divided || s.unfinished() || s.req.op != opSumOverall):
 		return errMalformed
 	case len(s.page.cuts) > 0:
@@ -65,7 +69,7 @@ func (s *stream) proceed() error {
 	}
 	s.divided = true
 	for _, part := range parts {
-		if err := s.answer.reserveStreams(1, part.req.pageBytes); err != nil {
+		if err := s.answer.addStream(part.req.pageBytes); err != nil {
 			return err
 		}
 		part.fetchAhead(1)
@@ -132,6 +136,7 @@ func (s *stream) nextRows() (*Rows, error) {
 		return nil, errMalformed
 	}
 	s.page.body = rest
+	a.spend(len(rows.Times))
 	return rows, nil
 }
 

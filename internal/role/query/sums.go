@@ -22,12 +22,15 @@ const (
 	maxSumTime = 3 * time.Second
 )
 
-var errInOrder = errors.New("the sum must be made in order of meter")
+var (
+	errInOrder = errors.New("the sum must be made in order of meter")
+	errLarge   = errors.New("the sum is too much for a small page")
+)
 
 // sumTask adds a part of a page.
 type sumTask func(*block.Sums) error
 
-// sumInAnyOrder returns the page's sums, or sets its cuts. It fails with errInOrder if it can do neither.
+// sumInAnyOrder returns the page's sums, or sets its cuts. It fails with errInOrder or errLarge if it can do neither.
 func (p *pager) sumInAnyOrder() (*block.Sums, error) {
 	if len(p.pending) != 1 || len(p.pending[0].Meters) > 0 || p.req.inOrder || p.req.sel.To <= p.src.ColdBelow() {
 		return nil, errInOrder
@@ -54,6 +57,8 @@ func (p *pager) sumInAnyOrder() (*block.Sums, error) {
 			return p.runSum(tasks)
 		case p.cutAt(p.cellCuts(sel)...):
 			return nil, nil
+		case !p.req.large:
+			return nil, errLarge
 		}
 		// Ending there may leave a partition's totals of no use, so the plan is made again.
 		sel.Keys.End, p.next = end, position{meter: end}
@@ -102,14 +107,14 @@ func (p *pager) planSum(sel point.Selector) (tasks []sumTask, end string, _ erro
 			scanned++
 		}
 	}
-	if shares := p.scheduler.Cores(); sel.To > p.src.OpenFrom() {
+	if shares := p.cores(); sel.To > p.src.OpenFrom() {
 		for share := range shares {
 			tasks = append(tasks, func(into *block.Sums) error { return p.src.SumOpen(sel, share, shares, into) })
 		}
 	}
 	end = sel.Keys.End
 	for _, plan := range plans {
-		stretches, more, err := plan.Stretches(p.stretchBytes, max(1, p.maxStretches/max(1, scanned)))
+		stretches, more, err := plan.Stretches(p.stretchBytes, max(1, p.maxStretches/max(1, scanned)/p.crowding()))
 		if err != nil {
 			return nil, "", err
 		}
@@ -124,14 +129,27 @@ func (p *pager) planSum(sel point.Selector) (tasks []sumTask, end string, _ erro
 	return tasks, end, nil
 }
 
+func (p *pager) cores() int {
+	if !p.req.large {
+		return 1
+	}
+	return p.scheduler.Cores()
+}
+
+// crowding is how many times smaller a page should be for the others that run beside it.
+func (p *pager) crowding() int {
+	if p.waiting.Load() > 0 {
+		return largePages
+	}
+	return 1
+}
+
 // runSum runs the tasks on as many cores as they can use.
 func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
-	due, workers := sched.After(p.rt, maxSumTime), make([]*block.Sums, max(1, min(len(tasks), p.scheduler.Cores())))
+	due, workers := sched.After(p.rt, maxSumTime), make([]*block.Sums, max(1, min(len(tasks), p.cores())))
 	errs := make([]error, len(workers))
 	var taken atomic.Int64
-	work := func(i int) error {
-		job := p.scheduler.Begin(sched.Query, maxPageTime)
-		defer job.End()
+	work := func(i int, job *sched.Job) {
 		workers[i] = p.newWorker(job, due)
 		for next := taken.Add(1); next <= int64(len(tasks)); next = taken.Add(1) {
 			errs[i] = tasks[next-1](workers[i])
@@ -139,9 +157,19 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 				taken.Store(int64(len(tasks)))
 			}
 		}
-		return nil
 	}
-	p.job.Aside(func() { _ = sched.Parallel(p.rt, len(workers), len(workers), work) })
+	if len(workers) == 1 {
+		work(0, p.job)
+	} else {
+		p.job.Aside(func() {
+			_ = sched.Parallel(p.rt, len(workers), len(workers), func(i int) error {
+				job := p.beginJob(p.req)
+				defer job.End()
+				work(i, job)
+				return nil
+			})
+		})
+	}
 	for i, sums := range workers {
 		if errs[i] != nil {
 			return nil, errs[i]
@@ -156,15 +184,18 @@ func (p *pager) runSum(tasks []sumTask) (*block.Sums, error) {
 // newWorker returns Sums whose work pauses for others, and ends if it is not wanted, late or too large.
 func (p *pager) newWorker(job *sched.Job, due sched.Deadline) *block.Sums {
 	var sums *block.Sums
-	fields, work, steps := len(p.src.Settings().Fields), 0, 0
+	fields, work, done, steps := len(p.src.Settings().Fields), 0, 0, 0
 	sums = block.NewSums(fields, p.req.sel.Skip, p.req.steps.span, func(rows int) error {
-		work += rows + 1
+		work += rows + runWork
 		if work < pauseWork {
 			return nil
 		}
 		job.Yield()
 		grown := sums.Len() - steps
-		work, steps = 0, sums.Len()
+		work, done, steps = 0, done+work, sums.Len()
+		if !p.req.large && done > smallWork {
+			return errLarge
+		}
 		if !p.hold(grown*stepBytes(fields)) || steps*stepRowBytes*fields > maxPageBytes || due.Left() <= 0 {
 			return errInOrder
 		}

@@ -69,6 +69,8 @@ type request struct {
 	pageBytes int
 	// inOrder is set once a page has had flagInOrder.
 	inOrder bool
+	// large is set if the answer is large. Otherwise a page ends early.
+	large bool
 }
 
 // The flags of a page.
@@ -77,6 +79,7 @@ const (
 	flagCold
 	flagShifted // the group's tiers no longer allow an exact answer for the range, and the page has no rows
 	flagInOrder // it is a sum over meters that could not be made in any order
+	flagLarge   // it is a sum that a small page cannot make, and has no rows
 )
 
 // page is a store's answer to a request.
@@ -133,6 +136,9 @@ func (r *request) encode() []byte {
 	if r.inOrder {
 		flags = flagInOrder
 	}
+	if r.large {
+		flags |= flagLarge
+	}
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
@@ -149,7 +155,8 @@ func (r *request) encode() []byte {
 func decodeRequest(body []byte) (*request, error) {
 	p := parser{varint.Reader{Rest: body}}
 	r := &request{op: operation(p.Int()), pageBytes: int(min(p.Int(), maxPageBytes))}
-	r.inOrder, r.sel.Skip = p.Int()&flagInOrder != 0, point.FieldSet(p.Int())
+	flags := p.Int()
+	r.inOrder, r.large, r.sel.Skip = flags&flagInOrder != 0, flags&flagLarge != 0, point.FieldSet(p.Int())
 	r.sel.From, r.sel.To, r.resume.time = p.Int(), p.Int(), p.Int()
 	r.resume.meter, r.sel.Keys.Start, r.sel.Keys.End = string(p.text()), string(p.text()), string(p.text())
 	for range p.count() {

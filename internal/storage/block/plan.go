@@ -8,8 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// cellWork is what adding a byte of cells costs, counted in rows.
-const cellWork = 1
+// Adding rowOfCells bytes of cells costs about as much as scanning a row.
+const rowOfCells = 8
 
 // SumPlan adds up the points of one file that a selector chooses by a range of ids. The file's totals give the partitions
 // that lie wholly in the range, and stretches of its pages are scanned for the rest. Its parts may run side by side.
@@ -122,7 +122,7 @@ func (p *SumPlan) AddTotals(into *Sums) error {
 		if err := p.file.addCells(&p.covered[i], p.sel.From, p.sel.To, into); err != nil {
 			return err
 		}
-		if err := into.Spent(int(p.covered[i].page.size) * cellWork); err != nil {
+		if err := into.Spent(int(p.covered[i].page.size) / rowOfCells); err != nil {
 			return err
 		}
 	}
