@@ -143,4 +143,19 @@ func TestGreedyReadsEndNoProcessAndSpareOtherReaders(t *testing.T) {
 			}
 		}
 	})
+
+	t.Run("a busy meter", func(t *testing.T) {
+		points := int64(780_000 * *greed)
+		var lines []byte
+		for i := range points {
+			lines = fmt.Appendf(lines, "r,meter=busy voltage=230,load=2,temperature=%d %d\n", i%40, now.UnixMicro()-(points-i)*1000/int64(*greed))
+			if (i+1)%20_000 == 0 {
+				write(t, lines)
+				lines = lines[:0]
+			}
+		}
+		allAtOnce(t, 100, router+"/v1/aggregate", "meter=busy&"+span, fmt.Sprintf(`"sum":%d`, 2*points))
+		allAtOnce(t, 100**greed, router+"/v1/meters", "prefix=&limit=10", `{"meter":"busy"}`)
+		othersAreServed(t)
+	})
 }
