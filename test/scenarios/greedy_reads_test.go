@@ -86,6 +86,29 @@ func allAtOnce(t *testing.T, clients int, target, form, want string) {
 	}
 }
 
+// stallForms sends half of a form many times. Each must be refused in the end.
+func stallForms(t *testing.T, router, form string, meanwhile func(*testing.T)) {
+	var stalled []net.Conn
+	for range 300 * *greed {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(router, "http://"))
+		localtest.Must(t, err)
+		defer conn.Close()
+		_, err = fmt.Fprintf(conn, "POST /v1/readings HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-www-form-urlencoded\r\n"+
+			"Content-Length: 100000\r\n\r\n%.50000s", form)
+		localtest.Must(t, err)
+		stalled = append(stalled, conn)
+	}
+	meanwhile(t)
+	for _, conn := range stalled {
+		localtest.Must(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		localtest.Must(t, err)
+		if response.Body.Close(); response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusServiceUnavailable {
+			t.Fatalf("a stalled form got %s", response.Status)
+		}
+	}
+}
+
 func TestGreedyReadsEndNoProcessAndSpareOtherReaders(t *testing.T) {
 	c := localtest.Start(t, local.Config{})
 	killAbove(t, c, readersMemory)
@@ -123,25 +146,7 @@ func TestGreedyReadsEndNoProcessAndSpareOtherReaders(t *testing.T) {
 	})
 
 	t.Run("stalled forms", func(t *testing.T) {
-		var stalled []net.Conn
-		for range 300 * *greed {
-			conn, err := net.Dial("tcp", strings.TrimPrefix(router, "http://"))
-			localtest.Must(t, err)
-			defer conn.Close()
-			_, err = fmt.Fprintf(conn, "POST /v1/readings HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/x-www-form-urlencoded\r\n"+
-				"Content-Length: 100000\r\n\r\n%.50000s", form.String())
-			localtest.Must(t, err)
-			stalled = append(stalled, conn)
-		}
-		othersAreServed(t)
-		for _, conn := range stalled {
-			localtest.Must(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
-			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-			localtest.Must(t, err)
-			if response.Body.Close(); response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusServiceUnavailable {
-				t.Fatalf("a stalled form got %s", response.Status)
-			}
-		}
+		stallForms(t, router, form.String(), othersAreServed)
 	})
 
 	t.Run("a busy meter", func(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/node"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/health"
-	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -123,12 +122,12 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		routes = append(routes, api.ReplicaRoutes(n.Store.ReplicaScan, n.Agent.View)...)
 	}
 	if slices.Contains(roles, cluster.Router) {
-		writer, reader := router.New(n.Agent.Runtime, n.Agent, cores), query.NewReader(n.Agent.Runtime, n.Agent)
+		writer := router.New(n.Agent.Runtime, n.Agent, cores)
 		writer.JoinRelays(n.Agent.Endpoint)
 		n.CountLines(writer.Lines)
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
-		routes = slices.Concat(routes, door.writeRoutes(writer, ready), api.ReadRoutes(reader), console.Routes())
+		routes = slices.Concat(routes, door.writeRoutes(writer, ready), api.ReadRoutes(newReader(n, writer, cores)), console.Routes())
 	}
 	return routes
 }
