@@ -48,5 +48,5 @@ within one of them.
 
 ## Left as it is
 
-Damage in the middle of the write-ahead log costs the node all its replicas, though their sealed files are reused. Mending single
+Damage in the middle of the write-ahead log [sets aside](last-copies.md) all of the node's replicas, though their sealed files are reused. Mending single
 entries from peers would need the log to tell which were acknowledged.

@@ -36,7 +36,6 @@ We considered resting only under heavy load. It is always on, since a path that 
 
 - A second failure within about 10 s of the first, at full load, can leave a majority with no current machine. Writes then wait for a replay. With three
   replicas that needs the first store to have come back already.
-- A failure rouses the resting replicas, and their replay took 8 cores from 5.0 to 7.2 in use. Memory must be sized for all three: 18 GiB then, against 14.
 - An audit of a resting replica waits for its replay.
 - A fault in the leader's memory while it builds a file now reaches every copy. Checksums catch damage after that moment, as before.
 
@@ -49,6 +48,19 @@ We considered resting only under heavy load. It is always on, since a path that 
 - **The same, for large files.** A block of 22 GB can be neither copied nor merged within those limits. [The review](review.md) found that and three more.
 - **Readiness.** Counting a roused replica as catching up would have made both surviving nodes fail `/ready` at the moment when a third died.
 - **`points_applied`** is a public count of points stored. A resting replica would have counted in lumps of 45 s, so it takes the leader's tally for entries that it has logged.
+
+## A death rouses no spare
+
+At first any failure roused the spares. Their replay took 8 cores from 5.0 to 7.2 in use, on the two stores that every commit then needed. On six one-core stores at their peak,
+leaving the spares alone cut the worst p99 at a kill from 2.6 to 5.2 s (four trials) to 0.3 s (one).
+
+It also bought nothing. With one of three dead, the next death ends the majority whoever is current. So a silent member counts toward the majority that applies. A spare stands in only when
+living members have left the group uncovered for a minute. The price is that a member which returns has no cover: it copies the leader's last checkpoint, and replays the rest under the scheduler.
+
+"Current" had meant within 256 entries, which is 10 s of writes that come once a beat. It now also means within 2 s. A replica asks for the lead only after 15 ticks in which it has applied all that
+was committed a tick before, and while no other replica of its node replays.
+
+The four flags that said all this became three states, in `duty.go`, with one function from a state and a situation to the next.
 
 ## Two more uses
 

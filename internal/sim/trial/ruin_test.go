@@ -94,6 +94,9 @@ func (r *ruin) form(wide bool) {
 	r.onEvent, r.Preemption = func(*host) { clear(r.elected) }, pick(r.World, 0, 0.01, 0.2)
 	r.settings = cluster.DefaultSettings()
 	r.settings.Autopilot, r.settings.LateWindow = false, pick(r.World, salvageWindow, salvageWindow, 6*time.Second)
+	if s := &r.settings; s.LateWindow < salvageWindow && r.Chance(0.7) {
+		s.ColdURL, s.HotRetention, s.ColdBucket = "simulated", 2*s.LateWindow, time.Second
+	}
 	r.meters, r.ledger = []string{"a", "b", "k", "m", "x", "z"}, newLedger(time.Second)
 	r.site.form(r.settings, []string{"b", "m"}, formLimit)
 	r.await("becoming whole", formLimit, r.whole)

@@ -1,0 +1,61 @@
+# What to do with a replica that is in doubt
+
+## The problem
+
+The first release deleted a replica as soon as it distrusted it. That is right for one replica of three, and fatal when the same cause strikes all. Each of these
+lost everything or lost points in silence, on real processes:
+
+| Steps | Why |
+|---|---|
+| One zeroed block near the end of every store's log | The log was the only list of the live files, and each node discarded its own |
+| Every disk rolled back 2 s | Each node saw that it was an old copy, and dropped its replicas before any other held them |
+| One store rolled back, one away, the third rebooting | The first two elected a leader. Raft then took two different entries of one index for the same |
+| `recover` while a group was only cut off | It went on taking points, and was deleted when the cut healed |
+
+## Keeping a copy
+
+| Option | Cost | Built |
+|---|---|---|
+| Leave the replica in the shared log, stopped | It pins every later segment, at 130 MB/s | No |
+| Move its folder, and copy its entries to a file | Up to 1 GB to write for each group, on a disk that may be full. Its successor copies every file again | No |
+| **Hard links to its files and to the log's segments** | No time and no room. The log must not reuse a segment meanwhile | Yes |
+
+The links gave one reader for a damaged log and for a copy's log, and no new format. Each record of the log already had a checksum of its own, so damage costs the
+records that it touches and not the batch.
+
+## Telling histories apart
+
+Random terms would be simplest, but the library counts them up by one. So a leader's first entry, which the library leaves empty, holds a random id.
+
+We first had the follower send its last committed id, for the leader to judge. By then the follower has taken the leader's first append. The leader now sends its
+list, of at most 64 ids, until the follower says that it has compared it. A follower that restarts drops messages until it sees the list, so the leader also sends
+it to one that has been silent for two ticks. A steady message carries one id.
+
+## When a loss counts as known
+
+Calling every recovery a loss would break the promise that a group rebuilt from one sound survivor reads as before. So a gap needs a reason: a copy that is
+damaged or rolled back, a copy with entries that the group lacks, or a router's echo. Whole copies of half the members prove that nothing is missing, since every
+majority shares a member with them. Two logs that each have a hole prove nothing, even if salvage has filled both, so that case still ends with `--accept-loss`.
+
+A gap begins at the floor where the histories part, up to a late window before the damage. The times of the lost points are gone with them.
+
+## No operator where there is nothing to decide
+
+An operator is needed to say that a missing member will not return. If every member is there with a copy, waiting gains nothing, and rebuilding deletes nothing.
+So control does it after 3 s. Serving again took about 7 s from the restart, with control's own group rebuilt first.
+
+## Salvage
+
+Salvage opens the copy's hot tier, replays its log there, and sends what the surplus entries stored through the group's log. Sending the raw entries would be
+simpler, but a line that was refused as a conflict would then look like a clash. The group holds its floor for a minute after a gap is declared. Points below the floor
+stay in the copy, and the gap shrinks to their times. Adding those needs layers in the catalog, which is not built.
+
+## What went wrong
+
+- **A healthy group was rebuilt.** During a repair the view lists four members, and two of them ran. An election of 3 s then looked like a lost majority. The
+  simulator met it twice in about 400 seeds. The replicas now report who votes.
+- **A read outlasted a gap.** It began before the gap was declared and ended after salvage had closed it, so both of its views were clean. Two of 150 ruinous
+  seeds met that. Such a read now fails.
+- **A silent store looked up.** `recover` chose a home by the view, half a second before control marked that node down.
+- **The log used up a full disk's reserve.** Slightly larger checkpoints tipped a test over. A full disk now ends its segments and takes idle checkpoints every 2 s.
+- Reading each place that deletes found two more: a log that had lost its last checkpoint's note had the newer files discarded as strays, and so did a checkpoint that lacked a file.
