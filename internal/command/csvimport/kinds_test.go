@@ -185,3 +185,15 @@ func TestAnIdThatOnlyLooksRightIsRefused(t *testing.T) {
 		{"N\xfamero,time,load", Options{Columns: map[string]string{"meter": "Número"}}, "line 1 is not UTF-8; give the file's --encoding"},
 	}...))
 }
+
+func TestAnUnnamedLastColumnHidesNoCutNumber(t *testing.T) {
+	check(t, []sample{{"time,load,temperature, / 2026-07-01T10:00:00Z,950.5,20, / 2026-07-01T10:00:10Z,1,250.5,20", Options{}, "950.5 / refused"}})
+}
+
+func TestDoubledRowsAreNotTakenForTheRepeatedHour(t *testing.T) {
+	rows := "time,load"
+	for _, hour := range []string{"01", "01", "02", "02", "03", "03"} {
+		rows += " / 2026-10-25 " + hour + ":00,1"
+	}
+	check(t, []sample{{rows, Options{Zone: paris(t)}, "24T23:00 / 24T23:00 / refused / refused / 25T02:00 / 25T02:00"}})
+}

@@ -23,11 +23,13 @@ const (
 type course struct {
 	last            time.Time
 	forth, backward bool
+	doubled         bool // some time outside the repeated hour came twice in a row
 }
 
 func (c course) then(t time.Time) course {
 	if !c.last.IsZero() {
 		c.forth, c.backward = c.forth || t.After(c.last), c.backward || t.Before(c.last)
+		c.doubled = c.doubled || t.Equal(c.last)
 	}
 	c.last = t
 	return c
@@ -147,9 +149,9 @@ func (r *Reader) judge(s *stretch) {
 			restarts = append(restarts, i)
 		}
 	}
-	// Among more rows than two, one time twice in a row is more likely a row that was sent twice.
+	// Among more rows than two, or where other rows are doubled, one time twice in a row is more likely a row that was sent twice.
 	known := s.course.forth != s.course.backward && len(restarts) == 1 &&
-		(len(s.times) == 2 || !s.times[restarts[0]].Equal(s.times[restarts[0]-1]))
+		(len(s.times) == 2 && !s.course.doubled || !s.times[restarts[0]].Equal(s.times[restarts[0]-1]))
 	for i, row := range s.rows {
 		switch {
 		case !known:

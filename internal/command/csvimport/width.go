@@ -66,7 +66,7 @@ func (r *Reader) fit(row *record) ([]string, error) {
 	cells, width := row.cells[r.shape.rowNames:], filled(h.names)
 	width = max(width, r.lastUsed+1)
 	tooMany := len(cells) > len(h.names)+r.shape.padding || filled(cells) > len(h.names) ||
-		filled(cells) > width && h.delimiter == ',' && cutNumber.MatchString(cells[width-1]+","+cells[width])
+		filled(cells) > width && h.delimiter == ',' && (h.mayBeCut(cells) || cutNumber.MatchString(cells[width-1]+","+cells[width]))
 	if len(cells) < width || tooMany {
 		return nil, fmt.Errorf("the row has %d cells separated by %q, but the header has %d", len(cells), h.delimiter, width)
 	}
