@@ -237,6 +237,16 @@ func (l *life) reportReads() {
 	}
 	slices.Sort(times)
 	l.ReportMetric(times[len(times)/2].Seconds()*1e6, "one-meter-µs")
+	took = 0
+	for range 200 {
+		sel, first := everything, l.random.IntN(len(ids)/100)
+		for i := range 100 {
+			sel.Meters = append(sel.Meters, ids[first+i*(len(ids)/100)])
+		}
+		once, _ := l.scan(sel, ignore)
+		took += once
+	}
+	l.ReportMetric(took.Seconds()*1e6/200/100, "listed-µs/meter")
 }
 
 // reportSum adds up the load by 5 minutes.

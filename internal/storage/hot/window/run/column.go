@@ -192,6 +192,28 @@ func (c *column) parse(d *varint.Reader, count int) {
 	}
 }
 
+// A column is summed in place if it has at most this width, and about this many patches.
+const maxSummedWidth, maxSummedPatches = 4, 16
+
+// lowestBits has, for each such width, the lowest bit of every number that fits in one load.
+var lowestBits = [maxSummedWidth + 1]uint64{1: 1<<56 - 1, 2: (1<<56 - 1) / 3, 3: (1<<54 - 1) / 7, 4: (1<<56 - 1) / 15}
+
+// sum returns the total of the first numbers.
+func (c *column) sum(count int) uint64 {
+	total, width := c.least*uint64(count), c.lows.width
+	lowest, stride := lowestBits[width], uint(bits.Len64(lowestBits[width]))+width-1
+	for bit, end := uint(0), uint(count)*width; bit < end; bit += stride {
+		word := binary.LittleEndian.Uint64(c.lows.bytes[bit/8:]) >> (bit & 7) & (1<<(min(end-bit, stride)&63) - 1)
+		for plane := range width {
+			total += uint64(bits.OnesCount64(word>>(plane&63)&lowest)) << (plane & 63)
+		}
+	}
+	for patch := 0; patch < c.patches && int(c.places.at(patch)) < count; patch++ {
+		total += c.highs.at(patch) << width
+	}
+	return total
+}
+
 // unpack sets numbers to those of the column from a place on.
 func (c *column) unpack(numbers []uint64, first int) []uint64 {
 	width := c.lows.width

@@ -44,18 +44,25 @@ func (c *cursor) load(r *Run, index int) error {
 	if err != nil {
 		return err
 	}
-	if !c.page.parse(data, r.fields, r.firstRanks[index], c.scratch) {
-		return r.corrupt(r.starts[index], "a page makes no sense")
+	if !c.page.parse(data, r.fields, r.firstRanks[index]) {
+		return r.senseless(index)
 	}
 	c.run, c.index = r, index
 	return nil
 }
 
-// within returns the page's pieces whose ranks are in [low, high).
-func (p *page) within(low, high uint32) (from, to int) {
-	from, _ = slices.BinarySearch(p.ranks[:p.pieces], low)
-	to, _ = slices.BinarySearch(p.ranks[from:p.pieces], high)
-	return from, from + to
+func (r *Run) senseless(page int) error { return r.corrupt(r.starts[page], "a page makes no sense") }
+
+// within loads a page, and returns its pieces whose ranks are in [low, high).
+func (c *cursor) within(r *Run, index int, low, high uint32) (from, to int, err error) {
+	if err := c.load(r, index); err != nil {
+		return 0, 0, err
+	}
+	if !c.page.list(c.scratch) {
+		return 0, 0, r.senseless(index)
+	}
+	from, to = c.page.within(low, high)
+	return from, to, nil
 }
 
 // firstTime returns the time of a page's first row.
@@ -98,7 +105,10 @@ func (c *cursor) rowsOf(r *Run, index int, key pieceKey) (*Rows, error) {
 	if c.decodedKey != key {
 		c.decoded.Values = resized(c.decoded.Values, r.fields)
 		c.decoded.Resize(0)
-		from, to := c.page.within(key.rank, key.rank+1)
+		from, to, sound := c.page.locate(key.rank, c.scratch)
+		if !sound {
+			return nil, r.senseless(index)
+		}
 		c.page.decode(&c.decoded, from, to, key.skip, c.scratch)
 		c.decodedKey = key
 	}

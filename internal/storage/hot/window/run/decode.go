@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -11,14 +12,18 @@ import (
 
 // page is a parsed page.
 type page struct {
-	pieces              int
-	ranks               [pageRows]uint32     // by piece
-	starts              [pageRows + 1]uint16 // the first row of each piece, and the number of rows
+	pieces, steps       int
+	firstRank           uint32
+	gaps, lengths       column
 	partitions          column
 	times               columnPair
 	timeBase            uint64
 	firstUnit, stepUnit uint64
 	values              []valueColumns
+
+	listed bool                 // all of these are set
+	ranks  [pageRows]uint32     // by piece
+	starts [pageRows + 1]uint16 // the first row of each piece, and the number of rows
 }
 
 type columnPair struct{ firsts, steps column }
@@ -63,13 +68,13 @@ type scratch struct {
 }
 
 // parse reports whether data, which must have slack after it, is a page with the given number of fields.
-func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
+func (p *page) parse(data []byte, fields int, rank uint32) bool {
 	d := varint.Reader{Rest: data}
 	p.pieces = d.Below(pageRows) + 1
 	steps := d.Below(pageRows - p.pieces + 1)
-	var gaps, lengths column
-	gaps.parse(&d, p.pieces)
-	lengths.parse(&d, p.pieces)
+	p.steps, p.firstRank, p.listed = steps, rank, false
+	p.gaps.parse(&d, p.pieces)
+	p.lengths.parse(&d, p.pieces)
 	p.partitions.parse(&d, p.pieces)
 	p.timeBase, p.firstUnit = d.Uint(), d.Uint()
 	p.times.firsts.parse(&d, p.pieces)
@@ -79,10 +84,16 @@ func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
 	for field := range p.values {
 		p.values[field].parse(&d, p.pieces, steps)
 	}
-	if d.Bad || len(d.Rest) > 0 {
-		return false
+	return !d.Bad && len(d.Rest) == 0
+}
+
+// list sets the ranks and the starts of all the pieces, and reports whether they make sense.
+func (p *page) list(s *scratch) bool {
+	if p.listed {
+		return true
 	}
-	for piece, gap := range gaps.unpack(s.numbers[:p.pieces], 0) {
+	rank := p.firstRank
+	for piece, gap := range p.gaps.unpack(s.numbers[:p.pieces], 0) {
 		if gap >= uint64(End-rank) {
 			return false
 		}
@@ -90,14 +101,51 @@ func (p *page) parse(data []byte, fields int, rank uint32, s *scratch) bool {
 		p.ranks[piece] = rank
 	}
 	rows := uint64(0)
-	for piece, length := range lengths.unpack(s.numbers[:p.pieces], 0) {
+	for piece, length := range p.lengths.unpack(s.numbers[:p.pieces], 0) {
 		if length-1 >= pageRows {
 			return false
 		}
 		rows += length
 		p.starts[piece+1] = uint16(rows)
 	}
-	return rows == uint64(p.pieces+steps)
+	p.starts[0], p.listed = 0, rows == uint64(p.pieces+p.steps)
+	return p.listed
+}
+
+// within returns the pieces whose ranks are in [low, high). They must have been listed.
+func (p *page) within(low, high uint32) (from, to int) {
+	from, _ = slices.BinarySearch(p.ranks[:p.pieces], low)
+	to, _ = slices.BinarySearch(p.ranks[from:p.pieces], high)
+	return from, from + to
+}
+
+// locate returns the pieces of one rank, sets their starts, and reports whether they make sense. In a page that has nearly
+// every meter, it adds up the columns before them by counting bits, which is far quicker than listing them.
+func (p *page) locate(rank uint32, s *scratch) (from, to int, sound bool) {
+	if p.listed || max(p.gaps.lows.width, p.lengths.lows.width) > maxSummedWidth || p.gaps.patches > maxSummedPatches {
+		if !p.list(s) {
+			return 0, 0, false
+		}
+		from, to = p.within(rank, rank+1)
+		return from, to, true
+	}
+	rankOf := func(piece int) uint64 { return uint64(p.firstRank) + p.gaps.sum(piece+1) }
+	from = sort.Search(p.pieces, func(piece int) bool { return rankOf(piece) >= uint64(rank) })
+	for to = from; to < p.pieces && rankOf(to) == uint64(rank); {
+		to++
+	}
+	if from == to {
+		return from, to, true
+	}
+	start := p.lengths.sum(from)
+	for i, length := range p.lengths.unpack(s.numbers[:to-from], from) {
+		piece := from + i
+		if start < uint64(piece) || start >= pageRows || length-1 >= pageRows || start+length > uint64(piece+1+p.steps) {
+			return 0, 0, false
+		}
+		p.starts[piece], p.starts[piece+1], start = uint16(start), uint16(start+length), start+length
+	}
+	return from, to, true
 }
 
 func (c *valueColumns) parse(d *varint.Reader, pieces, steps int) {

@@ -91,10 +91,10 @@ func (s *Scan) read(r *Run, c *cursor) error {
 		return nil
 	}
 	for index := r.pageOf(s.low); index < r.pages() && r.firstRanks[index] < s.high; index++ {
-		if err := c.load(r, index); err != nil {
+		from, to, err := c.within(r, index, s.low, s.high)
+		if err != nil {
 			return err
 		}
-		from, to := c.page.within(s.low, s.high)
 		if s.sel.Newest {
 			s.takeNewer(&c.page, from, to, r.Last)
 		} else {
@@ -162,10 +162,10 @@ func (r *Run) Rows(sel *point.Selector, share, shares int, timed bool, visit fun
 	first, rows := r.pageOf(low), NewRows(r.fields)
 	pages, c := r.pageOf(high)+1-first, &cursor{scratch: new(scratch)}
 	for index := first + pages*share/shares; index < first+pages*(share+1)/shares; index++ {
-		if err := c.load(r, index); err != nil {
+		from, to, err := c.within(r, index, low, high)
+		if err != nil {
 			return err
 		}
-		from, to := c.page.within(low, high)
 		if from == to {
 			continue
 		}
