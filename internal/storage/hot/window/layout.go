@@ -164,9 +164,7 @@ func unpackField(values []point.Value, entries []uint64, words int, p *place) {
 	shift, mask, base, zero, at := p.shift&63, p.mask, uint64(p.base), point.FromReduced(0, p.scale), 0
 	for i := range values {
 		code := entries[at] >> shift & mask
-		values[i], at = zero|point.Value(code+base)&mantissaMask, at+words
-		if code == 0 {
-			values[i] = point.Missing
-		}
+		missing := point.Value(int64(code-1) >> 63) // all ones, as point.Missing is, if the code is 0
+		values[i], at = zero|point.Value(code+base)&mantissaMask|missing, at+words
 	}
 }

@@ -70,13 +70,48 @@ func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
 		page = binary.AppendUvarint(page, uint64(min(past, maxSpan+1)))
 		if past > maxSpan {
 			g := t.gaps.At(past - maxSpan - 1)
-			page = binary.AppendVarint(page, last/ticksPerSlot-g.anchor)
-			for _, word := range g.empty {
-				page = binary.AppendUvarint(page, word)
-			}
+			page = appendEdges(binary.AppendVarint(page, last/ticksPerSlot-g.anchor), g.empty)
 		}
 	}
 	return page
+}
+
+// maxEdges is the most edges that are listed. More would take more room than the bits.
+const maxEdges = 8*gapWords - 1
+
+// appendEdges appends how many of the bits differ from the one before, and their places. If they are many, it appends the bits.
+func appendEdges(page []byte, empty [gapWords]uint64) []byte {
+	start, before := len(page), uint64(0)
+	page = append(page, 0)
+	for i, word := range empty {
+		for edges := word ^ (word<<1 | before); edges != 0; edges &= edges - 1 {
+			page = append(page, byte(64*i+bits.TrailingZeros64(edges)))
+		}
+		before = word >> 63
+	}
+	if count := len(page) - start - 1; count <= maxEdges {
+		page[start] = byte(count)
+		return page
+	}
+	page = append(page[:start], maxEdges+1)
+	for _, word := range empty {
+		page = binary.LittleEndian.AppendUint64(page, word)
+	}
+	return page
+}
+
+func readEdges(d *varint.Reader) (empty [gapWords]uint64) {
+	listed := d.Take(d.Below(maxEdges + 2))
+	for i := range empty {
+		if len(listed) > maxEdges {
+			empty[i] = binary.LittleEndian.Uint64(listed[8*i:])
+			continue
+		}
+		for _, edge := range listed {
+			empty[i] ^= math.MaxUint64 << max(int(edge)-64*i, 0)
+		}
+	}
+	return empty
 }
 
 // Loader fills an empty table from the pages of its dictionaries, and then of its history.
@@ -169,7 +204,7 @@ func (l *Loader) History(page []byte) error {
 // so those after that time are left out.
 func (l *Loader) restoreGaps(d *varint.Reader, lastSlot int64) {
 	number := uint32(l.restored - 1)
-	anchor, empty := lastSlot-d.Int(), [gapWords]uint64{d.Uint(), d.Uint(), d.Uint()}
+	anchor, empty := lastSlot-d.Int(), readEdges(d)
 	newest := l.tick(l.states.At(number).until-1) / ticksPerSlot
 	g := l.newGaps(number)
 	if g == nil {

@@ -87,7 +87,7 @@ func (s *Scan) Next() (bool, error) {
 
 // read appends a run's rows of the batch's meters.
 func (s *Scan) read(r *Run, c *cursor) error {
-	if s.sel.Newest && slices.Min(s.newest) >= r.Last {
+	if s.sel.Newest && !slices.ContainsFunc(s.newest, func(time int64) bool { return time < r.Last }) {
 		return nil
 	}
 	for index := r.pageOf(s.low); index < r.pages() && r.firstRanks[index] < s.high; index++ {
