@@ -4,6 +4,9 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -31,6 +34,7 @@ type proposal struct {
 type proposals struct {
 	pending      []proposal // in order of index
 	pendingBytes int64
+	ackedAt      map[uint64]uint64 // by follower, the tick in which it last acknowledged entries
 }
 
 // Propose copies data into the log. Unless it returns an error, done is called once: with the machine's
@@ -74,6 +78,24 @@ func (r *Replica) Commit(data []byte, timeout time.Duration) ([]byte, error) {
 		return nil, errTimeout
 	}
 	return result, failure
+}
+
+func (r *Replica) noteAck(follower uint64) {
+	if r.ackedAt == nil {
+		r.ackedAt = map[uint64]uint64{}
+	}
+	r.ackedAt[follower] = r.ticks
+}
+
+// needless reports whether a message is a heartbeat that confirms no read, for a data group's follower that has
+// acknowledged entries since the last tick. Those showed each side that the other is there. On the beat, heartbeats
+// would be a third of a store's wake-ups.
+func (r *Replica) needless(m *pb.Message) bool {
+	if m.GetType() != pb.MsgHeartbeat || len(m.Context) > 0 || r.Group == cluster.ControlGroup {
+		return false
+	}
+	at, ever := r.ackedAt[m.GetTo()]
+	return ever && at+1 == r.ticks
 }
 
 func (r *Replica) ageProposals() {

@@ -143,6 +143,9 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		}
 		_ = r.node.Step(m) // it refuses only messages from strangers
 		acked := m.GetType() == pb.MsgAppResp && !m.GetReject()
+		if acked {
+			r.noteAck(m.GetFrom())
+		}
 		if r.processReady(acked); acked && r.leading && r.replaying() {
 			r.handOver(r.host.group(r.Group)) // writes wait for this, so it does not wait for a tick
 		}
@@ -171,6 +174,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
+			case r.needless(m):
 			default:
 				r.send(m)
 			}
