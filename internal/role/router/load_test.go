@@ -98,7 +98,7 @@ func TestOneOverloadedGroupCostsTheOthersNothing(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		r.limit(5000)
 		r.Go(func() { r.offer(150, 5*time.Second, func() string { return r.lines(100, "a", 0) }) })
-		if got := r.offer(20, 5*time.Second, func() string { return r.lines(100, "mx", 0) }); got.whole != 100 || got.slowest > rpc.BeatLength+10*time.Millisecond {
+		if got := r.offer(20, 5*time.Second, func() string { return r.lines(100, "mx", 0) }); got.whole != 100 || got.slowest > 50*time.Millisecond {
 			t.Errorf("got %+v", got)
 		}
 	})
