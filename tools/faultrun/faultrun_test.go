@@ -25,7 +25,7 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	if report.Print(t.Output()); len(report.Broken) > 0 {
 		t.FailNow()
 	}
-	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered"} {
+	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok"} {
 		if report.Seen[evidence] == 0 {
 			t.Errorf("the run had no %s", evidence)
 		}
@@ -150,5 +150,18 @@ var plants = []struct {
 	{"two timelines", check.OneTimeline, func(r *record.Record) { r.Schemes[len(r.Schemes)-1].Schemes[1].Effective -= 1e6 }},
 	{"a gap among the partitions", check.OneTimeline, func(r *record.Record) { r.Listings[0] = r.Listings[0][1:] }},
 	{"a scheme below a horizon", check.Horizon, func(r *record.Record) { r.Schemes[0].Horizon = lastWrite(r).End }},
+	{"a stored request that was cut off", check.OnlySent, func(r *record.Record) { lastWrite(r).CutOff = true }},
+	{"a connection dropped without cause", check.WellFormed, func(r *record.Record) { lastWrite(r).Status, r.Faults = 0, nil }},
+	{"an outage that health hides", check.Honest, func(r *record.Record) {
+		for i := range r.Healths {
+			h := &r.Healths[i]
+			h.Health, h.Problems = "ok", nil
+			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
+		}
+	}},
+	{"health that stays bad", check.Honest, func(r *record.Record) {
+		h := &r.Healths[len(r.Healths)-1]
+		h.Health, h.Start, h.End = "degraded", h.Start+int64(time.Minute), h.End+int64(time.Minute)
+	}},
 	{"a cluster that stays broken", check.Heals, func(r *record.Record) { r.Troubles = []string{"it is not settled"} }},
 }

@@ -28,6 +28,7 @@ const (
 	WellFormed   Promise = "answers have the documented status and shape"
 	OneTimeline  Promise = "all routers show one timeline, which tiles ids and time"
 	Horizon      Promise = "no scheme appears below a published horizon"
+	Honest       Promise = "health is failing while requests fail, and ok soon after the cure"
 	Heals        Promise = "processes keep running, and the cluster heals by itself"
 )
 
@@ -66,6 +67,7 @@ func Check(r *record.Record) Report {
 	c.checkLayout()
 	c.checkWrites()
 	c.checkReads()
+	c.checkHealth()
 	if c.Seen["lines acknowledged"] == 0 || c.Seen["answers complete"] == 0 {
 		c.fail(Heals, "the record has no acknowledged point, or no complete answer")
 	}

@@ -8,7 +8,11 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
-const answerLimit = int64(4 * time.Second)
+const (
+	answerLimit = int64(4 * time.Second)
+	// startLimit is how long a process that was started may take to listen.
+	startLimit = int64(10 * time.Second)
+)
 
 func (c *checker) checkWrites() {
 	for i := range c.Writes {
@@ -29,14 +33,26 @@ func (c *checker) checkWriteAnswer(w *record.Write) {
 	excuses := func(f record.Fault) bool {
 		return slices.Contains(f.Frozen, w.URL) && f.Start < w.End && w.Start < f.End
 	}
-	if w.End-w.Start > answerLimit && (w.Status != 0 || c.Supervised) && !slices.ContainsFunc(c.Faults, excuses) {
+	if w.End-max(w.Start, w.Due) > answerLimit && (w.Status != 0 || c.Supervised) && !slices.ContainsFunc(c.Faults, excuses) {
 		c.fail(Prompt, "%s: %s", describe(w.Call), w.Error)
 	}
+	if w.CutOff {
+		if w.Status != 0 && w.Status < http.StatusBadRequest {
+			c.fail(WellFormed, "%s answers %d to a request that was cut off", describe(w.Call), w.Status)
+		}
+		return
+	}
 	if w.Status == 0 {
+		ended := func(f record.Fault) bool {
+			return slices.Contains(f.Ended, w.URL) && f.Start < w.End && w.Start < f.End+startLimit
+		}
+		if c.Supervised && !w.Dropped && !slices.ContainsFunc(c.Faults, excuses) && !slices.ContainsFunc(c.Faults, ended) {
+			c.fail(WellFormed, "%s got no answer from a router that was left alone: %s", describe(w.Call), w.Error)
+		}
 		return
 	}
 	status, accepted := http.StatusNoContent, 0
-	for _, outcome := range w.Outcomes() {
+	for _, outcome := range w.OutcomesWithRepeats() {
 		switch {
 		case outcome == record.Acknowledged:
 			accepted++

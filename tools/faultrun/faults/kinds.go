@@ -20,6 +20,7 @@ const (
 	missed = "(missed)"
 	// handoverWait is how long a fault waits for an upload to begin.
 	handoverWait = 5 * time.Second
+	jumpLength   = 6 * time.Second
 	// changeLength is about how long a change of scheme takes to be agreed.
 	changeLength = 10 * time.Millisecond
 )
@@ -54,7 +55,9 @@ func (b *breaker) kinds() []kind {
 	}
 	if b.Duration >= retentionRunWindows*b.Load.Settings.LateWindow {
 		change := kind{name: "change the hot retention", alone: true, inject: b.changeRetention}
-		kinds = append(kinds, change, change)
+		kinds = append(kinds, change, change,
+			kind{name: "change the lead", inject: b.changeLead},
+			kind{name: "set most of control's clocks wrong", alone: true, inject: b.jumpClocks})
 	}
 	if b.Load.Restful {
 		kinds = slices.Concat(kinds, b.raids(), b.raids(), b.raids())
@@ -165,6 +168,23 @@ func (b *breaker) skewClocks() (done string) {
 		done += fmt.Sprintf("[%s %s]", p.Name, offset)
 	}
 	return done
+}
+
+// jumpClocks gives a majority of control one wrong time, for less long than the cluster takes to believe it.
+func (b *breaker) jumpClocks() string {
+	members := b.cluster.WithRole(cluster.Control)
+	members = members[b.random.IntN(1+(len(members)-1)/2):]
+	offset := load.Pick(b.random, []string{"20s", "-20s", "24h", "-24h"})
+	b.kill(members...)
+	for _, p := range members {
+		b.start(p, "--clock-offset", offset)
+	}
+	time.Sleep(jumpLength)
+	b.kill(members...)
+	for _, p := range members {
+		b.start(p)
+	}
+	return names(members) + " by " + offset
 }
 
 func (b *breaker) killInMidChange() string {

@@ -27,19 +27,31 @@ func (b *breaker) changeRetention() string {
 	if turn := b.retentions % (len(longRetentions) + 1); turn < len(longRetentions) {
 		hot = max(hot, longRetentions[turn]*s.LateWindow)
 	}
-	config := b.cluster.ClientConfig()
-	config.RetryFor = handoverWait
-	control, err := client.New(config)
-	if err != nil {
-		return missed
-	}
-	defer control.Close()
-	change := api.SettingsChange{HotRetention: &hot, ColdRetention: new(max(hot, s.ColdRetention)), AllowLoss: true}
-	if control.Call(context.Background(), http.MethodPatch, "/v1/settings", change, nil) != nil {
+	if b.changeSettings(api.SettingsChange{HotRetention: &hot, ColdRetention: new(max(hot, s.ColdRetention)), AllowLoss: true}) != nil {
 		return missed
 	}
 	b.retentions++
 	return fmt.Sprintf("to %v with %d merged blocks on disk, and kill %s", hot, b.mergedBlocks(), b.kill(b.cluster.WithRole(cluster.Store)...))
+}
+
+// changeLead sets a lead that stays, and kills some nodes before they may have heard of it.
+func (b *breaker) changeLead() string {
+	lead := time.Duration(2+b.random.IntN(7)) * time.Second
+	if b.changeSettings(api.SettingsChange{Lead: &lead, MaxFuture: &b.Load.Settings.MaxFuture}) != nil {
+		return missed
+	}
+	return fmt.Sprintf("to %v, and kill %s", lead, b.kill(b.some(3)...))
+}
+
+func (b *breaker) changeSettings(change api.SettingsChange) error {
+	config := b.cluster.ClientConfig()
+	config.RetryFor = handoverWait
+	control, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer control.Close()
+	return control.Call(context.Background(), http.MethodPatch, "/v1/settings", change, nil)
 }
 
 // mergedBlocks counts the files that span more than one seal.

@@ -1,12 +1,16 @@
 // Package faults runs a local cluster under load and breaks it in seeded ways. It stays within what is
-// promised: a majority of every group keeps its disk, and a majority of the control members keep right clocks.
+// promised: a majority of every group keeps its disk, and a majority of the control members keep right clocks
+// but for seconds.
 package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -51,6 +55,7 @@ type breaker struct {
 	// These describe the round under way.
 	killed map[*local.Process]bool
 	paused []*local.Process
+	ended  []string
 	undo   []func()
 	audits []trio
 
@@ -69,7 +74,12 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.cluster, err = local.Start(ctx, b.clusterConfig()); err != nil {
+	b.clients = load.New(config.Load)
+	formed, err := b.clusterConfig()
+	if err != nil {
+		return nil, err
+	}
+	if b.cluster, err = local.Start(ctx, formed); err != nil {
 		return nil, err
 	}
 	defer b.cluster.Close()
@@ -77,8 +87,7 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	if len(kinds) == 0 {
 		return nil, fmt.Errorf("no fault has %q in its name", config.Only)
 	}
-	b.network.cluster, config.Load.Routers = b.cluster, b.cluster.RouterURLs()
-	b.clients = load.New(config.Load)
+	b.network.cluster, b.clients.Routers = b.cluster, b.cluster.RouterURLs()
 	b.clients.Note(func(r *record.Record) { r.Supervised = true })
 
 	loading, stopLoad := context.WithCancel(context.Background())
@@ -98,12 +107,17 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 	return r, nil
 }
 
-func (b *breaker) clusterConfig() local.Config {
+func (b *breaker) clusterConfig() (local.Config, error) {
 	config, s := b.Cluster, b.Load.Settings
 	config.Advertise, config.ColdDelay = b.network.advertise, coldDelay
 	config.Settings = strings.Fields(fmt.Sprintf("--late-window %v --max-future %v --hot-retention %v --cold-bucket %v --cold-retention %v",
 		s.LateWindow, s.MaxFuture, s.HotRetention, s.ColdBucket, s.ColdRetention))
-	return config
+	if b.Load.Spread == 0 {
+		return config, nil
+	}
+	sample := filepath.Join(config.Dir, "meters.txt")
+	config.Settings = append(config.Settings, "--sample-meters", sample, "--partitions", fmt.Sprint(b.Load.Spread))
+	return config, errors.Join(os.MkdirAll(config.Dir, 0o750), os.WriteFile(sample, []byte(strings.Join(b.clients.Meters(), "\n")), 0o600))
 }
 
 // breakUntilDone deals the kinds of fault like cards, so that each comes up before any repeats.
@@ -138,7 +152,7 @@ func (b *breaker) play(ctx context.Context, round []kind) {
 		fault.Frozen = append(fault.Frozen, p.URL())
 	}
 	b.heal()
-	fault.End = time.Now().UnixNano()
+	fault.End, fault.Ended, b.ended = time.Now().UnixNano(), b.ended, nil
 	b.clients.Note(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
 	for _, t := range b.audits {
 		b.audit(t)
@@ -205,7 +219,7 @@ func (b *breaker) end(processes []*local.Process, how func(*local.Process)) stri
 	// A process in a slow sync takes long to die, and the others must not stay frozen meanwhile.
 	var dying sync.WaitGroup
 	for _, p := range processes {
-		b.killed[p] = true
+		b.killed[p], b.ended = true, append(b.ended, p.URL())
 		dying.Go(func() { how(p) })
 	}
 	dying.Wait()

@@ -29,6 +29,19 @@ func (c *Clients) Status(router string) (status Status, err error) {
 	return status, err
 }
 
+// healthy records a router's judgement of the cluster, and returns nil if it is ok.
+func (c *Clients) healthy(router string) (err error) {
+	var answer record.Health
+	if answer.Call, err = c.call(router, "/v1/status", "", &answer); err != nil {
+		return err
+	}
+	c.Note(func(r *record.Record) { r.Healths = append(r.Healths, answer) })
+	if answer.Health != "ok" {
+		return fmt.Errorf("it is %s: %v", answer.Health, answer.Problems)
+	}
+	return nil
+}
+
 // Settled returns nil if the cluster says that it is settled, and every node is up and ready.
 func (c *Clients) Settled() error {
 	status, err := c.Status(c.Routers[0])
@@ -95,7 +108,7 @@ func (c *Clients) drawChange(random *rand.Rand, open []record.Partition) (change
 	switch {
 	case random.IntN(4) == 0:
 		return fmt.Sprintf(`{"move":%d}`, open[i].ID), []int{open[i].ID}
-	case i > 0 && random.IntN(2*wantedPartitions) < len(open):
+	case i > 0 && random.IntN(2*max(wantedPartitions, c.Spread)) < len(open):
 		return fmt.Sprintf(`{"merge":[%d,%d]}`, open[i-1].ID, open[i].ID), []int{open[i-1].ID, open[i].ID}
 	}
 	at := c.meterID(random.IntN(c.Feeders), random.IntN(metersPerFeeder))

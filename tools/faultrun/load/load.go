@@ -30,6 +30,8 @@ type Config struct {
 	Seed     uint64
 	// Feeders each have metersPerFeeder meters and one collector.
 	Feeders int
+	// Spread, if set, is how many partitions the meters begin in. Over 64 groups, routers relay for each other.
+	Spread int
 	// Restful leaves out the regular audits, which keep replicas from resting.
 	Restful bool
 	// Fleet is how many meters the benchmark drives beside this load. The audits of replicas are then left to it.
@@ -84,6 +86,11 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	for range c.Routers {
 		start(150*time.Millisecond, c.askSomething)
 	}
+	for _, router := range c.Routers {
+		start(time.Second, func(*rand.Rand) { _ = c.healthy(router) })
+	}
+	start(oddInterval, (&oddSender{Clients: c}).send)
+	start(oddInterval, c.readOdd)
 	clients.Wait()
 	c.finish()
 	return &c.record
@@ -94,6 +101,7 @@ func (c *Clients) finish() {
 	deadline := time.Now().Add(patience)
 	c.require(deadline, "the cluster settles", c.Settled)
 	for _, router := range c.Routers {
+		c.require(deadline, "the health is ok at "+router, func() error { return c.healthy(router) })
 		c.require(deadline, "every meter is written through "+router, func() error { return c.writeAllMeters(router) })
 	}
 	c.require(deadline, "every replica is read", c.auditAll)

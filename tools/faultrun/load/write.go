@@ -130,7 +130,7 @@ func (c *Clients) writeAllMeters(router string) error {
 	return err
 }
 
-func (c *Clients) write(router string, lines []record.Line) (write record.Write, err error) {
+func spell(lines []record.Line) string {
 	var body strings.Builder
 	for _, line := range lines {
 		var fields []string
@@ -139,10 +139,14 @@ func (c *Clients) write(router string, lines []record.Line) (write record.Write,
 				fields = append(fields, record.Fields[field]+"="+strconv.FormatFloat(value, 'f', -1, 64))
 			}
 		}
-		fmt.Fprintf(&body, "reading,meter=%s %s %d\n", line.Meter, strings.Join(fields, ","), line.Time)
+		body.WriteString(strings.Repeat(fmt.Sprintf("reading,meter=%s %s %d\n", line.Meter, strings.Join(fields, ","), line.Time), 1+line.Repeats))
 	}
+	return body.String()
+}
+
+func (c *Clients) write(router string, lines []record.Line) (write record.Write, err error) {
 	var answer record.Write
-	write.Call, err = c.call(router, "/api/v2/write", body.String(), &answer)
+	write.Call, err = c.call(router, "/api/v2/write", spell(lines), &answer)
 	write.Lines, write.Accepted, write.Refused = lines, answer.Accepted, answer.Refused
 	c.Note(func(r *record.Record) { r.Writes = append(r.Writes, write) })
 	return write, err

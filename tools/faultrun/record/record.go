@@ -2,7 +2,10 @@
 // All times are nanoseconds since the Unix epoch, by the clock of the machine that made the load.
 package record
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Fields are the cluster's fields, in the order of Values.
 var Fields = [...]string{"voltage", "load", "temperature"}
@@ -38,6 +41,7 @@ type Record struct {
 	Schemes  []SchemeCopy
 	Listings [][]Partition
 	Changes  []Change
+	Healths  []Health
 	Faults   []Fault
 	// Troubles are failures seen during the run: a process that ended by itself, or a cluster that did not heal.
 	Troubles []string
@@ -56,6 +60,8 @@ type Line struct {
 	Meter  string
 	Time   int64
 	Values Values
+	// Repeats is how many copies of the line follow it.
+	Repeats int `json:",omitempty"`
 }
 
 // Write is a batch and its answer.
@@ -64,6 +70,10 @@ type Write struct {
 	Lines    []Line
 	Accepted int
 	Refused  []Refusal
+	// Due, if set, is when the router's time to answer began: after the body, and any earlier answer on the connection.
+	Due int64 `json:",omitempty"`
+	// CutOff means that the sender left before the body's end, and Dropped that the connection ended at an earlier request.
+	CutOff, Dropped bool `json:",omitzero"`
 }
 
 // Refusal is one group of refused lines. Without Lines it covers the whole batch.
@@ -77,15 +87,39 @@ type Refusal struct {
 const (
 	Acknowledged = "acknowledged"
 	Unanswered   = "unanswered"
+	Unsent       = "unsent"
 )
 
-// Outcomes gives the outcome of each line.
-func (w *Write) Outcomes() []string {
-	outcomes := make([]string, len(w.Lines))
+// Outcomes gives the outcome of each of Lines. Of a line's copies, the one that claims most counts.
+func (w *Write) Outcomes() (outcomes []string) {
+	rest := w.OutcomesWithRepeats()
+	for _, line := range w.Lines {
+		copies, outcome := rest[:1+line.Repeats], rest[0]
+		for _, claim := range []string{"unavailable", Acknowledged} {
+			if slices.Contains(copies, claim) {
+				outcome = claim
+			}
+		}
+		outcomes, rest = append(outcomes, outcome), rest[len(copies):]
+	}
+	return outcomes
+}
+
+// OutcomesWithRepeats gives the outcome of each line of the body.
+func (w *Write) OutcomesWithRepeats() []string {
+	count := len(w.Lines)
+	for _, line := range w.Lines {
+		count += line.Repeats
+	}
+	outcomes := make([]string, count)
 	fill := func(outcome string) {
 		for i := range outcomes {
 			outcomes[i] = outcome
 		}
+	}
+	if w.CutOff {
+		fill(Unsent)
+		return outcomes
 	}
 	if fill(Acknowledged); w.Status != 204 && len(w.Refused) == 0 {
 		fill(Unanswered)
@@ -205,11 +239,18 @@ type Change struct {
 	Effective int64
 }
 
-// Fault is something that was done to the cluster. Frozen has the URLs of the processes that it paused.
+// Health is one router's judgement in /v1/status.
+type Health struct {
+	Call
+	Health   string
+	Problems []struct{ Kind, Message string }
+}
+
+// Fault is something that was done to the cluster. Frozen and Ended have the URLs of the processes that it paused and ended.
 type Fault struct {
-	Start, End int64
-	What       string
-	Frozen     []string
+	Start, End    int64
+	What          string
+	Frozen, Ended []string
 	// Resting is how many replicas rested when the fault began.
 	Resting int
 }

@@ -1,0 +1,82 @@
+package check
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+const (
+	// An outage is requests that fail through one router for outageLength, with no pause over outageGap.
+	outageLength, outageGap = int64(10 * time.Second), int64(2 * time.Second)
+	// Health is true within healthLag of a failure, and ok within cureLag of the cure.
+	healthLag, cureLag = int64(15 * time.Second), int64(time.Minute)
+)
+
+// outage runs from the first failed answer to the last failed request.
+type outage struct {
+	first    record.Call
+	from, to int64
+}
+
+func (c *checker) checkHealth() {
+	for _, h := range c.Healths {
+		c.Seen["health "+h.Health]++
+		if !slices.Contains([]string{"ok", "degraded", "failing"}, h.Health) || h.Health != "ok" && len(h.Problems) == 0 {
+			c.fail(WellFormed, "the health is %q with %v in %s", h.Health, h.Problems, describe(h.Call))
+		}
+		recent := func(f record.Fault) bool { return f.Start < h.End && h.Start < f.End+cureLag }
+		cured := len(c.Faults) > 0 && c.Faults[0].Start < h.End && !slices.ContainsFunc(c.Faults, recent)
+		if c.Supervised && cured && h.Health != "ok" {
+			c.fail(Honest, "a minute after the cure, %s is %s: %v", describe(h.Call), h.Health, h.Problems)
+		}
+	}
+	for _, o := range c.outages() {
+		c.checkOutage(o)
+	}
+}
+
+// checkOutage requires the router to say failing in time, and then for as long as the outage lasts.
+func (c *checker) checkOutage(o outage) {
+	var early []string
+	for _, h := range c.Healths {
+		switch {
+		case h.URL != o.first.URL || h.End < o.from:
+		case h.Start <= o.from+healthLag:
+			early = append(early, h.Health)
+		case h.End < o.to && h.Health != "failing":
+			c.fail(Honest, "%s is %s, though requests fail from %.12s to %.12s: %s", describe(h.Call), h.Health, clock(o.from), clock(o.to), o.first.Error)
+		}
+	}
+	if c.Seen["outages"]++; len(early) > 0 && !slices.Contains(early, "failing") {
+		c.fail(Honest, "requests fail at %s from %.12s to %.12s, and its health is %v: %s", o.first.URL, clock(o.from), clock(o.to), early, o.first.Error)
+	}
+}
+
+func (c *checker) outages() (long []outage) {
+	var failed []record.Call
+	for _, w := range c.Writes {
+		if w.Status == http.StatusServiceUnavailable && !w.CutOff {
+			failed = append(failed, w.Call)
+		}
+	}
+	for _, r := range c.Reads {
+		if r.Status == http.StatusServiceUnavailable && r.Asked.Partition == 0 {
+			failed = append(failed, r.Call)
+		}
+	}
+	slices.SortFunc(failed, func(a, b record.Call) int { return cmp.Or(cmp.Compare(a.URL, b.URL), cmp.Compare(a.End, b.End)) })
+	for i := 0; i < len(failed); {
+		o := outage{first: failed[i], from: failed[i].End}
+		for i++; i < len(failed) && failed[i].URL == o.first.URL && failed[i].End-failed[i-1].End <= outageGap; i++ {
+			o.to = max(o.to, failed[i].Start)
+		}
+		if o.to-o.from >= outageLength {
+			long = append(long, o)
+		}
+	}
+	return long
+}
