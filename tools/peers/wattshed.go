@@ -90,7 +90,7 @@ func (w *wattshed) total(ctx context.Context, from, to time.Time, step time.Dura
 }
 
 func (w *wattshed) latest(ctx context.Context, out io.Writer) (csvLayout, error) {
-	table, err := w.client.Get(ctx, "/v1/latest?prefix=&format=csv&precision=ms")
+	table, err := w.client.Get(ctx, "/v1/latest?prefix=&format=csv&ids=exact&precision=ms")
 	if err != nil {
 		return 0, err
 	}
