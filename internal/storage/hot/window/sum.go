@@ -137,21 +137,9 @@ func (s Snapshot) leaveOutIfOlder(m *memtable, id []byte, time *int64) error {
 
 // adder adds rows to Sums.
 type adder struct {
-	sel   point.Selector
-	into  *block.Sums
-	bins  []bin // the first takes the rows that are not selected
-	binOf []int32
+	sel  point.Selector
+	into *block.Sums
 }
-
-// bin gathers some rows of one step.
-type bin struct {
-	step                    *block.Step
-	from, to                int64
-	count, least, most, sum int64
-}
-
-// recentBins is how many bins a row is compared with before it gets a new one.
-const recentBins = 4
 
 // stepOfAll returns the step that holds all the times from first to last, if there is one and they are all selected.
 func (a *adder) stepOfAll(first, last int64) *block.Step {
@@ -183,11 +171,18 @@ func leading(values []point.Value) (point.Value, int) {
 
 // addTo adds all the rows to one step.
 func (a *adder) addTo(step *block.Step, rows *run.Rows) error {
-	step.Count += int64(rows.Len())
+	a.addPart(step, rows, 0, rows.Len())
+	return a.into.Spent(rows.Len())
+}
+
+// addPart adds the rows [from, to) to one step.
+func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int) {
+	step.Count += int64(to - from)
 	for field, values := range rows.Values {
 		if a.sel.Skip.Has(field) {
 			continue
 		}
+		values = values[from:to]
 		lead, scale := leading(values)
 		count, least, most, sum := int64(len(values)), int64(math.MaxInt64), int64(math.MinInt64), int64(0)
 		for _, value := range values {
@@ -201,59 +196,21 @@ func (a *adder) addTo(step *block.Step, rows *run.Rows) error {
 		}
 		step.Fields[field].AddScaled(count, least, most, sum, scale)
 	}
-	return a.into.Spent(rows.Len())
 }
 
-// add adds the selected rows, each to its step.
+// add adds the selected rows, a stretch that lies in one step at a time.
 func (a *adder) add(rows *run.Rows) error {
-	if rows.Len() == 0 {
-		return nil
-	}
-	if step := a.stepOfAll(slices.Min(rows.Times), slices.Max(rows.Times)); step != nil {
-		return a.addTo(step, rows)
-	}
-	a.sort(rows.Times)
-	for field, values := range rows.Values {
-		if a.sel.Skip.Has(field) {
-			continue
-		}
-		for i := range a.bins {
-			b := &a.bins[i]
-			b.count, b.least, b.most, b.sum = 0, math.MaxInt64, math.MinInt64, 0
-		}
-		lead, scale := leading(values)
-		for row, value := range values {
-			if b := &a.bins[a.binOf[row]]; alike(value, lead) {
-				mantissa, _ := value.Parts()
-				b.count, b.least, b.most, b.sum = b.count+1, min(b.least, mantissa), max(b.most, mantissa), b.sum+mantissa
-			} else if b.step != nil {
-				b.step.Fields[field].Add([]point.Value{run.Reduce(value)})
+	for from, times := 0, rows.Times; from < len(times); {
+		to := from + 1
+		if a.sel.From <= times[from] && times[from] < a.sel.To {
+			step := a.into.At(times[from])
+			start := max(step.Start, a.sel.From)
+			for length := uint64(min(step.End, a.sel.To) - start); to < len(times) && uint64(times[to]-start) < length; {
+				to++
 			}
+			a.addPart(step, rows, from, to)
 		}
-		for _, b := range a.bins[1:] {
-			b.step.Fields[field].AddScaled(b.count, b.least, b.most, b.sum, scale)
-		}
+		from = to
 	}
 	return a.into.Spent(rows.Len())
-}
-
-// sort gives each row a bin, and counts it in its step.
-func (a *adder) sort(times []int64) {
-	a.bins, a.binOf = append(a.bins[:0], bin{}), a.binOf[:0]
-	for _, time := range times {
-		if time < a.sel.From || time >= a.sel.To {
-			a.binOf = append(a.binOf, 0)
-			continue
-		}
-		at, oldest := len(a.bins)-1, max(len(a.bins)-recentBins, 1)
-		for at >= oldest && (time < a.bins[at].from || time >= a.bins[at].to) {
-			at--
-		}
-		if at < oldest {
-			step := a.into.At(time)
-			at, a.bins = len(a.bins), append(a.bins, bin{step: step, from: step.Start, to: step.End})
-		}
-		a.bins[at].step.Count++
-		a.binOf = append(a.binOf, int32(at))
-	}
 }
