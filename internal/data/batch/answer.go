@@ -17,6 +17,8 @@ type Answer struct {
 	Points int
 	// Credit is how many points the caller may have in flight from now on. It is positive.
 	Credit int
+	// Pace asks a caller that keeps the beat to call only in those beats whose number it divides. 0 is as 1.
+	Pace int
 	// Outcomes holds a point.Outcome for each of them, or is empty if all were accepted.
 	Outcomes []byte
 }
@@ -24,13 +26,13 @@ type Answer struct {
 // Append appends the encoding of a to dst.
 func (a Answer) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(a.Points)), uint64(a.Credit))
-	return append(dst, a.Outcomes...)
+	return append(binary.AppendUvarint(dst, uint64(a.Pace)), a.Outcomes...)
 }
 
 // ReadAnswer decodes all of data, and reports false if it is no Answer. The result refers to data.
 func ReadAnswer(data []byte) (Answer, bool) {
 	r := varint.Reader{Rest: data}
-	a := Answer{Points: int(r.Uint()), Credit: int(r.Uint())}
+	a := Answer{Points: int(r.Uint()), Credit: int(r.Uint()), Pace: int(r.Uint())}
 	a.Outcomes = r.Rest
 	whole := len(a.Outcomes) == 0 || len(a.Outcomes) == a.Points && slices.Max(a.Outcomes) < point.Outcomes
 	return a, whole && !r.Bad && a.Credit > 0

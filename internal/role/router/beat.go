@@ -146,11 +146,12 @@ func (r *Router) takeCall() bool {
 // is, and returns the next such.
 func (r *Router) tick(turn int) (next int) {
 	now, lanes, used, waiting := r.rt.Elapsed(), *r.lanes.Load(), 0, 0
+	beat := r.agent.Beat().Number()
 	for _, l := range lanes {
 		if l.sweep(now) {
 			used++
 		}
-		if l.waiting() {
+		if l.waiting(beat) {
 			waiting++
 		}
 	}
@@ -158,7 +159,7 @@ func (r *Router) tick(turn int) (next int) {
 	r.relays.noteCrowd(waiting, now)
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	for i := 0; i < len(lanes) && spare > 0; i++ {
-		if l := lanes[(turn+i)%len(lanes)]; l.waiting() {
+		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) {
 			l.release()
 			spare, next = spare-1, (turn+i+1)%len(lanes)
 		}

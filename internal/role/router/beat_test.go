@@ -47,6 +47,20 @@ func TestABusyRouterCallsEachGroupOnceABeat(t *testing.T) {
 	}
 }
 
+func TestARouterKeepsThePaceThatALeaderAsksFor(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.answerIn(10 * time.Millisecond)
+		r.cluster.Pace = 2
+		body := func() string { return r.lines(6, "amx", 0) }
+		r.offer(500, time.Second, body)
+		before := r.Stats().Calls
+		got := r.offer(500, 4*time.Second, body)
+		if calls := r.Stats().Calls - before; calls > 3*51 || got.slowest > 90*time.Millisecond {
+			t.Errorf("%d calls, and %+v", calls, got)
+		}
+	})
+}
+
 func TestALoneWriterNeverWaitsForTheBeat(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		const callTime = 2 * time.Millisecond

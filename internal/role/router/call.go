@@ -144,7 +144,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 	l.calls = slices.DeleteFunc(l.calls, func(other *call) bool { return other == c })
 	l.live.flight, l.backfill.flight = l.live.flight-c.live, l.backfill.flight-c.backfill
 	if failed == nil {
-		l.credit = answer.Credit
+		l.credit, l.pace = answer.Credit, max(answer.Pace, 1)
 	}
 	now := l.router.rt.Elapsed()
 	if code != rpc.Unavailable {

@@ -53,6 +53,7 @@ type lane struct {
 	mu             sync.Mutex // taken before a request's
 	live, backfill queue
 	credit         int // the points that may be in flight
+	pace           int // the beats from one call to the next, as the leader asks
 	calls          []*call
 	starting       bool // a task is about to make a call
 	overdue        bool // parcels have been left for lack of credit, and go as soon as there is some
@@ -70,7 +71,7 @@ type queue struct {
 }
 
 func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), toRelay bool) *lane {
-	l := &lane{router: r, send: send, toRelay: toRelay, credit: batch.LeastCredit, usedAt: r.rt.Elapsed() - usedFor}
+	l := &lane{router: r, send: send, toRelay: toRelay, credit: batch.LeastCredit, pace: 1, usedAt: r.rt.Elapsed() - usedFor}
 	r.adding.Lock()
 	defer r.adding.Unlock()
 	r.lanes.Store(new(append(*r.lanes.Load(), l)))
@@ -97,11 +98,11 @@ func (l *lane) offer(p *parcel, now time.Duration) {
 	l.countBehind()
 }
 
-// waiting reports whether the lane has parcels to send.
-func (l *lane) waiting() bool {
+// waiting reports whether the lane has parcels to send in the beat with a number.
+func (l *lane) waiting(beat int64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.live.points+l.backfill.points > 0
+	return l.live.points+l.backfill.points > 0 && beat%int64(l.pace) == 0
 }
 
 // release lets the lane send what it holds.

@@ -50,7 +50,10 @@ func (s *Store) describeBudget(report *cluster.Report) {
 
 // offer proposes a write, less the points of the meters that there is no room for.
 func (s *Store) offer(w *write, view *cluster.View) {
-	c := call{w.entry, w.points.Len(), w.request.From, w.reply}
+	c := call{entry: w.entry, points: w.points.Len(), from: w.request.From, reply: w.reply}
+	if w.request.OnBeat() {
+		c.hold, c.pace = s.agent.Beat().PassOnDelay(), s.pacer.count(s.rt.Elapsed())
+	}
 	if s.metersExceed(meterShare) {
 		refused := w.machine.engine.Strangers(w.points)
 		if !s.metersExceed(movedShare) {
@@ -59,7 +62,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 		s.budget.refused.Add(int64(len(refused)))
 		c = without(c, w.points, refused)
 	}
-	w.machine.gatherer.offer(c, s.agent.Beat())
+	w.machine.gatherer.offer(c)
 }
 
 func justMoved(view *cluster.View, points *batch.Points, i int) bool {
@@ -82,13 +85,13 @@ func without(c call, points *batch.Points, refused []int) call {
 			kept.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
 		}
 	}
-	return call{append([]byte{entryPoints}, kept.Bytes()...), len(all) - len(refused), c.from, func(encoded []byte, err error) {
+	return call{append([]byte{entryPoints}, kept.Bytes()...), len(all) - len(refused), c.from, c.hold, c.pace, func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		for i := 0; i < len(all) && len(answer.Outcomes) > 0; i++ {
 			if all[i] == 0 {
 				all[i], answer.Outcomes = answer.Outcomes[0], answer.Outcomes[1:]
 			}
 		}
-		c.reply(batch.Answer{Points: len(all), Credit: answer.Credit, Outcomes: all}.Append(nil), err)
+		c.reply(batch.Answer{Points: len(all), Credit: answer.Credit, Pace: answer.Pace, Outcomes: all}.Append(nil), err)
 	}}
 }

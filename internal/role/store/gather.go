@@ -6,7 +6,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -14,8 +13,6 @@ import (
 // four messages and three syncs. So a leader joins the calls of one beat into one entry.
 
 const (
-	// Calls that miss the beat's phase for passing on are joined over each lateStep.
-	lateStep = 5 * time.Millisecond
 	// Off the beat, calls wait only while eagerEntries have no answer.
 	eagerEntries = 3
 	// An entry takes no call that would bring it beyond maxGatheredBytes.
@@ -27,6 +24,8 @@ type call struct {
 	entry  []byte
 	points int
 	from   string
+	hold   time.Duration // how long it should wait for others, if it was sent on the beat
+	pace   int           // for its answer
 	reply  func(answer []byte, err error)
 }
 
@@ -44,9 +43,8 @@ type gatherer struct {
 }
 
 // offer proposes a call, now or with others, and sees that it is answered.
-func (g *gatherer) offer(c call, beat *rpc.Beat) {
+func (g *gatherer) offer(c call) {
 	var ready []call
-	phase, struck := beat.Phase()
 	g.mu.Lock()
 	g.credit.open(c.from, c.points)
 	if g.bytes+len(c.entry) > maxGatheredBytes {
@@ -55,12 +53,9 @@ func (g *gatherer) offer(c call, beat *rpc.Beat) {
 	g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry)
 	var own []call
 	switch {
-	case g.tended:
-	case struck && phase < rpc.PassOnPhase:
-		g.tend(rpc.PassOnPhase - phase)
-	case struck:
-		g.tend(lateStep - phase%lateStep)
-	case g.entries < eagerEntries:
+	case c.hold > 0 && !g.tended:
+		g.tend(c.hold)
+	case c.hold == 0 && g.entries < eagerEntries:
 		own = g.take()
 	}
 	g.mu.Unlock()
@@ -123,7 +118,7 @@ func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
 	g.mu.Unlock()
 	for i, c := range calls {
 		n := min(c.points, len(outcomes))
-		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Outcomes: outcomes[:n]}.Append(make([]byte, 0, 8+n+cluster.StampBytes)), err)
+		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Pace: c.pace, Outcomes: outcomes[:n]}.Append(make([]byte, 0, 12+n+cluster.StampBytes)), err)
 		outcomes = outcomes[n:]
 	}
 }

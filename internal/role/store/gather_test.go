@@ -18,6 +18,7 @@ type gatherRig struct {
 	*sim.World
 	gatherer
 	beat    *rpc.Beat
+	onBeat  bool // the calls are sent on it
 	log     []string
 	refusal error
 }
@@ -47,11 +48,15 @@ func simulateGathering(t *testing.T, body func(r *gatherRig)) {
 // write sends a call with one point for each letter, and returns its answer.
 func (r *gatherRig) write(letters string) (text string) {
 	done := r.NewSignal()
-	r.offer(call{append([]byte{entryPoints}, letters...), len(letters), "router", func(reply []byte, err error) {
+	var hold time.Duration
+	if r.onBeat {
+		hold = r.beat.PassOnDelay()
+	}
+	r.offer(call{append([]byte{entryPoints}, letters...), len(letters), "router", hold, 1, func(reply []byte, err error) {
 		answer, _ := batch.ReadAnswer(reply)
 		text = fmt.Sprintf("%d %s %v", answer.Points, answer.Outcomes, err)
 		done.Notify()
-	}}, r.beat)
+	}})
 	done.Wait(sched.Forever)
 	return text
 }
@@ -68,9 +73,7 @@ func (r *gatherRig) writeTogether(calls ...string) []string {
 func TestCallsShareAnEntryAndKeepTheirOutcomes(t *testing.T) {
 	for struck, entries := range map[bool]int{false: eagerEntries + 1, true: 1} {
 		simulateGathering(t, func(r *gatherRig) {
-			if struck {
-				r.beat.Strike()
-			}
+			r.onBeat = struck
 			got := r.writeTogether("a", "bc", "def", "g", "hi", "j")
 			want := []string{"1 a <nil>", "2 bc <nil>", "3 def <nil>", "1 g <nil>", "2 hi <nil>", "1 j <nil>"}
 			if !slices.Equal(got, want) || len(r.log) != entries {
@@ -80,11 +83,44 @@ func TestCallsShareAnEntryAndKeepTheirOutcomes(t *testing.T) {
 	}
 }
 
+func TestCallsThatArriveAllThroughABeatMakeTwoEntries(t *testing.T) {
+	simulateGathering(t, func(r *gatherRig) {
+		const beats = 10
+		r.onBeat = true
+		_ = sched.Parallel(r.World, 40*beats, 40*beats, func(i int) error {
+			r.Sleep(time.Duration(i) * time.Millisecond)
+			r.write("a")
+			return nil
+		})
+		if len(r.log) > 2*beats+1 {
+			t.Errorf("%d beats made %d entries", beats, len(r.log))
+		}
+	})
+}
+
+func TestAStoreWithManyCallersAsksForEverySecondBeat(t *testing.T) {
+	p := pacer{cores: 1}
+	var now time.Duration
+	run := func(callers int) (pace int) {
+		pace = 1
+		for beat := range 100 {
+			now += rpc.BeatLength
+			for range callers * (1 - beat%pace) {
+				pace = p.count(now)
+			}
+		}
+		return pace
+	}
+	if got := []int{run(12), run(24), run(24), run(12)}; !slices.Equal(got, []int{1, 2, 2, 1}) {
+		t.Errorf("got the paces %v", got)
+	}
+}
+
 func TestAWriterThatWaitsForEachAnswerIsNotDelayed(t *testing.T) {
 	simulateGathering(t, func(r *gatherRig) {
-		r.beat.Strike()
+		r.onBeat = true
 		r.writeTogether("a", "b")
-		r.Sleep(rpc.BeatLength)
+		r.onBeat = false
 		start := r.Elapsed()
 		for range 30 {
 			r.write("c")
@@ -97,7 +133,7 @@ func TestAWriterThatWaitsForEachAnswerIsNotDelayed(t *testing.T) {
 
 func TestARefusedEntryAnswersAllItsCalls(t *testing.T) {
 	simulateGathering(t, func(r *gatherRig) {
-		r.beat.Strike()
+		r.onBeat = true
 		r.refusal = errors.New("deposed")
 		if got := r.writeTogether("c", "d"); !slices.Equal(got, []string{"1  deposed", "1  deposed"}) || r.entries+r.credit.flights != 0 {
 			t.Errorf("answers %q, with %d entries and %d points open", got, r.entries, r.credit.flights)

@@ -29,6 +29,7 @@ type Store struct {
 	coldSide
 
 	budget    budget
+	pacer     pacer
 	checking  *sched.Semaphore // bytes of writes that wait for a newer view
 	pages     *query.Server
 	coldPages *coldPlaces // for the pages that read the cold tier
@@ -46,6 +47,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
+	s.pacer.cores = host.Scheduler.Cores()
 	s.startColdSide(openBucket)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)

@@ -11,8 +11,19 @@ import (
 // at one phase of a common beat. The beat only saves work: no answer depends on it.
 const (
 	BeatLength = 40 * time.Millisecond
-	// Routers send at phase 0, leaders pass on what they have been sent at PassOnPhase, and stores sync at SyncPhase.
-	PassOnPhase, SyncPhase = 5 * time.Millisecond, 10 * time.Millisecond
+	// Routers send at phase 0. Leaders pass on what they have at passOn, and what came too late for that one step
+	// afterwards. Stores sync at the end of each of those two steps.
+	passOn, step = 5 * time.Millisecond, 10 * time.Millisecond
+)
+
+// Strike is what the sender of a frame knows of the present beat.
+type Strike uint8
+
+// The values of a Strike.
+const (
+	NotStruck Strike = iota
+	Heard            // some router sends on it
+	Struck           // the sender itself does
 )
 
 // Beat is a node's copy of the cluster's beat. It runs on the monotonic clock, and jumps forward whenever a frame
@@ -21,7 +32,8 @@ const (
 type Beat struct {
 	rt     sched.Runtime
 	offset atomic.Int64
-	struck atomic.Int64 // the end of the last beat that was struck
+	// The ends of the last beat that this node struck, and of the last that any node is known to have.
+	struck, heard atomic.Int64
 }
 
 // NewBeat returns a Beat that has heard no peer.
@@ -38,32 +50,44 @@ func (b *Beat) Until(phase time.Duration) time.Duration {
 	return BeatLength - (b.now()+BeatLength-phase)%BeatLength
 }
 
-// Strike says that this node is sending on the present beat. Every node that hears of it keeps that beat's phases.
-func (b *Beat) Strike() { b.strike(b.now()) }
+// Number counts the beats, alike on all nodes.
+func (b *Beat) Number() int64 { return int64(b.now() / BeatLength) }
 
-func (b *Beat) strike(at time.Duration) {
-	if end := int64(at - at%BeatLength + BeatLength); end > b.struck.Load() {
-		b.struck.Store(end)
+// Strike says that this node is sending on the present beat. Every node that hears of it keeps that beat's phases.
+func (b *Beat) Strike() {
+	now := b.now()
+	extend(&b.struck, now)
+	extend(&b.heard, now)
+}
+
+// extend raises end to that of the beat in which a moment lies.
+func extend(end *atomic.Int64, moment time.Duration) {
+	if next := int64(moment - moment%BeatLength + BeatLength); next > end.Load() {
+		end.Store(next)
 	}
 }
 
-// Phase returns how far the present beat has gone, and whether it was struck.
-func (b *Beat) Phase() (phase time.Duration, struck bool) {
-	now := b.now()
-	return now % BeatLength, int64(now) < b.struck.Load()
-}
+// PassOnDelay returns how long a leader should hold a call that was sent on the beat. However the calls are
+// spread, it then makes at most two entries in a beat.
+func (b *Beat) PassOnDelay() time.Duration { return min(b.Until(passOn), b.Until(passOn+step)) }
 
 // SyncDelay returns how long a sync should wait for the other writes of the present beat.
 func (b *Beat) SyncDelay() time.Duration {
-	if phase, struck := b.Phase(); struck && phase < SyncPhase {
-		return SyncPhase - phase
+	now := b.now()
+	if phase := now % BeatLength; phase < 2*step && int64(now) < b.heard.Load() {
+		return step - phase%step
 	}
 	return 0
 }
 
 func (b *Beat) stamp(header *Header) {
 	header.Beat = b.now()
-	header.Struck = int64(header.Beat) < b.struck.Load()
+	switch {
+	case int64(header.Beat) < b.struck.Load():
+		header.Strike = Struck
+	case int64(header.Beat) < b.heard.Load():
+		header.Strike = Heard
+	}
 }
 
 func (b *Beat) follow(header Header) {
@@ -71,7 +95,10 @@ func (b *Beat) follow(header Header) {
 	if offset := int64(header.Beat - b.rt.Elapsed()); offset > b.offset.Load() {
 		b.offset.Store(offset)
 	}
-	if header.Struck {
-		b.strike(header.Beat)
+	if header.Strike != NotStruck {
+		extend(&b.heard, header.Beat)
 	}
 }
+
+// OnBeat reports whether the request's sender was sending on the beat.
+func (r *Request) OnBeat() bool { return r.header.Strike == Struck }

@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -23,18 +24,27 @@ func TestNodesTakeTheBeatFromTheirPeersFrames(t *testing.T) {
 			_, _ = nodes[1].Call("c", rpc.KindWrite, time.Second)
 		}
 		w.Sleep(c.Beat().Until(0))
-		if phase, struck := a.Beat().Phase(); phase > 2*time.Millisecond || struck || a.Beat().SyncDelay() != 0 {
-			t.Errorf("at c's phase 0, a is at %v, and struck is %v", phase, struck)
+		if left := a.Beat().Until(0); left < rpc.BeatLength-2*time.Millisecond || a.Beat().Number() != c.Beat().Number() {
+			t.Errorf("as c's beat begins, a's has %v left", left)
 		}
+		var onBeat []bool
+		a.Handle(rpc.KindWrite, func(r *rpc.Request) {
+			onBeat = append(onBeat, r.OnBeat())
+			r.Reply(nil, nil)
+		})
+		var delayed []bool
+		call := func(from *rpc.Endpoint) {
+			_, _ = from.Call("a", rpc.KindWrite, time.Second)
+			delayed = append(delayed, a.Beat().SyncDelay() > 0)
+		}
+		call(c)
 		c.Beat().Strike()
-		_, _ = c.Call("a", rpc.KindWrite, time.Second)
-		if phase, struck := a.Beat().Phase(); !struck || a.Beat().SyncDelay() != rpc.SyncPhase-phase {
-			t.Errorf("a has not heard that the beat was struck")
-		}
+		call(c)
+		call(nodes[1])
 		w.Sleep(rpc.BeatLength)
-		_, _ = c.Call("a", rpc.KindWrite, time.Second)
-		if _, struck := a.Beat().Phase(); struck {
-			t.Error("the next beat counts as struck too")
+		call(c)
+		if !slices.Equal(onBeat, []bool{false, true, false, false}) || !slices.Equal(delayed, []bool{false, true, true, false}) {
+			t.Errorf("calls on the beat: %v; syncs that wait: %v", onBeat, delayed)
 		}
 	})
 	if err != nil {

@@ -25,9 +25,9 @@ type Header struct {
 	Call uint64
 	// Cluster stands for the sender's cluster, and is 0 if it has none yet.
 	Cluster uint64
-	// Beat is the time on the sender's Beat, and Struck whether that beat is being kept.
+	// Beat is the time on the sender's Beat.
 	Beat   time.Duration
-	Struck bool
+	Strike Strike
 }
 
 // Network moves frames one way between addresses. It may lose frames, and never alters one. Frames to one

@@ -11,7 +11,7 @@ import (
 
 func encoded(frames ...frame) []byte { return bytes.Join(new(encoder).encode(frames), nil) }
 
-var sample = frame{rpc.Header{Kind: rpc.KindWrite, Role: rpc.Answer, Code: rpc.Unsure, Call: 1 << 60, Beat: 1 << 50, Struck: true}, [][]byte{[]byte("de"), []byte("tail")}}
+var sample = frame{rpc.Header{Kind: rpc.KindWrite, Role: rpc.Answer, Code: rpc.Unsure, Call: 1 << 60, Beat: 1 << 50, Strike: rpc.Struck}, [][]byte{[]byte("de"), []byte("tail")}}
 
 func TestEveryFlippedBitOfAFrameIsNoticed(t *testing.T) {
 	for bit := range 8 * len(encoded(sample)) {
