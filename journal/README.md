@@ -21,6 +21,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [packed-ids](packed-ids.md) | How few bytes can a scattered id take in the log? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
+| [scheduler](scheduler.md) | How does a store share the time that live writes leave? |
 | [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |
 | [fan-out](fan-out.md) | How do scattered ids reach hundreds of groups from small machines? |
 | [replica-host](replica-host.md) | How does a node host its Raft groups, and survive an empty, old or damaged disk? |

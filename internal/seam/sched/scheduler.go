@@ -26,7 +26,8 @@ const (
 	// lease is how long a slice keeps its core. A Job that stays away for longer is taken to be waiting for a disk or a
 	// peer: others may run, and it is charged no more.
 	lease = 5 * slice
-	// longestWait bounds every wait for a slice, so that a Job notices in time that it should end.
+	// longestWait bounds a wait for a slice, so that a Job notices in time that it should end. It does not hold for queries,
+	// of which so many may wait that those slices alone would fill a core.
 	longestWait = time.Second
 	// lateShare is the part of the cores that a class has whatever else runs, while one of its Jobs is overdue.
 	lateShare = 0.5
@@ -100,7 +101,7 @@ func (s *Scheduler) Begin(class Class, within time.Duration) *Job {
 }
 
 // Yield must be called after each few hundred microseconds of work, with no mutex held. Within a slice it costs one reading
-// of the clock. After one it waits for the next, for a second at most.
+// of the clock. After one it waits for the next: a query until its turn, and any other Job for a second at most.
 func (j *Job) Yield() {
 	if j == nil {
 		return
@@ -169,9 +170,12 @@ func (s *Scheduler) await(j *Job, now time.Duration) {
 	c := &s.classes[j.class]
 	j.since, c.waiting = now, insertBy(c.waiting, j, func(j *Job) time.Duration { return j.place })
 	s.room.measure(now)
-	waited := false
-	for s.next(now) != j && now < j.since+longestWait {
-		timeout := j.since + longestWait - now
+	waited, limit := false, After(s.rt, longestWait)
+	if j.class == Query {
+		limit = After(s.rt, Forever)
+	}
+	for s.next(now) != j && limit.Left() > 0 {
+		timeout := limit.Left()
 		if c.waiting[0] == j {
 			timeout = min(timeout, max(s.readyAt(j.class)-now+burst/2, burst/2))
 		}

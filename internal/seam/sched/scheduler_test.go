@@ -109,6 +109,17 @@ func TestAFloodOfQueriesStarvesNoClass(t *testing.T) {
 	})
 }
 
+func TestHundredsOfWaitingQueriesKeepToTheirShare(t *testing.T) {
+	onCore(t, 1, func(c *core) {
+		for range 500 {
+			c.flood(sched.Query, time.Second)
+		}
+		if got := c.share(sched.Query); got < 0.18 || got > 0.22 {
+			t.Errorf("queries took %.2f of a core that writes fill", got)
+		}
+	})
+}
+
 func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
 	onCore(t, 1, func(c *core) {
 		c.flood(sched.Upkeep, -time.Minute)
