@@ -47,13 +47,17 @@ So control does it after 3 s. Serving again took about 7 s from the restart, wit
 ## Salvage
 
 Salvage opens the copy's hot tier, replays its log there, and sends what the surplus entries stored through the group's log. Sending the raw entries would be
-simpler, but a line that was refused as a conflict would then look like a clash. The group holds its floor for a minute after a gap is declared. Points below the floor
+simpler, but a line that was refused as a conflict would then look like a clash. The group holds its floor for two minutes after a gap is declared. Points below the floor
 stay in the copy, and the gap shrinks to their times. Adding those needs layers in the catalog, which is not built.
+
+That left the worst case unmended: a group that goes on from an old copy, or from none, while a store that holds days returns. With a late window of 4 s, 2,012 of 8,896 points stayed missing.
+So if a copy has a leftover and over twice as many entries since the parting as its group, control rebuilds the group from that copy, and salvages the shorter history. None was then missing.
+A short span can stay declared, since salvage cannot tell the shorter history's own points in closed time from those that both had.
 
 ## What went wrong
 
-- **A healthy group was rebuilt.** During a repair the view lists four members, and two of them ran. An election of 3 s then looked like a lost majority. The
-  simulator met it twice in about 400 seeds. The replicas now report who votes.
+- **A healthy group was rebuilt.** During a repair the view lists four members, and two of them ran. An election of 3 s then looked like a lost majority. Two
+  seeds of the simulator met it. The replicas now report who votes.
 - **A read outlasted a gap.** It began before the gap was declared and ended after salvage had closed it, so both of its views were clean. Two of 150 ruinous
   seeds met that. Such a read now fails.
 - **A silent store looked up.** `recover` chose a home by the view, half a second before control marked that node down.

@@ -39,6 +39,8 @@ type AsideReport struct {
 	Floor                       int64 // it holds every point that its group accepted below this
 	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
 	Surplus Gap
+	// Longer is set if salvage could not add all of that, and the copy has far more since the parting than its group.
+	Longer bool
 	// Closes holds the ids of the gaps that salvage has filled from the copy.
 	Closes []uint64
 }

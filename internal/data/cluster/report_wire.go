@@ -87,6 +87,7 @@ func (a *AsideReport) code(c *coder) {
 	numbers(c, &a.Floor)
 	texts(c, &a.Reason)
 	c.flag(&a.Whole)
+	c.flag(&a.Longer)
 	a.Surplus.code(c)
 	list(c, &a.Closes, func(id *uint64) { numbers(c, id) })
 }

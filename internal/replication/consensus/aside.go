@@ -209,7 +209,7 @@ func (h *Host) Aside() (reports []cluster.AsideReport) {
 		reports = append(reports, cluster.AsideReport{
 			ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Whole: c.Whole,
 			LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,
-			Surplus: c.surplus, Closes: c.closes,
+			Surplus: c.surplus, Longer: c.longer, Closes: c.closes,
 		})
 		c.mu.Unlock()
 	}

@@ -20,11 +20,14 @@ import (
 const (
 	reviewPause    = 500 * time.Millisecond
 	accountTimeout = time.Second
+	// A group goes back to a copy that has longerBy times as many entries since their histories parted.
+	longerBy = 2
 )
 
 // verdict is what the last review of a copy found.
 type verdict struct {
 	surplus cluster.Gap
+	longer  bool
 	closes  []uint64
 }
 
@@ -37,6 +40,7 @@ type accountRequest struct {
 type account struct {
 	Lineage lineage
 	Commit  uint64
+	Floor   int64
 	Voters  int // those that keep up
 }
 
@@ -47,12 +51,14 @@ func (h *Host) serveAccount(_ string, req accountRequest) (a account, err error)
 	if r == nil || r.ID != req.Replica || r.Leads() == 0 {
 		return a, &rpc.Error{Code: rpc.NotLeader}
 	}
-	if _, err := r.Read(accountTimeout); err != nil {
+	machine, err := r.Read(accountTimeout)
+	if err != nil {
 		return a, err
 	}
+	floor := floorOf(machine)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a = account{r.lineage, r.hard.Commit, 1}
+	a = account{r.lineage, r.hard.Commit, floor, 1}
 	for _, p := range r.followers() {
 		if !p.IsLearner && r.keepsUp(p) {
 			a.Voters++
@@ -122,7 +128,9 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	if s.into != group.RebuiltAt && s.state != beingSalvaged {
 		*s = salvaging{into: group.RebuiltAt}
 	}
-	held = held || s.state == salvaged && s.leftover.Until == 0
+	// Even a surplus that is salvaged at once has to be declared, or a router's echo of it would pass for a new loss.
+	declared := accepted || slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID })
+	held = held || s.state == salvaged && s.leftover.Until == 0 && declared
 	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || s.state == salvageFailed && !accepted) {
 		s.state = beingSalvaged
 		c.host.Runtime.Go(func() { c.salvage(a) })
@@ -130,14 +138,28 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	c.verdict = verdict{}
 	switch {
 	case held:
-		c.closes = c.closable(group)
+		c.closes = c.closable(group, true)
 	case accepted:
-	case s.state == salvaged:
-		c.surplus = cluster.Gap{ID: c.ID, From: s.leftover.From, Until: s.leftover.Until, Shown: claim}
+	case s.state == salvaged && s.leftover.Until != 0:
+		c.verdict = c.leftoverVerdict(group, a, claim)
 	default:
 		c.surplus = cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: claim}
 	}
 	return (held || accepted) && s.state != beingSalvaged && c.needless(view, group, a)
+}
+
+// leftoverVerdict is for a copy that salvage could not add whole. Once its own gap stands for just the leftover, the
+// copy counts as heard from, for the gap of a rebuilding.
+func (c *Copy) leftoverVerdict(group *cluster.Group, a account, claim cluster.Stamp) verdict {
+	left, parting := c.salvaging.leftover, c.parting(a)
+	v := verdict{
+		surplus: cluster.Gap{ID: c.ID, From: left.From, Until: left.Until, Shown: claim},
+		longer:  c.Whole && c.End-parting > longerBy*(a.Commit-parting),
+	}
+	if slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID && (Leftover{gap.From, gap.Until}) == left }) {
+		v.closes = c.closable(group, false)
+	}
+	return v
 }
 
 // parting returns the index up to which the copy and its group agree.
@@ -153,11 +175,12 @@ func (c *Copy) partingFloor(a account) int64 {
 	return floor
 }
 
-// closable returns the gaps that are filled, or nearer to it, once the group holds all that the copy does.
-func (c *Copy) closable(group *cluster.Group) (ids []uint64) {
+// closable returns the gaps that the copy fills, or brings nearer to that. A gap that an entry shows needs the group
+// to hold all of the copy, since two copies with a leftover would otherwise close each other's.
+func (c *Copy) closable(group *cluster.Group, held bool) (ids []uint64) {
 	for _, gap := range group.Gaps {
 		shown := gap.Shown.Index != 0 && gap.Shown.Index <= c.Reach && c.Lineage.allows(gap.Shown)
-		if gap.ID == c.ID || shown || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) {
+		if held && (gap.ID == c.ID || shown) || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) {
 			ids = append(ids, gap.ID)
 		}
 	}

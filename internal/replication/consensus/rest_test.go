@@ -263,7 +263,10 @@ func TestAReturningMemberSkipsTheLogThatItMissed(t *testing.T) {
 			g.write(50 * time.Second)
 			g.processes[1], g.work[1] = g.machines[1].Boot(), 0
 			g.processes[1].Go(func() { g.start(1, "b", view) })
-			g.w.Sleep(time.Second)
+			// It copies the leader's checkpoint, and has the 1.2 s of work since that to replay.
+			if g.w.Sleep(3 * time.Second); !g.replica(1).Report().CaughtUp {
+				t.Errorf("seed %d: it is not ready: %+v", seed, g.replica(1).Report())
+			}
 			g.write(10 * time.Second)
 			if b := g.replica(1); b.Resting() || b.Backlog() > 0 || !b.Report().CaughtUp || g.work[1] > 3000 || g.read(1) != g.acked {
 				t.Errorf("seed %d: it applied %d entries of %d, and is not current", seed, g.work[1], g.acked)

@@ -26,6 +26,7 @@ type Surplus struct {
 	// InCheckpoint is set if the checkpoint itself holds some of it, all of which is stamped at or after From.
 	InCheckpoint bool
 	From         int64
+	Floor        int64 // the group takes no point below this
 	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
 	Replay func(apply func(entry []byte, surplus bool) error) error
 }
@@ -91,7 +92,7 @@ func (c *Copy) offer(a account) (Leftover, error) {
 		return Leftover{}, err
 	}
 	return h.Salvage(Surplus{
-		Group: c.Replica.Group, Dir: workDir, State: state.Bytes(), InCheckpoint: parting < cp.Index, From: c.partingFloor(a),
+		Group: c.Replica.Group, Dir: workDir, State: state.Bytes(), InCheckpoint: parting < cp.Index, From: c.partingFloor(a), Floor: a.Floor,
 		Replay: func(apply func([]byte, bool) error) error {
 			return c.entries(cp.Index, func(e wal.Entry) error {
 				if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 {

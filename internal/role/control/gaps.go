@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -53,7 +54,7 @@ func (l *leader) recordCopies(d *draft) error {
 	if d.Revision > d.view.Revision {
 		return nil
 	}
-	return l.rebuildStranded(d, reports)
+	return errors.Join(l.rebuildStranded(d, reports), l.goBack(d, copies, reports))
 }
 
 // unbind marks a member that stood aside by itself as having lost its disk, so that the planner replaces it.

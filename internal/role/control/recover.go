@@ -102,6 +102,26 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 	return err
 }
 
+// goBack drafts the return of each group to a copy that it has parted from, if that holds far more than the group has
+// taken since. Salvage can add only recent points, so it is the shorter history that has to be salvaged.
+func (l *leader) goBack(d *draft, copies map[timeline.GroupID][]relic, reports map[string]*cluster.Report) (err error) {
+	leaders := leadersOf(reports)
+	for _, g := range d.view.Groups[1:] {
+		leader := leaders[g.ID]
+		heir := best(slices.DeleteFunc(copies[g.ID], func(c relic) bool {
+			return !c.Longer || c.LastIndex <= leader.Commit || slices.Contains(g.Closed, c.ID)
+		}))
+		if heir.node == "" || !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Replica == leader.Replica }) {
+			continue
+		}
+		w := assess(d.view, g, reports)
+		heir.Floor = min(heir.Floor, heir.Surplus.From)
+		w.heir, w.aside = heir, append(w.aside, heir)
+		err = cmp.Or(err, l.rebuild(d, w))
+	}
+	return err
+}
+
 // cannotElect reports whether the replicas that run are no majority of the voters, as the most up-to-date of them knows
 // those. The view does not say which members vote.
 func cannotElect(running []cluster.ReplicaReport) bool {

@@ -25,7 +25,7 @@ const (
 	salvageBatchPoints = 4096
 	salvageTimeout     = 10 * time.Second
 	// salvageTime is how long a group keeps its floor still for salvage, once it is known to lack points.
-	salvageTime = time.Minute
+	salvageTime = 2 * time.Minute
 )
 
 // Floor tells consensus from when on a history that parts here can differ.
@@ -66,13 +66,11 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 		return v.leftover, err
 	}
 	defer v.engine.Close()
-	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageTime/2)
+	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageTime/4)
 	defer v.job.End()
 	if surplus.InCheckpoint {
-		if below := v.engine.Catalog().Below; surplus.From < below {
-			v.leftover.Cover(surplus.From, below)
-		}
-		err = v.scan(surplus.From)
+		v.noteClosed(surplus.From, surplus.Floor)
+		err = v.scan(max(surplus.From, surplus.Floor))
 	}
 	if err == nil {
 		err = v.replay(surplus)
@@ -83,6 +81,25 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 		}
 	}
 	return v.leftover, err
+}
+
+// noteClosed leaves over the checkpoint's cold time from a time on, and its hot time from there up to the group's floor
+// if it has a point in that. There may be days of them, and the group would refuse each.
+func (v *salvager) noteClosed(from, floor int64) {
+	for _, segment := range v.engine.Catalog().Segments {
+		if segment.To > from {
+			v.leftover.Cover(max(from, segment.From), segment.To)
+		}
+	}
+	snap := v.engine.Snapshot()
+	defer snap.Release()
+	if oldest, held := snap.Oldest(); held && max(from, oldest) < floor {
+		cursor := snap.Scan(point.Selector{From: from, To: floor})
+		defer cursor.Close()
+		if series, err := cursor.Next(); series != nil || err != nil {
+			v.leftover.Cover(max(from, oldest), floor)
+		}
+	}
 }
 
 // scan offers the checkpoint's points from a time on.

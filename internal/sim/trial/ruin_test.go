@@ -58,10 +58,35 @@ func TestNoLastCopyIsDestroyed(t *testing.T) {
 	requirePromises(t, firstRuinousSeed-1+*firstSeed, ruinousSeeds**seedCount/defaultSeeds)
 }
 
+// Salvage cannot add a point that has left the late window, so the group has to go back to the copies that hold those.
+func TestAGroupThatWasGivenUpGetsItsWholePastBack(test *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never}
+		r.form(true, 6*time.Second)
+		r.Go(r.keepWriting)
+		r.Sleep(2 * checkpointLimit)
+		r.abandon()
+		r.quiet = true
+		r.await("serving everything", recoveryLimit, func() error {
+			return r.ask(r.writer, func() error {
+				missing, lost, err := r.survey()
+				if len(missing)+len(lost) > 0 {
+					return fmt.Errorf("%d points are missing, in %v", len(missing), lost)
+				}
+				return err
+			})
+		})
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
 func (t *trial) runRuin(seed uint64) {
 	r, kind := &ruin{trial: t, keptBefore: never}, ruins[seed%uint64(len(ruins))]
 	t.counts["ruin: "+kind.name]++
-	r.form(kind.name == "group given up while cut off")
+	r.form(kind.name == "group given up while cut off", pick(t.World, salvageWindow, salvageWindow, 6*time.Second))
 	t.Go(r.keepWriting)
 	t.Go(r.keepSurveying)
 	t.Sleep(t.Between(time.Second, pick(t.World, 10*time.Second, checkpointLimit)))
@@ -75,7 +100,7 @@ func (t *trial) runRuin(seed uint64) {
 }
 
 // form makes a cluster of three stores, so that each is in every group. A wide one has three more to rebuild on.
-func (r *ruin) form(wide bool) {
+func (r *ruin) form(wide bool, lateWindow time.Duration) {
 	roles := []cluster.Role{cluster.Store}
 	if !wide && r.Chance(0.5) {
 		roles = append(roles, cluster.Control)
@@ -93,7 +118,7 @@ func (r *ruin) form(wide bool) {
 	// Terms recur once a majority has forgotten them.
 	r.onEvent, r.Preemption = func(*host) { clear(r.elected) }, pick(r.World, 0, 0.01, 0.2)
 	r.settings = cluster.DefaultSettings()
-	r.settings.Autopilot, r.settings.LateWindow = false, pick(r.World, salvageWindow, salvageWindow, 6*time.Second)
+	r.settings.Autopilot, r.settings.LateWindow = false, lateWindow
 	if s := &r.settings; s.LateWindow < salvageWindow && r.Chance(0.7) {
 		s.ColdURL, s.HotRetention, s.ColdBucket = "simulated", 2*s.LateWindow, time.Second
 	}
