@@ -91,4 +91,4 @@ This took three tries.
 Dividing each store's load by a capacity estimated from its CPU was considered and not built: an idle node's CPU is mostly overhead, and
 memory does not fall until a late window after load leaves, so a controller on memory would empty the node. Instead a strained node's *share*
 shrinks slowly, holds while it is between two marks, and has a floor. If all nodes are strained their shares shrink together and nothing
-moves. This has been tested only in the model.
+moves. [Doing no harm](planner-restraint.md) has what replaced the slow shrinking.

@@ -101,7 +101,8 @@ func (w *viewWriter) close() {
 
 func (a *Agent) saveLoop() {
 	var w viewWriter
-	for saved := a.View().Revision; ; {
+	// The first round writes the loaded view again, in this program's version.
+	for saved := uint64(0); ; {
 		view := a.Await(sched.Forever, func(v *cluster.View) bool { return v.Revision > saved })
 		if err := w.save(a.FS, view); err != nil {
 			a.Log.Warn("cannot store the view", "error", err)
