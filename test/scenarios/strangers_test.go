@@ -17,7 +17,7 @@ import (
 
 // stranger starts the only node of a new cluster on the address of one that is down.
 func (r *rig) stranger(listen string) *client.Client {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", "127.0.0.2:0") // no outgoing connection takes a port of this host
 	r.must(err)
 	r.must(listener.Close())
 	http := listener.Addr().String()

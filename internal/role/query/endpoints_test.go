@@ -61,6 +61,7 @@ func agedCluster(b *testing.B, end time.Time) *local.Cluster {
 	behind.Close()
 	config.ClockOffset = 0
 	aged := localtest.Start(b, config)
+	localtest.Must(b, localtest.Client(b, aged).Call(b.Context(), "POST", "/v1/clocks/accept", nil, nil))
 	// Sealing and merging are over once the stores' files stop changing.
 	for before, files := []string{}, []string{}; len(files) == 0 || !slices.Equal(before, files); {
 		time.Sleep(8 * time.Second)

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -73,7 +74,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		}
 	}
 	if saved.Version < 1 || saved.Version > stateVersion {
-		return nil, fmt.Errorf("the checkpoint has version %d, which this program does not know", saved.Version)
+		return nil, s.halt(fmt.Sprint("a checkpoint has version ", saved.Version))
 	}
 	settings := &view.Settings
 	m := &machine{store: s, replica: r, fields: len(settings.Fields)}
@@ -105,6 +106,8 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	case kind == entryFloor && len(body) == 8:
 		m.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(body)))
 		return nil, 0, nil
+	case kind == entryFloor:
+		return m.refuse(errors.New("an entry for the floor is malformed"))
 	case kind == entryEdit:
 		answer, err := m.applyEdit(body)
 		if err != nil && !errors.Is(err, hot.ErrClosed) {
@@ -112,8 +115,15 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 		}
 		return answer, 0, err
 	default:
-		return m.refuse(fmt.Errorf("the log has an entry of kind %d, which this program does not know", kind))
+		return nil, 0, m.store.halt(fmt.Sprint("the log has an entry of kind ", kind))
 	}
+}
+
+// halt ends the node at data of a later program. Replicas that run that one have used it, so this one may not skip it.
+func (s *Store) halt(found string) error {
+	err := fmt.Errorf("%s: %w", found, cluster.ErrTooOld)
+	s.agent.Fatal(err)
+	return err
 }
 
 func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {

@@ -146,7 +146,7 @@ var plantedBugs = map[string][]edit{
 			"sleep.Wait(tickInterval)\nfor i := 0; n == 400 && i < 6000; i++ {\nh.Endpoint.Send(\"nowhere\", rpc.KindRaft)\n}"},
 	},
 	"follow the fastest clock": {
-		{"role/control/clock.go", "c.Time = max(c.Time, floorMilli(agreed))", "c.Time = max(c.Time, floorMilli(slices.Max(members.readings)))"},
+		{"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(slices.Max(members.readings))"},
 	},
 	"judge the future by a stale time": {
 		{"data/cluster/view.go", "max(v.Present, ", "max("},
