@@ -3,6 +3,7 @@ package meters
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -15,18 +16,20 @@ type sortKey struct {
 	number uint32
 }
 
+var sortScratch = sync.Pool{New: func() any { return new([2][]sortKey) }}
+
 // unlisted returns, in order, the meters of a range that are in no list.
 func (v *View) unlisted(keys point.KeyRange) []uint32 {
-	var found []sortKey
-	if keys == (point.KeyRange{}) {
-		found = make([]sortKey, 0, v.Len()-v.listed)
-	}
+	scratch := sortScratch.Get().(*[2][]sortKey)
+	defer sortScratch.Put(scratch)
+	found := scratch[0][:0]
 	for number := uint32(v.listed); int(number) < v.Len(); number++ {
 		if keys == (point.KeyRange{}) || keys.Contains(v.ID(number)) {
 			found = append(found, sortKey{number: number})
 		}
 	}
-	v.sort(found, make([]sortKey, len(found)), 0)
+	scratch[0], scratch[1] = found, slices.Grow(scratch[1][:0], len(found))
+	v.sort(found, scratch[1][:len(found)], 0)
 	list := make([]uint32, len(found))
 	for i, key := range found {
 		list[i] = key.number

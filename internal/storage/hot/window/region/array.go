@@ -11,6 +11,9 @@ import (
 	"unsafe"
 )
 
+// heapBytes is the size up to which an Array stays on the heap, so that a small one costs no mapping.
+const heapBytes = ChunkBytes / 4
+
 // ErrFull is the error of an Array that has as many items as an index can name.
 var ErrFull = errors.New("a table in memory has reached its limit")
 
@@ -19,7 +22,8 @@ var ErrFull = errors.New("a table in memory has reached its limit")
 type Array[T any] struct {
 	// Pool lends the chunks, if it is set. They are otherwise fresh from the kernel.
 	Pool   *Pool
-	chunks [][]T // the first grows on the heap, so that a small Array costs no mapping
+	chunks [][]T
+	mapped bool // until then there is one chunk, which grows on the heap
 	len    int
 }
 
@@ -62,19 +66,26 @@ func (a *Array[T]) grow(items int) error {
 	if items > math.MaxUint32-per {
 		return ErrFull
 	}
-	if items <= per {
-		first := make([]T, min(2*items, per))
-		if a.len > 0 {
-			copy(first, a.chunks[0])
+	var chunk []T
+	onHeap := items <= per/(ChunkBytes/heapBytes)
+	if onHeap {
+		chunk = make([]T, min(2*items, per/(ChunkBytes/heapBytes)))
+	} else {
+		bytes, err := a.Pool.get()
+		if err != nil {
+			return err
 		}
-		a.chunks = [][]T{first} // a new list, since copies of the Array share the old one
+		chunk = unsafe.Slice((*T)(unsafe.Pointer(&bytes[0])), per)
+	}
+	if a.mapped {
+		a.chunks = append(a.chunks, chunk)
 		return nil
 	}
-	chunk, err := a.Pool.get()
-	if err == nil {
-		a.chunks = append(a.chunks, unsafe.Slice((*T)(unsafe.Pointer(&chunk[0])), per))
+	if a.len > 0 {
+		copy(chunk, a.chunks[0])
 	}
-	return err
+	a.chunks, a.mapped = [][]T{chunk}, !onHeap // a new list, since copies of the Array share the old one
+	return nil
 }
 
 // Bytes returns the memory in use.
@@ -86,7 +97,7 @@ func (a *Array[T]) Bytes() int64 {
 // Free gives the memory back. No copy may be used afterwards.
 func (a *Array[T]) Free() {
 	var chunks [][]byte
-	for i := 1; i < len(a.chunks); i++ {
+	for i := 0; a.mapped && i < len(a.chunks); i++ {
 		chunks = append(chunks, unsafe.Slice((*byte)(unsafe.Pointer(&a.chunks[i][0])), ChunkBytes))
 	}
 	a.Pool.put(chunks)

@@ -8,17 +8,13 @@ const filterKeysPerWord = 5
 // filter is a Bloom filter that keeps all the bits of a key in one word. An empty filter admits every key.
 type filter []uint64
 
-func newFilter(keys []uint64) filter {
+func newFilter[K uint32 | uint64](keys []K) filter {
 	f := make(filter, (len(keys)+filterKeysPerWord-1)/filterKeysPerWord)
-	f.add(keys)
-	return f
-}
-
-func (f filter) add(keys []uint64) {
 	for _, key := range keys {
-		word, mask := f.locate(key)
+		word, mask := f.locate(uint64(key))
 		f[word] |= mask
 	}
+	return f
 }
 
 func (f filter) locate(key uint64) (word, mask uint64) {

@@ -22,7 +22,7 @@ type Writer struct {
 	encoder     pageEncoder
 	buffer      []byte
 	picked      []int32  // the places of the page's last rows, which are yet to be copied
-	ranks       []uint64 // for the filter, and one more once there are too many
+	ranks       []uint32 // for the filter, and one more once there are too many
 	maxFiltered int
 	pageRank    uint32 // of the first row of the last page begun
 	pageGap     uint32 // from the page before that
@@ -41,7 +41,7 @@ func NewWriter(out io.Writer, fields, rosterLen int) *Writer {
 // as they are until Release.
 func (w *Writer) Add(rank uint32, rows *Rows, places []int32) {
 	if len(w.ranks) <= w.maxFiltered && (len(w.ranks) == 0 || rank != w.rank) {
-		w.ranks = append(w.ranks, uint64(rank))
+		w.ranks = append(w.ranks, rank)
 	}
 	w.first, w.last = min(w.first, rows.Times[places[0]]), max(w.last, rows.Times[places[len(places)-1]])
 	e := &w.encoder
