@@ -9,6 +9,7 @@ import (
 
 	influx "github.com/influxdata/influxdb-client-go/v2"
 	influxhttp "github.com/influxdata/influxdb-client-go/v2/api/http"
+	influxlog "github.com/influxdata/influxdb-client-go/v2/log"
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
@@ -21,6 +22,7 @@ func (r *rig) fate(router string, ahead time.Duration) string {
 	keys := spread(time.Now().Add(ahead))
 	result, err := r.via(router).WriteLines(r.Context(), lines(keys), client.Nanoseconds)
 	if len(result.Refused) > 0 {
+		r.must(localtest.Contains(fmt.Sprint(result.Refused[0]), "cluster time is 2"))
 		return string(result.Refused[0].Reason)
 	}
 	r.must(err)
@@ -37,6 +39,7 @@ func TestAFastClockIsStoredOrRefusedForGood(t *testing.T) {
 	}
 
 	// InfluxDB's client backs off after any 503, and drops points once its buffer is full.
+	influxlog.Log = nil
 	stock := influx.NewClient(r.RouterURLs()[0], "")
 	writer := stock.WriteAPI("org", "bucket")
 	var retries atomic.Int64

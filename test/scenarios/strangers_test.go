@@ -1,6 +1,7 @@
 package scenarios_test
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -23,8 +24,14 @@ func (r *rig) stranger(listen string) *client.Client {
 	http := listener.Addr().String()
 	cmd := exec.CommandContext(r.Context(), localtest.Binary(r.T), "node", "--name", "test", "--roles", "control,store,router",
 		"--dir", r.TempDir(), "--listen", listen, "--http", http, "--control", listen)
+	var log bytes.Buffer
+	cmd.Stderr = &log
 	r.must(cmd.Start())
-	r.Cleanup(func() { _ = cmd.Wait() })
+	r.Cleanup(func() {
+		if _ = cmd.Wait(); r.Failed() {
+			r.Logf("the new cluster's log:\n%s", &log)
+		}
+	})
 	api, err := client.New(client.Config{URLs: []string{"http://" + http}})
 	r.must(err)
 	r.Cleanup(api.Close)

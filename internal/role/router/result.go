@@ -155,12 +155,14 @@ func (q *request) refuseTime(reason point.Outcome, line uint32, stamp int64, vie
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	cause, limit := "the timestamp is behind cluster time by more than ", view.Settings.LateWindow
+	judged := view.Oldest() + int64(limit)
 	if reason == point.Future {
 		cause, limit = "the timestamp is ahead of cluster time by more than ", view.Settings.FutureLimit()
+		judged = max(view.Present, view.Clock.Now())
 	}
 	if n := q.refusals.record(reason, cause, line); n != nil {
 		n.quote = time.Unix(0, stamp).UTC().Format(time.RFC3339Nano)
-		n.more = limit.String() + unitHint(stamp/int64(q.unit), q.unit, view.Clock.Time)
+		n.more = fmt.Sprintf("%v (cluster time is %s)%s", limit, time.Unix(0, judged).UTC().Format(time.RFC3339), unitHint(stamp/int64(q.unit), q.unit, judged))
 	}
 }
 

@@ -1,0 +1,62 @@
+# A planner that does no harm
+
+## The problem
+
+On separate machines, one store's death at the peak drew 23 schemes in 150 s, and another run 33 with no recovery. The planner read three things wrongly. Refused load looked like low load, a backlog looked like
+a heatwave, and catch-up looked like a shortage of CPU. It also never looked at free space, and threw away the replicas of a store that had only been rebooted.
+
+## A model with limits
+
+`internal/role/planner/machines_test.go` gives each store a speed and a disk. A leader pays 1.6 for a point, a standby 1 and a spare 0.4, and a moved meter costs double for one period. What a group cannot take
+never reaches its leader, and comes again later. The costs are guesses. With nine stores whose speeds change, and heatwaves that come and go, over 15 minutes (`go test ./internal/role/planner -run Unequal -v`):
+
+| Seed | Refused, with nothing changed | With the planner | Schemes |
+|---|--:|--:|--:|
+| 0 | 0.92% | 0.14% | 3 |
+| 1 | 4.26% | 0.13% | 3 |
+| 2 | 1.52% | 0.01% | 0 |
+
+With seed 2, handing over leadership was enough.
+
+## Offered load
+
+| Option | Outcome |
+|---|---|
+| Routers report what they refuse for each group | Not built. It is 60,000 numbers a second at full size, and senders' repeats inflate them |
+| Stand still whenever routers refuse | In the model a heatwave that overloaded one store waited 33 s for its second scheme, because the total that arrived had stopped growing |
+| **Routers report one total. It is added to the ranges of the stores that are short of CPU, and the planner stands still unless the sum has grown** | Kept |
+
+## Finding a slow store
+
+Idle time misses a slow disk, a slow link and a container's quota. We tried two signals with `wattshed bench --stores 6 --meters 600000 --batch 2000 --duration 80s --heat-for 0s`, on three cores, and stopped one
+store for 240 ms of every 300 from second 35 on.
+
+| Signal | Longest wait in each 10 s from second 40 on |
+|---|---|
+| The leader times its own entries (`f03ad9b`) | 241 to 248 ms, and 239 to 249 in a second run. Nothing was handed over: a write waits in the socket, where the leader cannot see it |
+| **Routers time their calls, and name the slow stores** | 13 to 38 ms, in one run |
+
+The routers' signal first had to be unbroken for 2.5 s. Slowness that came and went then took 10 s to show in the simulator, so three bad seconds close together now count.
+
+## Disks, reboots and groups
+
+On real processes with `--late-window 60s`, under 10,000 points a second or less, one run each. Small disks were file systems in memory, filled with ballast.
+
+| Case | The first release | Now |
+|---|---|---|
+| One of four stores stays away, and its replicas do not fit on the others | 100% refused | 0%, and status says that repair is blocked |
+| Three stores are full, and three empty ones join; 15 s later | 51% refused | 0% |
+| One of six stores has no byte free; 45 s later | It is still in all its 16 partitions | It is in none |
+| A zone's three stores are each away past the repair delay | 9 groups become 18, with 6 schemes | 9 groups, no scheme, loads of 0.99 to 1.01 |
+| From 3 stores to 12 and back, three times | 33 groups, all taking points | 15 groups, of which 6 take points |
+
+A copy's margin is a fifth of the store's data, not a part of its disk. A part of the disk would stop all repair on a machine whose disk is mostly full of other things.
+
+We thought of a longer repair delay for reboots. It would leave a dead store's groups short for longer, and dropping an unfinished copy costs nothing. The original then counts as a new member
+for fences, since no one needed its pledges while it was leaving.
+
+## What is not known
+
+- A backlog that follows a fault outside the cluster, such as a collector's lost link, still looks like a heatwave. The pause between schemes bounds the cost.
+- What a store has given up is forgotten when control changes its leader, so it leads again and must be found slow again.
+- The balance still takes a point to cost the same on all three members.
