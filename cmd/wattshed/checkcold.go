@@ -61,20 +61,21 @@ type coldCheck struct {
 	deep bool
 }
 
-func (c *coldCheck) open(url string) (*cold.Tier, error) {
-	roots, err := auth.TrustedRoots(c.conn.caFile)
+// openTier reaches the bucket that a flag names.
+func openTier(url, flag string, conn *connection) (*cold.Tier, error) {
+	roots, err := auth.TrustedRoots(conn.caFile)
 	if err != nil {
 		return nil, err
 	}
 	objects, err := bucket.OpenS3(url, roots)
 	if err != nil {
-		return nil, usagef("--cold-url: %w", err)
+		return nil, usagef("%s: %w", flag, err)
 	}
 	return cold.NewTier(sched.Real{}, objects, 0), nil
 }
 
 func (c *coldCheck) againstManifests(context.Context) ([]cold.GroupReport, error) {
-	tier, err := c.open(c.url)
+	tier, err := openTier(c.url, "--cold-url", c.conn)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func (c *coldCheck) againstCluster(ctx context.Context) ([]cold.GroupReport, err
 	if known.URL == "" {
 		return nil, errors.New("the cluster has no cold store")
 	}
-	tier, err := c.open(cmp.Or(c.url, known.URL))
+	tier, err := openTier(cmp.Or(c.url, known.URL), "--cold-url", c.conn)
 	if err != nil {
 		return nil, err
 	}
@@ -116,10 +117,10 @@ func describeCold(out io.Writer, reports []cold.GroupReport) {
 		fmt.Fprintln(out, "The bucket holds no cold data.")
 		return
 	}
-	fmt.Fprintln(out, "CLUSTER/GROUP\tSEGMENTS\tPOINTS\tSUMMARIES\tSIZE\tUNLISTED\tPROBLEMS")
+	fmt.Fprintln(out, "CLUSTER/GROUP\tSEGMENTS\tPOINTS\tSUMMARIES\tSIZE\tHOT COPIES\tUNLISTED\tPROBLEMS")
 	for _, r := range reports {
-		fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%s\t%d\n", r.Folder, r.Segments, humanize.Comma(r.Points), humanize.Comma(r.Rows),
-			humanize.IBytes(uint64(r.SummaryBytes+r.RawBytes)), humanize.IBytes(uint64(r.Unlisted)), len(r.Problems))
+		fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d\n", r.Folder, r.Segments, humanize.Comma(r.Points), humanize.Comma(r.Rows),
+			humanize.IBytes(uint64(r.SummaryBytes+r.RawBytes)), humanize.IBytes(uint64(r.HotBytes)), humanize.IBytes(uint64(r.Unlisted)), len(r.Problems))
 	}
 	for _, r := range reports {
 		if r.Rival != "" {

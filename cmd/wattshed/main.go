@@ -59,6 +59,7 @@ func newRootCommand() *cobra.Command {
 		newUpCommand(),
 		newNodeCommand(),
 		newInitCommand(),
+		newRestoreCommand(),
 		newColdStoreCommand(),
 		newCredentialsCommand(),
 		newBenchCommand(),
@@ -67,6 +68,7 @@ func newRootCommand() *cobra.Command {
 		newQueryCommand(),
 
 		newStatusCommand(),
+		newBackupCommand(),
 		newCheckColdCommand(),
 		newPartitionsCommand(),
 		newSchemesCommand(),

@@ -29,6 +29,7 @@ func newUpCommand() *cobra.Command {
 	flags.IntVar(&config.Stores, "stores", 0, "store nodes, of which the first three also form the control group (default 3)")
 	flags.IntVar(&config.Routers, "routers", 0, "router nodes (default 1)")
 	flags.StringVar(&config.RouterAddress, "http", defaultRouter, "loopback `HOST:PORT` of the first router")
+	flags.StringVar(&config.RestoreFrom, "restore-from", "", "`URL` of a backup, or a lost cluster's cold URL, to form the new cluster from")
 	flags.BoolVar(&config.Secure, "secure", false, "issue credentials, and require TLS and tokens")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if (flags.Changed("stores") && config.Stores < 1) || (flags.Changed("routers") && config.Routers < 1) {
@@ -38,6 +39,9 @@ func newUpCommand() *cobra.Command {
 			return err
 		}
 		config.Settings, config.Check = settings.arguments(), settings.checkLocal
+		if config.RestoreFrom != "" {
+			config.Check, config.Said = nil, cmd.OutOrStdout()
+		}
 		running, err := local.Start(cmd.Context(), config)
 		if err != nil {
 			return err

@@ -49,6 +49,9 @@ type Config struct {
 	RouterAddress string
 	// Settings are flags for `wattshed init`. With --cold-url among them, no cold store is started.
 	Settings []string
+	// RestoreFrom has a new cluster formed by `wattshed restore`, from this URL. Said, if set, gets what that prints.
+	RestoreFrom string
+	Said        io.Writer
 	// Check, if set, may refuse a new cluster of so many stores before the folder remembers anything of it.
 	Check func(stores int) error
 	// Environment holds further variables for the processes, as NAME=VALUE.
@@ -236,6 +239,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	cmd := exec.CommandContext(ctx, c.config.Binary, c.initArguments()...)
 	var output bytes.Buffer
 	cmd.Env, cmd.Stderr = append(slices.Clone(c.environment), "WATTSHED_TOKEN="+c.access.Token), &output
+	cmd.Stdout = c.config.Said
 	init, err := spawn(cmd, nil)
 	if err != nil {
 		return err
@@ -249,10 +253,14 @@ func (c *Cluster) form(ctx context.Context) error {
 
 func (c *Cluster) initArguments() []string {
 	stores := c.plan.count(cluster.Store)
-	args := []string{"init", "--url", c.WithRole(cluster.Control)[0].URL(), "--timeout", startTimeout.String(), "--stores", strconv.Itoa(stores)}
-	if stores < cluster.DefaultSettings().Replicas {
+	args := []string{"init", "--timeout", startTimeout.String()}
+	switch {
+	case c.config.RestoreFrom != "":
+		args = []string{"restore", "--from", c.config.RestoreFrom}
+	case stores < cluster.DefaultSettings().Replicas:
 		args = append(args, "--replicas", strconv.Itoa(stores))
 	}
+	args = append(args, "--url", c.WithRole(cluster.Control)[0].URL(), "--stores", strconv.Itoa(stores))
 	if cold := c.Process(ColdStore); cold != nil {
 		args = append(args, "--cold-url", cold.URL()+"/wattshed")
 	}

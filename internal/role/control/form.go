@@ -59,7 +59,11 @@ func (s *Service) serveInit(_ string, req cluster.InitRequest) (none, error) {
 	if err != nil {
 		return none{}, err
 	}
-	return none{}, l.amend(func(d *draft) error { return l.form(d, req) })
+	err = l.amend(func(d *draft) error { return l.form(d, req) })
+	if err == nil && !l.view().Formed() {
+		err = waitingFor("the replica groups to start")
+	}
+	return none{}, err
 }
 
 // founders returns the control members that answer, in order of name, and the addresses of the rest.
@@ -113,6 +117,9 @@ func (s *Service) found(settings cluster.Settings) error {
 // form drafts scheme 1 once the stores and their groups are there.
 func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	view := d.view
+	if err := checkRestore(view, req.Restore); err != nil {
+		return err
+	}
 	if view.Formed() {
 		req.Settings.Series = req.Settings.Repeated(view.Settings.Series)
 	}
@@ -142,9 +149,19 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	_, timed := l.memberClocks(view).majority()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if req.Restore != nil && len(view.Groups) == 1 {
+		l.foundGroups(d, req.Restore)
+		return nil
+	}
 	l.forming = true
 	if !timed || len(view.Groups) == 1 || slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return !g.Live }) {
+		if req.Restore != nil {
+			return waitingFor("the stores to copy the hot tier; their logs say if they cannot")
+		}
 		return waitingFor("the replica groups to start")
+	}
+	if req.Restore != nil {
+		return d.takeTimeline(req.Restore.Portrait)
 	}
 	return d.addScheme(l.planner.First(view, req.Cuts))
 }

@@ -135,7 +135,9 @@ func (g *agingGroup) Leading() bool                { return true }
 func (g *agingGroup) Obtain(string) bool           { return false }
 func (g *agingGroup) HeldByMajority([]string) bool { return true }
 
-func (g *agingGroup) Snapshot() (cold.Snapshot, error) { return g.engine.Snapshot(), nil }
+func (g *agingGroup) Portrait() *cluster.Portrait { return nil }
+
+func (g *agingGroup) SealedSnapshot() (cold.Snapshot, error) { return g.engine.SealedSnapshot(), nil }
 
 func (g *agingGroup) Commit(edit []byte) ([]byte, error) {
 	g.sim.Sleep(g.sim.Between(0, 100*time.Millisecond))

@@ -29,15 +29,7 @@ func (m *machine) startChores() {
 	rt.Go(func() {
 		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
 	})
-	m.keeper = m.store.tier.NewKeeper(m, m.engine.Editor(), m.store.host.Scheduler)
-	rt.Go(func() { m.repeat("keep the cold tier", m.keep, m.keeper.Pause) })
-}
-
-func (m *machine) keep() (more bool, err error) {
-	if !m.Leading() || m.Settings().ColdURL == "" {
-		return false, nil
-	}
-	return m.keeper.Step()
+	m.startKeepers()
 }
 
 // repeat pauses after a step with no more to do. A change of the catalog ends the pause, unless the step failed.

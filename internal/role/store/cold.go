@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
 const coldCacheBytes = 128 << 20
@@ -21,7 +22,9 @@ type coldSide struct {
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
 	s.tier = cold.NewTier(s.rt, &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}, coldCacheBytes)
+	s.tier.Open = openBucket
 	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
+	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
 	s.rt.Go(func() {
 		for ; ; sched.Sleep(s.rt, cold.ProbePeriod) {
 			view := s.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Settings.ColdURL != "" })
@@ -59,12 +62,19 @@ func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() 
 
 func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
 
-func (m *machine) Snapshot() (cold.Snapshot, error) {
-	snap, err := m.snapshot()
-	if err != nil {
-		return nil, err
+func (m *machine) Portrait() *cluster.Portrait { return m.store.agent.View().Portrait() }
+
+func (m *machine) SealedSnapshot() (cold.Snapshot, error) {
+	return unlessClosed(m.engine.SealedSnapshot())
+}
+
+func (m *machine) wholeSnapshot() (cold.Snapshot, error) { return unlessClosed(m.engine.Snapshot()) }
+
+func unlessClosed(s *hot.Snapshot) (cold.Snapshot, error) {
+	if s.Catalog() == nil {
+		return nil, errClosed
 	}
-	return snap, nil
+	return s, nil
 }
 
 func (m *machine) Commit(edit []byte) (answer []byte, err error) {
@@ -74,6 +84,21 @@ func (m *machine) Commit(edit []byte) (answer []byte, err error) {
 func (m *machine) Obtain(name string) bool { return m.replica.Obtain(name) }
 
 func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }
+
+// startKeepers starts the tasks that write to the bucket.
+func (m *machine) startKeepers() {
+	tier, editor, scheduler := m.store.tier, m.engine.Editor(), m.store.host.Scheduler
+	m.keeper = tier.NewKeeper(m, editor, scheduler)
+	for _, keeper := range []*cold.Keeper{m.keeper, tier.NewMirror(m, editor, scheduler)} {
+		step := func() (more bool, err error) {
+			if view := m.store.agent.View(); !m.Leading() || view.Settings.ColdURL == "" || !view.Formed() {
+				return false, nil
+			}
+			return keeper.Step()
+		}
+		m.store.rt.Go(func() { m.repeat("keep the cold tier", step, keeper.Pause) })
+	}
+}
 
 // coldHealth is empty unless the replica leads.
 func (m *machine) coldHealth() cold.Health {
@@ -89,7 +114,7 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	switch {
 	case health.Marked:
 		replica.Bucket = cluster.BucketMarked
-	case usage.Segments == 0 && replica.CaughtUp:
+	case !m.Catalog().OwnsSegments() && replica.CaughtUp:
 		replica.Bucket = cluster.BucketUnused
 	}
 	problems := health.Problems()
@@ -98,6 +123,9 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		problems = append(problems, cluster.Problemf("cold_unreadable", "Reads of cold data fail, and nothing more goes cold: %v", err))
 	case err != nil:
 		problems = append(problems, cluster.Problemf("cold_store_failing", "Nothing can go cold: %v", err))
+	}
+	if usage.BorrowedBytes > 0 {
+		problems = append(problems, cluster.Problemf("restoring", "The cluster still reads cold data from the bucket that it was restored from. Keep that until this ends."))
 	}
 	if usage.Damaged > 0 {
 		problems = append(problems, cluster.Problemf("cold_damaged",

@@ -46,6 +46,7 @@ type machine struct {
 	keeper   *cold.Keeper
 	load     loadMeter
 	gatherer gatherer
+	backups  backups
 
 	mu      sync.Mutex // guards extents
 	extents extents
@@ -58,6 +59,7 @@ type machine struct {
 	replays  replays
 
 	atFlush       bool // the last entry was an entryFlush, and has had no checkpoint
+	unsaved       bool // the state came from a bucket, and has had no checkpoint
 	flushProposed atomic.Bool
 }
 
@@ -76,13 +78,20 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	if saved.Version < 1 || saved.Version > stateVersion {
 		return nil, s.halt(fmt.Sprint("a checkpoint has version ", saved.Version))
 	}
+	origin := view.Groups[r.Group].Origin
+	restoring := len(encoded) == 0 && origin != nil
+	var err error
+	if restoring {
+		if saved, err = s.restoredState(r, dir, origin); err != nil {
+			return nil, err
+		}
+	}
 	settings := &view.Settings
-	m := &machine{store: s, replica: r, fields: len(settings.Fields)}
+	m := &machine{store: s, replica: r, fields: len(settings.Fields), unsaved: restoring}
 	m.gatherer.rt = s.rt
 	m.gatherer.propose = func(entry []byte, done func([]byte, error)) error { return r.Propose(entry, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
-	var err error
 	m.engine, err = hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
@@ -164,7 +173,7 @@ func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
 
 // WantsCheckpoint also has the leader mark the place for the group's next one.
 func (m *machine) WantsCheckpoint() bool {
-	if m.atFlush {
+	if m.atFlush || m.unsaved {
 		return true
 	}
 	urge := m.engine.Urge()
@@ -187,7 +196,7 @@ func (m *machine) proposeFlush() {
 func (m *machine) Crowded() bool { return m.engine.Crowded() }
 
 func (m *machine) Freeze() consensus.Frozen {
-	m.atFlush = false
+	m.atFlush, m.unsaved = false, false
 	return &frozen{m.engine.Freeze(), m.extents.list()}
 }
 

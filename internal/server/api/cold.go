@@ -43,13 +43,18 @@ func (c catalogs) tier(*http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	tier := ColdTier{Cluster: view.Cluster, URL: view.Settings.ColdURL, Groups: []timeline.GroupID{}}
+	return ColdTier{Cluster: view.Cluster, URL: view.Settings.ColdURL, Groups: liveGroups(view)}, nil
+}
+
+// liveGroups returns the groups that may hold points.
+func liveGroups(view *cluster.View) []timeline.GroupID {
+	groups := []timeline.GroupID{}
 	for _, g := range view.Groups {
 		if g.ID != cluster.ControlGroup && g.Live {
-			tier.Groups = append(tier.Groups, g.ID)
+			groups = append(groups, g.ID)
 		}
 	}
-	return tier, nil
+	return groups
 }
 
 func (c catalogs) catalog(r *http.Request) (any, error) {

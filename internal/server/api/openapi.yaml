@@ -224,6 +224,17 @@ paths:
             schema: {$ref: "#/components/schemas/SettingsChange"}
             example: {hot_retention: 1209600000000000}
       responses: *settings
+  /v1/backup:
+    post:
+      summary: Copy the cluster to another bucket. Begin with only its URL, and send each answer back until that is whole
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Backup"}
+      responses:
+        "200": {description: How far the backup is, content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
+        default: *error
   /v1/cold:
     get:
       summary: Where the cluster keeps its cold data, for `wattshed check-cold`
@@ -497,12 +508,27 @@ components:
               reason: {type: string}
               surplus: {type: boolean}
               released: {type: boolean}
+    Backup:
+      type: object
+      additionalProperties: false
+      required: [to]
+      properties:
+        to: {type: string}
+        began: {type: integer, description: The nanosecond before which all that was acknowledged is copied}
+        groups: {type: array, nullable: true, items: {type: integer}}
+        pending: {type: array, nullable: true, items: {type: integer}}
+        finished_bytes: {type: integer}
+        done_bytes: {type: integer}
+        total_bytes: {type: integer}
+        whole: {type: boolean}
+        trouble: {type: string, description: Why an attempt failed. The next follows by itself}
     InitRequest:
       type: object
       additionalProperties: false
       required: [stores]
       properties:
         stores: {type: integer, description: How many stores to wait for}
+        restore: {type: object, description: What `wattshed restore` has read from the source. It takes the place of the cuts}
         cuts: {type: array, nullable: true, items: *text, description: Sorted ids at which scheme 1 is cut}
         settings: {$ref: "#/components/schemas/Settings"}
     Settings:

@@ -29,9 +29,26 @@ func (p *process) prepareBucket(agent *member.Agent, url string) error {
 		}
 		return err
 	}
+	return claimBucket(agent, objects, url)
+}
+
+// prepareBackup makes sure that a backup's bucket exists, and is neither the cluster's own nor another's.
+func (p *process) prepareBackup(agent *member.Agent, url string) error {
+	objects, err := bucket.OpenS3(url, p.roots())
+	switch {
+	case err != nil:
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	case strings.TrimSuffix(url, "/") == strings.TrimSuffix(agent.View().Settings.ColdURL, "/"):
+		return rpc.Errorf(rpc.Invalid, "that is the cluster's cold URL; a backup needs another bucket or prefix")
+	}
+	return claimBucket(agent, objects, url)
+}
+
+func claimBucket(agent *member.Agent, objects *bucket.S3, url string) error {
 	if err := objects.Create(); err != nil {
 		return err
 	}
+	view := agent.View()
 	occupant, err := cold.Occupant(objects, view.Cluster)
 	if occupant != "" && view.Cluster == "" {
 		// This node may be the last to hear of the cluster that an earlier request has founded.

@@ -23,6 +23,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/store"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -118,7 +119,7 @@ func (o operation) check(t *testing.T, got answer, status int) {
 
 func TestTheDescriptionHasEveryRouteAndNoOther(t *testing.T) {
 	p := &process{Options: Options{Log: slog.Default()}, registry: prometheus.NewRegistry()}
-	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}, Endpoint: new(rpc.Endpoint)}}, Store: new(store.Store)}
+	idle := &node.Node{Agent: &member.Agent{Config: member.Config{Runtime: sched.Real{}, Endpoint: new(rpc.Endpoint)}}, Store: new(store.Store), Host: new(consensus.Host)}
 	served := map[string]auth.Scope{}
 	for _, route := range p.nodeRoutes(idle, []cluster.Role{cluster.Control, cluster.Store, cluster.Router}, &door{stop: t.Context()}) {
 		served[strings.TrimSuffix(route.Pattern, "{$}")] = route.Scope
@@ -153,6 +154,8 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 		case strings.HasSuffix(o.Path, "/write"):
 			o.check(t, send(t, c, o.Method, target, good+"nonsense\nr,meter=a voltage=1 1\n"), http.StatusUnprocessableEntity)
 			body = good
+		case o.Path == "/v1/backup":
+			body = `{"to":"` + c.Process(local.ColdStore).URL() + `/backups"}`
 		case o.Path == "/v1/init":
 			body = `{"stores":1,"settings":` + send(t, c, "GET", c.RouterURLs()[0]+"/v1/settings", "").body + "}"
 		}

@@ -150,6 +150,7 @@ func (t *trial) drill(*host) {
 		h.gone = true
 		h.machine.CutPower()
 	}
+	t.disaster.drilled = t.Elapsed()
 }
 
 // exercise writes points that no ledger knows, at a voltage that no other client sends.

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +29,7 @@ type site struct {
 	hosts   []*host
 	control []string
 	cold    *sim.Bucket
+	buckets map[string]*sim.Bucket // others than the cold one, by URL
 	log     *slog.Logger
 	// onEvent, if set, is called whenever a node logs.
 	onEvent func(*host)
@@ -56,7 +58,7 @@ type host struct {
 }
 
 func newSite(w *sim.World, log io.Writer) *site {
-	s := &site{World: w, cold: w.NewBucket(), elected: map[[2]string]string{}, log: slog.New(slog.DiscardHandler)}
+	s := &site{World: w, cold: w.NewBucket(), buckets: map[string]*sim.Bucket{}, elected: map[[2]string]string{}, log: slog.New(slog.DiscardHandler)}
 	if log != nil {
 		s.log = slog.New(slog.NewTextHandler(log, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -99,7 +101,7 @@ func (s *site) boot(h *host) {
 		n, err := node.Start(node.Config{
 			Identity: h.Identity, Control: s.control, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()),
 			Log: log, Fatal: exit,
-			OpenBucket: func(string) (bucket.Bucket, error) { return s.cold, nil },
+			OpenBucket: func(url string) (bucket.Bucket, error) { return cmp.Or(s.buckets[url], s.cold), nil },
 			Usage: func() cluster.Usage {
 				free, total, _ := p.FS().Space()
 				return cluster.Usage{CPU: h.cpu, MemoryBytes: 1 << 30, MemoryLimit: 4 << 30, DiskFree: free, DiskTotal: total}

@@ -29,6 +29,11 @@ var judgedBugs = []struct {
 		"storage/hot", "TestACommittedBlockThatNoReplicaHasIsMadeAgain",
 	},
 	{
+		"count blocks as mirrored before they are",
+		edit{"storage/catalog/mirror.go", "n == 0 || c.Blocks[n-1].To <= c.Mirrored", "n < 9"},
+		"storage/catalog", "TestTheMirrorAlwaysHoldsAllThePointsBelowItsBound",
+	},
+	{
 		"an intent outlives its leader",
 		edit{"storage/catalog/edit.go", "if e.Writer != c.Stamp().Writer {", "if false {"},
 		"storage/catalog", "TestAnIntentOutlivesOtherTasksEditsAndEndsWithItsLeader",

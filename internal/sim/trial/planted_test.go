@@ -86,7 +86,7 @@ var plantedBugs = map[string][]edit{
 		{"storage/catalog/edit.go", "c.Blocks, c.Below = slices.Concat(cut,", "c.Sealed = max(c.Sealed, e.To)\nc.Blocks, c.Below = slices.Concat(cut,"},
 	},
 	"sweep an upload in progress": {
-		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.until < c.RetainedFrom\n\t}\n\treturn !c.Stands(catalog.Uploading, o.Revision) &&", "return"},
+		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.until < c.RetainedFrom\n\t}\n\treturn !c.Uploads(o.Revision) &&", "return"},
 	},
 	"adopt a manifest that the log did not commit": {
 		{"role/store/cold.go", "return m.group().RebuiltAt", "return m.store.rt.Now() - int64(m.store.rt.Elapsed())"},
@@ -102,6 +102,9 @@ var plantedBugs = map[string][]edit{
 	},
 	"sweep a bucket that lacks the replacement": {
 		{"storage/cold/sweep.go", "replaced := o.Revision > v.unsoundFrom", "replaced := true"},
+	},
+	"a backup lacks the open window": {
+		{"storage/cold/backup.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
 	},
 	"a merge drops every block that overlaps it": {
 		{"storage/hot/sealed/plan.go", "return s.mergeOf(v, from, from+span, rest[:within])", "b := s.mergeOf(v, from, from+span, rest[:within])\n" +

@@ -54,6 +54,7 @@ func within(keys point.KeyRange, meter string) bool {
 // returned is that of an answer that could not be had.
 func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	tally, q := t.ledger.newTally(t), query.Query{Selector: sel, Timeout: readTimeout}
+	tally.began = min(tally.began, t.disaster.owedBefore())
 	var answer *query.Answer
 	if summed {
 		answer, err = h.reader.Aggregate(context.Background(), q, query.Grouping{Step: t.settings.ColdBucket, ByMeter: true})
@@ -76,7 +77,7 @@ func (t *trial) read(h *host, sel point.Selector, summed bool) (err error) {
 	t.check(h.Name, tally.finish(func(e *entry) bool {
 		chosen := slices.Contains(sel.Meters, e.meter) || len(sel.Meters) == 0 && within(sel.Keys, e.meter)
 		return chosen && e.time >= max(answer.From, answer.RetainedFrom) && e.time < answer.To
-	}, func(*entry) bool { return true }))
+	}, t.disaster.owes))
 	return nil
 }
 

@@ -40,10 +40,11 @@ type trial struct {
 	// merging trials mostly have hot retentions under which blocks merge.
 	merging bool
 
-	ledger  *ledger
-	history history
-	changes []answeredChange
-	counts  map[string]int
+	disaster disaster
+	ledger   *ledger
+	history  history
+	changes  []answeredChange
+	counts   map[string]int
 	// reconfiguringUntil is when the operator's last change of the retentions can no longer be under way.
 	reconfiguringUntil time.Duration
 
@@ -180,6 +181,7 @@ func (t *trial) storm() {
 	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, t.keepLosing} {
 		t.Go(task)
 	}
+	t.foreseeDisaster()
 	t.calmed.Await(t, sched.Forever, func() bool { return t.calm })
 	for len(t.striking) > 0 || t.losing {
 		t.Sleep(restartPause)
@@ -208,7 +210,9 @@ func (t *trial) recover() {
 	}
 	t.checkPlacement()
 	t.checkChanges()
-	if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) {
+	if t.disaster.kind != noDisaster {
+		t.loseEverything()
+	} else if t.settings.ColdRetention < recoveryLimit && t.Chance(0.3) {
 		limit := sched.After(t, 3*recoveryLimit)
 		// An operator's request that was still being retried may rightly take effect after the restoring one.
 		if t.reconfiguringUntil > restored {

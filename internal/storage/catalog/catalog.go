@@ -16,7 +16,7 @@ import (
 type Catalog struct {
 	// Revision counts the edits that took effect.
 	Revision uint64 `json:"revision"`
-	// Edition is the last revision that changed the segments or ended an upload.
+	// Edition is the last revision that changed what the bucket should hold, or ended an upload.
 	Edition uint64 `json:"edition"`
 
 	// Three bounds, which only rise, cut time into four. Under RetainedFrom it has expired, under Below it is in
@@ -30,6 +30,10 @@ type Catalog struct {
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
+
+	// The bucket has Copies of all the blocks' points below Mirrored. They are disjoint, and in order of time.
+	Mirrored int64  `json:"mirrored,omitempty"`
+	Copies   []Copy `json:"copies,omitempty"`
 
 	// Lineage says who made the revisions above Unsigned, in order.
 	Lineage  []Era  `json:"lineage,omitempty"`
@@ -65,6 +69,8 @@ type Segment struct {
 	Rows         int64  `json:"rows"` // summaries
 	SummaryBytes int64  `json:"summary_bytes"`
 	RawBytes     int64  `json:"raw_bytes,omitempty"`
+	// Source is the URL of the bucket that a restored group borrows it from, until it has a copy in its own.
+	Source string `json:"source,omitempty"`
 	// Damaged keeps the segment out of joins, so that it does not hold up the sound ones.
 	Damaged bool `json:"damaged,omitempty"`
 }
@@ -77,6 +83,7 @@ const (
 	Sealing   Task = "seal"
 	Merging   Task = "merge"
 	Uploading Task = "upload"
+	Mirroring Task = "mirror"
 )
 
 // Intent announces files that are not live yet, and keeps them from being removed. It ends when its edit commits,
@@ -112,10 +119,21 @@ func (c *Catalog) BlocksBelow(t int64) []Block {
 	return c.Blocks
 }
 
-// NamesSegment reports whether a segment is live, or part of an unfinished join.
-func (c *Catalog) NamesSegment(name string) bool {
-	named := func(s Segment) bool { return s.Name == name }
-	return slices.ContainsFunc(c.Segments, named) || slices.ContainsFunc(c.Merging, named)
+// InBucket reports whether a segment or a copy is live, or part of an unfinished join.
+func (c *Catalog) InBucket(name string) bool { return slices.Contains(c.objects(), name) }
+
+// objects returns the names of those.
+func (c *Catalog) objects() []string {
+	names := slices.Concat(Names(c.Segments), Names(c.Merging))
+	for _, copied := range c.Copies {
+		names = append(names, copied.Object)
+	}
+	return names
+}
+
+// Uploads reports whether the intent that was made at a revision still stands, and is for an object.
+func (c *Catalog) Uploads(revision uint64) bool {
+	return c.Stands(Uploading, revision) || c.Stands(Mirroring, revision)
 }
 
 func (b Block) name() string   { return b.Name }
@@ -158,6 +176,13 @@ type Usage struct {
 	RawBytes     int64 `json:"raw_bytes"`
 	// Damaged counts the segments that the cluster has found damaged, and not sound since.
 	Damaged int64 `json:"-"`
+	// BorrowedBytes are still in the bucket that the group was restored from.
+	BorrowedBytes int64 `json:"borrowed_bytes,omitempty"`
+}
+
+// OwnsSegments reports whether the group's own bucket should have any.
+func (c *Catalog) OwnsSegments() bool {
+	return slices.ContainsFunc(c.Segments, func(s Segment) bool { return s.Source == "" })
 }
 
 // Usage adds up the catalog's live segments.
@@ -171,6 +196,9 @@ func UsageOf(segments []Segment) Usage {
 		u.SummaryBytes, u.RawBytes = u.SummaryBytes+s.SummaryBytes, u.RawBytes+s.RawBytes
 		if s.Damaged {
 			u.Damaged++
+		}
+		if s.Source != "" {
+			u.BorrowedBytes += s.SummaryBytes + s.RawBytes
 		}
 	}
 	return u

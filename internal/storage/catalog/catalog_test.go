@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 const floor = 100
@@ -162,6 +164,31 @@ func TestASurvivorSealsOnAndTakesOnlyItsOwnLostHistory(t *testing.T) {
 	if err := ed.make(Uploading, Edit{Kind: HandOver, From: 35, To: 50, Inputs: []string{"30-40", "40-50"}, Segment: segmentOf(35, 50, 15)}); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestTheMirrorAlwaysHoldsAllThePointsBelowItsBound(t *testing.T) {
+	log, ed := newGroup(t)
+	mirror := func(b Block) error {
+		return ed.make(Mirroring, Edit{Kind: Mirror, Copy: &Copy{b, "copy of " + b.Name}})
+	}
+	require := func(err error, bound, points int64) {
+		t.Helper()
+		m := Manifest{Catalog: *log.catalog}
+		restored, failure := m.Restored(&cluster.Origin{URL: "source", Sealed: m.Mirrored})
+		if _, held := pointsOf(restored.Blocks); err != nil || failure != nil || m.Mirrored != bound || held != points {
+			t.Fatalf("got %v and %v, and %d points in %+v", err, failure, held, log.catalog)
+		}
+	}
+	if err := mirror(log.catalog.Blocks[1]); !errors.Is(err, ErrOvertaken) {
+		t.Errorf("a copy that leaves a gap gave %v", err)
+	}
+	require(nil, 20, 0)
+	require(mirror(*log.catalog.NextToMirror()), 30, 10)
+	require(ed.make(Merging, Edit{Kind: Merge, Inputs: []string{"20-30", "30-40"}, Blocks: []Block{blockOf(20, 40, 20)}}), 30, 10)
+	require(mirror(*log.catalog.NextToMirror()), 40, 20)
+	require(mirror(*log.catalog.NextToMirror()), 50, 30)
+	require(ed.make(Sealing, Edit{Kind: Seal, From: 50, To: 60}), 60, 30)
+	require(ed.make(Uploading, Edit{Kind: Damaged, Inputs: []string{"copy of 40-50"}}), 40, 20)
 }
 
 func TestTheOpsThatTheFirstReleaseLeftInTheLogStillApply(t *testing.T) {

@@ -18,7 +18,7 @@ type envelope struct {
 	Body     json.RawMessage `json:"body"`
 }
 
-func wrap[T Catalog | Edit](body *T) []byte {
+func wrap[T Catalog | Manifest | Edit](body *T) []byte {
 	inner, _ := json.Marshal(body) // It cannot fail on strings and integers.
 	return wrapBytes(formatVersion, inner)
 }

@@ -25,9 +25,12 @@ const (
 	HandOver Kind = "hand_over"
 	// Join adds Segment to the window that is to replace the segments Inputs, and replaces them if it is the last.
 	Join Kind = "join"
+	// Mirror says that the bucket has Copy. BringHome replaces the borrowed segment Inputs by its copy, Segment.
+	Mirror    Kind = "mirror"
+	BringHome Kind = "bring_home"
 	// Expire gives up the time below To.
 	Expire Kind = "expire"
-	// Damaged and Sound mark the segments Inputs.
+	// Damaged and Sound mark the segments Inputs. A damaged copy of a block is forgotten.
 	Damaged Kind = "damaged"
 	Sound   Kind = "sound"
 	// Announce makes a revision for a manifest that is written at the cluster time To.
@@ -48,6 +51,7 @@ type Edit struct {
 	Inputs  []string `json:"inputs,omitempty"`
 	Blocks  []Block  `json:"blocks,omitempty"`
 	Segment *Segment `json:"segment,omitempty"`
+	Copy    *Copy    `json:"copy,omitempty"`
 	Lost    *Catalog `json:"lost,omitempty"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
@@ -76,8 +80,9 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	if err := next.change(e, floor); err != nil {
 		return nil, err
 	}
-	upload := c.Intent(Uploading)
-	if upload != nil && !next.Stands(Uploading, upload.Revision) || len(next.Segments) != len(c.Segments) || len(next.Merging) != len(c.Merging) {
+	next.settleMirror()
+	uploadEnded := slices.ContainsFunc(c.Intents, func(in Intent) bool { return c.Uploads(in.Revision) && !next.Uploads(in.Revision) })
+	if uploadEnded || !slices.Equal(next.objects(), c.objects()) {
 		next.Edition = next.Revision
 	}
 	next.sign(e.Writer)
@@ -88,9 +93,9 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 // touchesBucket reports whether an edit would make the cold tier part from a history that was lost.
 func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
-		return e.Task == Uploading
+		return e.Task == Uploading || e.Task == Mirroring
 	}
-	return !slices.Contains([]Kind{Abandon, Seal, Merge, Resume}, e.Kind)
+	return !slices.Contains([]Kind{Abandon, Seal, Merge, Announce, Resume}, e.Kind)
 }
 
 // change works on a copy of a catalog, which shares its slices with the original.
@@ -109,10 +114,15 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.handOver(e)
 	case Join:
 		return c.join(e)
+	case Mirror:
+		return c.mirror(e)
+	case BringHome:
+		return c.bringHome(e)
 	case Expire:
 		c.expire(e.To)
 	case Damaged, Sound:
 		c.mark(e.Inputs, e.Kind == Damaged)
+		c.unmirror(e.Inputs)
 	case Announce:
 		c.Written = e.To
 	case Resume:
@@ -132,7 +142,7 @@ func (c *Catalog) end(task Task) {
 func (c *Catalog) fulfil(task Task, e *Edit) bool {
 	stood := c.Stands(task, e.Intent)
 	c.end(task)
-	return stood || len(e.Blocks) == 0 && e.Segment == nil
+	return stood || len(e.Blocks) == 0 && e.Segment == nil && e.Copy == nil
 }
 
 func (c *Catalog) seal(e *Edit, floor int64) error {
@@ -290,6 +300,8 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Revision = max(c.Revision, lost.Revision+1)
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
 	c.Segments, c.Merging, c.RetainedFrom = lost.Segments, lost.Merging, lost.RetainedFrom
+	// The lost history may have deleted the survivor's copies.
+	c.Copies, c.Mirrored = nil, 0
 	c.raiseBelow(lost.Below)
 	return nil
 }

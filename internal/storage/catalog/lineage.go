@@ -27,7 +27,7 @@ type Era struct {
 	Writer uint64 `json:"writer,string"`
 	First  uint64 `json:"first"`
 	Last   uint64 `json:"last"`
-	// Used is the last revision at which it wrote, or had a live segment.
+	// Used is the last revision at which it wrote, or had a live object.
 	Used uint64 `json:"used"`
 }
 
@@ -86,8 +86,8 @@ func (c *Catalog) sign(writer uint64) {
 	}
 	current := &c.Lineage[len(c.Lineage)-1]
 	current.Last, current.Used = c.Revision, c.Revision
-	for _, s := range slices.Concat(c.Segments, c.Merging) {
-		if era := c.eraOf(s.Revision()); era != nil {
+	for _, name := range c.objects() {
+		if era := c.eraOf(revisionOf(name)); era != nil {
 			era.Used = c.Revision
 		}
 	}
@@ -95,7 +95,7 @@ func (c *Catalog) sign(writer uint64) {
 
 // forget drops the eras whose objects were all dead in a catalog that has been swept by, or that had none.
 func (c *Catalog) forget(swept uint64) {
-	if c.Edition == 0 {
+	if c.Edition == 0 && c.Written == 0 {
 		swept = c.Revision
 	}
 	old := max(0, len(c.Lineage)-KeptEras)

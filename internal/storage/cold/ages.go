@@ -52,5 +52,11 @@ func agesOf(s *cluster.Settings) ages {
 	return a
 }
 
+// Overstay returns how far past the cold retention a running cluster's oldest data may be.
+func Overstay(s *cluster.Settings) time.Duration {
+	a := agesOf(s)
+	return time.Duration(a.widths[0]) + a.grace
+}
+
 // multipleWithin returns the largest multiple of base that is within limit, or else base.
 func multipleWithin(base, limit time.Duration) time.Duration { return base * max(1, limit/base) }

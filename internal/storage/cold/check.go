@@ -1,11 +1,13 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -16,6 +18,8 @@ type GroupReport struct {
 	// Manifest is the newest one, or empty if the group has none.
 	Manifest string `json:"manifest"`
 	catalog.Usage
+	// HotBytes are those of the copies of hot blocks.
+	HotBytes int64 `json:"hot_bytes"`
 	// Unlisted counts the bytes of uploads in progress, of objects that wait to be swept, and of a rival's.
 	Unlisted int64 `json:"unlisted_bytes"`
 	// Rival is the newest manifest that a copy of the cluster has written.
@@ -35,7 +39,10 @@ const checkAttempts = 3
 func (t *Tier) Check(deep bool) ([]GroupReport, error) {
 	folders := map[string]bool{}
 	err := t.list("", func(o object) error {
-		folders[path.Dir(o.name)] = true
+		// Deeper folders are under the prefix of another cluster.
+		if strings.Count(o.name, "/") == 2 {
+			folders[path.Dir(o.name)] = true
+		}
 		return nil
 	})
 	if err == nil && len(folders) == 0 {
@@ -84,6 +91,7 @@ type survey struct {
 	inventory
 	// The folder must hold the segments of before, and every manifest of the cluster's is committed in after.
 	before, after *catalog.Catalog
+	copies        []catalog.Copy
 	problem       error
 }
 
@@ -93,21 +101,24 @@ func (t *Tier) survey(folder string, catalogOf func(string) (*catalog.Catalog, e
 			return s, err
 		}
 	}
-	err = t.list(folder+"/", func(o object) error {
-		s.add(o)
-		return nil
-	})
+	s.inventory, err = t.inventoryOf(folder)
 	switch {
 	case err != nil:
 	case catalogOf != nil:
+		s.copies = s.before.Copies
 		s.after, err = catalogOf(folder)
-	case len(s.manifests) > 0:
-		if s.before, err = t.readManifest(s.manifests[len(s.manifests)-1]); errors.Is(err, ErrDamaged) {
-			s.before, s.problem, err = &catalog.Catalog{}, err, nil
-		}
-		s.after = s.before
 	default:
-		s.before, s.after = &catalog.Catalog{}, &catalog.Catalog{}
+		m := new(catalog.Manifest)
+		if len(s.manifests) > 0 {
+			m, err = t.readManifest(s.manifests[len(s.manifests)-1])
+		}
+		if err != nil {
+			m, s.problem = new(catalog.Manifest), err
+		}
+		if errors.Is(err, ErrDamaged) {
+			err = nil
+		}
+		s.before, s.after, s.copies = &m.Catalog, &m.Catalog, m.AllCopies()
 	}
 	return s, err
 }
@@ -139,26 +150,36 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 		}
 	}
 	for owner, size := range s.bytes {
-		if !s.before.NamesSegment(owner) {
+		if !s.before.InBucket(owner) && !slices.ContainsFunc(s.copies, func(c catalog.Copy) bool { return c.Object == owner }) {
 			report.Unlisted += size
 		}
 	}
 	switch {
 	case s.problem != nil:
 		report.Problems = append(report.Problems, s.problem.Error())
-	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0 && len(s.bytes) > 0):
+	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
 	}
-	for _, segment := range s.before.Segments {
-		err := s.lacks(segment)
-		if err == nil && deep {
-			err = (&labour{Tier: t}).verify(segment)
+	l := &labour{Tier: t}
+	var failure error
+	note := func(lack error, verify func() error) {
+		if lack == nil && deep && failure == nil {
+			lack = verify()
 		}
-		if errors.Is(err, ErrDamaged) {
-			report.Problems = append(report.Problems, err.Error())
-		} else if err != nil {
-			return report, err
+		if errors.Is(lack, ErrDamaged) {
+			report.Problems = append(report.Problems, lack.Error())
+		} else {
+			failure = cmp.Or(failure, lack)
 		}
 	}
-	return report, nil
+	for _, segment := range s.before.Segments {
+		if segment.Source == "" {
+			note(s.lacks(segment), func() error { return l.verify(segment) })
+		}
+	}
+	for _, copied := range s.copies {
+		report.HotBytes += copied.Bytes
+		note(s.lacksCopy(copied), func() error { return l.verifyCopy(copied) })
+	}
+	return report, failure
 }

@@ -3,6 +3,7 @@ package cold
 import (
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -22,8 +23,10 @@ type Group interface {
 	Settings() *cluster.Settings
 	// Aged is the time by which retention is judged.
 	Aged() int64
-	// Snapshot captures the applied state at one position in the log.
-	Snapshot() (Snapshot, error)
+	// Portrait is of the replica's view.
+	Portrait() *cluster.Portrait
+	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
+	SealedSnapshot() (Snapshot, error)
 }
 
 // Snapshot is a group's state at one position in its log.
@@ -31,6 +34,8 @@ type Snapshot interface {
 	Catalog() *catalog.Catalog
 	// Scan returns the hot points, each once.
 	Scan(point.Selector) point.Cursor[point.Series]
+	// CopyBlock writes the bytes of one of the catalog's blocks, and then checks them.
+	CopyBlock(w io.Writer, name string) error
 	Release()
 }
 
@@ -42,6 +47,7 @@ type Keeper struct {
 	editor    *catalog.Editor
 	scheduler *sched.Scheduler
 
+	task              catalog.Task // of its intents
 	clusterID, folder string
 	health            sharedHealth
 
@@ -68,20 +74,26 @@ type chore struct {
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
 func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
-	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, rivals: rivals{latest: map[uint64]sighting{}}}
+	k := t.newKeeper(g, editor, scheduler, catalog.Uploading)
+	k.chores = append(k.chores,
+		chore{name: "watch", run: k.watch},
+		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
+		chore{name: "handover", run: k.handOver},
+		chore{name: "expiry", run: k.expire},
+		chore{name: "manifest", run: k.publish},
+		chore{name: "restore", run: k.bringHome},
+		chore{name: "merge", run: k.merge},
+		chore{name: "sweep", run: k.sweep},
+		chore{name: "scrub", run: k.scrubSome},
+		chore{name: "recheck", run: k.recheck},
+	)
+	return k
+}
+
+func (t *Tier) newKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, task catalog.Task) *Keeper {
+	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, task: task, rivals: rivals{latest: map[uint64]sighting{}}}
 	k.clusterID, k.folder = g.ID()
-	k.chores = []chore{
-		{name: "watch", run: k.watch},
-		{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
-		{name: "tidying", run: func() (bool, error) { return false, editor.Tidy(catalog.Uploading) }},
-		{name: "handover", run: k.handOver},
-		{name: "expiry", run: k.expire},
-		{name: "merge", run: k.merge},
-		{name: "manifest", run: k.publish},
-		{name: "sweep", run: k.sweep},
-		{name: "scrub", run: k.scrubSome},
-		{name: "recheck", run: k.recheck},
-	}
+	k.chores = []chore{{name: "tidying", run: func() (bool, error) { return false, editor.Tidy(task) }}}
 	return k
 }
 

@@ -1,8 +1,10 @@
 package cold
 
 import (
+	"io"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -19,7 +21,11 @@ type labour struct {
 
 // labour runs work that is overdue after some time.
 func (k *Keeper) labour(within time.Duration, work func(*labour) error) error {
-	l := &labour{Tier: k.tier, job: k.scheduler.Begin(sched.Upkeep, max(within, k.settings.LateWindow))}
+	return k.tier.labour(k.scheduler, max(within, k.settings.LateWindow), work)
+}
+
+func (t *Tier) labour(scheduler *sched.Scheduler, within time.Duration, work func(*labour) error) error {
+	l := &labour{Tier: t, job: scheduler.Begin(sched.Upkeep, within)}
 	defer l.job.End()
 	return work(l)
 }
@@ -34,8 +40,30 @@ func (l *labour) aside(wait func() error) (err error) {
 	return err
 }
 
-// reader returns the bucket for the labour's reads.
-func (l *labour) reader() bucket.Bucket { return labourReader{l.bucket, l} }
+// readerOf returns the bucket for the labour's reads of a segment.
+func (l *labour) readerOf(s segment) bucket.Bucket { return labourReader{l.homeOf(s), l} }
+
+// putFile uploads what write produces, and asks proceed before each object. The last goes only if write succeeds.
+func (l *labour) putFile(f file, proceed func() error, write func(io.Writer) error) error {
+	out := &stripeWriter{labour: l, file: f, proceed: proceed}
+	if err := write(out); err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+// copySegment copies a segment of some Tier into the labour's bucket under another name, and reads it back.
+func (l *labour) copySegment(from *Tier, original, copied segment, proceed func() error) error {
+	source := labourReader{from.homeOf(original), l}
+	for _, pair := range [][2]file{
+		{fileOf[point.Summaries](original), fileOf[point.Summaries](copied)}, {fileOf[point.Series](original), fileOf[point.Series](copied)},
+	} {
+		if err := l.putFile(pair[1], proceed, func(w io.Writer) error { return pair[0].copyTo(w, source) }); err != nil {
+			return err
+		}
+	}
+	return l.verify(copied)
+}
 
 type labourReader struct {
 	bucket.Bucket

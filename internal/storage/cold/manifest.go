@@ -11,7 +11,7 @@ import (
 )
 
 // A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
-// a lost majority, and shows a copy of the cluster that this one is running.
+// the loss of any disks, and shows a copy of the cluster that this one is running.
 
 const maxManifestBytes = 64 << 20
 
@@ -26,7 +26,7 @@ type publication struct {
 // revision of its own, or a copy could take it for one from before the two parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.rt.Elapsed()
-	holding := len(state.Segments) > 0 || k.uploading != 0
+	holding := holdsData(state)
 	if state.Edition <= k.published.revision && (!holding || now < k.published.due) {
 		return false, nil
 	}
@@ -42,7 +42,7 @@ func (k *Keeper) publish() (bool, error) {
 		return false, err
 	}
 	state = k.catalog
-	data, name := state.Encode(), manifestName(k.folder, state.Stamp(), state.Below)
+	data, name := (&catalog.Manifest{Catalog: *state, Cluster: k.group.Portrait()}).Encode(), manifestName(k.folder, state.Stamp(), state.Below)
 	err = k.tier.bucket.Put(name, bytes.NewReader(data), int64(len(data)))
 	if err == nil {
 		k.published = publication{name, state.Revision, now + k.ages.beat}
@@ -50,6 +50,9 @@ func (k *Keeper) publish() (bool, error) {
 	k.health.update(func(h *Health) { h.writing = err })
 	return false, err
 }
+
+// holdsData reports whether the bucket has, or is about to get, some of the group's points.
+func holdsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks) > 0 }
 
 // lookAround lists the manifests of a bucket that may be written, and takes note of what they show.
 func (k *Keeper) lookAround() ([]object, error) {
@@ -103,13 +106,13 @@ func (k *Keeper) lostHistory(survived catalog.Stamp) (heir *catalog.Catalog, err
 		case heir != nil:
 			return nil, nil
 		default:
-			heir = later
+			heir = &later.Catalog
 		}
 	}
 	return heir, err
 }
 
-func (t *Tier) readManifest(o object) (*catalog.Catalog, error) {
+func (t *Tier) readManifest(o object) (*catalog.Manifest, error) {
 	if o.size == 0 || o.size > maxManifestBytes {
 		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, o.name, o.size)
 	}
@@ -117,7 +120,7 @@ func (t *Tier) readManifest(o object) (*catalog.Catalog, error) {
 	if err := t.bucket.ReadAt(o.name, data, 0); err != nil {
 		return nil, blameBucket(err)
 	}
-	decoded, err := catalog.Decode(data)
+	decoded, err := catalog.DecodeManifest(data)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, o.name, err)
 	}

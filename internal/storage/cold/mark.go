@@ -95,11 +95,11 @@ func (k *Keeper) recognize() (marked bool, err error) {
 	switch {
 	case err != nil || marked || state == cluster.BucketUnused:
 		return marked, err
-	case state == cluster.BucketUnknown && len(k.catalog.Segments) == 0:
+	case state == cluster.BucketUnknown && !k.catalog.OwnsSegments():
 		return false, errUnmarked
 	case state == cluster.BucketUnknown:
 		err = k.tier.list(k.folder+"/", func(o object) error {
-			if k.catalog.NamesSegment(o.owner) || o.manifest && k.catalog.Committed(o.Stamp) {
+			if k.catalog.InBucket(o.owner) || o.manifest && k.catalog.Committed(o.Stamp) {
 				return errFound
 			}
 			return nil

@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -40,12 +39,7 @@ func (k *Keeper) merge() (bool, error) {
 			}
 			return err
 		})
-		if errors.Is(err, ErrDamaged) && !errors.Is(err, catalog.ErrOvertaken) {
-			for _, s := range inputs {
-				err = errors.Join(err, k.noteHealth(s, k.verify(s)))
-			}
-		}
-		return true, err
+		return true, k.blame(err, inputs...)
 	})
 }
 
@@ -116,7 +110,7 @@ func (k *Keeper) uploadMerged(l *labour, s *segment, inputs []segment, rows int6
 func uploadJoined[T block.Piece](k *Keeper, l *labour, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
 	readers := make([]*block.Reader[T], len(inputs))
 	for i, s := range inputs {
-		r, err := openFile[T](l.reader(), s, l.pages)
+		r, err := openFile[T](l.readerOf(s), s, l.pages)
 		if err != nil {
 			return info, "", err
 		}

@@ -84,7 +84,19 @@ func (t *Tier) listManifests(folder string) (manifests []object, err error) {
 // inventory is the listing of one group's folder.
 type inventory struct {
 	manifests []object
-	bytes     map[string]int64 // by segment
+	bytes     map[string]int64 // by segment or copy
+	segments  bool             // some of those are segments
+}
+
+func newInventory() inventory { return inventory{bytes: map[string]int64{}} }
+
+func (t *Tier) inventoryOf(folder string) (inventory, error) {
+	v := newInventory()
+	err := t.list(folder+"/", func(o object) error {
+		v.add(o)
+		return nil
+	})
+	return v, err
 }
 
 func (v *inventory) add(o object) {
@@ -92,16 +104,23 @@ func (v *inventory) add(o object) {
 		v.manifests = append(v.manifests, o)
 		return
 	}
-	if v.bytes == nil {
-		v.bytes = map[string]int64{}
-	}
+	v.segments = v.segments || !strings.Contains(o.name, copySuffix)
 	v.bytes[o.owner] += o.size
 }
 
-// lacks returns an ErrDamaged unless the listing has all the bytes of a segment.
+// lacks returns an ErrDamaged unless the listing has all the bytes of a segment, or another bucket should.
 func (v *inventory) lacks(s segment) error {
-	if want := s.SummaryBytes + s.RawBytes; v.bytes[s.Name] != want {
-		return fmt.Errorf("%w: %s has %d of its %d bytes", ErrDamaged, s.Name, v.bytes[s.Name], want)
+	if s.Source != "" {
+		return nil
+	}
+	return v.lacksBytes(s.Name, s.SummaryBytes+s.RawBytes)
+}
+
+func (v *inventory) lacksCopy(c catalog.Copy) error { return v.lacksBytes(c.Object, c.Bytes) }
+
+func (v *inventory) lacksBytes(name string, want int64) error {
+	if v.bytes[name] != want {
+		return fmt.Errorf("%w: %s has %d of its %d bytes", ErrDamaged, name, v.bytes[name], want)
 	}
 	return nil
 }

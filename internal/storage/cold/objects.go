@@ -10,11 +10,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // stripeBytes is the size of every object of a file but the last. Cutting a file into objects bounds the
 // memory of an upload, and keeps the catalog's size independent of the number of meters.
 const stripeBytes = 8 << 20
+
+// copySuffix follows the name of a block's copy.
+const copySuffix = ".block"
 
 // ErrDamaged marks a cold object that is missing, cut short or corrupt. Such errors are never a
 // *disk.CorruptError, since no replica's own files are at fault.
@@ -43,6 +47,23 @@ func fileOf[T block.Piece](s segment) file {
 		return file{s.Name + ".raw", s.RawBytes, s.Points}
 	}
 	return file{s.Name + ".sum", s.SummaryBytes, s.Rows}
+}
+
+func fileOfCopy(c catalog.Copy) file { return file{name: c.Object + copySuffix, size: c.Bytes} }
+
+// copyTo reads the file an object at a time.
+func (f file) copyTo(w io.Writer, b bucket.Bucket) error {
+	stripe := make([]byte, min(f.size, stripeBytes))
+	for at := int64(0); at < f.size; at += stripeBytes {
+		part := stripe[:min(f.size-at, stripeBytes)]
+		if err := b.ReadAt(f.stripe(at/stripeBytes), part, 0); err != nil {
+			return blameBucket(err)
+		}
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // openFile reads the end of a segment's file.
@@ -87,13 +108,13 @@ type stripeWriter struct {
 func (w *stripeWriter) Write(p []byte) (int, error) {
 	w.labour.job.Yield()
 	for done := 0; done < len(p); {
-		n := min(len(p)-done, stripeBytes-len(w.pending))
-		w.pending, done = append(w.pending, p[done:done+n]...), done+n
 		if len(w.pending) == stripeBytes {
 			if err := w.flush(); err != nil {
 				return done, err
 			}
 		}
+		n := min(len(p)-done, stripeBytes-len(w.pending))
+		w.pending, done = append(w.pending, p[done:done+n]...), done+n
 	}
 	return len(p), nil
 }

@@ -128,10 +128,13 @@ type snapshot struct {
 	of *catalog.Catalog
 }
 
-func (l *leader) Snapshot() (Snapshot, error) { return snapshot{l.rig, l.Catalog()}, nil }
+func (l *leader) Portrait() *cluster.Portrait { return nil }
 
-func (s snapshot) Catalog() *catalog.Catalog { return s.of }
-func (snapshot) Release()                    {}
+func (l *leader) SealedSnapshot() (Snapshot, error) { return snapshot{l.rig, l.Catalog()}, nil }
+
+func (s snapshot) Catalog() *catalog.Catalog       { return s.of }
+func (snapshot) CopyBlock(io.Writer, string) error { return errors.ErrUnsupported }
+func (snapshot) Release()                          {}
 
 func (s snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	return s.written(max(sel.From, s.of.Below), sel.To)
@@ -267,7 +270,7 @@ func (r *rig) auditBucket() {
 		r.t.Fatalf("the check gave %+v and %v for %+v", reports, err, r.catalog.Usage())
 	}
 	for _, name := range r.objects() {
-		if o, _ := parseName(name); o.manifest && o.Revision < r.catalog.Edition || !o.manifest && !r.catalog.NamesSegment(o.owner) {
+		if o, _ := parseName(name); o.manifest && o.Revision < r.catalog.Edition || !o.manifest && !r.catalog.InBucket(o.owner) {
 			r.t.Fatalf("%s was not swept", name)
 		}
 	}

@@ -23,7 +23,7 @@ const (
 // readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
 // points it stops at a new meter, and returns its id.
 func readBack[T block.Piece](l *labour, s segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
-	r, err := openFile[T](l.reader(), s, block.NewCache(readBackCacheBytes))
+	r, err := openFile[T](l.readerOf(s), s, block.NewCache(readBackCacheBytes))
 	if err != nil {
 		return 0, "", err
 	}
@@ -78,15 +78,50 @@ func (l *labour) verify(s segment) error {
 	return cmp.Or(err, samePoints(s, points, s.Points))
 }
 
+// verifyCopy decodes every point of a block in the bucket.
+func (l *labour) verifyCopy(copied catalog.Copy) error {
+	return l.scanCopy(copied, func(*point.Series) error { return nil })
+}
+
+func (l *labour) scanCopy(copied catalog.Copy, visit func(*point.Series) error) error {
+	f := fileOfCopy(copied)
+	r, err := block.Open[point.Series](stripeReader{labourReader{l.bucket, l}, f}, f.size, f.name, block.NewCache(readBackCacheBytes))
+	if err != nil {
+		return blameBucket(err)
+	}
+	cursor := r.WithReadAhead(l.readAhead(scanBytes / 2)).Scan(point.Selector{From: math.MinInt64, To: math.MaxInt64})
+	defer cursor.Close()
+	for {
+		series, err := cursor.Next()
+		if series == nil {
+			return blameBucket(err)
+		}
+		if err := visit(series); err != nil {
+			return err
+		}
+		l.job.Yield()
+	}
+}
+
 // verify reads back a segment that is in doubt.
 func (k *Keeper) verify(s segment) error {
 	return k.labour(k.ages.sweep, func(l *labour) error { return l.verify(s) })
 }
 
+// blame marks those of an upload's inputs that are the cause of its failure.
+func (k *Keeper) blame(failure error, inputs ...segment) error {
+	if errors.Is(failure, ErrDamaged) && !errors.Is(failure, catalog.ErrOvertaken) {
+		for _, s := range inputs {
+			failure = errors.Join(failure, k.noteHealth(s, k.verify(s)))
+		}
+	}
+	return failure
+}
+
 // noteHealth records in the catalog what reading a segment back has shown, so that every later leader knows it.
 func (k *Keeper) noteHealth(s segment, outcome error) error {
 	switch {
-	case !k.editor.Catalog().NamesSegment(s.Name):
+	case !k.editor.Catalog().InBucket(s.Name):
 	case !s.Damaged && errors.Is(outcome, ErrDamaged):
 		return k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
 	case s.Damaged && outcome == nil:
@@ -137,7 +172,7 @@ func (k *Keeper) scrubSome() (bool, error) {
 		return err
 	})
 	switch {
-	case !k.editor.Catalog().NamesSegment(at.segment):
+	case !k.editor.Catalog().InBucket(at.segment):
 		return false, nil
 	case errors.Is(err, ErrDamaged):
 		err = errors.Join(err, k.noteHealth(segments[i], err))

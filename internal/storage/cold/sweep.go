@@ -59,7 +59,7 @@ func (o object) dead(c *catalog.Catalog) bool {
 	if !c.Committed(o.Stamp) {
 		return o.until < c.RetainedFrom
 	}
-	return !c.Stands(catalog.Uploading, o.Revision) && !c.NamesSegment(o.owner)
+	return !c.Uploads(o.Revision) && !c.InBucket(o.owner)
 }
 
 // deletes reports whether an object may go now.
@@ -79,9 +79,9 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if _, err := k.recognize(); err != nil {
 		return false, err
 	}
-	var held inventory
+	held := newInventory()
 	var dead []object
-	remaining := 0 // objects of segments
+	remaining := 0 // objects of segments and copies
 	err = k.tier.list(k.folder+"/", func(o object) error {
 		held.add(o)
 		if o.dead(earlier) {
@@ -102,7 +102,7 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	finished = !slices.ContainsFunc(dead, v.waits)
 	// Segments are listed before manifests.
 	for _, o := range dead {
-		if remaining == 0 && len(earlier.Segments) == 0 && earlier.Intent(catalog.Uploading) == nil {
+		if remaining == 0 && !holdsData(earlier) {
 			v.lastManifest = 0
 		}
 		if !v.deletes(o) {
@@ -125,7 +125,7 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 	}
 	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled()}
 	for _, s := range k.catalog.Segments {
-		if s.Damaged || held.lacks(s) != nil {
+		if s.Source == "" && (s.Damaged || held.lacks(s) != nil) {
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
 	}
@@ -137,15 +137,21 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 	return v, nil
 }
 
-// noteMissing marks the segments that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
+// noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
 func (k *Keeper) noteMissing(held *inventory) error {
 	missing := slices.DeleteFunc(slices.Concat(k.catalog.Segments, k.catalog.Merging), func(s segment) bool {
 		return s.Damaged || held.lacks(s) == nil
 	})
-	if len(missing) == 0 {
+	names := catalog.Names(missing)
+	for _, copied := range k.catalog.Copies {
+		if held.lacksCopy(copied) != nil {
+			names = append(names, copied.Object)
+		}
+	}
+	if len(names) == 0 {
 		return nil
 	}
-	return k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: catalog.Names(missing)})
+	return k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: names})
 }
 
 // purge removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.

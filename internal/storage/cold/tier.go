@@ -30,6 +30,8 @@ const (
 	readsAtOnce    = 16
 	// uploadsAtOnce bounds the handovers and merges of one process, and so their memory and CPU.
 	uploadsAtOnce = 2
+	// otherBuckets is how many clients of other buckets are kept.
+	otherBuckets = 16
 )
 
 type segment = catalog.Segment
@@ -42,6 +44,10 @@ type Tier struct {
 	readers *block.LRU[string, any] // a *block.Reader for each file name
 	uploads *sched.Semaphore
 	wide    *sched.Semaphore
+
+	// Open reaches other buckets: those of backups, and the one that the cluster was restored from.
+	Open   func(url string) (bucket.Bucket, error)
+	others *block.LRU[string, bucket.Bucket]
 
 	probe   probe
 	started time.Duration
@@ -56,8 +62,38 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 	return &Tier{
 		rt: rt, bucket: &meteredBucket{Bucket: b}, uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
 		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
-		started: rt.Elapsed(), writers: map[uint64]bool{},
+		others: block.NewLRU[string, bucket.Bucket](otherBuckets), started: rt.Elapsed(), writers: map[uint64]bool{},
 	}
+}
+
+func (t *Tier) other(url string) (bucket.Bucket, error) {
+	return t.others.Get(url, func() (bucket.Bucket, int64, error) {
+		b, err := t.Open(url)
+		return b, 1, err
+	})
+}
+
+// homeOf returns the bucket from which to read a segment.
+func (t *Tier) homeOf(s segment) bucket.Bucket {
+	if s.Source == "" {
+		return t.bucket
+	}
+	return borrowedBucket{tier: t, url: s.Source}
+}
+
+// borrowedBucket is only read.
+type borrowedBucket struct {
+	bucket.Bucket
+	tier *Tier
+	url  string
+}
+
+func (b borrowedBucket) ReadAt(name string, p []byte, offset int64) error {
+	source, err := b.tier.other(b.url)
+	if err != nil {
+		return err
+	}
+	return source.ReadAt(name, p, offset)
 }
 
 func (t *Tier) enrol(writer uint64) {
@@ -102,7 +138,7 @@ func (t *Tier) readAhead(bytes int) block.ReadAhead {
 
 func cachedReader[T block.Piece](t *Tier, s segment) (*block.Reader[T], error) {
 	r, err := t.readers.Get(fileOf[T](s).name, func() (any, int64, error) {
-		r, err := openFile[T](t.bucket, s, t.pages)
+		r, err := openFile[T](t.homeOf(s), s, t.pages)
 		if err != nil {
 			return nil, 0, err
 		}

@@ -17,7 +17,7 @@ func (k *Keeper) handOver() (bool, error) {
 		return false, nil
 	}
 	return k.withUploadTurn(func() (bool, error) {
-		hot, err := k.group.Snapshot()
+		hot, err := k.group.SealedSnapshot()
 		if err != nil {
 			return false, err
 		}
@@ -92,37 +92,47 @@ func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer)
 	}
 }
 
-// addSegment commits an intent, lets fill upload and verify the edit's segment, and then proposes the edit.
-func (k *Keeper) addSegment(edit catalog.Edit, fill func(*labour, *segment) error) (err error) {
+// addSegment lets fill upload and verify the edit's segment, and then proposes the edit.
+func (k *Keeper) addSegment(edit catalog.Edit, fill func(*labour, *segment) error) error {
+	s := edit.Segment
+	return k.withIntent(&edit, s.To, func(l *labour, name string) error {
+		s.Name = name
+		err := fill(l, s)
+		if s.Points == 0 {
+			edit.Segment = nil
+		}
+		return err
+	})
+}
+
+// withIntent commits an intent, lets upload put an object of some time under the name that this gives, and then
+// proposes the edit.
+func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *labour, name string) error) (err error) {
 	if err := k.claim(); err != nil {
 		return err
 	}
-	if edit.Intent, err = k.commit(catalog.Edit{Kind: catalog.Intend, Task: catalog.Uploading, To: edit.To}); err != nil {
+	if edit.Intent, err = k.commit(catalog.Edit{Kind: catalog.Intend, Task: k.task, To: edit.To}); err != nil {
 		return err
 	}
 	k.uploading = edit.Intent
 	defer func() { k.uploading = 0 }()
-	s := edit.Segment
-	s.Name = segmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, s.To)
-	err = k.labour(time.Duration(k.ages.widths[0]), func(l *labour) error { return fill(l, s) })
+	name := segmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
+	err = k.labour(time.Duration(k.ages.widths[0]), func(l *labour) error { return upload(l, name) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
 	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err
-	}
-	if s.Points == 0 {
-		edit.Segment = nil
 	}
 	// Another bucket may have taken the place of the cluster's during the upload.
 	if err := k.claim(); err != nil {
 		return err
 	}
-	return k.edit(edit)
+	return k.edit(*edit)
 }
 
 // intentStands renews k.catalog, and fails once the upload under way can no longer be committed.
 func (k *Keeper) intentStands() error {
 	k.catalog = k.editor.Catalog()
-	return k.editor.Pursues(catalog.Uploading, k.uploading)
+	return k.editor.Pursues(k.task, k.uploading)
 }
 
 // beforePut keeps the manifests coming through an upload of any length, and puts the first ahead of any data.
@@ -136,10 +146,18 @@ func (k *Keeper) beforePut() error {
 
 // upload stores the file that write produces as the segment's file of Ts, unless it has no rows.
 func upload[T block.Piece](k *Keeper, l *labour, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
-	out := &stripeWriter{labour: l, file: fileOf[T](s), proceed: k.beforePut}
-	info, err := write(out)
-	if err != nil || info.Rows == 0 {
-		return info, err
+	var info block.Info
+	err := l.putFile(fileOf[T](s), k.beforePut, func(w io.Writer) (err error) {
+		if info, err = write(w); err == nil && info.Rows == 0 {
+			err = errNoRows
+		}
+		return err
+	})
+	if errors.Is(err, errNoRows) {
+		err = nil
 	}
-	return info, out.flush()
+	return info, err
 }
+
+// errNoRows keeps a file without rows out of the bucket.
+var errNoRows = errors.New("the file has no rows")

@@ -1,0 +1,70 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A restored cluster forms as a new one does, but with the groups and the timeline of its source. A group is live
+// only once its leader has all its hot points, so the cluster takes no request before it can answer in full.
+
+// maxRestoredGroups is far above the groups of the largest cluster.
+const maxRestoredGroups = 1 << 14
+
+// checkRestore also refuses a request that differs from the one that made the groups. Its cluster would lack
+// data, or serve it under another timeline.
+func checkRestore(view *cluster.View, restore *cluster.Restore) error {
+	var origins map[timeline.GroupID]*cluster.Origin
+	groups := 0
+	if restore != nil {
+		if restore.Portrait == nil || restore.Portrait.Groups < 2 || restore.Portrait.Groups > maxRestoredGroups {
+			return rpc.Errorf(rpc.Invalid, "the request to restore lacks the groups of its source")
+		}
+		origins, groups = restore.Origins, restore.Portrait.Groups
+	}
+	if len(view.Groups) == 1 || restore == nil && view.Formed() {
+		return nil
+	}
+	made := map[timeline.GroupID]*cluster.Origin{}
+	for _, g := range view.Groups {
+		if g.Origin != nil {
+			made[g.ID] = g.Origin
+		}
+	}
+	if len(view.Groups) < groups || !maps.EqualFunc(made, origins, func(a, b *cluster.Origin) bool { return b != nil && *a == *b }) {
+		return rpc.Errorf(rpc.Conflict, "these nodes have begun to form a cluster from other data; a restore needs empty ones")
+	}
+	return nil
+}
+
+// foundGroups drafts the source's groups, under their own numbers. It is called with l.mu held.
+func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
+	for i, change := range l.planner.Found(d.view, restore.Portrait.Groups-1, l.rt.Elapsed()) {
+		id := timeline.GroupID(i + 1)
+		change.Leader = change.Add[0]
+		d.setGroup(l.changed(d.view, cluster.Group{ID: id, Origin: restore.Origins[id]}, change))
+	}
+}
+
+// takeTimeline drafts the source's timeline as the cluster's own, with the spans that were known to lack points.
+func (d *draft) takeTimeline(source *cluster.Portrait) error {
+	line, err := source.Timeline()
+	if err != nil || line.Version() == 0 {
+		return rpc.Errorf(rpc.Invalid, "the source's timeline is empty or broken: %v", err)
+	}
+	d.revise()
+	d.Past, d.Folded, d.Schemes = source.Past, line.Past().Version, source.Schemes
+	d.Clock.Version, d.Clock.Hash = line.Version(), line.Hash()
+	for _, id := range slices.Sorted(maps.Keys(source.Gaps)) {
+		if int(id) < len(d.view.Groups) {
+			g := d.view.Groups[id]
+			g.Gaps = source.Gaps[id]
+			d.setGroup(g)
+		}
+	}
+	return nil
+}

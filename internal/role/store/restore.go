@@ -1,0 +1,153 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
+)
+
+// A restored group's log begins as any other's does. Only its first state is not empty: each founding replica makes
+// the same one from the group's Origin, and opens once it has all the hot points. So no replica ever lacks any.
+
+const (
+	// A block's download is tried downloadAttempts times, since a replica that fails to open starts afresh.
+	downloadAttempts, downloadRetry = 60, time.Second
+	tailBatchPoints                 = 4096
+)
+
+// restoredState fills a replica's folder from the bucket, and returns the state to open it with.
+func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.Origin) (saved state, err error) {
+	image, err := s.tier.OpenImage(origin)
+	if err != nil {
+		return saved, err
+	}
+	saved.Version = stateVersion
+	for _, b := range image.First.Blocks {
+		if err := s.download(r, func() error { return image.Download(s.host.FS, dir, b.Name) }); err != nil {
+			return saved, err
+		}
+	}
+	if saved.Hot, err = s.withTail(image, dir); err != nil {
+		return saved, err
+	}
+	saved.Extents, err = extentsOf(image, r.Group)
+	return saved, err
+}
+
+func (s *Store) download(r *consensus.Replica, attempt func() error) (err error) {
+	for range downloadAttempts {
+		members := s.agent.View().Groups[r.Group].Members
+		if !slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Replica == r.ID }) {
+			return errors.New("the replica has left its group")
+		}
+		if err = attempt(); err == nil {
+			return nil
+		}
+		sched.Sleep(s.rt, downloadRetry)
+	}
+	return err
+}
+
+// withTail returns the state of an engine with the image's blocks, and its tail in the open window.
+func (s *Store) withTail(image *cold.Image, dir string) (saved []byte, err error) {
+	if saved, err = hot.StateOf(image.First); err != nil {
+		return nil, err
+	}
+	settings := &s.agent.View().Settings
+	engine, err := hot.Open(hot.Config{
+		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: len(settings.Fields), Shared: s.shared,
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
+	}, saved)
+	if err != nil {
+		return nil, err
+	}
+	defer engine.Close()
+	engine.RaiseFloor(image.First.Sealed)
+	loader := tailLoader{engine: engine, values: make([]point.Value, len(settings.Fields))}
+	loader.points.Reset(len(settings.Fields))
+	if err = image.ScanTail(loader.add); err == nil {
+		err = loader.apply()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return loader.flush()
+}
+
+type tailLoader struct {
+	engine *hot.Engine
+	points batch.Points
+	values []point.Value
+}
+
+func (l *tailLoader) add(series *point.Series) error {
+	for i, stamp := range series.Times {
+		for field := range l.values {
+			l.values[field] = series.Values[field][i]
+		}
+		l.points.Add(series.Partition, series.Meter, stamp, l.values)
+		if l.points.Len() < tailBatchPoints {
+			continue
+		}
+		if err := l.apply(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *tailLoader) apply() error {
+	outcomes := make([]point.Outcome, l.points.Len())
+	err := l.engine.Apply(&l.points, outcomes)
+	if i := slices.IndexFunc(outcomes, func(o point.Outcome) bool { return o != point.Stored }); err == nil && i >= 0 {
+		err = fmt.Errorf("a point of the backup was not stored: %v", outcomes[i])
+	}
+	l.points.Reset(len(l.values))
+	if err == nil && l.engine.Urge() != window.Content {
+		_, err = l.flush()
+	}
+	return err
+}
+
+func (l *tailLoader) flush() ([]byte, error) {
+	checkpoint := l.engine.Freeze()
+	saved, _, err := checkpoint.Write()
+	checkpoint.Commit()
+	return saved, err
+}
+
+// extentsOf gives each of a group's partitions its own bounds, since no record is left of where its points really lie.
+func extentsOf(image *cold.Image, group timeline.GroupID) (all []extent, err error) {
+	if image.Cluster == nil {
+		return nil, nil
+	}
+	line, err := image.Cluster.Timeline()
+	if err != nil {
+		return nil, err
+	}
+	end := image.First.Sealed
+	for _, copied := range image.AllCopies() {
+		end = max(end, copied.To)
+	}
+	for _, p := range line.Partitions() {
+		if p.Group == group && p.Until > image.Below {
+			last := cmp.Or(p.Keys.End, strings.Repeat(string(utf8.MaxRune), point.MaxMeterLen/utf8.UTFMax+1))
+			all = append(all, extent{uint32(p.ID), p.Keys.Start, last, max(p.From, image.Below), min(p.Until, end)})
+		}
+	}
+	return all, nil
+}

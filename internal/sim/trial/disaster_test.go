@@ -1,0 +1,177 @@
+package trial
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+)
+
+// Some trials end with the loss of every disk. A cluster of another shape is then restored, from the cold store or from
+// backups that ran through the storm, and must hold all that it says that it does.
+
+const backupURL, sourceURL = "backup", "source"
+
+type disasterKind int
+
+const (
+	noDisaster disasterKind = iota
+	keptBucket
+	keptBackup
+)
+
+type disaster struct {
+	kind disasterKind
+	// backedUp is when the last backup that became whole began, or 0.
+	backedUp time.Duration
+	// drilled is when the last drill ended, or 0.
+	drilled time.Duration
+	// Once it has struck, answers owe only the points that are stamped before until.
+	struck bool
+	until  int64
+}
+
+func (d *disaster) owedBefore() time.Duration {
+	if d.struck && d.kind == keptBackup {
+		return d.backedUp
+	}
+	return never
+}
+
+func (d *disaster) owes(e *entry) bool { return !d.struck || e.time < d.until }
+
+func (t *trial) foreseeDisaster() {
+	t.disaster.kind = pick(t.World, noDisaster, noDisaster, noDisaster, noDisaster, keptBucket, keptBackup)
+	if t.disaster.kind != keptBackup {
+		return
+	}
+	t.buckets[backupURL] = t.NewBucket()
+	t.buckets[backupURL].Failure = pick(t.World, 0, 0.02)
+	t.Go(func() {
+		for t.Sleep(t.Between(0, 20*time.Second)); !t.calm; t.Sleep(t.Between(0, 10*time.Second)) {
+			_ = t.backUp(t.Between(0, 15*time.Second)) // An operator may interrupt one.
+		}
+	})
+}
+
+// backUp does what `wattshed backup` does, for as long as its patience lasts.
+func (t *trial) backUp(patience time.Duration) error {
+	began, deadline := t.Elapsed(), sched.After(t, patience)
+	request := cluster.BackupRequest{URL: backupURL, Began: t.Now()}
+	h := pick(t.World, t.with(cluster.Router)...)
+	err := t.ask(h, func() error {
+		view, err := h.node.Agent.Fresh(time.Second)
+		for i := 1; err == nil && i < len(view.Groups); i++ {
+			if view.Groups[i].Live {
+				request.Groups = append(request.Groups, view.Groups[i].ID)
+			}
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	body, _ := json.Marshal(request)
+	err = sched.Parallel(t, len(request.Groups), len(request.Groups), func(i int) error {
+		for progress := new(cluster.BackupProgress); !progress.Whole; t.Sleep(100 * time.Millisecond) {
+			if deadline.Left() <= 0 {
+				return errors.New("the backup is not whole: " + progress.Trouble)
+			}
+			h := pick(t.World, t.with(cluster.Router)...)
+			_ = t.ask(h, func() error { // The next round asks again.
+				answer, err := h.node.Agent.CallGroup(request.Groups[i], rpc.KindBackup, time.Second, body)
+				return errors.Join(err, json.Unmarshal(answer, progress))
+			})
+		}
+		return nil
+	})
+	if err == nil {
+		t.disaster.backedUp = max(t.disaster.backedUp, began)
+		t.counts["backups made"]++
+	}
+	return err
+}
+
+func (t *trial) loseEverything() {
+	source := t.cold
+	if t.disaster.kind == keptBackup {
+		source = t.buckets[backupURL]
+		source.Failure = 0
+		if t.disaster.backedUp == 0 || t.Chance(0.3) {
+			t.await("backing up", recoveryLimit, func() error { return t.backUp(recoveryLimit) })
+		}
+	}
+	t.log.Warn("FAULT every disk is lost")
+	for _, h := range t.hosts {
+		h.gone = true
+		h.machine.CutPower()
+	}
+	plan, err := cold.NewTier(t, source.Objects, 0).PlanRestore(sourceURL, "")
+	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose.
+	lately := t.disaster.drilled > 0 && t.Elapsed()-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
+	if lately && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
+		return
+	}
+	if err != nil {
+		t.Fail(fmt.Errorf("lost: the bucket cannot be restored from: %w", err))
+	}
+	if len(plan.Lacks) > 0 {
+		t.Fail(fmt.Errorf("lost: the bucket's manifests name what it lacks: %v", plan.Lacks))
+	}
+	t.disaster.struck, t.disaster.until = true, math.MaxInt64
+	if t.disaster.kind == keptBucket {
+		t.disaster.until = plan.Until
+	}
+	heir := t.restoreFrom(plan, source)
+	for _, summed := range []bool{false, true} {
+		t.await("reading the restored cluster", recoveryLimit, func() error {
+			return t.ask(heir.hosts[0], func() error { return t.read(heir.hosts[0], everything(), summed) })
+		})
+		// The second answer has to do without the source.
+		t.await("copying the source", recoveryLimit, heir.independent)
+		source.Failure = 1
+	}
+	t.counts["clusters restored"]++
+}
+
+// independent returns nil once the cluster is whole, and no longer reads from its source.
+func (s *site) independent() error {
+	h := s.hosts[0]
+	return errors.Join(s.whole(), s.ask(h, func() error {
+		status, err := h.node.Agent.Status()
+		for i := 0; err == nil && i < len(status.Problems); i++ {
+			if status.Problems[i].Kind == "restoring" {
+				err = errors.New(status.Problems[i].Message)
+			}
+		}
+		return err
+	}))
+}
+
+// restoreFrom does what `wattshed restore` does, while a store loses power.
+func (t *trial) restoreFrom(plan *cold.Plan, source *sim.Bucket) *site {
+	heir := newSite(t.World, nil)
+	heir.realm, heir.log, heir.buckets[sourceURL] = "heir: ", t.log, source
+	heir.control = []string{heir.addHost("", cluster.Control, cluster.Router).Addr}
+	for range pick(t.World, 3, 4, 7) {
+		heir.addHost("", cluster.Store)
+	}
+	t.Go(func() {
+		t.Sleep(t.Between(0, 2*time.Second))
+		heir.hosts[1].machine.CutPower()
+	})
+	request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(heir.hosts) - 1, Restore: &plan.Restore}
+	request.Settings.Replicas = 3
+	t.await("restoring", recoveryLimit, func() error {
+		return t.ask(heir.hosts[0], func() error { return heir.hosts[0].node.Agent.Init(request) })
+	})
+	return heir
+}

@@ -1,0 +1,206 @@
+package cold
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// Backup copies one group to another bucket, in the layout of its own. Objects have names that follow from their
+// content, so it copies only what is missing. It deletes nothing, and the manifest comes last.
+type Backup struct {
+	Request   cluster.BackupRequest
+	Group     Group
+	Editor    *catalog.Editor
+	Scheduler *sched.Scheduler
+	// Snapshot holds all of the group's points, and Portrait is of a view that is current.
+	Snapshot func() (Snapshot, error)
+	Portrait func() (*cluster.Portrait, error)
+	// Stopped is asked before each object, and ends the work with its error.
+	Stopped func() error
+
+	DoneBytes, TotalBytes atomic.Int64
+
+	from, to *Tier
+	folder   string
+	held     inventory
+	sound    map[string]bool // the segments in the target that have been read back
+}
+
+// BackUp makes one attempt at a backup. After an error it may be called again.
+func (t *Tier) BackUp(b *Backup) error {
+	target, err := t.other(b.Request.URL)
+	if err != nil {
+		return err
+	}
+	_, b.folder = b.Group.ID()
+	b.from, b.to = t, NewTier(t.rt, target, 0)
+	if err := b.survey(); err != nil {
+		return err
+	}
+	// The first pass has the bulk, so that the second holds the open window only briefly.
+	err = b.withSnapshot(b.Group.SealedSnapshot, func(hot Snapshot) error {
+		_, err := b.copyFiles(hot)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	// Once this edit is applied, so is all that was acknowledged before it.
+	if _, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Announce, To: b.Group.Aged()}); err != nil {
+		return err
+	}
+	return b.withSnapshot(b.Snapshot, b.finish)
+}
+
+func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) error) error {
+	hot, err := take()
+	if err != nil {
+		return err
+	}
+	defer hot.Release()
+	return use(hot)
+}
+
+// survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
+func (b *Backup) survey() (err error) {
+	b.sound = map[string]bool{}
+	if b.held, err = b.to.inventoryOf(b.folder); err != nil || len(b.held.manifests) == 0 {
+		return err
+	}
+	last, err := b.to.readManifest(b.held.manifests[len(b.held.manifests)-1])
+	if errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	for _, s := range last.Segments {
+		b.sound[s.Name] = true
+	}
+	return nil
+}
+
+// copyFiles returns the manifest of the snapshot's files as the target has them.
+func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
+	c := hot.Catalog()
+	m := &catalog.Manifest{Catalog: *c}
+	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
+	total := c.Usage().SummaryBytes + c.Usage().RawBytes
+	for _, hotBlock := range c.Blocks {
+		total += hotBlock.Bytes
+	}
+	b.DoneBytes.Store(0)
+	b.TotalBytes.Store(total)
+	for _, hotBlock := range c.Blocks {
+		copied := catalog.Copy{Block: hotBlock, Object: b.nameOf(hotBlock.Name, hotBlock.To)}
+		if err := b.copyBlock(hot, copied); err != nil {
+			return nil, err
+		}
+		m.Copies = append(m.Copies, copied)
+	}
+	for _, s := range c.Segments {
+		copied := s
+		copied.Name, copied.Source, copied.Damaged = b.nameOf(s.Name, s.To), "", false
+		if err := b.copySegment(s, copied); err != nil {
+			return nil, err
+		}
+		m.Segments = append(m.Segments, copied)
+	}
+	return m, nil
+}
+
+// nameOf returns the target's name for a file that never changes under its own.
+func (b *Backup) nameOf(file string, until int64) string {
+	return segmentName(b.folder, catalog.Stamp{Writer: xxhash.Sum64String(file)}, until)
+}
+
+func (b *Backup) labour(work func(*labour) error) error {
+	if err := b.Stopped(); err != nil {
+		return err
+	}
+	return b.to.labour(b.Scheduler, day, work)
+}
+
+func (b *Backup) copyBlock(hot Snapshot, copied catalog.Copy) (err error) {
+	if b.held.lacksCopy(copied) != nil {
+		err = b.labour(func(l *labour) error {
+			return l.putFile(fileOfCopy(copied), b.Stopped, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
+		})
+	}
+	if err == nil {
+		b.held.bytes[copied.Object] = copied.Bytes
+		b.DoneBytes.Add(copied.Bytes)
+	}
+	return err
+}
+
+func (b *Backup) copySegment(s, copied segment) (err error) {
+	there := b.held.lacks(copied) == nil
+	if !there || !b.sound[copied.Name] {
+		err = b.labour(func(l *labour) error {
+			if there && l.verify(copied) == nil {
+				return nil
+			}
+			return l.copySegment(b.from, s, copied, b.Stopped)
+		})
+	}
+	if err == nil {
+		b.held.bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
+		b.DoneBytes.Add(s.SummaryBytes + s.RawBytes)
+	}
+	return err
+}
+
+func (b *Backup) finish(hot Snapshot) error {
+	// A view from after the snapshot has every scheme that its points were placed by.
+	portrait, err := b.Portrait()
+	if err != nil {
+		return err
+	}
+	m, err := b.copyFiles(hot)
+	if err != nil {
+		return err
+	}
+	m.Cluster, m.Backup = portrait, &catalog.Backup{Began: b.Request.Began, Groups: b.Request.Groups}
+	if m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields)); err != nil {
+		return err
+	}
+	data := m.Encode()
+	return b.to.bucket.Put(manifestName(b.folder, m.Stamp(), m.Below), bytes.NewReader(data), int64(len(data)))
+}
+
+// copyWindow writes the open window as one block, and reads that back. It returns nil if the window is empty.
+func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err error) {
+	sealed := hot.Catalog().Sealed
+	name := segmentName(b.folder, catalog.Stamp{Writer: b.from.rt.Rand()}, sealed)
+	err = b.labour(func(l *labour) error {
+		var info block.Info
+		points := &countedPoints{Cursor: hot.Scan(point.Selector{From: sealed, To: math.MaxInt64}), job: l.job}
+		err := l.putFile(fileOfCopy(catalog.Copy{Object: name}), b.Stopped, func(w io.Writer) (err error) {
+			if info, err = writeAll(points, fields)(w); err == nil && info.Rows == 0 {
+				err = errNoRows
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		tail = &catalog.Copy{Block: catalog.Block{From: info.From, To: info.To, Points: points.count, Bytes: info.Size}, Object: name}
+		return l.verifyCopy(*tail)
+	})
+	if errors.Is(err, errNoRows) {
+		return nil, nil
+	}
+	return tail, err
+}

@@ -1,0 +1,214 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// Plan is what a cluster that is restored from a bucket would hold.
+type Plan struct {
+	cluster.Restore
+	// Until is the time before which it holds every point: by when each was acknowledged if FromBackup, and
+	// otherwise by its stamp.
+	Until      int64
+	FromBackup bool
+	// Oldest is where its history begins.
+	Oldest int64
+	// Lacks says what the manifests name and the bucket does not have.
+	Lacks []string
+
+	backup *catalog.Backup // the oldest that any group is restored from
+}
+
+// PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
+// holds several clusters.
+func (t *Tier) PlanRestore(url, clusterID string) (*Plan, error) {
+	folders, err := t.foldersOf(clusterID)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Until: math.MaxInt64, Oldest: math.MaxInt64}
+	p.Origins = map[timeline.GroupID]*cluster.Origin{}
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		group, err := strconv.ParseUint(path.Base(folder), 10, 32)
+		if err != nil {
+			continue
+		}
+		name, m, err := t.lastManifest(folders[folder].manifests)
+		if err == nil && m == nil && folders[folder].segments {
+			err = fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder)
+		}
+		if err == nil && m != nil {
+			err = p.add(timeline.GroupID(group), &cluster.Origin{URL: url, Manifest: name}, m, folders[folder])
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return p, p.check()
+}
+
+// foldersOf lists the groups' folders of one cluster.
+func (t *Tier) foldersOf(clusterID string) (map[string]*inventory, error) {
+	folders, clusters := map[string]*inventory{}, map[string]bool{}
+	err := t.list(clusterID, func(o object) error {
+		if folder := path.Dir(o.name); strings.Count(folder, "/") == 1 {
+			if folders[folder] == nil {
+				folders[folder], clusters[path.Dir(folder)] = new(newInventory()), true
+			}
+			folders[folder].add(o)
+		}
+		return nil
+	})
+	if err == nil && len(clusters) > 1 {
+		err = fmt.Errorf("the bucket holds the clusters %s; choose one with --cluster", strings.Join(slices.Sorted(maps.Keys(clusters)), " and "))
+	}
+	return folders, err
+}
+
+// lastManifest returns the last of the history that was written last, or nil. It fails if a rival ran until then too.
+func (t *Tier) lastManifest(manifests []object) (name string, last *catalog.Manifest, err error) {
+	heads := map[string]*catalog.Manifest{}
+	for _, o := range slices.Backward(manifests) {
+		if slices.ContainsFunc(slices.Collect(maps.Values(heads)), func(m *catalog.Manifest) bool { return m.Committed(o.Stamp) }) {
+			continue
+		}
+		m, err := t.readManifest(o)
+		if err != nil {
+			return "", nil, err
+		}
+		heads[o.name] = m
+		if last == nil || m.Written > last.Written {
+			name, last = o.name, m
+		}
+	}
+	for _, other := range slices.Sorted(maps.Keys(heads)) {
+		if other != name && last.Cluster != nil && last.Backup == nil &&
+			time.Duration(last.Written-heads[other].Written) < quietBeats*agesOf(&last.Cluster.Settings).beat {
+			return "", nil, fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
+				"remove the manifests of the one that is not wanted", name, other)
+		}
+	}
+	return name, last, nil
+}
+
+func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest, held *inventory) error {
+	if m.Cluster != nil && (p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision) {
+		p.Portrait = m.Cluster
+	}
+	for _, s := range m.Segments {
+		if s.Source != "" {
+			return fmt.Errorf("the cluster had not finished its own restore; restore from %s instead", s.Source)
+		}
+		if err := held.lacks(s); err != nil {
+			p.Lacks = append(p.Lacks, err.Error())
+		}
+		p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
+	}
+	origin.Sealed = max(m.Mirrored, m.Below)
+	for _, copied := range m.AllCopies() {
+		p.Oldest = min(p.Oldest, max(copied.From, m.Below))
+		if err := held.lacksCopy(copied); err != nil && m.Backup != nil {
+			return err
+		} else if err != nil && copied.From < origin.Sealed {
+			p.Lacks, origin.Sealed = append(p.Lacks, err.Error()), max(copied.From, m.Below)
+		}
+	}
+	switch {
+	case m.Backup != nil && (p.backup == nil || m.Backup.Began < p.backup.Began):
+		p.backup, p.FromBackup, p.Until = m.Backup, true, m.Backup.Began
+	case m.Backup == nil && holdsData(&m.Catalog):
+		p.Until = min(p.Until, origin.Sealed)
+	}
+	p.Origins[group] = origin
+	return nil
+}
+
+func (p *Plan) check() error {
+	switch {
+	case len(p.Origins) == 0:
+		return errors.New("the bucket holds no data to restore")
+	case p.Portrait == nil:
+		return errors.New("the first release wrote these manifests, and they lack the timeline")
+	}
+	for group := range p.Origins {
+		p.Portrait.Groups = max(p.Portrait.Groups, int(group)+1)
+	}
+	if p.backup == nil && p.Until != math.MaxInt64 && len(p.Origins) < p.Portrait.Groups-1 {
+		// A group without a manifest may have been about to seal its first points, a little after the others.
+		p.Until -= int64(p.Portrait.Settings.LateWindow / 3)
+	}
+	if p.backup != nil && slices.ContainsFunc(p.backup.Groups, func(group timeline.GroupID) bool { return p.Origins[group] == nil }) {
+		return errors.New("the backup was never finished; run it again")
+	}
+	return nil
+}
+
+// Image is what one replica of a restored group begins with.
+type Image struct {
+	*catalog.Manifest
+	// First is the group's first catalog.
+	First  *catalog.Catalog
+	source *Tier
+}
+
+// OpenImage reads the manifest of a restored group.
+func (t *Tier) OpenImage(origin *cluster.Origin) (*Image, error) {
+	source, err := t.other(origin.URL)
+	if err != nil {
+		return nil, err
+	}
+	image := &Image{source: NewTier(t.rt, source, 0)}
+	err = image.source.list(origin.Manifest, func(o object) (err error) {
+		if o.name == origin.Manifest {
+			image.Manifest, err = image.source.readManifest(o)
+		}
+		return err
+	})
+	if err == nil && image.Manifest == nil {
+		err = fmt.Errorf("%w: %s is gone", ErrDamaged, origin.Manifest)
+	}
+	if err == nil {
+		image.First, err = image.Restored(origin)
+	}
+	return image, err
+}
+
+// Download copies one of the first catalog's blocks into a folder.
+func (i *Image) Download(fsys disk.FS, dir, name string) error {
+	copied := i.Copies[slices.IndexFunc(i.Copies, func(c catalog.Copy) bool { return c.Name == name })]
+	w, err := disk.CreateSealed(fsys, dir, disk.LabelOf(name))
+	if err != nil {
+		return err
+	}
+	if err := fileOfCopy(copied).copyTo(w, i.source.bucket); err != nil {
+		w.Abandon()
+		return err
+	}
+	got, err := w.Seal()
+	if err == nil && got != name {
+		err = errors.Join(fmt.Errorf("%w: %s does not match the hash in its name", ErrDamaged, copied.Object), fsys.Remove(path.Join(dir, got)))
+	}
+	return err
+}
+
+// ScanTail visits the points that a backup took from the open window, in order of meter.
+func (i *Image) ScanTail(visit func(*point.Series) error) error {
+	if i.Backup == nil || i.Backup.Tail == nil {
+		return nil
+	}
+	return (&labour{Tier: i.source}).scanCopy(*i.Backup.Tail, visit)
+}

@@ -1,0 +1,42 @@
+package hot
+
+import (
+	"io"
+	"path"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
+)
+
+// SealedSnapshot is like Snapshot, but may lack the time from its catalog's Sealed on. It so keeps no part of the open
+// window alive through work that takes long.
+func (e *Engine) SealedSnapshot() *Snapshot {
+	s := e.Snapshot()
+	if s.version == nil || s.version.Sealed < s.version.Catalog.Sealed || !e.enter() {
+		return s
+	}
+	defer e.leave()
+	if nothing, ok := e.window.Span(0, 0); ok {
+		s.open.Release()
+		s.open = nothing
+	}
+	return s
+}
+
+// CopyBlock writes the bytes of one of the catalog's blocks, and then checks them against its name. It returns
+// catalog.ErrOvertaken if the replica does not have that block yet.
+func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
+	for _, b := range s.version.Blocks {
+		if b.Name == name {
+			return disk.CopySealed(w, b.Source, b.Size, path.Join(s.engine.cfg.Dir, name))
+		}
+	}
+	return catalog.ErrOvertaken
+}
+
+// StateOf returns the state from which Open makes an engine with a catalog's blocks, and an empty window. The blocks
+// must be in its folder.
+func StateOf(c *catalog.Catalog) ([]byte, error) {
+	return manifest{sealedState: sealed.State{Sealed: c.Sealed, Blocks: catalog.Names(c.Blocks)}, Catalog: c.Encode()}.encode()
+}

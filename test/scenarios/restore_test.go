@@ -1,0 +1,91 @@
+package scenarios_test
+
+import (
+	"bytes"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+)
+
+var restoredUntil = regexp.MustCompile(`holds all points .* before (\S+)\.`)
+
+// restored forms a cluster of one store from a bucket, and returns it with the time up to which it claims every point.
+func (r *rig) restored(from string) (*rig, time.Time) {
+	r.Helper()
+	var said bytes.Buffer
+	heir := &rig{T: r.T, acked: map[key]bool{}, config: local.Config{Dir: r.TempDir(), Stores: 1, RestoreFrom: from, Said: &said}}
+	heir.resume()
+	claim := restoredUntil.FindStringSubmatch(said.String())
+	if claim == nil {
+		r.Fatalf("restore said: %s", &said)
+	}
+	until, err := time.Parse(time.RFC3339, claim[1])
+	r.must(err)
+	return heir, until
+}
+
+func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing.T) {
+	own, backups := newSwitchedStore(t), newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 3}, "--late-window=6s", "--hot-retention=9s", "--cold-bucket=1s", "--keep-raw", "--cold-url="+own.url)
+	stop := r.load(r.api)
+	r.split("m")
+	r.command("backup", "--to", backups.url+"/grid")
+	own.awaitMore(2)
+	r.change(client.Change{Move: r.owner("z").ID})
+	r.command("backup", "--to", backups.url+"/grid")
+	copied := backups.objects(".raw.")
+	modified := func() (times []time.Time) {
+		for _, name := range copied {
+			info, err := os.Stat(filepath.Join(backups.dir, name))
+			r.must(err)
+			times = append(times, info.ModTime())
+		}
+		return times
+	}
+	before := modified()
+	stop()
+	r.must(localtest.Contains(r.command("backup", "--to", backups.url+"/grid"), "The backup is whole"))
+	lostAt := time.Now()
+	r.Close()
+	if len(copied) == 0 || !slices.Equal(before, modified()) {
+		t.Errorf("of %v, some were copied again", copied)
+	}
+	r.checkCold("", "--cold-url", backups.url+"/grid")
+
+	heir, _ := r.restored(backups.url + "/grid")
+	heir.acked = maps.Clone(r.acked)
+	heir.checkReadings()
+	heir.awaitProblem("restoring", false)
+	backups.serve(backups.emptyDir())
+	heir.write(spread(time.Now()))
+	heir.split("f")
+	heir.Close()
+	heir.resume()
+	heir.checkReadings()
+	heir.checkCold("", "--url", heir.RouterURLs()[0])
+	heir.Close()
+
+	untouched := own.objects("")
+	heir, until := r.restored(own.url)
+	found := heir.raw(heir.api.Readings(t.Context(), client.Query{From: lostAt.Add(-time.Hour), To: until}))
+	owed := maps.Clone(r.acked)
+	maps.DeleteFunc(owed, func(k key, _ bool) bool { return k.time >= until.UnixNano() })
+	if len(owed) == 0 || !maps.Equal(found, owed) || !slices.Equal(untouched, own.objects("")) {
+		t.Errorf("of %d points before %v, %d or others came back from the bucket; or it was written to", len(owed), until, len(found))
+	}
+	t.Logf("the bucket lacked the last %v", lostAt.Sub(until))
+
+	out, err := exec.Command(localtest.Binary(t), "restore", "--from", backups.url, "--stores", "1", "--url", heir.RouterURLs()[0]).CombinedOutput()
+	if err == nil || localtest.Contains(string(out), "holds no data to restore") != nil {
+		t.Errorf("restoring from an empty bucket gave %v: %s", err, out)
+	}
+}
