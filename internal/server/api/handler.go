@@ -52,7 +52,8 @@ func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		refusal := guard.Check(r, route.Scope)
-		if refusal == nil && lacksLength(r) && r.Header.Get("Content-Type") != "" {
+		if refusal == nil && lacksLength(r) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded") {
+			// A form that is not read would leave the request with only the parameters of its URL.
 			refusal = &auth.Refusal{Status: http.StatusLengthRequired, Message: lengthRequired}
 		}
 		if refusal == nil {
