@@ -46,6 +46,21 @@ At first a shape refused long numbers, so such lines were parsed and then learne
 where they are. They are converted with one 128-bit division, whose remainder decides the rounding; a test holds it against
 `strconv` on 900,000 numbers, two thirds of them at or beside a point midway between two floats.
 
+## Tags that must be judged, and a tighter shape
+
+Once a setting decides about each tag, a line whose tags differ from the last line's cost half as much again. So the parser now remembers the text *between* the values of
+tags that it drops, and applies the settings only when that changes. Shapes are matched 32 bytes a step by mask, and the digits are checked once they are in hand.
+
+| ns a line, fastest (median) of 9 or 21, on a busy machine | `af08deb` | With the settings (`7028370`) | Now (`07caa29`) |
+|---|---|---|---|
+| Fixed decimals | 55 (87) | 56 (89) | 49 (74) |
+| Trailing zeros trimmed | 57 (87) | 56 (90) | 49 (79) |
+| Four tags, one of them different on each line | 108 (157) | 173 (238) | 73 (125) |
+| Values of 17 digits | 156 (207) | 191 (223) | 188 (219) |
+
+The aim was 35, which a parser with AVX-512 had reached. The profile is flat: two fifths go on turning 30 digits into numbers. Branching on short numbers and on trailing zeros
+gave 44 to 47 (74). It was left out, since its gain depends on the data.
+
 ## Finding the partition
 
 | ns a look-up among 2,000 ranges, cache warm | Random hex ids | Ids with shared prefixes |

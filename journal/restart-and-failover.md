@@ -30,7 +30,7 @@ on two CPUs), pairs of runs side by side gave these changes in points a CPU-seco
 | **Drawn from 10 to 20 s** | −11, +2, −14% | 78, 82; 84, 70; 48, 65 |
 
 So it costs about 5% there. Drawing the life keeps handshakes from coming together; these runs are too noisy to prove that it helps. Ending connections
-only when the view shows a new router would cost nothing, but a router cannot know when the load balancer has noticed that one. I did not build it.
+only when the view shows a new router would cost nothing, but a router cannot know when the load balancer has noticed that one. I did not build it then; [the socket loop](socket-loop.md#ending-connections) does.
 
 My first attempt to reproduce the fault showed none: a router was back in 0.1 s, so few collectors saw its port closed.
 

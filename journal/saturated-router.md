@@ -52,3 +52,5 @@ It also helped over loopback, where I had expected it to cost. With 2,000 connec
 
 The first wave cannot be asked. With 2,000 connections it still cost 10 to 20 s, while its bytes drained from the network's queues. Small receive windows would bound that wave, but would also slow
 every distant collector, so I left them alone. And under overload, service is unfair: a few batches lost every draw for the client's whole 30 s. That was [mended later](restart-and-failover.md#fair-service).
+
+The line for parsing has since become [one fair queue](socket-loop.md#one-queue). The delayed refusals and the questions are part of it.
