@@ -31,7 +31,8 @@ const (
 	// sweepEvery is how often the loop's deadlines are checked, and retryEvery how often a wait for a place or for the
 	// last connection looks again.
 	sweepEvery, retryEvery = time.Second, 5 * time.Millisecond
-	// The range of conn.keepAfter. A move costs about as much as a request, so it is not made for a single one.
+	// The range of conn.keepAfter once the loop has lent a connection. A move costs about as much as a request, so it
+	// is not made for writes that alternate with other requests.
 	firstKeepAfter, lastKeepAfter = 2, 256
 )
 
@@ -236,7 +237,7 @@ func (a accepting) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	s := a.server
-	c := &conn{server: s, life: newLife(elapsed()), keepAfter: firstKeepAfter, sender: intake.Sender{ID: rand.Uint64()}}
+	c := &conn{server: s, life: newLife(elapsed()), keepAfter: 1, sender: intake.Sender{ID: rand.Uint64()}}
 	c.socket = socket{polled: tcp.(*net.TCPConn), local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), owner: c}
 	c.stream, c.write.Sender, c.write.Done = &c.socket, &c.sender, c.finish
 	if s.TLS != nil {
