@@ -10,8 +10,10 @@ const (
 	busyCalls = 6
 	// It stops when none have overlapped for calmBeats.
 	calmBeats = 12
-	// Senders that wait for each answer would be slowed by the beat, and only the rate of requests shows whether they
-	// do. So the rate is measured for at least measureBeats with no beat, and then watched for trialBeats.
+	// Senders that wait for each answer would be slowed by the beat. They are hurried: each comes again within hurriedBeats.
+	hurriedBeats = 5
+	// So does a proxy's connection, and only the rate of requests tells the two apart. While senders are hurried, it is
+	// measured for at least measureBeats with no beat, and then watched for trialBeats.
 	measureBeats, trialBeats = 2, 6
 	// After a trial that fails the next comes leastPause beats later, and twice that each time up to mostPause.
 	leastPause, mostPause = 12, 200
@@ -42,14 +44,20 @@ type rhythm struct {
 	calm     int // beats since two were open at once
 	idle     int // beats since one was open
 	pause    int // the beats to wait before the next trial
-	beats    int // at this tempo, which the two counts below are for
+	beats    int // at this tempo, which the three counts below are for
 	arrivals int
+	hurries  int // arrivals of hurried senders
 	calls    int
 	usual    float64 // arrivals in a beat before the trial
+
+	clock  uint32         // in beats
+	recent [1 << 10]visit // a sender's last, unless another's has taken its place
 }
 
+type visit struct{ sender, at uint32 }
+
 // arrive counts a request as open. It reports whether the router's task has to be started.
-func (h *rhythm) arrive() (start bool) {
+func (h *rhythm) arrive(sender uint64) (start bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if start = !h.running; start {
@@ -59,6 +67,11 @@ func (h *rhythm) arrive() (start bool) {
 	if h.open > 0 {
 		h.calm = 0
 	}
+	last := &h.recent[sender%uint64(len(h.recent))]
+	if last.sender == uint32(sender>>32) && h.clock-last.at <= hurriedBeats {
+		h.hurries++
+	}
+	*last = visit{uint32(sender >> 32), h.clock}
 	h.open, h.arrivals, h.idle = h.open+1, h.arrivals+1, 0
 	return start
 }
@@ -74,13 +87,16 @@ func (h *rhythm) leave() {
 func (h *rhythm) next(calls int) (tempo, bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.beats, h.calls, h.calm = h.beats+1, h.calls+calls, h.calm+1
+	h.clock, h.beats, h.calls, h.calm = h.clock+1, h.beats+1, h.calls+calls, h.calm+1
+	hurried := 5*h.hurries > h.arrivals
 	if h.open == 0 {
 		h.idle++
 	}
 	switch {
-	case h.calm > calmBeats || h.tempo == onBeat && h.beats >= keepBeats:
+	case h.calm > calmBeats || h.tempo == onBeat && h.beats >= keepBeats && hurried:
 		h.change(atOnce)
+	case h.tempo == onBeat && !hurried:
+		h.change(onBeat)
 	case h.tempo == atOnce && h.beats >= max(measureBeats, h.pause):
 		h.usual = float64(h.arrivals) / float64(h.beats)
 		if h.calls >= busyCalls*h.beats {
@@ -89,7 +105,7 @@ func (h *rhythm) next(calls int) (tempo, bool) {
 			h.pause = 0
 			h.change(atOnce)
 		}
-	case h.tempo == onTrial && h.slowed():
+	case h.tempo == onTrial && hurried && h.slowed():
 		h.pause = min(max(2*h.pause, leastPause), mostPause)
 		h.change(atOnce)
 	case h.tempo == onTrial && h.beats >= trialBeats:
@@ -100,7 +116,9 @@ func (h *rhythm) next(calls int) (tempo, bool) {
 	return h.tempo, h.running
 }
 
-func (h *rhythm) change(to tempo) { h.tempo, h.beats, h.arrivals, h.calls = to, 0, 0, 0 }
+func (h *rhythm) change(to tempo) {
+	h.tempo, h.beats, h.arrivals, h.hurries, h.calls = to, 0, 0, 0, 0
+}
 
 // slowed reports whether arrivals have fallen by a fifth, and by more than chance explains.
 func (h *rhythm) slowed() bool {

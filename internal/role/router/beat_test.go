@@ -61,6 +61,26 @@ func TestARouterKeepsThePaceThatALeaderAsksFor(t *testing.T) {
 	})
 }
 
+func TestBurstsOfScheduledSendersKeepTheBeat(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.answerIn(10 * time.Millisecond)
+		// Each second's requests come in its first 0.6 s, each from a sender of its own.
+		const seconds, perSecond = 20, 400
+		var before int64
+		_ = sched.Parallel(r.World, seconds*perSecond, seconds*perSecond, func(i int) error {
+			r.Sleep(time.Duration(i/perSecond)*time.Second + time.Duration(i%perSecond)*1500*time.Microsecond)
+			if i == perSecond {
+				before = r.Stats().Calls
+			}
+			r.Submit(Submission{[]byte(r.lines(1, "a", 0)), time.Nanosecond, AnswerWithin, r.Rand(), func(Result) {}})
+			return nil
+		})
+		if calls := r.Stats().Calls - before; calls > (seconds-1)*17 {
+			t.Errorf("%d calls", calls)
+		}
+	})
+}
+
 func TestALoneWriterNeverWaitsForTheBeat(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		const callTime = 2 * time.Millisecond

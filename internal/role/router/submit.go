@@ -11,7 +11,7 @@ type Submission struct {
 	Body []byte
 	// Unit is what the timestamps count, and Timeout bounds the time until Done.
 	Unit, Timeout time.Duration
-	// Sender tells senders apart. A group that cannot take all that it is offered is shared fairly among them.
+	// Sender is a random number for each connection. A group that cannot take all that it is offered is shared fairly among them.
 	Sender uint64
 	// Done is called once, on any task, and perhaps before Submit returns. It must not block.
 	Done func(Result)
