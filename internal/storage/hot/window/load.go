@@ -31,9 +31,13 @@ func (w *Window) load() {
 }
 
 func (s savedTable) read(loader *meters.Loader) error {
-	for i, f := range s.files {
+	history := s.files[len(s.Cohorts)]
+	if err := loader.Expect((history.Len() - 1) * meters.PageMeters); err != nil {
+		return err
+	}
+	for _, f := range s.files {
 		take := loader.Dictionary
-		if i == len(s.Cohorts) {
+		if f == history {
 			take = loader.History
 		}
 		if err := f.Each(take); err != nil {

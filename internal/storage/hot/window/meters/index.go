@@ -1,6 +1,7 @@
 package meters
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
@@ -66,6 +67,21 @@ func (x *index) makeRoom(hash, slot uint32) (uint32, error) {
 		}
 	}
 	return slot, nil
+}
+
+// expect splits the segments of an empty index until so many hashes would just not fill them.
+func (x *index) expect(hashes int) error {
+	// below returns the share of the hashes that lie below one, which undoes skew.
+	below := func(hash uint64) float64 { return 2 - math.Sqrt(4-3*float64(hash)/(1<<32)) }
+	for hash := uint64(0); hash < 1<<32; {
+		end := hash + 1<<(32-x.segments[x.home(uint32(hash))/segmentSlots].depth)
+		if (below(end)-below(hash))*float64(hashes) <= segmentFull {
+			hash = end
+		} else if err := x.split(uint32(hash)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (x *index) free(hash uint32) uint32 {

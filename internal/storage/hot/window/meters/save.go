@@ -56,7 +56,7 @@ func (v *View) WriteDictionary(list []uint32, first int, add func(page []byte) e
 // leaves out all that lies from until on.
 func (t *Table) AppendHistory(page []byte, from, to int, until int64) []byte {
 	last := t.tick(until - 1)
-	page = binary.AppendUvarint(page, uint64(until))
+	page = binary.AppendUvarint(binary.AppendUvarint(page, t.scale), uint64(until))
 	for number := uint32(from); int(number) < to; {
 		s, alike := t.states.At(number), uint32(1)
 		newest, past := t.tick(s.until-1), s.past()
@@ -123,6 +123,9 @@ type Loader struct {
 	text     [Group][point.MaxMeterLen]byte
 }
 
+// Expect makes room for about so many meters, which spares the index its growing.
+func (l *Loader) Expect(meters int) error { return l.index.expect(meters) }
+
 // Dictionary takes the next page of a dictionary.
 func (l *Loader) Dictionary(page []byte) error {
 	switch {
@@ -174,6 +177,9 @@ func (l *Loader) addIDs(page []byte) error {
 // History takes the next page of the history.
 func (l *Loader) History(page []byte) error {
 	d := varint.Reader{Rest: page}
+	if d.Uint() != l.scale {
+		return ErrMalformed // it counts in the ticks of another late window
+	}
 	until := int64(d.Below(math.MaxInt64))
 	last := l.tick(max(until-1, 0))
 	for len(d.Rest) > 0 {

@@ -39,6 +39,9 @@ func OpenPages(source io.ReaderAt, size int64, name string) (*Pages, error) {
 // Memory returns about how many bytes the Pages hold.
 func (p *Pages) Memory() int64 { return p.memory() }
 
+// Len returns the number of pages.
+func (p *Pages) Len() int { return p.pages() }
+
 // Each passes every page to visit, which must not keep it.
 func (p *Pages) Each(visit func(page []byte) error) error {
 	var reader pageReader
