@@ -74,7 +74,7 @@ func TestLatePointsReadNoFileAfterHalfTheMetersHaveLeft(t *testing.T) {
 func TestAWindowWithoutItsSavedTableKnowsEveryRepeat(t *testing.T) {
 	for name, lose := range map[string]func(r *rig){
 		"a state from before saved tables": func(r *rig) { r.state.Meters = Meters{} },
-		"another late window": func(r *rig) { r.cfg.LateWindow *= 2 },
+		"another late window":              func(r *rig) { r.cfg.LateWindow *= 2 },
 		"a damaged history": func(r *rig) {
 			file := filepath.Join(string(r.fs.OS), r.state.History)
 			content, err := os.ReadFile(file)
