@@ -106,8 +106,7 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	}
 	present := members.present()
 	if c.Aged == 0 {
-		c.Time = max(c.Time, floorMilli(agreed))
-		k.origin = c.Time - int64(now)
+		k.origin = agreed - int64(now)
 	} else {
 		k.origin = max(k.origin, members.reckoned-int64(now))
 	}
