@@ -20,6 +20,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [line-parser](line-parser.md) | A library's parser or our own, and rows or columns in a batch? |
 | [packed-ids](packed-ids.md) | How few bytes can a scattered id take in the log? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
+| [beat](beat.md) | How do small requests become cheap, and how much may a router have in flight? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
 | [scheduler](scheduler.md) | How does a store share the time that live writes leave? |
 | [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |

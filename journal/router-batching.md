@@ -1,5 +1,7 @@
 # How a router batches, waits and refuses
 
+[The beat and credit](beat.md) have since replaced the window, the pacer and the short beat of this entry.
+
 A router must turn any mix of requests into few, large calls, add no delay when idle, answer within 4 s whatever a group does, and
 keep its goodput under overload. Each group has a **lane**: a queue, and the rules below. Figures marked *simulated* come from the real
 router on a fake clock, with groups that only take time (`go test ./internal/role/router -v`).
