@@ -46,19 +46,18 @@ type layout struct {
 func (l *layout) set(starts []uint16) {
 	l.pieces = len(starts) - 1
 	rows := int(starts[l.pieces] - starts[0])
-	places, steps := resized(l.places, rows), resized(l.steps, rows)
-	for row := range steps {
-		steps[row] = -1
+	// A piece gets four rows whatever its length, and the next overwrites what is too much.
+	places, steps := resized(l.places, rows+3), resized(l.steps, rows+3)
+	row, next := 0, uint16(l.pieces) // the place of the next step
+	for piece := range l.pieces {
+		length := int(starts[piece+1] - starts[piece])
+		*(*[4]uint16)(places[row:]), *(*[4]int8)(steps[row:]) = [4]uint16{uint16(piece), next, next + 1, next + 2}, [4]int8{0, -1, -1, -1}
+		for i := 4; i < length; i++ {
+			places[row+i], steps[row+i] = next+uint16(i-1), -1
+		}
+		row, next = row+length, next+uint16(length-1)
 	}
-	for _, start := range starts[:l.pieces] {
-		steps[start-starts[0]] = 0
-	}
-	piece := -1
-	for row, step := range steps {
-		piece += 1 + int(step)
-		places[row] = uint16(piece + (l.pieces+row-1-2*piece)&int(step))
-	}
-	l.places, l.steps = places, steps
+	l.places, l.steps = places[:rows], steps[:rows]
 }
 
 // scratch is the space for decoding, which any number of pages may share.
