@@ -129,7 +129,10 @@ func TestGreedyReadsEndNoProcessAndSpareOtherReaders(t *testing.T) {
 	}
 
 	t.Run("subqueries", func(t *testing.T) {
-		for _, expr := range []string{`max_over_time(load[3y:1ms])`, `max_over_time(load[1d:1ms])`, `max_over_time(quantile_over_time(0.5, load[2d:1s])[2d:1s])`} {
+		for _, expr := range []string{
+			`max_over_time(load[3y:1ms])`, `max_over_time(load[1d:1ms])`, `max_over_time(quantile_over_time(0.5, load[2d:1s])[2d:1s])`,
+			`count_values("a", vector(time()))[900s:1ms]`,
+		} {
 			allAtOnce(t, 10**greed, router+"/api/v1/query", "query="+url.QueryEscape(expr), "longer step")
 		}
 		allAtOnce(t, 10**greed, router+"/api/v1/query", fmt.Sprintf("time=%d&query=max_over_time(load[11d:1s])", now.Unix()+2), `"7"`)

@@ -122,7 +122,7 @@ var overTime = []string{
 func TestHotAnswersEqualPrometheusOwn(t *testing.T) {
 	requests := []Request{every(0, 0, 1234), every(47*time.Second, 13, 3600), every(7*time.Minute, 0, 3500), every(2*time.Minute, 907, 3500)}
 	compare(t, reports(0), querytest.Tiers{}, requests, append([]string{
-		`voltage`, `timestamp(load offset 1m)`, `{meter="é"}`, `{__name__=~"load|voltage",job=""}`, `sum(deriv(load[3m]))`,
+		`voltage`, `timestamp(load offset 1m)`, `count_values("t", temperature)`, `{meter="é"}`, `{__name__=~"load|voltage",job=""}`, `sum(deriv(load[3m]))`,
 		`voltage{meter=~"(a\\.b|007|north/A|north/a)"}`, `voltage{meter=~"north/[12]|s.*",meter!~".*2"}`, `voltage{meter=~"(?i)NORTH/a"}`,
 		`max_over_time(voltage[5m:17s])`, `sum_over_time((load offset 7s)[5m:70s] offset 11s)`, `last_over_time(load[90s])`,
 		`max_over_time(sum_over_time(load[9m:2m])[11m:3m] @ 2000)`, `sum_over_time((load @ 777)[3m:1m])`,
@@ -249,13 +249,17 @@ func TestAQueryThatWouldTakeTooMuchIsRefusedBeforeItRuns(t *testing.T) {
 	engine, _ := halfCold()
 	doubled := `label_replace(%s, "a", "` + strings.Repeat("$1", 100) + `", "a", "(.*)")`
 	for expr, want := range map[string]string{
-		`max_over_time(load[3y:1ms])`:                               "steps",
-		`max_over_time(max_over_time(vector(1)[1h:1ms])[1h:1h])`:    "steps",
-		`quantile_over_time(0.5, vector(1)[5d:1s])`:                 "million samples",
-		`sum(quantile_over_time(0.5, vector(1)[1h:10ms]))`:          "million samples",
-		strings.Repeat("(", 500_000) + "1":                          "names, numbers and signs",
-		`load{meter=~"` + strings.Repeat("[a-z]{999}", 2000) + `"}`: "patterns",
-		fmt.Sprintf(doubled, fmt.Sprintf(doubled, "load")):          "label",
+		`max_over_time(load[3y:1ms])`:                                                            "steps",
+		`max_over_time(max_over_time(vector(1)[1h:1ms])[1h:1h])`:                                 "steps",
+		`count_over_time(count_values("a", vector(time()))[1m:10ms])`:                            "times its steps",
+		`count_values("a", load)`:                                                                "times its steps",
+		`count_values("a", hour())  or count_values("a", minute() + day_of_month() + vector(1))`: "times its steps",
+		`load * on() group_left(__name__) topk(1, voltage)`:                                      "times its steps",
+		`quantile_over_time(0.5, vector(1)[5d:1s])`:                                              "million samples",
+		`sum(quantile_over_time(0.5, vector(1)[1h:10ms]))`:                                       "million samples",
+		strings.Repeat("(", 500_000) + "1":                                                       "names, numbers and signs",
+		`load{meter=~"` + strings.Repeat("[a-z]{999}", 2000) + `"}`:                              "patterns",
+		fmt.Sprintf(doubled, fmt.Sprintf(doubled, "load")):                                       "label",
 	} {
 		if got := outcome(t, engine, every(time.Second, 2000, 3600), expr); !strings.HasPrefix(got, "refused") || !strings.Contains(got, want) {
 			t.Errorf("%.60s: %.200s", expr, got)

@@ -40,7 +40,9 @@ const (
 
 var (
 	errTooManySamples = ExecutionError{fmt.Errorf("the query would load more than %d samples; choose fewer meters or a longer step", maxSamples)}
-	errTooMuchWork    = ExecutionError{fmt.Errorf(
+	errTooMuchRoom    = ExecutionError{fmt.Errorf("the query's series times its steps could pass %d, where count_values and a join that copies labels "+
+		"can make a series at every step; choose fewer meters or a longer step", maxRoom)}
+	errTooMuchWork = ExecutionError{fmt.Errorf(
 		"the query's windows would look at over %d million samples of one series, or %d million in all; choose a longer step, a shorter window or fewer meters",
 		maxSeriesWork/1_000_000, maxWork/1_000_000)}
 )
@@ -103,8 +105,8 @@ func workOfVisit(function string) int64 {
 
 // staticCost is what a query costs whatever its data.
 type staticCost struct {
-	subquerySteps, work, mostWork int64
-	labelBytes                    int
+	subquerySteps, work, mostWork, room int64
+	labelBytes                          int
 }
 
 // addSubquery reports whether the steps are within their limit.
@@ -122,6 +124,8 @@ func (c *staticCost) check() error {
 		return rpc.Errorf(rpc.Invalid, "the subqueries have more than %d steps; give them a longer step, as in [30d:5m]", maxSubquerySteps)
 	case c.labelBytes > maxLabelBytes:
 		return rpc.Errorf(rpc.Invalid, "label_replace and label_join could make a label of more than %d bytes", maxLabelBytes)
+	case c.room > maxRoom:
+		return errTooMuchRoom
 	case c.mostWork > maxSeriesWork || c.work > maxWork:
 		return errTooMuchWork
 	}
@@ -148,17 +152,20 @@ func longestLabel(node parser.Node) int {
 // budget counts what the series of one query will cost the engine.
 type budget struct {
 	staticCost
-	samples, room int64
+	samples int64
 }
 
 func (b *budget) addSeries(u *use) {
 	b.samples += seriesSamples + int64(max(0, b.labelBytes-usualLabelBytes))/16
-	b.room += min(u.steps, roomySteps)
+	b.room += u.roomOfSeries
 }
 
 func (b *budget) checkMemory() error {
-	if b.samples > maxSamples || b.room > maxRoom {
+	if b.samples > maxSamples {
 		return errTooManySamples
+	}
+	if b.room > maxRoom {
+		return errTooMuchRoom
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ type use struct {
 	inSubquery bool
 	// steps is how often the selector is evaluated, and workOfSample and workOfSeries what the engine spends on each.
 	steps, workOfSample, workOfSeries int64
+	// roomOfSeries is the room for samples that the engine may make because of each series.
+	roomOfSeries int64
 }
 
 // plan holds what can be told of a query before it reads anything.
@@ -48,6 +50,8 @@ type scope struct {
 	spoiler    parser.Node
 	// workOfSeries is what the subqueries above spend on each series of the node.
 	workOfSeries int64
+	// offspring is the room that the operations above may take for the series that they make of each one.
+	offspring int64
 	// pool is the aggregation over all series that lies directly above, if any.
 	pool parser.ItemType
 }
@@ -56,6 +60,12 @@ func (s scope) steps() int64 { return s.span/max(1, s.step) + 1 }
 
 // overlap returns how many of the scope's windows of that width hold one moment.
 func (s scope) overlap(window int64) int64 { return min(s.steps(), window/max(1, s.step)+1) }
+
+// breeding is the scope below an operation that may make a new series of each one at every step.
+func (s scope) breeding() scope {
+	s.offspring += s.steps() * min(s.steps(), roomySteps)
+	return s
+}
 
 func (s scope) spoiltBy(node parser.Node) scope {
 	s.spoiler = node
@@ -91,6 +101,7 @@ func (p *plan) visit(expr parser.Expr, s scope) {
 func (p *plan) note(selector *parser.VectorSelector, s scope, u use) {
 	u.selector, u.spoiler, u.inSubquery = selector, s.spoiler, s.inSubquery
 	u.steps, u.workOfSeries = s.steps(), s.workOfSeries+s.steps()*stepWork
+	u.roomOfSeries = min(u.steps, roomySteps) + s.offspring
 	p.uses[selector.LabelMatchers[0]] = &u
 }
 
@@ -102,6 +113,8 @@ func (p *plan) visitAggregate(node *parser.AggregateExpr, s scope) {
 	case parser.SUM, parser.AVG:
 	case parser.COUNT, parser.GROUP:
 		s.spoiler = nil
+	case parser.COUNT_VALUES:
+		s = s.spoiltBy(node).breeding()
 	default:
 		s.spoiler = node
 	}
@@ -113,6 +126,9 @@ func (p *plan) visitAggregate(node *parser.AggregateExpr, s scope) {
 
 // visitBinary lets means through an operation whose result is then the mean of the true results.
 func (p *plan) visitBinary(node *parser.BinaryExpr, s scope) {
+	if node.VectorMatching != nil && len(node.VectorMatching.Include) > 0 {
+		s = s.breeding()
+	}
 	left, right := s, s
 	switch node.Op {
 	case parser.ADD, parser.SUB, parser.LOR:
@@ -163,6 +179,10 @@ var keepsMeans = map[string]bool{
 var ignoresValues = map[string]bool{"absent": true, "absent_over_time": true, "present_over_time": true, "count_over_time": true}
 
 func (p *plan) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
+	if name := node.Func.Name; name == "vector" || name == "absent" || name == "absent_over_time" || len(node.Args) == 0 {
+		// These make a series out of nothing.
+		p.cost.room += s.offspring
+	}
 	switch name := node.Func.Name; {
 	case ignoresValues[name]:
 		s.spoiler = nil
