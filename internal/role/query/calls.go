@@ -14,8 +14,6 @@ import (
 const (
 	// pageTimeout leaves room for an election and a slow cold store.
 	pageTimeout = 8 * time.Second
-	// These bound the pause before a busy store is asked again.
-	minBusyPause, maxBusyPause = 20 * time.Millisecond, 400 * time.Millisecond
 	// abandonTimeout is how long a router tries to tell a store that a page is not wanted.
 	abandonTimeout = time.Second
 )
@@ -39,21 +37,52 @@ type openCall struct {
 // page asks again while the store has no place for another read. The wait is here since a store cannot bound
 // how many would wait there. A large answer waits its turn for as long as the query may take.
 func (c *calls) page(group timeline.GroupID, request []byte, query sched.Deadline) ([]byte, error) {
-	call, deadline := openCall{group, c.rt.Rand()}, sched.After(c.rt, min(pageTimeout, query.Left()))
-	for pause := minBusyPause; c.begin(call); pause = min(2*pause, maxBusyPause) {
-		if c.large.Load() {
-			deadline = sched.After(c.rt, min(pageTimeout, query.Left()))
+	call, l, patience := openCall{group, c.rt.Rand()}, lane{group, c.large.Load()}, query
+	if !l.large {
+		patience = sched.After(c.rt, min(pageTimeout, query.Left()))
+	}
+	for {
+		if err := c.awaitGap(l, patience); err != nil {
+			return nil, err
 		}
-		c.silences.called(group, c.rt.Elapsed())
-		reply, err := c.agent.CallGroup(group, rpc.KindQuery, deadline.Left(), appendEnvelope(nil, call.id, deadline.Left()), request)
+		if !c.begin(call) {
+			return nil, errAbandoned
+		}
+		sent, timeout := c.rt.Elapsed(), min(pageTimeout, patience.Left())
+		c.silences.called(group, sent)
+		reply, err := c.agent.CallGroup(group, rpc.KindQuery, timeout, appendEnvelope(nil, call.id, timeout), request)
 		c.silences.returned(group, rpc.CodeOf(err) != rpc.Unavailable)
 		c.end(call)
-		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() < 2*maxBusyPause {
+		if rpc.CodeOf(err) != rpc.Overloaded {
+			c.gaps.served(l)
 			return reply, err
 		}
-		sched.Sleep(c.rt, pause/2+time.Duration(c.rt.Rand()%uint64(pause/2)))
+		c.gaps.refused(l, sent, c.rt.Elapsed())
 	}
-	return nil, errAbandoned
+}
+
+// awaitGap waits, sending nothing, until the call may go.
+func (c *calls) awaitGap(l lane, patience sched.Deadline) error {
+	wait := c.gaps.try(l, c.rt.Elapsed())
+	if wait == 0 {
+		return nil
+	}
+	// A large answer is not given up half-way. Its memory bounds how many there are.
+	room := c.gaps.queue(l, 1) || l.large
+	defer c.gaps.queue(l, -1)
+	for ; wait > 0; wait = c.gaps.try(l, c.rt.Elapsed()) {
+		if !room || patience.Left() < wait+longestGap || c.hasEnded() {
+			return errFull
+		}
+		sched.Sleep(c.rt, wait+time.Duration(c.rt.Rand()%uint64(pollInterval)))
+	}
+	return nil
+}
+
+func (c *calls) hasEnded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.ended
 }
 
 func (c *calls) begin(call openCall) bool {

@@ -33,6 +33,7 @@ type Reader struct {
 	agent        Agent
 	small, large *sched.Semaphore // of memory
 	scheduler    *sched.Scheduler
+	gaps         gaps
 	silences     *silences
 	// These start as the constants, and tests lower them.
 	pageBytes, forkRows int
@@ -42,7 +43,7 @@ type Reader struct {
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
 		rt: rt, agent: agent, small: sched.NewSemaphore(rt, smallMemory), large: sched.NewSemaphore(rt, largeMemory), silences: newSilences(),
-		pageBytes: maxPageBytes, forkRows: forkRows,
+		gaps: gaps{lanes: map[lane]*gap{}}, pageBytes: maxPageBytes, forkRows: forkRows,
 	}
 }
 

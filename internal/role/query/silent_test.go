@@ -100,3 +100,42 @@ func TestAGroupThatIsBackIsReadWhileAnotherIsDead(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+// fullStore refuses every call until a time.
+type fullStore struct {
+	*querytest.Cluster
+	until   sched.Deadline
+	refused int
+}
+
+func (f *fullStore) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if f.until.Left() > 0 {
+		f.refused++
+		return nil, rpc.Errorf(rpc.Overloaded, "full")
+	}
+	return f.Cluster.CallGroup(group, kind, timeout, body...)
+}
+
+func TestAFullStoreGetsFewCallsHoweverManyQueriesWait(t *testing.T) {
+	cluster, _ := moved(t, somePoints)
+	err := sim.Run(1, func(w *sim.World) {
+		rt := w.NewMachine("router").Boot()
+		store := &fullStore{Cluster: cluster, until: sched.After(rt, 10*time.Second)}
+		reader, failedSince := query.NewReader(rt, store), 0
+		for i := range 7500 {
+			rt.Go(func() {
+				if readFrom(t, reader, begin) != nil && i > 6500 {
+					failedSince++
+				}
+			})
+			w.Sleep(2 * time.Millisecond)
+		}
+		w.Sleep(time.Minute)
+		if store.refused > 40 || failedSince > 0 {
+			t.Errorf("the store refused %d calls, and %d queries failed once it had had room for 3 s", store.refused, failedSince)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,81 @@
+package query
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+const (
+	// These bound the gap between a router's calls to a group that has no room. Below the least, calls are not spaced.
+	leastGap, firstGap, longestGap = time.Millisecond, 10 * time.Millisecond, 500 * time.Millisecond
+	// maxSpaced is how many calls may wait for one group's gaps. A further one fails at once.
+	maxSpaced = 256
+)
+
+// lane is the small or the large pages of one group, which a store admits apart.
+type lane struct {
+	group timeline.GroupID
+	large bool
+}
+
+// gaps spaces all of a router's calls to a store that refuses some, since on a full machine a refusal costs as much as a small page.
+// Each refusal doubles the gap, and each page shortens it by a quarter.
+type gaps struct {
+	mu    sync.Mutex
+	lanes map[lane]*gap
+}
+
+type gap struct {
+	length        time.Duration
+	next, widened time.Duration // when a call may go, and when the length last grew
+	waiting       int
+}
+
+// try returns 0 if a call may go now, and otherwise the least that it must wait.
+func (g *gaps) try(l lane, now time.Duration) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch s := g.lanes[l]; {
+	case s == nil || s.length == 0:
+		return 0
+	case now < s.next:
+		return s.next - now
+	default:
+		s.next = now + s.length
+		return 0
+	}
+}
+
+// queue counts calls that begin or cease to wait, and reports whether there is room for them. The lane must have had a refusal.
+func (g *gaps) queue(l lane, calls int) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.lanes[l].waiting += calls
+	return g.lanes[l].waiting <= maxSpaced
+}
+
+// refused notes the refusal of a call that was sent at a time. One that was sent before the gap last grew is no news.
+func (g *gaps) refused(l lane, sent, now time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.lanes[l] == nil {
+		g.lanes[l] = new(gap)
+	}
+	if s := g.lanes[l]; sent >= s.widened || s.length == 0 {
+		s.length = min(max(2*s.length, firstGap), longestGap)
+		s.next, s.widened = now+s.length, now
+	}
+}
+
+func (g *gaps) served(l lane) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := g.lanes[l]; s != nil {
+		s.length -= s.length / 4
+		if s.length < leastGap {
+			s.length = 0
+		}
+	}
+}
