@@ -174,6 +174,10 @@ func (c *Catalog) merge(e *Edit) error {
 	}
 	merged := e.Blocks[0]
 	least, most := pointsOf(c.Blocks[first:end])
+	if merged.From < c.Below && merged.Points > most {
+		// Some of its points went cold while it was being made.
+		return ErrOvertaken
+	}
 	if merged.Points < least || merged.Points > most {
 		return unaccounted(merged.Name, merged.Points, least)
 	}
