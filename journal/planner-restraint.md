@@ -34,7 +34,7 @@ store for 240 ms of every 300 from second 35 on.
 | Signal | Longest wait in each 10 s from second 40 on |
 |---|---|
 | The leader times its own entries (`f03ad9b`) | 241 to 248 ms, and 239 to 249 in a second run. Nothing was handed over: a write waits in the socket, where the leader cannot see it |
-| **Routers time their calls, and name the slow stores** | 13 to 38 ms, in one run |
+| **Routers time their calls, and name the slow stores** | 9 to 38 ms, over three runs. The first release stays at 242 to 275 |
 
 The routers' signal first had to be unbroken for 2.5 s. Slowness that came and went then took 10 s to show in the simulator, so three bad seconds close together now count.
 
