@@ -55,6 +55,13 @@ A copy's margin is a fifth of the store's data, not a part of its disk. A part o
 We thought of a longer repair delay for reboots. It would leave a dead store's groups short for longer, and dropping an unfinished copy costs nothing. The original then counts as a new member
 for fences, since no one needed its pledges while it was leaving.
 
+## On separate machines, the first version made things worse
+
+With 21 stores and 11 routers of one core each, it made 89 handovers and 18 schemes in the 9 minutes from the heatwave on, and waits reached 60 s. The first release had 1.2 s at that size.
+
+The model and the runs on one machine had hidden the cause. Packets and queries follow the leader, so where each store leads one group, a handover took the taker's machine from 50% to over 90%. The taker then looked slow, and
+leadership went back and forth every few seconds. The burst at a cluster's start set it off too. Standing still did not hold either: ranges moved, up to 411 at a time, while points were being refused.
+
 ## What is not known
 
 - A backlog that follows a fault outside the cluster, such as a collector's lost link, still looks like a heatwave. The pause between schemes bounds the cost.
