@@ -206,3 +206,29 @@ func BenchmarkBucket(b *testing.B) {
 		}
 	}
 }
+
+func TestACutReadIsRepeatedAndAProxys404IsNoMissingObject(t *testing.T) {
+	var reads atomic.Int64
+	b := coldStoreBehind(t, func(store http.Handler, w http.ResponseWriter, r *http.Request) {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/elsewhere"):
+			http.NotFound(w, r)
+		case r.Method == http.MethodGet && reads.Add(1) == 1:
+			answer := httptest.NewRecorder()
+			store.ServeHTTP(answer, r)
+			maps.Copy(w.Header(), answer.Header())
+			w.WriteHeader(answer.Code)
+			_, _ = w.Write(answer.Body.Bytes()[:2])
+		default:
+			store.ServeHTTP(w, r)
+		}
+	})
+	must(t, b.Put("a", strings.NewReader("content"), 7))
+	got := make([]byte, 7)
+	if err := b.ReadAt("a", got, 0); err != nil || string(got) != "content" {
+		t.Errorf("a read that was cut once gave %q and %v", got, err)
+	}
+	if err := b.ReadAt("elsewhere", got, 0); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("a proxy's 404 gave %v", err)
+	}
+}

@@ -34,7 +34,10 @@ const (
 	slowestRate = 1 << 20 // bytes a second
 )
 
-var errShort = fmt.Errorf("the object ends too soon: %w", io.ErrUnexpectedEOF)
+var (
+	errShort = fmt.Errorf("the object ends too soon: %w", io.ErrUnexpectedEOF)
+	errCut   = errors.New("the connection broke off")
+)
 
 // S3 is a bucket of a cold-store or of any service that speaks Amazon's S3 protocol.
 type S3 struct {
@@ -47,7 +50,8 @@ type S3 struct {
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
 // roots, or the system's authorities if that is nil. Credentials come from AWS_ACCESS_KEY_ID,
-// AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN and from nowhere else, and the region from AWS_REGION.
+// AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN and from nowhere else, and the region from the host's name or
+// else AWS_REGION.
 func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") || u.RawQuery != "" {
@@ -69,7 +73,7 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	core, err := minio.NewCore(u.Host, &minio.Options{
 		Creds:      credentials.NewEnvAWS(),
 		Secure:     u.Scheme == "https",
-		Region:     cmp.Or(os.Getenv("AWS_REGION"), s3utils.GetRegionFromURL(*u), "us-east-1"),
+		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
 		Transport:  newTransport(roots),
 	})
@@ -127,12 +131,16 @@ func (s *S3) Put(name string, data io.Reader, size int64) error {
 	return s.describe("put", name, err)
 }
 
-// ReadAt makes one range request.
+// ReadAt makes one range request. The library repeats one that gets no answer, but not one whose answer is cut.
 func (s *S3) ReadAt(name string, p []byte, off int64) error {
 	if len(p) == 0 {
 		return nil
 	}
-	return s.describe("read", name, s.readRange(name, p, off))
+	err := s.readRange(name, p, off)
+	for attempt := 1; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
+		err = s.readRange(name, p, off)
+	}
+	return s.describe("read", name, err)
 }
 
 func (s *S3) readRange(name string, p []byte, off int64) error {
@@ -156,7 +164,9 @@ func (s *S3) readRange(name string, p []byte, off int64) error {
 	if info.Size >= 0 && info.Size < int64(len(p)) {
 		return errShort
 	}
-	_, err = io.ReadFull(body, p)
+	if _, err = io.ReadFull(body, p); err != nil && ctx.Err() == nil {
+		return errCut
+	}
 	return err
 }
 
@@ -201,13 +211,16 @@ func (s *S3) describe(action, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	switch {
-	case minio.ToErrorResponse(err).Code == minio.NoSuchKey:
+	switch answer := minio.ToErrorResponse(err); {
+	case answer.Code == minio.NoSuchKey && answer.XMLName.Local == "":
+		// The library takes any 404 for a missing object, and callers would take that for damage.
+		err = errors.New("something other than the service answered 404, such as a proxy")
+	case answer.Code == minio.NoSuchKey:
 		err = ErrNotFound
 	case errors.Is(err, errShort):
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		// The HTTP client reports a broken connection so, and callers would take it for a damaged object.
-		err = errors.New("the connection broke off")
+		err = errCut
 	}
 	return fmt.Errorf("%s %s/%s/%s: %w", action, s.core.EndpointURL(), s.bucket, s.folder+name, err)
 }

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -22,6 +21,7 @@ type directory struct {
 	root *os.Root
 	// pruning is held alone to remove empty folders, and shared to put a file into one.
 	pruning sync.RWMutex
+	folders folderCache
 }
 
 // openDirectory discards the uploads that a crash cut short.
@@ -148,58 +148,4 @@ func (d *directory) remove(name string) error {
 		return err
 	}
 	return d.syncParents(name)
-}
-
-// A listing collects one page of a bucket's objects in the byte order of their keys.
-type listing struct {
-	bucket, prefix, after string
-	limit                 int
-	objects               []listedObject
-}
-
-// walk adds the objects under a folder, which is "" or ends in a slash. It enters only the folders
-// that can hold a key of the page.
-func (d *directory) walk(l *listing, folder string) error {
-	keys, err := d.sortedKeys(l.bucket, folder)
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		isFolder := strings.HasSuffix(key, "/")
-		inPrefix := strings.HasPrefix(key, l.prefix) || (isFolder && strings.HasPrefix(l.prefix, key))
-		onPage := key > l.after || (isFolder && strings.HasPrefix(l.after, key))
-		switch {
-		case len(l.objects) == l.limit:
-			return nil
-		case inPrefix && onPage && isFolder:
-			err = d.walk(l, key)
-		case inPrefix && onPage:
-			err = d.addObject(l, key)
-		}
-		if err != nil && !isMissing(err) {
-			return err
-		}
-	}
-	return nil
-}
-
-// sortedKeys gives each folder its slash before sorting, since "a.b" comes before "a/b".
-func (d *directory) sortedKeys(bucket, folder string) ([]string, error) {
-	entries, err := fs.ReadDir(d.root.FS(), path.Join(bucket, folder))
-	keys := make([]string, len(entries))
-	for i, entry := range entries {
-		if keys[i] = folder + entry.Name(); entry.IsDir() {
-			keys[i] += "/"
-		}
-	}
-	slices.Sort(keys)
-	return keys, err
-}
-
-func (d *directory) addObject(l *listing, key string) error {
-	info, err := d.root.Stat(path.Join(l.bucket, key))
-	if err == nil {
-		l.objects = append(l.objects, listedObject{Key: key, Size: info.Size(), LastModified: info.ModTime().UTC()})
-	}
-	return err
 }

@@ -204,6 +204,7 @@ func (s *Server) list(w http.ResponseWriter, query url.Values, bucket string) er
 	}
 	size = min(size, maxPageKeys)
 	page := listing{bucket: bucket, prefix: query.Get("prefix"), after: cmp.Or(resume, query.Get("start-after")), limit: size + 1}
+	page.continued = resume != ""
 	if err := s.dir.walk(&page, ""); err != nil {
 		return err
 	}
