@@ -56,7 +56,7 @@ and refuses those that have waited a second. Single runs, with senders of 100 an
 | Four senders repeat 32 MiB of newlines in gzip | No large write stored | None refused; p99 83 ms |
 | 1,100 uploads stall at three quarters | 4 of 16 large writes refused | None refused; p99 197 ms |
 | 1,100 idle connections to every port, with 1,024 open files | No write stored | None refused; p99 57 ms |
-| 1,000 connections send 5,000 points without pause to one core | 44 requests a second stored, in the first seconds | 580 to 790, a little later in the run |
+| 1,000 connections send 5,000 points without pause to one core | 505 and 657 requests a second stored | 719 and 615 |
 
 - I began with fair queueing by virtual time. Its test showed a small write waiting for every flooder whose turn had the same number. Use that halves each second is simpler, and has no such tie.
 - At first a round read all that was ready, and 1,000 large bodies kept small writes waiting. A reader now takes 1 MiB of large bodies in a round.
