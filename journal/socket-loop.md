@@ -32,10 +32,13 @@ for a request, parsing and sending included, in three alternating runs of 2 to 3
 | A lone writer's median wait, ms | 2.5, 2.6, 3.2 | 2.9, 2.7, 2.8 | 2.3, 2.5, 2.7 |
 | Requests a second of 16 senders that wait for each answer | 1,676, 1,677, 1,674 | 2,750, 2,868, 2,574 | 4,236, 4,479, 3,976 |
 
-With one point a request the whole cluster went from 10 to 12 thousand a CPU-second to 21 to 24 thousand. With 6,000 connections and 6,000 requests a second, a request took 55 µs, against 118.
-Three routers held 40,200 connections, at 22 to 26 kB of resident memory each. Both are single runs.
+With one point a request the whole cluster went from 10 to 12 thousand a CPU-second to 21 to 24 thousand, and at 25,000 requests a second it reached 36 and 32 thousand.
+With 6,000 connections and 6,000 requests a second, a request took 55 µs, against 118.
+Three routers held 40,200 connections, at 22 to 26 kB of resident memory each. Both are single runs, and that generator checks only the answers' status.
+`wattshed bench --meters 3000000 --secure --duration 25s --warmup 5s --heat-for 0s --queries 10 --audit-share 0.1`, on three cores, gave 251,000 points a CPU-second against 123,000 for `af08deb`,
+once each and with clean audits. That gain includes the beat and the stores' changes.
 
-The aims were 30 µs and 30 thousand. In a profile of the first row, a third is parsing, placing and coding, a fifth is the one `send` of the answer, and an eighth is Go's scheduler.
+The aim was 30 µs for 100 points. In a profile of the first row, a third is parsing, placing and coding, a fifth is the one `send` of the answer, and an eighth is Go's scheduler.
 The loop's reading is a seventh. With one point a request, the two system calls are three fifths.
 
 | Tried, µs for 100 points | Three runs | |
@@ -62,7 +65,8 @@ and refuses those that have waited a second. Single runs, with senders of 100 an
 - At first a round read all that was ready, and 1,000 large bodies kept small writes waiting. A reader now takes 1 MiB of large bodies in a round.
 - Memory is taken from the upload that has gone longest without progress, and not from the oldest. On a full link the oldest is the nearest to its end.
 
-A sender is a connection, since addresses mean nothing behind a load balancer. So a flood over thousands of connections, each as modest as a collector, cannot be told from collectors.
+A sender is a connection, since addresses mean nothing behind a load balancer. So a flood over thousands of connections, each as modest as a collector, cannot be told from collectors:
+beside 1,500 that sent 5,000 points without pause, a sender of the same batches every 3 s had 2 of 13 refused.
 And when the stores are what is full, a modest sender is not refused but still waited 220 to 560 ms, behind the points that were already on their way.
 
 ## Ending connections

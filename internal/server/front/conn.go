@@ -80,7 +80,7 @@ func (c *conn) read(r *reader, events uint32, now time.Duration) {
 		}
 	}
 	if c.state == receiving && !c.revisit {
-		c.receive(r)
+		c.receive(r, now)
 	}
 }
 
@@ -107,7 +107,7 @@ func (c *conn) begin(text []byte, now time.Duration) {
 }
 
 // receive reads on in a body, and hands the write to the reader once it is whole.
-func (c *conn) receive(r *reader) {
+func (c *conn) receive(r *reader, now time.Duration) {
 	for read := 0; ; {
 		switch c.framing() {
 		case whole:
@@ -122,6 +122,7 @@ func (c *conn) receive(r *reader) {
 		large := c.length > intake.SmallBytes
 		if large && r.bulk >= roundBytes {
 			r.streaming = true
+			c.upload.Excuse(now)
 			r.putOff(c)
 			return
 		}

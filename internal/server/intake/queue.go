@@ -207,7 +207,8 @@ func (q *Queue) work(which int) {
 		cost = w.cost + requestCost
 		q.serve(which, w)
 		// The answers of the stores must not wait for a worker that always has more to do.
-		if unbroken += cost; unbroken > usualBody/2 {
+		unbroken += cost
+		if unbroken > usualBody/2 {
 			unbroken = 0
 			runtime.Gosched()
 		}

@@ -101,6 +101,7 @@ type Upload struct {
 	revoke  func()
 	grant   *grant // nil until it has to wait for more bytes, or needs more than a small buffer
 	granted bool
+	excused time.Duration
 	mark    int // the length at its last progress
 }
 
@@ -151,6 +152,14 @@ func (u *Upload) Filled(n int) {
 	u.Bytes = u.Bytes[:len(u.Bytes)+n]
 	if u.grant != nil && len(u.Bytes)-u.mark >= cap(u.Bytes)/trustFactor {
 		u.mark = len(u.Bytes)
+		u.memory.moved(u.grant)
+	}
+}
+
+// Excuse says that the reader, and not the sender, is what holds the upload up.
+func (u *Upload) Excuse(now time.Duration) {
+	if u.grant != nil && now-u.excused > stallAfter/4 {
+		u.excused = now
 		u.memory.moved(u.grant)
 	}
 }
