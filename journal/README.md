@@ -21,6 +21,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | Entry | Question |
 |---|---|
 | [line-parser](line-parser.md) | A library's parser or our own, and rows or columns in a batch? |
+| [series-settings](series-settings.md) | When is a refusal of a tag final, and who names the first measurement? |
+| [socket-loop](socket-loop.md) | How does a router read thousands of small writes cheaply, and share itself among their senders? |
 | [packed-ids](packed-ids.md) | How few bytes can a scattered id take in the log? |
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [beat](beat.md) | How do small requests become cheap, and how much may a router have in flight? |
