@@ -207,7 +207,10 @@ func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, needle
 		}
 		took := r.host.Runtime.Elapsed() - started
 		if err == nil {
-			job := scheduler.Begin(sched.CatchUp, due.Left()+time.Duration(offset/leastCopyRate)*time.Second)
+			var job *sched.Job
+			if len(chunk) == chunkBytes { // a checkpoint's many small files cost less than waiting for each would
+				job = scheduler.Begin(sched.CatchUp, due.Left()+time.Duration(offset/leastCopyRate)*time.Second)
+			}
 			started = r.host.Runtime.Elapsed()
 			_, err = w.Write(chunk)
 			job.End()
