@@ -42,7 +42,8 @@ A gap begins at the floor where the histories part, up to a late window before t
 ## No operator where there is nothing to decide
 
 An operator is needed to say that a missing member will not return. If every member is there with a copy, waiting gains nothing, and rebuilding deletes nothing.
-So control does it after 3 s. Serving again took about 7 s from the restart, with control's own group rebuilt first.
+So control does it after 3 s. Three stores that also ran control took 25 M points, and then each had one block of its 280 MiB of log zeroed. In that one run, all the points were served
+14.4 s after the restart, and called complete after 15.5 s. Restoring reads the whole log twice for each group, which took 0.5 s a group.
 
 ## Salvage
 

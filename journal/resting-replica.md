@@ -57,6 +57,14 @@ leaving the spares alone cut the worst p99 at a kill from 2.6 to 5.2 s (four tri
 It also bought nothing. With one of three dead, the next death ends the majority whoever is current. So a silent member counts toward the majority that applies. A spare stands in only when
 living members have left the group uncovered for a minute. The price is that a member which returns has no cover: it copies the leader's last checkpoint, and replays the rest under the scheduler.
 
+Three stores and a router on one core, at 670,000 points/s with one store away for 12 s, gave these in three pairs of runs side by side. The pairs shared a disk and a generator's core,
+and the first was slow on both sides, so only the processor time is firm.
+
+| The spare | CPU-seconds | Worst p99 of 10 s, ms | The store was ready after |
+|---|---|---|---|
+| Roused after 2 s | 39.2, 40.4, 38.9 | 4,543; 8,475; 725 | 1.9 s, not by the end, 0.9 s |
+| **Left alone** | 36.6, 37.4, 35.7 | 4,708; 1,210; 141 | Not by the end, 11.9 s, 8.9 s |
+
 "Current" had meant within 256 entries, which is 10 s of writes that come once a beat. It now also means within 2 s. A replica asks for the lead only after 15 ticks in which it has applied all that
 was committed a tick before, and while no other replica of its node replays.
 
