@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -158,14 +157,7 @@ func newInitCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		api, err := conn.open(client.Config{RetryFor: -1})
-		if err != nil {
-			return err
-		}
-		defer api.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		if err := formCluster(ctx, api, request, cmd.ErrOrStderr()); err != nil {
+		if err := formCluster(cmd, conn, request, *timeout); err != nil {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "The cluster is formed.")
@@ -175,7 +167,14 @@ func newInitCommand() *cobra.Command {
 }
 
 // formCluster repeats the request while the nodes come up, and says what it waits for.
-func formCluster(ctx context.Context, api *client.Client, request cluster.InitRequest, progress io.Writer) error {
+func formCluster(cmd *cobra.Command, conn *connection, request cluster.InitRequest, timeout time.Duration) error {
+	api, err := conn.open(client.Config{RetryFor: -1})
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+	defer cancel()
 	waiting := "no answer"
 	for {
 		err := api.Call(ctx, http.MethodPost, "/v1/init", request, nil)
@@ -188,7 +187,7 @@ func formCluster(ctx context.Context, api *client.Client, request cluster.InitRe
 			return fmt.Errorf("gave up on forming the cluster: %s", waiting)
 		case err.Error() != waiting:
 			waiting = err.Error()
-			fmt.Fprintln(progress, "Not yet:", waiting)
+			fmt.Fprintln(cmd.ErrOrStderr(), "Not yet:", waiting)
 		}
 		time.Sleep(initPause)
 	}

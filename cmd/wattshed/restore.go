@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"math"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -58,14 +56,7 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		api, err := conn.open(client.Config{RetryFor: -1})
-		if err != nil {
-			return err
-		}
-		defer api.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
-		defer cancel()
-		if err := formCluster(ctx, api, request, cmd.ErrOrStderr()); err != nil {
+		if err := formCluster(cmd, conn, request, *timeout); err != nil {
 			return err
 		}
 		describeRestored(cmd.OutOrStdout(), plan)
