@@ -281,3 +281,28 @@ func TestAHeldSplitStillLetsAHeatwaveBeSpread(t *testing.T) {
 		t.Fatal("the cut is gone")
 	}
 }
+
+func TestALeadershipReturnsToAStoreWhoseDiskIsMostlyUsed(t *testing.T) {
+	f := steadyFarm(t, 12, 0.55)
+	slow := f.machines["s0004"]
+	slow.taken, slow.speed = slow.disk*92/100, slow.speed/2
+	f.until(time.Minute, "it hands over", func() bool { return f.census().leads["s0004"] == 0 })
+	slow.speed *= 2
+	f.until(10*time.Minute, "its leadership returns", func() bool { return f.census().leads["s0004"] == 1 })
+}
+
+// On one-core machines a second leadership takes a store from 55% to 90%.
+func TestLeadershipsDoNotGoRoundWhereLeadingIsDear(t *testing.T) {
+	f := steadyFarm(t, 12, 0.35)
+	f.leading = 4.5
+	f.run(30 * time.Second)
+	for _, name := range []string{"s0001", "s0004", "s0007", "s0010"} {
+		f.machines[name].speed *= 0.75
+		f.run(40 * time.Second)
+	}
+	for name, leads := range f.census().leads {
+		if leads > 1 {
+			t.Errorf("%s leads %d groups, and is asked for %.0f%% of its CPU", name, leads, 100*f.machines[name].work)
+		}
+	}
+}

@@ -4,45 +4,94 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // maxLeaderChains bounds the chains of handovers that one call starts.
 const maxLeaderChains = 64
 
-// relieve has a store that is short of CPU hand over one leadership, and one that lags all of them. Each goes to the
-// member that stands by. That member applies the log already, and the store becomes the group's spare, which does not.
+// What one more leadership adds to a store's CPU, as a part of what it uses for each group that it leads, is learned from the
+// last handover. Routers' packets and queries follow the leader, so it is about 0.65 on one-core machines and far less on large ones.
+const leastLeadershipCost, mostLeadershipCost = 0.2, 1.0
+
+// A handover is remembered until its effect on the heir shows.
+type handover struct {
+	heir *strain // nil for none
+	at   time.Duration
+	cpu  float64 // the heir's, before
+	led  int     // likewise, and at least 1
+}
+
+// learnLeadershipCost judges the last handover, once it has had its time.
+func (p *Planner) learnLeadershipCost() {
+	if last := p.handover; last.heir != nil && p.now-last.at >= effectTime {
+		p.leadershipCost, p.handover = (last.heir.busy()/max(last.cpu, 0.01)-1)*float64(last.led), handover{}
+	}
+}
+
+// relieve has a store that is short of CPU hand over one leadership, and one that lags all of them.
 func (r *roster) relieve() {
 	now := r.planner.now
+	r.planner.learnLeadershipCost()
 	for _, h := range r.ready {
 		lagging := h.state.lagging
-		if !lagging && !h.state.choked.lasted(handOverAfter) || !h.state.rested(now) {
+		if !h.state.overworked() || !h.state.rested(now) {
 			continue
 		}
-		given := slices.DeleteFunc(slices.Clone(h.teams), func(t *team) bool { return !r.mayRelieve(t, h) })
-		slices.SortStableFunc(given, func(a, b *team) int { return cmp.Compare(a.after(h).state.cpu, b.after(h).state.cpu) })
-		reason := fmt.Sprintf("store %s answers slowly", h.Name)
-		if !lagging {
-			given, reason = given[:min(1, len(given))], fmt.Sprintf("store %s is short of CPU", h.Name)
+		reason := fmt.Sprintf("store %s is short of CPU", h.Name)
+		if lagging {
+			reason = fmt.Sprintf("store %s answers slowly", h.Name)
 		}
-		for _, t := range given {
-			heir := t.after(h)
+		for t, heir := r.bestHeir(h); t != nil; t, heir = r.bestHeir(h) {
+			// A store that only gives up what it had too much of may be given it again.
+			if r.acting(h) <= r.acting(heir)+1 || lagging {
+				h.state.yield(now)
+			}
+			if r.planner.handover.heir == nil {
+				r.planner.handover = handover{&heir.state.strain, now, heir.state.busy(), max(1, r.acting(heir))}
+			}
 			t.lead(heir, reason)
-			h.state.yield(now)
-			heir.state.relieved = now
+			h.state.relieved, heir.state.relieved, heir.state.yielded = now, now, max(0, heir.state.yielded-1)
+			if !lagging {
+				break
+			}
 		}
 	}
 }
 
-// mayRelieve reports whether the other members of a group that h leads have the room to let it rest.
-func (r *roster) mayRelieve(t *team, h *host) bool {
-	if t.leader != h || t.record == nil || t.change.Reason != "" || len(t.members) < 2 || !r.steady(t) {
-		return false
+// bestHeir returns the group that h does best to hand over, and to whom, or nil.
+func (r *roster) bestHeir(h *host) (best *team, heir *host) {
+	for _, t := range h.teams {
+		if t.leader != h || t.record == nil || t.change.Reason != "" || !r.steady(t) {
+			continue
+		}
+		for _, m := range t.members {
+			if m != h && r.mayInherit(t, h, m) && (best == nil || r.cpuAsHeir(m) < r.cpuAsHeir(heir)) {
+				best, heir = t, m
+			}
+		}
 	}
-	heir, copies := t.after(h), r.planner.groups[t.record.ID].copies
-	roomless := func(m *host) bool { return m != h && (m.state.cpu > cpuTight || r.planner.tight(m.Name)) }
+	return best, heir
+}
+
+// mayInherit reports whether a member can lead t in place of h. The one that stands by applies the log already, and h then
+// becomes the group's spare, which does not. Any other member, or one that has had to yield, only evens out the leaderships.
+func (r *roster) mayInherit(t *team, h, heir *host) bool {
+	state, evens := heir.state, r.acting(heir)+1 < r.acting(h)
+	ready := heir.canLead() && !state.lagging && state.rested(r.planner.now) && r.planner.groups[t.record.ID].copies[heir.Name].caughtUp
+	if evens {
+		return ready && r.cpuAsHeir(heir) < h.state.cpu
+	}
+	roomless := func(m *host) bool { return m != h && (m.state.busy() > cpuTight || r.planner.tight(m.Name)) }
 	// An heir that is no idler would only be where h is now.
-	swap := r.acting(heir)+1 == r.acting(h) && heir.state.cpu > cpuHigh/2
-	return heir.canLead() && heir.state.yielded == 0 && heir.state.rested(r.planner.now) && copies[heir.Name].caughtUp && !swap && !slices.ContainsFunc(t.members, roomless)
+	swap := r.acting(heir)+1 == r.acting(h) && state.cpu > cpuHigh/2
+	return ready && heir == t.after(h) && state.yielded == 0 && !swap && r.cpuAsHeir(heir) < cpuFull && !slices.ContainsFunc(t.members, roomless)
+}
+
+// cpuAsHeir returns how busy a store would be if it led one group more.
+func (r *roster) cpuAsHeir(h *host) float64 {
+	cost := min(max(r.planner.leadershipCost, leastLeadershipCost), mostLeadershipCost)
+	return h.state.busy() * (1 + cost/float64(max(1, r.acting(h))))
 }
 
 // after returns the member that follows h.

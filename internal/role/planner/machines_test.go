@@ -23,6 +23,7 @@ const (
 type machine struct {
 	speed    float64 // the points a second that it could apply as a standby
 	disk     int64
+	taken    int64   // of the disk, by other things
 	work     float64 // what it was asked for in the last second, as a part of its speed
 	returned time.Duration
 }
@@ -36,6 +37,7 @@ type farm struct {
 	copied   map[uint64]int64 // by replica, for those still being copied
 	backlog  map[timeline.GroupID]float64
 	lines    cluster.Lines
+	leading  float64                      // what a point costs its leader
 	arrivals map[timeline.GroupID]float64 // how many times the fresh load reached the leader in the last second
 }
 
@@ -43,7 +45,7 @@ type farm struct {
 func newFarm(w *world, partitions int, busy float64) *farm {
 	f := &farm{
 		world: w.form(partitions), machines: map[string]*machine{}, bytes: map[timeline.GroupID]int64{}, copied: map[uint64]int64{},
-		backlog: map[timeline.GroupID]float64{}, arrivals: map[timeline.GroupID]float64{}, lines: cluster.Lines{Stored: 1},
+		backlog: map[timeline.GroupID]float64{}, arrivals: map[timeline.GroupID]float64{}, lines: cluster.Lines{Stored: 1}, leading: leaderCost,
 	}
 	stores, _ := w.loads()
 	for name := range stores {
@@ -103,7 +105,7 @@ func (f *farm) second() {
 	}
 	for i := range groups {
 		for place, m := range f.serving(&groups[i]) {
-			f.machines[m.Node].work += cost[groups[i].ID] * [...]float64{leaderCost, 1, spareCost}[min(place, 2)] / f.machines[m.Node].speed
+			f.machines[m.Node].work += cost[groups[i].ID] * [...]float64{f.leading, 1, spareCost}[min(place, 2)] / f.machines[m.Node].speed
 		}
 	}
 	for i := range groups {
@@ -148,7 +150,7 @@ func (f *farm) copying(g *cluster.Group) bool {
 
 func (f *farm) describe(n *cluster.Node) *cluster.Report {
 	m := f.machines[n.Name]
-	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work), DiskTotal: m.disk, DiskFree: m.disk}}
+	report := &cluster.Report{Identity: n.Identity, Usage: cluster.Usage{CPU: min(1, m.work), DiskTotal: m.disk, DiskFree: m.disk - m.taken}}
 	if f.catchingUp(n.Name) {
 		report.Usage.Background, report.Usage.CPU = 1-report.Usage.CPU, 1
 	}

@@ -20,13 +20,15 @@ type Planner struct {
 	surveyed time.Duration
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
-	outageUntil time.Duration
-	patience    time.Duration     // how long a node may be away before it is replaced
-	blamed      map[string]*blame // by address
-	weather     weather
-	problems    []cluster.Problem                // of the last call to Groups
-	meanCPU     float64                          // of the stores that are up
-	peaks       map[timeline.PartitionID]float64 // the highest steady rate of each current partition
+	outageUntil    time.Duration
+	patience       time.Duration     // how long a node may be away before it is replaced
+	blamed         map[string]*blame // by address
+	weather        weather
+	problems       []cluster.Problem // of the last call to Groups
+	meanCPU        float64           // of the stores that are up
+	handover       handover
+	leadershipCost float64
+	peaks          map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
 type nodeState struct {

@@ -23,6 +23,8 @@ const (
 	cpuMargin = 0.20
 	// A store above cpuTight, and cpuMargin/2 above the mean, is given nothing more.
 	cpuTight = 0.70
+	// No store is given a leadership that would take it above cpuFull.
+	cpuFull = 0.95
 	// cpuMemory is about how long a node's CPU is averaged over.
 	cpuMemory = 8 * time.Second
 
@@ -30,6 +32,7 @@ const (
 	// stall of a second makes two.
 	lagStrikes, blameFor = 3, 3500 * time.Millisecond
 	// handOverAfter is how long a store must have been short of CPU in every report before it gives up a leadership.
+	// Its average must be over cpuTight too, which a burst from an easy load does not bring about.
 	handOverAfter = 2 * time.Second
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
@@ -46,10 +49,11 @@ const (
 // strain is what a node is short of, and what it has been spared for that.
 type strain struct {
 	cpu     float64 // a moving average
+	cpuNow  float64 // in its last report
 	choked  spell   // how long every report has shown it short of CPU
 	lagging bool
-	pressed spell // how long it has been short of something on average
-	atEase  spell
+	pressed spell   // how long it has been short of something on average
+	atEase  spell   // how long it has had CPU to spare
 	share   float64 // its load at the last survey, as a part of an equal share
 	short   string  // the resource that it was last short of
 
@@ -65,6 +69,7 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 		s.cpu = cpu
 	}
 	s.cpu += (cpu - s.cpu) * elapsed / cpuMemory.Seconds()
+	s.cpuNow = cpu
 	tooBusy := max(cpuHigh, meanCPU+cpuMargin)
 	s.choked.note(now, cpu > tooBusy)
 
@@ -82,21 +87,29 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 	if short != "" {
 		s.short = short
 	}
-	s.atEase.note(now, !s.lagging && s.cpu < cpuLow && memory < memoryLow && disk < diskLow)
-	if s.atEase.on {
-		s.ease(now, elapsed)
+	s.atEase.note(now, !s.lagging && s.cpu < cpuLow)
+	if s.atEase.on && memory < memoryLow && disk < diskLow {
+		s.shed = max(0, s.shed-easePerSecond*elapsed)
 	}
+	s.regain(now)
 }
 
-// ease gives back the share first, and then the leaderships.
-func (s *strain) ease(now time.Duration, seconds float64) {
-	s.shed = max(0, s.shed-easePerSecond*seconds)
+// regain gives back the leaderships, once a share that was cut for want of CPU is whole again.
+func (s *strain) regain(now time.Duration) {
 	switch {
-	case s.yielded > 0 && s.shed == 0 && s.atEase.lasted(s.returnWait):
+	case s.yielded > 0 && (s.shed == 0 || s.short != "CPU") && s.atEase.lasted(s.returnWait):
 		s.yielded, s.atEase.first = s.yielded-1, now
 	case s.yielded == 0 && s.atEase.lasted(lastReturn):
 		s.returnWait = 0
 	}
+}
+
+// busy returns the CPU of a store that may be given work. A rise counts at once, and a fall only on average.
+func (s *strain) busy() float64 { return max(s.cpu, s.cpuNow) }
+
+// overworked reports whether the store should lead less.
+func (s *strain) overworked() bool {
+	return s.lagging || s.choked.lasted(handOverAfter) && s.cpu > cpuTight
 }
 
 // rested reports whether the last relief has had its time.
