@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -92,6 +94,38 @@ func TestALongListOfMetersIsAskedForInParts(t *testing.T) {
 		sum, _ := whole(t)(reader.Aggregate(t.Context(), q, query.Grouping{}))
 		if err := accountFor(rows, points); err != nil || int(sum[0].count) != len(points) {
 			t.Errorf("%d points were counted: %v", sum[0].count, err)
+		}
+	}
+}
+
+// spied is a source that shows the selector of its hot scans.
+type spied struct {
+	barren
+	seen []point.Selector
+}
+
+func (s *spied) Hot(sel point.Selector) point.Cursor[point.Series] {
+	s.seen = append(s.seen, sel)
+	return querytest.Block(nil, 3).Scan(sel)
+}
+
+func TestAGroupIsNotReadForTheTimeThatAMeterWasAway(t *testing.T) {
+	move := func(id timeline.PartitionID, at int64, to timeline.GroupID) timeline.Scheme {
+		return timeline.Scheme{Version: timeline.Version(id), Effective: at, Ends: []timeline.PartitionID{id - 1}, Begins: []timeline.Partition{{ID: id, Group: to}}}
+	}
+	line := must(new(timeline.Timeline).Append(
+		timeline.Scheme{Version: 1, Begins: []timeline.Partition{{ID: 1, Group: 1}}}, move(2, begin+bucket+second, 2), move(3, end-bucket, 1)))
+	c := querytest.New(querytest.Settings(time.Duration(bucket)), line, nil)
+	var one sync.Mutex
+	source := &spied{barren: barren{settings: &c.Current.Settings}}
+	whole(t)(query.NewReader(sched.Real{}, tapped{c, func(message []byte) ([]byte, error) {
+		one.Lock()
+		defer one.Unlock()
+		return querytest.Serve(c.Stores, source, message)
+	}}).Readings(t.Context(), everything))
+	for from, want := range map[int64]int{begin: 1, begin + bucket: 2, begin + 2*bucket: 1, end - bucket: 1} {
+		if got := len(slices.DeleteFunc(slices.Clone(source.seen), func(s point.Selector) bool { return !s.Overlaps(from, from+bucket) })); got != want {
+			t.Errorf("%d groups read the bucket from %d, want %d", got, from, want)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -43,14 +44,16 @@ func isFormula(cell []byte) bool {
 	return len(cell) > 0 && strings.IndexByte("=+-@\t\r", cell[0]) >= 0 && !signedNumber.Match(cell)
 }
 
+// Spreadsheets in many locales split cells at a semicolon or a tab.
+var needsQuotes = [256]bool{'"': true, ',': true, ';': true, '\t': true, '\r': true, '\n': true}
+
 func doubleQuotes(text []byte) []byte { return bytes.ReplaceAll(text, []byte(`"`), []byte(`""`)) }
 
 func (c *csvFormat) appendID(dst, id []byte) []byte {
 	if !c.form.exactIDs && isFormula(id) {
 		id = append(append([]byte(`="`), doubleQuotes(id)...), '"')
 	}
-	// Spreadsheets in many locales split cells at a semicolon or a tab.
-	if !bytes.ContainsAny(id, "\",;\t\r\n") {
+	if !slices.ContainsFunc(id, func(c byte) bool { return needsQuotes[c] }) {
 		return append(dst, id...)
 	}
 	return append(append(append(dst, '"'), doubleQuotes(id)...), '"')

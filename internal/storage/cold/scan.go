@@ -21,7 +21,7 @@ func newScan[T block.Piece](t *Tier, c *catalog.Catalog, sel point.Selector) *sc
 	sel.From = max(sel.From, c.RetainedFrom)
 	var touched []segment
 	for _, s := range c.Segments {
-		if max(s.From, sel.From) < min(s.To, sel.To) && sel.Touches(s.Keys()) {
+		if sel.Overlaps(s.From, s.To) && sel.Touches(s.Keys()) {
 			touched = append(touched, s)
 		}
 	}
