@@ -47,6 +47,8 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [shared-bucket](shared-bucket.md) | What may a cluster delete from a bucket that may be old, full, or shared with a copy of itself? |
 | [cold-tier](cold-tier.md) | How does data go cold exactly once while leaders change? |
 | [queries](queries.md) | How does a query return each point once while groups change under it? |
+| [fleet-sums](fleet-sums.md) | How do a fleet's sum, its latest readings and a seal get cheaper? |
+| [greedy-reads](greedy-reads.md) | What may a read take, and what does PromQL say of summaries? |
 | [small-memory](small-memory.md) | What does a query cost when memory cannot cache the window, and do fewer runs pay? |
 
 ## Measuring and checking
