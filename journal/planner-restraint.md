@@ -16,7 +16,7 @@ never reaches its leader, and comes again later. The costs are guesses. With nin
 | 1 | 4.26% | 0.13% | 3 |
 | 2 | 1.52% | 0.01% | 0 |
 
-With seed 2, handing over leadership was enough.
+With seed 2, handing over leadership was enough. These are the first version's figures, which real machines [did not bear out](#on-separate-machines-the-first-version-made-things-worse).
 
 ## Offered load
 
@@ -61,6 +61,15 @@ With 21 stores and 11 routers of one core each, it made 89 handovers and 18 sche
 
 The model and the runs on one machine had hidden the cause. Packets and queries follow the leader, so where each store leads one group, a handover took the taker's machine from 50% to over 90%. The taker then looked slow, and
 leadership went back and forth every few seconds. The burst at a cluster's start set it off too. Standing still did not hold either: ranges moved, up to 411 at a time, while points were being refused.
+
+A second run, on 15 stores and 9 routers, showed a second fault. Three handovers in its first 20 s were never undone, since a leadership returned only to a store whose disk was under 90% used, and
+those machines' disks were mostly other people's. The three stores that led two groups each reached 97 to 100% at the peak, beside three that led none at 40%.
+
+| Cure | In the model, refused on seeds 0, 1 and 2 | Outcome |
+|---|---|---|
+| None | 0.14, 0.13, 0.01% | The faults above |
+| A fixed cost of 65% for a leadership, and 8 s of evidence | Seed 2: 2.20%, which is worse than doing nothing | A store at half speed kept its leadership. Dropped |
+| **The cost is learned from the last handover, and is at least 20%. The average must be high too, and an overworked heir may give a group back** | 0.14, 1.13, 1.19% | Kept: it is worse in the model, whose costs are guesses, and errs towards doing nothing |
 
 ## What is not known
 

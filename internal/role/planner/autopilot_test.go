@@ -297,6 +297,22 @@ func TestANewStoreEvensOutWhereverItsNameSorts(t *testing.T) {
 	}
 }
 
+func TestBurstsAndACoreThatIsNearlyFullMoveNoRange(t *testing.T) {
+	w := newWorld(t, 1, 10).addCollectors(100, false).form(40)
+	for _, node := range w.view.Nodes {
+		w.usage[node.Name] = cluster.Usage{CPU: 0.4}
+	}
+	w.run(40 * time.Second)
+	for range 3 {
+		w.usage["s0004"] = cluster.Usage{CPU: 1}
+		w.quiet(6 * time.Second)
+		w.usage["s0004"] = cluster.Usage{CPU: 0.4}
+		w.quiet(39 * time.Second)
+	}
+	w.usage["s0004"] = cluster.Usage{CPU: 0.85}
+	w.quiet(time.Minute)
+}
+
 func TestAStoreIsSparedForAFullCoreButNotForFlushesOrSealing(t *testing.T) {
 	w := newWorld(t, 1, 10).addCollectors(100, false).form(40)
 	for _, node := range w.view.Nodes {
