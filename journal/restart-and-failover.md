@@ -2,8 +2,8 @@
 
 Three faults were known from runs on separate machines and at the peak: a rolling restart refused points, new leaders sat idle for a second, and an
 overloaded router starved some batches. All figures below are from real processes on **one** 32-core machine that other work shared, with the data in memory.
-"Before" is `ab5e4a6`. The tables in the manual have the runs: [restarts](../docs/benchmarks-scale.md#rolling-restart),
-[failover](../docs/benchmarks-traffic.md#failover) and [overload](../docs/benchmarks-traffic.md#overload).
+"Before" is `ab5e4a6`. The tables in the manual have the runs: [restarts](first-release/scale.md#rolling-restart),
+[failover](first-release/traffic.md#failover) and [overload](first-release/traffic.md#overload).
 
 ## Restarting the routers
 

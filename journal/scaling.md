@@ -1,7 +1,7 @@
 # What breaks on many small nodes
 
 The target is 1,000 nodes of one core. The first half of this was found with processes on one machine, before separate ones could be had. The current figures are in
-[the scale benchmarks](../docs/benchmarks-scale.md); this page has the bottlenecks, in the order in which I met them. Two have entries of their own:
+[the scale benchmarks](first-release/scale.md); this page has the bottlenecks, in the order in which I met them. Two have entries of their own:
 [a saturated router](saturated-router.md) and [scattered ids](fan-out.md).
 
 ## An idle store

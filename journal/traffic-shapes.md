@@ -1,6 +1,6 @@
 # Which traffic is dearest, and what overload costs
 
-[The tables](../docs/benchmarks-traffic.md) have the figures. This entry says what they changed.
+[The tables](first-release/traffic.md) have the figures. This entry says what they changed.
 
 ## Overload
 

@@ -5,7 +5,7 @@ go test ./internal/role/query -run '^$' -bench Endpoints -benchtime 700ms
 ```
 
 The command starts three stores and a router as real processes, and times one request at a time to the last byte. It takes about three
-minutes. All data is hot and lies in one replica group; [the depth benchmark](benchmarks-depth.md) times the cold tier.
+minutes. All data is hot and lies in one replica group; [the depth benchmark](depth.md) times the cold tier.
 
 - **week**: one meter, 7 days at 15 s, in sealed blocks;
 - **feeder**: 1,000 meters, 24 hours at 15 s (5.76 million points), in sealed blocks;

@@ -37,8 +37,8 @@ So these runs flush but do not seal. Three of the stores are also control. The s
 - With regional ids, a point costs no more at 200 nodes: 455,000 points a CPU-second, against 423,000 at 13 nodes. The run stops at its slowest stores while the median is half idle.
   The cutovers are the autopilot's, which moves load off those stores, and so their waits are those stores' waits.
   These builds did that from 65% busy. The present one waits for 90%, and has not been run at this size.
-- In these builds the stores also had unequal work. Of 126, 23 kept three replicas awake and 23 only one. Control now spreads the [spares](architecture.md#replica-groups) evenly, which has not been measured at this size.
-- With scattered ids every request waits for the slowest of all groups, and passes a relay. The [journal](../journal/fan-out.md) compares the ways to fan out.
+- In these builds the stores also had unequal work. Of 126, 23 kept three replicas awake and 23 only one. Control now spreads the [spares](../../docs/architecture.md#replica-groups) evenly, which has not been measured at this size.
+- With scattered ids every request waits for the slowest of all groups, and passes a relay. The [journal](../fan-out.md) compares the ways to fan out.
 
 ## The fewest nodes for the fleet
 
@@ -53,7 +53,7 @@ So these runs flush but do not seal. Three of the stores are also control. The s
 
 **The goal is missed, except in a short run.** With sealing and the full query load, 32 nodes store every point of the heatwave but miss the gate, on their slowest stores' cores. How many more would pass is not measured.
 A short late window flushes three to five times as often as the default, so those two runs err on the hard side. The steps above leave out the same work, so expect less than their figures. All four audits were clean.
-A run of 23 minutes on 15 + 9 with the default late window, at `c3a0c42`, had waits of 72 s, under [an autopilot rule that is gone](../journal/scaling.md#relief-that-made-things-worse). It has not been repeated.
+A run of 23 minutes on 15 + 9 with the default late window, at `c3a0c42`, had waits of 72 s, under [an autopilot rule that is gone](../scaling.md#relief-that-made-things-worse). It has not been repeated.
 
 ## A thousand machines
 
@@ -107,7 +107,7 @@ Processes with one thread each, all on seven CPUs of one busy machine, over loop
 | 100 | 0.5, 0.7 | 86, 176 | 6, 21 | 25, 26 | 0.9 | 78 | 99 | 27 |
 | 300 | 0.5, 0.8 | 86, 177 | 7, 28 | 26, 28 | 1.8 | 102 | 299 | 33 |
 
-An idle store's cost is flat, and under the goal of 2%. The busiest are [deputies](architecture.md#reports-and-deputies), with a connection to each of 15 other nodes. Any store has 4 connections to its groups' members,
+An idle store's cost is flat, and under the goal of 2%. The busiest are [deputies](../../docs/architecture.md#reports-and-deputies), with a connection to each of 15 other nodes. Any store has 4 connections to its groups' members,
 up to 3 to control, one to its deputy, and up to two for each router that has called it.
 
 These are the messages a second in a **simulated** idle cluster of 1,000, from `go test ./internal/sim/trial -run 'HearsFromFew|CostsDoNot' -nodes 1000 -v`:
@@ -117,15 +117,15 @@ These are the messages a second in a **simulated** idle cluster of 1,000, from `
 | The control leader | 190 |
 | The busier control follower | 381 |
 | The busiest control member, in the worst second of forming | 4,832 |
-| The busiest of 60 routers, for [pledges](architecture.md#how-a-threshold-is-chosen-agreed-and-published) while control is away | 470 |
+| The busiest of 60 routers, for [pledges](../../docs/architecture.md#how-a-threshold-is-chosen-agreed-and-published) while control is away | 470 |
 
 A query that reaches past the horizon costs the leader up to six more.
 
 ## An overloaded router
 
 One router at `f0193be` was offered 1.2 M points/s for 20 s, which is well beyond it, and then 400,000. Until the backlog had gone it stored 490,000 to 890,000 a second from 640 connections. From 2,000
-it stored 16,000 in the first 10 s, 259,000 in the next, and then 500,000 to 620,000. Some batches were still refused when the client's 30 s ran out. The [journal](../journal/saturated-router.md) has the method.
-A router now serves the oldest batch first, which has been [measured only on one machine](benchmarks-traffic.md#overload).
+it stored 16,000 in the first 10 s, 259,000 in the next, and then 500,000 to 620,000. Some batches were still refused when the client's 30 s ran out. The [journal](../saturated-router.md) has the method.
+A router now serves the oldest batch first, which has been [measured only on one machine](traffic.md#overload).
 
 ## Rolling restart
 
@@ -154,7 +154,7 @@ had no refusal and a worst p99 of 141 ms. At 2.8 M, while other work slowed the 
 
 ## Running it
 
-[`tools/scale`](../tools/scale) needs `wattshed`, `curl` and `jq` on each host. End every process of an earlier run first: a new cluster does not form while a node of an old one calls its control members.
+[`tools/scale`](../../tools/scale) needs `wattshed`, `curl` and `jq` on each host. End every process of an earlier run first: a new cluster does not form while a node of an old one calls its control members.
 Then start the same command on all hosts, by any means:
 
 ```sh

@@ -1,6 +1,6 @@
 # Traffic shapes, overload and faults
 
-Each row is a run of [`wattshed bench`](bench.md) with 3 stores, a router and 2,000 partitions, on a 32-core AMD EPYC virtual machine with one disk.
+Each row is a run of [`wattshed bench`](../../docs/bench.md) with 3 stores, a router and 2,000 partitions, on a 32-core AMD EPYC virtual machine with one disk.
 The audit read 1% of the meters and partitions, and was clean in every run. `tools/traffic.sh` holds each row's flags:
 
 ```sh
@@ -46,7 +46,7 @@ in all during D, E and F, and for 1 s during the others.
 21 M meters that report every 6 s, 3.5 M points/s for 18 s, with the servers on 2 CPUs and their data in memory (`-- --dir /dev/shm`). A refused batch comes again, so the connections
 set the offered load. Three runs of each commit in turn, with these rows and `scattered` side by side on an otherwise idle machine.
 
-| Thousands of points stored a second | `4790b39`, which refused at once | `04c62c4`, which [makes bodies wait](writing.md#what-a-router-does-when) |
+| Thousands of points stored a second | `4790b39`, which refused at once | `04c62c4`, which [makes bodies wait](../../docs/writing.md#what-a-router-does-when) |
 |---|--:|--:|
 | `overload -- --connections 1000` | 915, 1,472, 1,596 | 1,690, 1,783, 1,732 |
 | `storm`, 2,000 connections | 829, 1,243, 1,387 | 1,630, 1,678, 1,639 |
@@ -73,7 +73,7 @@ A router gives its room to the oldest batch first. `storm -- --duration 30s`, wi
 ## At the peak
 
 40 M meters with scattered ids for 100 s, and 4 M points/s from the 30th second. The servers have 8 CPUs (`SERVERS=0-7 GENERATOR=16-23`), and each
-run had the machine to itself. [The main page](benchmarks.md) has the long run.
+run had the machine to itself. [The main page](README.md) has the long run.
 
 | Row | Points a CPU-second | Memory, GiB | Result | Goal |
 |---|--:|--:|---|---|
@@ -83,10 +83,10 @@ run had the machine to itself. [The main page](benchmarks.md) has the long run.
 | `kill`: a store dies; two runs | 706, 673 k | 16.5, 16.0 | Longest wait of the run 2.75 and 0.94 s. Worst windows of **2,006** and **880** ms | No wait over 3 s: met. Writes within 2 s: shown by the second run only |
 | … and returns 20 s later | | | Ready after 14.0 and 14.7 s. At the end 3,582 and 3,022 log entries were waiting to be applied | 10 s: missed. The gate of 2,500 entries: missed |
 
-The `kill` rows are from before the present [failover](#failover). With a disk to itself, a store that returns was [ready after 2 s](../journal/restart-and-failover.md#a-store-that-returns) in one run.
+The `kill` rows are from before the present [failover](#failover). With a disk to itself, a store that returns was [ready after 2 s](../restart-and-failover.md#a-store-that-returns) in one run.
 
-`peak` needs a quick disk: the three stores together write about 340 MB/s, going by one run on a disk that lighter work shared. Before ids were [packed](formats/batch.md#segment) they wrote a third more, and on another day one disk
-[stalled under that](../journal/traffic-shapes.md#the-stall-at-the-scattered-peak) for up to a second. The other rows are from that day. Give each store a disk of its own.
+`peak` needs a quick disk: the three stores together write about 340 MB/s, going by one run on a disk that lighter work shared. Before ids were [packed](../../docs/formats/batch.md#segment) they wrote a third more, and on another day one disk
+[stalled under that](../traffic-shapes.md#the-stall-at-the-scattered-peak) for up to a second. The other rows are from that day. Give each store a disk of its own.
 
 ## Against the baseline
 

@@ -10,7 +10,7 @@ Each run has one process for each store, default settings, and 1 M meters (67,00
 Figures are from one run of each at `b27b82b`, on six CPUs of a 32-core AMD EPYC.
 
 *Busiest* is the points that the busiest store applied, over the stores' mean. *Worst* is its highest value in any 5 s, and *final* its value in the last 15 s.
-*Back within 1.25* is the start of the first 5 s from which it stays there. A [resting replica](architecture.md#replica-groups)'s points count as applied, though
+*Back within 1.25* is the start of the first 5 s from which it stays there. A [resting replica](../../docs/architecture.md#replica-groups)'s points count as applied, though
 they cost its store less CPU time.
 
 ### One region triples, on 12 stores
