@@ -194,12 +194,11 @@ func (p *pager) nextRows() (*Rows, error) {
 		}
 		p.overdrawn += to - from
 	}
-	if tier.at = to; tier == &p.tiers.hot {
+	tier.at = to
+	if tier == &p.tiers.hot {
 		p.flags |= flagHot
 	} else {
-		// Such a page mostly waits for the bucket, and has a place among those that do.
 		p.flags |= flagCold
-		p.endTurn()
 	}
 	p.count(p.run.view(tier.rows, from, to))
 	// Any run of cold rows may have waited for the bucket.
@@ -209,6 +208,12 @@ func (p *pager) nextRows() (*Rows, error) {
 		}
 	}
 	return &p.run, nil
+}
+
+// awaitCold gives up the page's turn, since it now has a place among those that wait for the bucket, which may hang.
+func (p *pager) awaitCold(read func()) {
+	p.endTurn()
+	p.job.Aside(read)
 }
 
 func (p *pager) pause() error {
@@ -250,7 +255,7 @@ func (p *pager) nextTier() (*lookahead, error) {
 		if len(p.pending) == 0 {
 			break
 		}
-		if err := p.tiers.open(p.src, p.req, p.pending[0], p.job); err != nil {
+		if err := p.tiers.open(p.src, p.req, p.pending[0], p.awaitCold); err != nil {
 			return nil, err
 		}
 		p.pending = p.pending[1:]

@@ -36,7 +36,7 @@ func (p *pager) sumInAnyOrder() (*block.Sums, error) {
 		return nil, errInOrder
 	}
 	sel := p.pending[0]
-	if err := p.tiers.openCold(p.src, p.req, sel, p.job); err != nil {
+	if err := p.tiers.openCold(p.src, p.req, sel, p.awaitCold); err != nil {
 		return nil, err
 	}
 	cold := p.tiers.cold.more() || p.tiers.cold.err != nil

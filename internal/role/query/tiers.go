@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 var errShifted = errors.New("the tiers have moved past a bound of the range")
@@ -29,8 +28,8 @@ func coldGrain(op operation, s *cluster.Settings) int64 {
 	return int64(s.ColdBucket)
 }
 
-func (t *tiers) open(src Source, req *request, sel point.Selector, job *sched.Job) error {
-	if err := t.openCold(src, req, sel, job); err != nil {
+func (t *tiers) open(src Source, req *request, sel point.Selector, await func(cold func())) error {
+	if err := t.openCold(src, req, sel, await); err != nil {
 		return err
 	}
 	sel.From = max(sel.From, src.ColdBelow())
@@ -41,8 +40,8 @@ func (t *tiers) open(src Source, req *request, sel point.Selector, job *sched.Jo
 }
 
 // openCold fails with errShifted if the group has dropped part of the range, or has summarized a bucket that a
-// bound cuts.
-func (t *tiers) openCold(src Source, req *request, sel point.Selector, job *sched.Job) error {
+// bound cuts. It gives await the first read of the cold tier to run.
+func (t *tiers) openCold(src Source, req *request, sel point.Selector, await func(cold func())) error {
 	cold, grain := sel, coldGrain(req.op, src.Settings())
 	cold.To = min(sel.To, src.ColdBelow())
 	t.hot, t.cold, t.skip = lookahead{source: noRows}, lookahead{source: noRows}, sel.Skip
@@ -52,12 +51,12 @@ func (t *tiers) openCold(src Source, req *request, sel point.Selector, job *sche
 	case cold.From >= cold.To:
 	case grain == 1:
 		t.cold.source = t.points(src.ColdRaw(cold))
-		job.Aside(func() { t.cold.more() })
+		await(func() { t.cold.more() })
 	case cold.From%grain != 0 || cold.To%grain != 0:
 		return errShifted
 	default:
 		t.cold.source = t.summaries(src.ColdSummaries(cold))
-		job.Aside(func() { t.cold.more() })
+		await(func() { t.cold.more() })
 		if req.op == opLastOfSteps && t.cold.more() {
 			return rpc.Errorf(rpc.Invalid, "the range has gone cold; ask again")
 		}

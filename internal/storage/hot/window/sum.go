@@ -2,6 +2,7 @@ package window
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -58,9 +59,9 @@ func (s Snapshot) sumMemtable(a *adder, m *memtable, share, shares int) error {
 	cells, numbers := newCellReader(m), make([]uint32, 0, readGroup)
 	for first := share * readGroup; first < view.Len(); first += shares * readGroup {
 		numbers = numbers[:0]
-		for number := first; number < min(first+readGroup, view.Len()); number++ {
-			if chosen[number/64]>>(number%64)&1 != 0 {
-				numbers = append(numbers, uint32(number))
+		for word := first / 64; word < min((first+readGroup)/64, len(chosen)); word++ {
+			for rest := chosen[word]; rest != 0; rest &= rest - 1 {
+				numbers = append(numbers, uint32(word*64+bits.TrailingZeros64(rest)))
 			}
 		}
 		if len(numbers) == 0 {
