@@ -77,3 +77,5 @@ That is 3.7 times cheaper, where the goal was five. What is left is mostly two H
 
 A request now names the spans in which its group owned the meters, so a meter that comes back to a group does not cost the months between. One that moves every few days is in nearly every
 segment of every group, and still costs hundreds of reads. Only segments longer than 32 days would help it.
+With `tools/depth` at `--meters 300 --days 80 --changes 350`, one meter's history took 58 reads for 114 segments, with cold caches. An earlier run of 110 days and 2,000 meters took 119
+for as many segments. Three years were not run again.

@@ -106,6 +106,8 @@ decoding and printing were about a tenth of its time, and writing the answer to 
 
 ## PromQL over summaries
 
+Which expressions are refused or warned of is in [greedy-reads](greedy-reads.md).
+
 A summary becomes one sample, which is wrong for `count_over_time` and `avg_over_time` whatever value it has. The engine takes a parser of our own, which rewrites
 them to sums of counts and a quotient. The sum and the count come from one read: from two, a point that arrived between them would skew the mean. Samples that no
 evaluation can tell apart are folded while loading, so memory follows the chart and not the range. A test holds all this against the same engine on the plain points.
