@@ -22,7 +22,8 @@ that, with a trivial store, was measured at 17 µs a request, 35 µs a call, 15 
 | No heartbeat to a follower that has just acknowledged (`def9169`) | As the slack | 231 k, 245 k | 259 k, 260 k |
 | The first three, with the front's loop | Quiet; 16 one-core stores, 6 routers, 12 M meters, 150 queries/s, 36 s | 102 k, 115 k, 117 k | 322 k, 334 k, 343 k |
 
-In the last row the median wait rose from 17 ms to 37, and the p99 from 50 to 73.
+In the last row the median wait rose from 17 ms to 37, and the p99 from 50 to 73. At `06510d0`, in runs of 50 s, it gave **348 k, 363 k and 372 k**, and 365 k to 415 k once every meter had been seen.
+That misses the goal of 400 k, and is a third of the floor. A beat of 50 ms gave 322 k, 378 k and 411 k at a median of 43 ms, which is no clear gain.
 
 Single quiet runs of 50 s at `def9169`, with 20 s of heatwave and 500 queries/s for the whole fleet:
 
@@ -51,6 +52,10 @@ fixed phases. The router now compares the rate of requests with and without the 
 |---|--:|--:|
 | One waiting sender, 10 points a request | 5,350, p50 1.6 ms | 5,910, p50 1.6 ms |
 | Eight, 100 points a request | 258,000 | 270,000 |
+| Eight, 5,000 points a request, on 3 CPUs | 1.8 M, 1.9 M, 2.1 M | At first 0.92 M, 0.95 M; now 2.1 M, 2.2 M, 2.4 M |
+
+My first trial demanded four standard deviations from a measure of two beats, and let its verdict stand for 16 s. It could not see a halving at a few hundred requests a second, which a run beside other stores showed.
+It now measures for longer, and a verdict stands for half a second at first and twice as long each time that it is repeated.
 
 The price: a few waiting senders beside many scheduled ones on one router get 25 answers a second each. They need more connections, or larger requests.
 

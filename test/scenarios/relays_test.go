@@ -41,14 +41,14 @@ func TestRelayedRequestsOfEveryShapeAreStoredWhole(t *testing.T) {
 		return keys
 	}
 	sender := r.via("r1")
-	// One line fills a parcel with few bytes, and new points follow in the next. The meters are in different groups,
-	// so that some have another router for their relay.
-	for _, meter := range []int{5, 15, 25, 35, 45, 55} {
-		keys := scattered()
-		repeated := keys[meter]
-		keys = append(keys, slices.Repeat([]key{repeated}, 140_000)...)
+	// One line with a short id and a round time fills a parcel with few bytes, and other points follow in the next.
+	// The meters are in different groups, so that some have another router for their relay.
+	for _, meter := range []string{"1", "2", "3", "4", "5", "6"} {
+		repeated := key{meter, time.Now().Truncate(time.Millisecond).UnixNano()}
+		others := scattered()
+		keys := slices.Concat(others[960:], slices.Repeat([]key{repeated}, 140_000), others[:960])
 		for i := range int64(100) {
-			keys = append(keys, key{repeated.meter, repeated.time + 1 + i})
+			keys = append(keys, key{meter, repeated.time + 1 + i})
 		}
 		r.must(r.send(sender, keys))
 	}

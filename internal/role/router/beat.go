@@ -14,11 +14,10 @@ const (
 	hurriedBeats = 5
 	// So does a proxy's connection, and only the rate of requests tells the two apart. While senders are hurried, it is
 	// measured for at least measureBeats with no beat, and then watched for trialBeats.
-	measureBeats, trialBeats = 2, 6
-	// After a trial that fails the next comes leastPause beats later, and twice that each time up to mostPause.
-	leastPause, mostPause = 12, 200
-	// After one that passes, the rate is measured again in keepBeats.
-	keepBeats = 400
+	measureBeats, trialBeats = 5, 12
+	// A trial's verdict stands for leastVerdict beats, and twice as long each time that it is repeated. So one that
+	// a stall has falsified costs little.
+	leastVerdict, mostVerdict = 12, 300
 	// idleBeats with no request end the router's task.
 	idleBeats = 25
 	// callsPerBeat is how many small calls leave a core enough time for the points. If more lanes have parcels they
@@ -43,7 +42,8 @@ type rhythm struct {
 	open     int // requests
 	calm     int // beats since two were open at once
 	idle     int // beats since one was open
-	pause    int // the beats to wait before the next trial
+	pause    int // the beats to wait before the next trial, if the last one failed
+	keep     int // and to stay on the beat, if it passed
 	beats    int // at this tempo, which the three counts below are for
 	arrivals int
 	hurries  int // arrivals of hurried senders
@@ -57,23 +57,29 @@ type rhythm struct {
 type visit struct{ sender, at uint32 }
 
 // arrive counts a request as open. It reports whether the router's task has to be started.
-func (h *rhythm) arrive(sender uint64) (start bool) {
+func (h *rhythm) arrive() (start bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if start = !h.running; start {
-		h.running, h.calm, h.pause = true, calmBeats, 0
+		h.running, h.calm, h.pause, h.keep = true, calmBeats, 0, 0
 		h.change(atOnce)
 	}
 	if h.open > 0 {
 		h.calm = 0
 	}
+	h.open, h.idle = h.open+1, 0
+	return start
+}
+
+// meet counts a request towards the rate. One that another router passes on does not count, since it follows that router's tempo.
+func (h *rhythm) meet(sender uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	last := &h.recent[sender%uint64(len(h.recent))]
 	if last.sender == uint32(sender>>32) && h.clock-last.at <= hurriedBeats {
 		h.hurries++
 	}
-	*last = visit{uint32(sender >> 32), h.clock}
-	h.open, h.arrivals, h.idle = h.open+1, h.arrivals+1, 0
-	return start
+	*last, h.arrivals = visit{uint32(sender >> 32), h.clock}, h.arrivals+1
 }
 
 func (h *rhythm) leave() {
@@ -93,7 +99,7 @@ func (h *rhythm) next(calls int) (tempo, bool) {
 		h.idle++
 	}
 	switch {
-	case h.calm > calmBeats || h.tempo == onBeat && h.beats >= keepBeats && hurried:
+	case h.calm > calmBeats || h.tempo == onBeat && h.beats >= h.keep && hurried:
 		h.change(atOnce)
 	case h.tempo == onBeat && !hurried:
 		h.change(onBeat)
@@ -106,10 +112,10 @@ func (h *rhythm) next(calls int) (tempo, bool) {
 			h.change(atOnce)
 		}
 	case h.tempo == onTrial && hurried && h.slowed():
-		h.pause = min(max(2*h.pause, leastPause), mostPause)
+		h.pause, h.keep = min(max(2*h.pause, leastVerdict), mostVerdict), 0
 		h.change(atOnce)
 	case h.tempo == onTrial && h.beats >= trialBeats:
-		h.pause = 0
+		h.pause, h.keep = 0, min(max(2*h.keep, leastVerdict), mostVerdict)
 		h.change(onBeat)
 	}
 	h.running = h.idle < idleBeats
@@ -120,12 +126,12 @@ func (h *rhythm) change(to tempo) {
 	h.tempo, h.beats, h.arrivals, h.hurries, h.calls = to, 0, 0, 0, 0
 }
 
-// slowed reports whether arrivals have fallen by a fifth, and by more than chance explains.
+// slowed reports whether arrivals have fallen by an eighth, and by more than chance explains.
 func (h *rhythm) slowed() bool {
-	const deviations = 4
+	const deviations = 3
 	expected, seen := h.usual*float64(h.beats), float64(h.arrivals)
 	chance := math.Sqrt(seen + expected*float64(h.beats)/float64(max(measureBeats, h.pause)))
-	return expected-seen > max(expected/5, deviations*chance)
+	return expected-seen > max(expected/8, deviations*chance)
 }
 
 // keepTime is the router's one task, which runs while it has requests. On each beat it lets the lanes send and

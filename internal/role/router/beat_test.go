@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -21,12 +20,41 @@ func (r *rig) waitingSenders(senders int, length time.Duration) (perSecond int, 
 	answered, end := 0, r.Elapsed()+length
 	_ = sched.Parallel(r.World, senders, senders, func(i int) error {
 		for ; r.Elapsed() < end; answered++ {
-			_, took := r.write(r.lines(1, "amx"[i%3:], 0))
-			slowest = max(slowest, took)
+			start := r.Elapsed()
+			r.await(func(done func(Result)) {
+				r.Submit(Submission{[]byte(r.lines(1, "amx"[i%3:], 0)), time.Nanosecond, AnswerWithin, uint64(i), done})
+			})
+			slowest = max(slowest, r.Elapsed()-start)
 		}
 		return nil
 	})
 	return answered / int(length/time.Second), slowest
+}
+
+// collect sends requests at a steady rate, each from a sender of its own, and returns the calls and the longest wait.
+func (r *rig) collect(perSecond, seconds int) (calls int64, slowest time.Duration) {
+	before := r.Stats().Calls
+	_ = sched.Parallel(r.World, perSecond*seconds, perSecond*seconds, func(i int) error {
+		r.Sleep(time.Second * time.Duration(i) / time.Duration(perSecond))
+		start := r.Elapsed()
+		r.expect(r.lines(6, "amx", 0), "6", time.Second)
+		slowest = max(slowest, r.Elapsed()-start)
+		return nil
+	})
+	return r.Stats().Calls - before, slowest
+}
+
+func TestAProxysConnectionGetsTheBeatNearlyAlways(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.answerIn(12 * time.Millisecond)
+		body := func() string { return r.lines(1, "a", 0) }
+		r.offer(500, 20*time.Second, body)
+		before := r.Stats().Calls
+		r.offer(500, 20*time.Second, body)
+		if calls := r.Stats().Calls - before; calls > 20*35 {
+			t.Errorf("%d calls", calls)
+		}
+	})
 }
 
 func TestABusyRouterCallsEachGroupOnceABeat(t *testing.T) {
@@ -34,15 +62,12 @@ func TestABusyRouterCallsEachGroupOnceABeat(t *testing.T) {
 		simulate(t, 1, func(r *rig) {
 			const callTime, seconds = 12 * time.Millisecond, 4
 			r.answerIn(callTime)
-			body := func() string { return r.lines(6, "amx", 0) }
-			r.offer(perSecond, time.Second, body)
-			before := r.Stats().Calls
-			got := r.offer(perSecond, seconds*time.Second, body)
-			if calls := r.Stats().Calls - before; calls > 3*int64(seconds*time.Second/rpc.BeatLength+1) || got.slowest > callTime+rpc.BeatLength {
-				t.Errorf("%d a second: %d calls, and %+v", perSecond, calls, got)
+			r.collect(perSecond, 1)
+			if calls, slowest := r.collect(perSecond, seconds); calls > 3*(25*seconds+1) || slowest > callTime+40*time.Millisecond {
+				t.Errorf("%d a second: %d calls, and a wait of %v", perSecond, calls, slowest)
 			}
 			r.Sleep(time.Second / 2)
-			r.expect(body(), "6", callTime)
+			r.expect(r.lines(6, "amx", 0), "6", callTime)
 		})
 	}
 }
@@ -51,12 +76,9 @@ func TestARouterKeepsThePaceThatALeaderAsksFor(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		r.answerIn(10 * time.Millisecond)
 		r.cluster.Pace = 2
-		body := func() string { return r.lines(6, "amx", 0) }
-		r.offer(500, time.Second, body)
-		before := r.Stats().Calls
-		got := r.offer(500, 4*time.Second, body)
-		if calls := r.Stats().Calls - before; calls > 3*51 || got.slowest > 90*time.Millisecond {
-			t.Errorf("%d calls, and %+v", calls, got)
+		r.collect(500, 1)
+		if calls, slowest := r.collect(500, 4); calls > 3*51 || slowest > 90*time.Millisecond {
+			t.Errorf("%d calls, and a wait of %v", calls, slowest)
 		}
 	})
 }
@@ -95,7 +117,7 @@ func TestSendersThatWaitKeepTheirThroughput(t *testing.T) {
 	for _, c := range []struct {
 		senders  int
 		callTime time.Duration
-	}{{2, 2 * time.Millisecond}, {8, 2 * time.Millisecond}, {8, 15 * time.Millisecond}, {24, 10 * time.Millisecond}} {
+	}{{2, 2 * time.Millisecond}, {8, 2 * time.Millisecond}, {8, 15 * time.Millisecond}, {24, 10 * time.Millisecond}, {16, 25 * time.Millisecond}} {
 		simulate(t, 1, func(r *rig) {
 			r.answerIn(c.callTime)
 			most := c.senders * int(time.Second/c.callTime)

@@ -10,12 +10,13 @@ import (
 )
 
 func TestEveryLineOfAnExtremeRequestIsStored(t *testing.T) {
-	// Each shape follows a point for every group, and returns how many distinct points it has.
+	// Each shape is sent amid a point for every group, and returns how many distinct points it has.
 	for name, shape := range map[string]func(now int64) (string, int){
 		"one line that fills a parcel in few bytes, and then new points": func(now int64) (string, int) {
-			body := strings.Repeat(line("150", now, 1), 140_000)
+			now -= now % int64(time.Millisecond)
+			body := strings.Repeat(line("1", now, 1), 140_000)
 			for i := range int64(100) {
-				body += line("150", now-1-i, 1)
+				body += line("1", now-1-i, 1)
 			}
 			return body, 101
 		},
@@ -38,11 +39,11 @@ func TestEveryLineOfAnExtremeRequestIsStored(t *testing.T) {
 			simulate(t, 1, func(r *rig) {
 				c := r.newCrowd(2, 200, relaying)
 				body, distinct := shape(r.Now())
-				var scattered string
+				var scattered []string
 				for i := range 200 {
-					scattered += line(fmt.Sprintf("%03d/", i), r.Now(), 1)
+					scattered = append(scattered, line(fmt.Sprintf("%03d/", i), r.Now(), 1))
 				}
-				body = scattered + body
+				body = strings.Join(scattered[:5], "") + body + strings.Join(scattered[5:], "")
 				for _, router := range c.routers {
 					result := router.Write([]byte(body), time.Nanosecond)
 					if result.Accepted != strings.Count(body, "\n") || c.cluster.Stored() != 200+distinct {

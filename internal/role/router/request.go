@@ -38,7 +38,7 @@ func (r *Router) newRequest(timeout time.Duration, sender uint64, done func(Resu
 	q.router, q.deadline, q.sender, q.done = r, now+timeout, sender, done
 	q.holds.Store(1)
 	r.askedAt.Store(int64(now))
-	if r.rhythm.arrive(sender) {
+	if r.rhythm.arrive() {
 		r.spareCalls.Store(int64(callsPerBeat * r.cores))
 		r.rt.Go(r.keepTime)
 	}

@@ -64,8 +64,9 @@ type Router struct {
 	// used counts the lanes that have had live points of late, and behind those that lack credit for them.
 	used, behind atomic.Int64
 
-	askedAt  atomic.Int64 // when the last request came
-	silentAt atomic.Int64 // the cluster time at which control last failed to confirm a view
+	strangers atomic.Uint64 // the senders that Write has made up
+	askedAt   atomic.Int64  // when the last request came
+	silentAt  atomic.Int64  // the cluster time at which control last failed to confirm a view
 
 	parcelBytes, unsureBytes atomic.Int64
 	accepted, shed, calls    atomic.Int64
@@ -80,13 +81,13 @@ func New(rt sched.Runtime, agent Agent, cores int) *Router {
 	return r
 }
 
-// Write stores a body of line protocol whose timestamps count the given unit.
+// Write stores a body of line protocol whose timestamps count the given unit. Each call counts as a new sender.
 func (r *Router) Write(body []byte, unit time.Duration) Result {
 	if refusal, claimed := r.Claim(body, unit); !claimed {
 		return refusal
 	}
 	return r.Confirm(r.await(func(done func(Result)) {
-		r.Submit(Submission{Body: body, Unit: unit, Timeout: AnswerWithin, Done: done})
+		r.Submit(Submission{Body: body, Unit: unit, Timeout: AnswerWithin, Sender: r.strangers.Add(1) << 32, Done: done})
 	}))
 }
 

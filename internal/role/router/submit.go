@@ -26,6 +26,7 @@ func (r *Router) Submit(s Submission) {
 	}
 	q := r.newRequest(s.Timeout, s.Sender, s.Done)
 	q.unit = s.Unit
+	r.rhythm.meet(s.Sender)
 	p := q.newPass()
 	lines, settings := &p.parser, &p.view.Settings
 	for lines.Reset(s.Body, s.Unit, settings); lines.Next(); q.points++ {
