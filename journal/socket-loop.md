@@ -38,6 +38,20 @@ Three routers held 40,200 connections, at 22 to 26 kB of resident memory each. B
 `wattshed bench --meters 3000000 --secure --duration 25s --warmup 5s --heat-for 0s --queries 10 --audit-share 0.1`, on three cores, gave 251,000 points a CPU-second against 123,000 for `af08deb`,
 once each and with clean audits. That gain includes the beat and the stores' changes.
 
+On an otherwise quiet machine, `wattshed bench --cpu-each --duration 35s --warmup 5s --heat-for 0s --queries 0 --audit-share 0.02` gave these, with three stores and a router on a core each.
+Four shapes ran side by side, three times in turn. The router's time includes the start, when all connections are new. All audits were clean. The stores also changed between the two builds.
+
+| | Router, µs a request: `621a4ec` | `2614383` | Cluster, thousand points a CPU-second: `621a4ec` | `2614383` |
+|---|--:|--:|--:|--:|
+| `--meters 9000000`, with 6,000 connections | 142, 124, 130 | 61, 61, 59 | 320, 425, 409 | 631, 638, 636 |
+| … `--secure` | 167, 156, 159 | 84, 85, 83 | 314, 381, 370 | 536, 524, 546 |
+| `--meters 15000000 --batch 5000` | 2,047, 1,903, 2,010 | 1,225, 1,203, 1,190 | 552, 791, 752 | 899, 957, 999 |
+| `--meters 300000 --batch 1 --connections 2000` | 58, 54, 55 | 22, 22, 21 | 14, 15, 15 | 33, 33, 34 |
+
+With `--secure`, the new build refused over 500,000 points in each run, and its p99 was 0.8 to 1.0 s. In a smaller trial, 6,000 handshakes were runnable at once, and each step of a write waited behind them all.
+The port now yields after every eight TLS connections that it accepts. In that trial, refusals fell from over 3,000 requests to none, and the p99 of senders that were already connected from 1.6 to 1.9 s to 214 and 451 ms.
+Yielding after each one gave 105 and 120 ms, but would leave a router that queries keep busy with only about a hundred new connections a second. The table was not measured again.
+
 The aim was 30 µs for 100 points. In a profile of the first row, a third is parsing, placing and coding, a fifth is the one `send` of the answer, and an eighth is Go's scheduler.
 The loop's reading is a seventh. With one point a request, the two system calls are three fifths.
 

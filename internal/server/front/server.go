@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,6 +32,8 @@ const (
 	// sweepEvery is how often the loop's deadlines are checked, and retryEvery how often a wait for a place or for the
 	// last connection looks again.
 	sweepEvery, retryEvery = time.Second, 5 * time.Millisecond
+	// handshakesAtOnce take a few milliseconds.
+	handshakesAtOnce = 8
 	// The range of conn.keepAfter once the loop has lent a connection. A move costs about as much as a request, so it
 	// is not made for writes that alternate with other requests.
 	firstKeepAfter, lastKeepAfter = 2, 256
@@ -77,6 +80,7 @@ type Server struct {
 	returns chan net.Conn // from the loop to net/http
 	closed  chan struct{} // ends the accepting
 	close   func()
+	accepts int // only the one goroutine that accepts uses it
 
 	stopping        atomic.Bool
 	lastWrite, news atomic.Int64 // in elapsed time, or 0
@@ -232,6 +236,12 @@ type accepting struct {
 }
 
 func (a accepting) Accept() (net.Conn, error) {
+	// The last few connections get their handshakes first. Otherwise thousands would be runnable at once, and every
+	// step of the writes that are already here would wait behind all of them.
+	a.server.accepts++
+	if a.server.TLS != nil && a.server.accepts%handshakesAtOnce == 0 {
+		runtime.Gosched()
+	}
 	tcp, err := a.Listener.Accept()
 	if err != nil {
 		return nil, err
