@@ -41,7 +41,14 @@ func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uin
 	}
 	r := resolver{Table: t, pts: pts, first: first, numbers: numbers}
 	var buffer [Group]uint8
-	places := r.find(buffer[:0], t.expected)
+	var places []uint8
+	if t.growing {
+		places = r.open(buffer[:0], 0, 1)
+		r.hashAll(places)
+	} else {
+		places = r.find(buffer[:0], t.expected)
+	}
+	before := t.Len()
 	for i, place := range places {
 		if numbers[place] == unresolved {
 			number, err := t.intern(pts.Meter(first+int(place)), r.hashes[i])
@@ -51,6 +58,7 @@ func (t *Table) Resolve(pts *batch.Points, first int, floor int64, numbers []uin
 			numbers[place] = number
 		}
 	}
+	t.growing = 4*(t.Len()-before) > 3*len(numbers)
 	if len(numbers) > 0 {
 		t.expected = numbers[len(numbers)-1] + 1
 	}
@@ -165,18 +173,22 @@ func (t *Table) near(expected uint32, id []byte) uint32 {
 	return None
 }
 
+// hashAll sets the hashes of the points at some places, and brings their slots into the processor's cache.
+func (r *resolver) hashAll(places []uint8) {
+	for i, place := range places {
+		r.hashes[i] = r.hash(r.pts.Meter(r.first + int(place)))
+	}
+	r.touched += r.cacheSlots(r.hashes[:len(places)])
+}
+
 // lookUp resolves the points at some places by the index, unless they are new or share their hash.
 func (r *resolver) lookUp(places []uint8) {
 	if len(places) == 0 {
 		return
 	}
 	var found, offsets [Group]uint32
-	hashes := &r.hashes
-	for i, place := range places {
-		hashes[i] = r.hash(r.pts.Meter(r.first + int(place)))
-	}
-	r.touched += r.cacheSlots(hashes[:len(places)])
-	for i, hash := range hashes[:len(places)] {
+	r.hashAll(places)
+	for i, hash := range r.hashes[:len(places)] {
 		found[i], _ = r.index.probe(r.index.home(hash), hash)
 	}
 	for i, number := range found[:len(places)] {
