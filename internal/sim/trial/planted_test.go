@@ -129,7 +129,7 @@ var plantedBugs = map[string][]edit{
 		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
 	},
 	"a thinned table forgets its meters' times": {
-		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "*t.next.states.At(heir) = state{until: 1}"},
+		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "if s != nil {\n*t.next.states.At(heir) = state{until: 1}\ncontinue\n}"},
 	},
 	"a late point leaves its gap open": {
 		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},
