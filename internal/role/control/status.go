@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -107,7 +108,8 @@ func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) clust
 // problemsOf lists what control and the nodes have found wrong.
 func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problems []cluster.Problem) {
 	shared := true
-	for _, report := range reports {
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		report := reports[name]
 		problems = append(problems, report.Problems...)
 		shared = shared && time.Duration(report.Clock-view.Clock.Time) > view.Clock.Jump/2
 	}
