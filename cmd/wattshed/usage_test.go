@@ -51,7 +51,7 @@ func TestAMixedUpCommandLineSaysWhatToTry(t *testing.T) {
 		"up 3":                               "takes only flags",
 		"up --stores 0":                      "at least one store",
 		"up --hot-retention week":            "such as 500ms, 20s, 15m, 12h or 7d",
-		"node --replicas 3":                  "`wattshed init`, `wattshed up`",
+		"node --replicas 3":                  "`wattshed init`, `wattshed restore`, `wattshed up`",
 		"node":                               "For example:",
 		node + " --roles stroe":              "takes control, store and router",
 		node + " --http http://127.0.0.1:2":  "with no http://",
