@@ -41,6 +41,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [fresh-memory](fresh-memory.md) | What does a fleet that is all new cost, and how much of that can wait? |
 | [run-shipping](run-shipping.md) | Does every replica flush, or copy the leader's runs, and what do those files do to the log's syncs? |
 | [meter-table](meter-table.md) | What does a replica remember of meters that moved, or after a restart? |
+| [frames](frames.md) | How does the open window hold its points, and how does a replica open warm? |
 | [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |
 | [block-shipping](block-shipping.md) | Does every replica build its blocks, or copy the leader's? |
 | [one-catalog](one-catalog.md) | What says which files a group has, and when may a replica drop what a block was made from? |

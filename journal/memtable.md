@@ -1,5 +1,7 @@
 # Where does a fresh point lie?
 
+[A later entry](frames.md) replaces this design.
+
 ## The problem
 
 Points come in order of time and leave in order of id. On this virtual machine independent loads from random places take 17 to 21 ns each, even within 16 MB, so

@@ -1,5 +1,7 @@
 # What does a replica remember of meters that moved, or after a restart?
 
+[A later entry](frames.md) replaces this design.
+
 The table of meters is a hint: it may call a new point suspect, which costs a look-up of about 8 µs, but never the reverse. That leaves a choice of how much it knows, and when.
 
 ## Meters that moved

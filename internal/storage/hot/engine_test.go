@@ -18,7 +18,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
-	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
@@ -72,12 +71,6 @@ func (e *Engine) upkeep() (worked bool, err error) {
 		}
 	}
 	return worked, err
-}
-
-func (e *Engine) blocks() []*sealed.Block {
-	snapshot := e.Snapshot()
-	defer snapshot.Release()
-	return snapshot.version.Blocks
 }
 
 // handOver makes the sealed time below a bound cold, as a cold tier would that uploads nothing.
