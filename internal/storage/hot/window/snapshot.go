@@ -37,11 +37,6 @@ func (s Snapshot) Release() { s.version.Release() }
 // Oldest returns a lower bound of the times held, or math.MaxInt64 if there are certainly none.
 func (s Snapshot) Oldest() int64 { return s.version.oldest() }
 
-// OldestUnflushed is Oldest for the points that wait for a flush.
-func (s Snapshot) OldestUnflushed() int64 {
-	return contents{memtables: s.version.memtables, sealed: s.version.sealed}.oldest()
-}
-
 // Scan returns the selected points. A meter's series is cut wherever its partition changes.
 func (s Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	sel.From = max(sel.From, s.version.sealed)
