@@ -69,4 +69,4 @@ Tables differ between replicas, so Apply cannot refuse a meter. The leader does,
 resend their good lines too, so it is final. Meters that move are new to their group, and a young partition therefore has 10% more. A meter that reports less often than the late window counts as new each time.
 With 384 MiB a process, the release's stores all passed that limit, on invented ids and on 6 M points of one meter. They now stay under 310 and 110 MiB.
 
-An entry that makes no sense may be a later program's. A replica refuses it only after a fresh view has shown that the cluster's format is one that it knows.
+An entry of an unknown kind is a later program's, and ends the node. A malformed one may be too, so a replica refuses it only after a fresh view has shown that the cluster's format is one that it knows.

@@ -10,8 +10,8 @@ import (
 )
 
 func TestAnEntryThatMakesNoSenseStopsNoReplica(test *testing.T) {
-	// The first byte is the kind: points, a floor, an edit of the catalog, and one that does not exist.
-	entries := []string{"\x01\x03\x03 cut short", "\x02 short", "\x03 no edit", "\xee"}
+	// The first byte is the kind: points, a floor and an edit of the catalog. An unknown kind is a later program's, and ends the node.
+	entries := []string{"\x01\x03\x03 cut short", "\x02 short", "\x03 no edit"}
 	var longest time.Duration
 	var refusals, committed int
 	err := sim.Run(*firstSeed, func(w *sim.World) {
