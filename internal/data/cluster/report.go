@@ -79,6 +79,7 @@ type ReplicaReport struct {
 	Conf  []uint64 // voters and learners
 	// ConfRevision is the revision of the group's record that Conf was last changed for.
 	ConfRevision uint64
+	Tally        uint64 // the points that the group has ever stored
 	Load         *Load
 	Bucket       BucketState
 	// Lacks is the gap that a router has shown, by an acknowledgment that the log does not hold. Its ID is 0 if

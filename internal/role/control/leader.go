@@ -35,6 +35,7 @@ type leader struct {
 	leaderless map[timeline.GroupID]time.Duration
 
 	statusTurns, steerTurns sched.Pacer
+	loads                   loadLog
 
 	mu      sync.Mutex
 	reports map[string]heard

@@ -49,6 +49,7 @@ func (s *Service) Start() {
 	endpoint.HandleBlocking(rpc.KindReport, s.serveReport)
 	endpoint.HandleBlocking(rpc.KindReports, s.serveReports)
 	handle(s, rpc.KindStatus, (*leader).status)
+	handle(s, rpc.KindLoad, (*leader).load)
 	handle(s, rpc.KindChange, (*leader).change)
 	handle(s, rpc.KindPlan, (*leader).plan)
 	handle(s, rpc.KindRetire, (*leader).retire)

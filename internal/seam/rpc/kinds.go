@@ -46,12 +46,13 @@ const (
 	KindRouterReady // a router has become ready, and wants its share of the connections
 	KindProbe       // would you take a write for this group?
 	KindBackup      // copy your group to this bucket; how far are you?
+	KindLoad        // what load have you seen?
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
 // their own, so that writes and heartbeats never queue behind them.
 func (k Kind) Bulk() bool {
-	return k == KindFile || k == KindQuery || k == KindHistory || k == KindTimeline
+	return k == KindFile || k == KindQuery || k == KindHistory || k == KindTimeline || k == KindLoad
 }
 
 // Code sorts the ways in which a call fails.

@@ -257,6 +257,14 @@ paths:
       responses:
         "200": {description: The catalog, content: {application/json: {schema: {type: object}}}}
         default: *error
+  /v1/load:
+    get:
+      summary: The stored load that the control leader has seen since it was elected, for up to a day
+      x-scope: read
+      parameters: [*precision, {name: span, in: query, description: "How far back to go (default 2m). Steps are a sixtieth of 2m, 10m, 1h or 24h", schema: {type: string}, example: 10m}]
+      responses:
+        "200": {description: The load, content: {application/json: {schema: {$ref: "#/components/schemas/Load"}}}}
+        default: *error
   /v1/status:
     get:
       summary: The health of the cluster and its nodes
@@ -463,6 +471,26 @@ components:
         replicas: *texts
         leader: {type: string, description: Empty if there is none or control cannot be asked}
         rate: {type: number, description: Points a second that it was offered lately}
+    Load:
+      type: object
+      additionalProperties: false
+      required: [time, steps]
+      description: "`latest` covers the last few seconds, and is absent if they were not seen. Nor was any time that no step covers"
+      properties:
+        time: *time
+        latest: {$ref: "#/components/schemas/LoadStep"}
+        steps: {type: array, items: {$ref: "#/components/schemas/LoadStep"}}
+    LoadStep:
+      type: object
+      additionalProperties: false
+      required: [from, to, stored, partitions, rates, groups]
+      properties:
+        from: *time
+        to: *time
+        stored: {type: number, description: Points a second that the routers acknowledged}
+        partitions: *integers
+        rates: {type: array, items: {type: number}, description: "For each of `partitions`, the points a second that it stored. A group's exact count is shared among its partitions by a sample"}
+        groups: {type: array, items: *integer, description: The groups whose leaders reported. The load of any other is unknown}
     Plan:
       type: object
       additionalProperties: false
@@ -514,6 +542,7 @@ components:
       required: [to]
       properties:
         to: {type: string}
+        id: {type: string}
         began: {type: integer, description: The nanosecond before which all that was acknowledged is copied}
         groups: {type: array, nullable: true, items: {type: integer}}
         pending: {type: array, nullable: true, items: {type: integer}}

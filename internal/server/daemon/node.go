@@ -112,6 +112,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	ready := func() error { return cmp.Or(door.ready(), n.Ready()) }
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
 		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
+		api.LoadRoutes(n.Agent.Load),
 		api.BackupRoutes(n.Agent, func(url string) error { return p.prepareBackup(n.Agent, url) }),
 		api.ManageRoutes(n.Agent, func(url string) error { return p.prepareBucket(n.Agent, url) }))
 	if slices.Contains(roles, cluster.Control) {
