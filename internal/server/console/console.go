@@ -6,12 +6,15 @@ import (
 	"cmp"
 	"embed"
 	"net/http"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
-//go:embed web
+// third_party holds uPlot 1.6.32, unchanged from its npm package.
+//
+//go:embed web third_party/*.js third_party/*.css third_party/*.LICENSE
 var web embed.FS
 
 // policy lets the page load and contact nothing but its own router, and forbids making markup of
@@ -29,5 +32,9 @@ func Routes() []api.Route {
 func serve(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Security-Policy", policy)
 	w.Header().Set("Cache-Control", "no-cache")
-	http.ServeFileFS(w, r, web, "web/"+cmp.Or(r.PathValue("file"), "index.html"))
+	folder, file := "web/", cmp.Or(r.PathValue("file"), "index.html")
+	if strings.HasPrefix(file, "uPlot.") {
+		folder = "third_party/"
+	}
+	http.ServeFileFS(w, r, web, folder+file)
 }

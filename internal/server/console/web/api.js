@@ -5,12 +5,13 @@
  * @typedef {{version: number, effective: number, begins: number[], ends: number[], reason?: string}} Scheme
  * @typedef {{horizon: number, time: number, schemes: Scheme[]}} Timeline
  * @typedef {{id: number, start: string, end: string, from: number, until: number | null,
- *            replicas: string[], leader: string, rate: number}} Partition
+ *            group: number, replicas: string[]}} Partition
  * @typedef {{name: string, roles: string[], zone?: string, state: string, control_leader: boolean,
  *            points_applied: number}} NodeStatus
- * @typedef {{settled: boolean, nodes: NodeStatus[]}} Status
- * @typedef {{late_window: number, hot_retention: number, cold_bucket: number, cold_url: string,
- *            fields: string[]}} Settings
+ * @typedef {{health: "ok" | "degraded" | "failing", problems: {kind: string, message: string}[], nodes: NodeStatus[]}} Status
+ * @typedef {{from: number, to: number, stored: number, partitions: number[], rates: number[], groups: number[]}} LoadStep
+ * @typedef {{time: number, latest?: LoadStep, steps: LoadStep[]}} Load
+ * @typedef {{cold_bucket: number, fields: string[], meter_tag: string}} Settings
  * @typedef {{count: number, min: number, max: number, sum: number}} Summary
  * @typedef {{meter: string, time: number, end?: number} & Record<string, unknown>} Row
  * @typedef {{rows: Row[], from: number, to: number, complete?: boolean}} Rows
@@ -22,27 +23,29 @@ const requestTimeout = 15_000;
 /** The router wants a token, or a stronger one. */
 export class Unauthorized extends Error {}
 
-/** @param {string} token */
-export function useToken(token) {
-  sessionStorage.setItem("token", token.trim());
-}
+/** @param {unknown} error */
+export const messageOf = (error) => error instanceof Error ? error.message : String(error);
 
 /**
  * @param {string} path
  * @param {Record<string, string | number>} [parameters]
+ * @param {AbortSignal} [signal] ends a request whose answer is no longer wanted
  * @returns {Promise<any>}
  */
-export async function get(path, parameters = {}) {
+export async function get(path, parameters = {}, signal = undefined) {
   const query = new URLSearchParams({ precision: "ms" });
   for (const [name, value] of Object.entries(parameters)) query.set(name, String(value));
-  const token = sessionStorage.getItem("token");
+  const token = sessionStorage.getItem("token") ?? "";
+  if (/[^!-~]/.test(token)) throw new Unauthorized("That is not a token: it has a space, a curly quote or another such character.");
   const response = await fetch(`${path}?${query}`, {
     headers: token ? { Authorization: `Token ${token}` } : {},
-    signal: AbortSignal.timeout(requestTimeout),
+    signal: AbortSignal.any([AbortSignal.timeout(requestTimeout), ...signal ? [signal] : []]),
   });
+  if (!response.ok) {
+    const { message = `the answer was ${response.status}` } = await response.json().catch(() => ({}));
+    throw response.status === 401 || response.status === 403 ? new Unauthorized(message) : new Error(message);
+  }
   const answer = await response.json();
-  if (response.status === 401 || response.status === 403) throw new Unauthorized(answer.message);
-  if (!response.ok) throw new Error(answer.message);
-  if (answer.rows && !answer.complete) throw new Error("The answer broke off before its end.");
+  if (answer.rows && !answer.complete) throw new Error("the answer broke off before its end");
   return answer;
 }

@@ -1,94 +1,125 @@
 // The chart of one field of one meter.
 
 import { get, nanosPerMilli } from "./api.js";
-import { instant, label, scale, shape, timeAxis, upright, whole } from "./draw.js";
+import { byId, figure } from "./page.js";
 
 /** @import {Partition, Row, Rows, Settings, Summary} from "./api.js" */
-/** @import {Frame} from "./draw.js" */
 /** @typedef {{meter: string, field: string, from: number, to: number}} Choice */
-/** @typedef {{from: number, to: number, mean: number, min: number, max: number, count: number}} Sample */
-/** @typedef {{samples: Sample[], cutovers: Partition[], from: number, to: number}} Series */
+/** @typedef {{time: number, summary: boolean, mean: number, min: number, max: number, count: number}} Sample */
+/** @typedef {{field: string, samples: Sample[], cutovers: number[], from: number, to: number}} Series */
 
 // A range up to longestRaw is read point by point. A longer one is read in at most maxSteps steps.
 const longestRaw = 6 * 3600 * 1000, maxSteps = 700;
-const maxDots = 400, pixelsPerCutoverName = 34;
+// The line breaks where two samples are over gapFactor times their usual distance apart.
+const gapFactor = 2.5;
+const height = 280, line = "#2f86d4", faint = "#778796", rule = "#77879633", cutover = "#c98a14";
+
+const box = byId("chart", HTMLElement);
+/** @type {{plot: uPlot, series: Series} | undefined} */
+let shown;
 
 /** @param {Row} row @param {string} field @returns {Sample[]} */
 function samplesOf(row, field) {
-  const value = /** @type {number | Summary | undefined} */ (row[field]);
-  if (value === undefined) return [];
+  const value = /** @type {number | Summary | null | undefined} */ (row[field]);
+  if (value === undefined || value === null) return [];
   const { count, min, max, sum } = typeof value === "number" ? { count: 1, min: value, max: value, sum: value } : value;
-  return [{ from: row.time, to: row.end ?? row.time, mean: sum / count, min, max, count }];
+  return [{ time: (row.time + (row.end ?? row.time)) / 2, summary: row.end !== undefined, mean: sum / count, min, max, count }];
 }
 
-/** @param {Choice} choice @param {Settings} settings @returns {Promise<Series>} */
-export async function fetchSeries({ meter, field, from, to }, settings) {
+/** @param {Choice} choice @param {Settings} settings @param {AbortSignal} signal @returns {Promise<Series>} */
+export async function fetchSeries({ meter, field, from, to }, settings, signal) {
   const bucket = settings.cold_bucket / nanosPerMilli, step = Math.ceil((to - from) / maxSteps / bucket) * bucket;
   /** @type {[Rows, {partitions: Partition[]}]} */
   const [answer, { partitions }] = await Promise.all([
-    to - from <= longestRaw ? get("v1/readings", { meter, from, to }) : get("v1/aggregate", { meter, from, to, step: `${step}ms` }),
-    get("v1/partitions", { meter, from, to }),
+    to - from <= longestRaw ? get("v1/readings", { meter, from, to }, signal) : get("v1/aggregate", { meter, from, to, step: `${step}ms` }, signal),
+    // The readings are worth showing without their cutovers, of which the old ones need control.
+    get("v1/partitions", { meter, from, to }, signal).catch(() => ({ partitions: [] })),
   ]);
   const samples = answer.rows.flatMap((row) => samplesOf(row, field));
-  return { samples, cutovers: partitions.filter((p) => p.from > from), from: answer.from, to: answer.to };
-}
-
-/** @param {Sample[]} samples @param {Frame} frame */
-function valueAxis(samples, frame) {
-  const min = samples.reduce((least, s) => Math.min(least, s.min), Infinity);
-  const max = samples.reduce((most, s) => Math.max(most, s.max), -Infinity);
-  const rough = (max - min || Math.abs(max) / 10 || 1) / 6, power = 10 ** Math.floor(Math.log10(rough));
-  const step = power * ([1, 2, 5].find((factor) => factor * power >= rough) ?? 10);
-  const low = Math.floor(min / step) * step, steps = Math.max(1, Math.ceil((max - low) / step) || 0);
-  const y = scale(low, low + steps * step, frame.bottom, frame.top);
-  const ticks = Array.from({ length: steps + 1 }, (_, i) => low + i * step).flatMap((value) => [
-    shape("line", { x1: frame.left, x2: frame.right, y1: y(value), y2: y(value), class: "grid" }),
-    label(frame.left - 8, y(value) + 4, "end", String(Number(value.toPrecision(10)))),
-  ]);
-  return { y, ticks };
-}
-
-/** @param {Sample} s */
-function describe(s) {
-  if (s.from === s.to) return `${instant(s.from)}\n${s.mean}`;
-  return `${instant(s.from)} until ${instant(s.to)}\n${whole(s.count)} points from ${s.min} to ${s.max}, mean ${s.mean.toPrecision(6)}`;
-}
-
-/** @param {Partition[]} cutovers @param {(time: number) => number} x @param {Frame} frame */
-function cutoverMarks(cutovers, x, frame) {
-  const marks = shape("g", {});
-  let named = -Infinity;
-  for (const p of cutovers) {
-    marks.append(upright(x(p.from), frame, "cutover"));
-    if (x(p.from) - named < pixelsPerCutoverName) continue;
-    named = x(p.from);
-    marks.append(label(named, frame.top - 5, "middle", `p${p.id}`, "cutover-name"));
-  }
-  return marks;
+  return { field, samples, cutovers: partitions.map((p) => p.from).filter((time) => time > from), from: answer.from, to: answer.to };
 }
 
 /**
- * Draws the series, and returns a sentence on what it shows.
- * @param {SVGSVGElement} svg @param {Series} series
+ * Returns uPlot's columns of time, mean, maximum and minimum, with nulls in each gap.
+ * @param {Sample[]} samples @returns {uPlot.AlignedData}
  */
-export function drawChart(svg, { samples, cutovers, from, to }) {
-  svg.replaceChildren();
-  if (samples.length === 0) return "This meter has no such readings in the range.";
-  const frame = { left: 56, right: svg.clientWidth - 30, top: 20, bottom: svg.clientHeight - 22 };
-  const x = scale(from, to, frame.left, frame.right), { y, ticks } = valueAxis(samples, frame);
-  const summaries = samples.filter((s) => s.to > s.from), middle = (/** @type {Sample} */ s) => x((s.from + s.to) / 2);
-  const dots = samples.length > maxDots ? [] : samples.map((s) =>
-    shape("circle", { cx: middle(s), cy: y(s.mean), r: 2.2, class: "reading" }, shape("title", {}, describe(s))));
-  svg.append(
-    timeAxis(from, to, frame), ...ticks,
-    shape("path", { class: "band", d: summaries.map((s) => `M${x(s.from)} ${y(s.min)}H${x(s.to)}V${y(s.max)}H${x(s.from)}Z`).join("") }),
-    cutoverMarks(cutovers, x, frame),
-    shape("polyline", { class: "series", points: samples.map((s) => `${middle(s)},${y(s.mean)}`).join(" ") }), ...dots,
-  );
-  const points = samples.reduce((total, s) => total + s.count, 0);
+function columnsOf(samples) {
+  const [raw, summarised] = [false, true].map((summary) => {
+    const times = samples.filter((s) => s.summary === summary).map((s) => s.time);
+    const distances = times.slice(1).map((time, i) => time - times[i]).sort((a, b) => a - b);
+    return distances.length < 2 ? 0 : distances[(distances.length - 1) >> 1];
+  });
+  const rows = samples.flatMap((s, i) => {
+    const before = samples[i - 1], row = { time: s.time, sample: s };
+    const gap = before && s.time - before.time > gapFactor * (before.summary ? summarised : raw);
+    return gap ? [{ time: (before.time + s.time) / 2, sample: undefined }, row] : [row];
+  });
   return [
-    `${whole(points)} ${points === 1 ? "point" : "points"}.`,
-    summaries.length > 0 ? "The band spans each summary's minimum and maximum." : "",
+    rows.map((row) => row.time), rows.map(({ sample }) => sample?.mean ?? null),
+    rows.map(({ sample }) => sample?.summary ? sample.max : null), rows.map(({ sample }) => sample?.summary ? sample.min : null),
+  ];
+}
+
+/** @param {uPlot} plot */
+function drawCutovers(plot) {
+  const { ctx, bbox } = plot;
+  ctx.save();
+  ctx.strokeStyle = cutover;
+  ctx.setLineDash([4, 3]);
+  ctx.beginPath();
+  for (const time of shown?.series.cutovers ?? []) {
+    ctx.moveTo(plot.valToPos(time, "x", true), bbox.top);
+    ctx.lineTo(plot.valToPos(time, "x", true), bbox.top + bbox.height);
+  }
+  ctx.stroke();
+  ctx.restore();
+}
+
+/** @param {string} field @returns {uPlot.Options} */
+function options(field) {
+  const axis = { stroke: faint, grid: { stroke: rule, width: 1 }, ticks: { stroke: rule } };
+  // A sample with no neighbour has no line, so it needs its dot however dense the others are.
+  /** @type {uPlot.Series.Points} */
+  const points = {
+    size: 5, fill: line,
+    filter: (plot, i, all) => all ? null : [...plot.data[i]].flatMap((value, at, values) => value !== null && (values[at - 1] ?? values[at + 1] ?? null) === null ? [at] : []),
+  };
+  return {
+    width: box.clientWidth, height, ms: 1,
+    tzDate: (time) => uPlot.tzDate(new Date(time), "Etc/UTC"),
+    fmtDate: (template) => uPlot.fmtDate(template.replace("{h}{aa}", "{HH}:00").replace("{h}", "{HH}").replace("{aa}", "").replace(/\{M\}\/\{D\}(\/\{YY\})?/, "{D} {MMM}")),
+    cursor: { drag: { x: false, y: false } },
+    scales: { x: { range: (_, min, max) => [shown?.series.from ?? min, shown?.series.to ?? max] } },
+    axes: [{ ...axis, space: 70 }, { ...axis, size: 56 }],
+    series: [
+      { label: "UTC", value: "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}" }, { label: field, stroke: line, width: 1.5, points },
+      { label: "max", stroke: `${line}77`, points: { ...points, size: 3 } }, { label: "min", stroke: `${line}77`, points: { ...points, size: 3 } },
+    ],
+    bands: [{ series: [2, 3], fill: `${line}33` }],
+    hooks: { draw: [drawCutovers] },
+  };
+}
+
+export function clearChart() {
+  shown?.plot.destroy();
+  shown = undefined;
+}
+
+/**
+ * Draws a series that has samples, and returns a sentence on what it shows. Clear the chart before another field.
+ * @param {Series} series
+ */
+export function drawChart(series) {
+  const { samples, cutovers } = series, columns = columnsOf(samples);
+  shown = { plot: shown?.plot ?? new uPlot(options(series.field), columns, box), series };
+  shown.plot.setData(columns);
+  const points = samples.reduce((total, s) => total + s.count, 0), gaps = columns[0].length - samples.length;
+  const min = samples.reduce((least, s) => Math.min(least, s.min), Infinity), max = samples.reduce((most, s) => Math.max(most, s.max), -Infinity);
+  return [
+    `${figure(points)} ${points === 1 ? "point" : "points"} from ${min} to ${max}${gaps > 0 ? `, with ${gaps} ${gaps === 1 ? "gap" : "gaps"}` : ""}.`,
+    samples.some((s) => s.summary) ? "The band spans each summary's minimum and maximum." : "",
     cutovers.length > 0 ? "Dashed lines mark cutovers to a new partition." : "",
   ].join(" ").trim();
 }
+
+new ResizeObserver(() => requestAnimationFrame(() => shown?.plot.setSize({ width: box.clientWidth, height }))).observe(box);

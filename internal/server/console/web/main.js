@@ -1,118 +1,80 @@
-// Keeps the page current, and handles its controls.
+// Keeps the page current, and signs in and out.
 
-import { get, Unauthorized, useToken } from "./api.js";
-import { drawChart, fetchSeries } from "./chart.js";
-import { byId } from "./draw.js";
-import { showLayout, showNodes } from "./health.js";
-import { drawMap } from "./map.js";
+import { get } from "./api.js";
+import { Feed } from "./feed.js";
+import { showFigures, showHealth } from "./health.js";
+import { showMap } from "./map.js";
+import { tendMeter } from "./meter.js";
+import { byId, show } from "./page.js";
+import { bind, spans, view } from "./view.js";
 
-/** @import {Partition, Rows, Settings, Status, Timeline} from "./api.js" */
+/** @import {Load, Partition, Settings, Status, Timeline} from "./api.js" */
 
-const refreshPause = 1000, suggestions = 20;
-// The chart is read again once its range has moved by this share, so a long range is read seldom.
-const chartStaleShare = 1 / 500;
+const second = 1000;
+const signIn = byId("sign-in", HTMLFormElement), signOut = byId("sign-out", HTMLButtonElement);
+const setMapControls = bind(byId("map-choice", HTMLFormElement)), setChartControls = bind(byId("choice", HTMLFormElement));
 
-const map = byId("map", SVGSVGElement), chart = byId("chart", SVGSVGElement), chartNote = byId("chart-note", HTMLElement);
-const meter = byId("meter", HTMLInputElement), field = byId("field", HTMLSelectElement);
-const mapSpan = byId("map-span", HTMLSelectElement), chartSpan = byId("chart-span", HTMLSelectElement);
-const problem = byId("problem", HTMLElement), signIn = byId("sign-in", HTMLFormElement);
+// How far cluster time was ahead of the browser's clock when control last told it.
+let skew = 0;
+const now = () => Date.now() + skew;
+const mapStart = () => now() - spans[view().span];
 
-/** @type {Settings | undefined} */
-let settings;
-// Cluster time, which stands in for the browser's own clock.
-let now = 0;
-let chartedAt = -Infinity, chartRequests = 0, meterOffered = false;
+/** @type {Feed<Status>} */
+const status = new Feed((signal) => get("v1/status", {}, signal), refresh, second);
+/** @type {Feed<Settings>} */
+const settings = new Feed((signal) => get("v1/settings", {}, signal), refresh, 2 * second);
+/** @type {Feed<Partition[]>} */
+const partitions = new Feed(async (signal) => (await get("v1/partitions", { from: mapStart() }, signal)).partitions, refresh, 2 * second);
+/** @type {Feed<Timeline>} */
+const timeline = new Feed((signal) => get("v1/schemes", { from: mapStart() }, signal), refresh, 2 * second);
+/** @type {Feed<{load: Load, timeline: Timeline}>} */
+const control = new Feed(async (signal) => {
+  const load = await get("v1/load", { span: view().span }, signal);
+  skew = load.time - Date.now();
+  // The horizon is read after the time that it is compared with, or its age would pass for a shortfall.
+  return { load, timeline: await get("v1/schemes", { from: load.time }, signal) };
+}, refresh, second);
+const feeds = [status, settings, partitions, timeline, control];
 
-/** @param {unknown} error */
-const messageOf = (error) => error instanceof Error ? error.message : String(error);
+/** @type {unknown[]} */
+let mapped = [];
 
-function chartRange() {
-  if (chartSpan.value) return { from: now - Number(chartSpan.value) * 1000, to: now };
-  return { from: byId("from", HTMLInputElement).valueAsNumber, to: byId("to", HTMLInputElement).valueAsNumber };
+function refresh() {
+  const locked = status.unauthorized, secured = sessionStorage.getItem("token") !== null;
+  signIn.hidden = !locked;
+  signOut.hidden = locked || !secured;
+  byId("main", HTMLElement).hidden = byId("figures", HTMLElement).hidden = locked;
+  show("refusal", locked ? status.trouble : "");
+  const chosen = view(), fields = settings.current?.fields, load = control.current?.load;
+  if (fields) show("field", ...fields.map((name) => new Option(name)));
+  setMapControls(chosen);
+  setChartControls({ ...chosen, field: fields ? chosen.field || fields[0] : "" });
+  byId("bounds", HTMLElement).hidden = chosen.last !== "between";
+  showHealth(status.current, status.trouble);
+  showFigures(timeline.current, partitions.current, control.current);
+  const trouble = load ? partitions.trouble : control.trouble, inputs = [partitions.current, load, trouble, location.hash];
+  if (inputs.some((input, i) => input !== mapped[i])) showMap(partitions.current, load, load?.time ?? now(), trouble);
+  mapped = inputs;
+  if (!locked && !document.hidden) tendMeter(settings.current && { settings: settings.current, partitions: partitions.current, now: now(), secured });
 }
 
-async function refreshChart() {
-  const request = ++chartRequests, range = chartRange();
-  chartedAt = now;
-  try {
-    if (!settings || !meter.value) throw new Error("Type a meter id, or click a partition.");
-    if (!(range.from < range.to)) throw new Error("Give a start and a later end, in UTC.");
-    const series = await fetchSeries({ meter: meter.value, field: field.value, ...range }, settings);
-    if (request === chartRequests) chartNote.textContent = drawChart(chart, series);
-  } catch (error) {
-    if (request !== chartRequests) return;
-    chart.replaceChildren();
-    chartNote.textContent = messageOf(error);
-  }
-}
-
-/**
- * Lists meters that reported lately. They are only suggestions, so a failure gives none.
- * @param {Record<string, string | number>} parameters
- */
-async function findMeters(parameters) {
-  /** @type {Rows | null} */
-  const answer = await get("v1/meters", { prefix: "", from: now - Number(mapSpan.value) * 1000, to: now, ...parameters }).catch(() => null);
-  return answer?.rows.map((row) => row.meter) ?? [];
-}
-
-/** @param {string} after */
-async function chartNextMeter(after) {
-  const [id] = await findMeters({ after, limit: 1 });
-  if (id === undefined) return;
-  meter.value = id;
-  meterOffered = true;
-  await refreshChart();
-}
-
-async function refresh() {
-  const span = Number(mapSpan.value) * 1000;
-  /** @type {[Settings, Timeline]} */
-  const [current, timeline] = await Promise.all([get("v1/settings"), get("v1/schemes", { from: (now || Date.now()) - span })]);
-  if (!settings) field.replaceChildren(...current.fields.map((name) => new Option(name)));
-  settings = current;
-  now = timeline.time;
-  /** @type {[{partitions: Partition[]}, Status | Error]} */
-  const [{ partitions }, status] = await Promise.all([get("v1/partitions", { from: now - span }), get("v1/status").catch((error) => error)]);
-  drawMap(map, { timeline, partitions, settings, span });
-  showLayout(timeline, partitions);
-  showNodes(status instanceof Error ? null : status);
-  if (!meterOffered && !meter.value) await chartNextMeter("");
-  if (chartedAt < 0 || (chartSpan.value && now - chartedAt > Number(chartSpan.value) * 1000 * chartStaleShare)) await refreshChart();
-  if (status instanceof Error) throw status;
-}
-
-async function keepCurrent() {
-  try {
-    if (!document.hidden) await refresh();
-    problem.hidden = signIn.hidden = true;
-  } catch (error) {
-    signIn.hidden = !(error instanceof Unauthorized);
-    problem.hidden = false;
-    problem.textContent = `This page is not current: ${messageOf(error)}`;
-  }
-  setTimeout(keepCurrent, refreshPause);
-}
-
+let span = view().span;
+addEventListener("hashchange", () => {
+  if (span !== view().span) for (const feed of [partitions, timeline, control]) feed.restart();
+  span = view().span;
+  refresh();
+});
 signIn.addEventListener("submit", (event) => {
   event.preventDefault();
-  useToken(byId("token", HTMLInputElement).value);
+  sessionStorage.setItem("token", byId("token", HTMLInputElement).value.trim());
   signIn.reset();
+  for (const feed of feeds) feed.restart();
 });
-const choice = byId("choice", HTMLFormElement);
-choice.addEventListener("submit", (event) => event.preventDefault());
-choice.addEventListener("change", () => {
-  byId("bounds", HTMLElement).hidden = chartSpan.value !== "";
-  refreshChart();
+signOut.addEventListener("click", () => {
+  sessionStorage.removeItem("token");
+  location.reload();
 });
-meter.addEventListener("input", async () => {
-  meterOffered = true;
-  const ids = await findMeters({ prefix: meter.value, limit: suggestions });
-  byId("meters", HTMLElement).replaceChildren(...ids.map((id) => new Option(id, id)));
-});
-// The map is redrawn every second, which would swallow a click that began before the redraw.
-map.addEventListener("pointerdown", ({ target }) => {
-  if (target instanceof SVGElement && target.dataset.start !== undefined) chartNextMeter(target.dataset.start);
-});
-
-keepCurrent();
+document.addEventListener("visibilitychange", refresh);
+setInterval(refresh, second);
+for (const feed of feeds) feed.restart();
+refresh();

@@ -1,0 +1,73 @@
+// Elements, and the spelling of figures.
+
+/**
+ * @template {Element} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function byId(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof type)) throw new Error(`The page has no ${type.name} #${id}.`);
+  return found;
+}
+
+/**
+ * Strings among the children become text, never markup.
+ * @param {string} tag
+ * @param {Record<string, string>} attributes
+ * @param {...(Node | string)} children
+ */
+export function element(tag, attributes, ...children) {
+  const made = document.createElement(tag);
+  for (const [name, value] of Object.entries(attributes)) setAttribute(made, name, value);
+  made.append(...children);
+  return made;
+}
+
+/**
+ * The content security policy lets a style be set only through its property.
+ * @param {HTMLElement} target @param {string} name @param {string} value
+ */
+function setAttribute(target, name, value) {
+  if (name === "style") target.style.cssText = value;
+  else target.setAttribute(name, value);
+}
+
+/**
+ * Changes only what differs, so that the focus, a selection and a click in progress outlast a refresh.
+ * @param {Element} parent @param {Node[]} children
+ */
+function patch(parent, children) {
+  children.forEach((next, i) => {
+    const old = parent.childNodes[i];
+    if (!old) parent.append(next);
+    else if (old.isEqualNode(next)) return;
+    else if (old instanceof HTMLElement && next instanceof HTMLElement && old.tagName === next.tagName) {
+      for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+      for (const { name, value } of next.attributes) setAttribute(old, name, value);
+      patch(old, [...next.childNodes]);
+    } else old.replaceWith(next);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+}
+
+/** @param {string} id @param {...(Node | string)} children */
+export function show(id, ...children) {
+  patch(byId(id, HTMLElement), children.map((child) => typeof child === "string" ? new Text(child) : child));
+}
+
+/** @param {[content: Node | string, style?: string][]} cells */
+export function tableRow(cells) {
+  return element("tr", {}, ...cells.map(([content, style = ""]) => element("td", { class: style }, content)));
+}
+
+/** @param {number} time */
+export function instant(time) {
+  return new Date(time).toISOString().replace("T", " ").slice(0, 19);
+}
+
+/** @param {number} value */
+export function figure(value) {
+  return value.toLocaleString("en", value < 10 ? { maximumSignificantDigits: 2 } : { maximumFractionDigits: 0 });
+}
