@@ -55,7 +55,7 @@ func backUp(ctx context.Context, c *client.Client, b *api.Backup, patience time.
 		switch {
 		case err == nil:
 			*b = next
-		case b.Began == 0 || ctx.Err() != nil || answered && refusal.Status != http.StatusServiceUnavailable:
+		case b.ID == "" || ctx.Err() != nil || answered && refusal.Status != http.StatusServiceUnavailable:
 			return err
 		default:
 			b.Trouble = err.Error()

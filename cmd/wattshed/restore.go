@@ -103,13 +103,10 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 }
 
 func describeRestored(out io.Writer, plan *cold.Plan) {
-	switch {
-	case plan.FromBackup:
-		fmt.Fprintf(out, "The cluster is restored. It holds all points that were acknowledged before %s.\n", instant(plan.Until))
-	case plan.Until != math.MaxInt64:
-		fmt.Fprintf(out, "The cluster is restored. It holds all points stamped before %s.\n", instant(plan.Until))
-	default:
-		fmt.Fprintln(out, "The cluster is restored. All of its points had expired.")
+	which := "stamped"
+	if plan.FromBackup {
+		which = "that were acknowledged"
 	}
+	fmt.Fprintf(out, "The cluster is restored. It holds all points %s before %s.\n", which, instant(plan.Until))
 	fmt.Fprintln(out, "Keep the source until `wattshed status` no longer says that the cluster reads from it, and its health is ok.")
 }

@@ -55,6 +55,8 @@ type Restore struct {
 // BackupRequest starts or continues a group's part of a backup. Its work ends soon after the last request.
 type BackupRequest struct {
 	URL string `json:"to"`
+	// ID is drawn at random for each backup. Times would not tell two apart, since they repeat and may fall.
+	ID string `json:"id"`
 	// Began is the cluster's time at the first request, and Groups are all that it had then.
 	Began  int64              `json:"began"`
 	Groups []timeline.GroupID `json:"groups"`

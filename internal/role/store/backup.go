@@ -16,6 +16,8 @@ import (
 const (
 	// backupLease is how long a backup goes on after its caller last asked.
 	backupLease = 30 * time.Second
+	// backupYields is how long after that it gives way to a new one, such as its own resumption.
+	backupYields = 3 * time.Second
 	// backupRetry is the pause after a failed attempt, and backupWait how long a request waits for the end.
 	backupRetry, backupWait = time.Second, 200 * time.Millisecond
 )
@@ -68,16 +70,16 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 	return json.Marshal(progress)
 }
 
-// backUp renews the lease of a backup, which it starts if need be. It returns nil while one to another bucket runs. A
-// new backup to the same bucket takes the place of the old, whose caller was probably interrupted.
+// backUp renews the lease of a backup, which it starts if need be. It returns nil while another runs whose caller
+// is still asking.
 func (m *machine) backUp(request cluster.BackupRequest) *backup {
 	rt, all := m.store.rt, &m.backups
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	b := all.current
 	switch {
-	case b != nil && b.Request.URL == request.URL && b.Request.Began >= request.Began && (b.running || b.whole):
-	case b != nil && b.Request.URL != request.URL && b.running:
+	case b != nil && b.Request.ID == request.ID && (b.running || b.whole):
+	case b != nil && b.running && b.lease.Left() > backupLease-backupYields:
 		return nil
 	default:
 		b = &backup{running: true}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -47,11 +48,11 @@ func (s backups) advance(r *http.Request) (any, error) {
 		return nil, err
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not formed yet")
-	case b.Began == 0:
+	case b.ID == "":
 		if err := s.prepare(b.URL); err != nil {
 			return nil, err
 		}
-		b.Began, b.Groups = max(view.Present, view.Clock.Now()), liveGroups(view)
+		b.ID, b.Began, b.Groups = rand.Text(), view.Clock.Now(), liveGroups(view)
 		b.Pending = slices.Clone(b.Groups)
 	case slices.ContainsFunc(b.Pending, func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")

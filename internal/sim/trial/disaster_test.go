@@ -65,7 +65,7 @@ func (t *trial) foreseeDisaster() {
 // backUp does what `wattshed backup` does, for as long as its patience lasts.
 func (t *trial) backUp(patience time.Duration) error {
 	began, deadline := t.Elapsed(), sched.After(t, patience)
-	request := cluster.BackupRequest{URL: backupURL, Began: t.Now()}
+	request := cluster.BackupRequest{URL: backupURL, ID: fmt.Sprint(t.Rand()), Began: t.Now()}
 	h := pick(t.World, t.with(cluster.Router)...)
 	err := t.ask(h, func() error {
 		view, err := h.node.Agent.Fresh(time.Second)
@@ -109,6 +109,15 @@ func (t *trial) loseEverything() {
 			t.await("backing up", recoveryLimit, func() error { return t.backUp(recoveryLimit) })
 		}
 	}
+	// A cluster that formed late in the storm has sealed nothing yet.
+	t.await("putting a first manifest", recoveryLimit, func() error {
+		for name := range contentsOf(source.Objects) {
+			if strings.Contains(name, "/manifest-") {
+				return nil
+			}
+		}
+		return errors.New("the bucket has none")
+	})
 	t.log.Warn("FAULT every disk is lost")
 	for _, h := range t.hosts {
 		h.gone = true

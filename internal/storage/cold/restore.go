@@ -30,7 +30,8 @@ type Plan struct {
 	// Lacks says what the manifests name and the bucket does not have.
 	Lacks []string
 
-	backup *catalog.Backup // the oldest that any group is restored from
+	backup  *catalog.Backup // the oldest that any group is restored from
+	holders int             // how many groups have data in the bucket
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
@@ -131,7 +132,7 @@ func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Ma
 	case m.Backup != nil && (p.backup == nil || m.Backup.Began < p.backup.Began):
 		p.backup, p.FromBackup, p.Until = m.Backup, true, m.Backup.Began
 	case m.Backup == nil && holdsData(&m.Catalog):
-		p.Until = min(p.Until, origin.Sealed)
+		p.Until, p.holders = min(p.Until, origin.Sealed), p.holders+1
 	}
 	p.Origins[group] = origin
 	return nil
@@ -147,8 +148,14 @@ func (p *Plan) check() error {
 	for group := range p.Origins {
 		p.Portrait.Groups = max(p.Portrait.Groups, int(group)+1)
 	}
-	if p.backup == nil && p.Until != math.MaxInt64 && len(p.Origins) < p.Portrait.Groups-1 {
-		// A group without a manifest may have been about to seal its first points, a little after the others.
+	if p.backup == nil && p.holders == 0 {
+		// All the sealed data had expired, and nothing is known of the time since the last manifests.
+		for _, origin := range p.Origins {
+			p.Until = min(p.Until, origin.Sealed)
+		}
+	}
+	if p.backup == nil && p.holders < p.Portrait.Groups-1 {
+		// A group with no data in the bucket may have been about to seal some, a little after the others.
 		p.Until -= int64(p.Portrait.Settings.LateWindow / 3)
 	}
 	if p.backup != nil && slices.ContainsFunc(p.backup.Groups, func(group timeline.GroupID) bool { return p.Origins[group] == nil }) {
