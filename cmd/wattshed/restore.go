@@ -108,5 +108,8 @@ func describeRestored(out io.Writer, plan *cold.Plan) {
 		which = "that were acknowledged"
 	}
 	fmt.Fprintf(out, "The cluster is restored. It holds all points %s before %s.\n", which, instant(plan.Until))
+	if len(plan.Unknown) > 0 {
+		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
+	}
 	fmt.Fprintln(out, "Keep the source until `wattshed status` no longer says that the cluster reads from it, and its health is ok.")
 }

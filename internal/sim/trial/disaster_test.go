@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,9 +34,9 @@ type disaster struct {
 	backedUp time.Duration
 	// drilled is when the last drill ended, or 0.
 	drilled time.Duration
-	// Once it has struck, answers owe only the points that are stamped before until.
-	struck bool
-	until  int64
+	// Once it has struck, answers owe only the points that the restore has claimed.
+	struck  bool
+	claimed func(*entry) bool
 }
 
 func (d *disaster) owedBefore() time.Duration {
@@ -46,7 +46,7 @@ func (d *disaster) owedBefore() time.Duration {
 	return never
 }
 
-func (d *disaster) owes(e *entry) bool { return !d.struck || e.time < d.until }
+func (d *disaster) owes(e *entry) bool { return d.claimed == nil || d.claimed(e) }
 
 func (t *trial) foreseeDisaster() {
 	t.disaster.kind = pick(t.World, noDisaster, noDisaster, noDisaster, noDisaster, keptBucket, keptBackup)
@@ -135,9 +135,14 @@ func (t *trial) loseEverything() {
 	if len(plan.Lacks) > 0 {
 		t.Fail(fmt.Errorf("lost: the bucket's manifests name what it lacks: %v", plan.Lacks))
 	}
-	t.disaster.struck, t.disaster.until = true, math.MaxInt64
+	t.disaster.struck = true
 	if t.disaster.kind == keptBucket {
-		t.disaster.until = plan.Until
+		line, err := plan.Portrait.Timeline()
+		t.check("the bucket", err)
+		t.disaster.claimed = func(e *entry) bool {
+			p := line.Place([]byte(e.meter), e.time)
+			return e.time < plan.Until && (p == nil || !slices.Contains(plan.Unknown, p.Group))
+		}
 	}
 	heir := t.restoreFrom(plan, source)
 	for _, summed := range []bool{false, true} {

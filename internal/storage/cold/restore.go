@@ -25,13 +25,16 @@ type Plan struct {
 	// otherwise by its stamp.
 	Until      int64
 	FromBackup bool
+	// Unknown are the groups that Until does not cover. They had partitions, and nothing in the bucket, so they may
+	// have had points that were not sealed yet.
+	Unknown []timeline.GroupID
 	// Oldest is where its history begins.
 	Oldest int64
 	// Lacks says what the manifests name and the bucket does not have.
 	Lacks []string
 
-	backup  *catalog.Backup // the oldest that any group is restored from
-	holders int             // how many groups have data in the bucket
+	backup  *catalog.Backup    // the oldest that any group is restored from
+	holders []timeline.GroupID // those with data in the bucket
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
@@ -132,7 +135,7 @@ func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Ma
 	case m.Backup != nil && (p.backup == nil || m.Backup.Began < p.backup.Began):
 		p.backup, p.FromBackup, p.Until = m.Backup, true, m.Backup.Began
 	case m.Backup == nil && holdsData(&m.Catalog):
-		p.Until, p.holders = min(p.Until, origin.Sealed), p.holders+1
+		p.Until, p.holders = min(p.Until, origin.Sealed), append(p.holders, group)
 	}
 	p.Origins[group] = origin
 	return nil
@@ -148,19 +151,34 @@ func (p *Plan) check() error {
 	for group := range p.Origins {
 		p.Portrait.Groups = max(p.Portrait.Groups, int(group)+1)
 	}
-	if p.backup == nil && p.holders == 0 {
+	if p.backup == nil {
+		return p.findUnknown()
+	}
+	if slices.ContainsFunc(p.backup.Groups, func(group timeline.GroupID) bool { return p.Origins[group] == nil }) {
+		return errors.New("the backup was never finished; run it again")
+	}
+	return nil
+}
+
+func (p *Plan) findUnknown() error {
+	if len(p.holders) == 0 {
 		// All the sealed data had expired, and nothing is known of the time since the last manifests.
 		for _, origin := range p.Origins {
 			p.Until = min(p.Until, origin.Sealed)
 		}
 	}
-	if p.backup == nil && p.holders < p.Portrait.Groups-1 {
-		// A group with no data in the bucket may have been about to seal some, a little after the others.
-		p.Until -= int64(p.Portrait.Settings.LateWindow / 3)
+	line, err := p.Portrait.Timeline()
+	if err != nil {
+		return err
 	}
-	if p.backup != nil && slices.ContainsFunc(p.backup.Groups, func(group timeline.GroupID) bool { return p.Origins[group] == nil }) {
-		return errors.New("the backup was never finished; run it again")
+	retained := p.Until - int64(p.Portrait.Settings.ColdRetention)
+	for _, partition := range line.Partitions() {
+		known := slices.Contains(p.holders, partition.Group) || slices.Contains(p.Unknown, partition.Group)
+		if !known && partition.From < p.Until && partition.Until > retained {
+			p.Unknown = append(p.Unknown, partition.Group)
+		}
 	}
+	slices.Sort(p.Unknown)
 	return nil
 }
 
