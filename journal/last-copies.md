@@ -61,6 +61,7 @@ A short span can stay declared, since salvage cannot tell the shorter history's 
   seeds of the simulator met it. The replicas now report who votes.
 - **A read outlasted a gap.** It began before the gap was declared and ended after salvage had closed it, so both of its views were clean. Two of 150 ruinous
   seeds met that. Such a read now fails.
+- **A router forgot its echo too soon.** It dropped it whenever a gap was declared. Salvage could then close that gap, with the echoed entry in no copy. The view now lists the entries that are settled.
 - **A silent store looked up.** `recover` chose a home by the view, half a second before control marked that node down.
 - **The log used up a full disk's reserve.** Slightly larger checkpoints tipped a test over. A full disk now ends its segments and takes idle checkpoints every 2 s.
 - Reading each place that deletes found two more: a log that had lost its last checkpoint's note had the newer files discarded as strays, and so did a checkpoint that lacked a file.

@@ -57,6 +57,19 @@ func (v *View) ReckonedAt(group timeline.GroupID) int64 {
 	return v.Groups[group].ReckonedAt
 }
 
+// AcceptedAt returns when an operator last accepted a loss in a group, or 0.
+func (v *View) AcceptedAt(group timeline.GroupID) int64 {
+	if int(group) >= len(v.Groups) {
+		return 0
+	}
+	return v.Groups[group].AcceptedAt
+}
+
+// HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had its gap.
+func (g *Group) HasSettled(s Stamp) bool {
+	return slices.ContainsFunc(g.Settled, func(last Stamp) bool { return last.Reign == s.Reign && last.Index >= s.Index })
+}
+
 // AsideFolder returns where, within its folder, a node keeps a copy that it has set aside.
 func AsideFolder(group timeline.GroupID, id uint64) string {
 	return fmt.Sprintf("aside/%d-%016x", group, id)

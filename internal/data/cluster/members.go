@@ -64,10 +64,13 @@ type Group struct {
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
 	Gaps      []Gap `json:",omitempty"`
-	// Closed holds the ids of the last gaps that were filled or given up on. ReckonedAt is when a gap was last
-	// declared; it covered whatever had been acknowledged by then.
-	Closed     []uint64 `json:",omitempty"`
-	ReckonedAt int64    `json:",omitempty"`
+	// Closed holds the ids of the last gaps that were filled or given up on. Settled holds the last entries of other
+	// histories that need no new gap, each standing for all up to it in its leadership.
+	Closed  []uint64 `json:",omitempty"`
+	Settled []Stamp  `json:",omitempty"`
+	// ReckonedAt is when a gap was last declared, and AcceptedAt when an operator last gave up on one.
+	ReckonedAt int64 `json:",omitempty"`
+	AcceptedAt int64 `json:",omitempty"`
 }
 
 // Member is one replica of a group.

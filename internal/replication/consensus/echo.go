@@ -34,10 +34,10 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	if !r.leading || group == nil {
 		return r.notLeader()
 	}
-	if r.doubted.Index != 0 && r.doubted.ReckonedAt == group.ReckonedAt || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
+	if r.doubted.Index != 0 && !group.HasSettled(r.doubted.Stamp) || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	if echo.Index == 0 || echo.ReckonedAt != group.ReckonedAt || r.holds(echo.Stamp) {
+	if echo.Index == 0 || r.holds(echo.Stamp) || group.HasSettled(echo.Stamp) {
 		return nil
 	}
 	r.doubted, r.lacks = echo, cluster.Gap{}
@@ -69,7 +69,7 @@ func (r *Replica) judge(echo cluster.Echo) {
 
 // undeclared returns the gap that an echo has shown, until control has reckoned with it.
 func (r *Replica) undeclared() cluster.Gap {
-	if group := r.host.group(r.Group); group != nil && group.ReckonedAt == r.doubted.ReckonedAt {
+	if group := r.host.group(r.Group); group != nil && !group.HasSettled(r.doubted.Stamp) {
 		return r.lacks
 	}
 	return cluster.Gap{}

@@ -35,28 +35,35 @@ var errNoLeader = errors.New("it has no leader")
 type leaders struct {
 	mu     sync.Mutex
 	addrs  map[timeline.GroupID]string
-	echoes map[timeline.GroupID]cluster.Echo
+	echoes map[timeline.GroupID]acknowledged
 }
 
-// echo leaves out an acknowledgment from before the last gap was declared, since that gap covers it.
-func (l *leaders) echo(group timeline.GroupID, reckonedAt int64) cluster.Echo {
+// acknowledged is a write's stamp, and when a loss had last been accepted in its group.
+type acknowledged struct {
+	cluster.Stamp
+	acceptedAt int64
+}
+
+// echo leaves out an acknowledgment from before an operator accepted a loss.
+func (l *leaders) echo(group timeline.GroupID, view *cluster.View) cluster.Echo {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if last := l.echoes[group]; last.ReckonedAt == reckonedAt {
-		return last
+	echo := cluster.Echo{ReckonedAt: view.ReckonedAt(group)}
+	if last := l.echoes[group]; last.acceptedAt == view.AcceptedAt(group) {
+		echo.Stamp = last.Stamp
 	}
-	return cluster.Echo{ReckonedAt: reckonedAt}
+	return echo
 }
 
-// remember keeps an echo, unless it is empty or a later one of the same leadership has overtaken it.
-func (l *leaders) remember(group timeline.GroupID, echo cluster.Echo) {
+// remember keeps a stamp, unless it is empty or a later one of the same leadership has overtaken it.
+func (l *leaders) remember(group timeline.GroupID, stamp cluster.Stamp, view *cluster.View) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.echoes == nil {
-		l.echoes = map[timeline.GroupID]cluster.Echo{}
+		l.echoes = map[timeline.GroupID]acknowledged{}
 	}
-	if last := l.echoes[group]; echo.Index != 0 && (echo.Reign != last.Reign || echo.Index >= last.Index) {
-		l.echoes[group] = echo
+	if last := l.echoes[group]; stamp.Index != 0 && (stamp.Reign != last.Reign || stamp.Index >= last.Index) {
+		l.echoes[group] = acknowledged{stamp, view.AcceptedAt(group)}
 	}
 }
 
@@ -88,7 +95,7 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	doubt := false
 	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
 		head := binary.LittleEndian.AppendUint32(append(request[0][:0], groupCallVersion), uint32(group))
-		request[0] = a.leaders.echo(group, a.View().ReckonedAt(group)).Append(head)
+		request[0] = a.leaders.echo(group, a.View()).Append(head)
 		sent := a.Runtime.Elapsed()
 		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
 		if kind == rpc.KindWrite {
@@ -98,7 +105,7 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 		return err
 	})
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
-		a.leaders.remember(group, cluster.Echo{Stamp: cluster.ReadStamp(reply[end:]), ReckonedAt: a.View().ReckonedAt(group)})
+		a.leaders.remember(group, cluster.ReadStamp(reply[end:]), a.View())
 		reply = reply[:end]
 	}
 	if doubt && kind == rpc.KindWrite {

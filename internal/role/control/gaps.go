@@ -18,6 +18,9 @@ import (
 // closedKept is how many ids of closed gaps a group's record keeps. They are needed only until the nodes have acted.
 const closedKept = 32
 
+// promptEcho is too short for a group that was just rebuilt to forget again.
+const promptEcho = 5 * time.Second
+
 // recordCopies acts on what the nodes say of the copies that they have set aside, and the leaders of routers' echoes.
 func (l *leader) recordCopies(d *draft) error {
 	reports := l.fresh(downAfter)
@@ -28,11 +31,11 @@ func (l *leader) recordCopies(d *draft) error {
 	copies, shown := map[timeline.GroupID][]relic{}, map[timeline.GroupID][]cluster.Gap{}
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		for _, a := range reports[name].Aside {
-			copies[a.Group], shown[a.Group] = append(copies[a.Group], relic{a, name}), append(shown[a.Group], a.Surplus)
+			copies[a.Group], shown[a.Group] = append(copies[a.Group], relic{a, name}), append(shown[a.Group], bounded(a.Surplus, a.Group, a.Replica, d.view))
 		}
 		for _, r := range reports[name].Replicas {
 			if r.Lacks.ID != 0 {
-				shown[r.Group] = append(shown[r.Group], r.Lacks)
+				shown[r.Group] = append(shown[r.Group], bounded(r.Lacks, r.Group, 0, d.view))
 			}
 		}
 	}
@@ -42,11 +45,12 @@ func (l *leader) recordCopies(d *draft) error {
 		}
 		g := old
 		g.Members, g.Gaps = slices.Clone(g.Members), slices.Clone(g.Gaps)
-		l.openGaps(&g, shown[g.ID], routerIsSilent(d.view, reports))
+		l.openGaps(&g, shown[g.ID], l.routerIsSilent(d.view))
 		for _, c := range copies[g.ID] {
 			unbind(&g, c, d.view)
 			closeGaps(&g, c)
 		}
+		g.Gaps = slices.DeleteFunc(g.Gaps, func(gap cluster.Gap) bool { return len(gap.GivenUp) > 0 && isVoid(gap, g, d.view) })
 		if !reflect.DeepEqual(g, old) {
 			d.setGroup(g)
 		}
@@ -55,6 +59,29 @@ func (l *leader) recordCopies(d *draft) error {
 		return nil
 	}
 	return errors.Join(l.rebuildStranded(d, reports), l.goBack(d, copies, reports))
+}
+
+// bounded gives a gap that a copy or an echo shows the end of the rebuilding's gap, if it is part of the same loss.
+// That holds for a member that was given up, and for an echo that comes at once, if the group is known to have
+// stopped before it was rebuilt.
+func bounded(shown cluster.Gap, group timeline.GroupID, replica uint64, view *cluster.View) cluster.Gap {
+	if int(group) >= len(view.Groups) || shown.Until != 0 {
+		return shown
+	}
+	g := &view.Groups[group]
+	prompt := replica == 0 && view.Clock.Horizon < g.RebuiltAt+int64(promptEcho)
+	for _, gap := range g.Gaps {
+		if gap.Until < g.RebuiltAt && (prompt && len(gap.GivenUp) > 0 || slices.Contains(gap.GivenUp, replica)) {
+			shown.Until = max(shown.Until, gap.Until)
+		}
+	}
+	return shown
+}
+
+// isVoid reports whether the group had no partition in the time of a gap. No operator would hear of that gap.
+func isVoid(gap cluster.Gap, g cluster.Group, view *cluster.View) bool {
+	g.Gaps = []cluster.Gap{gap}
+	return gap.Until <= view.Clock.Horizon && len(view.LostBy(&g, point.Selector{To: math.MaxInt64})) == 0
 }
 
 // unbind marks a member that stood aside by itself as having lost its disk, so that the planner replaces it.
@@ -81,7 +108,11 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, routerIsSilent 
 		case i < 0:
 			gap.Until = cmp.Or(gap.Until, horizon)
 			l.declare(g, gap)
-		case gap.Until != 0: // salvage has left only this much
+			// The gap stands for these entries from now on. Later ones of that history get a gap of their own.
+			if !g.HasSettled(gap.Shown) {
+				g.Settled = slices.Concat(g.Settled[max(0, len(g.Settled)+1-closedKept):], []cluster.Stamp{gap.Shown})
+			}
+		case gap.Until != 0: // it is known more closely
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
 		}
 	}
@@ -142,7 +173,7 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 			for _, gap := range gaps {
 				noteClosed(&g, gap.ID)
 			}
-			g.Gaps = nil
+			g.Gaps, g.AcceptedAt = nil, max(l.agent.NextHorizon(), g.AcceptedAt+1)
 			d.setGroup(g)
 		}
 	}

@@ -278,13 +278,17 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
 	old, horizon := w.group, floorMilli(l.agent.NextHorizon())
 	g := cluster.Group{ID: old.ID, Live: old.Live, RebuiltAt: max(horizon, old.RebuiltAt+1), Gaps: old.Gaps, ReckonedAt: old.ReckonedAt}
+	g.Settled, g.AcceptedAt = old.Settled, old.AcceptedAt
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].WitnessFrom = w.heir.ID, horizon
 	if gap := w.gap(); gap.Needed > 0 {
-		// It took no point beyond the horizon of the moment when it was last led.
-		gap.ID, gap.Until = l.rt.Rand()|1, floorMilli(horizon-int64(l.unledFor(g.ID)))
-		if w.mayLive(d.view) {
+		gap.ID, gap.Until = l.rt.Rand()|1, horizon
+		switch {
+		case len(w.absent) == 0:
+			// It took no point beyond the horizon of the moment when it was last led.
+			gap.Until = floorMilli(horizon - int64(l.unledFor(g.ID)))
+		case w.mostAreSilent() && l.routerIsSilent(d.view): // they may be cut off together, and go on
 			gap.Until = timeline.Open
 		}
 		l.declare(&g, gap)
@@ -293,18 +297,19 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	return nil
 }
 
-// mayLive reports whether the members that are given up may be cut off, with a router that they go on serving.
-func (w wreck) mayLive(view *cluster.View) bool {
+func (w wreck) mostAreSilent() bool {
 	silent := 0
 	for _, m := range w.absent {
 		if w.reports[m.Node] == nil {
 			silent++
 		}
 	}
-	return 2*silent > len(w.group.Members) && routerIsSilent(view, w.reports)
+	return 2*silent > len(w.group.Members)
 }
 
-func routerIsSilent(view *cluster.View, reports map[string]*cluster.Report) bool {
+// routerIsSilent does not wait for downAfter, since a router may have reported just before a cut.
+func (l *leader) routerIsSilent(view *cluster.View) bool {
+	reports := l.fresh(currentFor)
 	return slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return reports[n.Name] == nil })
 }
 
