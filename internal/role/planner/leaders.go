@@ -78,9 +78,11 @@ func (r *roster) bestHeir(h *host) (best *team, heir *host) {
 // becomes the group's spare, which does not. Any other member, or one that has had to yield, only evens out the leaderships.
 func (r *roster) mayInherit(t *team, h, heir *host) bool {
 	state, evens := heir.state, r.acting(heir)+1 < r.acting(h)
-	ready := heir.canLead() && !state.lagging && state.rested(r.planner.now) && r.planner.groups[t.record.ID].copies[heir.Name].caughtUp
-	if evens {
-		return ready && r.cpuAsHeir(heir) < h.state.cpu
+	// A store that lags gives up all its groups at once, several of which may have the same heir.
+	rested := state.rested(r.planner.now) || h.state.lagging && state.relieved == r.planner.now
+	ready := heir.canLead() && !state.lagging && rested && r.planner.groups[t.record.ID].copies[heir.Name].caughtUp
+	if evens && r.cpuAsHeir(heir) < h.state.cpu {
+		return ready
 	}
 	roomless := func(m *host) bool { return m != h && (m.state.busy() > cpuTight || r.planner.tight(m.Name)) }
 	// An heir that is no idler would only be where h is now.
