@@ -49,7 +49,8 @@ func (o *oddSender) send(random *rand.Rand) {
 	case draw == 0:
 		repeated := o.burst(random, random.IntN(o.oddMeters()), 100)
 		repeated[0].Repeats = manyRepeats
-		requests = append(requests, slices.Concat(o.sweep(random), repeated))
+		// With only a few meters before them, the repeats are often alone in their group, and take hardly any bytes.
+		requests = append(requests, slices.Concat(o.sweep(random)[:leastOddMeters], repeated))
 	case draw < 5:
 		requests = append(requests, o.burst(random, 0, burstPoints))
 	case draw < 12:
