@@ -50,7 +50,10 @@ func (c *collector) report(random *rand.Rand) {
 	now := time.Now()
 	c.reports++
 	for meter := range metersPerFeeder {
-		line := record.Line{Meter: c.meterID(c.feeder, meter), Time: now.UnixNano() + int64(meter)}
+		if c.silent(meter, now) {
+			continue
+		}
+		line := record.Line{Meter: c.meterID(c.feeder, meter), Time: c.stamp(meter, now)}
 		line.Values = record.Values{220 + float64(random.IntN(200))/10, math.Ldexp(1, c.reports%record.MarkBits)}
 		c.plan(random, line, now)
 	}
@@ -67,6 +70,19 @@ func (c *collector) report(random *rand.Rand) {
 		own := rand.New(rand.NewPCG(random.Uint64(), 1))
 		c.sending.Go(func() { c.deliver(own, batch) })
 	}
+}
+
+// silent gives every fifth feeder a fault of its line, which keeps most of its meters away for long enough to be forgotten.
+func (c *collector) silent(meter int, now time.Time) bool {
+	return c.feeder%5 == 4 && meter > 1 && now.Sub(c.began)/(3*c.Settings.LateWindow)%2 == 1
+}
+
+// stamp is the very time of the reading, or for every other feeder a whole millisecond on a steady beat.
+func (c *collector) stamp(meter int, now time.Time) int64 {
+	if c.feeder%2 == 0 {
+		return now.UnixNano() + int64(meter)
+	}
+	return now.Truncate(c.reportInterval()).UnixNano() + int64(1+meter)*int64(time.Millisecond)
 }
 
 // plan decides when a reading is sent, and what else is sent for the same point.
