@@ -77,7 +77,8 @@ func (c *checker) checkOutcome(p *point, a attempt) {
 				c.fail(FirstStands, "two values were acknowledged for %v", p)
 			}
 		}
-		just = p.time < a.End+int64(c.Settings.MaxFuture)+clockSlack
+		ahead := func(f record.Fault) bool { return f.Ahead && f.Start < a.End && a.Start < f.End }
+		just = p.time < a.End+int64(c.Settings.MaxFuture)+clockSlack || slices.ContainsFunc(c.Faults, ahead)
 	case "conflict":
 		just = slices.ContainsFunc(p.attempts, func(rival attempt) bool {
 			return rival.mayBeStored() && rival.Start < a.End && disagree(rival.values, a.values)

@@ -175,6 +175,7 @@ func (b *breaker) jumpClocks() string {
 	members := b.cluster.WithRole(cluster.Control)
 	members = members[b.random.IntN(1+(len(members)-1)/2):]
 	offset := load.Pick(b.random, []string{"20s", "-20s", "24h", "-24h"})
+	b.ahead = offset[0] != '-'
 	b.kill(members...)
 	for _, p := range members {
 		b.start(p, "--clock-offset", offset)

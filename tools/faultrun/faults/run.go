@@ -58,6 +58,7 @@ type breaker struct {
 	ended  []string
 	undo   []func()
 	audits []trio
+	ahead  bool
 
 	// Only damaged may lose or corrupt data until damageEnds, by when a flipped bit has been found or has aged out.
 	damaged    *local.Process
@@ -145,6 +146,7 @@ func (b *breaker) play(ctx context.Context, round []kind) {
 	for _, k := range round {
 		done = append(done, k.name+" "+k.inject())
 	}
+	fault.Ahead, b.ahead = b.ahead, false
 	fault.What = strings.Join(done, ", and ")
 	fmt.Fprintf(b.Log, "%s %s for %v, with %d replicas resting\n", time.Now().UTC().Format("15:04:05.000"), fault.What, length.Round(time.Millisecond), resting)
 	load.Sleep(ctx, length)

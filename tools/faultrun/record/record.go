@@ -253,4 +253,6 @@ type Fault struct {
 	Frozen, Ended []string
 	// Resting is how many replicas rested when the fault began.
 	Resting int
+	// Ahead means that most of control's clocks were ahead, and the limit for fast meters with them.
+	Ahead bool `json:",omitzero"`
 }
