@@ -62,6 +62,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [traffic-shapes](traffic-shapes.md) | Which traffic is dearest, and what does overload cost? |
 | [simulation](simulation.md) | How does the real code run under a seed, and which bugs did that find? |
 | [fault-run](fault-run.md) | What do clients see while real processes fail? |
+| [second-check](second-check.md) | Do the mended faults stay mended in a user's hands, and what did the fault run not reach? |
 | [outside-programs](outside-programs.md) | Do Telegraf, the units, arm64 and other S3 services work as the manual says? |
 | [review](review.md) | What did reading the code find that no simulation had? |
 | [scaling](scaling.md) | What breaks on many small nodes? |
