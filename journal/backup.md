@@ -36,3 +36,6 @@ replacement and keeps the rest. It deletes nothing, since the mistake that a bac
 I first told one backup from another by the time at which it began. Cluster time moves in steps and can fall, so a second backup could have been reported as whole without copying anything. Each now has a random id.
 The simulator found another false claim, in one of 300 seeds: when all sealed data had expired, a restore said that it lacked nothing, though the open windows were gone.
 A second seed showed that a margin of time cannot cover a group whose first points are not sealed yet, so a restore now names such groups.
+
+A review found two ways to destroy a last copy. A backup had the cluster's own mark, so a cold URL could be pointed at it, and the sweep then removed its manifests. And a group that was made again from nothing swept the copies of
+the blocks that it had lost. Backups now have a mark of their own, and a group with a gap deletes only what has expired.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,6 +55,13 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 	before := modified()
 	stop()
 	r.must(localtest.Contains(r.command("backup", "--to", backups.url+"/grid"), "The backup is whole"))
+	for refusal, args := range map[string][]string{
+		"holds a backup":       {"settings", "--cold-url", backups.url + "/grid"},
+		"cluster's cold store": {"backup", "--to", strings.Replace(own.url, "127.0.0.1", "localhost", 1)},
+	} {
+		out, _ := exec.Command(localtest.Binary(t), append(args, "--url", r.RouterURLs()[0])...).CombinedOutput()
+		r.must(localtest.Contains(string(out), refusal))
+	}
 	lostAt := time.Now()
 	r.Close()
 	if len(copied) == 0 || !slices.Equal(before, modified()) {

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"strings"
 	"time"
 
@@ -27,9 +28,9 @@ func (p *process) prepareBucket(agent *member.Agent, url string) error {
 		if err == nil && !own {
 			err = rpc.Errorf(rpc.Conflict, "that bucket is not this cluster's; copy all the objects of %s into it first", view.Settings.ColdURL)
 		}
-		return err
+		return final(err)
 	}
-	return claimBucket(agent, objects, url)
+	return claimBucket(agent, objects, url, cold.Mark)
 }
 
 // prepareBackup makes sure that a backup's bucket exists, and is neither the cluster's own nor another's.
@@ -39,12 +40,20 @@ func (p *process) prepareBackup(agent *member.Agent, url string) error {
 	case err != nil:
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	case strings.TrimSuffix(url, "/") == strings.TrimSuffix(agent.View().Settings.ColdURL, "/"):
-		return rpc.Errorf(rpc.Invalid, "that is the cluster's cold URL; a backup needs another bucket or prefix")
+		return final(cold.ErrOwnBucket)
 	}
-	return claimBucket(agent, objects, url)
+	return claimBucket(agent, objects, url, cold.MarkBackup)
 }
 
-func claimBucket(agent *member.Agent, objects *bucket.S3, url string) error {
+// final keeps a caller from retrying a refusal.
+func final(err error) error {
+	if errors.Is(err, cold.ErrBackup) || errors.Is(err, cold.ErrOwnBucket) {
+		return rpc.Errorf(rpc.Conflict, "%v", err)
+	}
+	return err
+}
+
+func claimBucket(agent *member.Agent, objects *bucket.S3, url string, mark func(bucket.Bucket, string) error) error {
 	if err := objects.Create(); err != nil {
 		return err
 	}
@@ -63,5 +72,5 @@ func claimBucket(agent *member.Agent, objects *bucket.S3, url string) error {
 	case err != nil || view.Cluster == "":
 		return err
 	}
-	return cold.Mark(objects, view.Cluster)
+	return final(mark(objects, view.Cluster))
 }

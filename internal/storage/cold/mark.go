@@ -17,11 +17,18 @@ import (
 const (
 	markPrefix = "wattshed-cluster-"
 	markText   = "This bucket holds the cold tier of the Wattshed cluster whose id is in this object's name.\n"
+	// A backup has a mark of another name. The cluster must never take it for its own bucket, or it would sweep it.
+	backupPrefix = "wattshed-backup-"
+	backupText   = "This bucket holds a backup of the Wattshed cluster whose id is in this object's name.\n"
 	// glanceObjects is how many objects Occupant looks at for a cluster that has left no mark.
 	glanceObjects = 10_000
 )
 
 var (
+	// ErrBackup and ErrOwnBucket refuse to use one bucket both as a cluster's own and for its backups.
+	ErrBackup    = errors.New("that bucket holds a backup, which only `wattshed restore` can use")
+	ErrOwnBucket = errors.New("that is the cluster's cold store; a backup needs another bucket or prefix")
+
 	errWrongBucket = errors.New("the bucket is not the cluster's own")
 	// errUnmarked holds up a group with no cold data, which cannot tell one bucket from another.
 	errUnmarked = errors.New("no group has recognised the bucket yet")
@@ -32,12 +39,34 @@ var (
 
 // Mark makes a bucket the cluster's own.
 func Mark(b bucket.Bucket, clusterID string) error {
+	if err := refuse(b, backupPrefix+clusterID, ErrBackup); err != nil {
+		return err
+	}
 	return b.Put(markPrefix+clusterID, strings.NewReader(markText), int64(len(markText)))
 }
 
-// isMarked looks only for the name, so an operator may put an empty object there.
-func isMarked(b bucket.Bucket, clusterID string) (bool, error) {
-	switch err := b.ReadAt(markPrefix+clusterID, make([]byte, 1), 0); {
+// MarkBackup makes a bucket one for the cluster's backups.
+func MarkBackup(b bucket.Bucket, clusterID string) error {
+	if err := refuse(b, markPrefix+clusterID, ErrOwnBucket); err != nil {
+		return err
+	}
+	return b.Put(backupPrefix+clusterID, strings.NewReader(backupText), int64(len(backupText)))
+}
+
+// refuse returns refusal if the bucket has a mark.
+func refuse(b bucket.Bucket, mark string, refusal error) error {
+	found, err := has(b, mark)
+	if found {
+		return refusal
+	}
+	return err
+}
+
+func isMarked(b bucket.Bucket, clusterID string) (bool, error) { return has(b, markPrefix+clusterID) }
+
+// has looks only for the name, so an operator may put an empty object there.
+func has(b bucket.Bucket, mark string) (bool, error) {
+	switch err := b.ReadAt(mark, make([]byte, 1), 0); {
 	case err == nil || errors.Is(err, io.ErrUnexpectedEOF):
 		return true, nil
 	case errors.Is(err, bucket.ErrNotFound):
@@ -50,6 +79,9 @@ func isMarked(b bucket.Bucket, clusterID string) (bool, error) {
 // Holds reports whether a bucket has a cluster's mark or, as the first release left it, any of its objects.
 func Holds(b bucket.Bucket, clusterID string) (bool, error) {
 	marked, err := isMarked(b, clusterID)
+	if err == nil && !marked {
+		err = refuse(b, backupPrefix+clusterID, ErrBackup)
+	}
 	if err == nil && !marked {
 		err = b.List(clusterID+"/", func(string, int64) error { return errFound })
 	}
@@ -69,6 +101,9 @@ func Occupant(b bucket.Bucket, clusterID string) (occupant string, err error) {
 		return errFound
 	}
 	err = b.List(markPrefix, func(name string, _ int64) error { return found(strings.TrimPrefix(name, markPrefix)) })
+	if err == nil {
+		err = b.List(backupPrefix, func(name string, _ int64) error { return found(strings.TrimPrefix(name, backupPrefix)) })
+	}
 	if seen := 0; err == nil {
 		err = b.List("", func(name string, _ int64) error {
 			seen++
@@ -92,6 +127,9 @@ func (k *Keeper) recognize() (marked bool, err error) {
 	// The state comes first. Read afterwards, it could be of a mark that was put in between.
 	state := k.group.Bucket()
 	marked, err = isMarked(k.tier.bucket.Bucket, k.clusterID)
+	if err == nil && !marked && state != cluster.BucketMarked {
+		err = refuse(k.tier.bucket.Bucket, backupPrefix+k.clusterID, fmt.Errorf("%w: %w", errWrongBucket, ErrBackup))
+	}
 	switch {
 	case err != nil || marked || state == cluster.BucketUnused:
 		return marked, err

@@ -3,6 +3,7 @@ package cold
 import (
 	"bytes"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -263,5 +264,33 @@ func TestAGroupMadeAgainFromNothingServesItsColdDataAndKeepsAGapHot(t *testing.T
 	r.mustRun(k, 60*time.Second, time.Second)
 	if r.audit(r.catalog); r.catalog.Below <= reached || r.catalog.Below > r.awaitedFrom || k.Health().Rival != "" {
 		t.Errorf("it went on from %d to %d, and reports %+v", reached, r.catalog.Below, k.Health())
+	}
+}
+
+func TestWhatALostHistoryMirroredIsKeptWhileItsGroupHasAGap(t *testing.T) {
+	r := newMergingRig(t)
+	l, k := r.newLeader()
+	r.mustRun(k, 30*time.Second, time.Second)
+	intent, err := k.editor.Propose(catalog.Edit{Kind: catalog.Intend, Task: catalog.Mirroring})
+	hot := r.catalog.Blocks[0]
+	copied := catalog.Copy{Block: hot, Object: segmentName(k.folder, catalog.Stamp{Revision: intent, Writer: k.editor.Writer}, hot.To)}
+	object := fileOfCopy(copied).stripe(0)
+	_, failure := k.editor.Propose(catalog.Edit{Kind: catalog.Mirror, Intent: intent, Copy: &copied})
+	k.catalog = r.catalog
+	_, unpublished := k.publish()
+	if err := errors.Join(err, failure, unpublished, l.Put(object, strings.NewReader("block"), 5)); err != nil {
+		t.Fatal(err)
+	}
+	manifest := k.published.name
+	r.catalog, r.rebuiltAt, r.awaitedFrom = &catalog.Catalog{}, r.now, r.catalog.Below
+	_, k = r.newLeader()
+	r.mustRun(k, 120*time.Second, time.Second)
+	if !slices.Contains(r.objects(), object) || !slices.Contains(r.objects(), manifest) {
+		t.Errorf("the bucket has lost %s or %s", object, manifest)
+	}
+	r.awaitedFrom = math.MaxInt64
+	r.mustRun(k, 60*time.Second, time.Second)
+	if slices.Contains(r.objects(), object) {
+		t.Error("the copy outlived the gap")
 	}
 }

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -128,6 +129,10 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 		if s.Source == "" && (s.Damaged || held.lacks(s) != nil) {
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
+	}
+	if k.group.AwaitedFrom() != math.MaxInt64 {
+		// The copies that a lost history mirrored, and its manifests, may be all that is left of the points in a gap.
+		v.unsoundFrom = math.MaxUint64
 	}
 	for _, o := range held.manifests {
 		if earlier.Committed(o.Stamp) {
