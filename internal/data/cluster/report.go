@@ -20,6 +20,7 @@ type Report struct {
 	Pledge        Pledge // a store's standing pledge, without its fences
 	PointsApplied int64
 	Slow          []string // the addresses of the stores that answered its writes far more slowly than others
+	Silent        []string // those of them that did not answer at all
 	Lines         Lines    // a router's
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status

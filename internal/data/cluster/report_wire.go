@@ -76,6 +76,7 @@ func (r *Report) code(c *coder) {
 	numbers(c, &r.Lines.Stored, &r.Lines.Refused)
 	c.flag(&r.Ready)
 	list(c, &r.Slow, func(addr *string) { texts(c, addr) })
+	list(c, &r.Silent, func(addr *string) { texts(c, addr) })
 	list(c, &r.Problems, func(p *Problem) { texts(c, &p.Kind, &p.Message) })
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })
 	list(c, &r.Aside, func(aside *AsideReport) { aside.code(c) })

@@ -98,9 +98,7 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 		request[0] = a.leaders.echo(group, a.View()).Append(head)
 		sent := a.Runtime.Elapsed()
 		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
-		if kind == rpc.KindWrite {
-			a.waits.note(addr, a.Runtime.Elapsed()-sent, err)
-		}
+		a.waits.note(addr, kind, a.Runtime.Elapsed()-sent, err)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	})

@@ -36,7 +36,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		if report != nil {
 			view := a.View()
 			report.Position, report.Hash, report.Horizon, report.Reckoned = view.Position(), view.Timeline.Hash(), view.Clock.Horizon, a.Reckon()
-			report.Slow = a.waits.takeSlow()
+			report.Slow, report.Silent = a.waits.takeSlow()
 			err := a.report(section.deputy, report.Encode())
 			a.stopIfOutcast(err)
 			if rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {

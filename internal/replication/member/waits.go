@@ -27,13 +27,18 @@ type waits struct {
 }
 
 type waitSum struct {
-	total time.Duration
-	calls int
+	total           time.Duration
+	calls, answered int
 }
 
-func (w *waits) note(addr string, waited time.Duration, err error) {
+// note takes one attempt at a call. A probe counts only if it gets no answer, since it does none of a write's work.
+func (w *waits) note(addr string, kind rpc.Kind, waited time.Duration, err error) {
+	if kind != rpc.KindWrite && kind != rpc.KindProbe {
+		return
+	}
+	answered := 1
 	if rpc.CodeOf(err) == rpc.Unavailable {
-		waited = max(waited, unanswered)
+		waited, answered = max(waited, unanswered), 0
 	} else if err != nil {
 		return
 	}
@@ -42,16 +47,23 @@ func (w *waits) note(addr string, waited time.Duration, err error) {
 	if w.period == nil {
 		w.period, w.means = map[string]waitSum{}, map[string]time.Duration{}
 	}
+	if kind == rpc.KindProbe && err == nil {
+		// With no traffic, that is all there is to compare a silent store with.
+		if mean, known := w.means[addr]; !known || mean >= unanswered {
+			w.means[addr] = waited
+		}
+		return
+	}
 	sum := w.period[addr]
-	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1}
+	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1, sum.answered + answered}
 }
 
-// takeSlow returns the addresses of the stores that have been slow since the last call, in order.
-func (w *waits) takeSlow() (slow []string) {
+// takeSlow returns the addresses of the stores that have been slow since the last call, in order, and those of them that gave no answer.
+func (w *waits) takeSlow() (slow, silent []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.period) == 0 {
-		return nil
+		return nil, nil
 	}
 	for addr, sum := range w.period {
 		w.means[addr] = sum.total / time.Duration(sum.calls)
@@ -62,7 +74,12 @@ func (w *waits) takeSlow() (slow []string) {
 			slow = append(slow, addr)
 		}
 	}
-	clear(w.period)
 	slices.Sort(slow)
-	return slow
+	for _, addr := range slow {
+		if w.period[addr].answered == 0 {
+			silent = append(silent, addr)
+		}
+	}
+	clear(w.period)
+	return slow, silent
 }

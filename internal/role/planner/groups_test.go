@@ -219,6 +219,20 @@ func TestReplicasMoveIntoANewZone(t *testing.T) {
 	}
 }
 
+func TestARetiringStoreWaitsForABusyStoreOfItsZone(t *testing.T) {
+	w := newWorld(t, 1, 6, "a", "b", "c").form(1)
+	w.settle()
+	w.usage["s0004"] = cluster.Usage{CPU: 0.8}
+	w.run(30 * time.Second)
+	w.view.Node("s0001").Retiring = true
+	w.run(30 * time.Second)
+	if shared := w.census().sharedZones; shared > 0 {
+		t.Errorf("%d groups have two replicas in one zone", shared)
+	}
+	w.usage["s0004"] = cluster.Usage{CPU: 0.1}
+	w.until(time.Minute, "it is retired", func() bool { return w.census().groups["s0001"] == 0 })
+}
+
 func TestChurnLeavesFewGroups(t *testing.T) {
 	const stores = 6
 	w := newWorld(t, 1, stores).form(1)

@@ -81,7 +81,8 @@ func (r *roster) mayInherit(t *team, h, heir *host) bool {
 	// A store that lags gives up all its groups at once, several of which may have the same heir.
 	rested := state.rested(r.planner.now) || h.state.lagging && state.relieved == r.planner.now
 	ready := heir.canLead() && !state.lagging && rested && r.planner.groups[t.record.ID].copies[heir.Name].caughtUp
-	if evens && r.cpuAsHeir(heir) < h.state.cpu {
+	// A busy leader is better than one that routers cannot reach.
+	if evens && r.cpuAsHeir(heir) < h.state.cpu || h.state.silent && heir == t.after(h) {
 		return ready
 	}
 	roomless := func(m *host) bool { return m != h && (m.state.busy() > cpuTight || r.planner.tight(m.Name)) }

@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -86,7 +87,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.weather.count(now, node.lines, r.Lines)
 	node.usage, node.lines = r.Usage, r.Lines
 	for _, addr := range r.Slow {
-		entry(p.blamed, addr).note(now)
+		entry(p.blamed, addr).note(now, slices.Contains(r.Silent, addr))
 	}
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)

@@ -177,13 +177,18 @@ func (t *team) inZone(zone string, except *host) int {
 func (r *roster) recruit(t *team, leaver *host) *host {
 	var best *host
 	var bestAt, bestCrowd int
+	awaitedCrowd := len(t.members) // in the best zone that has only a busy store to offer
 	for i := range r.ready {
 		at := (r.cursor + i) % len(r.ready)
 		h := r.ready[at]
-		if !t.admits(h) || !h.fits(t) || t.record != nil && (h.maintained || r.planner.tight(h.Name)) {
+		if !t.admits(h) || !h.fits(t) || t.record != nil && h.maintained {
 			continue
 		}
 		crowd := t.inZone(h.Zone, leaver)
+		if t.record != nil && r.planner.tight(h.Name) {
+			awaitedCrowd = min(awaitedCrowd, crowd)
+			continue
+		}
 		order := -1
 		if best != nil {
 			order = cmp.Or(oneIf(h.Full)-oneIf(best.Full), crowd-bestCrowd, len(h.teams)-len(best.teams))
@@ -191,6 +196,10 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 		if order < 0 || order == 0 && h.lags() && !best.lags() {
 			best, bestAt, bestCrowd = h, at, crowd
 		}
+	}
+	// While the leaver still serves, it is better to wait than to crowd a zone and copy the group a second time.
+	if leaver != nil && leaver.Serves() && awaitedCrowd < bestCrowd {
+		return nil
 	}
 	if len(t.members) == 0 || len(r.zones) == 1 {
 		r.cursor = bestAt + 1

@@ -52,6 +52,7 @@ type strain struct {
 	cpuNow  float64 // in its last report
 	choked  spell   // how long every report has shown it short of CPU
 	lagging bool
+	silent  bool    // it lags, and routers get no answer from it at all
 	pressed spell   // how long it has been short of something on average
 	atEase  spell   // how long it has had CPU to spare
 	share   float64 // its load at the last survey, as a part of an equal share
@@ -126,14 +127,15 @@ func (s *strain) yield(now time.Duration) {
 
 // blame counts the seconds in which routers have lately called a store slow.
 type blame struct {
-	strikes int
-	last    time.Duration
+	strikes, silences int
+	last              time.Duration
 }
 
-func (b *blame) note(now time.Duration) {
+func (b *blame) note(now time.Duration, silent bool) {
 	const aboutASecond = 800 * time.Millisecond
 	if b.strikes == 0 || now-b.last >= aboutASecond {
 		b.strikes, b.last = b.strikes+1, now
+		b.silences = oneIf(silent) * (b.silences + 1)
 	}
 }
 
@@ -147,6 +149,7 @@ func (p *Planner) watchLag(view *cluster.View) {
 		}
 		s := p.nodes[node.Name]
 		s.lagging = peek(p.blamed, node.Addr).strikes >= lagStrikes
+		s.silent = peek(p.blamed, node.Addr).silences >= lagStrikes
 		if s.lagging || s.yielded > 0 && p.lately(s.relieved) {
 			message := fmt.Sprintf("Store %s has been slow or short of CPU, so it is to lead fewer groups.", node.Name)
 			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})

@@ -49,3 +49,19 @@ func TestAStoreThatAnswersSlowlyGivesUpWhatItLeads(test *testing.T) {
 		}
 	}
 }
+
+func TestAStoreThatRoutersCannotReachGivesUpWhatItLeadsWithNoTraffic(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := plainTrial(w, nil)
+		w.Sleep(15 * time.Second)
+		cut := pick(w, t.with(cluster.Store)...)
+		slowdowns["the routers cannot reach it"](t, cut)
+		w.Sleep(15 * time.Second)
+		if slices.ContainsFunc(cut.node.Host.Replicas(), func(r *consensus.Replica) bool { return r.Leads() != 0 }) {
+			w.Fail(fmt.Errorf("%s still leads", cut.Name))
+		}
+	})
+	if err != nil {
+		test.Error(err)
+	}
+}
