@@ -30,12 +30,12 @@ func (r *rig) judged(node, health string, kinds ...string) (status client.Status
 	return status
 }
 
-// checks waits until both of a router's health checks give the code.
-func (r *rig) checks(router string, code int) {
+// checks waits until both of the first router's health checks give the code.
+func (r *rig) checks(code int) {
 	r.Helper()
 	localtest.Eventually(r, func() error {
 		for _, path := range []string{"/ready", "/health"} {
-			resp, err := http.Get(r.Process(router).URL() + path)
+			resp, err := http.Get(r.Process("r1").URL() + path)
 			if err != nil {
 				return err
 			}
@@ -54,18 +54,18 @@ func TestHealthFollowsFailuresWithNoTraffic(t *testing.T) {
 
 	r.Process("s1").Kill()
 	r.judged("r1", "degraded", "node_down", "replicas_short")
-	r.checks("r1", http.StatusOK)
+	r.checks(http.StatusOK)
 
 	r.Process("s2").Kill()
 	status := r.judged("c1", "failing", "group_down", "unreachable")
 	r.must(localtest.Contains(status.Problems[0].Message, "stores s1, s2"))
-	r.checks("r1", http.StatusServiceUnavailable)
+	r.checks(http.StatusServiceUnavailable)
 	r.must(localtest.Contains(r.command("status"), "Health: failing", "group_down: "))
 
 	r.must(r.Process("s1").Start())
 	r.must(r.Process("s2").Start())
 	r.judged("r1", "ok")
-	r.checks("r1", http.StatusOK)
+	r.checks(http.StatusOK)
 
 	r.Process("r1").Kill()
 	r.judged("c1", "failing", "no_router")
@@ -84,7 +84,7 @@ func TestARouterThatServesWhatItCanStaysReadyWithoutControl(t *testing.T) {
 	// The groups of s1 can no longer pledge, and the others can.
 	r.Process("s1").Kill()
 	r.judged("r1", "failing", "control_unreachable", "no_horizon")
-	r.checks("r1", http.StatusOK)
+	r.checks(http.StatusOK)
 
 	r.must(r.Process("c1").Start())
 	r.must(r.Process("s1").Start())
