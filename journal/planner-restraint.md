@@ -71,6 +71,10 @@ those machines' disks were mostly other people's. The three stores that led two 
 | A fixed cost of 65% for a leadership, and 8 s of evidence | Seed 2: 2.20%, which is worse than doing nothing | A store at half speed kept its leadership. Dropped |
 | **The cost is learned from the last handover, and is at least 20%. The average must be high too, and an overworked heir may give a group back** | 0.14, 1.13, 1.19% | Kept: it is worse in the model, whose costs are guesses, and errs towards doing nothing |
 
+With that cure, 15 stores and 9 routers rode out the heatwave and a death, with waits of up to 5.6 s. On collectors' traffic, 15 stores at a mean of about 70% did not. One slow store's share was cut,
+two schemes moved 95 ranges, the takers fell behind on their new meters, and waits stayed between 5 and 60 s. So a share is now cut for want of CPU only while the stores average 60% or less. The model then
+refuses 0.54, 0.80 and 1.04%.
+
 ## What is not known
 
 - A backlog that follows a fault outside the cluster, such as a collector's lost link, still looks like a heatwave. The pause between schemes bounds the cost.

@@ -163,6 +163,10 @@ func (p *Planner) tight(name string) bool {
 	return s.choked.on || s.lagging || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
 }
 
+// canAbsorb reports whether the stores have the CPU for taking over another's work. Meters that have just moved cost twice
+// the usual, so relieving one store in a busy cluster overloads several.
+func (p *Planner) canAbsorb() bool { return p.meanCPU <= cpuLow }
+
 // shed cuts the share of each store that is still short once every earlier change has had its effect. One that has
 // over an equal share needs no cut to be relieved.
 func (p *Planner) shed(view *cluster.View) {
@@ -171,7 +175,7 @@ func (p *Planner) shed(view *cluster.View) {
 	}
 	for i := range view.Nodes {
 		s := p.nodes[view.Nodes[i].Name]
-		if !view.Nodes[i].Down && s.pressed.lasted(effectTime) && s.rested(p.now) && s.share <= storeBand.tooHigh {
+		if !view.Nodes[i].Down && s.pressed.lasted(effectTime) && s.rested(p.now) && s.share <= storeBand.tooHigh && (s.short != "CPU" || p.canAbsorb()) {
 			s.shed, s.relieved = min(maxShed, 1-(1-s.shed)*keptShare), p.now
 		}
 	}
