@@ -102,3 +102,6 @@ Four things went wrong.
 
 I removed seven guards, one at a time: the fence, three conditions of the sweep, adoption, the floor's bound on a handover, and the read-back. Five removals failed a test. The sweep's exemption of the standing intent
 and the read-back did not, and each now has a test that does fail.
+
+A sweep judges by one listing. If a bucket is rolled back between that listing and the sweep's deletions, the restored
+copies of what that one sweep found dead are deleted. Stop the stores before restoring a bucket in place.

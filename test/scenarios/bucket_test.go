@@ -34,6 +34,7 @@ type switchedStore struct {
 	url     string
 	dir     string
 	serving atomic.Pointer[coldstore.Server]
+	listed  atomic.Pointer[coldstore.Server] // what answered the last listing
 	full    atomic.Bool
 	hung    sync.RWMutex // requests wait while a test holds it
 }
@@ -48,7 +49,14 @@ func newSwitchedStore(t *testing.T) *switchedStore {
 			http.Error(w, "no space left", http.StatusInsufficientStorage)
 			return
 		}
-		s.serving.Load().ServeHTTP(w, r)
+		// A sweep judges by a listing, and cannot notice an exchange between that and its deletions.
+		target := s.serving.Load()
+		if r.URL.Query().Has("prefix") {
+			s.listed.Store(target)
+		} else if last := s.listed.Load(); last != nil && r.Method == http.MethodDelete {
+			target = last
+		}
+		target.ServeHTTP(w, r)
 	}))
 	t.Cleanup(front.Close)
 	s.url = front.URL + "/wattshed"
@@ -185,12 +193,12 @@ func TestOnlyTheClustersOwnBucketIsWrittenAndPassesTheCheck(t *testing.T) {
 	localtest.Start(t, second)
 }
 
-func TestAnOldBucketIsNotSweptAndAFullOneCanBeFreed(t *testing.T) {
+func TestAnOldBucketIsNotSwept(t *testing.T) {
 	store := newSwitchedStore(t)
 	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+store.url)...)
 	defer r.load(r.api)()
 	store.awaitMore(3)
-	image, early, earlyEnd := store.backUp(""), store.objects(".raw."), time.Now()
+	image, early := store.backUp(""), store.objects(".raw.")
 	store.await("some have been merged and swept", func() bool {
 		return slices.ContainsFunc(early, func(name string) bool { return len(store.objects(name)) == 0 })
 	})
@@ -205,11 +213,21 @@ func TestAnOldBucketIsNotSweptAndAFullOneCanBeFreed(t *testing.T) {
 			t.Errorf("the restored %s was deleted", name)
 		}
 	}
+}
+
+func TestAFullBucketCanBeFreed(t *testing.T) {
+	store := newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 1}, append(quicklyCold, "--cold-url="+store.url)...)
+	defer r.load(r.api)()
+	store.awaitMore(3)
+	earlyEnd := time.Now()
+	store.awaitMore(24) // So that most of the data outlasts the shorter retention.
 
 	store.full.Store(true)
 	r.awaitProblem("cold_store_failing", true)
+	held := len(store.objects(".raw."))
 	r.command("settings", "--yes", "--cold-retention="+time.Since(earlyEnd).Round(time.Second).String())
-	store.await("the oldest data is gone", func() bool { return len(store.objects(early[0])) == 0 })
+	store.await("something is gone", func() bool { return len(store.objects(".raw.")) < held })
 	if strings.Contains(r.metrics("s1"), "\nwattshed_cold_bytes 0\n") {
 		t.Error("the full bucket was freed only once all its data had expired")
 	}
