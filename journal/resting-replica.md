@@ -65,6 +65,8 @@ and the first was slow on both sides, so only the processor time is firm.
 | Roused after 2 s | 39.2, 40.4, 38.9 | 4,543; 8,475; 725 | 1.9 s, not by the end, 0.9 s |
 | **Left alone** | 36.6, 37.4, 35.7 | 4,708; 1,210; 141 | Not by the end, 11.9 s, 8.9 s |
 
+Sealing needs a majority to hold each new block, and a resting replica never applies the entry that names it. So at first a death stopped all sealing. The leader's question now makes the spare fetch the block.
+
 "Current" had meant within 256 entries, which is 10 s of writes that come once a beat. It now also means within 2 s. A replica asks for the lead only after 15 ticks in which it has applied all that
 was committed a tick before, and while no other replica of its node replays.
 

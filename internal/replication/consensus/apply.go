@@ -58,6 +58,7 @@ type applier struct {
 	damaged     []string // files that failed a check
 	unopened    bool     // the last attempt to open the machine failed
 	copying     bool     // files have been copied under the open machine, which stays a view until it is opened again
+	wanted      []string // files that the leader has asked a resting replica to hold
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier

@@ -64,13 +64,21 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 		r.mu.Lock()
 		done, due, index := over(), r.copyDue(), r.heard[r.leader].saved
 		addr := r.host.addressOf(r.Group, r.leader)
-		r.copying = r.copying || due && !done
+		wanted := r.wanted
+		r.copying, r.wanted = r.copying || (due || wanted != nil) && !done, nil
 		copied = r.copying
 		r.mu.Unlock()
-		switch {
-		case done:
+		if done {
 			return nil, copied
-		case !due:
+		}
+		if wanted != nil {
+			// The next copy of a checkpoint discards these unless it names them. It then still has their inputs.
+			_ = r.copyFiles(addr, checkpoint{Files: wanted}, over) // the leader asks again
+			r.host.noteObtained()
+			// The leader has to find them here before such a copy.
+			r.await(2*holdingWait, over)
+		}
+		if !due {
 			r.wake.Wait(sched.Forever)
 			continue
 		}

@@ -160,6 +160,24 @@ func TestALostLeaderCostsNoReplayAndRousesNoSpare(t *testing.T) {
 	}
 }
 
+func TestASpareHoldsTheLeadersNewFilesWhileAMemberIsDead(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(5 * time.Second)
+		g.processes[1].Kill()
+		g.write(5 * time.Second)
+		leader, held := g.replica(0), false
+		g.processes[0].Go(func() {
+			name, _ := leader.host.writeSealed(leader.dir, "block", make([]byte, 3*chunkBytes))
+			for i := 0; i < 5 && !held; i++ {
+				held = leader.HeldByMajority([]string{name})
+			}
+		})
+		if g.write(5 * time.Second); !held || g.work[2] > 0 {
+			t.Errorf("a majority holds the file: %v; the spare applied %d entries", held, g.work[2])
+		}
+	})
+}
+
 func TestADrainingLeaderHandsOverToTheMemberThatApplies(t *testing.T) {
 	for seed := range uint64(4) {
 		runTrio(t, seed, func(g *trio) {

@@ -28,8 +28,7 @@ func (r *Replica) Obtain(name string) bool {
 	}
 	for _, addr := range peers {
 		if r.Machine() != nil && r.copyFile(addr, name, r.host.Scheduler, func() bool { return r.machine == nil }) == nil {
-			r.host.obtained.Add(1)
-			r.host.obtaining.Changed()
+			r.host.noteObtained()
 			return true
 		}
 	}
@@ -68,6 +67,13 @@ func (h *Host) serveHolding(_ string, req holdingRequest) (holds bool, err error
 	if err != nil {
 		return false, err
 	}
+	r.locked(func() {
+		// A resting replica never applies the entry that asks for the files. If its peers are too few, it has to be told.
+		if r.resting() && r.heard[r.leader].cover != current {
+			r.wanted = req.Names
+			r.wake.Notify()
+		}
+	})
 	for deadline := sched.After(h.Runtime, holdingWait); ; {
 		obtained := h.obtained.Load()
 		present, err := h.FS.List(r.dir)
@@ -76,6 +82,11 @@ func (h *Host) serveHolding(_ string, req holdingRequest) (holds bool, err error
 			return holds, err
 		}
 	}
+}
+
+func (s *sharer) noteObtained() {
+	s.obtained.Add(1)
+	s.obtaining.Changed()
 }
 
 // sharer counts the files that a host's replicas have obtained.
