@@ -1,16 +1,25 @@
-# Drawing the timeline
+# Showing load
 
-**The problem.** A scheme change is hard to picture from a list. The console has to show partitions as what they are, rectangles of ids by time, from a binary that builds with Go alone.
+**The problem.** The first console drew each partition as a rectangle, coloured by the load that it was offered while the page was open. It showed thousands of points a second
+in an outage. The autopilot splits a hot range until its partitions are as light as the others, so a heatwave looked palest. At 2,000 partitions all load was one thin line.
 
-**No library.** uPlot was the candidate for the chart, at 51 kB minified. The map is no chart that a library has, so it needed its own scales and time axis anyway, and the meter chart
-reuses those. The page is plain modules with types in comments, which `tsc` checks. Nothing is bundled or vendored.
+**Ranges that stay put.** A row is now a range between the oldest cuts in view that still stand, and its colour is the sum over whatever partitions it had at the time. Neighbours are joined down to
+24 rows, and a row's height grows with its share of the load. Zooming applies the same rule inside one row. Rows of equal load were the other choice, but they all have one colour.
+The price is that the rectangles are gone, and with them the strip of ages: a scheme change is a dashed line in the rows that it touched.
 
-**The id axis has no natural scale.** Ids that share a long prefix would fall on one pixel of a bytewise axis, and the cluster does not know how many meters a range holds. Each cut in
-view gets the same height instead, so the region that is being split is the one that grows.
+**A wrong guess.** A partition that is wider than a row was first spread evenly over its rows. The tests passed, and a screenshot showed the deepest red on feeders that had sent nothing yet.
+Such a cell is now hatched as unknown, unless the wide partition carries only a trickle.
 
-**A wrong first picture.** The first version filled each partition with its latest load. Its tests passed. A screenshot of the demo showed the heatwave's partition deep red from the left
-edge, a minute before the cluster existed, so nothing showed that the heat came first and the split followed. Now the page keeps each partition's rate as steps over time and paints only what it
-saw. The demo now shows the range reddening for about eight seconds and then being cut. The price is a grey past on a freshly opened page. Load history kept by control would mend that, and is not built.
+**Stored, not offered.** The total is what routers acknowledged. Scaling the offered loads down to that total would charge one group's refusals to all the others.
+Each group's leader already counts the points that it has applied, so its report now carries that count, and only the division among the group's partitions rests on a sample. Writes do no more work.
 
-**At full size.** With 2,000 partitions the listing is 303 kB in 8 ms, and a redraw takes 79 ms, once a second. Rows are then a seventh of a pixel high, and snapping to pixels could drop the one hot
-partition. Each is now at least a pixel high, with the heaviest drawn last.
+**History.** The control leader adds each report to four rings of 60 steps, for 2 minutes, 10 minutes, an hour and a day, so an answer needs no resampling. They are not replicated:
+an election loses the past, which the map shows as unseen. Writing them to the control log would keep it, at the cost of steady traffic through the group that renews the horizon.
+
+With 2,000 loaded partitions a full answer is 1.3 MB and took 82 to 118 ms (five requests, with the whole cluster on 2 cores). The page asks every 2 s, and the leader gives at most four such answers a second.
+Sending only the new steps would cut that by far, and is not built.
+
+**Never stale.** Each question has its own loop, and an answer expires after 6 s. One shared loop let a slow chart hold up the health. The horizon is measured from the
+control leader's time, because a router's copy of cluster time stops when control does.
+
+**The chart** is uPlot 1.6.32 (51 kB, MIT), embedded unchanged from `third_party`. It needs no exception to the content security policy. The map is plain links, which gives it the keyboard, the address and the back button.

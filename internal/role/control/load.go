@@ -19,7 +19,7 @@ const (
 	// latestLoad is the time that the latest rates are a mean of.
 	latestLoad = 4 * time.Second
 	// Each answer puts off the next by loadGap for each rate in it, so that callers cannot keep the leader busy.
-	loadGap = time.Microsecond
+	loadGap = 2 * time.Microsecond
 )
 
 // loadSpans are the lengths of history that are kept, each in a ring of its own.

@@ -168,7 +168,7 @@ func checkASlowChartThatFails(p page) {
 	p.shows("#chart-note", "6 points")
 }
 
-func TestColdDataIsABandAndALostRouterLeavesNoFigures(t *testing.T) {
+func TestLosingARouterThenTheColdStoreThenThePagesOwnRouter(t *testing.T) {
 	needChromium(t)
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2, Settings: []string{
 		"--lead=1s", "--late-window=3s", "--hot-retention=4s", "--cold-bucket=2s", "--autopilot=false",
@@ -185,6 +185,9 @@ func TestColdDataIsABandAndALostRouterLeavesNoFigures(t *testing.T) {
 	p.shows("#health.degraded", "node_down", "r2")
 	p.shows("#chart-note", "3 points from 207.5 to 252.5", "band", "cutovers")
 	p.picture("cold")
+	c.Process("cold").Kill()
+	p.shows("#health.failing", "cold_unreadable")
+	p.shows("#chart-note", "could not be read")
 	c.Process("r1").Pause()
 	defer c.Process("r1").Kill()
 	p.shows("#verdict", "Health unknown")

@@ -33,7 +33,7 @@ const control = new Feed(async (signal) => {
   skew = load.time - Date.now();
   // The horizon is read after the time that it is compared with, or its age would pass for a shortfall.
   return { load, timeline: await get("v1/schemes", { from: load.time }, signal) };
-}, refresh, second);
+}, refresh, 2 * second);
 const feeds = [status, settings, partitions, timeline, control];
 
 /** @type {unknown[]} */
