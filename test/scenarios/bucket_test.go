@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,9 +226,15 @@ func TestAFullBucketCanBeFreed(t *testing.T) {
 
 	store.full.Store(true)
 	r.awaitProblem("cold_store_failing", true)
-	held := len(store.objects(".raw."))
 	r.command("settings", "--yes", "--cold-retention="+time.Since(earlyEnd).Round(time.Second).String())
-	store.await("something is gone", func() bool { return len(store.objects(".raw.")) < held })
+	store.await("the oldest data is gone", func() bool {
+		return !slices.ContainsFunc(store.objects(".raw."), func(name string) bool {
+			stem, _, _ := strings.Cut(name, ".raw.")
+			until, err := strconv.ParseInt(stem[strings.LastIndex(stem, "-")+1:], 10, 64)
+			r.must(err)
+			return until <= earlyEnd.Add(12*time.Second).UnixNano() // It may have been merged with that much more.
+		})
+	})
 	if strings.Contains(r.metrics("s1"), "\nwattshed_cold_bytes 0\n") {
 		t.Error("the full bucket was freed only once all its data had expired")
 	}
