@@ -13,10 +13,11 @@ sample() {
     >"$work/log" 2>&1 &
   sleep 50
   curl -sf "$(grep -o -m 1 'http://[0-9.:]*' "$work/log")/v1/status" | jq -r '.nodes[].http' |
-    xargs -P 0 -I {} curl -sf -o "$work/{}.profile" 'http://{}/debug/pprof/profile?seconds=20'
+    xargs -P 0 -I {} curl -sf -o "$work/$RANDOM-{}.profile" 'http://{}/debug/pprof/profile?seconds=20'
   wait
 }
 
-sample --meters 10000000 --jitter 40ms
-sample --meters 1000000 --interval 1500ms --late-window 30s --scattered # quick enough to seal blocks
+sample --meters 6000000 --stores 6 --routers 2 # collectors
+sample --batch 5000 --meters 10000000 --jitter 40ms
+sample --batch 5000 --meters 1000000 --interval 1500ms --late-window 30s --scattered # quick enough to seal blocks
 go tool pprof -proto "$work"/*.profile >cmd/wattshed/default.pgo
