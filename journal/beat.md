@@ -5,7 +5,7 @@ figure for large requests. A profile put only 15% of the time in work by the poi
 routers' [window](router-batching.md) shrank with the delay, which left the store to its background work and turned 100 ms into seconds.
 
 "Quiet" figures are from a 32-core virtual machine that ran nothing else. "Busy" ones are from four CPUs of a machine that other work kept loaded, where the same code takes
-up to twice as long; compare those only within a row or a table. Every audit, of a sample, was clean. No run here was long enough to seal.
+up to twice as long; compare those only within a row or a table. Every audit, of a sample, was clean. Only the runs under faults were long enough to seal.
 
 ## The floor
 
@@ -92,6 +92,20 @@ the collectors' own packets. The first 10 s, in which every connection opens and
 A leader lets the routers have in flight what it stored in its best recent 200 ms of work. A stall of 3 s does not lower that. On one core for all four processes, 25 s of 1.2 M points/s left
 the throughput at 690,000 to 1,000,000 a second, and the gate was met again once the backlog had drained. I kept 200 ms, though a modest sender then waits 220 to 480 ms beside a flood. With 100, a disk whose
 syncs take that long would shrink the credit as the window shrank.
+
+## Under faults and backlogs
+
+These rows of `tools/traffic.sh` ran side by side at `0321975`, three times, long enough to seal. The host took 26, 752 and 361 s from the machine's processors in those runs. Every audit was clean.
+
+| Row | Worst p99 of 10 s, ms | Also |
+|---|--:|---|
+| `collapse` | 253; 1,638; 682 | In the first run the longest wait was 269 ms at the kill and 419 at the return. 45 queries failed in the second |
+| `collapse-moving` | 350; 1,122; 749 | 58 and 7 queries failed in the later runs, and the second ended with work 34 s overdue |
+| `backlog` | 186; 2,956; 2,389 | |
+| `resend` | 32,067; 23,567; 60,000 | 3 to 5% of the points were retried, and in two runs the client gave some up |
+
+A death no longer collapses the cluster, but only one of these twelve runs met the gate. The resend is far off. Its processor time suggests about 15 µs for each resent point, which I have not profiled.
+Credit counts points, so it lets in far too much of a traffic that costs many times the usual.
 
 ## What went, and what stayed
 
