@@ -61,7 +61,13 @@ func (f *flush) pause() error {
 }
 
 func (f *flush) formCohorts() error {
-	t, lists := f.frozen.live().table, f.meters.Lists
+	t, lists := f.frozen.live().table, make([][]uint32, len(f.meters.Lists))
+	for i, list := range f.meters.Lists {
+		lists[i] = f.meters.Sorted(list)
+		if err := f.pause(); err != nil {
+			return err
+		}
+	}
 	f.rewritten = t.rewritten
 	if len(lists) == len(t.cohorts) {
 		f.lists, f.cohorts = lists, slices.Clone(t.cohorts)

@@ -38,6 +38,9 @@ func (w *Window) Maintain() (worked bool, err error) {
 	}
 	job := w.cfg.Scheduler.Begin(sched.Upkeep, w.cfg.LateWindow/4)
 	defer job.End()
+	if err := w.sortLists(t, job); err != nil {
+		return false, err
+	}
 	var left float64
 	for next, more := 0, true; more; more = next != 0 {
 		job.Yield()
@@ -58,6 +61,20 @@ func (w *Window) Maintain() (worked bool, err error) {
 	w.upkeep.thinning = thinning
 	w.lock.Unlock()
 	return true, w.thin(thinning, job)
+}
+
+// sortLists sorts the lists that no scan or flush has needed yet, so that a replica that takes the lead has few left.
+func (w *Window) sortLists(t *table, job *sched.Job) error {
+	var view *meters.View
+	w.readLocked(func() { view = t.View() })
+	for _, list := range view.Lists {
+		view.Sorted(list)
+		job.Yield()
+		if err := w.cfg.Stopped(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // thin takes a thinning through all the meters so far, and leaves it to the next Freeze.

@@ -4,21 +4,36 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// maxUnlisted bounds the new meters that wait to be sorted. A range scan looks at each of them, and the
-// insertion that reaches the bound sorts them.
+// maxUnlisted bounds the new meters that are in no list. A range scan looks at each of them.
 const maxUnlisted = 1 << 15
 
 // walkAhead is how many ids of a list a Walk reads at a time.
 const walkAhead = 32
 
+// List holds the meters of a range of numbers. They are put in order of id when that is first needed, so that new
+// meters cost Apply no sorting.
+type List struct {
+	from, to int
+	sorting  sync.Once
+	numbers  []uint32
+}
+
+// sortedList returns the List of some meters that are in order already. The lowest number is from.
+func sortedList(from int, numbers []uint32) *List {
+	l := &List{from: from, to: from + len(numbers), numbers: numbers}
+	l.sorting.Do(func() {})
+	return l
+}
+
 // View reads the ids of the meters that a table held at one moment. It may be used while the table changes.
 type View struct {
-	// Lists holds meter numbers, each list in order of id. No meter is in two, and no list ever changes.
-	Lists  [][]uint32
+	// Lists are in order of number, and no meter is in two.
+	Lists  []*List
 	listed int
 	names
 }
@@ -26,20 +41,34 @@ type View struct {
 // View returns the table's present View.
 func (t *Table) View() *View { return &View{t.lists, t.listed, t.names} }
 
+// Sorted returns the meters of one of the Lists in order of id. They never change.
+func (v *View) Sorted(l *List) []uint32 {
+	l.sorting.Do(func() { l.numbers = v.inOrder(l.from, l.to, point.KeyRange{}) })
+	return l.numbers
+}
+
 // ListAll puts the meters that are in no list into a new one.
 func (t *Table) ListAll() {
-	if list := t.View().unlisted(point.KeyRange{}); len(list) > 0 {
-		t.lists, t.listed = append(slices.Clip(t.lists), list), t.Len()
+	if t.listed < t.Len() {
+		t.lists, t.listed = append(slices.Clip(t.lists), &List{from: t.listed, to: t.Len()}), t.Len()
 	}
 }
 
-// ReplaceLists replaces the first n lists by others that hold the same meters.
-func (t *Table) ReplaceLists(n int, lists [][]uint32) { t.lists = slices.Concat(lists, t.lists[n:]) }
+// ReplaceLists replaces the first n lists by sorted ones that hold the same meters.
+func (t *Table) ReplaceLists(n int, sorted [][]uint32) {
+	var lists []*List
+	from := 0
+	for _, numbers := range sorted {
+		lists, from = append(lists, sortedList(from, numbers)), from+len(numbers)
+	}
+	t.lists = append(lists, t.lists[n:]...)
+}
 
 // Range returns the meters of a range, as lists that are each in order of id.
 func (v *View) Range(keys point.KeyRange) [][]uint32 {
-	lists := [][]uint32{v.unlisted(keys)}
-	for _, list := range v.Lists {
+	lists := [][]uint32{v.inOrder(v.listed, v.Len(), keys)}
+	for _, l := range v.Lists {
+		list := v.Sorted(l)
 		list = list[sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.Start }):]
 		if keys.End != "" {
 			list = list[:sort.Search(len(list), func(i int) bool { return string(v.ID(list[i])) >= keys.End })]

@@ -145,7 +145,7 @@ func (l *Loader) Dictionary(page []byte) error {
 		l.list = append(l.list, number)
 	}
 	if len(l.list) == l.Len()-l.listed {
-		l.lists, l.list, l.listed = append(l.lists, l.list), nil, l.Len()
+		l.lists, l.list, l.listed = append(l.lists, sortedList(l.listed, l.list)), nil, l.Len()
 	}
 	return nil
 }

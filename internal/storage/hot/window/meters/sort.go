@@ -18,12 +18,12 @@ type sortKey struct {
 
 var sortScratch = sync.Pool{New: func() any { return new([2][]sortKey) }}
 
-// unlisted returns, in order, the meters of a range that are in no list.
-func (v *View) unlisted(keys point.KeyRange) []uint32 {
+// inOrder returns, in order of id, those of the meters numbered [from, to) that lie in a range.
+func (v *View) inOrder(from, to int, keys point.KeyRange) []uint32 {
 	scratch := sortScratch.Get().(*[2][]sortKey)
 	defer sortScratch.Put(scratch)
 	found := scratch[0][:0]
-	for number := uint32(v.listed); int(number) < v.Len(); number++ {
+	for number := uint32(from); int(number) < to; number++ {
 		if keys == (point.KeyRange{}) || keys.Contains(v.ID(number)) {
 			found = append(found, sortKey{number: number})
 		}

@@ -48,7 +48,7 @@ type Table struct {
 	seed     maphash.Seed
 	index    index
 	tags     region.Array[byte] // a byte of each meter's hash, by number
-	lists    [][]uint32         // see View.Lists
+	lists    []*List            // see View.Lists
 	listed   int                // the meters numbered below this are in lists
 	growing  bool               // most meters of the last Group were new, so the next is not searched twice
 	expected uint32             // the number after the one that was resolved last
@@ -152,9 +152,11 @@ func (t *Table) cacheSlots(hashes []uint32) (touched uint64) {
 	return touched
 }
 
-// listIfDue keeps the meters that wait to be sorted few.
-func (t *Table) listIfDue() {
-	if t.Len()-t.listed >= maxUnlisted {
+// listIfDue keeps the meters that are in no list few, and reports whether that took a new list.
+func (t *Table) listIfDue() bool {
+	due := t.Len()-t.listed >= maxUnlisted
+	if due {
 		t.ListAll()
 	}
+	return due
 }

@@ -75,7 +75,8 @@ func TestEachMeterIsFoundOnceAndInOrder(t *testing.T) {
 func pagesOf(table *Table, until int64) (dictionary [][]byte, history []byte) {
 	table.ListAll()
 	view, first := table.View(), 0
-	for _, list := range view.Lists {
+	for _, l := range view.Lists {
+		list := view.Sorted(l)
 		_ = view.WriteDictionary(list, first, func(page []byte) error {
 			dictionary = append(dictionary, slices.Clone(page))
 			return nil

@@ -58,7 +58,10 @@ func (t *Thinning) Take() error {
 	for number := first; number < t.next.Len(); number++ {
 		t.next.states.At(uint32(number)).until = 1 // takes the page of memory now, and not in Finish
 	}
-	t.next.listIfDue()
+	listed := t.next.listIfDue()
+	if listed {
+		t.next.View().Sorted(t.next.lists[len(t.next.lists)-1]) // now, and not in the first scan
+	}
 	return nil
 }
 
