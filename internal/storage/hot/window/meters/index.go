@@ -11,11 +11,13 @@ const (
 	segmentSlots = 1 << 10
 	segmentMask  = segmentSlots - 1
 	segmentFull  = segmentSlots * 13 / 16
+	// lineSlots fill a line of the processor's cache.
+	lineSlots = 8
 )
 
 // index is an extendible hash table from a 32-bit hash to meters' numbers. It grows by splitting one small segment at a
 // time, so no insertion pauses for long. A slot holds the hash above one more than the number, or 0. The high bits of a
-// hash choose the segment, and the low bits the slot at which linear probing starts.
+// hash choose the segment, and the low bits the line of slots at which linear probing starts.
 type index struct {
 	slots     region.Array[uint64]
 	directory []uint32 // for each prefix of depth bits, a segment
@@ -45,17 +47,39 @@ func (x *index) prefix(hash uint32) uint32 { return uint32(uint64(hash) << x.dep
 
 // home returns the slot at which the search for a hash starts.
 func (x *index) home(hash uint32) uint32 {
-	return x.directory[x.prefix(hash)]*segmentSlots + hash&segmentMask
+	return x.directory[x.prefix(hash)]*segmentSlots + hash&segmentMask&^(lineSlots-1)
 }
 
 func following(slot uint32) uint32 { return slot&^segmentMask | (slot+1)&segmentMask }
 
 // probe returns the first number with the hash at or after a slot, or None, and the slot where it stopped.
 func (x *index) probe(slot, hash uint32) (number, stop uint32) {
-	for ; ; slot = following(slot) {
-		if entry := *x.slots.At(slot); uint32(entry>>32) == hash || entry == 0 {
-			return uint32(entry) - 1, slot
+	slots := x.slotsOf(slot / segmentSlots)
+	for at := slot; ; at++ {
+		if entry := slots[at&segmentMask]; uint32(entry>>32) == hash || entry == 0 {
+			return uint32(entry) - 1, slot&^segmentMask | at&segmentMask
 		}
+	}
+}
+
+// cache brings into the processor's cache the lines that searches for at most a Group of hashes would read. It does so
+// in stages, so that the misses of each overlap.
+func (x *index) cache(hashes []uint32) {
+	var lasts [Group]uint32
+	var entries [Group]uint64
+	for i, hash := range hashes {
+		lasts[i] = x.home(hash) + lineSlots - 1
+	}
+	for count := len(hashes); count > 0; {
+		for i, last := range lasts[:count] {
+			entries[i] = *x.slots.At(last)
+		}
+		full := 0
+		for i, last := range lasts[:count] {
+			lasts[full] = following(last) + lineSlots - 1
+			full += int(min(entries[i], 1))
+		}
+		count = full
 	}
 }
 
@@ -116,16 +140,35 @@ func (x *index) split(hash uint32) error {
 	for i := range half {
 		x.directory[upper+i] = uint32(len(x.segments))
 	}
-	x.segments[old] = segment{depth: depth}
-	x.segments = append(x.segments, segment{depth: depth})
-
-	slots := (*[segmentSlots]uint64)(x.slots.From(old * segmentSlots))
-	entries := *slots
-	clear(slots[:])
-	for _, entry := range &entries {
-		if hash := uint32(entry >> 32); entry != 0 {
-			x.set(x.free(hash), hash, uint32(entry)-1)
-		}
-	}
+	used := deal([2]*[segmentSlots]uint64{x.slotsOf(old), x.slotsOf(uint32(len(x.segments)))}, 64-depth)
+	x.segments[old] = segment{used[0], depth}
+	x.segments = append(x.segments, segment{used[1], depth})
 	return nil
+}
+
+func (x *index) slotsOf(segment uint32) *[segmentSlots]uint64 {
+	return (*[segmentSlots]uint64)(x.slots.From(segment * segmentSlots))
+}
+
+// deal shares the entries of a segment between it and an empty one, by one of their bits. It returns how many each has.
+func deal(halves [2]*[segmentSlots]uint64, bit uint8) (used [2]uint16) {
+	const lines = segmentSlots / lineSlots
+	var entries [segmentSlots]uint64
+	count := 0
+	for _, entry := range halves[0] {
+		entries[count] = entry
+		count += int(min(entry, 1))
+	}
+	clear(halves[0][:])
+	var filled [2][lines]uint8
+	for _, entry := range entries[:count] {
+		half, line := entry>>bit&1, entry>>32/lineSlots%lines
+		for filled[half][line] == lineSlots {
+			line = (line + 1) % lines
+		}
+		halves[half][line*lineSlots+uint64(filled[half][line])] = entry
+		filled[half][line]++
+		used[half]++
+	}
+	return used
 }

@@ -178,7 +178,7 @@ func (r *resolver) hashAll(places []uint8) {
 	for i, place := range places {
 		r.hashes[i] = r.hash(r.pts.Meter(r.first + int(place)))
 	}
-	r.touched += r.cacheSlots(r.hashes[:len(places)])
+	r.index.cache(r.hashes[:len(places)])
 }
 
 // lookUp resolves the points at some places by the index, unless they are new or share their hash.

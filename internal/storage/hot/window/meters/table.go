@@ -132,24 +132,13 @@ func (t *Table) internAll(ids [][]byte) error {
 	for i, id := range ids {
 		hashes[i] = t.hash(id)
 	}
-	t.touched += t.cacheSlots(hashes[:len(ids)])
+	t.index.cache(hashes[:len(ids)])
 	for i, id := range ids {
 		if _, err := t.intern(id, hashes[i]); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (t *Table) cacheSlots(hashes []uint32) (touched uint64) {
-	var homes [Group]uint32
-	for i, hash := range hashes {
-		homes[i] = t.index.home(hash)
-	}
-	for _, home := range homes[:len(hashes)] {
-		touched += *t.index.slots.At(home) + *t.index.slots.At(home&^segmentMask | (home+3)&segmentMask)
-	}
-	return touched
 }
 
 // listIfDue keeps the meters that are in no list few, and reports whether that took a new list.

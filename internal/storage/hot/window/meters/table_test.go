@@ -210,16 +210,21 @@ func FuzzSavedPagesNeverPanic(f *testing.F) {
 }
 
 func BenchmarkNewMeters(b *testing.B) {
-	ids := make([]string, 1<<20)
-	for i := range ids {
-		ids[i] = fmt.Sprintf("%019x", uint64(i)*0x9e3779b97f4a7c15)
+	var pts batch.Points
+	for i := range uint64(1 << 22) {
+		pts.Add(0, fmt.Appendf(nil, "%019x", i*0x9e3779b97f4a7c15), 0, nil)
 	}
+	numbers := make([]uint32, Group)
 	for b.Loop() {
 		table := New(time.Minute)
-		resolve(b, table, ids)
+		for first := 0; first < pts.Len(); first += Group {
+			if err := table.Resolve(&pts, first, 0, numbers); err != nil {
+				b.Fatal(err)
+			}
+		}
 		table.Free()
 	}
-	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(ids)), "ns/meter")
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*pts.Len()), "ns/meter")
 }
 
 func TestEachPartitionAndEraOfAMeterIsNovelButFewPoints(t *testing.T) {
