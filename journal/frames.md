@@ -63,6 +63,35 @@ the heatwave and 335 at most. The killed store was ready after 7.6 s. A smaller 
 - That fixed widths alone would make Apply three times as fast. The first version was no faster than varints. Giving each loop over a column a small function of its own brought most of the gain.
 - That a gap is a step over one and a half times the usual and a tick. With that tick, a quarter of a heated meter's late points were still looked up.
 
+## The first interval
+
+While every meter is new, the servers take about 3.3 cores for what later takes 1.8. That is with
+`wattshed bench --meters 22000000 --batch 5000 --partitions 2000 --queries 300 --heat-for 0s` on 4 CPUs, where `af08deb` took 3.2 in one run. The largest part is still
+[fresh memory](fresh-memory.md): about 90 B a meter on each of two replicas, at 2.5 to 3.5 ns a byte on this virtual machine. Garbage collection and the limit on new meters cost next to nothing.
+
+Two changes were kept. A list of new meters is sorted when a scan, a flush or the next sweep needs it, and no longer under Apply's lock, so a follower mostly sorts later.
+A search of the index starts at a cache line, all its lines are loaded ahead, and a split deals entries out by counting.
+
+These are cores over the first 14 s, from `perf`, in six pairs of 16 s with no processor profile, the last three with the new code first, on a machine that others were using.
+
+| | Before | After |
+|---|--:|--:|
+| Sorting (the first change) | 0.25, 0.20, 0.22, 0.18, 0.21, 0.23 | 0.11, 0.10, 0.20, 0.12, 0.12, 0.12 |
+| Finding, adding and splitting (the second) | 0.61, 0.55, 0.57, 0.46, 0.57, 0.59 | 0.42, 0.43, 0.45, 0.39, 0.44, 0.46 |
+| Page faults, which vary with what the host has taken back | 1.31, 0.91, 0.70, 0.53, 0.64, 0.61 | 0.56, 0.59, 0.70, 0.57, 0.69, 0.73 |
+| All but page faults | 2.19, 2.01, 2.28, 2.27, 2.06, 2.39 | 2.22, 1.92, 2.31, 1.88, 2.03, 2.13 |
+| Worst p99 of a window, ms | 4,234; 1,490; 247; 160; 267; 466 | 249; 244; 1,160; 174; 172; 190 |
+
+So about 0.2 cores have left these two parts, and 0.1 the total. **That does not secure the gate.** The old code's two worst runs also had the dearest faults, which neither change touches.
+Full cores also make batches larger and cheaper, which flatters the total of a run that is behind. With the second change alone, `BenchmarkNewMeters` took 147, 113 and 165 ns a meter, from 266, 186 and 217.
+The first change saves no work in the end, and a replica that takes the lead in mid-burst sorts what is left in its first range scan, at about 75 ns a meter.
+
+What did not work:
+
+- **Followers applying in the scheduler's class for catching up**, always or only while meters are new. One run of each had a worst p99 of 1,005 ms against 513, and of 1,143 against 1,269 with 28 M meters.
+  The followers hardly fell behind. The class's own share is 0.6 of the 4 cores over three stores, and a slice is charged 5 ms at most, which is about one fault of a huge page.
+- **Opening a group's pages of cells before storing its points**, so that they take the usual path. `BenchmarkWindow` showed no difference.
+
 ## Limits on new meters and bad entries
 
 Tables differ between replicas, so Apply cannot refuse a meter. The leader does, before the log, once the store's tables take 45% of its memory. A refusal that asks for a retry would make stock collectors
