@@ -103,5 +103,6 @@ Four things went wrong.
 I removed seven guards, one at a time: the fence, three conditions of the sweep, adoption, the floor's bound on a handover, and the read-back. Five removals failed a test. The sweep's exemption of the standing intent
 and the read-back did not, and each now has a test that does fail.
 
-A sweep judges by one listing. If a bucket is rolled back between that listing and the sweep's deletions, the restored
-copies of what that one sweep found dead are deleted. Stop the stores before restoring a bucket in place.
+A test once rolled a bucket back between a sweep's listing and its deletions, and lost restored objects. A sweep now reads
+a byte of the newest segment before each deletion. A group that was rebuilt deletes only expired objects for one hot retention,
+since what the lost history mirrored may be the last copy of what a stale survivor missed.

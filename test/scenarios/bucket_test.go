@@ -35,7 +35,6 @@ type switchedStore struct {
 	url     string
 	dir     string
 	serving atomic.Pointer[coldstore.Server]
-	listed  atomic.Pointer[coldstore.Server] // what answered the last listing
 	full    atomic.Bool
 	hung    sync.RWMutex // requests wait while a test holds it
 }
@@ -50,14 +49,7 @@ func newSwitchedStore(t *testing.T) *switchedStore {
 			http.Error(w, "no space left", http.StatusInsufficientStorage)
 			return
 		}
-		// A sweep judges by a listing, and cannot notice an exchange between that and its deletions.
-		target := s.serving.Load()
-		if r.URL.Query().Has("prefix") {
-			s.listed.Store(target)
-		} else if last := s.listed.Load(); last != nil && r.Method == http.MethodDelete {
-			target = last
-		}
-		target.ServeHTTP(w, r)
+		s.serving.Load().ServeHTTP(w, r)
 	}))
 	t.Cleanup(front.Close)
 	s.url = front.URL + "/wattshed"

@@ -267,7 +267,12 @@ func TestAGroupMadeAgainFromNothingServesItsColdDataAndKeepsAGapHot(t *testing.T
 	}
 }
 
-func TestWhatALostHistoryMirroredIsKeptWhileItsGroupHasAGap(t *testing.T) {
+func TestWhatALostHistoryMirroredIsKept(t *testing.T) {
+	t.Run("while its group has a gap", func(t *testing.T) { testLostCopies(t, true) })
+	t.Run("for the hot retention after a rebuild without one", func(t *testing.T) { testLostCopies(t, false) })
+}
+
+func testLostCopies(t *testing.T, gap bool) {
 	r := newMergingRig(t)
 	l, k := r.newLeader()
 	r.mustRun(k, 30*time.Second, time.Second)
@@ -283,6 +288,10 @@ func TestWhatALostHistoryMirroredIsKeptWhileItsGroupHasAGap(t *testing.T) {
 	}
 	manifest := k.published.name
 	r.catalog, r.rebuiltAt, r.awaitedFrom = &catalog.Catalog{}, r.now, r.catalog.Below
+	if !gap {
+		r.awaitedFrom = math.MaxInt64
+		r.settings.HotRetention += 130 * time.Second
+	}
 	_, k = r.newLeader()
 	r.mustRun(k, 120*time.Second, time.Second)
 	if !slices.Contains(r.objects(), object) || !slices.Contains(r.objects(), manifest) {

@@ -82,7 +82,8 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	}
 	held := newInventory()
 	var dead []object
-	remaining := 0 // objects of segments and copies
+	var newest object // of a live segment: a bucket that lacks a replacement lacks this too
+	remaining := 0    // objects of segments and copies
 	err = k.tier.list(k.folder+"/", func(o object) error {
 		held.add(o)
 		if o.dead(earlier) {
@@ -90,6 +91,9 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		}
 		if !o.manifest {
 			remaining++
+		}
+		if o.Revision > newest.Revision && slices.ContainsFunc(k.catalog.Segments, func(s segment) bool { return s.Name == o.owner && !s.Damaged }) {
+			newest = o
 		}
 		return nil
 	})
@@ -108,6 +112,12 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		}
 		if !v.deletes(o) {
 			continue
+		}
+		if newest.name != "" && o.until > earlier.RetainedFrom {
+			// The bucket may have been rolled back since it was listed.
+			if err := k.tier.bucket.ReadAt(newest.name, make([]byte, 1), 0); err != nil {
+				return false, err
+			}
 		}
 		if err := k.tier.bucket.Delete(o.name); err != nil {
 			return false, err
@@ -130,8 +140,10 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
 	}
-	if k.group.AwaitedFrom() != math.MaxInt64 {
-		// The copies that a lost history mirrored, and its manifests, may be all that is left of the points in a gap.
+	rebuilt := k.editor.RebuiltAt()
+	if k.group.AwaitedFrom() != math.MaxInt64 || rebuilt != 0 && k.group.Aged()-rebuilt < int64(k.settings.HotRetention) {
+		// The copies that a lost history mirrored, and its manifests, may be all that is left of the points in a gap,
+		// or of those that a stale survivor missed.
 		v.unsoundFrom = math.MaxUint64
 	}
 	for _, o := range held.manifests {
