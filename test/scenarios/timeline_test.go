@@ -71,6 +71,8 @@ func TestALongTimelineReachesARouterOverASlowLink(t *testing.T) {
 		}
 		return links[spec.Name]
 	}})
+	// The first line names the measurement through control, which is no part of what is tested over the busy link.
+	r.write(spread(time.Now()))
 	r.kill("r2")
 	r.api = r.api.Node(r.Process("s1").HTTP)
 	for whole, round := client.PartitionID(1), 0; round < 2; round++ {
