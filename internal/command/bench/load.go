@@ -22,13 +22,14 @@ type load struct {
 	run      *run
 	schedule []fleet.Batch
 	// outcomes has an entry for each batch of the schedule.
-	outcomes   []outcome
-	collectors []*client.Client
-	begin, end time.Time
+	outcomes []outcome
+	// collectors send the live batches, and catchingUp those of a backlog.
+	collectors, catchingUp []*client.Client
+	begin, end             time.Time
 
 	accepted atomic.Int64
 	longest  atomic.Int64
-	// reached is the Due of the newest batch sent.
+	// reached is the Due of the newest live batch sent.
 	reached atomic.Int64
 
 	mu     sync.Mutex
@@ -47,7 +48,12 @@ func newLoad(r *run) (*load, error) {
 	l := &load{run: r, schedule: r.fleet.Schedule(r.Shard)}
 	l.outcomes = make([]outcome, len(l.schedule))
 	l.writes = Writes{Retried: map[client.Reason]int64{}, Refused: map[client.Reason]int64{}}
-	for i := range r.Connections {
+	connections := r.Connections
+	if r.Fleet.Backlog > 0 {
+		// A tenth of the collectors have a backlog.
+		connections += max(r.Connections/10, openConnections)
+	}
+	for i := range connections {
 		config := r.Client
 		first := (i + r.Shard.Index*r.Connections) % len(config.URLs)
 		config.URLs, config.InOrder = slices.Concat(config.URLs[first:], config.URLs[:first]), true
@@ -60,13 +66,23 @@ func newLoad(r *run) (*load, error) {
 		}
 		l.collectors = append(l.collectors, collector)
 	}
+	l.collectors, l.catchingUp = l.collectors[:r.Connections], l.collectors[r.Connections:]
 	return l, nil
 }
 
 func (l *load) send(ctx context.Context) {
+	var backlog sync.WaitGroup
+	backlog.Go(func() { l.sendOn(ctx, l.catchingUp, true) })
+	l.sendOn(ctx, l.collectors, false)
+	backlog.Wait()
+	l.end = time.Now()
+}
+
+// sendOn sends either the batches of the backlog or the live ones, so that neither kind waits for the other's connections.
+func (l *load) sendOn(ctx context.Context, collectors []*client.Client, held bool) {
 	due := make(chan int)
 	var senders sync.WaitGroup
-	for _, collector := range l.collectors {
+	for _, collector := range collectors {
 		senders.Go(func() {
 			defer collector.Close()
 			for i := range due {
@@ -75,16 +91,20 @@ func (l *load) send(ctx context.Context) {
 		})
 	}
 	for i, batch := range l.schedule {
+		if batch.Held != held {
+			continue
+		}
 		wait := time.Until(l.run.Fleet.Start.Add(batch.Due))
 		if !Sleep(ctx, wait) || !l.run.Saturate && -wait > giveUpAfter {
 			break
 		}
 		due <- i
-		l.reached.Store(int64(batch.Due))
+		if !held {
+			l.reached.Store(int64(batch.Due))
+		}
 	}
 	close(due)
 	senders.Wait()
-	l.end = time.Now()
 }
 
 var bodies = sync.Pool{New: func() any { return new([]byte) }}

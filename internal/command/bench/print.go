@@ -68,6 +68,9 @@ func (r *Report) printWrites(s sheet) {
 	if len(r.Cutovers) > 0 {
 		s.line("", "worst p99 at %d cutovers: %.1f ms", len(r.Cutovers), r.WorstCutoverP99)
 	}
+	if w.BacklogWaits.Count > 0 {
+		s.line("Backlog", "%s", w.BacklogWaits)
+	}
 }
 
 func (r *Report) printAudit(s sheet) {

@@ -84,6 +84,7 @@ func (r *Report) judge() {
 
 func (r *Report) dropSamples() {
 	r.Writes.Waits.dropSamples()
+	r.Writes.BacklogWaits.dropSamples()
 	for i := range r.Writes.Windows {
 		r.Writes.Windows[i].dropSamples()
 	}
@@ -208,6 +209,7 @@ func (w *Writes) add(shard *Writes) {
 		w.Refused[reason] += n
 	}
 	w.Waits = w.Waits.join(shard.Waits)
+	w.BacklogWaits = w.BacklogWaits.join(shard.BacklogWaits)
 	for i, window := range shard.Windows {
 		w.Windows[i] = w.Windows[i].join(window)
 	}

@@ -104,6 +104,8 @@ type Writes struct {
 	// Waits run from when a batch was due to its last acknowledgment. Windows start after the warm-up.
 	Waits   Percentiles   `json:"waits"`
 	Windows []Percentiles `json:"windows"`
+	// BacklogWaits are those of the batches that were held back or resent, which Waits and Windows leave out.
+	BacklogWaits Percentiles `json:"backlog_waits"`
 
 	GeneratorCores float64 `json:"generator_cores"`
 }
@@ -124,10 +126,10 @@ func (l *load) dueFrom(offset time.Duration) int {
 }
 
 // waits describes the chosen batches of those due in [from, to).
-func (l *load) waits(from, to time.Duration, chosen func(fleet.BatchID) bool) Percentiles {
+func (l *load) waits(from, to time.Duration, chosen func(fleet.Batch) bool) Percentiles {
 	var waits []time.Duration
 	for i, end := l.dueFrom(max(from, l.run.Warmup)), l.dueFrom(to); i < end; i++ {
-		if !chosen(l.schedule[i].ID) {
+		if !chosen(l.schedule[i]) {
 			continue
 		}
 		if l.outcomes[i].sent {
@@ -142,8 +144,9 @@ func (l *load) waits(from, to time.Duration, chosen func(fleet.BatchID) bool) Pe
 func (l *load) summarize() Writes {
 	w, config := l.writes, l.run.Fleet
 	w.Points, w.Seconds = l.accepted.Load(), l.end.Sub(l.begin).Seconds()
-	all := func(fleet.BatchID) bool { return true }
-	w.Waits = l.waits(0, config.Duration, all)
+	live := func(batch fleet.Batch) bool { return !batch.Held }
+	w.Waits = l.waits(0, config.Duration, live)
+	w.BacklogWaits = l.waits(0, config.Duration, func(batch fleet.Batch) bool { return batch.Held })
 	for _, o := range l.outcomes {
 		if !o.sent {
 			w.UnsentBatches++
@@ -154,7 +157,7 @@ func (l *load) summarize() Writes {
 	}
 	w.Seconds = max(w.Seconds, config.Duration.Seconds())
 	for from := l.run.Warmup; from < config.Duration; from += Window {
-		w.Windows = append(w.Windows, l.waits(from, from+Window, all))
+		w.Windows = append(w.Windows, l.waits(from, from+Window, live))
 	}
 	for _, o := range l.outcomes[l.dueFrom(config.HeatAt):l.dueFrom(config.HeatAt+config.HeatFor)] {
 		w.HeatRate += float64(o.points) / config.HeatFor.Seconds()
@@ -179,8 +182,8 @@ func (l *load) cutovers(ctx context.Context) ([]Cutover, error) {
 		}
 		ended := slices.DeleteFunc(slices.Clone(partitions), func(p client.Partition) bool { return !slices.Contains(scheme.Ends, p.ID) })
 		at := scheme.Effective.Sub(start)
-		waits := l.waits(at-Window/2, at+Window/2, func(batch fleet.BatchID) bool {
-			return slices.ContainsFunc(ended, func(p client.Partition) bool { return l.run.fleet.MayHold(batch, p.Start, p.End) })
+		waits := l.waits(at-Window/2, at+Window/2, func(batch fleet.Batch) bool {
+			return !batch.Held && slices.ContainsFunc(ended, func(p client.Partition) bool { return l.run.fleet.MayHold(batch.ID, p.Start, p.End) })
 		})
 		cutovers = append(cutovers, Cutover{scheme.Version, at.Seconds(), len(scheme.Ends), len(scheme.Begins), waits})
 	}

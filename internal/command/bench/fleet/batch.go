@@ -24,6 +24,8 @@ type Batch struct {
 	Due time.Duration
 	// Replay marks the second sending of a batch, and Reversed one whose lines must go in the opposite order.
 	Replay, Reversed bool
+	// Held marks a batch of a backlog, whether it was held back or is resent.
+	Held bool
 }
 
 // Shard is one of Count equal parts of a fleet. Every region is dealt among all parts.
@@ -104,14 +106,14 @@ func (f *Fleet) sendings(s *squad, tick int64) (first, again Batch) {
 		drained := c.BacklogAt + time.Duration(float64(held)/float64(c.Backlog)*float64(c.BacklogDrain))
 		drained = drained.Truncate(time.Millisecond)
 		if c.BacklogResent {
-			return first, Batch{ID: first.ID, Due: drained, Replay: true, Reversed: true}
+			return first, Batch{ID: first.ID, Due: drained, Replay: true, Reversed: true, Held: true}
 		}
-		first.Due = drained
+		first.Due, first.Held = drained, true
 	}
 	chance := draw(c.Seed, saltReplay, int64(first.ID))
 	due := first.Due + time.Duration(1+below(chance<<32, c.ReplayWithin().Milliseconds()))*time.Millisecond
 	if fraction(chance) < c.ReplayShare && due < c.Duration {
-		again = Batch{ID: first.ID, Due: due, Replay: true}
+		again = Batch{ID: first.ID, Due: due, Replay: true, Held: first.Held}
 	}
 	return first, again
 }

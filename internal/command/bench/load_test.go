@@ -1,0 +1,22 @@
+package bench
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
+)
+
+func TestABacklogsWaitsAreReportedApartFromLiveOnes(t *testing.T) {
+	config := smallRun("")
+	config.Fleet.HeatFor = 0
+	l := &load{
+		run:      &run{Config: config},
+		schedule: []fleet.Batch{{}, {Held: true}, {Held: true}},
+		outcomes: []outcome{{wait: time.Millisecond, sent: true}, {wait: time.Second, sent: true}, {}},
+	}
+	w := l.summarize()
+	if w.Waits.Count != 1 || w.Windows[0].Max != 1 || w.BacklogWaits.Count != 2 || w.BacklogWaits.P50 != 1000 || w.UnsentBatches != 1 {
+		t.Errorf("got %+v", w)
+	}
+}
