@@ -107,6 +107,21 @@ These rows of `tools/traffic.sh` ran side by side at `0321975`, three times, lon
 A death no longer collapses the cluster, but only one of these twelve runs met the gate. The resend is far off. Its processor time suggests about 15 µs for each resent point, which I have not profiled.
 Credit counts points, so it lets in far too much of a traffic that costs many times the usual.
 
+## Backfill by its cost
+
+So beside live points, a lane now keeps backfill to an allowance that follows how long its calls take: about 50 ms more than the lane's quickest. Points over 10 s old count as backfill while fresher ones come,
+since much of a resend is under a minute old. The bench had also made live batches wait for the resend's connections. It now keeps the two apart, on both sides of this table.
+
+The runs had 1.5 million scattered meters at 3 s, in requests of 5,000, with the servers on three busy CPUs. The full `resend` row has not been run again.
+
+| Traffic | Worst live p99 of 10 s, ms: before | After | Longest wait of the backlog, s: before | After |
+|---|--:|--:|--:|--:|
+| 45 s resent in 2 s | 7,177; 4,970 | 230; 290 | 7.9; 5.5 | 8.3; 6.7 |
+| 60 s held back, sent in 2 s | 103 | 105 | 0.15 | 0.65 |
+| 120 s held back, sent in 1 s | 297 | 424 | 1.8 | 2.1 |
+
+With 80 ms in place of 50, the resend gave 388. A true backlog ends up to half a second later, probably because the allowance starts small. Refused backfill is parsed again at each retry, which nothing bounds yet.
+
 ## What went, and what stayed
 
 The window, the pacer's turns, the sampling of a body's lines, the flood test, the second lane for backfill and the probes that rode on requests are gone. [Relays](fan-out.md) stay, and so does a

@@ -147,6 +147,9 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 		l.credit, l.pace = answer.Credit, max(answer.Pace, 1)
 	}
 	now := l.router.rt.Elapsed()
+	if failed == nil {
+		l.allowance.observe(c, l.backfill.flight+c.backfill, now)
+	}
 	if code != rpc.Unavailable {
 		if now-l.answeredAt >= silence {
 			l.resumedAt = now

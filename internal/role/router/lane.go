@@ -18,8 +18,6 @@ const (
 	eagerCalls = 8
 	// fullCall is how many points make a call that does not wait for the beat.
 	fullCall = 32 << 10
-	// Backfill may have one part in backfillShare of the credit, which is all the delay that it adds to live points.
-	backfillShare = 8
 )
 
 // When a lane refuses.
@@ -49,11 +47,14 @@ type lane struct {
 	toRelay bool
 	// down is why the group is taken for dead, or nil. Parcels are then refused at once.
 	down atomic.Pointer[failure]
+	// freshUntil is usedFor after the last points that were not even late.
+	freshUntil atomic.Int64
 
 	mu             sync.Mutex // taken before a request's
 	live, backfill queue
 	credit         int // the points that may be in flight
 	pace           int // the beats from one call to the next, as the leader asks
+	allowance      allowance
 	calls          []*call
 	starting       bool // a task is about to make a call
 	overdue        bool // parcels have been left for lack of credit, and go as soon as there is some
@@ -132,7 +133,7 @@ func (l *lane) next() *queue {
 		return nil
 	case len(l.live.parcels) > 0:
 		return &l.live
-	case len(l.backfill.parcels) > 0 && l.backfill.flight <= l.credit/backfillShare:
+	case len(l.backfill.parcels) > 0 && l.backfill.flight <= l.backfillLimit():
 		return &l.backfill
 	}
 	return nil

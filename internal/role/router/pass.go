@@ -9,13 +9,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-const (
-	// backfillAge is how far behind cluster time all of a request's points for a group must be to count as
-	// backfill, which yields to live writes.
-	backfillAge = time.Minute
-	// stageSize is how many points are looked up together, so that their cache misses overlap.
-	stageSize = 32
-)
+// stageSize is how many points are looked up together, so that their cache misses overlap.
+const stageSize = 32
 
 // A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
 type pass struct {
@@ -120,7 +115,7 @@ func (p *pass) finish() {
 
 // send gives a chain to a lane. The request stays open until the chain has its outcomes.
 func (p *pass) send(to *lane, c chain, now time.Duration) {
-	backfill := c.newest < p.view.Clock.Now()-int64(backfillAge)
+	backfill := to.isBackfill(time.Duration(p.view.Clock.Now()-c.newest), now)
 	for part := c.first; part != nil; part = part.next {
 		part.seal(p.request, backfill)
 	}

@@ -1,0 +1,73 @@
+package router
+
+import "time"
+
+// What counts as backfill, which yields to live writes.
+const (
+	// All of a request's points for a group are backfill if the newest is older than backfillAge. While fresher
+	// points come for the group, lateAge is enough.
+	backfillAge, lateAge = time.Minute, 10 * time.Second
+)
+
+// How much backfill may be in flight.
+const (
+	// Backfill may have one part in backfillShare of the credit.
+	backfillShare = 8
+	// Beside live points it also keeps to an allowance, under which its calls take about backfillWait longer than the quickest.
+	backfillWait = 50 * time.Millisecond
+	// leastAllowance is in points.
+	leastAllowance = 512
+)
+
+// isBackfill judges points by the age of the newest, and remembers when the lane last had fresh ones.
+func (l *lane) isBackfill(age, now time.Duration) bool {
+	if age <= lateAge {
+		l.freshUntil.Store(int64(now + usedFor))
+		return false
+	}
+	return age > backfillAge || int64(now) < l.freshUntil.Load()
+}
+
+// backfillLimit returns the most backfill in flight at which more may be sent. It needs the lock.
+func (l *lane) backfillLimit() int {
+	now := l.router.rt.Elapsed()
+	// A relay's own lanes know what its groups' points cost.
+	if l.toRelay || now-l.usedAt >= usedFor {
+		return l.credit / backfillShare
+	}
+	return min(l.credit/backfillShare, l.allowance.at(now))
+}
+
+// An allowance bounds backfill by what it costs. Credit counts points, but a repeat of a stored point can take
+// a hundred times as long as a new one, and live points wait behind it.
+type allowance struct {
+	points     int
+	observedAt time.Duration
+	quickest   time.Duration // of all the lane's calls, which is what the network and the disks take
+}
+
+// at returns the allowance in points. It starts small after each pause, since the next backfill may cost more.
+func (a *allowance) at(now time.Duration) int {
+	if now-a.observedAt >= usedFor {
+		return leastAllowance
+	}
+	return max(a.points, leastAllowance)
+}
+
+// observe adjusts the allowance to an answered call, given the backfill that was in flight with it. The allowance at most
+// doubles in each round of quick calls, and a slow one cuts it to what would have been answered in time.
+func (a *allowance) observe(c *call, flight int, now time.Duration) {
+	if a.quickest == 0 || now-c.start < a.quickest {
+		a.quickest = max(now-c.start, 1)
+	}
+	if c.backfill == 0 {
+		return
+	}
+	points, took := a.at(now), now-c.start-a.quickest
+	if took > backfillWait {
+		points = min(points, int(int64(flight)*int64(backfillWait)/int64(took)))
+	} else if flight > points {
+		points += int(int64(c.backfill) * int64(backfillWait-took) / int64(backfillWait))
+	}
+	a.points, a.observedAt = points, now
+}

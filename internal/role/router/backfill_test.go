@@ -1,0 +1,44 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// The leader's credit was earned on cheap points, and then come ones that each take 20 µs.
+func TestCostlyRepeatsYieldToLiveWrites(t *testing.T) {
+	for _, age := range []time.Duration{20 * time.Second, 10 * time.Minute} {
+		simulate(t, 1, func(r *rig) {
+			r.limit(50_000)
+			r.cluster.Credit = 400_000
+			var resent tally
+			r.Go(func() {
+				r.Sleep(time.Second / 2)
+				resent = r.offer(100, 2*time.Second, func() string { return r.lines(1000, "a", age) })
+			})
+			live := r.offer(50, 4*time.Second, func() string { return r.lines(20, "a", 0) })
+			r.Sleep(AnswerWithin)
+			// The group has time for 98 of the requests while they come.
+			if live.whole != 200 || live.slowest > 250*time.Millisecond || resent.whole < 90 {
+				t.Errorf("at an age of %v: live %+v, resent %+v", age, live, resent)
+			}
+		})
+	}
+}
+
+func TestBackfillIsNotHeldBackByADistantGroup(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.cluster.Before = func(timeline.GroupID, int, time.Duration) error {
+			r.Sleep(2 * backfillWait)
+			return nil
+		}
+		var late tally
+		r.Go(func() { late = r.offer(20, 3*time.Second, func() string { return r.lines(1000, "a", 10*time.Minute) }) })
+		r.offer(20, 3*time.Second, func() string { return r.lines(20, "a", 0) })
+		if r.Sleep(AnswerWithin); late.whole != 60 {
+			t.Errorf("got %+v", late)
+		}
+	})
+}
