@@ -28,6 +28,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [router-batching](router-batching.md) | When does a router call, wait or refuse? |
 | [beat](beat.md) | How do small requests become cheap, and how much may a router have in flight? |
 | [saturated-router](saturated-router.md) | What should a router do when refusing a body costs as much as storing it? |
+| [real-machines](real-machines.md) | What did separate machines show, that one machine had not? |
 | [scheduler](scheduler.md) | How does a store share the time that live writes leave? |
 | [restart-and-failover](restart-and-failover.md) | Why did a restart refuse points, a new leader idle, and an overload starve some batches? |
 | [fan-out](fan-out.md) | How do scattered ids reach hundreds of groups from small machines? |
