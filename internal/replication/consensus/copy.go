@@ -56,7 +56,7 @@ func (r *Replica) takeOffer(m *pb.Message, addr string) bool {
 // followOffer copies the leader's checkpoint, and restarts the log from it.
 func (r *Replica) followOffer(o *offer) error {
 	r.host.mending.Add(1)
-	cp, err := r.copyCheckpoint(o.addr, o.message.GetIndex(), r.isStopped)
+	cp, err := r.copyCheckpoint(o.addr, imageRequest{r.peerRequest(), o.message.GetIndex(), true}, r.isStopped)
 	r.host.mending.Add(-1)
 	r.drive(func() {
 		// The leader repeats its offer for as long as it stands.
@@ -102,7 +102,7 @@ func (r *Replica) mend(cp checkpoint, attempt int) error {
 			return nil
 		}
 	}
-	theirs, err := r.copyCheckpoint(peers[attempt%len(peers)], cp.Index, r.isStopped)
+	theirs, err := r.copyCheckpoint(peers[attempt%len(peers)], imageRequest{peerRequest: r.peerRequest(), MinIndex: cp.Index}, r.isStopped)
 	if err != nil {
 		return err
 	}
@@ -165,8 +165,8 @@ func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
 }
 
 // copyCheckpoint copies the files of a peer's checkpoint at or above an index.
-func (r *Replica) copyCheckpoint(addr string, index uint64, needless func() bool) (checkpoint, error) {
-	cp, err := rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, imageRequest{r.peerRequest(), index})
+func (r *Replica) copyCheckpoint(addr string, image imageRequest, needless func() bool) (checkpoint, error) {
+	cp, err := rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, image)
 	if err != nil {
 		return cp, err
 	}

@@ -63,6 +63,7 @@ type Host struct {
 	wal    *wal.Log
 	outbox outbox
 	marks  marks
+	loans  loans
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared

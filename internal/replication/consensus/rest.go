@@ -82,7 +82,7 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 			r.wake.Wait(sched.Forever)
 			continue
 		}
-		if cp, err := r.copyCheckpoint(addr, index, over); err == nil && r.awaitLogged(cp) {
+		if cp, err := r.copyCheckpoint(addr, imageRequest{peerRequest: r.peerRequest(), MinIndex: index}, over); err == nil && r.awaitLogged(cp) {
 			return &cp, true
 		}
 		r.await(retryPause, over)

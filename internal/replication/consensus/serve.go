@@ -33,6 +33,7 @@ type peerRequest struct {
 type imageRequest struct {
 	peerRequest
 	MinIndex uint64
+	Lend     bool `json:",omitempty"` // the caller has no checkpoint to go on from, and needs all the files
 }
 
 type chunkRequest struct {
@@ -68,6 +69,9 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp checkpoint, err error)
 	if !ready {
 		return cp, rpc.Errorf(rpc.Unavailable, "%s has no checkpoint at index %d yet", h.Name, req.MinIndex)
 	}
+	if req.Lend {
+		h.lend(r, req.peerRequest, cp)
+	}
 	return cp, nil
 }
 
@@ -92,6 +96,9 @@ func (h *Host) readChunk(request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if lent := h.loans.file(req.peerRequest, req.Name); lent != nil {
+		return chunkOf(lent, req.Offset)
+	}
 	file, err := h.FS.Open(path.Join(r.dir, req.Name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, rpc.Errorf(rpc.NotFound, "%s has no file %s", h.Name, req.Name)
@@ -99,12 +106,16 @@ func (h *Host) readChunk(request []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer file.Close()
+	return chunkOf(file, req.Offset)
+}
+
+func chunkOf(file disk.File, offset int64) ([]byte, error) {
 	size, err := file.Size()
 	if err != nil {
 		return nil, err
 	}
-	chunk := make([]byte, max(0, min(chunkBytes, size-req.Offset)))
-	if _, err := file.ReadAt(chunk, req.Offset); err != nil && !errors.Is(err, io.EOF) {
+	chunk := make([]byte, max(0, min(chunkBytes, size-offset)))
+	if _, err := file.ReadAt(chunk, offset); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return chunk, nil
