@@ -81,7 +81,7 @@ func TestALongTimelineReachesARouterOverASlowLink(t *testing.T) {
 		r.must(err)
 	}
 	r.rejoin("r2")
-	r.api = r.via("r2")
+	r.api = r.api.Node(r.Process("r2").HTTP) // it retries, since the link may still be busy
 	r.write(spread(time.Now()))
 	r.checkReadings()
 }
