@@ -13,12 +13,13 @@ import (
 
 // Endpoint is a node's end of the network. It has no tasks of its own, and any task may use it.
 type Endpoint struct {
-	rt       sched.Runtime
-	net      Network
-	beat     *Beat
-	handlers [1 << 8]atomic.Pointer[func(*Request)]
-	onBroken atomic.Pointer[func(peer string)]
-	cluster  atomic.Uint64
+	rt         sched.Runtime
+	net        Network
+	beat       *Beat
+	handlers   [1 << 8]atomic.Pointer[func(*Request)]
+	onBroken   atomic.Pointer[func(peer string)]
+	cluster    atomic.Uint64
+	checkOrder func(*Request, string) error
 
 	mu       sync.Mutex
 	lastCall uint64
@@ -28,7 +29,7 @@ type Endpoint struct {
 // call is a Question that waits for its Answer. Whoever takes it out of pending sets its outcome.
 type call struct {
 	peer     string
-	bulk     bool
+	kind     Kind
 	answered sched.Signal
 	body     []byte
 	err      error
@@ -52,6 +53,8 @@ func (e *Endpoint) Join(cluster uint64) { e.cluster.Store(cluster) }
 // refusal returns why a message may not reach its handler, or nil.
 func (e *Endpoint) refusal(header Header) error {
 	switch own := e.cluster.Load(); {
+	case !header.Sender.Has(rules[header.Kind].callers):
+		return Errorf(Denied, "the roles in the certificate of %s do not allow this request", header.Sender.Host)
 	case own == 0 || header.Cluster == own || header.Cluster == 0 && header.Kind.openToNewcomers():
 		return nil
 	case header.Cluster == 0:
@@ -61,7 +64,7 @@ func (e *Endpoint) refusal(header Header) error {
 }
 
 func (k Kind) openToNewcomers() bool {
-	return k == KindView || k == KindTimeline || k == KindMark || k == KindFound || k == KindInit || k == KindRecover
+	return k == KindView || k == KindTimeline || k == KindMark || k == KindFound || k == KindBegin || k == KindInit || k == KindBucket || k == KindRecover
 }
 
 // Beat returns the node's copy of the cluster's beat.
@@ -72,7 +75,12 @@ func (e *Endpoint) Stats() Stats { return e.net.Stats() }
 
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
 // the node calls itself, and must not block. Calls of a kind that has no handler fail as Unavailable.
-func (e *Endpoint) Handle(kind Kind, handler func(*Request)) { e.handlers[kind].Store(&handler) }
+func (e *Endpoint) Handle(kind Kind, handler func(*Request)) {
+	if rules[kind].order {
+		panic("only HandleBlocking checks the token of an order")
+	}
+	e.handlers[kind].Store(&handler)
+}
 
 // OnBroken sets what is called when a connection for other than bulk kinds ends, or cannot be made. Like a handler,
 // it must not block.
@@ -87,7 +95,7 @@ func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
 // Call sends a request and waits for the reply. Every error is an *Error. The body is the caller's again once
 // Call has returned.
 func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	c := &call{peer: addr, bulk: kind.Bulk(), answered: e.rt.NewSignal()}
+	c := &call{peer: addr, kind: kind, answered: e.rt.NewSignal()}
 	e.mu.Lock()
 	e.lastCall++
 	id := e.lastCall
@@ -95,10 +103,10 @@ func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[
 	e.mu.Unlock()
 
 	if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
-		e.finish(id, nil, &Error{CodeOf(err), err.Error()})
+		e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
 	}
 	if !c.answered.Wait(timeout) {
-		e.finish(id, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
+		e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
 	}
 	return c.body, c.err
 }
@@ -117,12 +125,15 @@ func (e *Endpoint) send(addr string, header Header, body [][]byte) error {
 }
 
 // finish ends a call, unless it has ended already.
-func (e *Endpoint) finish(id uint64, body []byte, err error) {
+func (e *Endpoint) finish(id uint64, answerer *Sender, body []byte, err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if c := e.pending[id]; c != nil {
 		delete(e.pending, id)
 		c.body, c.err = body, err
+		if !answerer.Has(rules[c.kind].answerers) {
+			c.body, c.err = nil, Errorf(Denied, "the roles in the certificate of %s do not allow it to answer this request", answerer.Host)
+		}
 		c.answered.Notify()
 	}
 }
@@ -144,9 +155,9 @@ func (r *receiver) Receive(from string, header Header, body []byte) {
 			request.Reply(nil, Errorf(Unavailable, "%s is not ready for this request", e.Addr()))
 		}
 	case header.Code != 0:
-		e.finish(header.Call, nil, &Error{header.Code, string(body)})
+		e.finish(header.Call, header.Sender, nil, &Error{header.Code, string(body)})
 	default:
-		e.finish(header.Call, body, nil)
+		e.finish(header.Call, header.Sender, body, nil)
 	}
 }
 
@@ -155,14 +166,14 @@ func (r *receiver) Broken(peer string, bulk bool, cause error) {
 	var lost []uint64
 	e.mu.Lock()
 	for id, c := range e.pending {
-		if c.peer == peer && c.bulk == bulk {
+		if c.peer == peer && c.kind.Bulk() == bulk {
 			lost = append(lost, id)
 		}
 	}
 	e.mu.Unlock()
 	slices.Sort(lost)
 	for _, id := range lost {
-		e.finish(id, nil, Errorf(Unavailable, "no connection to %s: %v", peer, cause))
+		e.finish(id, nil, nil, Errorf(Unavailable, "no connection to %s: %v", peer, cause))
 	}
 	if notice := e.onBroken.Load(); notice != nil && !bulk {
 		(*notice)(peer)
@@ -178,6 +189,12 @@ type Request struct {
 	endpoint *Endpoint
 	header   Header
 }
+
+// Kind returns what the request is.
+func (r *Request) Kind() Kind { return r.header.Kind }
+
+// Sender returns what the caller's certificate proves.
+func (r *Request) Sender() *Sender { return r.header.Sender }
 
 // Reply answers the request with body, which must never change afterwards, or with err if that is not nil. Any
 // task may call it, once at most. It never blocks, and does nothing for a one-way message.

@@ -13,12 +13,17 @@ const maxBlockingTasks = 4096
 
 // CallJSON is Call with a request and a reply in JSON.
 func CallJSON[Reply any](e *Endpoint, addr string, kind Kind, timeout time.Duration, request any) (Reply, error) {
+	return OrderJSON[Reply](e, addr, kind, timeout, request, "")
+}
+
+// OrderJSON is CallJSON for a kind that needs an admin's token.
+func OrderJSON[Reply any](e *Endpoint, addr string, kind Kind, timeout time.Duration, request any, token string) (Reply, error) {
 	var reply Reply
 	body, err := json.Marshal(request)
 	if err != nil {
 		return reply, Errorf(Invalid, "cannot encode the request: %v", err)
 	}
-	if body, err = e.Call(addr, kind, timeout, body); err != nil {
+	if body, err = e.Call(addr, kind, timeout, append(body, Signature(token)...)); err != nil {
 		return reply, err
 	}
 	if err := json.Unmarshal(body, &reply); err != nil {
@@ -45,14 +50,19 @@ func HandleJSON[Req, Reply any](e *Endpoint, kind Kind, handler func(from string
 // HandleBlocking gives each request of a kind a task of its own, so serve may block.
 func (e *Endpoint) HandleBlocking(kind Kind, serve func(*Request) ([]byte, error)) {
 	tasks := sched.NewSemaphore(e.rt, maxBlockingTasks)
-	e.Handle(kind, func(r *Request) {
+	handler := func(r *Request) {
 		if !tasks.Acquire(1, 0) {
 			r.Reply(nil, Errorf(Overloaded, "%s has too many requests in progress", e.Addr()))
 			return
 		}
 		e.rt.Go(func() {
-			r.Reply(serve(r))
+			if err := e.admit(r); err != nil {
+				r.Reply(nil, err)
+			} else {
+				r.Reply(serve(r))
+			}
 			tasks.Release(1)
 		})
-	})
+	}
+	e.handlers[kind].Store(&handler)
 }

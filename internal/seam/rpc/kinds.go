@@ -6,6 +6,7 @@ import (
 )
 
 // Kind says which handler a message is for. The numbers travel between nodes, so new kinds go at the end.
+// Each needs a rule in privilege.go.
 type Kind uint8
 
 // The kinds of message.
@@ -47,6 +48,12 @@ const (
 	KindProbe       // would you take a write for this group?
 	KindBackup      // copy your group to this bucket; how far are you?
 	KindLoad        // what load have you seen?
+	KindLearn       // a router has met these names
+	KindBegin       // make the first view, so that stores can join
+	KindBucket      // make this bucket ready for the cluster
+	KindRevoke      // shut out these hosts and tokens
+	KindQueries     // what queries do you run? Stop this one
+	kindsEnd
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
@@ -58,7 +65,7 @@ func (k Kind) Bulk() bool {
 // Code sorts the ways in which a call fails.
 type Code uint8
 
-// The codes. Only Invalid, Conflict and NotFound are final.
+// The codes. Only Invalid, Conflict, NotFound and Denied are final.
 const (
 	Unavailable Code = iota + 1 // no answer, or the other node cannot serve now; the request may have taken effect
 	NotLeader                   // Detail holds the address of the leader, if one is known
@@ -68,6 +75,7 @@ const (
 	Conflict
 	NotFound
 	Failed // the group was reached but something that it needs was not, so another replica would do no better
+	Denied // a certificate or a token does not allow the call
 )
 
 // Error is a failed call. It reaches the caller with its code.

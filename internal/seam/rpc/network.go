@@ -28,6 +28,8 @@ type Header struct {
 	// Beat is the time on the sender's Beat.
 	Beat   time.Duration
 	Strike Strike
+	// Sender does not travel: the Network that receives the frame sets it.
+	Sender *Sender
 }
 
 // Network moves frames one way between addresses. It may lose frames, and never alters one. Frames to one

@@ -49,6 +49,7 @@ type connection struct {
 	socket   *cork
 	// from is the address that the peer advertises, which may differ from the one dialled.
 	from    string
+	sender  *rpc.Sender
 	dialled bool
 	since   time.Time
 }
@@ -222,6 +223,7 @@ func (l *link) read(conn *connection) {
 		}
 		n.messagesReceived.Add(1)
 		n.bytesReceived.Add(int64(headerBytes + len(body)))
+		header.Sender = conn.sender
 		n.receiver.Receive(conn.from, header, body)
 	}
 }

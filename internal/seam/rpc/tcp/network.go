@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -33,13 +34,19 @@ const (
 
 // Network is a listener and the connections to other nodes.
 type Network struct {
-	addr      string
-	listener  net.Listener
-	tls       *tls.Config
-	receiver  rpc.Receiver
-	life      context.Context
-	end       context.CancelFunc
-	strangers strangers
+	// These may be set before Attach. With no Vet, any certificate of the authority may do anything.
+	Vet      Vet
+	Log      *slog.Logger
+	Resolver *net.Resolver
+
+	addr       string
+	listener   net.Listener
+	tls        *tls.Config
+	receiver   rpc.Receiver
+	life       context.Context
+	end        context.CancelFunc
+	strangers  strangers
+	complaints sync.Map // when each was last logged
 
 	mu    sync.RWMutex
 	links map[route]*link
@@ -62,7 +69,7 @@ func Listen(listen, advertise string, tlsConfig *tls.Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Network{addr: cmp.Or(advertise, listener.Addr().String()), listener: listener, tls: tlsConfig}
+	n := &Network{addr: cmp.Or(advertise, listener.Addr().String()), listener: listener, tls: tlsConfig, Log: slog.Default()}
 	n.links, n.strangers.limit = map[route]*link{}, strangerLimit()
 	n.life, n.end = context.WithCancel(context.Background())
 	return n, nil
@@ -136,15 +143,14 @@ func (n *Network) welcome(accepted net.Conn) {
 	if n.tls != nil {
 		conn = tls.Server(socket, n.tls)
 	}
-	peer, err := greet(conn, hello{addr: n.addr})
+	peer, sender, err := n.meet(conn, hello{addr: n.addr})
 	if waited := n.strangers.remove(accepted); waited && err == nil {
-		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, socket: socket, from: peer.addr, since: time.Now()})
+		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, socket: socket, from: peer.addr, sender: sender, since: time.Now()})
 	}
 }
 
 func (n *Network) dial(r route) (*connection, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive, Control: limitSilence}
-	conn, err := dialer.DialContext(n.life, "tcp", r.peer)
+	conn, err := n.connect(r.peer)
 	if err != nil {
 		return nil, err
 	}
@@ -156,11 +162,25 @@ func (n *Network) dial(r route) (*connection, error) {
 		config.ServerName = cmp.Or(config.ServerName, host)
 		conn = tls.Client(socket, config)
 	}
-	peer, err := greet(conn, hello{n.addr, r.bulk})
+	peer, sender, err := n.meet(conn, hello{n.addr, r.bulk})
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: conn, socket: socket, from: peer.addr, dialled: true, since: time.Now()}, nil
+	return &connection{Conn: conn, socket: socket, from: peer.addr, sender: sender, dialled: true, since: time.Now()}, nil
+}
+
+// meet greets a peer and vets its certificate. It closes the connection if either fails.
+func (n *Network) meet(conn net.Conn, own hello) (hello, *rpc.Sender, error) {
+	peer, err := greet(conn, own)
+	if err != nil {
+		return peer, nil, err
+	}
+	sender, err := n.identify(conn, peer.addr)
+	if err != nil {
+		n.complain("refused a peer", "peer", peer.addr, "error", err)
+		_ = conn.Close()
+	}
+	return peer, sender, err
 }
 
 // greet exchanges hellos, and closes the connection if that fails.

@@ -1,0 +1,127 @@
+package rpc
+
+import "encoding/binary"
+
+// Roles is a set of the jobs that a certificate allows its host.
+type Roles uint8
+
+// The roles.
+const (
+	Control Roles = 1 << iota
+	Store
+	Router
+
+	replicas = Control | Store
+	anyNode  = Control | Store | Router
+)
+
+// RolesOf returns the set of the named roles. Any other name adds nothing.
+func RolesOf[Name ~string](names ...Name) (roles Roles) {
+	for _, name := range names {
+		switch name {
+		case "control":
+			roles |= Control
+		case "store":
+			roles |= Store
+		case "router":
+			roles |= Router
+		}
+	}
+	return roles
+}
+
+// Sender is what a certificate proves about the node at the other end of a connection. A nil Sender may do
+// anything: it is this node itself, or the network has no certificates.
+type Sender struct {
+	Host  string
+	Roles Roles
+}
+
+// Has reports whether the sender has any of the roles.
+func (s *Sender) Has(roles Roles) bool { return s == nil || s.Roles&roles != 0 }
+
+// A rule says who may make one kind of call, and whose answer to it is believed.
+type rule struct {
+	callers, answerers Roles
+	// order marks an admin's request, which any node may pass on, and which must end in the admin's token.
+	order bool
+}
+
+// rules has every kind. One that it lacks is refused.
+var rules = [1 << 8]rule{
+	KindRaft:    {callers: replicas, answerers: replicas},
+	KindMark:    {callers: replicas, answerers: replicas},
+	KindImage:   {callers: replicas, answerers: replicas},
+	KindFile:    {callers: replicas, answerers: replicas},
+	KindState:   {callers: replicas, answerers: replicas},
+	KindLineage: {callers: replicas, answerers: replicas},
+	KindHolding: {callers: Store, answerers: Store},
+	KindSalvage: {callers: Store, answerers: Store},
+	KindFound:   {callers: Control, answerers: Control},
+	KindFence:   {callers: Control, answerers: Store},
+
+	// A view holds the tokens, the settings and the voters, so none is taken from a router.
+	KindView:       {callers: anyNode, answerers: replicas},
+	KindTimeline:   {callers: anyNode, answerers: replicas},
+	KindFreshView:  {callers: anyNode, answerers: Control},
+	KindPledge:     {callers: anyNode, answerers: Store},
+	KindReport:     {callers: anyNode, answerers: Control},
+	KindPassReport: {callers: anyNode, answerers: Store},
+	KindReports:    {callers: Store, answerers: Control},
+
+	KindWrite:       {callers: Router, answerers: Store},
+	KindProbe:       {callers: Router, answerers: Store},
+	KindQuery:       {callers: Router, answerers: Store},
+	KindLearn:       {callers: Router, answerers: Control},
+	KindRelay:       {callers: Router, answerers: Router},
+	KindPledges:     {callers: Router, answerers: Router},
+	KindRouterReady: {callers: Router, answerers: Router},
+
+	KindStatus:  {callers: anyNode, answerers: Control},
+	KindLoad:    {callers: anyNode, answerers: Control},
+	KindPlan:    {callers: anyNode, answerers: Control},
+	KindHistory: {callers: anyNode, answerers: Control},
+	KindCatalog: {callers: anyNode, answerers: Store},
+	// This is no order, since that would show the admin's token to every router.
+	KindQueries: {callers: anyNode, answerers: Router},
+
+	KindBegin:        {callers: anyNode, answerers: Control, order: true},
+	KindInit:         {callers: anyNode, answerers: Control, order: true},
+	KindChange:       {callers: anyNode, answerers: Control, order: true},
+	KindRetire:       {callers: anyNode, answerers: Control, order: true},
+	KindConfigure:    {callers: anyNode, answerers: Control, order: true},
+	KindRecover:      {callers: anyNode, answerers: Control, order: true},
+	KindToken:        {callers: anyNode, answerers: Control, order: true},
+	KindRevoke:       {callers: anyNode, answerers: Control, order: true},
+	KindMaintain:     {callers: anyNode, answerers: Control, order: true},
+	KindAcceptClocks: {callers: anyNode, answerers: Control, order: true},
+	KindBucket:       {callers: anyNode, answerers: Store, order: true},
+	KindBackup:       {callers: anyNode, answerers: Store, order: true},
+}
+
+// Signature returns the last part of an order's body. It is empty in a cluster with no tokens.
+func Signature(token string) []byte {
+	if token == "" {
+		return nil
+	}
+	return binary.LittleEndian.AppendUint32([]byte(token), uint32(len(token)))
+}
+
+// CheckOrders makes every order need a token that check accepts. It must be called before any handler is set, and
+// check may block.
+func (e *Endpoint) CheckOrders(check func(r *Request, token string) error) { e.checkOrder = check }
+
+// admit takes the signature off an order, and returns why the request may not be served, or nil.
+func (e *Endpoint) admit(r *Request) error {
+	if e.checkOrder == nil || !rules[r.header.Kind].order {
+		return nil
+	}
+	end := len(r.Body) - 4
+	if end < 0 || uint64(binary.LittleEndian.Uint32(r.Body[end:])) > uint64(end) {
+		return Errorf(Denied, "this request needs an admin's token")
+	}
+	start := end - int(binary.LittleEndian.Uint32(r.Body[end:]))
+	token := string(r.Body[start:end])
+	r.Body = r.Body[:start]
+	return e.checkOrder(r, token)
+}
