@@ -1,10 +1,8 @@
 package trial
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -139,29 +137,5 @@ func TestTheTimeOfAStopOfAllNodesIsBelievedSlowly(test *testing.T) {
 	})
 	if err != nil {
 		test.Fatal(err)
-	}
-}
-
-// clockBugs are planted like the others, and must be caught by a jump of most clocks.
-var clockBugs = map[string]edit{
-	"ages follow a jump at once":           {"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(agreed)"},
-	"cluster time follows a jump too soon": {"role/control/clock.go", "c.JumpFor >= settings.AgePatience()", "c.JumpFor >= cluster.HorizonPatience"},
-	"the horizon follows a jump at once":   {"role/control/clock.go", "c.JumpFor >= cluster.HorizonPatience", "true"},
-	"a new leader forgets the time away":   {"role/control/clock.go", "now-l.clock.began < reckoningFor", "false"},
-	"the future follows a jump back":       {"data/cluster/view.go", "max(v.Present, v.Clock.Now())", "max(v.Present, v.Clock.Aged) - max(0, v.Clock.Time-v.Clock.Aged)"},
-	"a pledge follows a jump at once":      {"replication/member/clock.go", "a.wallSteadyFor() < cluster.HorizonPatience", "false"},
-}
-
-func TestPlantedClockBugsAreCaught(t *testing.T) {
-	const judge = "TestAJumpOfMostClocksCostsNoWriteAndAgesNothing"
-	for name, bug := range clockBugs {
-		t.Run(name, func(t *testing.T) {
-			if bug.apply(t); !*plant {
-				return
-			}
-			if output, _ := exec.Command(buildWith(t, ".", bug), "-test.run", judge).CombinedOutput(); !bytes.Contains(output, []byte("--- FAIL: "+judge)) {
-				t.Errorf("%s missed it:\n%s", judge, output)
-			}
-		})
 	}
 }

@@ -43,6 +43,9 @@ var passingFaults = []fault{
 // enough to meet in rare ways.
 func (t *trial) keepStriking() {
 	kinds := slices.DeleteFunc(slices.Clone(passingFaults), func(fault) bool { return t.Chance(0.4) })
+	if named := aimed(passingFaults, fault.String); len(named) < len(passingFaults) {
+		kinds = named
+	}
 	if pounce := pick(t.World, 0, 0.02, 0.1); len(kinds) > 0 {
 		// A node logs its turning points, such as an election won or a copy installed, which are worth a fault.
 		t.onEvent = func(h *host) {

@@ -40,6 +40,7 @@ func (t *trial) keepLosing() {
 	if !t.restful {
 		kinds = slices.Concat(kinds, bucketFaults)
 	}
+	kinds = aimed(kinds, fault.String)
 	for t.Sleep(t.Between(0, 10*time.Second)); !t.calm; t.Sleep(t.Between(0, time.Second)) {
 		if t.whole() != nil || t.calm {
 			continue

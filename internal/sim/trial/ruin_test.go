@@ -43,10 +43,12 @@ type ruin struct {
 	blind bool
 }
 
-var ruins = []struct {
+type ruinKind struct {
 	name   string
 	strike func(*ruin)
-}{
+}
+
+var ruins = []ruinKind{
 	{"every log damaged", (*ruin).damageLogs},
 	{"every log lost", (*ruin).loseLogs},
 	{"every disk rolled back", (*ruin).rollBackAll},
@@ -84,7 +86,8 @@ func TestAGroupThatWasGivenUpGetsItsWholePastBack(test *testing.T) {
 }
 
 func (t *trial) runRuin(seed uint64) {
-	r, kind := &ruin{trial: t, keptBefore: never}, ruins[seed%uint64(len(ruins))]
+	kinds := aimed(ruins, func(k ruinKind) string { return k.name })
+	r, kind := &ruin{trial: t, keptBefore: never}, kinds[seed%uint64(len(kinds))]
 	t.counts["ruin: "+kind.name]++
 	r.form(kind.name == "group given up while cut off", pick(t.World, salvageWindow, salvageWindow, 6*time.Second))
 	t.Go(r.keepWriting)
@@ -384,47 +387,4 @@ func (r *ruin) nothingAside() error {
 		}
 	}
 	return nil
-}
-
-// ruinousBugs each break one of the rules that keep a last copy.
-var ruinousBugs = map[string][]edit{
-	"follow a leader of another history": {
-		{"replication/consensus/lineage.go", "case leader.following == r.lineage.newest().ID:", "case true:"},
-	},
-	"take a longer log for the same history": {
-		{"replication/consensus/release.go", " && a.Lineage.allows(s) }", " }"},
-	},
-	"release a copy before salvage": {
-		{"replication/consensus/release.go", "held := a.holds(claim) ||", "held := true ||"},
-	},
-	"delete a replica that the view no longer names": {
-		{"replication/consensus/roster.go", "needed[i] = !h.superfluous(replicas[i], view)", "needed[i] = false"},
-	},
-	"delete the replicas of an old disk": {
-		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
-	},
-	"keep the list of files only in the log": {
-		{"replication/consensus/checkpoint.go", "if r.listed == note.Checkpoint.Index ||", "if true ||"},
-	},
-	"a log with holes passes for the whole": {
-		{"replication/consensus/remains.go", "if w.lost == 0 {", "if false {"},
-	},
-	"ignore what routers echo": {
-		{"replication/consensus/echo.go", "if echo.Index == 0 ||", "if true ||"},
-	},
-	"rebuild from a doubtful copy and declare nothing": {
-		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
-	},
-	"salvage forgets the points that were too old": {
-		{"role/store/salvage.go", "if !point.Outcome(outcome).Accepted() {", "if outcome == 0xff {"},
-	},
-}
-
-func TestPlantedRuinsStillFitTheSourcesAndAreCaught(t *testing.T) {
-	for _, e := range slices.Concat(slices.Collect(maps.Values(ruinousBugs))...) {
-		e.apply(t)
-	}
-	if *plant {
-		requireCaught(t, ruinousBugs, firstRuinousSeed-1+*firstSeed)
-	}
 }

@@ -3,20 +3,21 @@ package trial
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
+	"iter"
 	"maps"
 	"os"
 	"os/exec"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"strings"
 	"testing"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim/plant"
 )
 
 var (
@@ -29,8 +30,8 @@ var (
 
 const (
 	defaultSeeds = 200
-	// Each core gets about shardsPerCore processes in turn. Few waste less on warming up, and many share better.
-	shardsPerCore = 8
+	// The seeds that are left would make shardsPerCore processes for each core. Few waste less on warming up, and many share better.
+	shardsPerCore = 4
 	maxShardSeeds = 16
 	// stuckAfter ends a run whose one running task never yields, as on a mutex that a waiting task holds. A run
 	// takes about a second.
@@ -56,10 +57,24 @@ func TestMain(m *testing.M) {
 	}
 }
 
+// cores has a token for each process of trials that is running, whichever test started it.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// program is a build of these tests, with the bug that acts in it and the faults that it aims at, if any.
+type program struct {
+	path, bug string
+	faults    []string
+}
+
+func thisProgram() program { return program{path: os.Args[0], faults: aim} }
+
 // runShard runs seeds in a process of their own. Runs cannot share one, since each takes over crypto/rand.
-func runShard(program string, first uint64, count int) (results []outcome) {
-	command := exec.Command(program, "-shard", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count))
-	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "GOTRACEBACK=all")
+func (p program) runShard(ctx context.Context, first uint64, count int) (results []outcome) {
+	cores <- struct{}{}
+	defer func() { <-cores }()
+	command := exec.CommandContext(ctx, p.path, "-shard", fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", count),
+		"-faults="+strings.Join(p.faults, ";"))
+	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=300", "GOTRACEBACK=all", plant.Switch(p.bug))
 	var complaints bytes.Buffer
 	command.Stderr = &complaints
 	output, err := command.Output()
@@ -74,48 +89,58 @@ func runShard(program string, first uint64, count int) (results []outcome) {
 	return results
 }
 
-// runSeeds shares seeds out over the cores, until all have run or enough have failed. It returns the failures in
-// order of seed, and the sums of the runs' counts.
-func runSeeds(program string, first uint64, count, enough int) (failed []outcome, totals map[string]int) {
-	var mu sync.Mutex
-	var stop atomic.Bool
-	totals = map[string]int{}
-	cores := runtime.GOMAXPROCS(0)
-	perShard := min(1+count/(cores*shardsPerCore), maxShardSeeds, 4*enough)
-	_ = sched.Parallel(sched.Real{}, (count+perShard-1)/perShard, cores, func(i int) error {
-		if stop.Load() {
-			return nil
-		}
-		results := runShard(program, first+uint64(i*perShard), min(perShard, count-i*perShard))
-		mu.Lock()
-		defer mu.Unlock()
-		for _, result := range results {
-			if totals["seeds"]++; result.Failure != "" {
-				failed = append(failed, result)
+// outcomes shares seeds out over the cores, and yields their outcomes as they come. It starts with one seed and
+// widens as seeds end, so a caller that stops early has wasted few.
+func (p program) outcomes(first uint64, count int) iter.Seq[outcome] {
+	return func(yield func(outcome) bool) {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		shards := make(chan []outcome, cap(cores))
+		started, running := 0, 0
+		for ended := 0; started < count || running > 0; ended++ {
+			for ; started < count && running < min(1+ended, cap(cores)); running++ {
+				from, size := first+uint64(started), 1+min(started, count-started)/(shardsPerCore*cap(cores))
+				size = min(size, maxShardSeeds)
+				started += size
+				go func() { shards <- p.runShard(ctx, from, size) }()
 			}
-			for name, n := range result.Counts {
-				totals[name] += n
+			for _, result := range <-shards {
+				if !yield(result) {
+					return
+				}
 			}
+			running--
 		}
-		stop.Store(len(failed) >= enough)
-		return nil
-	})
-	slices.SortFunc(failed, func(a, b outcome) int { return cmp.Compare(a.Seed, b.Seed) })
-	return failed, totals
+	}
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) { requirePromises(t, *firstSeed, *seedCount) }
 
 // requirePromises runs seeds, reports those that fail, and returns the sums of the runs' counts.
 func requirePromises(t *testing.T, first uint64, count int) map[string]int {
-	failed, totals := runSeeds(os.Args[0], first, count, *maxFailures)
-	for _, result := range failed {
-		t.Errorf("seed %d: %s", result.Seed, result.Failure)
+	t.Parallel()
+	return thisProgram().requirePromises(t, first, count)
+}
+
+func (p program) requirePromises(t *testing.T, first uint64, count int) map[string]int {
+	totals, failures := map[string]int{}, 0
+	for result := range p.outcomes(first, count) {
+		totals["seeds"]++
+		for name, n := range result.Counts {
+			totals[name] += n
+		}
+		if result.Failure != "" {
+			t.Errorf("seed %d: %s", result.Seed, result.Failure)
+			failures++
+		}
+		if failures == *maxFailures {
+			break
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12d %s", totals[name], name)
 	}
-	if len(failed) > 0 {
+	if failures > 0 {
 		t.Log("to see a seed's faults and logs: go test ./internal/sim/trial -v -replay SEED")
 	}
 	return totals
@@ -123,10 +148,11 @@ func requirePromises(t *testing.T, first uint64, count int) map[string]int {
 
 // Each seed runs in two processes and at two places in a process's life, so that nothing but the seed can count.
 func TestASeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	const count = 6
-	shared := runShard(os.Args[0], *firstSeed, count)
+	shared := thisProgram().runShard(t.Context(), *firstSeed, count)
 	for i, want := range shared {
-		if got := runShard(os.Args[0], want.Seed, 1)[0]; got.Fingerprint != want.Fingerprint {
+		if got := thisProgram().runShard(t.Context(), want.Seed, 1)[0]; got.Fingerprint != want.Fingerprint {
 			t.Errorf("seed %d took another course the second time", want.Seed)
 		}
 		if i > 0 && want.Fingerprint == shared[0].Fingerprint {

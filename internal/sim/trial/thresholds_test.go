@@ -1,6 +1,10 @@
 package trial
 
-import "testing"
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+)
 
 // smallThresholds change no answer. They let a trial's few nodes and points reach code that otherwise runs only in
 // a large cluster.
@@ -15,7 +19,8 @@ var smallThresholds = []edit{
 	{"storage/hot/window/borrow.go", "maxLists = 512", "maxLists = 2"},
 	{"role/store/replays.go", "minReplayPoints = 16", "minReplayPoints = 1"},
 	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
-	relayAlways, smallParcels,
+	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},
+	{"role/router/parcel.go", "parcelLimit = 512 << 10", "parcelLimit = 1 << 10"},
 	{"role/router/beat.go", "busyCalls = 6", "busyCalls = 0"},
 	{"role/store/pace.go", "affordableCalls = 400", "affordableCalls = 2"},
 	{"data/batch/answer.go", "LeastCredit = 48 << 10", "LeastCredit = 16"},
@@ -24,23 +29,17 @@ var smallThresholds = []edit{
 	{"replication/consensus/standing.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
 }
 
-var (
-	relayAlways  = edit{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"}
-	smallParcels = edit{"role/router/parcel.go", "parcelLimit = 512 << 10", "parcelLimit = 1 << 10"}
-)
-
 func TestPlantedSmallThresholdsBreakNothing(t *testing.T) {
-	for _, e := range smallThresholds {
-		e.apply(t)
-	}
-	if !*plant {
+	if !*withPlanted {
 		t.Skip("it builds the tests again; ask for it with -planted")
 	}
-	program := buildWith(t, ".", smallThresholds...)
-	for _, first := range []uint64{*firstSeed, firstRestfulSeed - 1 + *firstSeed, firstCrowdedSeed - 1 + *firstSeed} {
-		failed, _ := runSeeds(program, first, *seedCount/4, *maxFailures)
-		for _, result := range failed {
-			t.Errorf("seed %d: %s", result.Seed, result.Failure)
-		}
+	t.Parallel()
+	small := program{path: filepath.Join(builder(t, true)(t), "trial.test"), faults: aim}
+	for _, kind := range []judge{ordinary, restful, crowded} {
+		first := kind.firstSeed - 1 + *firstSeed
+		t.Run(fmt.Sprint("from ", first), func(t *testing.T) {
+			t.Parallel()
+			small.requirePromises(t, first, *seedCount/4)
+		})
 	}
 }

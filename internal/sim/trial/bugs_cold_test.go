@@ -1,0 +1,30 @@
+package trial
+
+// coldBugs break the rules of the cold tier and of backups.
+var coldBugs = []bug{
+	{"hand over time that is still open", ordinary, []edit{
+		{"storage/cold/upload.go", "k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))", "k.ripe(k.settings.HotRetention/2, 1<<62)"},
+		{"storage/catalog/edit.go", "c.Blocks, c.Below = slices.Concat(cut,", "c.Sealed = max(c.Sealed, e.To)\nc.Blocks, c.Below = slices.Concat(cut,"},
+	}},
+	{"sweep an upload in progress", ordinary, []edit{
+		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.until < c.RetainedFrom\n\t}\n\treturn !c.Uploads(o.Revision) &&", "return"},
+	}},
+	{"adopt a manifest that the log did not commit", ordinary, []edit{
+		{"role/store/cold.go", "return m.group().RebuiltAt", "return m.store.rt.Now() - int64(m.store.rt.Elapsed())"},
+	}},
+	{"delete while a rival runs", ordinary, []edit{
+		{"storage/cold/sweep.go", "return v.contested || ", "return "},
+	}},
+	{"delete inherited objects without a wait", ordinary, []edit{
+		{"storage/cold/sweep.go", " || !v.settled && !v.tier.signed(o.Writer)", ""},
+	}},
+	{"write to a bucket without the mark", ordinary, []edit{
+		{"storage/cold/mark.go", "marked || state == cluster.BucketUnused", "true"},
+	}},
+	{"sweep a bucket that lacks the replacement", ordinary, []edit{
+		{"storage/cold/sweep.go", "replaced := o.Revision > v.unsoundFrom", "replaced := true"},
+	}},
+	{"a backup lacks the open window", ordinary, []edit{
+		{"storage/cold/backup.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
+	}},
+}

@@ -1,0 +1,66 @@
+package trial
+
+// replicationBugs break the rules of the log, of votes and of last copies.
+var replicationBugs = []bug{
+	{"acknowledge before the sync", ordinary, []edit{
+		{"storage/wal/writer.go", "if !written || !w.survive(file.Sync()) {", "if w.cfg.Runtime.Go(func() { _ = file.Sync() }); !written {"},
+	}},
+	{"carry on after a failed sync", ordinary, []edit{
+		{"storage/wal/writer.go", "if syncErr != nil {", "if syncErr = nil; syncErr != nil {"},
+	}},
+	{"checkpoint files are not synced", ordinary, []edit{
+		{"seam/disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
+	}},
+	{"an old copy of a disk votes", ordinary, []edit{
+		{"replication/consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
+	}},
+	{"an emptied disk keeps its identity", ordinary, []edit{
+		{"replication/consensus/marks.go", "Disk: h.Runtime.Rand() | 1,", "Disk: uint64(h.Name[len(h.Name)-1]) | uint64(len(h.Name))<<8,"},
+	}},
+	{"copy the runs of other entries", ordinary, []edit{
+		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
+	}},
+	{"send one flood of messages", ordinary, []edit{
+		{"replication/consensus/host.go", "sleep.Wait(tickInterval)",
+			"sleep.Wait(tickInterval)\nfor i := 0; n == 400 && i < 6000; i++ {\nh.Endpoint.Send(\"nowhere\", rpc.KindRaft)\n}"},
+	}},
+	{"skip the entries that were logged at rest", restful, []edit{
+		{"replication/consensus/rest.go", "\tr.rester = next\n", "if r.resting() && changed {\nr.applied = r.committed\n}\nr.rester = next\n"},
+	}},
+	{"take a copy for all that has been logged", restful, []edit{
+		{"replication/consensus/rest.go", "\t\tr.adopt(cp)", "r.locked(func() { cp.Index = r.committed })\nr.adopt(cp)"},
+	}},
+	{"follow a leader of another history", ruinous, []edit{
+		{"replication/consensus/lineage.go", "case leader.following == r.lineage.newest().ID:", "case true:"},
+	}},
+	{"take a longer log for the same history", ruinous, []edit{
+		{"replication/consensus/release.go", " && a.Lineage.allows(s) }", " }"},
+	}},
+	{"release a copy before salvage", ruinous, []edit{
+		{"replication/consensus/release.go", "held := a.holds(claim) ||", "held := true ||"},
+	}},
+	{"delete a replica that the view no longer names", ruinous, []edit{
+		{"replication/consensus/roster.go", "needed[i] = !h.superfluous(replicas[i], view)", "needed[i] = false"},
+	}},
+	{"delete the replicas of an old disk", ruinous, []edit{
+		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
+	}},
+	{"keep the list of files only in the log", ruinous, []edit{
+		{"replication/consensus/checkpoint.go", "if r.listed == note.Checkpoint.Index ||", "if true ||"},
+	}},
+	{"a log with holes passes for the whole", ruinous, []edit{
+		{"replication/consensus/remains.go", "if w.lost == 0 {", "if false {"},
+	}},
+	{"ignore what routers echo", ruinous, []edit{
+		{"replication/consensus/echo.go", "if echo.Index == 0 ||", "if true ||"},
+	}},
+	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
+		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
+	}},
+	{"salvage forgets the points that were too old", ruinous, []edit{
+		{"role/store/salvage.go", "if !point.Outcome(outcome).Accepted() {", "if outcome == 0xff {"},
+	}},
+	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{
+		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},
+	}},
+}

@@ -1,0 +1,31 @@
+package trial
+
+// requestBugs break the way of a write or a query.
+var requestBugs = []bug{
+	{"acknowledge before the commit", ordinary, []edit{
+		{"role/store/gather.go", "if err := g.propose(joinEntries(calls), answer); err != nil {\n\t\tanswer(nil, err)\n\t}",
+			"answer(nil, g.propose(joinEntries(calls), func([]byte, error) {}))"},
+	}},
+	{"ask a group once for each partition", ordinary, []edit{
+		{"role/query/open.go", "return slices.Compact(groups)", "return groups"},
+	}},
+	{"file a point under its neighbour's partition", ordinary, []edit{
+		{"role/store/machine.go", "m.outcomes = slices.Grow(",
+			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.outcomes = slices.Grow("},
+	}},
+	{"a relayed chain loses its later parcels", relayed, []edit{forgetLaterParcels}},
+	{"what is not refused counts as accepted", relayed, []edit{
+		forgetLaterParcels, {"role/router/result.go", "if counted != points {", "if false {"},
+	}},
+	{"gathered calls all get the first one's outcomes", crowded, []edit{
+		{"role/store/gather.go", "outcomes = outcomes[n:]", ""},
+	}},
+	{"only the first gathered call hears of a failure", crowded, []edit{
+		{"role/store/gather.go", "outcomes = outcomes[n:]", "outcomes, err = outcomes[n:], nil"},
+	}},
+	{"a gathered entry lacks its last call", crowded, []edit{
+		{"role/store/gather.go", "entryPoints)\n\tfor _, c := range calls {", "entryPoints)\n\tfor _, c := range calls[:len(calls)-1] {"},
+	}},
+}
+
+var forgetLaterParcels = edit{"role/router/relay.go", "|| c.first.next != nil ", ""}

@@ -1,0 +1,57 @@
+package trial
+
+// storageBugs break the rules of the hot tier and its catalog.
+var storageBugs = []bug{
+	{"drop before the cold commit", ordinary, []edit{
+		{"storage/catalog/edit.go", "c.Intents = append(c.Intents,", "c.raiseBelow(e.To)\nc.Intents = append(c.Intents,"},
+	}},
+	{"a merge drops every block that overlaps it", ordinary, []edit{
+		{"storage/hot/sealed/plan.go", "return s.mergeOf(v, from, from+span, rest[:within])", "b := s.mergeOf(v, from, from+span, rest[:within])\n" +
+			"if b != nil && within < len(rest) && rest[within].From < b.to {\nb.edit.Inputs = append(b.edit.Inputs, rest[within].Name)\n}\nreturn b"},
+		{"storage/catalog/edit.go", "merged.Points < least || ", ""},
+		{"storage/hot/sealed/follow.go", "ready && !st.accounted(c.Below)", "false"},
+	}},
+	{"drop the window before the block is here", ordinary, []edit{
+		{"storage/hot/sealed/follow.go", "max(sealed, st.from)", "max(sealed, c.Sealed)"},
+	}},
+	{"drop a merge's inputs before its output is here", ordinary, []edit{
+		{"storage/hot/sealed/follow.go", "case st.to <= sealed:\n\t\t\tblocks = append(blocks, st.own...)", "case st.to <= sealed:"},
+	}},
+	{"seal time that is still open", ordinary, []edit{
+		{"storage/hot/sealed/plan.go", "s.cfg.Window.Floor()-limits.delay(0, s.cfg.Turn)", "s.cfg.Window.Floor()+limits.Spans[0]"},
+		{"storage/catalog/edit.go", "if e.To > floor {", "if false {"},
+	}},
+	{"store a resent point again", ordinary, []edit{
+		{"storage/hot/window/load.go", "w.blindBelow = v.runsBelow", "if v != nil {\nreturn\n}"},
+	}},
+	{"a thinned table forgets its meters' times", ordinary, []edit{
+		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "if s != nil {\n*t.next.states.At(heir) = state{until: 1}\ncontinue\n}"},
+	}},
+	{"a late point leaves its gap open", ordinary, []edit{
+		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},
+	}},
+	{"serve a block that fails its checksum", ordinary, []edit{
+		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
+	}},
+	{"commit a block that only the leader has", directed("storage/hot", "TestABlockThatOnlyTheLeaderHasIsNotCommitted"), []edit{
+		{"storage/hot/sealed/lane.go", "err == nil && !l.cfg.Group.HeldByMajority(names)", "false"},
+	}},
+	{"give up blocks for ones with fewer points", directed("storage/hot", "TestABlockWithPointsThatTheCatalogLacksIsKept"), []edit{
+		{"storage/hot/sealed/follow.go", "ready && !st.accounted(c.Below)", "false"},
+	}},
+	{"never build a lost block again", directed("storage/hot", "TestACommittedBlockThatNoReplicaHasIsMadeAgain"), []edit{
+		{"storage/hot/sealed/lane.go", "b = l.planAgain(v, lacked)", ""},
+	}},
+	{"count blocks as mirrored before they are", directed("storage/catalog", "TestTheMirrorAlwaysHoldsAllThePointsBelowItsBound"), []edit{
+		{"storage/catalog/mirror.go", "n == 0 || c.Blocks[n-1].To <= c.Mirrored", "n < 9"},
+	}},
+	{"an intent outlives its leader", directed("storage/catalog", "TestAnIntentOutlivesOtherTasksEditsAndEndsWithItsLeader"), []edit{
+		{"storage/catalog/edit.go", "if e.Writer != c.Stamp().Writer {", "if false {"},
+	}},
+	{"a merge of inputs that are not live", directed("storage/catalog", "TestAnEditNeedsLiveInputsAndAllTheirPoints"), []edit{
+		{"storage/catalog/edit.go", " || !slices.Equal(Names(c.Blocks[first:end]), e.Inputs)", ""},
+	}},
+	{"a handover that is not counted", directed("storage/catalog", "TestAnEditNeedsLiveInputsAndAllTheirPoints"), []edit{
+		{"storage/catalog/edit.go", "segment.Points < least || ", ""},
+	}},
+}

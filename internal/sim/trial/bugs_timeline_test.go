@@ -1,0 +1,48 @@
+package trial
+
+// timelineBugs break the rules of the horizon, of fences and of clocks.
+var timelineBugs = []bug{
+	{"threshold below the horizon", ordinary, []edit{
+		{"role/control/schemes.go", "max(view.Clock.Horizon,", "max(view.Clock.Time,"},
+		{"role/control/machine.go", "scheme.Effective < view.Clock.Horizon", "false"},
+	}},
+	{"guess past the horizon", ordinary, []edit{
+		{"data/cluster/pledge.go", "{\n\tif v.extension == nil {\n\t\treturn v.Clock.Horizon\n\t}\n\tbound",
+			"{\n\tif v.extension == nil {\n\t\treturn math.MaxInt64\n\t}\n\tbound"},
+	}},
+	{"end a partition with no fence", ordinary, []edit{
+		{"role/control/fence.go", "if needed == earliest {", "if needed >= earliest {"},
+	}},
+	{"trust the pledges of some members", ordinary, []edit{
+		{"data/cluster/pledge.go", "pledge.Revision > v.Revision {\n\t\t\treturn", "pledge.Revision > v.Revision {\n\t\t\tcontinue"},
+	}},
+	{"read from a stale timeline", ordinary, []edit{
+		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
+	}},
+	{"follow the fastest clock", ordinary, []edit{
+		{"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(slices.Max(members.readings))"},
+	}},
+	{"judge the future by a stale time", ordinary, []edit{
+		{"data/cluster/view.go", "max(v.Present, ", "max("},
+	}},
+	{"ages follow a jump at once", clockJumps, []edit{
+		{"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(agreed)"},
+	}},
+	{"cluster time follows a jump too soon", clockJumps, []edit{
+		{"role/control/clock.go", "c.JumpFor >= settings.AgePatience()", "c.JumpFor >= cluster.HorizonPatience"},
+	}},
+	{"the horizon follows a jump at once", clockJumps, []edit{
+		{"role/control/clock.go", "c.JumpFor >= cluster.HorizonPatience", "true"},
+	}},
+	{"a new leader forgets the time away", clockJumps, []edit{
+		{"role/control/clock.go", "now-l.clock.began < reckoningFor", "false"},
+	}},
+	{"the future follows a jump back", clockJumps, []edit{
+		{"data/cluster/view.go", "max(v.Present, v.Clock.Now())", "max(v.Present, v.Clock.Aged) - max(0, v.Clock.Time-v.Clock.Aged)"},
+	}},
+	{"a pledge follows a jump at once", clockJumps, []edit{
+		{"replication/member/clock.go", "a.wallSteadyFor() < cluster.HorizonPatience", "false"},
+	}},
+}
+
+var clockJumps = directed(trialFolder, "TestAJumpOfMostClocksCostsNoWriteAndAgesNothing")
