@@ -260,8 +260,18 @@ func TestACompactionWritesWhatAWriterWould(t *testing.T) {
 		var readers []*Reader[point.Series]
 		for from := -5e5 * stretch; from < 4e6*stretch; {
 			to := point.AlignDown(from, hour) + hour*(1+rng.Int64N(3)) + rng.Int64N(hour)*(rng.Int64N(5)/4)
-			r, _ := mustOpen(t, encodeRows(t, selected(rows, point.Selector{From: from, To: to}), rng))
-			readers, from = append(readers, r), to
+			// Some spans have a layer with a few of their rows, or with half.
+			var layers [2][]row
+			late := []float64{0, 0, 0.002, 0.5}[rng.IntN(4)]
+			for _, r := range selected(rows, point.Selector{From: from, To: to}) {
+				layer := &layers[int(rng.Float64()+late)]
+				*layer = append(*layer, r)
+			}
+			for _, layer := range layers {
+				r, _ := mustOpen(t, encodeRows(t, layer, rng))
+				readers = append(readers, r)
+			}
+			from = to
 		}
 		var file bytes.Buffer
 		w := NewWriter[point.Series](&file, 2)
@@ -274,7 +284,7 @@ func TestACompactionWritesWhatAWriterWould(t *testing.T) {
 			t.Fatalf("seed %d: the files differ (%v)", seed, err)
 		}
 		if _, _, err := Compact(io.Discard, append(readers, readers...), point.KeyRange{}, math.MaxInt64); err == nil {
-			t.Fatalf("seed %d: files that overlap were joined", seed)
+			t.Fatalf("seed %d: files with the same rows were joined", seed)
 		}
 	}
 }

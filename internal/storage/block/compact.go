@@ -6,24 +6,28 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Compaction joins files, each of whose times all lie before the next one's. The result is what a Writer makes
-// of their merged rows, byte for byte but for the rounding in totals of long decimals. A chunk that the Writer would make again is copied without decoding.
+// Compaction joins files, which may overlap in time but share no row. The result is what a Writer makes of their merged rows,
+// byte for byte but for the rounding in totals of long decimals. A chunk that the Writer would make again is copied without decoding.
 type Compaction[T Piece] struct {
 	writer *Writer[T]
 	inputs []compactInput[T]
-	meter  []byte // the last one that was moved; nil before the first Step
+	meter  []byte             // the last one that was moved; nil before the first Step
+	queue  []*compactInput[T] // those with rows of that meter left
+	part   T
 }
 
 type compactInput[T Piece] struct {
 	*scan[T]
 	chunk *record // nil at the end
-	// endsChunks is set if the next file starts in a later grain, so that no long chunk would grow into it.
-	endsChunks bool
+	// Once the chunk is decoded into piece, times are those of its rows that are left.
+	piece *T
+	times []int64
 }
 
 // NewCompaction prepares to add all the rows of the files to w. It must be closed, and so must w.
@@ -32,7 +36,7 @@ func NewCompaction[T Piece](w *Writer[T], files []*Reader[T]) *Compaction[T] {
 }
 
 func newCompaction[T Piece](w *Writer[T], files []*Reader[T], keys point.KeyRange) *Compaction[T] {
-	c, grain := &Compaction[T]{writer: w}, w.shape.grain()
+	c := &Compaction[T]{writer: w}
 	w.compacting = true
 	if keys != (point.KeyRange{}) {
 		w.totals = nil
@@ -41,18 +45,11 @@ func newCompaction[T Piece](w *Writer[T], files []*Reader[T], keys point.KeyRang
 		if r.info.Rows == 0 {
 			continue
 		}
-		if n := len(c.inputs); n > 0 {
-			end := c.inputs[n-1].chunks.file.info.To
-			c.inputs[n-1].endsChunks = end <= point.AlignDown(r.info.From, grain)
-			if end > r.info.From {
-				w.err = errors.New("the blocks to join overlap in time")
-			}
-		}
 		if r.info.Fields != w.info.Fields {
 			w.err = errors.New("the blocks to join differ in their fields")
 		}
 		all := point.Selector{Keys: keys, From: math.MinInt64, To: math.MaxInt64}
-		c.inputs = append(c.inputs, compactInput[T]{scan: newScan(r, all), endsChunks: true})
+		c.inputs = append(c.inputs, compactInput[T]{scan: newScan(r, all)})
 	}
 	return c
 }
@@ -70,9 +67,7 @@ func (c *Compaction[T]) Step(rows int64) (done bool, err error) {
 		if c.meter = leastMeter(c.meter, c.inputs); len(c.meter) == 0 {
 			return true, nil
 		}
-		for i := range c.inputs {
-			c.inputs[i].moveMeter(w, c.meter)
-		}
+		c.moveMeter()
 	}
 	return false, w.err
 }
@@ -117,23 +112,81 @@ func leastMeter[T Piece](dst []byte, inputs []compactInput[T]) []byte {
 	return append(dst[:0], least...)
 }
 
+func (in *compactInput[T]) has(meter []byte) bool {
+	return in.chunk != nil && bytes.Equal(in.chunk.key.meter, meter)
+}
+
+// time returns that of the input's next row.
+func (in *compactInput[T]) time() int64 {
+	if len(in.times) > 0 {
+		return in.times[0]
+	}
+	return in.chunk.key.time
+}
+
 // moveMeter leaves any error in the Writer.
-func (in *compactInput[T]) moveMeter(w *Writer[T], meter []byte) {
-	for w.err == nil && in.chunk != nil && bytes.Equal(in.chunk.key.meter, meter) {
-		if rows := column.Rows(in.chunk.body); rows >= longChunk && in.endsChunks && w.wouldCut(in.chunk) {
-			w.copyChunk(in.chunk, rows, in.chunks.file.info.To)
-		} else if piece, err := in.decode(in.chunk); piece != nil {
-			w.err = w.Add(piece)
-		} else {
-			w.err = cmp.Or(err, in.chunks.file.damaged(in.chunks.page, errMalformed))
-		}
-		if w.err == nil && !in.chunks.file.hasTotals() && w.keepsTotals() {
-			w.err = in.addUp(w.totals.of(in.chunk.partition, meter, meter))
-		}
-		if w.err == nil {
-			w.err = in.advance()
+func (c *Compaction[T]) moveMeter() {
+	c.queue = c.queue[:0]
+	for i := len(c.inputs) - 1; i >= 0; i-- {
+		if in := &c.inputs[i]; in.has(c.meter) {
+			c.enqueue(in)
 		}
 	}
+	for w := c.writer; w.err == nil && len(c.queue) > 0; {
+		last, rival := len(c.queue)-1, int64(math.MaxInt64)
+		in := c.queue[last]
+		if last > 0 {
+			rival = c.queue[last-1].time()
+		}
+		c.queue = c.queue[:last]
+		w.err = cmp.Or(c.moveBefore(in, rival), w.err)
+		if in.has(c.meter) {
+			c.enqueue(in)
+		}
+	}
+}
+
+// enqueue keeps the input with the earliest row last.
+func (c *Compaction[T]) enqueue(in *compactInput[T]) {
+	c.queue = append(c.queue, in)
+	for i := len(c.queue) - 1; i > 0 && c.queue[i-1].time() < in.time(); i-- {
+		c.queue[i-1], c.queue[i] = in, c.queue[i-1]
+	}
+}
+
+// moveBefore moves the rows of the input's chunk that come before another input's next. A row that both have fails in the Writer.
+func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error) {
+	w, f := c.writer, in.chunks.file
+	if len(in.times) == 0 {
+		if !f.hasTotals() && w.keepsTotals() {
+			if err := in.addUp(w.totals.of(in.chunk.partition, c.meter, c.meter)); err != nil {
+				return err
+			}
+		}
+		// A long chunk would grow into a row of the same grain.
+		if rows := column.Rows(in.chunk.body); rows >= longChunk && f.info.To <= point.AlignDown(rival, w.shape.grain()) && w.wouldCut(in.chunk) {
+			w.copyChunk(in.chunk, rows, f.info.To)
+			return in.advance()
+		}
+		if in.piece, err = in.decode(in.chunk); in.piece == nil {
+			return cmp.Or(err, f.damaged(in.chunks.page, errMalformed))
+		}
+		in.times = w.shape.header(in.piece).times
+	}
+	all, rows, part := len(w.shape.header(in.piece).times), len(in.times), in.piece
+	if in.times[rows-1] >= rival {
+		rows, _ = slices.BinarySearch(in.times[1:], rival)
+		rows++
+	}
+	if from := all - len(in.times); rows < all {
+		part = &c.part
+		w.shape.view(part, in.piece, from, from+rows)
+	}
+	in.times = in.times[rows:]
+	if err := w.Add(part); err != nil || len(in.times) > 0 {
+		return err
+	}
+	return in.advance()
 }
 
 func (in *compactInput[T]) addUp(cells *Sums) error {
