@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -43,6 +45,7 @@ type builder struct {
 	clock   *clock
 	control *member.Agent
 	rng     *rand.Rand
+	home    int // how many times the meters have moved together
 }
 
 func build(ctx context.Context, o options) error {
@@ -93,7 +96,7 @@ func (b *builder) replay(ctx context.Context, step time.Duration) error {
 		// The change takes effect at the horizon, a moment after from, and its commit publishes the new time.
 		to := from.Add(min(step, b.End.Sub(from)))
 		b.clock.set(to)
-		if _, err := b.api.Change(ctx, "", b.randomChange()); err != nil {
+		if _, err := b.api.Change(ctx, "", b.nextChange(from)); err != nil {
 			return err
 		}
 		if err := b.write(ctx, from, to); err != nil {
@@ -151,6 +154,23 @@ func await(what string, done func() (bool, error)) error {
 	}
 }
 
+// nextChange returns the change at a step of the clock. Where the meters are to stay, it moves the empty ids above them.
+func (b *builder) nextChange(at time.Time) client.Change {
+	const aboveAll = "s"
+	open := b.control.View().Timeline.Current()
+	all := slices.IndexFunc(open, func(p *timeline.Partition) bool { return p.Keys.Contains([]byte(meterID(0))) })
+	switch id := client.PartitionID(open[all].ID); {
+	case b.Homes == 0:
+		return b.randomChange()
+	case open[all].Keys.Contains([]byte(aboveAll)):
+		return client.Change{Split: id, At: []string{aboveAll}}
+	case int(at.Sub(b.start())/day)*b.Homes/b.Days > b.home:
+		b.home++
+		return client.Change{Move: id}
+	}
+	return client.Change{Move: client.PartitionID(open[len(open)-1].ID)}
+}
+
 func (b *builder) randomChange() client.Change {
 	open := b.control.View().Timeline.Current()
 	i := b.rng.IntN(len(open))
@@ -173,7 +193,7 @@ func (b *builder) randomChange() client.Change {
 func (b *builder) write(ctx context.Context, from, to time.Time) error {
 	interval := b.OldInterval
 	if b.End.Sub(to) < fullRateDays*day {
-		interval = fleet.Defaults().Interval
+		interval = b.HotInterval
 	}
 	meters := max(1, batchPoints/int(to.Sub(from)/interval+1))
 	return sched.Parallel(sched.Real{}, (b.Meters+meters-1)/meters, writers, func(batch int) error {

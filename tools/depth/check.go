@@ -46,6 +46,15 @@ func (r *record) underPrefix(meter, digits int, from, to time.Time) question {
 	return q
 }
 
+// scattered lists up to n meters, drawn by the seed.
+func (r *record) scattered(seed, n int, from, to time.Time) question {
+	q := question{Query: client.Query{From: from, To: to}, meters: rand.New(rand.NewPCG(uint64(seed), 7)).Perm(r.Meters)[:min(n, r.Meters)]}
+	for _, meter := range q.meters {
+		q.Meters = append(q.Meters, meterID(meter))
+	}
+	return q
+}
+
 // randomQuestion draws a range of any length at any age, for fewer meters the longer it is.
 func (r *record) randomQuestion(rng *rand.Rand) question {
 	logUniform := func(most time.Duration) time.Duration {
@@ -83,6 +92,8 @@ func check(ctx context.Context, o options) error {
 	for range o.samples {
 		questions = append(questions, s.randomQuestion(rng))
 	}
+	list := s.scattered(0, 500, s.oldest(), s.oldest().Add(day))
+	questions = append(questions, list)
 	for meter := 0; meter < s.Meters; meter += 10 {
 		q := s.underPrefix(meter, 1, s.oldest(), s.End)
 		q.aggregate, q.ByMeter, q.Step = true, true, day

@@ -42,6 +42,8 @@ func main() {
 	flags.IntVar(&o.shape.Days, "days", 1096, "build: days of history")
 	flags.IntVar(&o.shape.Changes, "changes", 5000, "build: scheme changes, spread evenly over the history")
 	flags.DurationVar(&o.shape.OldInterval, "old-interval", 5*time.Minute, "build: time between reports before the hot week")
+	flags.DurationVar(&o.shape.HotInterval, "hot-interval", 15*time.Second, "build: time between reports in the hot week")
+	flags.IntVar(&o.shape.Homes, "homes", 0, "build: keep the meters together, and let them live in so many groups in turn (default: change the layout at random)")
 	flags.StringVar(&o.settings, "settings", "", "build: more flags for `wattshed init`, such as --keep-raw or --cold-url")
 	_ = flags.Parse(os.Args[2:]) // It exits on an error.
 	if o.dir == "" {

@@ -25,7 +25,8 @@ type trial struct {
 	ask        func(meter int) question
 	cold, warm []time.Duration
 	bytes      int64
-	coldReads  float64 // of the bucket, in all the runs with cold caches
+	// These are the reads of the bucket and the stores' processor time, in all the runs with cold caches.
+	coldReads, cpuSeconds float64
 }
 
 func (t *trial) Write(p []byte) (int, error) {
@@ -51,6 +52,11 @@ func (s *served) rounds() [][]*trial {
 			return stepped(s.underPrefix(meter, 3, s.End.Add(-day), s.End), 15*time.Minute)
 		}},
 		{name: "One meter, all history as stored", ask: func(meter int) question { return oneMeter(meter, s.oldest(), s.End) }},
+	}, {
+		{name: "500 scattered meters, a cold day by the hour", ask: func(meter int) question {
+			from := s.oldest().Add(time.Duration(meter%(s.Days-2*fullRateDays)) * day)
+			return stepped(s.scattered(meter, 500, from, from.Add(day)), time.Hour)
+		}},
 	}}
 }
 
@@ -67,11 +73,8 @@ func measure(ctx context.Context, o options) error {
 	for _, trials := range slices.Repeat(rounds, o.samples) {
 		took, err := s.restartStores(ctx)
 		restarts = append(restarts, took)
-		var before float64
 		for _, t := range trials {
-			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.cold))
-			reads, readsErr := s.metric(ctx, "cold_reads_total")
-			t.coldReads, before, err = t.coldReads+reads-before, reads, cmp.Or(err, readsErr)
+			err = cmp.Or(err, s.count(ctx, t, -1), s.time(ctx, t, rng.IntN(s.Meters), &t.cold), s.count(ctx, t, 1))
 		}
 		for _, t := range trials {
 			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.warm))
@@ -80,13 +83,21 @@ func measure(ctx context.Context, o options) error {
 			return err
 		}
 	}
-	fmt.Println("| Query | Answer | Cold reads | Cold caches: p50, p99, worst | Warm: p50, p99, worst |\n|---|---|---|---|---|")
+	fmt.Println("| Query | Answer | Cold reads | Processor | Cold caches: p50, p99, worst | Warm: p50, p99, worst |\n|---|---|---|---|---|---|")
 	for _, t := range slices.Concat(rounds...) {
-		fmt.Printf("| %s | %d kB | %.0f | %s | %s |\n",
-			t.name, t.bytes/int64(2*o.samples)/1000, t.coldReads/float64(o.samples), quantiles(t.cold), quantiles(t.warm))
+		fmt.Printf("| %s | %d kB | %.0f | %.0f ms | %s | %s |\n", t.name, t.bytes/int64(2*o.samples)/1000,
+			t.coldReads/float64(o.samples), 1000*t.cpuSeconds/float64(o.samples), quantiles(t.cold), quantiles(t.warm))
 	}
 	fmt.Printf("all stores restart and serve in %s\n", quantiles(restarts))
 	return s.describe(ctx)
+}
+
+// count adds the stores' counters to the trial's, or with a sign of -1 takes them off.
+func (s *served) count(ctx context.Context, t *trial, sign float64) error {
+	reads, readsErr := s.metric(ctx, "cold_reads_total")
+	seconds, err := s.metric(ctx, "process_cpu_seconds_total")
+	t.coldReads, t.cpuSeconds = t.coldReads+sign*reads, t.cpuSeconds+sign*seconds
+	return cmp.Or(readsErr, err)
 }
 
 func (s *served) time(ctx context.Context, t *trial, meter int, times *[]time.Duration) error {

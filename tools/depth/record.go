@@ -23,8 +23,10 @@ const (
 // shape describes a history. It is saved beside the cluster.
 type shape struct {
 	Meters, Days, Changes int
-	OldInterval           time.Duration
-	End                   time.Time
+	// Homes, if set, is in how many groups all the meters live in turn.
+	Homes                    int
+	OldInterval, HotInterval time.Duration
+	End                      time.Time
 }
 
 func (s shape) start() time.Time { return s.End.Add(-time.Duration(s.Days) * day) }
@@ -50,7 +52,7 @@ func newRecord(s shape) (*record, error) {
 		return f.Roster(fleet.Whole, 1), nil
 	}
 	old, oldErr := roster(s.OldInterval)
-	recent, recentErr := roster(fleet.Defaults().Interval)
+	recent, recentErr := roster(s.HotInterval)
 	return &record{s, old, recent}, errors.Join(oldErr, recentErr)
 }
 
