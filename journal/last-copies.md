@@ -35,7 +35,13 @@ it to one that has been silent for two ticks. A steady message carries one id.
 
 Calling every recovery a loss would break the promise that a group rebuilt from one sound survivor reads as before. So a gap needs a reason: a copy that is
 damaged or rolled back, a copy with entries that the group lacks, or a router's echo. Whole copies of half the members prove that nothing is missing, since every
-majority shares a member with them. Two logs that each have a hole prove nothing, even if salvage has filled both, so that case still ends with `--accept-loss`.
+majority shares a member with them. At first nothing else counted, and two cases asked an operator to accept the loss of nothing:
+
+- **Holes.** A log with a hole counts as whole if it has entries of the same term after it, and another log of that leadership has the hole's.
+- **A learner.** One seed in 300 found an old disk just as a learner was promoted. The learner had not heard of that, so its copy did not count. But if only one replica is in doubt, every majority had a sound one.
+
+In both, the gap names the copies, and closes once each is salvaged. Some ignorance is real. An entry that is in no log may have held points or only a floor, and a log that is damaged after a group's last
+readable entry may have had more. Those stay declared. So does all earlier time of a group that lost its log before its first checkpoint, since no floor was saved.
 
 A gap begins at the floor where the histories part, up to a late window before the damage. The times of the lost points are gone with them.
 
@@ -48,12 +54,11 @@ So control does it after 3 s. Three stores that also ran control took 25 M point
 ## Salvage
 
 Salvage opens the copy's hot tier, replays its log there, and sends what the surplus entries stored through the group's log. Sending the raw entries would be
-simpler, but a line that was refused as a conflict would then look like a clash. The group holds its floor for two minutes after a gap is declared. Points below the floor
-stay in the copy, and the gap shrinks to their times. Adding those needs layers in the catalog, which is not built.
+simpler, but a line that was refused as a conflict would then look like a clash. The group holds its floor for two minutes after a gap is declared. Below the floor the leader only compares.
+The points that it lacks there stay in the copy, and the gap shrinks to their times.
 
 That left the worst case unmended: a group that goes on from an old copy, or from none, while a store that holds days returns. With a late window of 4 s, 2,012 of 8,896 points stayed missing.
 So if a copy has a leftover and over twice as many entries since the parting as its group, control rebuilds the group from that copy, and salvages the shorter history. None was then missing.
-A short span can stay declared, since salvage cannot tell the shorter history's own points in closed time from those that both had.
 
 ## What went wrong
 

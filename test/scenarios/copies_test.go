@@ -116,9 +116,9 @@ func (r *rig) snapshot(names ...string) (restore func()) {
 	}
 }
 
-// zeroInLog zeroes the first block of a batch near the end of a log, of those that hold a text. It leaves the last skip.
-func (r *rig) zeroInLog(name, text string, skip int) {
-	const block = 4096
+// zeroInLog zeroes the first block of a batch near the end of a log, of those that hold points. It leaves the last skip.
+func (r *rig) zeroInLog(name string, skip int) {
+	const block, text = 4096, "z/1" // the last meter of a spread
 	segments, _ := filepath.Glob(filepath.Join(r.Process(name).Dir(), "wal", "*.log"))
 	for _, file := range slices.Backward(segments) {
 		data, err := os.ReadFile(file)
@@ -183,14 +183,11 @@ func TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds(t *testing.T) {
 	r.writeFor(r.api, time.Second)
 	r.kill("s1", "s2", "s3")
 	for i, name := range []string{"s1", "s2", "s3"} {
-		r.zeroInLog(name, "hard/1", 3+5*i)
+		r.zeroInLog(name, 3+5*i)
 	}
 	r.restart("s1", "s2", "s3")
-	_, lost := r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing == 0 })
+	r.awaitSurvey(nothingLost)
 	r.write(spread(time.Now()))
-	if len(lost) > 0 {
-		r.acceptLoss(0)
-	}
 	r.awaitNoCopies()
 	r.audit()
 }
@@ -200,7 +197,7 @@ func TestDamageToTheOnlyLogCostsThePointsInItAndEveryReaderIsTold(t *testing.T) 
 	began := time.Now()
 	r.writeFor(r.api, time.Second)
 	r.kill("s1")
-	r.zeroInLog("s1", "hard/1", 5)
+	r.zeroInLog("s1", 5)
 	r.restart("s1")
 	missing, lost := r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing > 0 })
 	if missing > len(spread(began)) {

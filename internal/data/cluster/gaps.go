@@ -85,6 +85,14 @@ type Gap struct {
 	Shown   Stamp    `json:",omitzero"`
 	GivenUp []uint64 `json:",omitempty"`
 	Needed  int64    `json:",omitempty"`
+	// Awaits is another way to close it: copies that hold everything between them, and have not been salvaged yet.
+	// Each is named by its own id or, if it was not set aside yet, by its replica's.
+	Awaits []uint64 `json:",omitempty"`
+}
+
+// Awaited returns where in g.Awaits a copy stands, or -1.
+func (g *Gap) Awaited(c *AsideReport) int {
+	return slices.IndexFunc(g.Awaits, func(id uint64) bool { return id == c.ID || id == c.Replica && c.Sound })
 }
 
 // LostSpan is the meters and the times, From up to Until, of which points may be missing.

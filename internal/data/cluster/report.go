@@ -34,10 +34,14 @@ type AsideReport struct {
 	Replica uint64
 	Disk    uint64 // the identity that the node's disk had then
 	Reason  string
-	// Whole is set unless the copy is known to have lost or forgotten entries.
-	Whole                       bool
+	// Sound is set unless the copy is known to have lost or forgotten entries, and Whole if it also voted.
+	Sound, Whole                bool
 	LastTerm, LastIndex, Commit uint64
-	Floor                       int64 // it holds every point that its group accepted below this
+	Reign                       uint64 // that made the entry at LastIndex
+	// HoleEnd is set if the copy would be whole but for entries of that reign above LastIndex and up to HoleEnd. It has
+	// those from there up to End.
+	HoleEnd, End uint64
+	Floor        int64 // it holds every point that its group accepted below this
 	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
 	Surplus Gap
 	// Longer is set if salvage could not add all of that, and the copy has far more since the parting than its group.
@@ -70,7 +74,8 @@ type ReplicaReport struct {
 	LastTerm, LastIndex uint64 // the end of its log
 	Commit              uint64
 	Votes               bool
-	Voters              []uint64 // as far as it knows, unless it is CaughtUp
+	Voters, Learners    []uint64 // as far as it knows, unless it is CaughtUp
+	Reign               uint64   // that made the end of its log, unless it is CaughtUp
 	Floor               int64    // it holds every point that its group ever accepts below this
 	Meters              int64
 	HotBytes            int64

@@ -84,9 +84,10 @@ func (r *Report) code(c *coder) {
 
 func (a *AsideReport) code(c *coder) {
 	numbers(c, &a.Group)
-	numbers(c, &a.ID, &a.Replica, &a.Disk, &a.LastTerm, &a.LastIndex, &a.Commit)
+	numbers(c, &a.ID, &a.Replica, &a.Disk, &a.LastTerm, &a.LastIndex, &a.Commit, &a.Reign, &a.HoleEnd, &a.End)
 	numbers(c, &a.Floor)
 	texts(c, &a.Reason)
+	c.flag(&a.Sound)
 	c.flag(&a.Whole)
 	c.flag(&a.Longer)
 	a.Surplus.code(c)
@@ -99,6 +100,7 @@ func (g *Gap) code(c *coder) {
 		numbers(c, &g.From, &g.Until, &g.Needed)
 		numbers(c, &g.Shown.Reign, &g.Shown.Index)
 		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
+		list(c, &g.Awaits, func(id *uint64) { numbers(c, id) })
 	}
 }
 
@@ -109,6 +111,8 @@ func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.Votes)
 	list(c, &r.Voters, func(id *uint64) { numbers(c, id) })
+	list(c, &r.Learners, func(id *uint64) { numbers(c, id) })
+	numbers(c, &r.Reign)
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)
 	numbers(c, &r.Bucket)

@@ -28,7 +28,7 @@ const (
 // doubt is why a replica is set aside.
 type doubt struct {
 	Reason string
-	Whole  bool // it voted, and has neither lost nor forgotten an entry that it acknowledged
+	Sound  bool // it has neither lost nor forgotten an entry that it acknowledged
 }
 
 // copyRecord describes a copy that is set aside.
@@ -41,6 +41,8 @@ type copyRecord struct {
 	Lineage lineage
 	// The log has every entry up to Reach, whose term is ReachTerm. Past damage, it has others up to End.
 	Reach, ReachTerm, End uint64
+	Whole                 bool   // it is sound, and voted
+	HoleEnd               uint64 // as in cluster.AsideReport
 }
 
 // Copy is what remains of a replica that was set aside.
@@ -52,6 +54,7 @@ type Copy struct {
 	mu sync.Mutex
 	verdict
 	salvaging salvaging
+	awaited   bool // a gap has named it among copies that fill each other's holes
 }
 
 func (h *Host) copies() []*Copy { return *h.aside.Load() }
@@ -100,9 +103,9 @@ func (r *Replica) record(why doubt) copyRecord {
 	defer r.mu.Unlock()
 	last := r.log.last()
 	term, _ := r.log.term(last)
-	why.Whole = why.Whole && r.isVoter(r.ID)
 	return copyRecord{
 		doubt: why, Disk: r.host.marks.disk(), Replica: r.note, Hard: r.hard, Lineage: r.lineage, Reach: last, ReachTerm: term, End: last,
+		Whole: why.Sound && r.isVoter(r.ID),
 	}
 }
 
@@ -206,12 +209,16 @@ func readLabelled[T any](h *Host, dir, label string) (values []T, err error) {
 func (h *Host) Aside() (reports []cluster.AsideReport) {
 	for _, c := range h.copies() {
 		c.mu.Lock()
-		reports = append(reports, cluster.AsideReport{
-			ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Whole: c.Whole,
-			LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,
-			Surplus: c.surplus, Longer: c.longer, Closes: c.closes,
-		})
+		reports = append(reports, *c.report())
 		c.mu.Unlock()
 	}
 	return reports
+}
+
+func (c *Copy) report() *cluster.AsideReport {
+	return &cluster.AsideReport{
+		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
+		LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,
+		Reign: c.Lineage.stamp(c.Reach).Reign, HoleEnd: c.HoleEnd, End: c.End, Surplus: c.surplus, Longer: c.longer, Closes: c.closes,
+	}
 }

@@ -157,7 +157,7 @@ func (r *Replica) vet(m *pb.Message, leader remark) bool {
 		return false
 	case r.lineage.clashes(leader.lineage) || !leader.lineage.allows(r.lineage.stamp(r.hard.Commit)):
 		r.stopLocked()
-		r.standAside(doubt{Reason: "its history and its leader's have parted", Whole: true})
+		r.standAside(doubt{Reason: "its history and its leader's have parted", Sound: true})
 		return false
 	}
 	r.following = leader.following

@@ -136,6 +136,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 		c.host.Runtime.Go(func() { c.salvage(a) })
 	}
 	c.verdict = verdict{}
+	c.awaited = c.awaited || slices.ContainsFunc(group.Gaps, c.awaitedBy)
 	switch {
 	case held:
 		c.closes = c.closable(group, true)
@@ -178,14 +179,20 @@ func (c *Copy) partingFloor(a account) int64 {
 // closable returns the gaps that the copy fills, or brings nearer to that. A gap that an entry shows needs the group
 // to hold all of the copy, since two copies with a leftover would otherwise close each other's.
 func (c *Copy) closable(group *cluster.Group, held bool) (ids []uint64) {
+	reach := c.Reach
+	if c.awaited {
+		reach = c.End
+	}
 	for _, gap := range group.Gaps {
-		shown := gap.Shown.Index != 0 && gap.Shown.Index <= c.Reach && c.Lineage.allows(gap.Shown)
-		if held && (gap.ID == c.ID || shown) || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) {
+		shown := gap.Shown.Index != 0 && gap.Shown.Index <= reach && c.Lineage.allows(gap.Shown)
+		if held && (gap.ID == c.ID || shown) || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) || c.awaitedBy(gap) {
 			ids = append(ids, gap.ID)
 		}
 	}
 	return ids
 }
+
+func (c *Copy) awaitedBy(gap cluster.Gap) bool { return gap.Awaited(c.report()) >= 0 }
 
 // needless reports whether a group that holds all of a copy has no more use for it. It has while it has a gap, and
 // until it is back at full strength, unless the copy stands in the way of that.

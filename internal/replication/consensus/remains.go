@@ -52,15 +52,25 @@ func (f *fragment) record(note replicaNote, hard hardState, reason string) copyR
 	if f == nil {
 		return c
 	}
+	var holeEnd uint64
 	for i, index := range f.indexes {
 		if index == c.Reach+1 {
 			c.Reach, c.ReachTerm = index, f.slots[i].term
+		}
+		if index > c.End+1 {
+			holeEnd = index - 1
 		}
 		if index > cp.Index {
 			c.End, c.Lineage = index, c.Lineage.put(index, f.slots[i])
 		}
 	}
-	c.Whole = !f.cut && c.Reach == c.End && c.Hard.Commit <= c.End && slices.Contains(cp.Conf.Voters, note.ID)
+	ended, voted := !f.cut && c.Hard.Commit <= c.End, slices.Contains(cp.Conf.Voters, note.ID)
+	c.Sound = ended && holeEnd == 0
+	c.Whole = c.Sound && voted
+	// Within one term no entry is replaced, so a hole hides only its own.
+	if ended && voted && f.slots[len(f.slots)-1].term == c.ReachTerm {
+		c.HoleEnd = holeEnd
+	}
 	return c
 }
 

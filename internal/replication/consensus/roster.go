@@ -74,7 +74,7 @@ func (h *Host) dismiss(replicas []*Replica, view *cluster.View) {
 			h.removeFolders(view) // a full disk needs the room for the rest
 		}
 	}
-	h.setAside(doubtful, doubt{Reason: "its group has gone on without it", Whole: true})
+	h.setAside(doubtful, doubt{Reason: "its group has gone on without it", Sound: true})
 }
 
 // start runs a new member, from the copy that it inherits if there is one.

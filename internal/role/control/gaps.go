@@ -132,8 +132,13 @@ func closeGaps(g *cluster.Group, c relic) {
 			continue
 		}
 		gap := &g.Gaps[i]
-		if at := slices.Index(gap.GivenUp, c.Replica); at >= 0 {
+		if at := slices.Index(gap.GivenUp, c.Replica); at >= 0 && c.Whole {
 			gap.GivenUp, gap.Needed = slices.Concat(gap.GivenUp[:at], gap.GivenUp[at+1:]), gap.Needed-1
+		}
+		if at := gap.Awaited(&c.AsideReport); at >= 0 {
+			if gap.Awaits = slices.Concat(gap.Awaits[:at], gap.Awaits[at+1:]); len(gap.Awaits) == 0 {
+				gap.Needed = 0
+			}
 		}
 		if gap.Needed == 0 {
 			g.Gaps = slices.Delete(g.Gaps, i, i+1)

@@ -181,7 +181,8 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 		case r.LastIndex > 0:
 			w.live = append(w.live, r)
 			w.running = append(w.running, relic{cluster.AsideReport{
-				ID: m.Replica, Replica: m.Replica, Whole: r.Votes, LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Floor: r.Floor,
+				ID: m.Replica, Replica: m.Replica, Sound: true, Whole: r.Votes,
+				LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Reign: r.Reign, Floor: r.Floor,
 			}, m.Node})
 		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
 			w.absent = append(w.absent, m)
@@ -219,30 +220,6 @@ func best(relics []relic) (found relic) {
 		}
 	}
 	return found
-}
-
-// gap returns what rebuilding the group may cost. Its Needed is 0 if that is nothing. Every majority has a member
-// among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on from
-// sound copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
-func (w wreck) gap() cluster.Gap {
-	gap := cluster.Gap{From: w.heir.Floor}
-	for _, m := range w.group.Members {
-		if m.Replica != w.heir.Replica || !w.heir.Whole {
-			gap.GivenUp = append(gap.GivenUp, m.Replica)
-		}
-	}
-	if !w.heir.Whole || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
-		gap.Needed = int64(len(w.group.Staying())+1)/2 - int64(len(w.group.Members)-len(gap.GivenUp))
-	}
-	// Histories may have parted, so each other whole copy has to be held against the heir.
-	var others int64
-	for _, r := range slices.Concat(w.running, w.aside) {
-		if r.Whole && r.Replica != w.heir.Replica && len(w.aside) > 0 {
-			others++
-		}
-	}
-	gap.Needed = max(gap.Needed, others)
-	return gap
 }
 
 func (w wreck) describe(view *cluster.View, recovered bool) cluster.Loss {

@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -18,8 +19,8 @@ import (
 )
 
 // Salvage writes again the points that a copy holds and its group lacks. They take the ordinary way through the log,
-// so a repeat stores nothing and the first value stands. Closed time takes none, and neither does a point whose value
-// clashes: those stay in the copy, and their span stays declared.
+// so a repeat stores nothing and the first value stands. Closed time takes none, so there they are only compared. One that
+// is missing there, or whose value clashes, stays in the copy, and its span stays declared.
 
 const (
 	salvageBatchPoints = 4096
@@ -69,46 +70,45 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageTime/4)
 	defer v.job.End()
 	if surplus.InCheckpoint {
-		v.noteClosed(surplus.From, surplus.Floor)
-		err = v.scan(max(surplus.From, surplus.Floor))
+		err = v.offerCheckpoint(surplus.From, surplus.Floor)
 	}
 	if err == nil {
 		err = v.replay(surplus)
 	}
-	for group := range timeline.GroupID(len(s.agent.View().Groups)) {
-		if err == nil && v.waiting[group] != nil {
-			err = v.send(group)
-		}
+	if err == nil {
+		err = v.sendAll()
 	}
 	return v.leftover, err
 }
 
-// noteClosed leaves over the checkpoint's cold time from a time on, and its hot time from there up to the group's floor
-// if it has a point in that. There may be days of them, and the group would refuse each.
-func (v *salvager) noteClosed(from, floor int64) {
-	for _, segment := range v.engine.Catalog().Segments {
+// offerCheckpoint offers the checkpoint's points from a time on, and leaves its cold time over. There may be days of
+// closed time, so the first point that the group lacks there leaves all of it over.
+func (v *salvager) offerCheckpoint(from, floor int64) error {
+	snap := v.engine.Snapshot()
+	defer snap.Release()
+	err := v.scan(snap.Scan(point.Selector{From: from, To: max(from, floor)}), func() bool { return v.leftover.Until != 0 })
+	if err == nil {
+		err = v.sendAll()
+	}
+	if err != nil {
+		return err
+	}
+	if oldest, _ := snap.Oldest(); v.leftover.Until != 0 {
+		v.leftover.Cover(max(from, oldest), floor)
+	}
+	for _, segment := range snap.Catalog().Segments {
 		if segment.To > from {
 			v.leftover.Cover(max(from, segment.From), segment.To)
 		}
 	}
-	snap := v.engine.Snapshot()
-	defer snap.Release()
-	if oldest, held := snap.Oldest(); held && max(from, oldest) < floor {
-		cursor := snap.Scan(point.Selector{From: from, To: floor})
-		defer cursor.Close()
-		if series, err := cursor.Next(); series != nil || err != nil {
-			v.leftover.Cover(max(from, oldest), floor)
-		}
-	}
+	return v.scan(snap.Scan(point.Selector{From: max(from, floor), To: math.MaxInt64}), func() bool { return false })
 }
 
-// scan offers the checkpoint's points from a time on.
-func (v *salvager) scan(from int64) error {
-	snap := v.engine.Snapshot()
-	defer snap.Release()
-	cursor, values := snap.Scan(point.Selector{From: from, To: math.MaxInt64}), make([]point.Value, v.fields)
+// scan offers a cursor's points until it has seen enough.
+func (v *salvager) scan(cursor point.Cursor[point.Series], enough func() bool) error {
 	defer cursor.Close()
-	for {
+	values := make([]point.Value, v.fields)
+	for !enough() {
 		series, err := cursor.Next()
 		if series == nil || err != nil {
 			return err
@@ -123,6 +123,7 @@ func (v *salvager) scan(from int64) error {
 		}
 		v.job.Yield()
 	}
+	return nil
 }
 
 // replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time.
@@ -173,6 +174,15 @@ func (v *salvager) offer(meter []byte, stamp int64, values []point.Value) error 
 	return v.send(p.Group)
 }
 
+func (v *salvager) sendAll() (err error) {
+	for group := range timeline.GroupID(len(v.agent.View().Groups)) {
+		if err == nil && v.waiting[group] != nil {
+			err = v.send(group)
+		}
+	}
+	return err
+}
+
 func (v *salvager) send(group timeline.GroupID) (err error) {
 	points := v.waiting[group]
 	delete(v.waiting, group)
@@ -200,11 +210,53 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 		return nil, err
 	}
 	view := s.agent.View()
-	if len(entry) == 0 || entry[0] != entryPoints || new(batch.Points).Decode(entry[1:], len(view.Settings.Fields)) != nil {
+	var points batch.Points
+	if len(entry) == 0 || entry[0] != entryPoints || points.Decode(entry[1:], len(view.Settings.Fields)) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
 	if !view.HasRoom(&view.Groups[r.Group]) {
 		return nil, errNoRoom
 	}
-	return r.Commit(entry, commitTimeout)
+	outcomes, err := r.Commit(entry, commitTimeout)
+	if err != nil || len(outcomes) != points.Len() || !slices.Contains(outcomes, byte(point.TooOld)) {
+		return outcomes, err
+	}
+	_, snap, err := s.current(r, commitTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Release()
+	return outcomes, s.findRepeats(snap, &points, outcomes)
+}
+
+// findRepeats gives the outcome Repeat to each point that is too old, if the hot tier has all its values.
+func (s *Store) findRepeats(snap *snapshot, points *batch.Points, outcomes []byte) error {
+	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
+	defer job.End()
+	places, sel := map[string][]int{}, point.Selector{From: math.MaxInt64}
+	for i, stamp := range points.Times {
+		if point.Outcome(outcomes[i]) == point.TooOld {
+			meter := string(points.Meter(i))
+			places[meter], sel.From, sel.To = append(places[meter], i), min(sel.From, stamp), max(sel.To, stamp+1)
+		}
+	}
+	sel.Meters = slices.Sorted(maps.Keys(places))
+	cursor := snap.Scan(sel)
+	defer cursor.Close()
+	for {
+		series, err := cursor.Next()
+		if series == nil {
+			return err
+		}
+		for _, i := range places[string(series.Meter)] {
+			row, same := slices.BinarySearch(series.Times, points.Times[i])
+			for field, value := range points.ValuesOf(i) {
+				same = same && (value == point.Missing || value == series.Values[field][row])
+			}
+			if same {
+				outcomes[i] = byte(point.Repeat)
+			}
+		}
+		job.Yield()
+	}
 }

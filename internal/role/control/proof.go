@@ -1,0 +1,92 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// This file decides whether the copies of a group that is rebuilt hold all that it ever acknowledged.
+
+// gap returns what rebuilding the group may cost. Its Needed is 0 if that is nothing. Every majority has a member
+// among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on from
+// sound copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
+func (w wreck) gap() cluster.Gap {
+	gap := cluster.Gap{From: w.heir.Floor}
+	for _, m := range w.group.Members {
+		if m.Replica != w.heir.Replica || !w.heir.Whole {
+			gap.GivenUp = append(gap.GivenUp, m.Replica)
+		}
+	}
+	if !w.heir.Whole || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
+		gap.Needed = int64(w.half()) - int64(len(w.group.Members)-len(gap.GivenUp))
+	}
+	// Histories may have parted, so each other whole copy has to be held against the heir.
+	var others int64
+	for _, r := range slices.Concat(w.running, w.aside) {
+		if r.Whole && r.Replica != w.heir.Replica && len(w.aside) > 0 {
+			others++
+		}
+	}
+	gap.Needed = max(gap.Needed, others)
+	if w.holesAreFilled() || w.oneInDoubt() {
+		for _, r := range slices.Concat(w.running, w.aside) {
+			if r.ID != w.heir.ID || !r.Sound {
+				gap.Awaits = append(gap.Awaits, r.ID)
+			}
+		}
+	}
+	return gap
+}
+
+func (w wreck) half() int { return (len(w.group.Staying()) + 1) / 2 }
+
+// holesAreFilled reports whether half the members have copies that are whole, or lack only entries that another has.
+func (w wreck) holesAreFilled() bool {
+	all, whole := slices.Concat(w.running, w.aside), map[uint64]bool{}
+	for _, r := range all {
+		if r.Whole || slices.ContainsFunc(all, r.filledBy) {
+			whole[r.Replica] = true
+		}
+	}
+	filled := 0
+	for _, m := range w.group.Members {
+		if whole[m.Replica] {
+			filled++
+		}
+	}
+	return filled >= w.half()
+}
+
+// filledBy reports whether other has all the entries of r's hole.
+func (r relic) filledBy(other relic) bool {
+	before := r.HoleEnd <= other.LastIndex
+	after := other.HoleEnd != 0 && other.HoleEnd <= r.LastIndex && r.HoleEnd <= other.End
+	return r.HoleEnd != 0 && r.Reign != 0 && r.Reign == other.Reign && (before || after)
+}
+
+// oneInDoubt reports whether all replicas are sound but one, which never was the only voter. Every majority then had a
+// sound member, though that may have been a learner which had not heard of its promotion.
+func (w wreck) oneInDoubt() bool {
+	i := slices.IndexFunc(w.live, func(r cluster.ReplicaReport) bool {
+		return slices.Contains(r.Voters, r.Replica) && slices.ContainsFunc(w.group.Staying(), func(m cluster.Member) bool { return m.Replica == r.Replica })
+	})
+	if i < 0 {
+		return false
+	}
+	doubtful := map[uint64]bool{}
+	for _, id := range slices.Concat(w.live[i].Voters, w.live[i].Learners) {
+		if !slices.ContainsFunc(w.group.Members, func(m cluster.Member) bool { return m.Replica == id }) {
+			doubtful[id] = true
+		}
+	}
+	for _, m := range w.absent {
+		doubtful[m.Replica] = true
+	}
+	for _, r := range w.aside {
+		if !r.Sound {
+			doubtful[r.Replica] = true
+		}
+	}
+	return len(doubtful) <= 1
+}

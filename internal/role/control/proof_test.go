@@ -1,0 +1,60 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T) {
+	type copies = []cluster.AsideReport
+	holed := func(reach, holeEnd uint64) cluster.AsideReport {
+		return cluster.AsideReport{Reign: 7, LastIndex: reach, HoleEnd: holeEnd, End: 50}
+	}
+	cut, forked := cluster.AsideReport{Reign: 7, LastIndex: 30}, holed(30, 31)
+	forked.Reign = 8
+	voter := cluster.ReplicaReport{Replica: 1, LastIndex: 50, Votes: true, Voters: []uint64{1, 3}, Learners: []uint64{2}}
+	learner, stale := cluster.ReplicaReport{Replica: 2, LastIndex: 49}, voter
+	stale.Learners = []uint64{9}
+	for name, c := range map[string]struct {
+		running []cluster.ReplicaReport
+		aside   copies
+		closes  bool
+	}{
+		"holes at different entries":            {nil, copies{holed(10, 12), holed(20, 21), holed(30, 31)}, true},
+		"holes that touch":                      {nil, copies{holed(10, 12), holed(12, 21), cut}, true},
+		"one entry in every hole":               {nil, copies{holed(10, 21), holed(20, 21), holed(20, 31)}, false},
+		"one log whose end is known":            {nil, copies{holed(10, 12), cut, cut}, false},
+		"holes in two histories":                {nil, copies{holed(10, 12), forked, {Reign: 7, LastIndex: 5}}, false},
+		"a learner, and one old disk":           {[]cluster.ReplicaReport{voter, learner}, copies{cut}, true},
+		"the same, and a former learner":        {[]cluster.ReplicaReport{stale, learner}, copies{cut}, false},
+		"a voter, and two old disks":            {[]cluster.ReplicaReport{voter}, copies{cut, cut}, false},
+		"a learner and two that may have voted": {[]cluster.ReplicaReport{{Replica: 1, LastIndex: 50}}, copies{cut, cut}, false},
+	} {
+		group, reports := cluster.Group{ID: 1}, map[string]*cluster.Report{}
+		for i, node := range []string{"s1", "s2", "s3"} {
+			id, report := uint64(i+1), &cluster.Report{}
+			if i < len(c.running) {
+				report.Replicas = c.running[i : i+1]
+				report.Replicas[0].Group = 1
+			} else {
+				report.Aside = copies{c.aside[i-len(c.running)]}
+				report.Aside[0].ID, report.Aside[0].Group, report.Aside[0].Replica = 100+id, 1, id
+			}
+			report.Name, reports[node], group.Members = node, report, append(group.Members, cluster.Member{Node: node, Replica: id})
+		}
+		w := assess(&cluster.View{}, group, reports)
+		group.Gaps = []cluster.Gap{w.gap()}
+		for _, r := range append(w.running, w.aside...) {
+			if len(group.Gaps) == 0 {
+				t.Errorf("%s: the gap closed before %d was salvaged", name, r.ID)
+			}
+			if r.Closes = []uint64{0}; r.ID != w.heir.ID || !r.Sound {
+				closeGaps(&group, r)
+			}
+		}
+		if closed := len(group.Gaps) == 0; closed != c.closes {
+			t.Errorf("%s: closed is %v", name, closed)
+		}
+	}
+}
