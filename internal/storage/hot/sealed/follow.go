@@ -39,7 +39,7 @@ func (s *Shelf) follow(change func(*Version) *catalog.Catalog) {
 
 // leaveWindow also corrects the count of unsealed points, which cannot follow time that goes cold without a block.
 func (s *Shelf) leaveWindow(below int64) {
-	s.cfg.Window.DropBelow(below)
+	s.cfg.Window.Shed(below, 0, nil)
 	open := s.cfg.Window.Snapshot()
 	defer open.Release()
 	if open.Oldest() == math.MaxInt64 {

@@ -13,7 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// ErrUnread comes with the error of a run that could not be read. The points that it might hold are Unavailable, and the
+// ErrUnread comes with the error of a file that could not be read. The points that it might hold are Unavailable, and the
 // others have been applied. Only a replica with no peers may go on, since theirs may have other outcomes.
 var ErrUnread = errors.New("some points could not be compared with the stored ones")
 
@@ -21,7 +21,7 @@ var ErrUnread = errors.New("some points could not be compared with the stored on
 const Era = meters.Era
 
 // applier is the state of Apply. A point is new unless the table suspects it. A suspect is looked for in the memtables,
-// and then in the runs.
+// and then in the files.
 type applier struct {
 	*Window
 	version  *version
@@ -36,7 +36,7 @@ type applier struct {
 	partition [1]uint32
 	suspects  [meters.Group]suspect
 	novel     []int32
-	deferred  []suspect // those that the runs may hold
+	deferred  []suspect // those that the files may hold
 	searcher  searcher
 	sample    sample
 	unsample  int // how many points are to pass before the next is sampled
@@ -87,6 +87,7 @@ func (w *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64
 	a := &w.applier
 	a.version, a.pts, a.outcomes = w.acquire(), pts, outcomes
 	defer a.version.Release()
+	w.followCut(a.version.live())
 	a.added, a.novel, a.deferred = 0, a.novel[:0], a.deferred[:0]
 	for first := 0; first < pts.Len() && err == nil; first += meters.Group {
 		err = a.applyGroup(first, min(first+meters.Group, pts.Len()))
@@ -241,7 +242,7 @@ func (a *applier) findInMemory(s suspect) *memtable {
 	return nil
 }
 
-// applyDeferred reads the runs with no lock held, and in their own order, so that neighbours share a page.
+// applyDeferred reads the files with no lock held, and in their own order, so that neighbours share a page.
 func (a *applier) applyDeferred() (unread error) {
 	pts := a.pts
 	slices.SortFunc(a.deferred, func(x, y suspect) int {
@@ -250,11 +251,12 @@ func (a *applier) applyDeferred() (unread error) {
 		}
 		return cmp.Or(cmp.Compare(pts.Times[x.at], pts.Times[y.at]), x.at-y.at)
 	})
-	a.searcher.use(a.version.runs)
+	a.searcher.begin(&a.version.contents, pts, a.deferred)
+	defer a.searcher.end()
 	for _, s := range a.deferred {
 		holder := a.findInMemory(s)
 		if holder == nil {
-			if err := a.searcher.find(&a.stored, pts.Meter(s.at), pts.Times[s.at]); err != nil {
+			if err := a.searcher.find(&a.stored, pts.Meter(s.at), pts.Times[s.at], a.overlapBelow.Load()); err != nil {
 				a.outcomes[s.at], unread = point.Unavailable, fmt.Errorf("%w: %w", ErrUnread, err)
 				continue
 			}
@@ -286,6 +288,9 @@ func (a *applier) settle(s suspect, holder *memtable) error {
 		m.amended = true
 	default:
 		a.amendedBelow.Store(max(a.amendedBelow.Load(), time+1))
+		if time < a.lateBelow {
+			a.overlapBelow.Store(max(a.overlapBelow.Load(), time+1))
+		}
 	}
 	for field, value := range values {
 		stored.fill(field, value)
@@ -309,38 +314,4 @@ func compare(stored, values []point.Value) point.Outcome {
 		}
 	}
 	return outcome
-}
-
-// searcher finds single points in runs. It keeps a page of each for as long as the runs stay the same.
-type searcher struct {
-	runs   []*runFile
-	finder run.Finder
-	rows   run.Rows
-}
-
-func (s *searcher) use(runs []*runFile) {
-	if !slices.Equal(s.runs, runs) {
-		s.runs = runs
-		s.finder.Reset(true)
-	}
-}
-
-// find sets stored, which must be empty, to what the runs have of a point.
-func (s *searcher) find(stored *row, id []byte, time int64) error {
-	s.finder.Choose(id)
-	sel := point.Selector{From: time, To: time + 1}
-	for _, r := range slices.Backward(s.runs) {
-		if !r.Overlaps(sel.From, sel.To) {
-			continue
-		}
-		s.rows.Resize(0)
-		if _, err := s.finder.Collect(&s.rows, r.Run, &sel); err != nil {
-			return err
-		}
-		if s.rows.Len() > 0 {
-			stored.join(&s.rows, 0)
-			return nil
-		}
-	}
-	return nil
 }

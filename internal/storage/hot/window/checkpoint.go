@@ -92,6 +92,7 @@ type Flush struct {
 	frozen     *version
 	meters     *meters.View
 	blindBelow int64
+	cutBelow   int64 // the frozen points below this are late
 	began      time.Duration
 	state      State
 	asked      bool // the leader has been asked for its files
@@ -100,7 +101,7 @@ type Flush struct {
 
 // Freeze starts a checkpoint of everything applied so far. The previous one must have been committed.
 func (w *Window) Freeze() *Flush {
-	c := &Flush{window: w, blindBelow: w.blindBelow, began: w.cfg.Runtime.Elapsed()}
+	c := &Flush{window: w, blindBelow: w.blindBelow, cutBelow: w.lateBelow, began: w.cfg.Runtime.Elapsed()}
 	w.lock.Lock()
 	defer w.lock.Unlock()
 	w.update(func(next *contents) {
@@ -110,7 +111,9 @@ func (w *Window) Freeze() *Flush {
 		c.meters = t.View()
 		next.memtables = []*memtable{c.frozen.live(), newMemtable(&w.cfg, w.nextTable(t))}
 		w.flushes++
-		c.state = State{Floor: w.Floor(), Flushes: w.flushes, AmendedBelow: w.amendedBelow.Load()}
+		c.state = State{
+			Floor: w.Floor(), Flushes: w.flushes, Cut: w.cut.Load(), AmendedBelow: w.amendedBelow.Load(), OverlapBelow: w.overlapBelow.Load(),
+		}
 		w.pending, w.flushDue, w.filesChanged = c, 0, false
 	})
 	return c
@@ -136,6 +139,7 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 	}
 	for _, r := range slices.Concat(c.frozen.runs, added.runs) {
 		c.state.Runs = append(c.state.Runs, [2]string{r.Name, r.roster.Name})
+		c.state.LateBelow = append(c.state.LateBelow, r.lateBelow)
 	}
 	c.state.NewRuns, c.state.Meters, c.written = len(added.runs), added.saved.Meters, true
 	before := c.frozen.files()
@@ -147,7 +151,7 @@ func (c *Flush) Write(theirs func(patience time.Duration) (State, bool)) (State,
 	f.keepOrder()
 	w.update(func(next *contents) {
 		next.runs, next.saved, next.memtables = slices.Concat(next.runs, added.runs), added.saved, []*memtable{next.live()}
-		w.pending = nil
+		next.flushedCut, w.pending = c.state.Cut, nil
 	})
 	c.frozen.Release()
 	return c.state, nil
@@ -168,7 +172,7 @@ func (f *flush) obtain(theirs func(time.Duration) (State, bool)) (added contents
 		runs, saved, err = f.write()
 	}
 	if err == nil {
-		added.runs, err = f.files.runs(runs)
+		added.runs, err = f.files.runs(runs, slices.Repeat([]int64{f.cutBelow}, len(runs)))
 	}
 	if err == nil {
 		added.saved, err = f.files.table(saved)

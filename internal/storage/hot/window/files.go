@@ -14,10 +14,15 @@ type State struct {
 	Flushes uint64 `json:"flushes"`
 	// Runs holds the name of each run, and that of its roster.
 	Runs [][2]string `json:"runs"`
+	// LateBelow holds, for each run, the cut under which its points came. Cut is the highest so far.
+	LateBelow []int64 `json:"late_below,omitempty"`
+	Cut       int64   `json:"cut,omitempty"`
 	// NewRuns is how many of those, at the end, hold the points since the checkpoint before.
 	NewRuns int `json:"new_runs"`
-	// AmendedBelow is above the time of every point that gained a field after it had been frozen, and so is in two runs.
+	// AmendedBelow is above the time of every point that gained a field after it had been frozen, and so is in two files.
 	AmendedBelow int64 `json:"amended_below,omitempty"`
+	// OverlapBelow is the same for the points that may be in an early block and in a run that still counts.
+	OverlapBelow int64 `json:"overlap_below,omitempty"`
 	Meters
 }
 
@@ -65,7 +70,8 @@ type rosterFile struct {
 type runFile struct {
 	*held.File
 	*run.Run
-	roster *rosterFile
+	roster    *rosterFile
+	lateBelow int64 // its points below this came after their time was cut
 }
 
 type pagesFile struct {
@@ -100,9 +106,9 @@ func newOpener(cfg *Config, known contents) *opener {
 
 func (o *opener) has(name string) bool { return o.rosters[name] != nil || o.pages[name] != nil }
 
-// runs opens runs with their rosters.
-func (o *opener) runs(names [][2]string) (runs []*runFile, _ error) {
-	for _, pair := range names {
+// runs opens runs with their rosters. The first release saved no cuts.
+func (o *opener) runs(names [][2]string, cuts []int64) (runs []*runFile, _ error) {
+	for i, pair := range names {
 		roster := o.rosters[pair[1]]
 		if roster == nil {
 			f, reader, err := held.Open(&o.Opener, pair[1], run.OpenRoster)
@@ -118,7 +124,10 @@ func (o *opener) runs(names [][2]string) (runs []*runFile, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		runs = append(runs, &runFile{f, reader, roster})
+		runs = append(runs, &runFile{File: f, Run: reader, roster: roster})
+		if i < len(cuts) {
+			runs[i].lateBelow = cuts[i]
+		}
 	}
 	return runs, nil
 }

@@ -35,7 +35,7 @@ func (f *flush) write() (runs [][2]string, saved Meters, err error) {
 	if err := f.formCohorts(); err != nil {
 		return nil, Meters{}, err
 	}
-	lateBelow, first := f.lateBelow(), 0
+	lateBelow, first := max(f.lateBelow(), f.cutBelow), 0
 	for i, list := range f.lists {
 		names, err := f.writeRuns(i, lateBelow)
 		if err == nil {

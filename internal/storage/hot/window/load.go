@@ -9,7 +9,7 @@ import (
 // load fills the table from the saved one. The first Apply does it, so a replica that only copies checkpoints never pays.
 //
 // The table only spares look-ups. So if it cannot be read, or the checkpoint is older than saved tables, an empty one does:
-// every point that the runs may hold is then a suspect.
+// every point that the files may hold is then a suspect.
 func (w *Window) load() {
 	v := w.acquire()
 	defer v.Release()

@@ -212,7 +212,7 @@ func runModel(t *testing.T, seed uint64) {
 			}
 		}
 		r.window.RaiseFloor(now - int64(lateWindow))
-		r.window.DropBelow(now - int64(lateWindow+5*time.Second))
+		r.window.Shed(now-int64(lateWindow+5*time.Second), 0, nil)
 		maps.DeleteFunc(m, func(k key, _ reading) bool { return k.time < now-int64(lateWindow+5*time.Second) })
 		r.verify(m, p.selector(now), 1e8<<p.IntN(10))
 		r.maintain()

@@ -15,7 +15,7 @@ import (
 type cursor struct {
 	window *Window
 	sel    point.Selector
-	runs   []*runFile
+	parts  []part
 	cells  []*cellReader
 	heads  []*head // of a range, by their meters; nil until the sources are opened
 	next   int64   // the time from which the meter in hand is yet to be looked up, or sel.To
@@ -30,6 +30,7 @@ type cursor struct {
 type lookUp struct {
 	finder run.Finder
 	found  run.Batch
+	narrow point.Selector
 }
 
 var lookUps = sync.Pool{New: func() any { return new(lookUp) }}
@@ -37,7 +38,7 @@ var lookUps = sync.Pool{New: func() any { return new(lookUp) }}
 // newCursor returns a cursor that the snapshot must outlive.
 func newCursor(s Snapshot, sel point.Selector) *cursor {
 	fields := s.window.cfg.Fields
-	c := &cursor{window: s.window, sel: sel, runs: s.version.runsOf(sel.From, sel.To), next: sel.To, rows: run.NewRows(fields)}
+	c := &cursor{window: s.window, sel: sel, parts: s.version.partsOf(sel.From, sel.To), next: sel.To, rows: run.NewRows(fields)}
 	c.series.Values, c.lookUp = make([][]point.Value, fields), lookUps.Get().(*lookUp)
 	if len(c.found.Values) != fields {
 		c.found.Rows = run.NewRows(fields)
@@ -110,17 +111,17 @@ func (c *cursor) lookUpMore() (err error) {
 	if sel.Newest {
 		c.lookUpInMemory(&sel)
 	}
-	for i := 0; i < len(c.runs) && err == nil; i++ {
-		r := c.runs[i]
+	for i := 0; i < len(c.parts) && err == nil; i++ {
+		p := c.parts[i]
 		if sel.Newest {
-			r = c.runs[len(c.runs)-1-i]
+			p = c.parts[len(c.parts)-1-i]
 			for _, time := range c.found.Times {
 				if time < sel.To {
 					sel.From = max(sel.From, time+1)
 				}
 			}
 		}
-		sel.To, err = c.finder.Collect(&c.found.Rows, r.Run, &sel)
+		err = c.collect(p, &sel)
 	}
 	if err != nil {
 		return err
@@ -134,6 +135,19 @@ func (c *cursor) lookUpMore() (err error) {
 		return stopped(&sel)
 	}
 	return nil
+}
+
+// collect adds a part's rows of the meter in hand to those found. If it leaves some out, it ends the selector before them.
+func (c *cursor) collect(p part, sel *point.Selector) error {
+	c.narrow = p.within(*sel)
+	if c.narrow.From >= c.narrow.To {
+		return nil
+	}
+	until, err := c.finder.Collect(&c.found.Rows, p.Run, &c.narrow)
+	if until < c.narrow.To {
+		sel.To = until
+	}
+	return err
 }
 
 func (c *cursor) lookUpInMemory(sel *point.Selector) {
@@ -202,8 +216,8 @@ func (h *head) advance(sel *point.Selector) (err error) {
 
 func (c *cursor) openSources() error {
 	var sources []source
-	for _, sharing := range byRoster(c.runs) {
-		scan, err := run.NewScan(sharing, c.sel)
+	for _, alike := range groupsOf(c.parts) {
+		scan, err := run.NewScan(alike.runs, alike.within(c.sel))
 		if err != nil {
 			return err
 		}
@@ -222,13 +236,19 @@ func (c *cursor) openSources() error {
 	return c.advance(len(c.heads))
 }
 
-func byRoster(runs []*runFile) (groups [][]*run.Run) {
-	for _, r := range runs {
-		i := slices.IndexFunc(groups, func(group []*run.Run) bool { return group[0].Roster == r.Roster })
+// partGroup is runs that have one roster, and count in the time of one part.
+type partGroup struct {
+	part
+	runs []*run.Run
+}
+
+func groupsOf(parts []part) (groups []partGroup) {
+	for _, p := range parts {
+		i := slices.IndexFunc(groups, func(g partGroup) bool { return g.Roster == p.Roster && g.from == p.from && g.to == p.to })
 		if i < 0 {
-			i, groups = len(groups), append(groups, nil)
+			i, groups = len(groups), append(groups, partGroup{part: p})
 		}
-		groups[i] = append(groups[i], r.Run)
+		groups[i].runs = append(groups[i].runs, p.Run)
 	}
 	return groups
 }

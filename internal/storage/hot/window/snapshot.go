@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
 // Snapshot holds the points that a window had at one moment, whatever is dropped afterwards. Its scans may also show
@@ -28,7 +29,8 @@ func (w *Window) Span(from, to int64) (_ Snapshot, flushed bool) {
 	if slices.ContainsFunc(w.current.memtables, func(m *memtable) bool { return m.overlaps(from, to) }) {
 		return Snapshot{}, false
 	}
-	return Snapshot{w, contents{runs: w.current.runsOf(from, to)}.hold(), w.amendedBelow.Load()}, true
+	blocks := held.Keep(w.current.blocks, func(b *Block) bool { return b.overlaps(from, to) })
+	return Snapshot{w, contents{runs: w.current.runsOf(from, to), early: w.current.early, blocks: blocks}.hold(), w.amendedBelow.Load()}, true
 }
 
 // Release gives up the snapshot. Its cursors stay valid until they are closed.
@@ -41,7 +43,7 @@ func (s Snapshot) Oldest() int64 { return s.version.oldest() }
 func (s Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	sel.From = max(sel.From, s.version.sealed)
 	s.version.Retain()
-	return &heldCursor{newCursor(s, sel), s.version}
+	return &heldCursor{s.withBlocks(newCursor(s, sel), sel), s.version}
 }
 
 // heldCursor holds the version that its cursor reads.

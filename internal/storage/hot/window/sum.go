@@ -11,13 +11,13 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
-// Sum adds one of so many shares of the selected points, which must be of a range of meters. It takes each run and memtable
-// by itself, and reads no id. Only the time in which a point may be in two of them goes through a scan.
+// Sum adds one of so many shares of the selected points, which must be of a range of meters, less those of Blocks. It takes
+// each run and memtable by itself, and reads no id. Only the time in which a point may be in two places goes through a scan.
 //
 // The shares of one sum must use one Snapshot.
 func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) error {
 	sel.From, sel.Newest = max(sel.From, s.version.sealed), false
-	if amended := min(s.amendedBelow, sel.To); sel.From < amended {
+	if amended := min(s.mixedBelow(), sel.To); sel.From < amended {
 		early := sel
 		early.To, sel.From = amended, amended
 		if share == 0 {
@@ -26,16 +26,17 @@ func (s Snapshot) Sum(sel point.Selector, share, shares int, into *block.Sums) e
 			}
 		}
 	}
-	a := &adder{sel: sel, into: into}
-	for _, r := range s.version.runsOf(sel.From, sel.To) {
+	for _, p := range s.version.partsOf(sel.From, sel.To) {
+		a := &adder{sel: p.within(sel), into: into}
 		visit, timed := a.add, true
-		if step := a.stepOfAll(r.First, r.Last); step != nil {
+		if step := a.stepOfAll(p.First, p.Last); step != nil {
 			visit, timed = func(rows *run.Rows) error { return a.addTo(step, rows) }, false
 		}
-		if err := r.Rows(&sel, share, shares, timed, visit); err != nil {
+		if err := p.Rows(&a.sel, share, shares, timed, visit); err != nil {
 			return err
 		}
 	}
+	a := &adder{sel: sel, into: into}
 	for _, m := range s.version.memtables {
 		if m.overlaps(sel.From, sel.To) {
 			if err := s.sumMemtable(a, m, share, shares); err != nil {
@@ -121,13 +122,15 @@ func (s Snapshot) sumCells(a *adder, cells *cellReader, view *meters.View, numbe
 const leftOut = math.MinInt64
 
 // leaveOutIfOlder leaves out a memtable's row if it has been written again since the snapshot was taken, for a point that a
-// run or the frozen memtable has.
+// file or the frozen memtable has.
 func (s Snapshot) leaveOutIfOlder(m *memtable, id []byte, time *int64) error {
 	if m != s.version.live() || *time >= s.window.amendedBelow.Load() {
 		return nil
 	}
-	older := version{contents: contents{runs: s.version.runs, memtables: s.version.memtables[:len(s.version.memtables)-1]}}
-	c := newCursor(Snapshot{window: s.window, version: &older}, point.Selector{Meters: []string{string(id)}, From: *time, To: *time + 1})
+	older := Snapshot{window: s.window, version: &version{contents: s.version.contents}}
+	older.version.memtables = s.version.memtables[:len(s.version.memtables)-1]
+	sel := point.Selector{Meters: []string{string(id)}, From: *time, To: *time + 1}
+	c := older.withBlocks(newCursor(older, sel), sel)
 	defer c.Close()
 	found, err := c.Next()
 	if found != nil {

@@ -32,20 +32,27 @@ func (t *table) count(shared *Shared, bytes int64) {
 type contents struct {
 	runs      []*runFile  // by age
 	memtables []*memtable // by age; the last is live
-	saved     savedTable  // knows the times in the runs
+	saved     savedTable  // knows the times in the files
 	sealed    int64       // points below this no longer count
+	// The on-time points from sealed up to early count in blocks, and not in the runs.
+	early      int64
+	blocks     []*Block // by time
+	flushedCut int64    // no memtable has an on-time point below this
 }
 
 // version keeps some contents readable for as long as it is held.
 type version struct {
 	held.Count
 	contents
-	runsBelow int64 // every point in a run is stamped below this
+	runsBelow int64 // every point in a run or a block is stamped below this
 }
 
 // hold returns a version of c with one holder.
 func (c contents) hold() *version {
 	v := &version{contents: c, runsBelow: below(c.runs)}
+	if c.early > c.sealed {
+		v.runsBelow = max(v.runsBelow, c.early)
+	}
 	v.Free = func() { c.each((*held.Count).Release) }
 	c.each((*held.Count).Retain)
 	v.Retain()
@@ -63,6 +70,9 @@ func (c contents) each(visit func(*held.Count)) {
 	for _, r := range c.runs {
 		visit(&r.Count)
 		visit(&r.roster.Count)
+	}
+	for _, b := range c.blocks {
+		visit(&b.Count)
 	}
 	for _, f := range c.saved.files {
 		visit(&f.Count)
@@ -94,8 +104,11 @@ func (c contents) runsOf(from, to int64) []*runFile {
 // oldest returns a lower bound of the times from sealed on, or math.MaxInt64 if there are none.
 func (c contents) oldest() int64 {
 	oldest := int64(math.MaxInt64)
-	for _, r := range c.runs {
-		oldest = min(oldest, r.First)
+	for _, p := range c.partsOf(c.sealed, math.MaxInt64) {
+		oldest = min(oldest, max(p.First, p.from))
+	}
+	for _, b := range c.blocks {
+		oldest = min(oldest, b.Info().From)
 	}
 	for _, m := range c.memtables {
 		if m.last.Load() >= c.sealed {
@@ -107,8 +120,8 @@ func (c contents) oldest() int64 {
 
 // pruned returns c without the files that hold nothing that counts.
 func (c contents) pruned() contents {
-	c.runs = held.Keep(c.runs, func(r *runFile) bool { return r.Last >= c.sealed })
-	if len(c.runs) == 0 {
+	c.runs = held.Keep(c.runs, c.counts)
+	if len(c.runs) == 0 && len(c.blocks) == 0 {
 		c.saved = savedTable{}
 	}
 	return c

@@ -3,7 +3,7 @@
 // A table numbers the meters, and tells that nearly every new point is new. Points go into a memtable, by number. A flush
 // writes it to disk as runs, in order of id, and saves the table beside them.
 //
-// Apply, RaiseFloor and Freeze follow the group's log, and must be called from one task. The other methods may be called
+// Apply, RaiseFloor, Cut and Freeze follow the group's log, and must be called from one task. The other methods may be called
 // from any, but none during or after Close.
 package window
 
@@ -85,12 +85,15 @@ type Window struct {
 	floor        atomic.Int64
 	written      atomic.Int64
 	amendedBelow atomic.Int64 // see State; changed only under lock
+	overlapBelow atomic.Int64 // likewise
+	cut          atomic.Int64 // the highest so far; changed only under mu
 	loaded       atomic.Bool  // the table knows the meters of the runs
 	owned        held.Names
 
 	// These belong to the task that follows the log.
 	applier    applier
 	blindBelow int64 // see Meters
+	lateBelow  int64 // the cut at the last Apply
 
 	// lock guards the live memtable and its table. It is taken before mu.
 	lock   sync.RWMutex
@@ -106,10 +109,11 @@ type Window struct {
 }
 
 // Open returns the window that a State describes, less the points below sealed. It reads only the indexes of the files.
+// If the window had early blocks, Shed must give it them before any other call.
 func Open(cfg Config, state State, sealed int64) (*Window, error) {
 	files := newOpener(&cfg, contents{})
 	defer files.Release()
-	runs, err := files.runs(state.Runs)
+	runs, err := files.runs(state.Runs, state.LateBelow)
 	if err != nil {
 		return nil, err
 	}
@@ -118,11 +122,14 @@ func Open(cfg Config, state State, sealed int64) (*Window, error) {
 		return nil, err
 	}
 	w := &Window{cfg: cfg, flushes: state.Flushes}
-	w.current = contents{runs, []*memtable{newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))}, saved, sealed}.hold()
+	live := newMemtable(&cfg, newTable(meters.New(cfg.LateWindow)))
+	w.current = contents{runs: runs, memtables: []*memtable{live}, saved: saved, sealed: sealed, flushedCut: state.Cut}.hold()
 	w.floor.Store(state.Floor)
+	w.cut.Store(state.Cut)
+	w.overlapBelow.Store(state.OverlapBelow)
 	w.amendedBelow.Store(state.AmendedBelow)
 	if state.History == "" {
-		w.amendedBelow.Store(below(runs)) // such a state does not say
+		w.amendedBelow.Store(max(state.AmendedBelow, below(runs))) // such a state does not say
 	}
 	w.owned.Add(state.Files()...)
 	w.applier.Window, w.applier.searcher.rows, w.applier.sample.Rows = w, run.NewRows(cfg.Fields), run.NewRows(cfg.Fields)
@@ -161,11 +168,6 @@ func (w *Window) Floor() int64 { return w.floor.Load() }
 
 // RaiseFloor closes the time below t, unless it is closed already.
 func (w *Window) RaiseFloor(t int64) { w.floor.Store(max(t, w.Floor())) }
-
-// DropBelow gives up the points below t, which are sealed or cold. Later snapshots never show them.
-func (w *Window) DropBelow(t int64) {
-	w.update(func(next *contents) { next.sealed = max(next.sealed, t) })
-}
 
 // Stats describes a Window.
 type Stats struct {

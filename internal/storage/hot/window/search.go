@@ -1,0 +1,108 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
+)
+
+// searcher finds single points in runs and early blocks. It keeps a page of each run for as long as the runs stay the same.
+type searcher struct {
+	runs   []*runFile
+	early  int64
+	finder run.Finder
+	rows   run.Rows
+	blocks []blockSearch
+}
+
+// blockSearch is one pass over the meters that are wanted of an early block.
+type blockSearch struct {
+	*Block
+	side
+	err error
+}
+
+// begin prepares to find some points, which are in order of meter and time. End must follow.
+func (s *searcher) begin(c *contents, pts *batch.Points, wanted []suspect) {
+	if !slices.Equal(s.runs, c.runs) {
+		s.runs = c.runs
+		s.finder.Reset(true)
+	}
+	s.early = c.early
+	for _, b := range c.blocks {
+		sel := point.Selector{From: b.Info().From, To: b.Info().To}
+		for _, w := range wanted {
+			id, time, n := pts.Meter(w.at), pts.Times[w.at], len(sel.Meters)
+			if b.overlaps(time, time+1) && (n == 0 || sel.Meters[n-1] != string(id)) {
+				sel.Meters = append(sel.Meters, string(id))
+			}
+		}
+		if len(sel.Meters) > 0 {
+			s.blocks = append(s.blocks, blockSearch{Block: b, side: side{cursor: b.Scan(sel)}})
+		}
+	}
+}
+
+func (s *searcher) end() {
+	for _, b := range s.blocks {
+		b.cursor.Close()
+	}
+	clear(s.blocks)
+	s.blocks = s.blocks[:0]
+}
+
+// find sets stored, which must be empty, to what the files have of a point. A run can have a later row than a block only
+// below overlapBelow.
+func (s *searcher) find(stored *row, id []byte, time, overlapBelow int64) error {
+	for i := range s.blocks {
+		if err := s.blocks[i].find(stored, id, time); err != nil {
+			return err
+		}
+	}
+	if stored.found && time >= overlapBelow {
+		return nil
+	}
+	s.finder.Choose(id)
+	sel := point.Selector{From: time, To: time + 1}
+	for _, r := range slices.Backward(s.runs) {
+		if !r.Overlaps(sel.From, sel.To) || r.lateBelow <= time && time < s.early {
+			continue
+		}
+		s.rows.Resize(0)
+		if _, err := s.finder.Collect(&s.rows, r.Run, &sel); err != nil {
+			return err
+		}
+		if s.rows.Len() > 0 {
+			stored.join(&s.rows, 0)
+			return nil
+		}
+	}
+	return nil
+}
+
+func (b *blockSearch) find(stored *row, id []byte, time int64) error {
+	if !b.overlaps(time, time+1) {
+		return nil
+	}
+	for b.err == nil {
+		b.err = b.fill()
+		if b.piece == nil || string(b.piece.Meter) > string(id) {
+			break
+		}
+		at, found := slices.BinarySearch(b.piece.Times, time)
+		if string(b.piece.Meter) < string(id) || at == len(b.piece.Times) {
+			b.taken = len(b.piece.Times)
+			continue
+		}
+		if found {
+			stored.found, stored.partition = true, b.piece.Partition
+			for field, values := range b.piece.Values {
+				stored.fill(field, values[at])
+			}
+		}
+		break
+	}
+	return b.err
+}
