@@ -23,6 +23,7 @@ mapfile -t hosts <"$2"
 controls=0 # hosts for control alone; with none, the first three stores are its members
 stores=3 routers=1 generators=1
 cold_stores=0 # or 1
+latecomers=0  # so many of the stores start only when they are revived
 port=7000     # line n of HOSTS uses this plus 2n, and the next
 settings=()   # flags of `wattshed init`
 fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
@@ -69,6 +70,13 @@ fault_pause() { signal STOP; }
 fault_resume() { signal CONT; }
 fault_kill() { signal KILL && rm "$dir/$name.pid"; }
 fault_revive() { [ -e "$dir/$name.pid" ] || launch; }
+fault_wipe() { fault_kill && rm -rf "${dir:?}/$name"; }
+# fault_hog takes half of a one-core host, until fault_unhog.
+fault_hog() {
+  while :; do :; done &
+  echo $! >"$dir/$name.hog.pid"
+}
+fault_unhog() { name=$name.hog fault_kill; }
 # fault_restart does what deploy/rolling-restart.sh does to one node.
 fault_restart() {
   local pid
@@ -92,7 +100,7 @@ inflict() {
   for fault in "${faults[@]}"; do
     read -r at action pattern <<<"$fault"
     [[ $name =~ ^($pattern)$ || $pattern == "zone-$zone" ]] || continue
-    start=${start:-$(load_start "$line")}
+    start=${start:-$(load_start $((first_router + line % routers)))}
     sleep $((start + at > EPOCHSECONDS ? start + at - EPOCHSECONDS : 0))
     echo "$(date -u +%FT%T.%3NZ) $action $name"
     "fault_$action"
@@ -102,7 +110,7 @@ inflict() {
 start_node() {
   local line=$1 name=$2 roles=$3 zones=(a b c)
   local zone=${zones[line % 3]}
-  launch
+  ((line < first_router - latecomers || line >= first_router)) && launch
   inflict >>"$logs/$name.faults" 2>&1 &
 }
 
@@ -114,7 +122,7 @@ start_cold_store() {
 form() {
   wattshed bench ids "${fleet[@]}" >"$dir/sample.txt"
   ((cold_stores == 0)) || settings+=(--cold-url "$(http_url $cold_line)/wattshed")
-  wattshed init --url "$(http_url 0)" --stores $stores --sample-meters "$dir/sample.txt" "${settings[@]}"
+  wattshed init --url "$(http_url 0)" --stores $((stores - latecomers)) --sample-meters "$dir/sample.txt" "${settings[@]}"
   echo "The cluster formed $SECONDS s after this host began."
   wattshed move 1 --url "$(http_url 0)"
 }
