@@ -242,7 +242,6 @@ func (r *run) drive(ctx context.Context, report *Report) {
 }
 
 func (r *run) audit(ctx context.Context, report *Report) {
-	r.say("Auditing %d meters.", r.roster.Len())
 	// All the shards together ask no more often than one would. The status of a large cluster is dear to control.
 	pause := pollEvery * time.Duration(r.Shard.Count)
 	Sleep(ctx, pollEvery*time.Duration(r.Shard.Index))
@@ -261,9 +260,14 @@ func (r *run) audit(ctx context.Context, report *Report) {
 // readBack audits the points. Its error joins an earlier one, which may be nil, in the report.
 func (r *run) readBack(ctx context.Context, report *Report, earlier error) {
 	began := time.Now()
+	meters := r.roster
+	if r.AuditShare < 1 {
+		meters = r.fleet.Neighbours(r.Shard, r.AuditShare)
+	}
+	r.say("Auditing %d meters.", meters.Len())
 	var err error
 	report.Audit, err = audit.Final{
-		Client: r.client, Ledger: r.ledger, Meters: r.roster, Shard: r.Shard, Share: r.AuditShare,
+		Client: r.client, Ledger: r.ledger, Meters: meters, Shard: r.Shard, Share: r.AuditShare,
 		HotRetention: r.settings.HotRetention, ColdRetention: r.settings.ColdRetention,
 	}.Run(ctx)
 	r.say("The audit took %.1f s.", time.Since(began).Seconds())

@@ -164,3 +164,20 @@ func BenchmarkLine(b *testing.B) {
 		body = f.AppendLines(body[:0], schedule[i%len(schedule)].ID)
 	}
 }
+
+func TestShardsDivideASampleOfNeighbours(t *testing.T) {
+	f := build(t, func(c *Config) { c.Meters = 2_000_000 })
+	const share, shards = 0.05, 3
+	whole, inShards, runs := f.Neighbours(Whole, share), 0, 1
+	for i := range shards {
+		inShards += f.Neighbours(Shard{Index: i, Count: shards}, share).Len()
+	}
+	for i := 1; i < whole.Len(); i++ {
+		if whole.Meter(i).number != whole.Meter(i-1).number+1 {
+			runs++
+		}
+	}
+	if n := whole.Len(); n != inShards || n < 90_000 || n > 110_000 || runs < 3000 || runs > 6000 {
+		t.Errorf("%d meters in %d runs, and %d in the shards", n, runs, inShards)
+	}
+}

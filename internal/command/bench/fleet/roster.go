@@ -12,12 +12,21 @@ type Roster struct {
 }
 
 // Roster lists a random share of a shard's meters.
-func (f *Fleet) Roster(shard Shard, share float64) Roster {
+func (f *Fleet) Roster(shard Shard, share float64) Roster { return f.sample(shard, share, 1) }
+
+// Neighbours lists a random share of a shard's meters, in some thousands of runs of neighbours. A cold page holds thousands of
+// meters, so a large sample of single ones would read the whole cold tier several times over.
+func (f *Fleet) Neighbours(shard Shard, share float64) Roster {
+	const leastRuns, longestRun = 4096, 128
+	return f.sample(shard, share, min(1+int(share*float64(f.config.Meters))/leastRuns, longestRun))
+}
+
+func (f *Fleet) sample(shard Shard, share float64, run int) Roster {
 	entries := make([]uint64, 0, int(share*float64(f.config.Meters))/shard.Count)
 	for i := shard.Index; i < len(f.squads); i += shard.Count {
 		s := &f.squads[i]
 		for number := s.first; number < s.first+s.count; number++ {
-			if fraction(draw(f.config.Seed, saltSample, int64(number))) < share {
+			if fraction(draw(f.config.Seed, saltSample, int64(number/run))) < share {
 				m := f.meter(s, number)
 				entries = append(entries, m.key()<<meterBits|uint64(number))
 			}
