@@ -168,12 +168,16 @@ func BenchmarkLine(b *testing.B) {
 func TestShardsDivideASampleOfNeighbours(t *testing.T) {
 	f := build(t, func(c *Config) { c.Meters = 2_000_000 })
 	const share, shards = 0.05, 3
-	whole, inShards, runs := f.Neighbours(Whole, share), 0, 1
+	whole, inShards, runs := f.Neighbours(Whole, share), 0, 0
 	for i := range shards {
 		inShards += f.Neighbours(Shard{Index: i, Count: shards}, share).Len()
 	}
-	for i := 1; i < whole.Len(); i++ {
-		if whole.Meter(i).number != whole.Meter(i-1).number+1 {
+	chosen := map[int]bool{}
+	for i := range whole.Len() {
+		chosen[whole.Meter(i).number] = true
+	}
+	for number := range chosen {
+		if !chosen[number-1] {
 			runs++
 		}
 	}
