@@ -2,11 +2,13 @@ package main
 
 import (
 	"cmp"
+	"math"
 	"net"
 	"os"
 	"regexp"
 	"slices"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -39,15 +41,17 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.HTTP, "http", "", "`HOST:PORT` for clients, health checks and metrics (required)")
 	flags.StringSliceVar(&config.Control, "control", nil, "node-to-node addresses of the control members (required)")
 	flags.DurationVar(&config.ClockOffset, "clock-offset", 0, "shift this process's wall clock, for fault tests")
+	reserve := flags.String("reserve-memory", "0", "a store takes this `size` of memory at its start, such as 2GiB, for meters that are yet to come")
 	for _, name := range []string{"name", "roles", "listen", "http", "control"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		var rolesErr error
+		var rolesErr, reserveErr error
 		config.Options, err = options()
 		config.Roles, rolesErr = parseRoles(*roles)
+		config.ReserveBytes, reserveErr = parseReserve(*reserve)
 		config.Advertise = cmp.Or(config.Advertise, reachable(config.Listen))
-		if err = cmp.Or(err, rolesErr, checkNode(&config)); err != nil {
+		if err = cmp.Or(err, rolesErr, reserveErr, checkNode(&config)); err != nil {
 			return err
 		}
 		return daemon.RunNode(cmd.Context(), config)
@@ -76,6 +80,14 @@ func parseRoles(names []string) ([]cluster.Role, error) {
 		return nil, usagef("--roles is empty")
 	}
 	return slices.DeleteFunc(slices.Clone(allRoles), func(role cluster.Role) bool { return !slices.Contains(names, string(role)) }), nil
+}
+
+func parseReserve(size string) (int64, error) {
+	bytes, err := humanize.ParseBytes(size)
+	if err != nil || bytes > math.MaxInt64 {
+		return 0, usagef("--reserve-memory takes a size such as 2GiB, not %q", size)
+	}
+	return int64(bytes), nil
 }
 
 func checkNode(config *daemon.NodeConfig) error {

@@ -41,6 +41,8 @@ type NodeConfig struct {
 	Listen, Advertise, HTTP string
 	Control                 []string
 	ClockOffset             time.Duration
+	// ReserveBytes is how much memory a store touches ahead of its use.
+	ReserveBytes int64
 }
 
 // IsWildcard reports whether a host to listen on stands for every address of the machine.
@@ -63,6 +65,9 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	if cores == 1 || slices.Contains(config.Roles, cluster.Store) {
 		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), cores+1))
 	}
+	if err := takeReserve(&config); err != nil {
+		return err
+	}
 	p, err := openProcess(config.Options, config.Listen, config.HTTP)
 	if err != nil {
 		return err
@@ -70,6 +75,9 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	n, err := p.startNode(config)
 	if err != nil {
 		return err
+	}
+	if n.Store != nil {
+		go keepReserve(config.ReserveBytes, n.Host.Scheduler)
 	}
 	p.guard.Tokens = tokensOf(n.Agent)
 	// HTTP opens only now, so that clients go to another router while this one reads its disk.

@@ -30,6 +30,16 @@ var containerMemory = sync.OnceValue(func() int64 {
 	return int64(min(limit, math.MaxInt64))
 })
 
+// memoryLimit returns how much memory the process may use, or 0 if the system does not say.
+func memoryLimit() int64 {
+	var machine syscall.Sysinfo_t
+	if syscall.Sysinfo(&machine) != nil {
+		return 0
+	}
+	// A negative limit reads GOMEMLIMIT without changing it.
+	return min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1), containerMemory())
+}
+
 // usageMeter measures how much of its machine the process takes. One task at a time may read it.
 type usageMeter struct {
 	files   disk.FS
@@ -51,11 +61,7 @@ func (m *usageMeter) read() cluster.Usage {
 		m.lastAt, m.lastCPU = now, cpu
 	}
 	usage.CPU = max(usage.CPU, m.machineCPU())
-	var machine syscall.Sysinfo_t
-	if syscall.Sysinfo(&machine) == nil {
-		// A negative limit reads GOMEMLIMIT without changing it.
-		usage.MemoryLimit = min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1), containerMemory())
-	}
+	usage.MemoryLimit = memoryLimit()
 	var mappedPages, residentPages int64
 	statm, _ := os.ReadFile("/proc/self/statm")
 	_, _ = fmt.Sscan(string(statm), &mappedPages, &residentPages)

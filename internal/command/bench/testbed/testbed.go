@@ -2,6 +2,7 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ const (
 	// sampleSize gives each of a few thousand partitions enough ids to cut it evenly.
 	sampleSize = 200_000
 	maxCPU     = 1023
+	// meterBytes is about what a store takes for a meter beside its id, and two stores hold each.
+	meterBytes = 80
 )
 
 // Testbed is a running cluster in a folder of its own.
@@ -31,7 +34,7 @@ type Testbed struct {
 }
 
 // Start makes a new folder under config.Dir, or under the temporary folder if
-// that is empty. Given a fleet, the cluster starts with a sample of its ids.
+// that is empty. Given a fleet, the cluster starts with a sample of its ids, and with memory reserved for it.
 func Start(ctx context.Context, config local.Config, sampled *fleet.Config) (_ *Testbed, err error) {
 	if config.Dir, err = os.MkdirTemp(config.Dir, "wattshed-"); err != nil {
 		return nil, err
@@ -51,6 +54,8 @@ func Start(ctx context.Context, config local.Config, sampled *fleet.Config) (_ *
 			return nil, err
 		}
 		config.Settings = append(slices.Clone(config.Settings), "--sample-meters="+path)
+		reserve := 2 * sampled.Meters * (meterBytes + len(sampled.IDPrefix) + sampled.IDBytes) / max(cmp.Or(config.Stores, 3), 2)
+		config.Environment = append(slices.Clone(config.Environment), fmt.Sprint("WATTSHED_RESERVE_MEMORY=", reserve))
 	}
 	running, err := local.Start(ctx, config)
 	if err != nil {

@@ -5,9 +5,7 @@ package region
 
 import (
 	"errors"
-	"fmt"
 	"math"
-	"syscall"
 	"unsafe"
 )
 
@@ -102,19 +100,4 @@ func (a *Array[T]) Free() {
 	}
 	a.Pool.put(chunks)
 	*a = Array[T]{}
-}
-
-func mapChunk() ([]byte, error) {
-	chunk, err := syscall.Mmap(-1, 0, ChunkBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
-	if err != nil {
-		return nil, fmt.Errorf("taking %d MiB of memory: %w", ChunkBytes>>20, err)
-	}
-	_ = syscall.Madvise(chunk, syscall.MADV_HUGEPAGE) // small pages are slower, but work
-	return chunk, nil
-}
-
-func unmap(chunks [][]byte) {
-	for _, chunk := range chunks {
-		_ = syscall.Munmap(chunk)
-	}
 }

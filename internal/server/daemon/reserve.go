@@ -1,0 +1,59 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/hot/window/region"
+)
+
+const (
+	reserveEvery = time.Second
+	// reserveWithin puts the reserve behind all other upkeep.
+	reserveWithin = 24 * time.Hour
+)
+
+// takeReserve fills a new store's reserve of memory on all cores, before it joins. A store that has data is needed at
+// once, and leaves that to keepReserve.
+func takeReserve(config *NodeConfig) error {
+	if !slices.Contains(config.Roles, cluster.Store) {
+		return nil
+	}
+	if limit := memoryLimit(); config.ReserveBytes > limit/2 {
+		return fmt.Errorf("--reserve-memory may be at most half of the %s that the process has", humanize.IBytes(uint64(limit)))
+	}
+	if files, _ := os.ReadDir(config.Dir); len(files) > 0 {
+		return nil
+	}
+	var touching sync.WaitGroup
+	failures := make([]error, cores)
+	for core := range cores {
+		touching.Go(func() { failures[core] = fillReserve(config.ReserveBytes, nil) })
+	}
+	touching.Wait()
+	return errors.Join(failures...)
+}
+
+// keepReserve refills the reserve in a store's spare time, for as long as the process runs.
+func keepReserve(bytes int64, scheduler *sched.Scheduler) {
+	for range time.Tick(reserveEvery) {
+		job := scheduler.Begin(sched.Upkeep, reserveWithin)
+		_ = fillReserve(bytes, job) // Apply reports a lack of memory, if it comes to that
+		job.End()
+	}
+}
+
+func fillReserve(bytes int64, job *sched.Job) (err error) {
+	for lacked := true; lacked && err == nil; job.Yield() {
+		lacked, err = region.Reserve(bytes)
+	}
+	return err
+}
