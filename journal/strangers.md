@@ -9,6 +9,14 @@ We weighed a check in each handler against one in the frame. There are over thir
 That leaves a node's first view. Asking for a majority of `--control` alone cannot form a cluster, where one member has the view first, nor recover one whose members have lost their disks. So a node also
 believes one member that was given the same `--control`, or that has a record of its name at its address. A new cluster with the very same control addresses *and* names is still taken for the old one on empty disks.
 
+## Copies at new addresses
+
+A drill on snapshots of all disks, with its own `--control`, took production over within 8 s. It dialled the addresses in its saved view, was told that its disks were old, rebuilt control as a newer incarnation, and
+production followed that. Our drills had all run on a network of their own.
+
+A list of addresses that a moved node must not dial leaks: views bring more, and it ends at the next restart. So the receiver decides, by a site that is mixed into the frame's cluster. Each moved node derives the same one from its
+`--control`, so they need not agree first. A node that stayed, or derived one by mistake, takes the site that most of its `--control` name.
+
 ## Control on old disks
 
 Control's members witness each other's disks, so they cannot tell when all were put back. They then issued a second timeline.

@@ -56,6 +56,7 @@ type Agent struct {
 
 	pulling  atomic.Bool
 	offers   offers
+	sites    sites
 	deputies deputies
 	leaders  leaders
 	hearsay  hearsay
@@ -81,8 +82,10 @@ func Start(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a.transferTurn = sched.NewSemaphore(cfg.Runtime, 1)
+	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
+	rpc.HandleJSON(cfg.Endpoint, rpc.KindSite, a.serveSite)
 	cfg.Endpoint.HandleBlocking(rpc.KindTimeline, a.servePage)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindPledges, a.hearsay.serveShare)
@@ -161,6 +164,9 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 			return err
 		}
 	}
+	if view.Cluster == "" && d.Cluster != "" && d.Site != a.site() {
+		a.enterSite(d.Site)
+	}
 	err = a.receive(addr, d, timeout)
 	a.stopIfOutcast(err)
 	return err
@@ -176,7 +182,7 @@ func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
 		return v.Revision > req.Have.Revision || v.Revision == req.Have.Revision && v.Clock.Horizon > req.Horizon
 	})
 	d := Deliver(view, req.Have)
-	d.Expected = req.Have.Cluster == "" && a.expects(view, from, req.From)
+	d.Expected, d.Site = req.Have.Cluster == "" && a.expects(view, from, req.From), a.site()
 	return d, nil
 }
 
@@ -211,6 +217,9 @@ func (a *Agent) followLoop() {
 			spared = addr
 			turn++
 		}
+		if rpc.FromStranger(err) && slices.Contains(a.Control, addr) {
+			a.askSite(addr)
+		}
 		if errors.Is(err, cluster.ErrForked) {
 			_, _ = a.Fresh(freshTimeout) // only control's leader can say whose history counts
 		}
@@ -227,12 +236,16 @@ func (a *Agent) followLoop() {
 
 // controlAddrs returns the addresses of the control members, both given and learned.
 func (a *Agent) controlAddrs(view *cluster.View) []string {
-	addrs := slices.Clone(a.Control)
+	addrs := slices.Concat(a.Control, controlAddrsOf(view))
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
+}
+
+func controlAddrsOf(view *cluster.View) (addrs []string) {
 	if len(view.Groups) > 0 {
 		for _, m := range view.Groups[cluster.ControlGroup].Members {
 			addrs = append(addrs, view.Node(m.Node).Addr)
 		}
 	}
-	slices.Sort(addrs)
-	return slices.Compact(addrs)
+	return addrs
 }

@@ -80,13 +80,6 @@ func (a *Agent) checkOffer(addr, id string) error {
 	return nil
 }
 
-// join ties the node's endpoint to the view's cluster.
-func (a *Agent) join(view *cluster.View) {
-	if view.Cluster != "" {
-		a.Endpoint.Join(xxhash.Sum64String(view.Cluster) | 1)
-	}
-}
-
 // stopIfOutcast ends the node if err shows that it cannot serve its cluster: the program is too old, or control
 // has gone on without a part of the history that the node holds.
 func (a *Agent) stopIfOutcast(err error) {

@@ -28,7 +28,8 @@ type Delivery struct {
 	// Paged means that the update lacks its Schemes, and its Past if the receiver needs one.
 	Paged bool `json:",omitempty"`
 	// Expected tells a node with no cluster that it is meant for this one.
-	Expected bool `json:",omitempty"`
+	Expected bool   `json:",omitempty"`
+	Site     uint64 `json:",omitempty"` // the sender's
 	// Present is set by control when it confirms the view.
 	Present int64 `json:",omitempty"`
 }

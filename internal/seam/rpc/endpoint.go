@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,13 +56,18 @@ func (e *Endpoint) refusal(header Header) error {
 	switch own := e.cluster.Load(); {
 	case !header.Sender.Has(rules[header.Kind].callers):
 		return Errorf(Denied, "the roles in the certificate of %s do not allow this request", header.Sender.Host)
-	case own == 0 || header.Cluster == own || header.Cluster == 0 && header.Kind.openToNewcomers():
+	case own == 0 || header.Cluster == own || header.Kind == KindSite || header.Cluster == 0 && header.Kind.openToNewcomers():
 		return nil
 	case header.Cluster == 0:
 		return Errorf(Unavailable, "this node has not joined the cluster of %s", e.Addr())
 	}
-	return Errorf(Unavailable, "%s belongs to another cluster", e.Addr())
+	return Errorf(Unavailable, "%s%s", e.Addr(), strangerText)
 }
+
+const strangerText = " belongs to another cluster, or to another copy of this one"
+
+// FromStranger reports whether a call was refused because the two nodes have joined different clusters.
+func FromStranger(err error) bool { return err != nil && strings.HasSuffix(err.Error(), strangerText) }
 
 func (k Kind) openToNewcomers() bool {
 	return k == KindView || k == KindTimeline || k == KindMark || k == KindFound || k == KindBegin || k == KindInit || k == KindBucket || k == KindRecover

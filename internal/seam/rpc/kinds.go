@@ -53,6 +53,7 @@ const (
 	KindBucket      // make this bucket ready for the cluster
 	KindRevoke      // shut out these hosts and tokens
 	KindQueries     // what queries do you run? Stop this one
+	KindSite        // which copy of which cluster are you part of?
 	kindsEnd
 )
 
