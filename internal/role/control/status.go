@@ -93,7 +93,7 @@ func replicaOf(report *cluster.Report, m cluster.Member) cluster.ReplicaReport {
 
 func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {
 	switch {
-	case n.Retiring && holding:
+	case n.Retiring && (holding || report != nil && len(report.Replicas)+len(report.Aside) > 0): // a copy that is set aside may be the last
 		return cluster.Retiring
 	case n.Retiring:
 		return cluster.Retired

@@ -18,6 +18,8 @@ const (
 	scrubPoints = 20 << 20
 	// readBackCacheBytes holds one path through the index.
 	readBackCacheBytes = 1 << 20
+	// Damaged segments are read again after recheckPause, or after recheckRest times as long as that took.
+	recheckPause, recheckRest = 20 * time.Second, 10
 )
 
 // readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
@@ -139,7 +141,8 @@ func (k *Keeper) recheck() (_ bool, err error) {
 				err = errors.Join(err, outcome, k.noteHealth(s, outcome))
 			}
 		}
-		k.recheckDue = k.tier.rt.Elapsed() + k.ages.sweep
+		end := k.tier.rt.Elapsed()
+		k.recheckDue = end + min(k.ages.sweep, max(recheckPause, recheckRest*(end-now)))
 	}
 	return false, err
 }
