@@ -62,6 +62,7 @@ func relay(front net.Conn, router *local.Process) bool {
 }
 
 func TestCollectorsBehindABalancerLoseNoRequestAndReturnToARestartedRouter(t *testing.T) {
+	t.Parallel()
 	c := localtest.Start(t, local.Config{Stores: 1, Routers: 2})
 	routers, api := c.WithRole(cluster.Router), localtest.Client(t, c)
 	url := balance(t, routers)

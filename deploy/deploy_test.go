@@ -125,6 +125,7 @@ func writeOnce(routers []string, body string) (err error) {
 }
 
 func TestARollingRestartRefusesNothing(t *testing.T) {
+	t.Parallel()
 	need(t, "curl")
 	sample := filepath.Join(t.TempDir(), "meters")
 	must(t, os.WriteFile(sample, []byte("0\n1\n2\n3\n4\n5\n"), 0o600))

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // sizes lists the configurations in which each model must hold. Its weakened variants run in the first.
@@ -27,13 +29,16 @@ var (
 )
 
 func TestModels(t *testing.T) {
-	if _, err := exec.LookPath("spin"); err != nil || testing.Short() {
-		t.Skip("needs spin and a C compiler, and about a minute")
+	if _, err := exec.LookPath("spin"); err != nil {
+		t.Skip("needs spin and a C compiler")
 	}
 	for file, configurations := range sizes {
 		for _, size := range configurations {
 			t.Run(strings.TrimSpace(file+" holds "+size), func(t *testing.T) {
-				report := verify(t, file, "-O2", strings.Fields(size))
+				if size != "" {
+					breadth.FullOnly(t, "it has millions of states")
+				}
+				report := verify(t, file, breadth.Of("-O0", "-O2"), strings.Fields(size))
 				if !strings.Contains(report, "errors: 0") || strings.Contains(report, "too small") || strings.Contains(report, "not completed") {
 					t.Fatal(report)
 				}
@@ -42,6 +47,7 @@ func TestModels(t *testing.T) {
 		}
 		for _, name := range variants(t, file) {
 			t.Run(file+" fails with "+name, func(t *testing.T) {
+				breadth.FullOnly(t, "each variant is compiled by itself")
 				report := verify(t, file, "-O1", append(strings.Fields(configurations[0]), "-DWEAK="+name))
 				if !strings.Contains(report, "assertion violated") || strings.Contains(report, "invalid array index") {
 					t.Fatal(report)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"maps"
-	"path"
 	"slices"
 	"time"
 
@@ -87,10 +86,10 @@ func (c *dirChange) persist() {
 }
 
 // walk visits a tree, parents first and in the order of names.
-func (n *inode) walk(name string, visit func(name string, n *inode)) {
-	visit(name, n)
+func (n *inode) walk(visit func(*inode)) {
+	visit(n)
 	for _, child := range slices.Sorted(maps.Keys(n.children)) {
-		n.children[child].walk(path.Join(name, child), visit)
+		n.children[child].walk(visit)
 	}
 }
 
@@ -103,7 +102,7 @@ func (d *Disk) losePower() {
 		}
 	}
 	d.unsynced = nil
-	d.root.walk("", func(_ string, n *inode) {
+	d.root.walk(func(n *inode) {
 		n.children = maps.Clone(n.durable)
 		d.tear(n, survival)
 	})
@@ -137,12 +136,18 @@ func (d *Disk) Stall(length time.Duration) {
 // Files returns the size of each file by its path.
 func (d *Disk) Files() map[string]int {
 	sizes := map[string]int{}
-	d.root.walk("", func(name string, n *inode) {
-		if n.children == nil {
-			sizes[name] = len(n.data)
-		}
-	})
+	d.root.addSizes("", sizes)
 	return sizes
+}
+
+func (n *inode) addSizes(prefix string, sizes map[string]int) {
+	for name, child := range n.children {
+		if child.children == nil {
+			sizes[prefix+name] = len(child.data)
+		} else {
+			child.addSizes(prefix+name+"/", sizes)
+		}
+	}
 }
 
 // room returns how many bytes the files may grow by.

@@ -64,9 +64,6 @@ func newFleet(meters int, duration time.Duration) fleet.Config {
 
 // start forms a cluster. With one partition it gets no sample of the fleet's ids.
 func start(t testing.TB, stores, partitions int, config fleet.Config, settings ...string) *trial {
-	if testing.Short() {
-		t.Skip("takes minutes")
-	}
 	sampled := &config
 	if partitions == 1 {
 		sampled = nil

@@ -29,12 +29,12 @@ func TestRangesSelectorsAndPrecision(t *testing.T) {
 	n.readAll("prefix=a").is(200, `{"rows":[{"load":0},{"load":1},{"load":2}]}`)
 	n.readAll("prefix=z").is(200, `{"rows":[],"complete":true}`)
 
-	form := fmt.Sprintf("precision=ns&from=%d&to=%d&meter=b", t0, t0+1)
+	form := fmt.Appendf(nil, "precision=ns&from=%d&to=%d&meter=b", t0, t0+1)
 	for i := range 50_000 {
-		form += fmt.Sprint("&meter=absent", i)
+		form = fmt.Append(form, "&meter=absent", i)
 	}
 	for _, path := range []string{"/v1/readings", "/v1/aggregate"} {
-		n.send(http.MethodPost, path, form, "Content-Type", "application/x-www-form-urlencoded").is(200, `{"rows":["*"],"complete":true}`)
+		n.send(http.MethodPost, path, string(form), "Content-Type", "application/x-www-form-urlencoded").is(200, `{"rows":["*"],"complete":true}`)
 	}
 	for _, wrong := range []string{"precision=s&from=1&to=2", "meter=a&from=noon&to=night", "meter=a&precision=s&from=2&to=1", "meter=a&precision=days&from=1&to=2"} {
 		n.get("/v1/readings?%s", wrong).is(400, errorShape)

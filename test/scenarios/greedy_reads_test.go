@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 var greed = flag.Int("greed", 1, "multiplies the clients and the points of the greedy reads")
@@ -110,6 +111,7 @@ func stallForms(t *testing.T, router, form string, meanwhile func(*testing.T)) {
 }
 
 func TestGreedyReadsEndNoProcessAndSpareOtherReaders(t *testing.T) {
+	breadth.FullOnly(t, "it fills two cores for a minute")
 	c := localtest.Start(t, local.Config{})
 	killAbove(t, c, readersMemory)
 	api, router, now := localtest.Client(t, c), c.RouterURLs()[0], time.Now()

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // writersMemory is what each process is told that it has, and may hold, at a -greed of 1.
@@ -28,6 +29,7 @@ func startCapped(t *testing.T, settings ...string) (*local.Cluster, *client.Clie
 }
 
 func TestInventedIdsEndNoStoreAndCostKnownMetersNothing(t *testing.T) {
+	breadth.FullOnly(t, "it fills two cores for a minute")
 	const batch = 20_000
 	c, api := startCapped(t)
 	// flood sends new ids around a line of one known meter, which must be stored.

@@ -9,9 +9,11 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func TestOldSchemesLeaveMemoryButNotTheRecord(t *testing.T) {
+	breadth.FullOnly(t, "it makes 1,300 schemes")
 	const moves = 1300 // two folds' worth beyond those that are kept
 	r := start(t, local.Config{Stores: 4, Controls: 3}, "--lead=500ms", "--late-window=5s", "--hot-retention=5s", "--cold-url=")
 	for id := range client.PartitionID(moves) {

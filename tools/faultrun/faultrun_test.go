@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/test/breadth"
 	"github.com/veltra-grid/wattshed/tools/faultrun/check"
 	"github.com/veltra-grid/wattshed/tools/faultrun/faults"
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
@@ -30,7 +31,8 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 			t.Errorf("the run had no %s", evidence)
 		}
 	}
-	for _, plant := range plants {
+	for some := range slices.Chunk(plants, breadth.Of(8, 1)) {
+		plant := some[0]
 		t.Run(plant.name, func(t *testing.T) {
 			t.Parallel()
 			r, err := record.Open(file)
@@ -43,6 +45,7 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 }
 
 func TestEveryPromiseHoldsWhileReplicasRest(t *testing.T) {
+	breadth.FullOnly(t, "it is a second fault run of a minute")
 	o := parse([]string{"-for", "45s", "-longest", "2s", "-feeders", "3", "-stores", "3", "-controls", "1", "-routers", "1", "-restful", "-only", "resting"})
 	o.Cluster.Binary, o.Cluster.Dir, o.Log = localtest.Binary(t), t.TempDir(), t.Output()
 	r, err := faults.Run(t.Context(), o.Config)

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // counter counts its entries. Each takes a millisecond or more, so that a long replay takes time.
@@ -146,7 +147,7 @@ func TestTheSpareAppliesNothingYetHoldsEverything(t *testing.T) {
 }
 
 func TestALostLeaderCostsNoReplayAndRousesNoSpare(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range breadth.Of[uint64](2, 8) {
 		runTrio(t, seed, func(g *trio) {
 			g.write(55 * time.Second) // 5.5 s of replay for the spare
 			g.processes[0].Kill()
@@ -179,7 +180,7 @@ func TestASpareHoldsTheLeadersNewFilesWhileAMemberIsDead(t *testing.T) {
 }
 
 func TestADrainingLeaderHandsOverToTheMemberThatApplies(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range breadth.Of[uint64](1, 4) {
 		runTrio(t, seed, func(g *trio) {
 			g.write(55 * time.Second)
 			g.processes[0].Go(func() { g.hosts[0].Drain(5 * time.Second) })
@@ -273,7 +274,7 @@ func TestASpareWhoseCopiesNeverEndStaysAwakeEverLonger(t *testing.T) {
 }
 
 func TestAReturningMemberSkipsTheLogThatItMissed(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range breadth.Of[uint64](1, 4) {
 		runTrio(t, seed, func(g *trio) {
 			g.write(20 * time.Second)
 			view := g.hosts[1].view.Load()

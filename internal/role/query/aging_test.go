@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // agingWorld is a world whose groups run the real hot and cold tiers, on a simulated clock and disk. Each flushes,
@@ -170,7 +171,7 @@ func TestAnswersSurviveBlockMergesAndTierMoves(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	points := append(querytest.Points(rng, ids[1:], begin, end, time.Second), querytest.Points(rng, ids[:1], begin, end, 30*time.Millisecond)...)
 	querytest.Sort(points)
-	for seed := range uint64(20) {
+	for seed := range breadth.Of[uint64](3, 20) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			must(0, sim.Run(seed, func(s *sim.World) {
 				w := newAgingWorld(s, seed)

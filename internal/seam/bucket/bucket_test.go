@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/miniotest"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/coldstore"
 )
 
@@ -108,9 +109,9 @@ func checkListings(t *testing.T, b bucket.Bucket) {
 		names = append(names, fmt.Sprintf("many/%d/%d", i%7, i))
 	}
 	slices.Sort(names)
-	for _, name := range names {
-		must(t, b.Put(name, bytes.NewBufferString(name), int64(len(name))))
-	}
+	must(t, sched.Parallel(sched.Real{}, len(names), 16, func(i int) error {
+		return b.Put(names[i], bytes.NewBufferString(names[i]), int64(len(names[i])))
+	}))
 	for _, prefix := range []string{"", "a", "a/", "many/3/1", "odd/sp a", "none/"} {
 		var got []string
 		must(t, b.List(prefix, func(name string, size int64) error {

@@ -21,7 +21,7 @@ const (
 )
 
 func TestPromisesHoldWhileCallsAreGathered(t *testing.T) {
-	requirePromises(t, firstCrowdedSeed-1+*firstSeed, crowdedSeeds**seedCount/defaultSeeds)
+	requirePromises(t, firstCrowdedSeed-1+*firstSeed, crowdedSeeds**seedCount/fullSeeds)
 }
 
 // addCrowd adds routers. With the most, a leader gathers for its longest period.

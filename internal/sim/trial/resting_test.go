@@ -59,7 +59,10 @@ var hostFaults = slices.DeleteFunc(slices.Clone(passingFaults), func(f fault) bo
 })
 
 func TestPromisesHoldWhileReplicasRest(t *testing.T) {
-	totals := requirePromises(t, firstRestfulSeed-1+*firstSeed, restfulSeeds**seedCount/defaultSeeds)
+	totals := requirePromises(t, firstRestfulSeed-1+*firstSeed, restfulSeeds**seedCount/fullSeeds)
+	if *seedCount < fullSeeds {
+		return // Fewer seeds may miss one of these states by chance.
+	}
 	for _, state := range []string{
 		"copies caught half done", "elections won at rest", "wiped disk at rest", "damaged file at rest",
 		"groups recovered from a resting survivor",

@@ -57,7 +57,7 @@ var ruins = []ruinKind{
 }
 
 func TestNoLastCopyIsDestroyed(t *testing.T) {
-	requirePromises(t, firstRuinousSeed-1+*firstSeed, ruinousSeeds**seedCount/defaultSeeds)
+	requirePromises(t, firstRuinousSeed-1+*firstSeed, ruinousSeeds**seedCount/fullSeeds)
 }
 
 // Salvage cannot add a point that has left the late window, so the group has to go back to the copies that hold those.
@@ -206,7 +206,8 @@ func logFiles(d *sim.Disk) map[string]int {
 
 // garble leaves no record whole in a part of a file.
 func garble(d *sim.Disk, file string, from, to int) {
-	for offset := from; offset < min(to, d.Files()[file]); offset += 16 {
+	end := min(to, d.Files()[file])
+	for offset := from; offset < end; offset += 16 {
 		d.FlipBit(file, offset)
 	}
 }

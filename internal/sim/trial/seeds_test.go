@@ -18,10 +18,11 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/sim/plant"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 var (
-	seedCount   = flag.Int("seeds", defaultSeeds, "how many seeds to run")
+	seedCount   = flag.Int("seeds", breadth.Of(plainSeeds, fullSeeds), "how many seeds to run")
 	firstSeed   = flag.Uint64("first", 1, "the first seed")
 	replaySeed  = flag.Uint64("replay", 0, "run only this seed, and print its faults and the nodes' logs")
 	maxFailures = flag.Int("failures", 10, "stop after this many seeds have failed")
@@ -29,7 +30,8 @@ var (
 )
 
 const (
-	defaultSeeds = 200
+	// The other kinds of trial have their numbers for fullSeeds, and keep that proportion.
+	plainSeeds, fullSeeds = 34, 200
 	// The seeds that are left would make shardsPerCore processes for each core. Few waste less on warming up, and many share better.
 	shardsPerCore = 4
 	maxShardSeeds = 16
@@ -149,7 +151,7 @@ func (p program) requirePromises(t *testing.T, first uint64, count int) map[stri
 // Each seed runs in two processes and at two places in a process's life, so that nothing but the seed can count.
 func TestASeedReplaysExactly(t *testing.T) {
 	t.Parallel()
-	const count = 6
+	count := breadth.Of(2, 6)
 	shared := thisProgram().runShard(t.Context(), *firstSeed, count)
 	for i, want := range shared {
 		if got := thisProgram().runShard(t.Context(), want.Seed, 1)[0]; got.Fingerprint != want.Fingerprint {

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func TestDefaultsGoColdByTheDayAndMergeByTheMonth(t *testing.T) {
@@ -148,7 +149,7 @@ func TestAReaderOutlivesMergesAndExpiryByTheGracePeriod(t *testing.T) {
 
 func TestALeaderPausedAtAnyCallDoesNoHarm(t *testing.T) {
 	t.Parallel()
-	for pauseAt := 1; pauseAt < 220; pauseAt++ {
+	for pauseAt := 1; pauseAt < 220; pauseAt += breadth.Of(7, 1) {
 		r := newMergingRig(t)
 		old, deposed := r.newLeader()
 		_, successor := r.newLeader()
@@ -178,7 +179,7 @@ func TestALeaderPausedAtAnyCallDoesNoHarm(t *testing.T) {
 
 func TestRivalsFailuresAndNewRetentionsLoseNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range 15 {
+	for seed := 0; seed < 15; seed += breadth.Of(7, 1) {
 		r := newMergingRig(t)
 		r.now += int64(seed) * 1e8
 		var keepers []*Keeper
@@ -212,7 +213,7 @@ func TestRivalsFailuresAndNewRetentionsLoseNothing(t *testing.T) {
 
 func TestAGroupRebuiltFromAStaleSurvivorKeepsWhatItMissed(t *testing.T) {
 	t.Parallel()
-	for missed := time.Second; missed < 250*time.Second; missed += 7 * time.Second {
+	for missed := time.Second; missed < 250*time.Second; missed += breadth.Of(35*time.Second, 7*time.Second) {
 		r := newMergingRig(t)
 		_, lost := r.newLeader()
 		r.mustRun(lost, 45*time.Second, time.Second)

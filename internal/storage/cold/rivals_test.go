@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // clone returns a copy of the group that shares its bucket, and whose meters report otherwise from now on.
@@ -140,7 +141,7 @@ func TestAnOldCopyOfTheBucketIsNotSwept(t *testing.T) {
 
 func TestABucketSwappedAtAnyCallIsGivenNothingThatIsNeeded(t *testing.T) {
 	t.Parallel()
-	for swapAt := 1; swapAt < 120; swapAt++ {
+	for swapAt := 1; swapAt < 120; swapAt += breadth.Of(7, 1) {
 		r := newMergingRig(t)
 		l, k := r.newLeader()
 		r.mustRun(k, 25*time.Second, time.Second)

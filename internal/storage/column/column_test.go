@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // awkwardIntegers mixes the shapes that take different paths: constant, sparse, factored, tiny and extreme.
@@ -85,7 +86,7 @@ func roundTrip(t *testing.T, c *Codec, rng *rand.Rand) {
 
 func TestChunksComeBackBitForBit(t *testing.T) {
 	c, rng := new(Codec), rand.New(rand.NewPCG(1, 2))
-	for range 10_000 {
+	for range breadth.Of(2000, 10_000) {
 		roundTrip(t, c, rng)
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 const (
@@ -277,7 +278,7 @@ func runModel(w *sim.World, seed uint64) {
 }
 
 func TestEngineAgreesWithAMap(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range breadth.Of[uint64](1, 8) {
 		if err := sim.Run(seed, func(w *sim.World) { runModel(w, seed) }); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}

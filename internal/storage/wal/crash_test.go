@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // history is what a log was asked to keep. Write i holds entriesPerWrite entries with Index i, and one note.
@@ -29,7 +30,7 @@ type history struct {
 const entriesPerWrite = 2
 
 func TestCrashesKeepEverySyncedWriteAndTearNone(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range breadth.Of[uint64](50, 300) {
 		err := sim.Run(seed, func(w *sim.World) {
 			h := &history{World: w, machine: w.NewMachine("node")}
 			for range 12 {

@@ -2,10 +2,12 @@
 package localtest
 
 import (
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -16,20 +18,27 @@ import (
 )
 
 const (
-	patience     = time.Minute
-	pollInterval = 50 * time.Millisecond
-	logTailBytes = 4000
+	patience      = time.Minute
+	pollInterval  = 50 * time.Millisecond
+	logTailBytes  = 4000
+	leastParallel = 6
 )
 
 var (
 	binary string
 	build  = sync.OnceValues(func() ([]byte, error) {
-		return exec.Command("go", "build", "-buildvcs=false", "-pgo=off", "-o", binary, "github.com/veltra-grid/wattshed/cmd/wattshed").CombinedOutput()
+		// Unlike go build, go run keeps the linked program in Go's cache, so all packages share one link.
+		copyHere := fmt.Sprintf("cp -t '%s'", filepath.Dir(binary))
+		return exec.Command("go", "run", "-pgo=off", "-exec", copyHere, "github.com/veltra-grid/wattshed/cmd/wattshed").CombinedOutput()
 	})
 )
 
-// Main is the TestMain of a package that uses this one. It owns the folder of the built program.
+// Main is the TestMain of a package that uses this one. It owns the folder of the built program. Tests of
+// real processes mostly wait, so more run at once than there are cores, unless -parallel says otherwise.
 func Main(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(max(leastParallel, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
 	dir, err := os.MkdirTemp("", "wattshed-test")
 	if err != nil {
 		panic(err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // model is the plain map that a window must agree with.
@@ -229,7 +230,7 @@ func runModel(t *testing.T, seed uint64) {
 }
 
 func TestAWindowAgreesWithAMap(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range breadth.Of[uint64](2, 6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runModel(t, seed) })
 	}
 }
