@@ -108,13 +108,15 @@ func (d *delivery) settle(p pendingLines, err error) error {
 }
 
 func (d *delivery) refuseAll(p pendingLines, refusal Refusal) {
-	if refusal.Lines = pointLines(p.body); len(refusal.Lines) > 0 {
+	refusal.Lines = pointLines(p.body)
+	if len(refusal.Lines) > 0 {
 		d.refuse(p, refusal)
 	}
 }
 
 func (d *delivery) refuse(p pendingLines, refusal Refusal) {
-	if refusal.renumber(p.original); refusal.Retryable {
+	refusal.renumber(p.original)
+	if refusal.Retryable {
 		d.retry = append(d.retry, refusal)
 	} else {
 		d.result.Refused = append(d.result.Refused, refusal)
@@ -207,7 +209,8 @@ func countPoints(body []byte) (n int) {
 func pointLines(body []byte) (numbers []int) {
 	number := 0
 	for line := range bytes.Lines(body) {
-		if number++; isPoint(line) {
+		number++
+		if isPoint(line) {
 			numbers = append(numbers, number)
 		}
 	}

@@ -40,7 +40,8 @@ func (p Point) AppendLine(dst []byte, meterTag string) ([]byte, error) {
 	}
 	separator := byte(' ')
 	for _, v := range p.Values {
-		if line, ok = appendName(append(line, separator), v.Field); !ok {
+		line, ok = appendName(append(line, separator), v.Field)
+		if !ok {
 			return dst, fmt.Errorf("line protocol cannot carry the field name %q", v.Field)
 		}
 		line, separator = appendValue(append(line, '='), v.Value), ','

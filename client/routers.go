@@ -127,7 +127,8 @@ func (r *routers) check(to *router) health {
 		if resp, err := r.http.Do(req); err == nil {
 			_, _ = io.CopyN(io.Discard, resp.Body, maxCheckBytes) // so that the connection can be used again
 			resp.Body.Close()
-			if to.health = unready; resp.StatusCode/100 == 2 {
+			to.health = unready
+			if resp.StatusCode/100 == 2 {
 				to.health = ready
 			}
 		}

@@ -55,7 +55,8 @@ func TestAPausedRouterGetsOneWriteUntilItIsBack(t *testing.T) {
 	assertEqual(t, paused.writes.Load(), int64(1))
 	close(paused.release)
 	for tries := 0; paused.writes.Load() == 1; tries++ {
-		if writeLine(t, c); tries == 300 {
+		writeLine(t, c)
+		if tries == 300 {
 			t.Fatal("the router is never used again")
 		}
 		time.Sleep(recheckEvery / 10)
@@ -91,7 +92,8 @@ func newSwitchedRouter(t *testing.T) *switchedRouter {
 		if r.URL.Path == "/ready" {
 			fails, count = s.stopping.Load() || s.unready.Load(), &s.checks
 		}
-		if count.Add(1); fails {
+		count.Add(1)
+		if fails {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		} else {
 			w.WriteHeader(http.StatusNoContent)
@@ -106,7 +108,8 @@ func newSwitchedRouter(t *testing.T) *switchedRouter {
 func writeUntil(t *testing.T, c *Client, what string, done func() bool) {
 	t.Helper()
 	for tries := 0; !done(); tries++ {
-		if assertEqual(t, writeLine(t, c), 0); tries == 300 {
+		assertEqual(t, writeLine(t, c), 0)
+		if tries == 300 {
 			t.Fatalf("it never happens that %s", what)
 		}
 		time.Sleep(recheckEvery / 10)

@@ -56,7 +56,8 @@ func (r *Rows) Next() bool {
 		r.scan.expect(',')
 	}
 	r.started = true
-	if r.parseRow(); r.scan.broken {
+	r.parseRow()
+	if r.scan.broken {
 		r.finish(fmt.Errorf("%w: it breaks off in a row%s", ErrIncomplete, r.cause()))
 		return false
 	}

@@ -74,7 +74,8 @@ func (c *Client) Write(ctx context.Context, points []Point) (Result, error) {
 	var unspellable []Refusal
 	for i, p := range points {
 		var err error
-		if body, err = p.AppendLine(body, c.config.MeterTag); err != nil {
+		body, err = p.AppendLine(body, c.config.MeterTag)
+		if err != nil {
 			unspellable = append(unspellable, Refusal{Reason: Invalid, Lines: []int{i + 1}, Detail: fmt.Sprintf("line %d: %v", i+1, err)})
 			body = append(body, '\n')
 		}

@@ -91,7 +91,8 @@ func (w *Writer) deliver(b *batch) {
 			w.asideTurns <- struct{}{}
 		}
 		err = d.attempt(w.ctx)
-		if again = err != nil && retryable(err) && w.ctx.Err() == nil; again {
+		again = err != nil && retryable(err) && w.ctx.Err() == nil
+		if again {
 			w.hold(b, d, err)
 			again = pause.wait(w.ctx)
 		}

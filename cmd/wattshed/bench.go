@@ -130,7 +130,8 @@ func newBenchMergeCommand() *cobra.Command {
 		shards := make([]*bench.Report, len(paths))
 		for i, path := range paths {
 			var err error
-			if shards[i], err = readReport(path); err != nil {
+			shards[i], err = readReport(path)
+			if err != nil {
 				return err
 			}
 		}

@@ -88,7 +88,8 @@ func newQuestionCommand(q question) *cobra.Command {
 		if ending := strings.TrimPrefix(strings.ToLower(filepath.Ext(*output)), "."); slices.Contains(queryFormats, ending) && !onCommandLine(flags.Lookup("format")) {
 			*format = ending
 		}
-		if *format = cmp.Or(*format, "table"); !slices.Contains(queryFormats, *format) {
+		*format = cmp.Or(*format, "table")
+		if !slices.Contains(queryFormats, *format) {
 			return usagef("--format %q is not one of %s", *format, strings.Join(queryFormats, ", "))
 		}
 		r, err := q.read(cmd, *format)
@@ -123,14 +124,16 @@ func (q question) read(cmd *cobra.Command, format string) (r queryRequest, err e
 	if exact, _ := flags.GetBool("exact-ids"); exact {
 		parameters.Set("ids", "exact")
 	}
-	if r.zone, err = time.LoadLocation(parameters.Get("tz")); err != nil {
+	r.zone, err = time.LoadLocation(parameters.Get("tz"))
+	if err != nil {
 		return r, fmt.Errorf("--tz: %w; want a name such as UTC or Europe/Paris", err)
 	}
 	for _, name := range []string{"from", "to", "since"} {
 		if !parameters.Has(name) {
 			continue
 		}
-		if r.times[name], err = parseWhen(parameters.Get(name), now, r.zone); err != nil {
+		r.times[name], err = parseWhen(parameters.Get(name), now, r.zone)
+		if err != nil {
 			return r, fmt.Errorf("--%s: %w", name, err)
 		}
 	}

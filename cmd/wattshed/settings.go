@@ -55,7 +55,8 @@ func newSettingsCommand() *cobra.Command {
 		var settings cluster.Settings
 		err := c.Call(cmd.Context(), http.MethodGet, "/v1/settings", nil, &settings)
 		if err == nil && change != (api.SettingsChange{}) {
-			if change.AllowLoss, err = approve(cmd, change, settings, *yes); err == nil {
+			change.AllowLoss, err = approve(cmd, change, settings, *yes)
+			if err == nil {
 				err = c.Call(cmd.Context(), http.MethodPatch, "/v1/settings", change, &settings)
 			}
 		}

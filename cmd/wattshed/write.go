@@ -88,11 +88,13 @@ func newWriteCommand() *cobra.Command {
 		if err := u.check(); err != nil {
 			return usageError{err}
 		}
-		if u.api, err = conn.open(u.access); err != nil {
+		u.api, err = conn.open(u.access)
+		if err != nil {
 			return err
 		}
 		defer u.api.Close()
-		if u.summary, err = newWriteSummary(*refusedFile); err != nil {
+		u.summary, err = newWriteSummary(*refusedFile)
+		if err != nil {
 			return err
 		}
 		stopTelling := u.summary.tellRefusals(cmd.ErrOrStderr())
@@ -130,7 +132,8 @@ func (u *upload) check() error {
 		return fmt.Errorf("--encoding %q is not a name such as utf-8, windows-1252, iso-8859-15 or utf-16le", u.encoding)
 	}
 	// The decoder of UTF-8 would hide bad bytes, which are to be refused.
-	if u.decoder = transform.Nop; encoding != unicode.UTF8 {
+	u.decoder = transform.Nop
+	if encoding != unicode.UTF8 {
 		u.decoder = encoding.NewDecoder()
 	}
 	return u.csv.check()

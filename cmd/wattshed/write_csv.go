@@ -73,8 +73,10 @@ func (f *csvFlags) check() (err error) {
 	if f.zone != "" {
 		f.options.Zone = zone
 	}
-	if f.options.Relative = f.shiftTo != ""; f.options.Relative {
-		if f.replay.Start, err = parseWhen(f.shiftTo, time.Now().Truncate(time.Second), zone); err != nil {
+	f.options.Relative = f.shiftTo != ""
+	if f.options.Relative {
+		f.replay.Start, err = parseWhen(f.shiftTo, time.Now().Truncate(time.Second), zone)
+		if err != nil {
 			return fmt.Errorf("--shift-to: %w", err)
 		}
 	}
@@ -101,7 +103,8 @@ func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out s
 			continue
 		}
 		if err == nil && u.csv.shiftTo != "" {
-			if p.Time = u.csv.replay.Shift(p.Time); !u.dryRun {
+			p.Time = u.csv.replay.Shift(p.Time)
+			if !u.dryRun {
 				err = csvimport.Await(ctx, p.Time)
 			}
 		}

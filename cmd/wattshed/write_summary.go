@@ -56,7 +56,8 @@ type refusedLines struct {
 func newWriteSummary(path string) (s *writeSummary, err error) {
 	s = &writeSummary{Refused: map[client.Reason]*refusedLines{}}
 	if path != "" {
-		if s.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666); err != nil {
+		s.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+		if err != nil {
 			return nil, fmt.Errorf("--refused needs a new file: %w", err)
 		}
 		s.list = bufio.NewWriter(s.file)
@@ -100,7 +101,8 @@ func (s *writeSummary) tellRefusals(out io.Writer) (stop func()) {
 			if s.news != "" {
 				fmt.Fprintf(out, "So far %s stored and %s refused. The latest is %s\n", humanize.Comma(int64(s.Stored)), humanize.Comma(int64(s.refused())), s.news)
 			}
-			if s.news = ""; s.list != nil {
+			s.news = ""
+			if s.list != nil {
 				// An error stays in the list, and finish returns it.
 				_ = s.list.Flush()
 			}

@@ -114,7 +114,8 @@ func (f fileSystem) Link(from, to string) error {
 }
 
 func (f fileSystem) MakeDir(name string) error {
-	if name = path.Clean(name); name == "." {
+	name = path.Clean(name)
+	if name == "." {
 		return nil
 	}
 	if err := f.MakeDir(path.Dir(name)); err != nil {
@@ -150,7 +151,8 @@ func (f fileSystem) SyncDir(dir string) error {
 	}
 	f.unsynced = slices.DeleteFunc(f.unsynced, func(c *dirChange) bool {
 		here := slices.ContainsFunc(c.names, func(name dirEntry) bool { return name.dir == e.node })
-		if here = here && slices.Contains(covered, c); here {
+		here = here && slices.Contains(covered, c)
+		if here {
 			c.persist()
 		}
 		return here

@@ -126,7 +126,8 @@ func (n network) Send(to string, header rpc.Header, parts [][]byte) error {
 		delay += w.Between(0, w.Weather.MaxLag)
 	}
 	l.lastArrival = max(l.lastArrival, w.now+delay)
-	if delay = l.lastArrival - w.now; w.Chance(w.Weather.Reorder) {
+	delay = l.lastArrival - w.now
+	if w.Chance(w.Weather.Reorder) {
 		delay += w.Between(0, w.Weather.MaxLag)
 	}
 	if !w.Chance(w.Weather.Loss) {
@@ -158,7 +159,8 @@ func (n network) arrive(r route, header rpc.Header, parts [][]byte, body []byte)
 
 func sameBytes(parts [][]byte, whole []byte) (same bool) {
 	for _, part := range parts {
-		if whole, same = bytes.CutPrefix(whole, part); !same {
+		whole, same = bytes.CutPrefix(whole, part)
+		if !same {
 			return false
 		}
 	}

@@ -91,7 +91,8 @@ func TestACutWorksOneWay(t *testing.T) {
 		w.Cut("a", "b")
 		endpoints["a"].Send("b", rpc.KindRaft)
 		endpoints["b"].Send("a", rpc.KindRaft)
-		if w.Sleep(time.Second); heard != "b" {
+		w.Sleep(time.Second)
+		if heard != "b" {
 			t.Errorf("heard %q", heard)
 		}
 	})
@@ -126,7 +127,8 @@ func TestAPowerCutKeepsWhatWasSyncedAndAnyPartOfTheRest(t *testing.T) {
 	for seed := range uint64(50) {
 		name, content := afterPowerCut(t, seed, half)
 		rest, kept := bytes.CutPrefix(content, half)
-		switch seen[name] = true; {
+		seen[name] = true
+		switch {
 		case !kept:
 			t.Fatalf("seed %d lost synced bytes", seed)
 		case len(rest) == 0:

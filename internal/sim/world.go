@@ -67,7 +67,8 @@ func Run(seed uint64, script func(w *World)) error {
 	})
 	for steps := 0; !finished && w.failure == nil; steps++ {
 		before := w.now
-		if w.step(); w.now != before {
+		w.step()
+		if w.now != before {
 			steps = 0
 		} else if steps > maxStepsAtOnce {
 			w.Fail(errors.New("tasks keep waking each other without time passing"))

@@ -66,7 +66,8 @@ func (s *site) start(format string, args ...any) (kill func()) {
 	localtest.Must(s, cmd.Start())
 	kill = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
 	s.Cleanup(func() {
-		if kill(); s.Failed() {
+		kill()
+		if s.Failed() {
 			s.Logf("%v ends with:\n%s", cmd.Args[1:], log.Bytes()[max(0, log.Len()-1500):])
 		}
 	})
@@ -92,7 +93,8 @@ func (s *site) nodes(specs ...string) (nodes []*node) {
 	var control []string
 	for i, spec := range specs {
 		n := &node{site: s, name: fmt.Sprint("n", i+1), roles: spec, listen: s.address(), http: s.address()}
-		if nodes = append(nodes, n); strings.Contains(spec, "control") {
+		nodes = append(nodes, n)
+		if strings.Contains(spec, "control") {
 			control = append(control, n.listen)
 		}
 	}

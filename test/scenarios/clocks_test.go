@@ -52,7 +52,8 @@ func TestAFastClockIsStoredOrRefusedForGood(t *testing.T) {
 		}
 		writer.Flush()
 	}
-	if stock.Close(); retries.Load() > 0 {
+	stock.Close()
+	if retries.Load() > 0 {
 		t.Errorf("the client had to retry %d batches", retries.Load())
 	}
 	r.checkReadings()

@@ -63,7 +63,8 @@ func (r *rig) survey(from, to time.Time) (missing int, lost []lostSpan, err erro
 		if k.time < from.UnixNano() || k.time >= to.UnixNano() {
 			continue
 		}
-		if missing++; !slices.ContainsFunc(answer.Lost, func(s lostSpan) bool { return s.holds(k) }) {
+		missing++
+		if !slices.ContainsFunc(answer.Lost, func(s lostSpan) bool { return s.holds(k) }) {
 			r.Fatalf("%v is missing, and only %v is declared", k, answer.Lost)
 		}
 	}
@@ -125,7 +126,8 @@ func (r *rig) zeroInLog(name string, skip int) {
 		r.must(err)
 		for at := len(data)&^(block-1) - block; at >= 0; at -= block {
 			if part := data[at : at+block]; bytes.HasPrefix(part, []byte("WLOG")) && bytes.Contains(part, []byte(text)) {
-				if skip--; skip < 0 {
+				skip--
+				if skip < 0 {
 					clear(part)
 					r.must(os.WriteFile(file, data, 0o600))
 					return

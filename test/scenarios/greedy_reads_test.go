@@ -104,7 +104,8 @@ func stallForms(t *testing.T, router, form string, meanwhile func(*testing.T)) {
 		localtest.Must(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		localtest.Must(t, err)
-		if response.Body.Close(); response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusServiceUnavailable {
+		response.Body.Close()
+		if response.StatusCode != http.StatusBadRequest && response.StatusCode != http.StatusServiceUnavailable {
 			t.Fatalf("a stalled form got %s", response.Status)
 		}
 	}

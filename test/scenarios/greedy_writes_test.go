@@ -38,7 +38,8 @@ func TestInventedIdsEndNoStoreAndCostKnownMetersNothing(t *testing.T) {
 		var body []byte
 		now := time.Now().UnixMicro()
 		for i := range batch {
-			if invented++; i == batch/2 {
+			invented++
+			if i == batch/2 {
 				body = fmt.Appendf(body, "r,meter=known load=%d %d\n", invented, now)
 			}
 			body = fmt.Appendf(body, "r,meter=%016x%0104d load=1 %d\n", uint64(invented)*0x9e3779b97f4a7c15, 0, now)

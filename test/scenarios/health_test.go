@@ -16,7 +16,8 @@ func (r *rig) judged(node, health string, kinds ...string) (status client.Status
 	r.Helper()
 	api := r.via(node)
 	localtest.Eventually(r, func() (err error) {
-		if status, err = api.Status(r.Context()); err != nil {
+		status, err = api.Status(r.Context())
+		if err != nil {
 			return err
 		}
 		lacks := func(kind string) bool {

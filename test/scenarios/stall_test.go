@@ -40,7 +40,8 @@ func TestHotReadsGoOnWhileTheColdStoreHangs(t *testing.T) {
 		readers.Go(func() { answers <- r.ask(old) })
 	}
 	for left := cap(answers); !strings.Contains(<-answers, "too many reads of cold data"); {
-		if left--; left == 0 {
+		left--
+		if left == 0 {
 			t.Fatal("no read of cold data was refused")
 		}
 	}

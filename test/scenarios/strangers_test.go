@@ -147,7 +147,8 @@ func TestANodeWithSchemesThatRecoveryLostStopsAndSaysSo(t *testing.T) {
 	r.restart("r2")
 	localtest.Eventually(t, func() error {
 		log, err := os.ReadFile(r.Process("r2").LogFile())
-		if r.must(err); r.Process("r2").Running() {
+		r.must(err)
+		if r.Process("r2").Running() {
 			return fmt.Errorf("r2 still runs")
 		}
 		return localtest.Contains(string(log), "lacks part of the history")

@@ -58,7 +58,8 @@ func run(binary, lead string, outage time.Duration) error {
 		return err
 	}
 	defer t.Close()
-	if t.api, err = client.New(client.Config{URLs: t.RouterURLs()[:1], RetryFor: callsAllow}); err != nil {
+	t.api, err = client.New(client.Config{URLs: t.RouterURLs()[:1], RetryFor: callsAllow})
+	if err != nil {
 		return err
 	}
 	for _, step := range []func() error{t.cutOver, t.steady, t.failOver, t.loseControl, t.pauseRouter, t.loseGroup} {

@@ -68,7 +68,8 @@ func (t *trial) writeAndRead(api *client.Client, due time.Time, seen *tally) {
 	seen.mu.Lock()
 	defer seen.mu.Unlock()
 	seen.waits = append(seen.waits, wait)
-	if seen.reads++; !found {
+	seen.reads++
+	if !found {
 		seen.misread++
 	}
 	if err != nil || len(result.Refused)+len(result.Retried) > 0 {

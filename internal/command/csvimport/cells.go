@@ -59,7 +59,8 @@ func (s *source) peekRecord(cells []string, delimiter byte, isRow func([]string)
 	text := strings.TrimPrefix(first.text, "\ufeff")
 	for n := 1; ; n++ {
 		row, closed := split(text, delimiter, cells)
-		if row.line = first.number; closed && (n == 1 || row.garbled == nil) {
+		row.line = first.number
+		if closed && (n == 1 || row.garbled == nil) {
 			return row, n
 		}
 		next := s.peek(n)
@@ -76,13 +77,19 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 	row.cells, closed = cells, true
 	for {
 		cell, rest, more := cutAt(text, delimiter, 0)
-		if cell = strings.TrimSpace(cell); cell != "" && cell[0] == '"' {
+		cell = strings.TrimSpace(cell)
+		if cell != "" && cell[0] == '"' {
 			quoted := text[strings.IndexByte(text, '"'):]
-			if end := closingQuote(quoted); end < 0 {
+			end := closingQuote(quoted)
+			if end >= 0 {
+				cell, rest, more = cutAt(quoted, delimiter, end)
+			}
+			switch {
+			case end < 0:
 				closed = false
-			} else if cell, rest, more = cutAt(quoted, delimiter, end); strings.TrimSpace(cell[end+1:]) == "" {
+			case strings.TrimSpace(cell[end+1:]) == "":
 				cell = strings.TrimSpace(strings.ReplaceAll(cell[1:end], `""`, `"`))
-			} else {
+			default:
 				row.garbled = append(row.garbled, len(row.cells))
 			}
 		}
@@ -90,7 +97,8 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 			// This is how a cell is kept as text for a spreadsheet.
 			cell = strings.ReplaceAll(cell[2:len(cell)-1], `""`, `"`)
 		}
-		if row.cells, text = append(row.cells, cell), rest; !more {
+		row.cells, text = append(row.cells, cell), rest
+		if !more {
 			return row, closed
 		}
 	}

@@ -31,7 +31,8 @@ type stamp struct {
 func (c clock) wall() (time.Time, error) {
 	hour := c.hour
 	if c.half != "" {
-		if hour %= 12; strings.EqualFold(c.half, "pm") {
+		hour %= 12
+		if strings.EqualFold(c.half, "pm") {
 			hour += 12
 		}
 	}

@@ -42,7 +42,8 @@ func (f *TimeFormat) Type() string { return "format" }
 
 // Set reads a unit or a layout.
 func (f *TimeFormat) Set(text string) error {
-	if *f = (TimeFormat{name: text, unit: units[text]}); f.unit != 0 {
+	*f = (TimeFormat{name: text, unit: units[text]})
+	if f.unit != 0 {
 		return nil
 	}
 	pattern, seen := "", ""
@@ -51,7 +52,8 @@ func (f *TimeFormat) Set(text string) error {
 			pattern += regexp.QuoteMeta(text[i : i+1])
 			continue
 		}
-		if i++; i == len(text) || directives[text[i]] == "" || strings.Contains(seen, text[i:i+1]) {
+		i++
+		if i == len(text) || directives[text[i]] == "" || strings.Contains(seen, text[i:i+1]) {
 			return errors.New("a layout takes each of %Y %y %m %b %d %H %I %M %S %f %p %z at most once")
 		}
 		group := directives[text[i]]

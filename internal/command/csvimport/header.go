@@ -153,7 +153,8 @@ func (o *Options) timeByPosition() bool {
 func matchHeader(names []string, delimiter byte, options Options) header {
 	h := header{names: names, delimiter: delimiter}
 	h.meter, h.time, h.date = h.find("meter", options), h.find("time", options), h.find("date", options)
-	if h.end = slices.Index(h.names, "end"); !slices.Contains(h.names, "count") {
+	h.end = slices.Index(h.names, "end")
+	if !slices.Contains(h.names, "count") {
 		h.end = -1
 	}
 	for _, field := range options.Fields {

@@ -80,7 +80,8 @@ type Reader struct {
 // NewReader finds the header in UTF-8 text.
 func NewReader(text io.Reader, options Options) (r *Reader, err error) {
 	r = &Reader{options: options, text: source{lines: lines.NewReader(text)}, courses: map[string]course{}}
-	if r.header, err = findHeader(&r.text, options); err != nil {
+	r.header, err = findHeader(&r.text, options)
+	if err != nil {
 		return nil, err
 	}
 	r.lastUsed = slices.Max(r.header.used())
@@ -208,7 +209,8 @@ func (r *Reader) point() (p client.Point, err error) {
 		return p, errors.New("the row has an end and a count, so it is a summary and not a reading")
 	}
 	p.Meter = r.meterOf(cells)
-	if p.Time, err = r.instant(p.Meter, cells); err != nil {
+	p.Time, err = r.instant(p.Meter, cells)
+	if err != nil {
 		return p, err
 	}
 	if r.header.meter >= 0 {

@@ -125,7 +125,8 @@ func (r *Reader) judgeRepeatedHour() {
 		case s.nearChange:
 			passed[meter] = courseOf(meter).then(s.at)
 		}
-		if last = i; len(open) == 0 {
+		last = i
+		if len(open) == 0 {
 			return
 		}
 	}

@@ -194,13 +194,17 @@ func (r *timeReader) parseCivil(text string) (s stamp, err error) {
 		return s, errors.New("is a period whose start is not spelt in full")
 	}
 	if m[secondGroup] == "" && len(c.zone) == len("-05:00") && strings.HasSuffix(text, c.zone) && (c.zone[0] == '-' || c.zone[0] == '+') {
-		if c.zone, err = r.readDash(c, text); err != nil {
+		c.zone, err = r.readDash(c, text)
+		if err != nil {
 			return s, err
 		}
 	}
 	if parts := m[compactDateGroup:]; parts[0] != "" {
 		c.year, c.month, c.day = number(parts[0]), number(parts[1]), number(parts[2])
-	} else if c.year, c.month, c.day, err = r.date(m[dateGroup], m[dateGroup+1], m[dateGroup+2]); err != nil {
+		return r.place(c)
+	}
+	c.year, c.month, c.day, err = r.date(m[dateGroup], m[dateGroup+1], m[dateGroup+2])
+	if err != nil {
 		return s, err
 	}
 	return r.place(c)

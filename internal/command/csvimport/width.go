@@ -30,7 +30,8 @@ func (r *Reader) survey() error {
 	if len(first.cells) < filled(h.names) || filled(first.cells) < 2 {
 		return nil
 	}
-	if r.shape.surveyed = true; len(first.cells) <= len(h.names) {
+	r.shape.surveyed = true
+	if len(first.cells) <= len(h.names) {
 		return nil
 	}
 	if !looksLikeTime(h.timeText(first.cells)) && looksLikeTime(h.timeText(first.cells[1:])) {
@@ -43,7 +44,8 @@ func (r *Reader) survey() error {
 			padding, allCut = min(padding, len(cells)-len(h.names)), allCut && h.mayBeCut(cells)
 		}
 	}
-	if r.shape.padding = max(padding, 0); padding > 0 && allCut && filled(first.cells) <= r.shape.rowNames+len(h.names) {
+	r.shape.padding = max(padding, 0)
+	if padding > 0 && allCut && filled(first.cells) <= r.shape.rowNames+len(h.names) {
 		return fmt.Errorf("line %d: the row %.40q has more cells than the header; if rows just end with a comma give --decimal . and if a number holds one, quote it",
 			first.line, first.cells)
 	}

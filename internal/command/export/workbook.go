@@ -107,7 +107,8 @@ func (b *book) write(text string) { _, _ = b.text.WriteString(text) } // Flush r
 func (b *book) beginPart(name, text string) {
 	flushErr := b.text.Flush()
 	part, err := b.archive.Create(name)
-	if b.err = cmp.Or(b.err, flushErr, err); err != nil {
+	b.err = cmp.Or(b.err, flushErr, err)
+	if err != nil {
 		part = io.Discard
 	}
 	b.text.Reset(part)

@@ -37,10 +37,12 @@ func (r *Reader) Next() ([]byte, error) {
 		tooLong = true
 		_, err = r.text.ReadSlice('\n')
 	}
-	if r.err = err; err != nil && (len(line) == 0 || !errors.Is(err, io.EOF)) {
+	r.err = err
+	if err != nil && (len(line) == 0 || !errors.Is(err, io.EOF)) {
 		return nil, err
 	}
-	if r.Number++; tooLong {
+	r.Number++
+	if tooLong {
 		return nil, ErrTooLong
 	}
 	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'}), nil

@@ -89,7 +89,8 @@ func TestProcessesArePinnedPausedKilledAndRestarted(t *testing.T) {
 	shows("(stopped)")
 	router.Resume()
 	must(t, router.WaitReady(t.Context()))
-	if router.Kill(); router.Running() {
+	router.Kill()
+	if router.Running() {
 		t.Fatal("a killed process runs")
 	}
 	must(t, router.Start("--no-such-flag"))
@@ -97,7 +98,8 @@ func TestProcessesArePinnedPausedKilledAndRestarted(t *testing.T) {
 	must(t, router.Start())
 	must(t, router.WaitReady(t.Context()))
 	var pinned unix.CPUSet
-	if must(t, unix.SchedGetaffinity(router.PID(), &pinned)); pinned.Count() != 1 || !pinned.IsSet(cpu) {
+	must(t, unix.SchedGetaffinity(router.PID(), &pinned))
+	if pinned.Count() != 1 || !pinned.IsSet(cpu) {
 		t.Errorf("the router may run on %d CPUs, want only CPU %d", pinned.Count(), cpu)
 	}
 }

@@ -18,7 +18,8 @@ func TestTheFormatWaitsForEveryNodeThatIsNotRetired(t *testing.T) {
 		{"it is retiring", func() { view.Nodes[1].Retiring = true }, 0},
 		{"it is retired", func() { view.Groups[0].Members = nil }, NewestFormat},
 	} {
-		if step.change(); view.CommonFormat() != step.want {
+		step.change()
+		if view.CommonFormat() != step.want {
 			t.Errorf("while %s, the format is %d", step.when, view.CommonFormat())
 		}
 	}

@@ -51,7 +51,8 @@ type extension struct {
 // WithPledges returns v with the bounds that follow from the stores' pledges, by name, in place of any others.
 func (v *View) WithPledges(pledges map[string]Pledge) *View {
 	next := *v
-	if next.extension = nil; len(pledges) == 0 {
+	next.extension = nil
+	if len(pledges) == 0 {
 		return &next
 	}
 	next.extension = &extension{groups: make([]int64, len(v.Groups)), fenced: map[timeline.PartitionID]int64{}}

@@ -45,7 +45,8 @@ func TestLargeClustersSendFewerSamples(t *testing.T) {
 		for i := range MaxSamples {
 			load.Samples = append(load.Samples, strconv.Itoa(i))
 		}
-		if load.Thin(groups); len(load.Samples) != want || load.Samples[want/2] != strconv.Itoa(MaxSamples/2) {
+		load.Thin(groups)
+		if len(load.Samples) != want || load.Samples[want/2] != strconv.Itoa(MaxSamples/2) {
 			t.Errorf("%d groups: want %d evenly spread samples, got %v", groups, want, load.Samples)
 		}
 	}

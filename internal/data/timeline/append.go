@@ -90,7 +90,8 @@ func (t *Timeline) end(s Scheme) ([]*Partition, error) {
 			return nil, err
 		}
 		p := *t.Partition(id)
-		if p.Until = s.Effective; id <= t.past.Begun {
+		p.Until = s.Effective
+		if id <= t.past.Begun {
 			t.elders[id] = &p
 		} else {
 			t.partitions[id-t.past.Begun-1] = &p

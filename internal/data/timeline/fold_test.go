@@ -47,7 +47,8 @@ func TestAFoldedTimelineStillLeadsEveryReadToItsGroups(t *testing.T) {
 		for range 5 {
 			var volume *Volume
 			var err error
-			if folded, volume, err = folded.Fold(); err != nil {
+			folded, volume, err = folded.Fold()
+			if err != nil {
 				t.Fatal(err)
 			}
 			ended += len(volume.Ended)

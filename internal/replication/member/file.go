@@ -70,7 +70,8 @@ func (w *viewWriter) save(fsys disk.FS, view *cluster.View) (err error) {
 		return w.append(view)
 	}
 	w.close()
-	if w.file, err = fsys.Create(viewFile + ".new"); err != nil {
+	w.file, err = fsys.Create(viewFile + ".new")
+	if err != nil {
 		return err
 	}
 	if err := w.append(view); err != nil {

@@ -52,7 +52,8 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 func (a *Agent) report(deputy string, body []byte) error {
 	if deputy != "" {
 		_, err := a.Endpoint.Call(deputy, rpc.KindPassReport, deputyTimeout, body)
-		if a.trust(deputy, err == nil); err == nil {
+		a.trust(deputy, err == nil)
+		if err == nil {
 			return nil
 		}
 	}

@@ -41,7 +41,8 @@ func Deliver(view *cluster.View, have cluster.Position) Delivery {
 		size += d.Schemes[i].Bytes()
 		d.Paged = size > maxInlineBytes
 	}
-	if d.Paged = d.Paged || d.Past != nil; d.Paged {
+	d.Paged = d.Paged || d.Past != nil
+	if d.Paged {
 		d.Schemes, d.Past = nil, nil
 	}
 	return d

@@ -67,7 +67,8 @@ func (m *machine) writeVolume(entry *shelved) error {
 	}
 	_ = w.WriteByte(formatVersion) // Seal reports the error
 	_ = json.NewEncoder(w).Encode(entry.volume)
-	if entry.File, err = w.Seal(); err == nil {
+	entry.File, err = w.Seal()
+	if err == nil {
 		entry.volume = nil
 	}
 	return err
@@ -82,7 +83,8 @@ func (l *leader) history(req cluster.HistoryRequest) (page cluster.HistoryPage, 
 		if i < req.Next || entry.From >= req.To || entry.Until <= req.From {
 			continue
 		}
-		if page = (cluster.HistoryPage{Volume: entry.volume, Next: i + 1}); page.Volume == nil {
+		page = (cluster.HistoryPage{Volume: entry.volume, Next: i + 1})
+		if page.Volume == nil {
 			var data bytes.Buffer
 			if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {
 				err = decode(data.Bytes(), &page.Volume)

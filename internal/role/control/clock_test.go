@@ -39,7 +39,8 @@ func (r *keeperRig) run(length time.Duration, errors ...time.Duration) *keeperRi
 			}
 		}
 		before := r.clock
-		if r.clock = r.keeper.advance(before, &r.settings, members, r.elapsed); r.clock != before && r.clock.Horizon <= before.Horizon {
+		r.clock = r.keeper.advance(before, &r.settings, members, r.elapsed)
+		if r.clock != before && r.clock.Horizon <= before.Horizon {
 			r.Fatalf("the clock changed from %+v to %+v", before, r.clock)
 		}
 	}
@@ -83,7 +84,8 @@ func TestAClusterFormedWithWrongClocksComesRight(t *testing.T) {
 	r := newKeeperRig(t)
 	r.settings.HotRetention = time.Minute
 	r.run(time.Minute, -day, -day, -day).run(2*time.Minute+time.Second, 0, 0, 0).expect("formed behind", 0, 0)
-	if r = newKeeperRig(t).run(time.Minute, day, day, day).run(time.Second, 0, 0, 0); r.clock.Aged != r.now() {
+	r = newKeeperRig(t).run(time.Minute, day, day, day).run(time.Second, 0, 0, 0)
+	if r.clock.Aged != r.now() {
 		t.Errorf("formed ahead, ages are off by %v", time.Duration(r.clock.Aged-r.now()))
 	}
 }

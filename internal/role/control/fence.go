@@ -31,7 +31,8 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 	// Pledges are in use, and may rise once more meanwhile. A distant threshold would hold up all later ones.
 	later := floorMilli(min(needed, math.MaxInt64/2) + int64(2*view.Settings.Pulse()))
 	if later <= earliest+int64(2*view.Settings.Reach()) {
-		if group, needed = l.gatherFences(view, byGroup, later); needed == later {
+		group, needed = l.gatherFences(view, byGroup, later)
+		if needed == later {
 			return later, nil
 		}
 	}

@@ -136,7 +136,8 @@ func closeGaps(g *cluster.Group, c relic) {
 			gap.GivenUp, gap.Needed = slices.Concat(gap.GivenUp[:at], gap.GivenUp[at+1:]), gap.Needed-1
 		}
 		if at := gap.Awaited(&c.AsideReport); at >= 0 {
-			if gap.Awaits = slices.Concat(gap.Awaits[:at], gap.Awaits[at+1:]); len(gap.Awaits) == 0 {
+			gap.Awaits = slices.Concat(gap.Awaits[:at], gap.Awaits[at+1:])
+			if len(gap.Awaits) == 0 {
 				gap.Needed = 0
 			}
 		}

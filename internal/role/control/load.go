@@ -165,7 +165,8 @@ func (h *loadLog) slots(now int64, span time.Duration) (slots []*loadSlot, lates
 		return slices.DeleteFunc(slices.Clone(ring), func(s *loadSlot) bool { return s.to <= now-int64(age) })
 	}
 	ring, _ := slices.BinarySearch(loadSpans[:len(loadSpans)-1], span)
-	if slots = since(h.rings[ring], span); len(slots) > 0 {
+	slots = since(h.rings[ring], span)
+	if len(slots) > 0 {
 		slots[len(slots)-1] = joined(slots[len(slots)-1:])
 	}
 	if recent := since(h.rings[0], latestLoad); len(recent) > 0 {

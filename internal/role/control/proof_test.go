@@ -49,7 +49,8 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 			if len(group.Gaps) == 0 {
 				t.Errorf("%s: the gap closed before %d was salvaged", name, r.ID)
 			}
-			if r.Closes = []uint64{0}; r.ID != w.heir.ID || !r.Sound {
+			r.Closes = []uint64{0}
+			if r.ID != w.heir.ID || !r.Sound {
 				closeGaps(&group, r)
 			}
 		}

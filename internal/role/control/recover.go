@@ -188,7 +188,8 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 			w.absent = append(w.absent, m)
 		}
 	}
-	if w.heir = best(slices.Concat(w.running, w.aside)); w.heir.node == "" {
+	w.heir = best(slices.Concat(w.running, w.aside))
+	if w.heir.node == "" {
 		// Only the copy of a former member is left, if any. It cannot know what came after it.
 		var former []relic
 		for _, n := range view.Nodes {

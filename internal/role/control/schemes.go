@@ -137,7 +137,8 @@ func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
 	if c := d.view.Clock; c.Jump-c.Followed > cluster.SmallJump {
 		return rpc.Errorf(rpc.Failed, "the clocks have just jumped %v ahead of cluster time; ask again in a few seconds", c.Jump.Round(time.Second))
 	}
-	if scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view)); err != nil {
+	scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view))
+	if err != nil {
 		return err
 	}
 	l.log.Info("changing the scheme", "version", d.view.Timeline.Version()+1, "ends", len(scheme.Ends), "begins", len(scheme.Begins), "reason", scheme.Reason)

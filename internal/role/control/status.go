@@ -27,7 +27,8 @@ func (l *leader) awaitStatusTurn() error {
 	if wait == 0 {
 		return nil
 	}
-	if sched.Sleep(l.rt, wait); !l.leads() {
+	sched.Sleep(l.rt, wait)
+	if !l.leads() {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
 	return nil

@@ -38,7 +38,8 @@ func LoadRoutes(load func(span time.Duration) (*cluster.LoadHistory, error)) []R
 			return nil, invalid(err)
 		}
 		if query.Has("span") {
-			if span, err = time.ParseDuration(query.Get("span")); err != nil || span <= 0 {
+			span, err = time.ParseDuration(query.Get("span"))
+			if err != nil || span <= 0 {
 				return nil, rpc.Errorf(rpc.Invalid, "span=%.40q must be a length of time such as 10m or 24h", query.Get("span"))
 			}
 		}

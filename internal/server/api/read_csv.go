@@ -60,7 +60,8 @@ func (c *csvFormat) appendID(dst, id []byte) []byte {
 }
 
 func (c *csvFormat) appendRows(dst []byte, r *query.Rows) []byte {
-	if c.head = c.appendID(c.head[:0], r.Meter); c.form.idsOnly {
+	c.head = c.appendID(c.head[:0], r.Meter)
+	if c.form.idsOnly {
 		return append(append(dst, c.head...), '\n')
 	}
 	for i, t := range r.Times {
@@ -78,7 +79,8 @@ func (c *csvFormat) appendRows(dst []byte, r *query.Rows) []byte {
 func appendCSVPoint(dst []byte, r *query.Rows, i int) []byte {
 	dst = append(dst, ",1"...)
 	for _, values := range r.Values {
-		if dst = append(dst, ','); values[i] != point.Missing {
+		dst = append(dst, ',')
+		if values[i] != point.Missing {
 			dst = appendValue(dst, values[i], "")
 		}
 	}
@@ -91,7 +93,8 @@ func appendCSVPoint(dst []byte, r *query.Rows, i int) []byte {
 func appendCSVSummary(dst []byte, r *query.Rows, i int) []byte {
 	dst = appendCount(append(dst, ','), r.Counts[i])
 	for f := range r.Fields {
-		if dst = append(dst, ','); r.Fields[f].Counts[i] > 0 {
+		dst = append(dst, ',')
+		if r.Fields[f].Counts[i] > 0 {
 			dst = appendValue(dst, point.FromFloat(query.Mean.Of(&r.Fields[f], i)), "")
 		}
 	}
@@ -99,7 +102,8 @@ func appendCSVSummary(dst []byte, r *query.Rows, i int) []byte {
 		field := &r.Fields[f]
 		dst = appendCount(append(dst, ','), field.Counts[i])
 		for _, v := range [...]point.Value{field.Min[i], field.Max[i], field.Sum[i]} {
-			if dst = append(dst, ','); field.Counts[i] > 0 {
+			dst = append(dst, ',')
+			if field.Counts[i] > 0 {
 				dst = appendValue(dst, v, "")
 			}
 		}

@@ -73,7 +73,8 @@ func TestACutTableDoesNotPassForAWholeOne(t *testing.T) {
 	failAfter := func(pages int) *readRig {
 		rig := newReadRig(t, points)
 		rig.BeforePage = func(timeline.GroupID, *querytest.Tiers) error {
-			if pages--; pages < 0 {
+			pages--
+			if pages < 0 {
 				return errors.New("no leader")
 			}
 			return nil

@@ -46,7 +46,8 @@ func newReadForm(r *http.Request, fields []string) *readForm {
 	f := formOf(r)
 	f.fields, f.socket = fields, closingSocket(r)
 	var err error
-	if f.precision, err = parsePrecision(f.text("precision")); err != nil {
+	f.precision, err = parsePrecision(f.text("precision"))
+	if err != nil {
 		f.fail(err.Error())
 	}
 	f.format, f.endMark = f.choice("format", "json", "csv", "parquet"), f.text("end_mark")
@@ -187,14 +188,16 @@ var periods = map[string]query.Period{"day": query.Day, "month": query.Month}
 func (f *readForm) grouping() query.Grouping {
 	g, zone := query.Grouping{Period: periods[f.text("step")]}, f.text("tz")
 	if g.Period == 0 {
-		if g.Step = f.duration("step", "15m, or day or month"); zone != "" {
+		g.Step = f.duration("step", "15m, or day or month")
+		if zone != "" {
 			f.fail("tz applies only to step=day and step=month; other steps are aligned to the Unix epoch")
 		}
 		return g
 	}
 	var err error
 	// Local would give each router its own answer.
-	if g.Zone, err = time.LoadLocation(zone); err != nil || zone == "Local" {
+	g.Zone, err = time.LoadLocation(zone)
+	if err != nil || zone == "Local" {
 		f.fail(fmt.Sprintf("tz=%.60q is not an IANA time zone such as Europe/Berlin", zone))
 	}
 	return g

@@ -57,11 +57,15 @@ func (j *jsonFormat) appendRows(dst []byte, r *query.Rows) []byte {
 		j.head = append(appendJSONText(append(j.head, `"meter":`...), r.Meter), ',')
 	}
 	first := len(dst)
-	if j.form.idsOnly {
+	if !j.form.idsOnly {
+		j.head = append(append(j.head, `"time":`...), j.quote...)
+	}
+	switch {
+	case j.form.idsOnly:
 		dst = append(append(dst, j.head[:len(j.head)-1]...), '}')
-	} else if j.head = append(append(j.head, `"time":`...), j.quote...); r.Raw() {
+	case r.Raw():
 		dst = j.appendPoints(dst, r)
-	} else {
+	default:
 		dst = j.appendSummaries(dst, r)
 	}
 	if !j.rows {

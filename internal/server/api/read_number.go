@@ -59,7 +59,8 @@ func appendValue(dst []byte, v point.Value, overflow string) []byte {
 	digits := spread(uint64(mantissa))
 	zeros := min(bits.TrailingZeros64(digits)/8, 7-scale)
 	digits |= asciiZeros
-	if dst = appendDigits(dst, digits>>(8*zeros&63), 8-zeros-scale); scale == 0 {
+	dst = appendDigits(dst, digits>>(8*zeros&63), 8-zeros-scale)
+	if scale == 0 {
 		return dst
 	}
 	return appendDigits(dst, digits>>(8*(7-scale)&63)&^0xff|'.', scale+1)
@@ -67,7 +68,8 @@ func appendValue(dst []byte, v point.Value, overflow string) []byte {
 
 func appendLongDecimal(dst []byte, mantissa int64, scale int) []byte {
 	unit := point.Pow10[scale]
-	if dst = appendCount(dst, mantissa/unit); scale == 0 {
+	dst = appendCount(dst, mantissa/unit)
+	if scale == 0 {
 		return dst
 	}
 	// Adding the unit keeps the fraction's leading zeros, behind a 1 that the point replaces.

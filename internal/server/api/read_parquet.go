@@ -90,7 +90,8 @@ func parquetSchema(idsOnly bool, fields []string) *parquet.Schema {
 			Name: fmt.Sprint("C", len(columns)), Type: reflect.TypeOf(kind), Tag: reflect.StructTag(`parquet:"` + name + ",optional" + options + `"`),
 		})
 	}
-	if add("meter", ",dict", ""); !idsOnly {
+	add("meter", ",dict", "")
+	if !idsOnly {
 		add("time", ",timestamp(nanosecond)", int64(0))
 		add("end", ",timestamp(nanosecond)", int64(0))
 		add("count", "", int64(0))
@@ -131,7 +132,8 @@ func (p *parquetFormat) appendRows(dst []byte, r *query.Rows) []byte {
 		if !p.form.idsOnly {
 			p.setRow(r, i)
 		}
-		if p.batchRows++; p.batchRows == parquetBatchRows {
+		p.batchRows++
+		if p.batchRows == parquetBatchRows {
 			p.err = cmp.Or(p.err, p.encodeBatch())
 		}
 		if p.form.idsOnly {
@@ -156,7 +158,8 @@ func (p *parquetFormat) setRow(r *query.Rows, i int) {
 	p.set(countColumn, parquet.Int64Value(r.Counts[i]))
 	for f := range r.Fields {
 		field, figures := &r.Fields[f], firstMeanColumn+len(r.Fields)+figuresPerField*f
-		if p.set(figures, parquet.Int64Value(field.Counts[i])); field.Counts[i] == 0 {
+		p.set(figures, parquet.Int64Value(field.Counts[i]))
+		if field.Counts[i] == 0 {
 			continue
 		}
 		p.set(firstMeanColumn+f, parquet.DoubleValue(query.Mean.Of(field, i)))

@@ -146,7 +146,8 @@ func (p *promAPI) evaluate(w http.ResponseWriter, f *readForm, r promql.Request)
 	if text := f.text("lookback_delta"); text != "" && text != "0" && text != "0s" {
 		r.Lookback = f.promDuration("lookback_delta", 0)
 	}
-	if r.Expr = f.text("query"); f.err != nil {
+	r.Expr = f.text("query")
+	if f.err != nil {
 		return f.err
 	}
 	return p.engine.Evaluate(f.ctx, r, func(result parser.Value, notes promql.Notes) { sendPromResult(w, result, notes, limit) })

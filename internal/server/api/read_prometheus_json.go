@@ -32,7 +32,8 @@ func sendPromResult(w http.ResponseWriter, result parser.Value, notes promql.Not
 	default:
 		out.bytes = appendJSON(out.bytes, value)
 	}
-	if out.bytes = append(out.bytes, '}'); series > limit {
+	out.bytes = append(out.bytes, '}')
+	if series > limit {
 		warnings = append(warnings, truncatedWarning)
 	}
 	if len(warnings) > 0 {

@@ -46,7 +46,8 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	resetOnClose(f.socket, true)
 	rows, err := next()
 	for ; rows != nil; rows, err = next() {
-		if out.bytes = format.appendRows(out.bytes, rows); !out.sendIfFull() {
+		out.bytes = format.appendRows(out.bytes, rows)
+		if !out.sendIfFull() {
 			return
 		}
 	}

@@ -195,7 +195,8 @@ func TestAFailedReadNeverLooksWhole(t *testing.T) {
 		// A failed query may leave calls under way, so the next one needs a cluster of its own.
 		rig := newReadRig(t, points)
 		rig.BeforePage = func(timeline.GroupID, *querytest.Tiers) error {
-			if pages--; pages < 0 {
+			pages--
+			if pages < 0 {
 				return errors.New("no leader")
 			}
 			return nil

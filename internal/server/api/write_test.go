@@ -137,7 +137,8 @@ func TestInfluxQueryTakesOnlyCreateDatabase(t *testing.T) {
 	for query, want := range map[string]int{`CREATE+DATABASE+"telegraf"`: http.StatusOK, "SELECT+*+FROM+reading": http.StatusBadRequest} {
 		req, answer := httptest.NewRequest(http.MethodPost, "/query", strings.NewReader("q="+query)), httptest.NewRecorder()
 		req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-		if influxQuery(answer, req); answer.Code != want {
+		influxQuery(answer, req)
+		if answer.Code != want {
 			t.Errorf("%s: got %d %s", query, answer.Code, answer.Body)
 		}
 	}

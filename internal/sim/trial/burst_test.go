@@ -48,7 +48,8 @@ func TestABurstOfColdQueriesWaitsItsTurn(test *testing.T) {
 			}
 			return nil
 		})
-		if test.Log("the burst took", w.Elapsed()-start); len(failures) > 0 {
+		test.Log("the burst took", w.Elapsed()-start)
+		if len(failures) > 0 {
 			test.Errorf("%d queries failed, the first with: %v", len(failures), failures[0])
 		}
 	})

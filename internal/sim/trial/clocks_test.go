@@ -131,7 +131,8 @@ func TestTheTimeOfAStopOfAllNodesIsBelievedSlowly(test *testing.T) {
 		// The wait goes on under a new leader.
 		w.Sleep(time.Minute)
 		t.restart([]*host{t.controlLeader()}, 5*time.Second)
-		if w.Sleep(5 * time.Second); t.routersView().Clock.JumpFor < time.Minute {
+		w.Sleep(5 * time.Second)
+		if t.routersView().Clock.JumpFor < time.Minute {
 			w.Fail(fmt.Errorf("the clock is %+v", t.routersView().Clock))
 		}
 	})

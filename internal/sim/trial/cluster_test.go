@@ -111,7 +111,8 @@ func (s *site) boot(h *host) {
 			exit(err)
 			return
 		}
-		if h.node = n; h.Has(cluster.Router) {
+		h.node = n
+		if h.Has(cluster.Router) {
 			h.router, h.reader = router.New(p, n.Agent, 1), query.NewReader(p, n.Agent)
 			h.router.JoinRelays(n.Agent.Endpoint)
 			n.CountLines(h.router.Lines)

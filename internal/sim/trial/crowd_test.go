@@ -34,7 +34,8 @@ func (t *trial) addCrowd() {
 // sendBurst sends more batches right after one, so that resent and conflicting points share entries too.
 func (t *trial) sendBurst() {
 	for range t.Random.IntN(maxBurst) {
-		if t.Sleep(t.Between(0, burstLength/maxBurst)); !t.resting && !t.quiet {
+		t.Sleep(t.Between(0, burstLength/maxBurst))
+		if !t.resting && !t.quiet {
 			t.sendBatch()
 		}
 	}

@@ -21,7 +21,8 @@ type eventHandler struct {
 func (eventHandler) Enabled(_ context.Context, level slog.Level) bool { return level >= slog.LevelInfo }
 
 func (e eventHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
-	if e.Handler = e.Handler.WithAttrs(attrs); attrs[0].Key == "group" {
+	e.Handler = e.Handler.WithAttrs(attrs)
+	if attrs[0].Key == "group" {
 		e.group = attrs[0].Value.String()
 	}
 	return e
@@ -48,7 +49,8 @@ func (s *site) noteElection(winner *host, group, term string) {
 	if earlier, ok := s.elected[key]; ok {
 		s.Fail(fmt.Errorf("diverged: term %s of group %s was won by %s, and again by %s", term, group, earlier, winner.Name))
 	}
-	if s.elected[key] = winner.Name; slices.Contains(s.wereResting, [2]string{winner.Name, group}) {
+	s.elected[key] = winner.Name
+	if slices.Contains(s.wereResting, [2]string{winner.Name, group}) {
 		s.wonAtRest++
 	}
 }

@@ -55,7 +55,8 @@ func (t *trial) keepStriking() {
 		}
 	}
 	for gap := t.Between(time.Second, 6*time.Second); len(kinds) > 0; {
-		if t.Sleep(t.Between(0, gap)); t.calm {
+		t.Sleep(t.Between(0, gap))
+		if t.calm {
 			return
 		}
 		if targets := t.some(1); len(targets) > 0 {
@@ -109,7 +110,8 @@ func (t *trial) raise(flag *bool) {
 }
 
 func (t *trial) takeDown(h *host, powerCut bool) {
-	if h.keptDown++; powerCut {
+	h.keptDown++
+	if powerCut {
 		h.machine.CutPower()
 	} else if h.process != nil {
 		h.process.Kill()

@@ -89,7 +89,8 @@ func (t *trial) keepChanging() {
 			t.reconfigure()
 		}
 		request := t.nextChange()
-		if requests = append(requests, request); t.Chance(0.2) {
+		requests = append(requests, request)
+		if t.Chance(0.2) {
 			request = pick(t.World, requests...)
 		}
 		h := pick(t.World, t.with(cluster.Router)...)

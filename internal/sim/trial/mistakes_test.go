@@ -89,7 +89,8 @@ func TestDisksThatFillWhileTheColdStoreIsAwayDrainWhenItReturns(test *testing.T)
 		t := threeStores(w, 8<<20)
 		t.cold.Failure = 1
 		for refusals := 0; refusals < 100; w.Sleep(250 * time.Millisecond) {
-			if refusals++; t.writeNoise() == nil {
+			refusals++
+			if t.writeNoise() == nil {
 				refusals = 0
 			}
 		}

@@ -62,7 +62,8 @@ func TestOneFaultDelaysWritesOnlyBriefly(test *testing.T) {
 					test.Fatalf("seed %d: %v", seed, err)
 				}
 			}
-			if test.Logf("longest wait %v, %d refusals", longest.Round(time.Millisecond), refusals); longest > outage.limit || refusals > 0 {
+			test.Logf("longest wait %v, %d refusals", longest.Round(time.Millisecond), refusals)
+			if longest > outage.limit || refusals > 0 {
 				test.Errorf("want at most %v, and no refusal", outage.limit)
 			}
 		})

@@ -30,7 +30,8 @@ func (t *trial) keepReading() {
 
 func (t *trial) nextSelector() point.Selector {
 	sel := point.Selector{From: t.Now() - int64(t.Between(0, pick(t.World, t.settings.LateWindow, t.Elapsed())))}
-	if sel.To = t.Now() + int64(time.Minute); t.Chance(0.5) {
+	sel.To = t.Now() + int64(time.Minute)
+	if t.Chance(0.5) {
 		sel.To = sel.From + 1 + t.Random.Int64N(t.Now()-sel.From+1)
 	}
 	switch meter := pick(t.World, t.meters...); t.Random.IntN(3) {
@@ -138,7 +139,8 @@ func (t *trial) auditReplica(h *host, id timeline.PartitionID) error {
 		}
 		for i, at := range series.Times {
 			e, err := tally.rawRow(identity{string(series.Meter), at}, series.Values, i)
-			if t.check(h.Name, err); err == nil && e.partition == 0 {
+			t.check(h.Name, err)
+			if err == nil && e.partition == 0 {
 				e.partition = uint32(id)
 			} else if err == nil && e.partition != uint32(id) {
 				t.check(h.Name, fmt.Errorf("misplaced: %v is in partitions %d and %d", e.identity, e.partition, id))

@@ -132,7 +132,8 @@ func unpack(archive string) (fstest.MapFS, error) {
 	files := fstest.MapFS{}
 	for r := tar.NewReader(bytes.NewReader(plain)); err == nil; {
 		var header *tar.Header
-		if header, err = r.Next(); errors.Is(err, io.EOF) {
+		header, err = r.Next()
+		if errors.Is(err, io.EOF) {
 			return files, nil
 		} else if err == nil && header.Typeflag == tar.TypeReg {
 			files[header.Name] = new(fstest.MapFile)

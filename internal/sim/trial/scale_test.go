@@ -104,7 +104,8 @@ func measure(t *testing.T, nodes int) (store cost) {
 		s := newSite(w, nil)
 		s.grow(nodes)
 		formed, spread := w.Elapsed(), s.spreadScheme()
-		if t.Logf("%d nodes: formed in %.1f s; a scheme reached all routers in %v", nodes, formed.Seconds(), spread); spread > time.Second {
+		t.Logf("%d nodes: formed in %.1f s; a scheme reached all routers in %v", nodes, formed.Seconds(), spread)
+		if spread > time.Second {
 			t.Error("that is over a second")
 		}
 		w.Sleep(countFor / 2)
@@ -165,7 +166,8 @@ func TestRoutersShareOutThePledgesAndCoverForOneThatStops(t *testing.T) {
 		routers := s.with(cluster.Router)
 		staySure := func() {
 			for range countFor / step {
-				if w.Sleep(step); slices.ContainsFunc(routers, func(r *host) bool { return r.node.Agent.View().Horizon() <= w.Now() }) {
+				w.Sleep(step)
+				if slices.ContainsFunc(routers, func(r *host) bool { return r.node.Agent.View().Horizon() <= w.Now() }) {
 					t.Errorf("at %v a router is not sure of the present", w.Elapsed())
 					return
 				}

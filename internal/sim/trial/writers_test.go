@@ -28,7 +28,8 @@ func (t *trial) keepWriting() {
 		if t.resting {
 			continue
 		}
-		if t.sendBatch(); t.crowded {
+		t.sendBatch()
+		if t.crowded {
 			t.sendBurst()
 		}
 	}
@@ -83,7 +84,8 @@ func (t *trial) write(h *host, lines []line) (refused error) {
 	var body []byte
 	for _, l := range lines {
 		body = fmt.Appendf(body, "reading,meter=%s voltage=%v,load=%v", l.meter, l.voltages[l.voltage], l.load)
-		if l.open[l.voltage]++; l.warm {
+		l.open[l.voltage]++
+		if l.warm {
 			body, l.warmSent = fmt.Appendf(body, ",temperature=%v", temperature), true
 		}
 		body = fmt.Appendf(body, " %d\n", l.time)
@@ -118,7 +120,8 @@ func (t *trial) judge(l line, outcome point.Outcome, sent int64) error {
 		return l.learn(l.voltage, t.Elapsed())
 	}
 	// Every other refusal says that this attempt stored nothing.
-	if l.open[l.voltage]--; l.winner == l.voltage && l.open[l.voltage] == 0 {
+	l.open[l.voltage]--
+	if l.winner == l.voltage && l.open[l.voltage] == 0 {
 		return fmt.Errorf("invented: %v is stored, though its only attempt was refused as %v", l.identity, outcome)
 	}
 	justified := outcome.Retryable()

@@ -64,7 +64,8 @@ func Binary(t testing.TB) string {
 // test fails, it shows the end of each process's log.
 func Start(t testing.TB, config local.Config) *local.Cluster {
 	t.Helper()
-	if config.Binary = Binary(t); config.Dir == "" {
+	config.Binary = Binary(t)
+	if config.Dir == "" {
 		config.Dir = t.TempDir()
 	}
 	c, err := local.Start(t.Context(), config)
