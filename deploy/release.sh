@@ -19,7 +19,7 @@ trap 'rm -rf "$stage"' EXIT
 for arch in "${architectures[@]}"; do
   name=wattshed-$version-linux-$arch
   mkdir "$stage/$name"
-  git archive HEAD '*.md' docs deploy ':!*_test.go' ':!deploy/testdata' ':!deploy/release.sh' | tar -x -C "$stage/$name"
+  git archive HEAD README.md CHANGELOG.md docs deploy ':!*_test.go' ':!deploy/testdata' ':!deploy/release.sh' | tar -x -C "$stage/$name"
   CGO_ENABLED=0 GOOS=linux GOARCH=$arch go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$stage/$name/wattshed" ./cmd/wattshed
   tar --sort=name --owner=0 --group=0 --numeric-owner --mode=go=rX --mtime="@$(git log -1 --format=%ct)" -C "$stage" -czf "$out/$name.tar.gz" "$name"
   echo "$out/$name.tar.gz"

@@ -106,7 +106,7 @@ That is 532 rounds and 2,767,802 lines. In 11 rounds a fault found nothing to st
 
 No separate machines could be had then. Those runs were [repeated later](#on-separate-machines-again).
 
-Holding the manual against the tests left a few claims that nothing checks, which [Promises](../docs/promises.md#what-is-not-checked) lists.
+Holding the manual against the tests left a few claims that nothing checks, which [Testing](../docs/testing.md#what-is-not-checked) lists.
 
 ## Other reads, and a fleet beside them
 
