@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -108,6 +109,10 @@ func describeRestored(out io.Writer, plan *cold.Plan) {
 		which = "that were acknowledged"
 	}
 	fmt.Fprintf(out, "The cluster is restored. It holds all points %s before %s.\n", which, instant(plan.Until))
+	if plan.OnTimeUntil > plan.Until {
+		grace := duration(catalog.Grace(plan.Portrait.Settings.LateWindow))
+		fmt.Fprintf(out, "Up to %s it holds those that came within %s of their stamps.\n", instant(plan.OnTimeUntil), &grace)
+	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
 	}

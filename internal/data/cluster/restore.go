@@ -41,8 +41,9 @@ func (p *Portrait) Timeline() (*timeline.Timeline, error) {
 type Origin struct {
 	URL      string `json:"url"`
 	Manifest string `json:"manifest"`
-	// Sealed is the time below which the group takes the manifest's blocks.
+	// Sealed is the time below which the manifest's blocks have all the points. The group takes them up to Early, if that is later.
 	Sealed int64 `json:"sealed"`
+	Early  int64 `json:"early,omitempty"`
 }
 
 // Restore makes an InitRequest form the cluster from a bucket, with the timeline and the groups of another.

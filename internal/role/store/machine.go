@@ -23,7 +23,7 @@ const (
 	entryPoints = iota + 1 // batch segments
 	entryFloor             // a timestamp
 	entryEdit              // an edit of the catalog
-	entryFlush             // nothing: every replica takes a checkpoint here
+	entryFlush             // perhaps a timestamp: every replica cuts time there, and takes a checkpoint
 )
 
 // stateVersion is what is written. Version 1 is also read.
@@ -109,6 +109,9 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	m.atFlush = kind == entryFlush
 	switch {
 	case kind == entryFlush:
+		if len(body) == 8 {
+			m.engine.Cut(int64(binary.LittleEndian.Uint64(body)))
+		}
 		return nil, 0, nil
 	case kind == entryPoints:
 		return m.applyPoints(body)
@@ -188,7 +191,8 @@ func (m *machine) proposeFlush() {
 	if m.flushProposed.Swap(true) {
 		return
 	}
-	if m.replica.Propose([]byte{entryFlush}, func([]byte, error) { m.flushProposed.Store(false) }) != nil {
+	entry := binary.LittleEndian.AppendUint64([]byte{entryFlush}, uint64(m.engine.NextCut()))
+	if m.replica.Propose(entry, func([]byte, error) { m.flushProposed.Store(false) }) != nil {
 		m.flushProposed.Store(false)
 	}
 }

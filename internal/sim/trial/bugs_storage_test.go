@@ -12,14 +12,47 @@ var storageBugs = []bug{
 		{"storage/hot/sealed/follow.go", "ready && !st.accounted(c.Below)", "false"},
 	}},
 	{"drop the window before the block is here", ordinary, []edit{
-		{"storage/hot/sealed/follow.go", "max(sealed, st.from)", "max(sealed, c.Sealed)"},
+		{"storage/hot/sealed/follow.go", "min(st.from, c.Sealed)", "c.Sealed"},
 	}},
 	{"drop a merge's inputs before its output is here", ordinary, []edit{
 		{"storage/hot/sealed/follow.go", "case st.to <= sealed:\n\t\t\tblocks = append(blocks, st.own...)", "case st.to <= sealed:"},
 	}},
 	{"seal time that is still open", ordinary, []edit{
 		{"storage/hot/sealed/plan.go", "s.cfg.Window.Floor()-limits.delay(0, s.cfg.Turn)", "s.cfg.Window.Floor()+limits.Spans[0]"},
-		{"storage/catalog/edit.go", "if e.To > floor {", "if false {"},
+		{"storage/catalog/seal.go", "if e.To > floor {", "if false {"},
+	}},
+	{"an early block hides the late points too", ordinary, []edit{
+		{"storage/hot/window/early.go", "add(part{r, c.sealed, min(r.lateBelow, c.early)})", ""},
+	}},
+	{"a run goes while it has late points", ordinary, []edit{
+		{"storage/hot/window/early.go", " || c.sealed < r.lateBelow && r.Overlaps(c.sealed, r.lateBelow)", ""},
+	}},
+	{"a repeat is not looked for in early blocks", ordinary, []edit{
+		{"storage/hot/window/search.go", "if len(sel.Meters) > 0 {", "if false {"},
+	}},
+	{"a layer takes a point that gained a field", ordinary, []edit{
+		{"storage/hot/window/apply.go", "if time < a.lateBelow {", "if false {"},
+	}},
+	{"an early block takes late points and does not say so", ordinary, []edit{
+		{"storage/hot/window/early.go", "return r.lateBelow <= from", "return true"},
+	}},
+	{"a replica that missed a cut takes its points for late", directed("storage/hot", "TestEachPointIsReadOnceWhereverAReplicaFlushed"), []edit{
+		{"storage/hot/window/early.go", "		w.Overlap(cut)\n", ""},
+	}},
+	{"an early block is read before its points are flushed", directed("storage/hot", "TestEachPointIsReadOnceWhereverAReplicaFlushed"), []edit{
+		{"storage/hot/sealed/follow.go", " || named.To > flushed", ""},
+	}},
+	{"a mixed block is taken for exact", directed("storage/hot", "TestEachPointIsReadOnceWhereverAReplicaFlushed"), []edit{
+		{"storage/hot/sealed/follow.go", "if named.Mixed {", "if false {"},
+	}},
+	{"a seal overlooks an early block", directed("storage/catalog", "TestASpanIsClosedOnlyWithAllItsEarlyBlocks"), []edit{
+		{"storage/catalog/seal.go", " || !slices.Equal(Names(early), e.Inputs)", ""},
+	}},
+	{"a merge leaves a layer out", directed("storage/catalog", "TestASpanIsClosedOnlyWithAllItsEarlyBlocks"), []edit{
+		{"storage/catalog/edit.go", "return !slices.Contains(e.Inputs, b.Name)", "return false"},
+	}},
+	{"the copy of a layer replaces that of its block", directed("storage/catalog", "TestTheMirrorHoldsOnTimePointsBeforeTheirTimeCloses"), []edit{
+		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
 	{"store a resent point again", ordinary, []edit{
 		{"storage/hot/window/load.go", "w.blindBelow = v.runsBelow", "if v != nil {\nreturn\n}"},
@@ -43,7 +76,7 @@ var storageBugs = []bug{
 		{"storage/hot/sealed/lane.go", "b = l.planAgain(v, lacked)", ""},
 	}},
 	{"count blocks as mirrored before they are", directed("storage/catalog", "TestTheMirrorAlwaysHoldsAllThePointsBelowItsBound"), []edit{
-		{"storage/catalog/mirror.go", "n == 0 || c.Blocks[n-1].To <= c.Mirrored", "n < 9"},
+		{"storage/catalog/mirror.go", "whole = min(whole, from)", "whole = max(whole, from)"},
 	}},
 	{"an intent outlives its leader", directed("storage/catalog", "TestAnIntentOutlivesOtherTasksEditsAndEndsWithItsLeader"), []edit{
 		{"storage/catalog/edit.go", "if e.Writer != c.Stamp().Writer {", "if false {"},

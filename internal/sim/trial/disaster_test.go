@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -139,10 +140,17 @@ func (t *trial) loseEverything() {
 	if t.disaster.kind == keptBucket {
 		line, err := plan.Portrait.Timeline()
 		t.check("the bucket", err)
-		t.disaster.claimed = func(e *entry) bool {
+		claims := func(e *entry, acknowledged time.Duration) bool {
 			p := line.Place([]byte(e.meter), e.time)
-			return e.time < plan.Until && (p == nil || !slices.Contains(plan.Unknown, p.Group))
+			onTime := acknowledged < time.Duration(e.time-sim.Epoch.UnixNano())+catalog.Grace(t.settings.LateWindow)-clockSlack
+			return (e.time < plan.Until || onTime && e.time < plan.OnTimeUntil) && (p == nil || !slices.Contains(plan.Unknown, p.Group))
 		}
+		for _, e := range t.ledger.all {
+			if !claims(e, e.warmed) {
+				e.warmed = never // A field that came late is owed no more than a late point.
+			}
+		}
+		t.disaster.claimed = func(e *entry) bool { return claims(e, e.stored) }
 	}
 	heir := t.restoreFrom(plan, source)
 	for _, summed := range []bool{false, true} {

@@ -24,14 +24,16 @@ type Catalog struct {
 	RetainedFrom int64 `json:"retained_from"`
 	Below        int64 `json:"below"`
 	Sealed       int64 `json:"sealed"`
+	// From Sealed up to Early, if that is later, Blocks hold the points that came on time. That time may still be open.
+	Early int64 `json:"early,omitempty"`
 
 	Segments []Segment `json:"segments"`         // disjoint, in order of time and then of id
-	Blocks   []Block   `json:"blocks,omitempty"` // disjoint, in order of time
+	Blocks   []Block   `json:"blocks,omitempty"` // in order of From
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task
 
-	// The bucket has Copies of all the blocks' points below Mirrored. They are disjoint, and in order of time.
+	// The bucket has Copies of all the blocks' points below Mirrored. Later ones may lack late points. They are in order of From.
 	Mirrored int64  `json:"mirrored,omitempty"`
 	Copies   []Copy `json:"copies,omitempty"`
 
@@ -46,7 +48,7 @@ type Catalog struct {
 	Written int64 `json:"written,omitempty"`
 }
 
-// Block is a file on every replica with all of the group's points in a range of time.
+// Block is a file on every replica with the group's points of a range of time, less those that other blocks have.
 type Block struct {
 	Name string `json:"name"` // ends in a hash of its bytes
 	From int64  `json:"from"` // its first point
@@ -55,6 +57,9 @@ type Block struct {
 	Points    int64 `json:"points"`
 	Uncounted bool  `json:"uncounted,omitempty"`
 	Bytes     int64 `json:"bytes"`
+	// Late marks a layer. Mixed marks an early block that may have late points too, and so takes no layer.
+	Late  bool `json:"late,omitempty"`
+	Mixed bool `json:"mixed,omitempty"`
 }
 
 // Segment is all of a group's cold data for one range of time and one range of ids. The segments of one range of
@@ -204,7 +209,7 @@ func UsageOf(segments []Segment) Usage {
 	return u
 }
 
-// check returns an error unless each retained time and id has at most one file, on its side of the bounds.
+// check returns an error unless each file is on its side of the bounds, and no segments overlap.
 func (c *Catalog) check() error {
 	if c.RetainedFrom > c.Below || c.Below > c.Sealed {
 		return errors.New("the catalog's bounds are out of order")
@@ -212,12 +217,7 @@ func (c *Catalog) check() error {
 	if n := len(c.Segments); n > 0 && c.Segments[n-1].End != "" {
 		return errors.New("the catalog lacks a segment")
 	}
-	for i, b := range c.Blocks {
-		if b.To <= max(b.From, c.Below) || b.To > c.Sealed || b.Points < 1 || i > 0 && b.From < c.Blocks[i-1].To {
-			return fmt.Errorf("block %s is empty or out of place", b.Name)
-		}
-	}
-	return errors.Join(checkOrder(c.Segments, c.Below), checkOrder(c.Merging, c.Below))
+	return errors.Join(c.checkBlocks(), checkOrder(c.Segments, c.Below), checkOrder(c.Merging, c.Below))
 }
 
 // checkOrder requires windows that follow each other below the bound, and leave no gap in their ids.

@@ -16,8 +16,13 @@ const (
 	Intend Kind = "intend"
 	// Abandon ends the intent of Task.
 	Abandon Kind = "abandon"
-	// Seal says that Blocks hold all the points from From, which is the catalog's Sealed, up to To.
-	Seal Kind = "seal"
+	// Seal says that Blocks hold all the points from From, which is the catalog's Sealed, up to To. They replace
+	// Inputs, the early blocks of that time. Layer is the same, but Blocks hold only the points that those lack, and they stay.
+	Seal  Kind = "seal"
+	Layer Kind = "layer"
+	// SealEarly says that Blocks hold the on-time points from From up to To. Either From is where the early blocks end, or the
+	// edit replaces the one of that time, Inputs.
+	SealEarly Kind = "seal_early"
 	// Merge replaces the neighbouring blocks Inputs by the one in Blocks. Its intent is of Task.
 	Merge Kind = "merge"
 	// HandOver says that Segment, or nothing, holds all the points from From, which is the catalog's Below, up to
@@ -95,7 +100,7 @@ func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
 		return e.Task == Uploading || e.Task == Mirroring
 	}
-	return !slices.Contains([]Kind{Abandon, Seal, Merge, Announce, Resume}, e.Kind)
+	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Merge, Announce, Resume}, e.Kind)
 }
 
 // change works on a copy of a catalog, which shares its slices with the original.
@@ -106,8 +111,10 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		c.Intents = append(c.Intents, Intent{Task: e.Task, Revision: c.Revision, Blocks: e.Blocks, Until: e.To})
 	case Abandon:
 		c.end(e.Task)
-	case Seal:
+	case Seal, Layer:
 		return c.seal(e, floor)
+	case SealEarly:
+		return c.sealEarly(e)
 	case Merge:
 		return c.merge(e)
 	case HandOver:
@@ -145,24 +152,6 @@ func (c *Catalog) fulfil(task Task, e *Edit) bool {
 	return stood || len(e.Blocks) == 0 && e.Segment == nil && e.Copy == nil
 }
 
-func (c *Catalog) seal(e *Edit, floor int64) error {
-	if !c.fulfil(Sealing, e) || e.From != c.Sealed || e.To <= e.From {
-		return ErrOvertaken
-	}
-	if e.To > floor {
-		return errors.New("time that is still open cannot be sealed")
-	}
-	c.Blocks, c.Sealed = slices.Clip(c.Blocks), e.To
-	for _, b := range e.Blocks {
-		if max(b.From, c.Below) < e.From {
-			return fmt.Errorf("block %s begins in time that is sealed already", b.Name)
-		}
-		b.Uncounted = b.From < c.Below
-		c.Blocks = append(c.Blocks, b)
-	}
-	return nil
-}
-
 func (c *Catalog) merge(e *Edit) error {
 	first := slices.IndexFunc(c.Blocks, func(b Block) bool { return slices.Contains(e.Inputs, b.Name) })
 	end := first + len(e.Inputs)
@@ -180,6 +169,9 @@ func (c *Catalog) merge(e *Edit) error {
 	}
 	if merged.Points < least || merged.Points > most {
 		return unaccounted(merged.Name, merged.Points, least)
+	}
+	if merged.To > c.Sealed || slices.ContainsFunc(c.BlocksIn(merged.From, merged.To), func(b Block) bool { return !slices.Contains(e.Inputs, b.Name) }) {
+		return fmt.Errorf("block %s is out of place: a merge takes all the blocks of some closed time", merged.Name)
 	}
 	merged.Uncounted = least != most
 	c.Blocks = slices.Concat(c.Blocks[:first], []Block{merged}, c.Blocks[end:])
@@ -207,18 +199,18 @@ func (c *Catalog) handOver(e *Edit) error {
 		return ErrOvertaken
 	}
 	segment := cmp.Or(e.Segment, &Segment{Name: "a handover of nothing"})
-	// The last input may go on beyond the handover. It gives the points that the others do not account for.
-	whole, cut := inputs, []Block(nil)
-	if n := len(inputs); n > 0 && inputs[n-1].To > e.To {
-		whole, cut = inputs[:n-1], []Block{inputs[n-1]}
-	}
+	// Some inputs may go on beyond the handover. They give the points that the others do not account for.
+	whole := slices.DeleteFunc(slices.Clone(inputs), func(b Block) bool { return b.To > e.To })
+	cut := slices.DeleteFunc(slices.Clone(inputs), func(b Block) bool { return b.To <= e.To })
 	least, most := pointsOf(whole)
 	if _, room := pointsOf(cut); segment.Points < least || segment.Points > most+room {
 		return unaccounted(segment.Name, segment.Points, least)
 	}
-	if cut != nil {
+	for i := range cut {
+		cut[i].Uncounted = cut[i].Uncounted || least != most || len(cut) > 1
+	}
+	if len(cut) == 1 {
 		cut[0].Points -= max(0, segment.Points-most)
-		cut[0].Uncounted = cut[0].Uncounted || least != most
 	}
 	c.Blocks, c.Below = slices.Concat(cut, c.Blocks[len(inputs):]), e.To
 	if e.Segment != nil {
@@ -317,7 +309,7 @@ func (c *Catalog) raiseBelow(bound int64) {
 	}
 	c.Below, c.Sealed = bound, max(c.Sealed, bound)
 	c.Blocks = slices.DeleteFunc(slices.Clone(c.Blocks), func(b Block) bool { return b.To <= bound })
-	if len(c.Blocks) > 0 && c.Blocks[0].From < bound {
-		c.Blocks[0].Uncounted = true
+	for i := range c.BlocksBelow(bound) {
+		c.Blocks[i].Uncounted = true
 	}
 }

@@ -21,48 +21,87 @@ type Copy struct {
 
 // NextToMirror returns the block that the bucket needs most, or nil. New time comes before merges.
 func (c *Catalog) NextToMirror() *Block {
-	i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.To > c.Mirrored })
-	if i < 0 {
-		i = slices.IndexFunc(c.Blocks, func(b Block) bool {
-			return !slices.ContainsFunc(c.Copies, func(copied Copy) bool { return copied.Name == b.Name })
-		})
+	if next := c.firstUncopied(c.Mirrored); next != nil {
+		return next
 	}
-	if i < 0 {
-		return nil
-	}
-	return &c.Blocks[i]
+	return c.firstUncopied(c.Below)
 }
 
-// mirror puts a copy in the place of those whose time it has.
+// firstUncopied returns the first block that ends after a time and has no copy, or nil.
+func (c *Catalog) firstUncopied(after int64) *Block {
+	for i, b := range c.Blocks {
+		if b.To > after && !slices.ContainsFunc(c.Copies, func(copied Copy) bool { return copied.Name == b.Name }) {
+			return &c.Blocks[i]
+		}
+	}
+	return nil
+}
+
+func (c *Catalog) live(name string) int {
+	return slices.IndexFunc(c.Blocks, func(b Block) bool { return b.Name == name })
+}
+
+// mirror puts a copy in the place of those whose points it has.
 func (c *Catalog) mirror(e *Edit) error {
 	if e.Copy == nil {
 		return errors.New("a mirroring makes one copy")
 	}
-	i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.Name == e.Copy.Name })
-	if !c.fulfil(Mirroring, e) || i < 0 || i > 0 && c.Blocks[i-1].To > c.Mirrored {
+	i, next := c.live(e.Copy.Name), c.firstUncopied(c.Mirrored)
+	if !c.fulfil(Mirroring, e) || i < 0 || next != nil && next.From < c.Blocks[i].From {
 		return ErrOvertaken
 	}
 	b := c.Blocks[i]
-	before := slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool { return old.To > b.From })
-	after := slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool { return old.From < b.To })
-	c.Copies, c.Mirrored = slices.Concat(before, []Copy{{b, e.Copy.Object}}, after), max(c.Mirrored, b.To)
+	c.Copies = slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool {
+		return old.Name == b.Name || old.overlaps(b.From, b.To) && c.live(old.Name) < 0
+	})
+	c.Copies = append(c.Copies, Copy{b, e.Copy.Object})
+	slices.SortStableFunc(c.Copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
 	return nil
 }
 
-// settleMirror follows time that has gone cold, or was sealed without a block.
+// settleMirror raises Mirrored to the first stack that lacks a copy, and follows time that has gone cold.
 func (c *Catalog) settleMirror() {
-	c.Copies = slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool { return old.To <= c.Below })
 	c.Mirrored = max(c.Mirrored, c.Below)
-	if n := len(c.Blocks); n == 0 || c.Blocks[n-1].To <= c.Mirrored {
-		c.Mirrored = c.Sealed
+	whole := c.Sealed
+	if next := c.firstUncopied(c.Mirrored); next != nil {
+		from, _ := StackOf(*next, c.Blocks)
+		whole = min(whole, from)
+	}
+	c.Mirrored = max(c.Mirrored, whole)
+	c.Copies = slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool { return old.To <= c.Below })
+}
+
+// unmirror forgets the copies from the stack of the first named one on, so that they are made again.
+func (c *Catalog) unmirror(objects []string) {
+	if i := slices.IndexFunc(c.Copies, func(old Copy) bool { return slices.Contains(objects, old.Object) }); i >= 0 {
+		from := c.StackFrom(c.Copies[i])
+		c.Copies = slices.DeleteFunc(slices.Clone(c.Copies), func(old Copy) bool { return old.From >= from })
+		c.Mirrored = min(c.Mirrored, from)
 	}
 }
 
-// unmirror forgets the first of the named copies and all after it, so that they are made again.
-func (c *Catalog) unmirror(objects []string) {
-	if i := slices.IndexFunc(c.Copies, func(old Copy) bool { return slices.Contains(objects, old.Object) }); i >= 0 {
-		c.Copies, c.Mirrored = c.Copies[:i], c.Copies[i].From
+// StackFrom returns the time below which the other copies do without one.
+func (c *Catalog) StackFrom(copied Copy) int64 {
+	var blocks []Block
+	for _, other := range c.Copies {
+		blocks = append(blocks, other.Block)
 	}
+	from, _ := StackOf(copied.Block, blocks)
+	return from
+}
+
+// MirroredOnTime returns a time below which the bucket has all the points that came on time.
+func (c *Catalog) MirroredOnTime() int64 {
+	until := max(c.Mirrored, c.Below)
+	for _, copied := range c.Copies {
+		if !copied.Late {
+			until = max(until, copied.To)
+		}
+	}
+	if c.firstUncopied(c.Mirrored) == nil {
+		return max(until, c.Covered())
+	}
+	return until
 }
 
 // bringHome puts a segment of the group's own in the place of the borrowed one that it was copied from.
@@ -118,17 +157,17 @@ func (m *Manifest) AllCopies() []Copy {
 	return append(slices.Clip(m.Copies), *m.Backup.Tail)
 }
 
-// Restored returns the first catalog of a group that is made from a manifest. It has the copied blocks below
-// origin.Sealed as its own, and borrows the segments where they are.
+// Restored returns the first catalog of a group that is made from a manifest. It has the copied blocks as
+// its own, those from origin.Sealed up to origin.Early as early ones, and borrows the segments where they are.
 func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
-	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Mirrored: m.Below}
+	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Early: origin.Early, Mirrored: m.Below}
 	for _, s := range m.Segments {
 		s.Source = origin.URL
 		c.Segments = append(c.Segments, s)
 	}
 	for _, copied := range m.Copies {
-		if copied.From < c.Sealed {
-			copied.Uncounted = copied.From < c.Below
+		if max(copied.From, c.Below) < c.Covered() {
+			copied.Uncounted, copied.Mixed = copied.From < c.Below, false
 			c.Blocks = append(c.Blocks, copied.Block)
 		}
 	}

@@ -96,13 +96,14 @@ func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
+	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
 	total := c.Usage().SummaryBytes + c.Usage().RawBytes
-	for _, hotBlock := range c.Blocks {
+	for _, hotBlock := range m.Blocks {
 		total += hotBlock.Bytes
 	}
 	b.DoneBytes.Store(0)
 	b.TotalBytes.Store(total)
-	for _, hotBlock := range c.Blocks {
+	for _, hotBlock := range m.Blocks {
 		copied := catalog.Copy{Block: hotBlock, Object: b.nameOf(hotBlock.Name, hotBlock.To)}
 		if err := b.copyBlock(hot, copied); err != nil {
 			return nil, err

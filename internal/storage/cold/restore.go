@@ -25,6 +25,8 @@ type Plan struct {
 	// otherwise by its stamp.
 	Until      int64
 	FromBackup bool
+	// OnTimeUntil is the same for the points that were acknowledged within catalog.Grace of their stamps. It is never earlier.
+	OnTimeUntil int64
 	// Unknown are the groups that Until does not cover. They had partitions, and nothing in the bucket, so they may
 	// have had points that were not sealed yet.
 	Unknown []timeline.GroupID
@@ -44,7 +46,7 @@ func (t *Tier) PlanRestore(url, clusterID string) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Until: math.MaxInt64, Oldest: math.MaxInt64}
+	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64}
 	p.Origins = map[timeline.GroupID]*cluster.Origin{}
 	for _, folder := range slices.Sorted(maps.Keys(folders)) {
 		group, err := strconv.ParseUint(path.Base(folder), 10, 32)
@@ -62,7 +64,11 @@ func (t *Tier) PlanRestore(url, clusterID string) (*Plan, error) {
 			return nil, err
 		}
 	}
-	return p, p.check()
+	err = p.check()
+	if p.FromBackup || len(p.holders) == 0 {
+		p.OnTimeUntil = p.Until
+	}
+	return p, err
 }
 
 // foldersOf lists the groups' folders of one cluster.
@@ -122,13 +128,14 @@ func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Ma
 		}
 		p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
 	}
-	origin.Sealed = max(m.Mirrored, m.Below)
+	origin.Sealed, origin.Early = max(m.Mirrored, m.Below), m.MirroredOnTime()
 	for _, copied := range m.AllCopies() {
 		p.Oldest = min(p.Oldest, max(copied.From, m.Below))
 		if err := held.lacksCopy(copied); err != nil && m.Backup != nil {
 			return err
-		} else if err != nil && copied.From < origin.Sealed {
-			p.Lacks, origin.Sealed = append(p.Lacks, err.Error()), max(copied.From, m.Below)
+		} else if err != nil && copied.From < origin.Early {
+			p.Lacks, origin.Early = append(p.Lacks, err.Error()), max(m.StackFrom(copied), m.Below)
+			origin.Sealed = min(origin.Sealed, origin.Early)
 		}
 	}
 	switch {
@@ -136,6 +143,7 @@ func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Ma
 		p.backup, p.FromBackup, p.Until = m.Backup, true, m.Backup.Began
 	case m.Backup == nil && holdsData(&m.Catalog):
 		p.Until, p.holders = min(p.Until, origin.Sealed), append(p.holders, group)
+		p.OnTimeUntil = min(p.OnTimeUntil, origin.Early)
 	}
 	p.Origins[group] = origin
 	return nil
@@ -176,6 +184,8 @@ func (p *Plan) findUnknown() error {
 		known := slices.Contains(p.holders, partition.Group) || slices.Contains(p.Unknown, partition.Group)
 		if !known && partition.From < p.Until && partition.Until > retained {
 			p.Unknown = append(p.Unknown, partition.Group)
+		} else if !known && partition.From >= p.Until {
+			p.OnTimeUntil = min(p.OnTimeUntil, partition.From)
 		}
 	}
 	slices.Sort(p.Unknown)

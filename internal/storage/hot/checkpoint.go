@@ -20,7 +20,11 @@ func (e *Engine) Urge() window.Urge {
 		return window.Content
 	}
 	defer e.leave()
-	return e.window.Urge(e.shelf.Changed())
+	urge := e.window.Urge(e.shelf.Changed())
+	if urge == window.Content && e.window.AwaitsCut(e.NextCut()) {
+		return Due
+	}
+	return urge
 }
 
 // Crowded reports whether the points since the last Freeze take so much memory that Apply should wait for the next.

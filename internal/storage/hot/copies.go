@@ -38,5 +38,6 @@ func (s *Snapshot) CopyBlock(w io.Writer, name string) error {
 // StateOf returns the state from which Open makes an engine with a catalog's blocks, and an empty window. The blocks
 // must be in its folder.
 func StateOf(c *catalog.Catalog) ([]byte, error) {
-	return manifest{sealedState: sealed.State{Sealed: c.Sealed, Blocks: catalog.Names(c.Blocks)}, Catalog: c.Encode()}.encode()
+	blocks := sealed.State{Sealed: c.Sealed, Early: c.Early, Blocks: catalog.Names(c.Blocks)}
+	return manifest{openState: openState{Cut: c.Early}, sealedState: blocks, Catalog: c.Encode()}.encode()
 }

@@ -1,9 +1,10 @@
 // Package hot is the processor and the hot tier of one replica of one group.
 //
-// New points go into the open window. Once the floor has passed a span of time, that span is sealed into a block, and
-// blocks are merged as they age. The engine also holds the group's catalog, so that a Snapshot has both tiers at one moment.
+// New points go into the open window. Soon after a span of time ends, its points are sealed into a block. Those
+// that come later follow as a layer once the floor has passed it. Blocks are merged as they age.
+// The engine also holds the group's catalog, so that a Snapshot has both tiers at one moment.
 //
-// Apply, RaiseFloor, Edit and Freeze follow the group's log, and must be called from one task. The other
+// Apply, RaiseFloor, Cut, Edit and Freeze follow the group's log, and must be called from one task. The other
 // methods may be called from any.
 package hot
 
@@ -181,6 +182,12 @@ func (e *Engine) Floor() int64 { return e.window.Floor() }
 
 // RaiseFloor closes the time below t, unless it is closed already.
 func (e *Engine) RaiseFloor(t int64) { e.window.RaiseFloor(t) }
+
+// NextCut returns the time at which a leader should have its group's next flush Cut.
+func (e *Engine) NextCut() int64 { return e.shelf.NextCut() }
+
+// Cut lets the points so far below t be sealed early. A Freeze should follow directly.
+func (e *Engine) Cut(t int64) { e.window.Cut(t) }
 
 // Edit applies an edit of the catalog, and returns the answer for the replica that proposed it. Later snapshots
 // never show the points that it has made cold.

@@ -31,6 +31,7 @@ const (
 type entry struct {
 	rows        []row
 	outcomes    []point.Outcome
+	cut         int64
 	floor, drop int64 // the replica hands the time below drop over once it has sealed it
 }
 
@@ -44,6 +45,7 @@ type replica struct {
 	drop      int64
 	applied   int
 	writing   bool
+	atCut     bool                 // the last entry cut time
 	cut       [2]int               // the places in the log of the last checkpoint begun, and the one before
 	flushesAt func(index int) bool // nil to follow the engine's urge
 	lastWork  time.Duration        // of Maintain
@@ -140,12 +142,15 @@ func (r *replica) catchUp(log []entry) {
 		}
 		r.engine.RaiseFloor(next.floor)
 		r.drop = next.drop
+		r.engine.Cut(next.cut)
+		r.atCut = next.cut > 0
 		r.applied++
 	}
 }
 
 func (r *replica) poll() {
-	wanted := r.engine.Urge() != window.Content
+	wanted := r.engine.Urge() != window.Content || r.atCut
+	r.atCut = false
 	if r.flushesAt != nil {
 		wanted = r.flushesAt(r.applied)
 	}
@@ -225,6 +230,9 @@ func (t *traffic) entry(m *model, now int64) (next entry) {
 	}
 	if t.IntN(4) == 0 {
 		t.turn += t.IntN(2) + t.IntN(100)/99*t.fleet/2
+	}
+	if t.IntN(10) == 0 {
+		next.cut = point.AlignDown(now-t.Int64N(int64(testWindow/4)), 1e9)
 	}
 	next.floor, next.drop = m.floor, m.dropped
 	return next

@@ -65,7 +65,7 @@ func (s *Snapshot) Oldest() (int64, bool) {
 	}
 	oldest := s.open.Oldest()
 	if len(v.Blocks) > 0 {
-		oldest = v.Blocks[0].Info().From
+		oldest = min(oldest, v.Blocks[0].Info().From)
 	}
 	return max(oldest, v.Catalog.Below), oldest != math.MaxInt64
 }
@@ -78,7 +78,7 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	v := s.version
 	sel.From = max(sel.From, v.Catalog.Below)
 	var cursors []point.Cursor[point.Series]
-	for _, b := range v.Blocks {
+	for _, b := range v.Closed {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, b.Scan(sel))
 		}

@@ -2,6 +2,7 @@ package hot
 
 import (
 	"math"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -14,7 +15,7 @@ func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Serie
 		return nil, sel
 	}
 	sel.From = max(sel.From, s.version.Catalog.Below)
-	for _, b := range s.version.Blocks {
+	for _, b := range slices.Concat(s.version.Closed, s.open.Blocks()) {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			files = append(files, b.Reader)
 		}
@@ -22,7 +23,7 @@ func (s *Snapshot) Blocks(sel point.Selector) (files []*block.Reader[point.Serie
 	return files, sel
 }
 
-// OpenFrom returns a lower bound of the times that are in no sealed file.
+// OpenFrom returns a lower bound of the times that SumOpen may add.
 func (s *Snapshot) OpenFrom() int64 {
 	if s.version == nil {
 		return math.MinInt64
@@ -30,7 +31,7 @@ func (s *Snapshot) OpenFrom() int64 {
 	return s.open.Oldest()
 }
 
-// SumOpen adds one of so many shares of the selected points that are in no sealed file.
+// SumOpen adds one of so many shares of the selected points that are in none of Blocks.
 func (s *Snapshot) SumOpen(sel point.Selector, share, shares int, into *block.Sums) error {
 	if s.version == nil {
 		return ErrClosed

@@ -17,6 +17,8 @@ type build struct {
 	edit     catalog.Edit
 	from, to int64
 	name     string        // of the block, if it has been made before
+	suffix   string        // of its label
+	mixed    bool          // see catalog.Block
 	within   time.Duration // when it is overdue
 
 	feed    func(*block.Writer[point.Series]) feed // nil if there is no block to make
@@ -33,7 +35,7 @@ func (b *build) label() string {
 	if b.name != "" {
 		return disk.LabelOf(b.name)
 	}
-	return fmt.Sprintf("block-%d-%d", b.from, b.to)
+	return fmt.Sprintf("block-%d-%d%s", b.from, b.to, b.suffix)
 }
 
 // scan has the block made of the points of its time.
@@ -90,6 +92,7 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 		return nil, err
 	}
 	entry, err := s.stage(name)
+	entry.Mixed = b.mixed
 	return []catalog.Block{entry}, err
 }
 

@@ -24,22 +24,24 @@ func (s *Shelf) follow(change func(*Version) *catalog.Catalog) {
 	s.mu.Lock()
 	old := s.current
 	c := change(old)
-	blocks, sealed := s.closestTo(c)
-	s.current = newVersion(c, blocks, sealed)
-	if sealed > old.Sealed {
-		s.leaveWindow(sealed)
+	next := s.withEarly(c, s.closestTo(c))
+	s.current = newVersion(c, next)
+	if next.Sealed > old.Sealed || next.Early > old.Early {
+		s.shed()
 	}
 	unstaged := s.unstage()
-	s.changed = s.changed || len(unstaged) > 0 || !slices.Equal(blocks, old.Blocks)
+	s.changed = s.changed || len(unstaged) > 0 || !slices.Equal(next.Blocks, old.Blocks)
 	s.mu.Unlock()
 	// Closing a removed file can take a while.
 	old.Release()
 	release(unstaged)
 }
 
-// leaveWindow also corrects the count of unsealed points, which cannot follow time that goes cold without a block.
-func (s *Shelf) leaveWindow(below int64) {
-	s.cfg.Window.Shed(below, 0, nil)
+// shed has the window give up what the blocks have. It also corrects the count of unsealed points, which cannot follow time
+// that goes cold without a block.
+func (s *Shelf) shed() {
+	v := s.current
+	s.cfg.Window.Shed(v.Sealed, v.Early, held.Keep(v.Blocks, func(b *Block) bool { return b.Info().To > v.Sealed }))
 	open := s.cfg.Window.Snapshot()
 	defer open.Release()
 	if open.Oldest() == math.MaxInt64 {
@@ -49,9 +51,11 @@ func (s *Shelf) leaveWindow(below int64) {
 
 // closestTo returns blocks that hold all the replica's points below a bound. Wherever the catalog's own are all here,
 // they take the place of what they were made from.
-func (s *Shelf) closestTo(c *catalog.Catalog) (blocks []*Block, sealed int64) {
+func (s *Shelf) closestTo(c *catalog.Catalog) holding {
+	var blocks []*Block
 	own := held.Keep(s.current.Blocks, func(b *Block) bool { return b.Info().To > c.Below })
-	sealed, s.surplus = max(s.current.Sealed, c.Below), nil
+	sealed := max(s.current.Sealed, c.Below)
+	s.surplus = nil
 	for _, st := range stretches(own, c.Blocks) {
 		named, here := s.findAll(st.named)
 		ready := here && st.to <= c.Sealed
@@ -65,10 +69,33 @@ func (s *Shelf) closestTo(c *catalog.Catalog) (blocks []*Block, sealed int64) {
 			blocks = append(blocks, st.own...)
 		default:
 			// The window gives up only its oldest time, so all later blocks wait for this one.
-			return append(blocks, st.own...), max(sealed, st.from)
+			waiting := held.Keep(own, func(b *Block) bool { return b.Info().From >= st.from })
+			return holding{Blocks: append(blocks, waiting...), Sealed: max(sealed, min(st.from, c.Sealed))}
 		}
 	}
-	return blocks, max(sealed, c.Sealed)
+	return holding{Blocks: blocks, Sealed: max(sealed, c.Sealed)}
+}
+
+// withEarly adds the catalog's next early blocks, as far as they are here and the window has flushed their points. An early
+// block that the replica reads stays until its time closes, even if the catalog has replaced it.
+func (s *Shelf) withEarly(c *catalog.Catalog, h holding) holding {
+	h.Early = max(s.current.Early, h.Sealed)
+	if h.Sealed != c.Sealed {
+		return h
+	}
+	flushed := s.cfg.Window.FlushedCut()
+	for _, named := range c.BlocksIn(h.Early, c.Early) {
+		b := s.find(named.Name)
+		if b == nil || named.To > flushed {
+			return h
+		}
+		if named.Mixed {
+			s.cfg.Window.Overlap(named.To)
+		}
+		h.Blocks, h.Early = append(h.Blocks, b), max(h.Early, named.To)
+	}
+	h.Early = max(h.Early, min(c.Early, flushed))
+	return h
 }
 
 func (s *Shelf) findAll(named []catalog.Block) (blocks []*Block, all bool) {
@@ -91,7 +118,7 @@ func stretches(own []*Block, named []catalog.Block) (all []stretch) {
 		takeOwn := len(named) == 0 || len(own) > 0 && own[0].Info().From <= named[0].From
 		var next catalog.Block
 		if takeOwn {
-			next = own[0].entry()
+			next = entryOf(own[0])
 		} else {
 			next = named[0]
 		}
@@ -148,9 +175,9 @@ func (s *Shelf) stage(name string) (entry catalog.Block, err error) {
 		switch {
 		case err != nil:
 		case s.find(name) != nil:
-			entry, twin = b.entry(), []*Block{b}
+			entry, twin = entryOf(b), []*Block{b}
 		default:
-			entry, s.staged[name], s.written = b.entry(), b, s.written+b.Size
+			entry, s.staged[name], s.written = entryOf(b), b, s.written+b.Size
 		}
 	})
 	release(twin)

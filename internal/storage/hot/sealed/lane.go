@@ -129,7 +129,7 @@ func (l *lane) run(b *build) error {
 		}
 		defer l.unclaim(b.label())
 		made, err := l.write(b)
-		if err != nil || slices.Equal(edit.Inputs, catalog.Names(made)) && len(made) > 0 {
+		if err != nil || len(made) > 0 && made[0].Name == b.name {
 			return err // A block that is made again mostly has the same bytes, and so the name that the catalog knows.
 		}
 		edit.Blocks = made

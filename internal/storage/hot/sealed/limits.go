@@ -3,6 +3,8 @@ package sealed
 import (
 	"math"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 const (
@@ -21,13 +23,15 @@ const (
 type Limits struct {
 	// Spans holds the length of time that a sealed block covers, then that of each level of merging.
 	Spans []int64
+	// Lead is how far ahead of the floor time is sealed early.
+	Lead int64
 	// StepRows is about how many points a build moves before it gives way to other work.
 	StepRows int64
 }
 
 // DefaultLimits returns the Limits that suit a cluster's settings.
 func DefaultLimits(lateWindow, hotRetention time.Duration) Limits {
-	l := Limits{StepRows: 1 << 12}
+	l := Limits{Lead: int64(lateWindow - catalog.Grace(lateWindow)), StepRows: 1 << 12}
 	for span, fanIn := int64(lateWindow/sealsPerWindow), int64(minFanIn); fanIn >= minFanIn; span *= fanIn {
 		l.Spans = append(l.Spans, span)
 		fanIn = min(int64(hotRetention/retentionShare)/span, maxFanIn)

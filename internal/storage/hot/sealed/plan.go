@@ -9,13 +9,21 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 )
 
-// planSeal returns the build of the oldest span of closed time, or nil. Without points, all the closed time is
-// sealed at once.
+// planSeal returns the next build of new time, or nil.
 func (s *Shelf) planSeal(v *Version) *build {
-	sealed, limits := v.Catalog.Sealed, s.cfg.Limits
-	if v.Sealed > sealed {
+	if v.Sealed > v.Catalog.Sealed {
 		return s.planImport(v)
 	}
+	if b := s.planClose(v); b != nil {
+		return b
+	}
+	return s.planEarly(v)
+}
+
+// planClose returns the build of the oldest span of closed time, or nil. Without points, all the closed time is
+// sealed at once.
+func (s *Shelf) planClose(v *Version) *build {
+	sealed, limits := v.Catalog.Sealed, s.cfg.Limits
 	// Every point below the floor is in the window once the floor has been read.
 	span, due := limits.Spans[0], s.cfg.Window.Floor()-limits.delay(0, s.cfg.Turn)
 	closed := point.AlignDown(due, span)
@@ -26,16 +34,69 @@ func (s *Shelf) planSeal(v *Version) *build {
 	start := min(point.AlignDown(max(open.Oldest(), sealed), span), closed-span)
 	open.Release()
 	b := &build{from: max(start, sealed), to: start + span, within: time.Duration(start + 2*span - due)}
-	b.edit = catalog.Edit{Kind: catalog.Seal, From: sealed, To: b.to}
+	early := v.Catalog.BlocksIn(sealed, b.to)
+	b.edit = catalog.Edit{Kind: catalog.Seal, From: sealed, To: b.to, Inputs: catalog.Names(early)}
 	points, flushed := s.cfg.Window.Span(b.from, b.to)
 	if !flushed {
 		return nil
 	}
 	defer points.Release()
+	if len(early) > 0 {
+		b.suffix = "-whole"
+		// A layer suits only the very blocks that this replica's window tells its late points from.
+		if slices.Equal(namesOf(v.blocksIn(sealed, b.to)), b.edit.Inputs) {
+			if late, apart := points.Late(b.from); apart {
+				defer late.Release()
+				points, b.edit.Kind, b.suffix = late, catalog.Layer, "-late"
+			}
+		}
+	}
 	if points.Oldest() < b.to {
 		b.scan(points.Scan)
 	}
 	return b
+}
+
+func (v *Version) blocksIn(from, to int64) []*Block {
+	return held.Keep(v.Blocks, func(own *Block) bool { return own.Info().From < to && own.Info().To > from })
+}
+
+// NextCut returns the time below which the points so far are due to be sealed early.
+func (s *Shelf) NextCut() int64 {
+	floor, limits := s.cfg.Window.Floor(), s.cfg.Limits
+	if floor <= 0 {
+		return 0
+	}
+	return point.AlignDown(floor+limits.Lead-limits.delay(0, s.cfg.Turn), limits.Spans[0])
+}
+
+// planEarly returns the build of the oldest span with on-time points that has been cut, or nil.
+func (s *Shelf) planEarly(v *Version) *build {
+	from, cut, span := v.Catalog.Covered(), s.cfg.Window.FlushedCut(), s.cfg.Limits.Spans[0]
+	if cut <= from {
+		return nil
+	}
+	points, _ := s.cfg.Window.OnTime(from, cut)
+	oldest := max(points.Oldest(), from)
+	points.Release()
+	if oldest >= cut {
+		return nil
+	}
+	start := point.AlignDown(oldest, span)
+	if start+span <= s.cfg.Window.Floor() {
+		return nil // It takes no more points, so one block will do.
+	}
+	b := &build{from: max(start, from), to: min(start+span, cut), within: time.Duration(span / 2)}
+	b.edit = catalog.Edit{Kind: catalog.SealEarly, From: from, To: b.to}
+	s.scanOnTime(b)
+	return b
+}
+
+func (s *Shelf) scanOnTime(b *build) {
+	points, exact := s.cfg.Window.OnTime(b.from, b.to)
+	defer points.Release()
+	b.mixed = !exact
+	b.scan(points.Scan)
 }
 
 // planImport commits the blocks that this replica sealed by itself, under the first release. Another replica may
@@ -44,7 +105,7 @@ func (s *Shelf) planImport(v *Version) *build {
 	c := v.Catalog
 	b := &build{edit: catalog.Edit{Kind: catalog.Seal, From: c.Sealed, To: v.Sealed}, within: time.Duration(s.cfg.Limits.Spans[0])}
 	for _, own := range v.Blocks {
-		switch entry := own.entry(); {
+		switch entry := entryOf(own); {
 		case entry.To <= c.Sealed:
 		case max(entry.From, c.Below) < c.Sealed:
 			b.from, b.to, b.edit.To = c.Sealed, entry.To, entry.To
@@ -96,12 +157,27 @@ func (s *Shelf) mergeOf(v *Version, from, to int64, inputs []catalog.Block) *bui
 	return b
 }
 
-// planAgain returns the build of a committed block that no peer gives. The replica still has what it was made from.
+// planAgain returns the build of a committed block that no peer gives, or nil if the replica no longer has what an early
+// one was made from. It always has the points of a closed one, but cannot tell which of them a layer had.
 func (s *Shelf) planAgain(v *Version, lost catalog.Block) *build {
-	b := &build{from: lost.From, to: lost.To, name: lost.Name, within: time.Duration(s.cfg.Limits.Spans[0])}
-	b.edit = catalog.Edit{Kind: catalog.Merge, Inputs: []string{lost.Name}}
-	sources := held.Keep(v.Blocks, func(own *Block) bool { return own.Info().From < lost.To && own.Info().To > lost.From })
-	if n := len(sources); n > 0 && lost.From >= v.Catalog.Below && sources[0].Info().From == lost.From && sources[n-1].Info().To == lost.To {
+	c := v.Catalog
+	b := &build{from: max(lost.From, c.Sealed), to: lost.To, name: lost.Name, within: time.Duration(s.cfg.Limits.Spans[0])}
+	if lost.To > c.Sealed {
+		if v.Early > b.from || s.cfg.Window.FlushedCut() < b.to {
+			return nil
+		}
+		b.edit = catalog.Edit{Kind: catalog.SealEarly, From: b.from, To: b.to, Inputs: []string{lost.Name}}
+		s.scanOnTime(b)
+		return b
+	}
+	b.from, b.to = catalog.StackOf(lost, c.Blocks)
+	b.edit = catalog.Edit{Kind: catalog.Merge, Inputs: catalog.Names(c.BlocksIn(b.from, b.to))}
+	if len(b.edit.Inputs) > 1 {
+		b.name, b.suffix = "", "-whole"
+	}
+	sources := v.blocksIn(b.from, b.to)
+	within := !slices.ContainsFunc(sources, func(own *Block) bool { return own.Info().From < b.from || own.Info().To > b.to })
+	if len(sources) > 0 && within && b.from >= c.Below && b.to <= v.Sealed {
 		b.compact(sources)
 	} else {
 		b.scan(s.cfg.Scan)

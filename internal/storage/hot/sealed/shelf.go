@@ -1,4 +1,4 @@
-// Package sealed holds a replica's blocks: the hot points of closed time.
+// Package sealed holds a replica's blocks: the hot points of closed time, and the on-time points of time that is still open.
 //
 // The group's catalog says which blocks there are. The leader builds each, has a majority fetch it, and then
 // commits it. A replica goes on reading what a block was made from, whether other blocks or its open window, until it
@@ -57,19 +57,18 @@ type Group interface {
 // State is what a checkpoint saves of a Shelf, beside the catalog.
 type State struct {
 	// Blocks hold the replica's points below Sealed. They may lag behind the catalog, or be the first release's own.
+	// Those from there up to Early, if that is later, hold its on-time points.
 	Sealed int64    `json:"sealed"`
+	Early  int64    `json:"early,omitempty"`
 	Blocks []string `json:"blocks"`
 	// UnsealedPoints counts those that no block of the catalog has taken.
 	UnsealedPoints int64 `json:"unsealed_points"`
 }
 
 // Block is an open block file.
-type Block struct {
-	*held.File
-	*block.Reader[point.Series]
-}
+type Block = window.Block
 
-func (b *Block) entry() catalog.Block {
+func entryOf(b *Block) catalog.Block {
 	info := b.Info()
 	return catalog.Block{Name: b.Name, From: info.From, To: info.To, Points: info.Rows, Bytes: b.Size}
 }
@@ -79,17 +78,25 @@ type Version struct {
 	held.Count
 	// Catalog also says below which time the points are cold, and must not be shown.
 	Catalog *catalog.Catalog
-	Blocks  []*Block // by time
-	Sealed  int64    // points from this time on are in the window
+	holding
+	// Closed are the Blocks below Sealed. The window reads the others.
+	Closed []*Block
+}
+
+// holding is the blocks that a replica reads.
+type holding struct {
+	Blocks []*Block // in order of their first points
+	Sealed int64    // points from this time on are in the window
+	Early  int64    // the window has its on-time points below this in Blocks; never under Sealed
 }
 
 // newVersion returns a Version with one holder.
-func newVersion(c *catalog.Catalog, blocks []*Block, sealed int64) *Version {
-	v := &Version{Catalog: c, Blocks: blocks, Sealed: sealed}
-	for _, b := range blocks {
+func newVersion(c *catalog.Catalog, h holding) *Version {
+	v := &Version{Catalog: c, holding: h, Closed: held.Keep(h.Blocks, func(b *Block) bool { return b.Info().To <= h.Sealed })}
+	for _, b := range h.Blocks {
 		b.Retain()
 	}
-	v.Free = func() { release(blocks) }
+	v.Free = func() { release(h.Blocks) }
 	v.Retain()
 	return v
 }
@@ -144,7 +151,8 @@ func Open(cfg Config, saved State, c *catalog.Catalog) (*Shelf, error) {
 		}
 		blocks, s.owned[name] = append(blocks, b), true
 	}
-	s.current = newVersion(c, blocks, saved.Sealed)
+	s.current = newVersion(c, holding{blocks, saved.Sealed, max(saved.Sealed, saved.Early)})
+	s.shed()
 	s.update(func() {})
 	return s, nil
 }
@@ -160,7 +168,7 @@ func (s *Shelf) open(name string) (*Block, error) {
 		return nil, err
 	}
 	f.Retain()
-	return &Block{f, reader}, nil
+	return &Block{File: f, Reader: reader}, nil
 }
 
 // log makes a Group and its Shelf a catalog.Log.
@@ -195,14 +203,20 @@ func (s *Shelf) Edit(encoded []byte) (answer []byte, err error) {
 		if next, answer, err = old.Catalog.Apply(encoded, s.cfg.Window.Floor()); err != nil {
 			return old.Catalog
 		}
-		for _, b := range next.Blocks {
-			if b.From >= max(old.Catalog.Sealed, old.Sealed) {
-				s.unsealed = max(0, s.unsealed-b.Points)
-			}
-		}
+		open := max(old.Catalog.Sealed, old.Sealed, next.Below)
+		s.unsealed = max(0, s.unsealed-pointsFrom(next, open)+pointsFrom(old.Catalog, open))
 		return next
 	})
 	return answer, err
+}
+
+func pointsFrom(c *catalog.Catalog, from int64) (points int64) {
+	for _, b := range c.Blocks {
+		if b.From >= from {
+			points += b.Points
+		}
+	}
+	return points
 }
 
 // Hold returns the current Version for the caller to release. It calls with while no points can leave the window.
@@ -220,7 +234,7 @@ func (s *Shelf) Freeze(with func()) (State, *catalog.Catalog) {
 	defer s.mu.Unlock()
 	with()
 	s.changed = false
-	return State{Sealed: s.current.Sealed, Blocks: namesOf(s.current.Blocks), UnsealedPoints: s.unsealed}, s.current.Catalog
+	return State{Sealed: s.current.Sealed, Early: s.current.Early, Blocks: namesOf(s.current.Blocks), UnsealedPoints: s.unsealed}, s.current.Catalog
 }
 
 // Changed reports whether a checkpoint would save a new block, or free an old one.
@@ -233,9 +247,9 @@ func (s *Shelf) Changed() bool {
 // Sweep removes the files that neither the last durable State nor the Shelf needs. One that cannot be removed is
 // tried again the next time.
 func (s *Shelf) Sweep(durable State) {
-	s.mu.Lock()
-	names := slices.Sorted(maps.Keys(s.owned))
-	s.mu.Unlock()
+	var names []string
+	// An early block may have waited for this flush.
+	s.update(func() { names = slices.Sorted(maps.Keys(s.owned)) })
 	for _, name := range names {
 		if slices.Contains(durable.Blocks, name) || !s.claimUnless(disk.LabelOf(name), name) {
 			continue
