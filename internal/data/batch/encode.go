@@ -54,6 +54,17 @@ func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point
 	}
 }
 
+// Pick is Add for the points of rows at some places.
+func (e *Encoder) Pick(rows *Points, places []uint16) {
+	for len(places) > 0 {
+		count := min(len(places), maxSegmentPoints-e.open.Len())
+		if e.open.Pick(rows, places[:count]); e.open.Len() == maxSegmentPoints {
+			e.Bytes()
+		}
+		places = places[count:]
+	}
+}
+
 // columns holds the space in which a column is worked out.
 var columns = sync.Pool{New: func() any { return new([maxSegmentPoints]int64) }}
 

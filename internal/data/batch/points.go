@@ -2,7 +2,13 @@
 // once, and the same bytes pass through the group's log to every replica.
 package batch
 
-import "github.com/veltra-grid/wattshed/internal/data/point"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
 
 // Points is a decoded batch. Its slices are reused from one batch to the next.
 type Points struct {
@@ -46,11 +52,87 @@ func (p *Points) Add(partition uint32, meter []byte, time int64, values []point.
 	p.IDEnds = append(p.IDEnds, uint32(len(p.IDs)))
 }
 
+// Extend adds n points with arbitrary contents, and so many bytes of ids. The caller sets the first of them, and then calls Truncate.
+func (p *Points) Extend(n, idBytes int) {
+	p.Partitions, p.Times, p.Values = extend(p.Partitions, n), extend(p.Times, n), extend(p.Values, n*p.Fields)
+	p.IDs, p.IDEnds = extend(p.IDs, idBytes), extend(p.IDEnds, n)
+}
+
+// idBytes returns the length of the ids of the first n points.
+func (p *Points) idBytes(n int) int {
+	if n == 0 {
+		return 0
+	}
+	return int(p.IDEnds[n-1])
+}
+
+// Pick appends the points of other at some places, a column at a time.
+func (p *Points) Pick(other *Points, places []uint16) {
+	first, fields := p.Len(), other.Fields
+	p.Fields = fields
+	p.Extend(len(places), 0)
+	partitions, times, values := p.Partitions[first:][:len(places)], p.Times[first:][:len(places)], p.Values[first*fields:]
+	for i, place := range places {
+		partitions[i], times[i] = other.Partitions[place], other.Times[place]
+	}
+	for field := range fields {
+		pickField(values[field:], other.Values[field:], fields, places)
+	}
+	p.pickMeters(other, places, p.IDEnds[first:])
+}
+
+func (p *Points) pickMeters(other *Points, places []uint16, ends []uint32) {
+	other.IDs = slices.Grow(other.IDs, shortLen)
+	ids, at, from, fromEnds := p.IDs[:cap(p.IDs)], len(p.IDs), other.IDs[:cap(other.IDs)], other.IDEnds
+	ends = ends[:len(places)]
+	for i, place := range places {
+		start := 0
+		if place > 0 {
+			start = int(fromEnds[place-1])
+		}
+		length := int(fromEnds[place]) - start
+		if length <= shortLen && at+shortLen <= len(ids) {
+			moveShort(ids[at:], from[start:])
+		} else {
+			ids = append(ids[:at], from[start:start+length]...)
+			ids = ids[:cap(ids)]
+		}
+		at += length
+		ends[i] = uint32(at)
+	}
+	p.IDs = ids[:at]
+}
+
+//go:noinline
+func pickField(to, from []point.Value, stride int, places []uint16) {
+	at := 0
+	for _, place := range places {
+		to[at], at = from[int(place)*stride], at+stride
+	}
+}
+
+// LeadKeys sets keys to the point.LeadKey of what the ids from the first on have after depth bytes, which they must reach.
+// It returns the bits in which any two differ.
+func (p *Points) LeadKeys(keys []uint64, first, depth int) (differing uint64) {
+	p.IDs = slices.Grow(p.IDs, shortLen)
+	ids, start, all := p.IDs[:cap(p.IDs)], p.idBytes(first)+depth, ^uint64(0)
+	for i, end := range p.IDEnds[first:][:len(keys)] {
+		length := min(uint(int(end)-start), point.LeadBytes+1)
+		key := binary.BigEndian.Uint64(ids[start:start+8])&leadMasks[length] | uint64(length)
+		keys[i], differing, all, start = key, differing|key, all&key, int(end)+depth
+	}
+	return differing &^ all
+}
+
+// leadMasks has, for each length, the bytes of a word that a point.LeadKey keeps.
+var leadMasks = func() (masks [point.LeadBytes + 2]uint64) {
+	for length := range masks {
+		masks[length] = ^(math.MaxUint64 >> (8 * min(length, point.LeadBytes)))
+	}
+	return masks
+}()
+
 // Truncate keeps only the first n points.
 func (p *Points) Truncate(n int) {
-	idBytes := uint32(0)
-	if n > 0 {
-		idBytes = p.IDEnds[n-1]
-	}
-	*p = Points{p.Fields, p.Partitions[:n], p.Times[:n], p.Values[:n*p.Fields], p.IDs[:idBytes], p.IDEnds[:n], p.scratch}
+	*p = Points{p.Fields, p.Partitions[:n], p.Times[:n], p.Values[:n*p.Fields], p.IDs[:p.idBytes(n)], p.IDEnds[:n], p.scratch}
 }

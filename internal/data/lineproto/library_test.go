@@ -79,6 +79,7 @@ func (r *reference) readValues(d *lineprotocol.Decoder) bool {
 
 // compare checks each line of body against the library, and returns how many are valid.
 func compare(t *testing.T, body string) (valid int) {
+	compareAlike(t, body, time.Nanosecond)
 	lines := strings.Split(body, "\n")
 	for p := newParser(body, time.Nanosecond); p.Next(); {
 		line := lines[p.Line-1]

@@ -57,6 +57,7 @@ type Parser struct {
 	dialects   []*dialect
 	fields     []string // that the dialects spell
 
+	model  model
 	values [point.MaxFields]point.Value
 	copies []byte // of the lines that have no padding after them in the body, and of names without their escapes
 }
@@ -65,7 +66,7 @@ type Parser struct {
 // The settings must not change until the next Reset.
 func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settings) {
 	p.rest, p.Line, p.Meter, p.Culprit, p.Measurement, p.blamed = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil, nil, nil
-	p.copies = p.copies[:0]
+	p.copies, p.model = p.copies[:0], model{}
 	p.unit, p.maxCount = int64(unit), math.MaxInt64/max(int64(unit), 1)
 	p.adopt(settings)
 }
@@ -73,7 +74,7 @@ func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settin
 // Next moves to the next line that is neither blank nor a comment, and reports whether there is one.
 func (p *Parser) Next() bool {
 	for len(p.rest) > 0 {
-		p.Line++
+		p.Line, p.model.shape = p.Line+1, nil
 		line := p.rest
 		end := bytes.IndexByte(line, '\n')
 		if end < 0 {
@@ -119,6 +120,7 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 		}
 		if count, ok := shape.read(t, &p.values); ok && count <= uint64(p.maxCount) {
 			p.Time = p.nanoseconds(int64(count))
+			p.model.shape, p.model.line, p.model.first = shape, s, i
 			return 0
 		}
 		return p.parseTail(s, i)

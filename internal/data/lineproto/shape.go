@@ -21,6 +21,7 @@ const (
 	digitBits = 0x0f * eachByte
 	// Every digit has this bit, which the signs, points and separators lack.
 	digitMark = 0x10 * eachByte
+	golden    = 0x9e3779b97f4a7c15
 )
 
 // A window is the text around a tail. A whole block can be read at any offset that a byte holds.
@@ -31,7 +32,6 @@ func (t *window) word(at uint8) uint64 { return word(t[:], int(at)) }
 // slot returns where the shape of a tail of the given length is kept. It hashes the digitMark of each character but
 // the last few, which are the timestamp's.
 func (t *window) slot(length int) uint64 {
-	const golden = 0x9e3779b97f4a7c15
 	hash := uint64(length)
 	for at := uint8(lookBack); int(at) <= length-lookBack; at += 16 {
 		hash = bits.RotateLeft64(hash, 2) + t.word(at)&digitMark + word(t[:], int(at)+8)&digitMark*2
@@ -44,6 +44,9 @@ type shape struct {
 	numbers []number
 	stamp   [3]digitRun // the timestamp's last 8 digits, the 8 before them, and the rest
 	sparse  bool        // some of the cluster's fields are missing
+
+	fitsVector bool
+	vector     vectorShape // of this tail if that fits, and otherwise of an earlier one
 }
 
 // A block matches blockLen characters, each by the bits of its mask. Of a digit those are the upper four, and read
@@ -97,7 +100,7 @@ func newNumber(text []byte, start, end int, field uint8) number {
 // learn makes s the shape of a valid tail, given with its newline, whose fields come in the given order. If
 // the timestamp is negative or overlong, s matches nothing.
 func (s *shape) learn(text []byte, order []uint8, fields int) {
-	s.blocks, s.numbers = s.blocks[:0], s.numbers[:0]
+	s.blocks, s.numbers, s.fitsVector = s.blocks[:0], s.numbers[:0], false
 	var free [maxTail]bool // where any digit may stand
 	at := 0
 	for more := true; more; more = text[at] == ',' {
@@ -118,6 +121,7 @@ func (s *shape) learn(text []byte, order []uint8, fields int) {
 	}
 	markDigits(text[start:], free[start:])
 	s.setBlocks(text, free[:])
+	s.fitsVector = s.vector.learn(s, text, free[:], fields)
 }
 
 func isDigit(c byte) bool { return c-'0' <= 9 }

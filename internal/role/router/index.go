@@ -3,31 +3,28 @@ package router
 import (
 	"math"
 	"math/bits"
-	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-const (
-	stride = point.LeadBytes // how many bytes of an id one level of an index looks at
-	fanOut = 8               // keys in a node, which fill a cache line
-)
+// stride is how many bytes of an id one level of an index looks at.
+const stride = point.LeadBytes
 
 // index finds the value for the range that holds an id. Each level compares a few bytes of the id as one
 // integer, with no branch on the outcome. Starts that agree in those bytes are told apart by a deeper level,
 // so a long shared prefix is read once and not at every comparison.
-//
-// A request usually finds the index gone from the processor's cache, so it is kept small.
 type index[T any] struct {
-	// tree is a B-tree of keys, root first. Node n of a tier holds the lowest key of each of the fanOut nodes
-	// from n*fanOut on in the next tier. The first key is 0, and spare places hold one above all others.
-	tree [][][fanOut]uint64
-	// keys are those of the last tier, and then one above all others.
-	keys []uint64
-	// For each of them: the value of the last range whose start has that key or a lower one, and
-	// the next level if the starts with that key go on.
-	values []T
-	deeper []*index[T]
+	// tree is a complete binary tree of the keys after the first, with the children of node n at 2n and 2n+1.
+	// Spare nodes hold a key above all others.
+	tree   []uint64
+	leaves []leaf[T] // by key; the first is 0
+}
+
+type leaf[T any] struct {
+	key    uint64
+	value  T         // of the last range whose start has the key or a lower one
+	deeper *index[T] // the next level, if the starts with the key go on
 }
 
 // newIndex returns the index of the ranges with the given starts, which rise from the empty string.
@@ -37,7 +34,7 @@ func newIndex[T any](starts []string, values []T) *index[T] {
 
 // newLevel indexes starts that share their first depth bytes. An id that sorts before them all gets below.
 func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] {
-	x, keys := &index[T]{values: []T{below}, deeper: []*index[T]{nil}}, []uint64{0}
+	x := &index[T]{leaves: []leaf[T]{{value: below}}}
 	for from, to := 0, 0; from < len(starts); from = to {
 		key := point.LeadKey([]byte(starts[from][depth:]))
 		for to < len(starts) && point.LeadKey([]byte(starts[to][depth:])) == key {
@@ -45,69 +42,72 @@ func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] 
 		}
 		var deeper *index[T]
 		if len(starts[from]) > depth+stride {
-			deeper = newLevel(starts[from:to], values[from:to], x.values[len(x.values)-1], depth+stride)
+			deeper = newLevel(starts[from:to], values[from:to], x.leaves[len(x.leaves)-1].value, depth+stride)
 		}
-		keys, x.values, x.deeper = append(keys, key), append(x.values, values[to-1]), append(x.deeper, deeper)
+		x.leaves = append(x.leaves, leaf[T]{key, values[to-1], deeper})
 	}
-	for span := 1; span < len(keys); span *= fanOut {
-		tier := make([][fanOut]uint64, (len(keys)-1)/(span*fanOut)+1)
-		for i := range len(tier) * fanOut {
-			if tier[i/fanOut][i%fanOut] = math.MaxUint64; i*span < len(keys) {
-				tier[i/fanOut][i%fanOut] = keys[i*span]
-			}
+	height := bits.Len(uint(len(x.leaves) - 1))
+	x.tree = make([]uint64, 1<<height)
+	for node := 1; node < len(x.tree); node++ {
+		rank := (2*node+1)<<(height-bits.Len(uint(node))) - len(x.tree)
+		if x.tree[node] = math.MaxUint64; rank < len(x.leaves) {
+			x.tree[node] = x.leaves[rank].key
 		}
-		x.tree = slices.Insert(x.tree, 0, tier)
 	}
-	x.keys = slices.Concat(keys, []uint64{math.MaxUint64})
 	return x
 }
 
-// A trail is the way from the top of one index to the range that the last look-up reached. A collector's ids
-// usually share a prefix, and often a range, so the next look-up can follow it without a search.
-type trail[T any] struct {
-	turns []turn[T]
-	// At the level after the last turn, the span keys from low on have the value at a place.
-	low, span, place uint64
+// search is the memory for looking up a stage of ids.
+type search[T any] struct {
+	found [stageSize]T
+	// The room after a stage lets descend work on whole fours.
+	keys, places [stageSize + 3]uint64
 }
 
-type turn[T any] struct {
-	key    uint64
-	deeper *index[T]
-}
-
-func (t *trail[T]) reset() { t.turns, t.span = t.turns[:0], 0 }
-
-// find returns the value of the range that holds id, without reading it.
-func (x *index[T]) find(id []byte, t *trail[T]) *T {
-	for depth := 0; ; depth, id = depth+1, id[stride:] {
-		key, at := point.LeadKey(id), uint64(0)
-		if depth == len(t.turns) {
-			if key-t.low < t.span {
-				return &x.values[t.place]
-			}
-		} else if t.turns[depth].key == key {
-			x = t.turns[depth].deeper
+// findAll sets s.found to the values for the ids in [from, to), which share their first depth bytes. A collector's
+// ids usually share a prefix, so neighbours go on to a deeper level together.
+func (x *index[T]) findAll(s *search[T], ids *batch.Points, from, to, depth int) {
+	searched := to
+	if ids.LeadKeys(s.keys[from:to], from, depth) == 0 {
+		searched = from + 1
+	}
+	descend(x.tree, s.keys[from:], s.places[from:], searched-from)
+	for i := from; i < to; i++ {
+		key, l := s.keys[i], &x.leaves[s.places[min(i, searched-1)]]
+		if l.key != key || l.deeper == nil {
+			s.found[i] = l.value
 			continue
 		}
-		for _, tier := range x.tree {
-			node := &tier[at]
-			higher := countHigher(countHigher(countHigher(countHigher(0, node[1], key), node[2], key), node[3], key), node[4], key)
-			higher += countHigher(countHigher(countHigher(0, node[5], key), node[6], key), node[7], key)
-			at = at*fanOut + fanOut - 1 - higher
+		end := i + 1
+		for end < to && s.keys[end] == key {
+			end++
 		}
-		t.turns = t.turns[:depth]
-		if x.keys[at] != key || x.deeper[at] == nil {
-			t.low, t.span, t.place = x.keys[at]+1, x.keys[at+1]-x.keys[at]-1, at
-			return &x.values[at]
-		}
-		x = x.deeper[at]
-		t.turns, t.span = append(t.turns, turn[T]{key, x}), 0
+		l.deeper.findAll(s, ids, i, end, depth+stride)
+		i = end - 1
 	}
 }
 
-// countHigher adds 1 to count if a is higher than b. It compiles to a subtraction and an add with carry.
-func countHigher(count, a, b uint64) uint64 {
-	_, borrow := bits.Sub64(b, a, 0)
-	count, _ = bits.Add64(count, 0, borrow)
-	return count
+// descend sets each of the first places to how many of a tree's keys are not above its key. It follows four keys at a time,
+// so that the processor need not wait for each step.
+func descend(tree, keys, places []uint64, count int) {
+	leaves := uint64(len(tree))
+	for i := 0; i < count; i += 4 {
+		four, a, b, c, d := (*[4]uint64)(keys[i:]), uint64(1), uint64(1), uint64(1), uint64(1)
+		for a < leaves {
+			a, b, c, d = child(a, tree[a], four[0]), child(b, tree[b], four[1]), child(c, tree[c], four[2]), child(d, tree[d], four[3])
+		}
+		found := [4]uint64{a - leaves, b - leaves, c - leaves, d - leaves}
+		if i+4 <= count {
+			*(*[4]uint64)(places[i:]) = found
+		} else {
+			copy(places[i:count], found[:])
+		}
+	}
+}
+
+// child returns the right child of a node unless the key is below the node's. It compiles to two subtractions.
+func child(node, nodeKey, key uint64) uint64 {
+	_, below := bits.Sub64(key, nodeKey, 0)
+	right, _ := bits.Sub64(2*node+1, 0, below)
+	return right
 }

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"sort"
 	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 )
 
-func search(starts []string, id []byte) int {
+func plainSearch(starts []string, id []byte) int {
 	return sort.Search(len(starts), func(i int) bool { return starts[i] > string(id) }) - 1
 }
 
@@ -32,13 +34,27 @@ func TestIndexAgreesWithPlainSearch(t *testing.T) {
 			ids = append(ids, id)
 		}
 		starts := slices.Compact(slices.Sorted(slices.Values(ids[:1+rng.IntN(300)])))
-		x, way := numbered(starts), new(trail[int])
-		for _, id := range ids {
-			if got, want := *x.find([]byte(id), way), search(starts, []byte(id)); got != want {
-				t.Fatalf("seed %d: %q is in range %d, not %d", seed, id, want, got)
+		if seed%2 == 0 {
+			slices.Sort(ids) // so neighbours share their way
+		}
+		x, s := numbered(starts), new(search[int])
+		for stage := range slices.Chunk(ids, 1+rng.IntN(stageSize)) {
+			x.findAll(s, staged(stage), 0, len(stage), 0)
+			for i, id := range stage {
+				if got, want := s.found[i], plainSearch(starts, []byte(id)); got != want {
+					t.Fatalf("seed %d: %q is in range %d, not %d", seed, id, want, got)
+				}
 			}
 		}
 	}
+}
+
+func staged(ids []string) *batch.Points {
+	points := new(batch.Points)
+	for _, id := range ids {
+		points.Add(0, []byte(id), 0, nil)
+	}
+	return points
 }
 
 func BenchmarkFind(b *testing.B) {
@@ -47,21 +63,20 @@ func BenchmarkFind(b *testing.B) {
 		"scattered": func() string { return fmt.Sprintf("%016x", rng.Uint64()) },
 		"prefixed":  func() string { return fmt.Sprintf("region%d/f%03d/m%05d", rng.IntN(8), rng.IntN(100), rng.IntN(50000)) },
 	} {
-		starts, ids := make([]string, 2000), make([][]byte, 1<<14)
+		starts, ids := make([]string, 2000), make([]string, 1<<14)
 		for i := range ids {
-			ids[i], starts[1+i%(len(starts)-1)] = []byte(draw()), draw()
+			ids[i], starts[1+i%(len(starts)-1)] = draw(), draw()
 		}
 		slices.Sort(starts)
-		x, way := numbered(starts), new(trail[int])
-		b.Run(name+"/index", func(b *testing.B) {
+		x, s, stages := numbered(starts), new(search[int]), []*batch.Points{}
+		for stage := range slices.Chunk(ids, stageSize) {
+			stages = append(stages, staged(stage))
+		}
+		b.Run(name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
-				x.find(ids[i&(len(ids)-1)], way)
+				x.findAll(s, stages[i%len(stages)], 0, stageSize, 0)
 			}
-		})
-		b.Run(name+"/sort.Search", func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				search(starts, ids[i&(len(ids)-1)])
-			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*stageSize), "ns/id")
 		})
 	}
 }

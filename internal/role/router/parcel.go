@@ -2,11 +2,11 @@ package router
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -98,36 +98,57 @@ func (p *parcel) recycle() *parcel {
 type sorter struct {
 	chains []chain
 	places []int32 // by group: how many chains there are up to and including its own, or 0
+	// before links each chosen point of a stage to the one before it in its chain.
+	before [stageSize]uint16
 }
 
 type chain struct {
 	group       timeline.GroupID
 	first, last *parcel
 	newest      int64 // the highest timestamp in it
+	// The last of its chosen points, and how many there are.
+	chosen, count uint16
 }
 
-func (s *sorter) add(to target, line uint32, meter []byte, time int64, values []point.Value) {
-	if int(to.group) >= len(s.places) || s.places[to.group] == 0 {
-		s.begin(to.group)
+// choose gives a point of a stage to a group. The points must be chosen in their order.
+func (s *sorter) choose(group timeline.GroupID, place int, time int64) {
+	if int(group) >= len(s.places) || s.places[group] == 0 {
+		s.begin(group)
 	}
-	c := &s.chains[s.places[to.group]-1]
-	if c.last.points.Size()+pointWeight*len(c.last.lines) >= parcelLimit {
-		c.last.next = parcels.Get().(*parcel)
-		c.last = c.last.next
+	c := &s.chains[s.places[group]-1]
+	s.before[place], c.chosen, c.count, c.newest = c.chosen, uint16(place), c.count+1, max(c.newest, time)
+}
+
+// take moves the chosen points of a stage, and their line numbers, to the parcels.
+func (s *sorter) take(stage *batch.Points, lines []uint32) {
+	var buffer [stageSize]uint16
+	for i := range s.chains {
+		c := &s.chains[i]
+		if c.count == 0 {
+			continue
+		}
+		if c.last.points.Size()+pointWeight*len(c.last.lines) >= parcelLimit {
+			c.last.next = parcels.Get().(*parcel)
+			c.last = c.last.next
+		}
+		places, first := buffer[:c.count], len(c.last.lines)
+		c.last.lines = slices.Grow(c.last.lines, len(places))[:first+len(places)]
+		for at, place, taken := len(places)-1, c.chosen, c.last.lines[first:]; at >= 0; at, place = at-1, s.before[place] {
+			places[at], taken[at] = place, lines[place]
+		}
+		c.last.points.Pick(stage, places)
+		c.count = 0
 	}
-	c.last.points.Add(uint32(to.partition), meter, time, values)
-	c.last.lines = append(c.last.lines, line)
-	c.newest = max(c.newest, time)
 }
 
 func (s *sorter) begin(group timeline.GroupID) {
 	first := parcels.Get().(*parcel)
-	s.chains = append(s.chains, chain{group, first, first, math.MinInt64})
+	s.chains = append(s.chains, chain{group: group, first: first, last: first, newest: math.MinInt64})
 	s.places = append(s.places, make([]int32, max(0, int(group)+1-len(s.places)))...)
 	s.places[group] = int32(len(s.chains))
 }
 
-// drain returns the chains, which are valid until the next add, and leaves the sorter empty.
+// drain returns the chains, which are valid until the next choice, and leaves the sorter empty.
 func (s *sorter) drain() []chain {
 	chains := s.chains
 	for _, c := range chains {

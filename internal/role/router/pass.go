@@ -4,13 +4,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// stageSize is how many points are looked up together, so that their cache misses overlap.
-const stageSize = 32
+// stageSize is how many points are placed together, a column at a time. They stay in the processor's first cache.
+const stageSize = 256
 
 // A pass places points under one view. Two lines for one point are therefore always sent in the same pass.
 type pass struct {
@@ -21,19 +22,11 @@ type pass struct {
 	// for control to judge. It is 0 unless max-future is shorter than the lead.
 	doubt int64
 
-	trail  trail[target]
 	parser lineproto.Parser
 	sorter sorter
-	staged int
-	stage  [stageSize]stagedPoint
-}
-
-type stagedPoint struct {
-	meter  []byte
-	time   int64
-	line   uint32
-	to     target
-	values [point.MaxFields]point.Value
+	stage  batch.Points
+	lines  [stageSize]uint32 // of the staged points
+	search search[target]
 }
 
 var passes = sync.Pool{New: func() any { return new(pass) }}
@@ -43,46 +36,71 @@ func (q *request) newPass() *pass {
 	p.request = q
 	p.view, p.layout = q.router.current()
 	p.doubt = max(0, p.view.Clock.Horizon-p.view.Newest())
+	p.stage.Reset(len(p.view.Settings.Fields))
 	return p
 }
 
-// add takes a point, whose meter must not change before finish.
+// add takes a point.
 func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) {
-	s := &p.stage[p.staged]
-	s.line, s.meter, s.time = line, meter, time
-	copy(s.values[:], values)
-	if p.staged++; p.staged == stageSize {
+	p.lines[p.stage.Len()] = line
+	if p.stage.Add(0, meter, time, values); p.stage.Len() == stageSize {
+		p.flush()
+	}
+}
+
+// addAlike takes the parser's next lines as long as they are spelled like those before, and counts them as the request's.
+func (p *pass) addAlike() {
+	for {
+		first, line := p.stage.Len(), uint32(p.parser.Line)
+		count := p.parser.Alike(&p.stage, stageSize)
+		for i := range p.lines[first:][:count] {
+			p.lines[first+i] = line + 1 + uint32(i)
+		}
+		if p.request.points += count; p.stage.Len() < stageSize {
+			return
+		}
 		p.flush()
 	}
 }
 
 // flush puts each staged point in a parcel, holds it for a newer view, or refuses it.
 func (p *pass) flush() {
-	stage, view := p.stage[:p.staged], p.view
-	var found [stageSize]*target
-	for i := range stage {
-		found[i] = p.layout.index.find(stage[i].meter, &p.trail)
+	stage := &p.stage
+	if stage.Len() == 0 {
+		return
 	}
-	for i := range stage {
-		stage[i].to = *found[i]
-	}
-	oldest, horizon, fields := p.oldest(), view.Horizon()-p.doubt, len(view.Settings.Fields)
-	for i := range stage {
-		s := &stage[i]
-		if s.time < oldest {
-			p.request.refuseTime(point.TooOld, s.line, s.time, view)
-			continue
+	p.layout.index.findAll(&p.search, stage, 0, stage.Len(), 0)
+	oldest, horizon := p.oldest(), p.view.Horizon()-p.doubt
+	for i, time := range stage.Times {
+		to, placed := p.search.found[i], true
+		if time < max(oldest, to.from) || time >= horizon {
+			to, placed = p.placeOther(i, to)
 		}
-		if s.time < s.to.from {
-			s.to = p.rewind(s.to, s.meter, s.time)
-		}
-		if s.time < horizon || s.time < view.Sure(view.Timeline.Partition(s.to.partition))-p.doubt {
-			p.sorter.add(s.to, s.line, s.meter, s.time, s.values[:fields])
-		} else {
-			p.request.unsure.add(s.line, s.meter, s.time, s.values[:fields])
+		if placed {
+			stage.Partitions[i] = uint32(to.partition)
+			p.sorter.choose(to.group, i, time)
 		}
 	}
-	p.staged = 0
+	p.sorter.take(stage, p.lines[:])
+	stage.Truncate(0)
+}
+
+// placeOther returns the target of a staged point of any time, given that of its meter's newest points. If there is none,
+// it has refused the point or held it.
+func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
+	view, meter, time := p.view, p.stage.Meter(i), p.stage.Times[i]
+	if time < p.oldest() {
+		p.request.refuseTime(point.TooOld, p.lines[i], time, view)
+		return to, false
+	}
+	if time < to.from {
+		to = p.rewind(to, meter, time)
+	}
+	if time < view.Horizon()-p.doubt || time < view.Sure(view.Timeline.Partition(to.partition))-p.doubt {
+		return to, true
+	}
+	p.request.unsure.add(p.lines[i], meter, time, p.stage.ValuesOf(i))
+	return to, false
 }
 
 // oldest returns the bound below which a point is too old. No partition starts before the epoch.
@@ -109,7 +127,6 @@ func (p *pass) finish() {
 		p.send(p.layout.groups[c.group], c, now)
 	}
 	p.request, p.view, p.layout = nil, nil, nil
-	p.trail.reset()
 	passes.Put(p)
 }
 

@@ -226,8 +226,14 @@ func (q *request) sendPlaced(segments []byte) error {
 		}
 	}
 	for i, id := range points.Partitions {
-		to := targetOf(p.view.Timeline.Partition(timeline.PartitionID(id)))
-		p.sorter.add(to, uint32(i), points.Meter(i), points.Times[i], points.ValuesOf(i))
+		place := p.stage.Len()
+		p.lines[place] = uint32(i)
+		p.stage.Add(id, points.Meter(i), points.Times[i], points.ValuesOf(i))
+		p.sorter.choose(p.view.Timeline.Partition(timeline.PartitionID(id)).Group, place, points.Times[i])
+		if place+1 == stageSize || i+1 == points.Len() {
+			p.sorter.take(&p.stage, p.lines[:])
+			p.stage.Truncate(0)
+		}
 	}
 	q.points = points.Len()
 	return nil
