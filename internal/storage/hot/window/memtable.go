@@ -144,17 +144,15 @@ type packed struct {
 	values     []point.Value
 	entries    [meters.Group * (1 + point.MaxFields)]uint64
 	misfit     [meters.Group]bool
+	cells      [meters.Group]*uint64 // each point's first cell
 }
 
 // add stores some points, at least one, whose times lie from oldest to last.
 func (m *memtable) add(p *packed, count int, oldest, last int64) error {
 	l, before := m.layouts[m.current], m.points
 	l.pack(p.entries[:], p.misfit[:], p.times, p.values)
-	var places [meters.Group]uint8
-	for _, i := range m.addUsual(p, places[:0]) {
-		if err := m.addOther(p, int(i)); err != nil {
-			return err
-		}
+	if err := m.store(p); err != nil {
+		return err
 	}
 	m.points += count
 	if oldest < m.oldest.Load() {
@@ -173,76 +171,114 @@ func (m *memtable) add(p *packed, count int, oldest, last int64) error {
 	return nil
 }
 
-// addUsual stores the points that have room in their meters' first cells, and appends the places of the others.
-func (m *memtable) addUsual(p *packed, others []uint8) []uint8 {
-	// The first loop brings the cells into the processor's cache. Its loads do not wait for each other.
-	var cells [meters.Group]*uint64
-	words, touched := m.layouts[m.current].words, m.touched
-	pages, current, cellWords := m.pages, m.current, uint32(m.cellWords(m.current))
-	for i, meter := range p.numbers {
-		if page := int(meter / pageMeters); page < len(pages) && pages[page].layout() == current {
-			cell := m.words.At(pages[page].address() + pageHead + meter%pageMeters*cellWords)
-			cells[i%meters.Group], touched = cell, touched+*cell
-		}
-	}
-	m.touched = touched
-	for i, partition := range p.partitions {
-		i %= meters.Group
-		switch {
-		case p.numbers[i] == meters.None:
-			continue
-		case cells[i] == nil || p.misfit[i] || link(*cells[i]) == busyLink:
-		case words > 1:
-			if enter(unsafe.Slice(cells[i], cellWords), partition, p.entries[i*words:][:words]) {
-				continue
-			}
-		default:
-			cell := (*[1 + cellEntries]uint64)(unsafe.Pointer(cells[i]))
-			if cell[1] == 0 {
-				cell[0], cell[1] = uint64(partition)<<32|uint64(link(cell[0])), p.entries[i]
-				continue
-			}
-			if cell[3] == 0 && uint32(cell[0]>>32) == partition {
-				cell[2+cell[2]&1] = p.entries[i]
-				continue
+// store puts packed points into their cells.
+func (m *memtable) store(p *packed) error {
+	var start *uint64
+	for i := 0; ; i++ {
+		for start != m.words.At(0) { // a small array moves as it grows
+			start = m.words.At(0)
+			if err := m.findCells(p); err != nil {
+				return err
 			}
 		}
-		others = append(others, uint8(i))
-	}
-	return others
-}
-
-// addOther stores any point.
-func (m *memtable) addOther(p *packed, i int) error {
-	meter, partition, fields := p.numbers[i], p.partitions[i], len(m.layouts[plain].fields)
-	values := p.values[i*fields:][:fields]
-	if m.first(meter).layout() != m.current {
-		if err := m.openPage(meter); err != nil {
+		if words := m.layouts[m.current].words; words == 1 {
+			i = p.addWords(i)
+		} else {
+			i = p.addUsual(i, words)
+		}
+		if i == len(p.numbers) {
+			return nil
+		}
+		if err := m.addOther(p, i); err != nil {
 			return err
 		}
 	}
-	first, words := m.first(meter), m.layouts[m.current].words
-	behind, entry := link(m.cell(first)[0]), p.entries[i*words:][:words]
+}
+
+// findCells sets the points' first cells, and opens the pages that lack the current layout. It brings the cells into the
+// processor's cache, with loads that do not wait for each other.
+func (m *memtable) findCells(p *packed) error {
+	cellWords, touched := m.cellWords(m.current), m.touched
+	for i := 0; i < len(p.numbers); {
+		meter := p.numbers[i]
+		if meter == meters.None {
+			p.cells[i], i = nil, i+1
+			continue
+		}
+		page := meter / pageMeters
+		if int(page) >= len(m.pages) || m.pages[page].layout() != m.current {
+			if err := m.openPage(meter); err != nil {
+				return err
+			}
+		}
+		cells := unsafe.Pointer(m.words.At(m.pages[page].address() + pageHead))
+		for numbers := p.numbers; uint(i) < uint(len(numbers)) && numbers[i]/pageMeters == page; i++ {
+			cell := (*uint64)(unsafe.Add(cells, 8*cellWords*int(numbers[i]%pageMeters)))
+			p.cells[uint8(i)], touched = cell, touched+*cell
+		}
+	}
+	m.touched = touched
+	return nil
+}
+
+// addUsual stores the points from a place on as long as they have room in their meters' first cells, and returns the
+// place of the first that has not.
+func (p *packed) addUsual(from, words int) int {
+	for i := from; i < len(p.partitions); i++ {
+		first := p.cells[uint8(i)]
+		if first != nil && (p.misfit[uint8(i)] || link(*first) == busyLink ||
+			!enter(unsafe.Slice(first, 1+cellEntries*words), p.partitions[i], p.entries[i*words:][:words])) {
+			return i
+		}
+	}
+	return len(p.partitions)
+}
+
+// addWords is addUsual for entries of one word.
+func (p *packed) addWords(from int) int {
+	partitions := p.partitions
+	for i := uint(from); i < uint(len(partitions)); i++ {
+		cell := (*[1 + cellEntries]uint64)(unsafe.Pointer(p.cells[uint8(i)]))
+		switch {
+		case cell == nil:
+		case p.misfit[uint8(i)] || link(cell[0]) == busyLink:
+			return int(i)
+		case cell[1] == 0:
+			cell[0], cell[1] = uint64(partitions[i])<<32|uint64(link(cell[0])), p.entries[uint8(i)]
+		case cell[3] == 0 && uint32(cell[0]>>32) == partitions[i]:
+			cell[2+cell[2]&1] = p.entries[uint8(i)]
+		default:
+			return int(i)
+		}
+	}
+	return len(partitions)
+}
+
+// addOther stores a point that has no room in its meter's first cell.
+func (m *memtable) addOther(p *packed, i int) error {
+	meter, partition, fields := p.numbers[i], p.partitions[i], len(m.layouts[plain].fields)
+	values := p.values[i*fields:][:fields]
+	words := m.layouts[m.current].words
+	behind, entry := link(*p.cells[i]), p.entries[i*words:][:words]
 	if behind == busyLink {
 		m.heap += m.busy[meter].put(p.times[i], partition, values)
 		return nil
 	}
-	target, layout := first, m.current
+	layout := m.current
 	if p.misfit[i] {
 		var whole [1 + point.MaxFields]uint64
-		target, layout, entry = behind, plain, whole[:1+fields]
+		layout, entry = plain, whole[:1+fields]
 		m.layouts[plain].pack(entry, p.misfit[i:], p.times[i:i+1], values)
-		m.misfits++
-	}
-	if target != 0 && target.layout() == layout && enter(m.cell(target), partition, entry) {
-		return nil
+		if m.misfits++; behind != 0 && behind.layout() == plain && enter(m.cell(behind), partition, entry) {
+			return nil
+		}
 	}
 	// A new cell goes right behind the first. It takes that one's entries, or else the misfit.
 	added, err := m.take(m.cellWords(layout), layout)
 	if err != nil {
 		return err
 	}
-	head, cell := m.cell(first), m.cell(added)
+	head, cell := m.cell(m.first(meter)), m.cell(added)
 	if layout == plain {
 		cell[0], head[0] = uint64(behind), head[0]&^math.MaxUint32|uint64(added)
 		enter(cell, partition, entry)

@@ -173,7 +173,9 @@ func (h *history) noteOther(number uint32, time int64, partition uint32, place u
 	}
 	switch {
 	case time < s.until:
-		if !h.noteLate(number, time) {
+		if h.noteLate(number, time) {
+			s.pace &^= maxStep // More may follow, so for a while every empty slot that the meter leaves is a gap.
+		} else {
 			marks.Suspects = append(marks.Suspects, place)
 		}
 	case s.until == 0:

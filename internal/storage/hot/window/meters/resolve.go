@@ -3,6 +3,7 @@ package meters
 import (
 	"encoding/binary"
 	"math/bits"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 )
@@ -133,9 +134,40 @@ func (r *resolver) inSequence(place int, number uint32) int {
 		return 0
 	}
 	// The ids lie end to end, and after the last of a chunk or of the table comes a length of 0.
-	text, numbers := r.text.From(*r.offsets.At(number)), r.numbers[place:]
-	ids, ends := r.pts.IDs, r.pts.IDEnds[r.first+place:][:len(numbers)]
-	start := int(ends[0]) - len(r.pts.Meter(r.first+place))
+	first := r.first + place
+	return matchIDs(r.numbers[place:], number, r.text.From(*r.offsets.At(number)), r.pts.IDs, r.pts.IDEnds[first:], len(r.pts.Meter(first)))
+}
+
+// matchIDs numbers the unresolved points as long as their ids are the next of a table's text, and returns how many it has.
+// The first id has the given length.
+func matchIDs(numbers []uint32, number uint32, text, ids []byte, ends []uint32, length int) int {
+	ends = ends[:len(numbers)]
+	at, start := 0, int(ends[0])-length
+	for i, end := range ends {
+		length := int(end) - start
+		if numbers[i] != unresolved || at+length >= len(text) || int(text[at]) != length || int(end) > len(ids) {
+			return i
+		}
+		// Three words cover most ids, and need no call.
+		ours, theirs, last := unsafe.Add(unsafe.Pointer(&text[at]), 1), unsafe.Add(unsafe.Pointer(unsafe.SliceData(ids)), start), length-8
+		if uint(last) > 16 {
+			return i + matchOther(numbers[i:], number+uint32(i), text[at:], ids, ends[i:], start)
+		}
+		if differing(ours, theirs, 0)|differing(ours, theirs, last>>1)|differing(ours, theirs, last) != 0 {
+			return i
+		}
+		numbers[i], at, start = number+uint32(i), at+1+length, int(end)
+	}
+	return len(numbers)
+}
+
+// differing returns the bits in which two words differ, which the caller knows to be in bounds.
+func differing(a, b unsafe.Pointer, offset int) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(a, offset))[:]) ^ binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(b, offset))[:])
+}
+
+// matchOther is matchIDs for ids of any length, given where the first starts.
+func matchOther(numbers []uint32, number uint32, text, ids []byte, ends []uint32, start int) int {
 	for i, end := range ends {
 		length := int(end) - start
 		if numbers[i] != unresolved || len(text) <= length || int(text[0]) != length || string(text[1:1+length]) != string(ids[start:end]) {
@@ -143,7 +175,7 @@ func (r *resolver) inSequence(place int, number uint32) int {
 		}
 		numbers[i], text, start = number+uint32(i), text[1+length:], int(end)
 	}
-	return len(numbers)
+	return len(ends)
 }
 
 func (r *resolver) followBack(place int, expected uint32) {
