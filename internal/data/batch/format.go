@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // The layout of a segment, which docs/formats/batch.md draws. Every column has one width, so no row depends on
@@ -33,10 +35,7 @@ const (
 // appendColumn appends numbers as their lowest, and each one's distance from it in as few bytes as the greatest
 // needs. Its flag is not set.
 func appendColumn(dst []byte, numbers []int64) []byte {
-	lowest, highest := numbers[0], numbers[0]
-	for _, n := range numbers {
-		lowest, highest = min(lowest, n), max(highest, n)
-	}
+	lowest, highest := vector.Extremes(numbers)
 	return appendBounded(dst, numbers, lowest, highest, false)
 }
 
@@ -48,12 +47,9 @@ func appendBounded(dst []byte, numbers []int64, lowest, highest int64, flag bool
 		return dst
 	}
 	start := len(dst)
-	dst = extend(dst, len(numbers)*width+padLen)
-	cells := unsafe.Pointer(&dst[start])
-	for i, n := range numbers {
-		binary.LittleEndian.PutUint64(wordAt(cells, i*width), uint64(n-lowest))
-	}
-	return dst[:len(dst)-padLen]
+	dst = extend(dst, len(numbers)*width+8)
+	vector.Pack(dst[start:], numbers, uint(8*width), lowest)
+	return dst[:len(dst)-8]
 }
 
 // wordAt returns eight bytes that the caller knows to be in bounds. Checking each costs a third of a column's time.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // Most lines differ from a valid line before them only in the id and the digits. A processor with AVX-512 reads such a
@@ -34,7 +35,7 @@ type vectorShape struct {
 
 // learn makes v the vectorShape of s, unless that does not fit. Its tail comes with the newline, and free tells where any digit may stand.
 func (v *vectorShape) learn(s *shape, text []byte, free []bool, fields int) (fits bool) {
-	if !hasVectors || len(text) > vectorTail || fields > vectorFields || slices.ContainsFunc(s.numbers, func(n number) bool { return n.sign == 0 }) {
+	if !vector.Wide || len(text) > vectorTail || fields > vectorFields || slices.ContainsFunc(s.numbers, func(n number) bool { return n.sign == 0 }) {
 		return false
 	}
 	*v = vectorShape{}

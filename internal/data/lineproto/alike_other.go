@@ -2,6 +2,4 @@
 
 package lineproto
 
-const hasVectors = false
-
 func scanAlike(*vectorScan) int { return 0 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // A chunk of a few minutes is coded again by the first merge, so it is only packed: each column is its least member and
@@ -119,19 +120,8 @@ func pack(out []byte, list []int64, least, greatest int64, scale int) ([]byte, b
 	if width == 0 || width > wordBits {
 		return out, width == 0
 	}
-	room, at, pending := out[:cap(out)], 8*uint(len(out)), uint64(0)
-	if width <= wordBits/4 {
-		// Multiplying is cheaper than shifting by a variable, and the four excesses are made in one subtraction.
-		one, two := int64(1)<<width, int64(1)<<(2*width)
-		base := least * (1 + one) * (1 + two)
-		for ; len(list) >= 4; list = list[4:] {
-			at, pending = store(room, at, pending, uint64(list[0]+list[1]*one+(list[2]+list[3]*one)*two-base), 4*width)
-		}
-	}
-	for _, n := range list {
-		at, pending = store(room, at, pending, uint64(n-least), width)
-	}
-	return room[:(at+7)/8], true
+	vector.Pack(out[len(out):cap(out)], list, width, least)
+	return out[:len(out)+(len(list)*int(width)+7)/8], true
 }
 
 // packedColumn is where the members of a column lie.
@@ -167,17 +157,7 @@ func (p *packedColumn) member(in []byte, i int) int64 {
 }
 
 func (p *packedColumn) unpack(list []int64, in []byte) {
-	at, width, low, least := p.at, p.width&63, mask(p.width), p.least
-	for ; len(list) >= 4 && width <= wordBits/4; list, at = list[4:], at+4*width {
-		word := load(in, at)
-		list[0], word = least+int64(word&low), word>>width
-		list[1], word = least+int64(word&low), word>>width
-		list[2], word = least+int64(word&low), word>>width
-		list[3] = least + int64(word&low)
-	}
-	for i := range list {
-		list[i], at = least+int64(load(in, at)&low), at+width
-	}
+	vector.Unpack(list, in, p.at, p.width, p.least)
 }
 
 // unpackTimes fills all but the first of the times.

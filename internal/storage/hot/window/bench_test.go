@@ -221,13 +221,24 @@ func (l *life) scan(sel point.Selector, visit func(*point.Series) error) (took t
 	return took, rows
 }
 
+// seal returns the median time that making a block takes.
+//
+//go:noinline
+func (l *life) seal(span point.Selector) time.Duration {
+	var times [5]time.Duration
+	for i := range times {
+		times[i], _ = l.scan(span, block.NewWriter[point.Series](io.Discard, l.cfg.Fields).Add)
+	}
+	slices.Sort(times[:])
+	return times[len(times)/2]
+}
+
 func (l *life) reportReads() {
 	ignore := func(*point.Series) error { return nil }
 	span := point.Selector{From: benchStart, To: benchStart + int64(5*time.Minute)}
 	took, rows := l.scan(span, ignore)
 	l.ReportMetric(float64(took)/rows, "scan-ns/point")
-	took, _ = l.scan(span, block.NewWriter[point.Series](io.Discard, l.cfg.Fields).Add)
-	l.ReportMetric(float64(took)/rows, "seal-ns/point")
+	l.ReportMetric(float64(l.seal(span))/rows, "seal-ns/point")
 	took, rows = l.scan(point.Selector{To: math.MaxInt64, Newest: true}, ignore)
 	l.ReportMetric(float64(took)/rows, "latest-ns/meter")
 	l.reportSum()

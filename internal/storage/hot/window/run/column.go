@@ -7,11 +7,12 @@ import (
 	"sort"
 
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 const (
-	// maxWidth is the most bits that lie within one load of 8 bytes wherever they start. Wider numbers take 64.
-	maxWidth = 56
+	// Numbers that are wider than maxWidth take 64 bits.
+	maxWidth = vector.MaxWidth
 	// placeBits holds a place in a column.
 	placeBits = 9
 	// widthSamples is about how many numbers of a column decide its width.
@@ -40,7 +41,10 @@ type patches struct{ places, highs [pageRows]uint64 }
 // append writes the least of the numbers, and then the low bits of each one's excess over it. The few excesses
 // that need more bits are patched from a list.
 func (e *columnEncoder) append(page []byte, numbers []uint64, list *patches) []byte {
-	least, most := extremes(numbers)
+	var least, most int64
+	if len(numbers) > 0 {
+		least, most = vector.Extremes(numbers)
+	}
 	return e.appendAbove(page, numbers, least, loadable(bits.Len64(uint64(most-least))), list)
 }
 
@@ -68,35 +72,13 @@ func (e *columnEncoder) appendAbove(page []byte, numbers []uint64, least int64, 
 	return page
 }
 
-//go:noinline
-func extremes(numbers []uint64) (least, most int64) {
-	if len(numbers) == 0 {
-		return 0, 0
-	}
-	least, most = int64(numbers[0]), int64(numbers[0])
-	for len(numbers) > 0 && int64(numbers[0]) == least { // many a column has only one number
-		numbers = numbers[1:]
-	}
-	for _, number := range numbers {
-		least, most = min(least, int64(number)), max(most, int64(number))
-	}
-	return least, most
-}
-
 // find lists the numbers whose excess needs more than a width, and returns how many there are.
-//
-//go:noinline
 func (p *patches) find(numbers []uint64, least uint64, width int) int {
-	count, limit := uint64(0), uint64(1)<<width-1
-	for place, number := range numbers {
-		p.places[count%pageRows] = uint64(place)
-		_, above := bits.Sub64(limit, number-least, 0)
-		count += above
-	}
+	count := vector.Above(p.places[:], numbers, least, 1<<width-1)
 	for i, place := range p.places[:count] {
 		p.highs[i] = (numbers[place] - least) >> (width & 63)
 	}
-	return int(count)
+	return count
 }
 
 // chooseWidth returns the width at which a sample of the excesses, with their patches, is shortest.
@@ -124,39 +106,8 @@ func appendPacked(page []byte, numbers []uint64, least uint64, width int) []byte
 	}
 	start, length := len(page), (len(numbers)*width+7)/8
 	page = slices.Grow(page, length+slack)
-	packed := page[start : start+length+slack]
-	if width <= maxWidth/4 {
-		// Eight numbers end at a byte.
-		whole := len(numbers) &^ 7
-		packEights(packed, numbers[:whole], least, uint(width))
-		packed, numbers = packed[whole/8*width:], numbers[whole:]
-	}
-	mask, pending, filled := uint64(1)<<width-1, uint64(0), 0
-	for _, number := range numbers {
-		low := (number - least) & mask
-		pending |= low << (filled & 63)
-		if filled += width; filled >= 64 {
-			binary.LittleEndian.PutUint64(packed, pending)
-			filled -= 64
-			packed, pending = packed[8:], low>>(width-filled)
-		}
-	}
-	binary.LittleEndian.PutUint64(packed, pending)
+	vector.Pack(page[start:start+length+slack], numbers, uint(width), least)
 	return page[:start+length]
-}
-
-// packEights joins numbers by multiplying, which is cheaper than shifting by a variable.
-//
-//go:noinline
-func packEights(packed []byte, numbers []uint64, least uint64, width uint) {
-	unit := uint64(1) << width
-	mask, carried := unit-1, 4*width%8
-	for ; len(numbers) >= 8; numbers, packed = numbers[8:], packed[width:] {
-		low := (((numbers[3]-least)&mask*unit+(numbers[2]-least)&mask)*unit+(numbers[1]-least)&mask)*unit + (numbers[0]-least)&mask
-		high := (((numbers[7]-least)&mask*unit+(numbers[6]-least)&mask)*unit+(numbers[5]-least)&mask)*unit + (numbers[4]-least)&mask
-		binary.LittleEndian.PutUint64(packed, low)
-		binary.LittleEndian.PutUint64(packed[width/2:], high<<(carried&63)|low>>(width/2*8&63))
-	}
 }
 
 // packed reads what appendPacked wrote.
@@ -217,13 +168,7 @@ func (c *column) sum(count int) uint64 {
 // unpack sets numbers to those of the column from a place on.
 func (c *column) unpack(numbers []uint64, first int) []uint64 {
 	width := c.lows.width
-	if width == 0 {
-		for i := range numbers {
-			numbers[i] = c.least
-		}
-	} else {
-		unpackLows(numbers, c.lows.bytes, uint(first)*width, width, c.least)
-	}
+	vector.Unpack(numbers, c.lows.bytes, uint(first)*width, width, c.least)
 	patch := 0
 	if first > 0 {
 		patch = sort.Search(c.patches, func(patch int) bool { return int(c.places.at(patch)) >= first })
@@ -236,19 +181,4 @@ func (c *column) unpack(numbers []uint64, first int) []uint64 {
 		numbers[place] += c.highs.at(patch) << width
 	}
 	return numbers
-}
-
-//go:noinline
-func unpackLows(numbers []uint64, bytes []byte, bit, width uint, least uint64) {
-	mask := uint64(1)<<width - 1
-	for w := width & 63; len(numbers) >= 4 && width <= maxWidth/4; numbers, bit = numbers[4:], bit+4*w {
-		word := binary.LittleEndian.Uint64(bytes[bit/8:bit/8+8]) >> (bit & 7)
-		numbers[0], word = least+word&mask, word>>w
-		numbers[1], word = least+word&mask, word>>w
-		numbers[2], word = least+word&mask, word>>w
-		numbers[3] = least + word&mask
-	}
-	for i := range numbers {
-		numbers[i], bit = least+binary.LittleEndian.Uint64(bytes[bit/8:bit/8+8])>>(bit&7)&mask, bit+width
-	}
 }

@@ -1,0 +1,87 @@
+// Package vector holds the loops over columns of numbers that most of a point's cost goes to. Each is a plain loop, which a
+// processor with AVX-512 runs eight numbers at a time, with the same result.
+package vector
+
+import "encoding/binary"
+
+// MaxWidth is the most bits that lie within one load of 8 bytes wherever they start.
+const MaxWidth = 56
+
+// Extremes returns the least and the greatest of some signed numbers, at least one.
+func Extremes[T ~int64 | ~uint64](numbers []T) (least, greatest int64) {
+	least, greatest = int64(numbers[0]), int64(numbers[0])
+	if Wide {
+		return extremes(first(numbers), len(numbers))
+	}
+	for _, n := range numbers {
+		least, greatest = min(least, int64(n)), max(greatest, int64(n))
+	}
+	return least, greatest
+}
+
+// Unpack sets each number to base plus the next width bits, lowest first, from a bit of packed on. The width is at most
+// MaxWidth, or 64 from the start of a byte. Eight bytes must follow the start of the last number.
+func Unpack[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, base T) {
+	if len(numbers) == 0 {
+		return
+	}
+	packed, bit = packed[bit/8:], bit%8
+	if _ = packed[(bit+uint(len(numbers)-1)*width)/8+7]; Wide {
+		unpack(first(numbers), len(numbers), &packed[0], bit, width, uint64(base))
+		return
+	}
+	mask := uint64(1)<<width - 1
+	for i := range numbers {
+		numbers[i], bit = base+T(binary.LittleEndian.Uint64(packed[bit/8:])>>(bit%8)&mask), bit+width
+	}
+}
+
+// Pack writes the low width bits of each number's excess over base, as Unpack reads them, and fills the last byte with
+// zeros. It may write anything to the 8 bytes after that, which packed must have.
+func Pack[T ~int64 | ~uint64](packed []byte, numbers []T, width uint, base T) {
+	const maxJoined = MaxWidth / 4 // four numbers are joined into one word
+	if _ = packed[(uint(len(numbers))*width+7)/8+7]; Wide && len(numbers) > 0 && width <= maxJoined {
+		packBits(&packed[0], first(numbers), len(numbers), width, uint64(base))
+		return
+	}
+	if Wide && len(numbers) > 0 && width%8 == 0 {
+		packBytes(&packed[0], first(numbers), len(numbers), width/8, uint64(base), &lowBytes[width/8])
+		return
+	}
+	mask, pending, filled := uint64(1)<<width-1, uint64(0), uint(0)
+	for _, n := range numbers {
+		low := uint64(n-base) & mask
+		pending |= low << (filled % 64)
+		if filled += width; filled >= 64 {
+			binary.LittleEndian.PutUint64(packed, pending)
+			filled -= 64
+			packed, pending = packed[8:], low>>(width-filled)
+		}
+	}
+	binary.LittleEndian.PutUint64(packed, pending)
+}
+
+// lowBytes lists, for each width in bytes, where the low bytes of eight numbers lie.
+var lowBytes = func() (places [9][64]byte) {
+	for width := range places {
+		for i := range 8 * width {
+			places[width][i] = byte(i/width*8 + i%width)
+		}
+	}
+	return places
+}()
+
+// Above sets places to those of the numbers whose excess over base is above limit, and returns how many there are. It needs
+// room for as many places as there are numbers.
+func Above(places, numbers []uint64, base, limit uint64) (count int) {
+	places = places[:len(numbers)]
+	if Wide && len(numbers) > 0 {
+		return above(&places[0], &numbers[0], len(numbers), base, limit)
+	}
+	for place, n := range numbers {
+		if places[count] = uint64(place); n-base > limit {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,76 @@
+package vector
+
+import (
+	"bytes"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// bothWays runs a check on lists of every short length, with the plain loops and then with the processor's best.
+func bothWays(t *testing.T, check func(t *testing.T, rng *rand.Rand, length int)) {
+	defer func(wide bool) { Wide = wide }(Wide)
+	for _, Wide = range []bool{false, Wide} {
+		rng := rand.New(rand.NewPCG(1, 2))
+		for length := range 90 {
+			check(t, rng, length)
+		}
+	}
+}
+
+func draw(rng *rand.Rand, length int) []uint64 {
+	numbers, shift := make([]uint64, length), rng.IntN(64)
+	for i := range numbers {
+		numbers[i] = uint64(int64(rng.Uint64()) >> shift)
+	}
+	return numbers
+}
+
+func TestPackedNumbersLieEndToEndAndComeBack(t *testing.T) {
+	bothWays(t, func(t *testing.T, rng *rand.Rand, length int) {
+		for width := uint(0); width <= 64; width++ {
+			if width > MaxWidth && width < 64 {
+				continue
+			}
+			numbers, base, joined := draw(rng, length), rng.Uint64(), new(big.Int)
+			kept := make([]uint64, length)
+			for i, n := range slices.Backward(numbers) {
+				kept[i] = base + (n-base)&(1<<width-1)
+				joined.Or(joined.Lsh(joined, width), new(big.Int).SetUint64(kept[i]-base))
+			}
+			want := joined.FillBytes(make([]byte, (length*int(width)+7)/8))
+			slices.Reverse(want)
+			packed := bytes.Repeat([]byte{0xaa}, len(want)+8+1)
+			Pack(packed[:len(want)+8], numbers, width, base)
+			if !bytes.HasPrefix(packed, want) || packed[len(want)+8] != 0xaa {
+				t.Fatalf("wide %v: %d numbers of %d bits are packed as %x, not %x", Wide, length, width, packed, want)
+			}
+			from, got := rng.IntN(length+1), append(make([]uint64, length), 7)
+			Unpack(got[from:length], packed[:len(want)+8], uint(from)*width, width, base)
+			if !slices.Equal(got[from:length], kept[from:]) || got[length] != 7 {
+				t.Fatalf("wide %v: %d bits from %d are unpacked as %x, not %x", Wide, width, from, got, kept)
+			}
+		}
+	})
+}
+
+func TestExtremesAndAbove(t *testing.T) {
+	bothWays(t, func(t *testing.T, rng *rand.Rand, length int) {
+		numbers, base, limit := draw(rng, length+1), rng.Uint64()>>rng.IntN(64), rng.Uint64()>>rng.IntN(64)
+		var signed []int64
+		var want []uint64
+		for place, n := range numbers {
+			if signed = append(signed, int64(n)); n-base > limit {
+				want = append(want, uint64(place))
+			}
+		}
+		if least, greatest := Extremes(numbers); least != slices.Min(signed) || greatest != slices.Max(signed) {
+			t.Fatalf("wide %v: the extremes of %d are not %d and %d", Wide, signed, least, greatest)
+		}
+		places := append(make([]uint64, len(numbers)), 7)
+		if count := Above(places, numbers, base, limit); !slices.Equal(places[:count], want) || places[len(numbers)] != 7 {
+			t.Fatalf("wide %v: the places are %d, not %d", Wide, places[:count], want)
+		}
+	})
+}
