@@ -40,8 +40,14 @@ func (q *request) newPass() *pass {
 	return p
 }
 
-// add takes a point.
+// add takes the parser's point, and those of the lines after it that are alike.
 func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) {
+	p.put(line, meter, time, values)
+	p.addAlike()
+}
+
+// put takes one point.
+func (p *pass) put(line uint32, meter []byte, time int64, values []point.Value) {
 	p.lines[p.stage.Len()] = line
 	if p.stage.Add(0, meter, time, values); p.stage.Len() == stageSize {
 		p.flush()

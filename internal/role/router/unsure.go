@@ -107,7 +107,7 @@ func (q *request) retry(fresh *cluster.View) *cluster.View {
 		if fresh != nil && time > fresh.Newest() {
 			q.refuseTime(point.Future, held.lines[i], time, fresh)
 		} else {
-			p.add(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
+			p.put(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
 		}
 	}
 	p.finish()
