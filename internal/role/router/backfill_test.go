@@ -42,3 +42,23 @@ func TestBackfillIsNotHeldBackByADistantGroup(t *testing.T) {
 		}
 	})
 }
+
+func TestARetryOfASenderThatIsUpToDatePassesOthersBacklogs(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.limit(50_000)
+		r.cluster.Credit = 400_000
+		for range 50 {
+			r.Go(func() { r.offer(4, 2*time.Second, func() string { return r.lines(500, "a", 10*time.Minute) }) })
+		}
+		sent := 0
+		live := r.offer(5, 3*time.Second, func() string {
+			if sent++; sent%6 == 0 {
+				return r.lines(600, "a", 30*time.Second)
+			}
+			return r.lines(600, "a", 0)
+		})
+		if r.Sleep(AnswerWithin); live.whole != 15 || live.slowest > 250*time.Millisecond {
+			t.Errorf("got %+v", live)
+		}
+	})
+}

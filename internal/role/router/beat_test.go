@@ -127,3 +127,30 @@ func TestSendersThatWaitKeepTheirThroughput(t *testing.T) {
 		})
 	}
 }
+
+// On the beat, 256 connections can carry 6,400 requests a second.
+func TestTooFewConnectionsForTheBeatGetAPartOfIt(t *testing.T) {
+	for _, perSecond := range []int{6600, 10_000} {
+		simulate(t, 1, func(r *rig) {
+			const senders, seconds = 256, 4
+			r.answerIn(3 * time.Millisecond)
+			begin, requests, late := r.Elapsed(), perSecond*seconds, 0
+			_ = sched.Parallel(r.World, senders, senders, func(sender int) error {
+				for i := sender; i < requests; i += senders {
+					due := begin + time.Second*time.Duration(i)/time.Duration(perSecond)
+					r.Sleep(due - r.Elapsed())
+					r.await(func(done func(Result)) {
+						r.Submit(Submission{[]byte(r.lines(1, "a", 0)), time.Nanosecond, AnswerWithin, uint64(sender), done})
+					})
+					if r.Elapsed()-due > 30*time.Millisecond {
+						late++
+					}
+				}
+				return nil
+			})
+			if calls := r.Stats().Calls; late > 0 || calls > seconds*130 {
+				t.Errorf("%d a second: %d calls, and %d late answers", perSecond, calls, late)
+			}
+		})
+	}
+}

@@ -160,7 +160,7 @@ func (l *lane) end(c *call, answer batch.Answer, failed *failure, code rpc.Code)
 		// A call that returns long after its deadline shows that this process was paused, and nothing about the group.
 		dead = l.down.Swap(&failure{point.Unavailable, "the replicas have stopped answering; " + failed.text}) == nil
 	}
-	if l.overdue || !l.router.beating.Load() && len(l.calls) == eagerCalls-1 {
+	if l.overdue || l.router.atOnce() && len(l.calls) == eagerCalls-1 {
 		l.start()
 	}
 	l.countBehind()

@@ -22,7 +22,7 @@ const (
 
 // When a lane refuses.
 const (
-	// refuseAfter is how long points wait for credit from a group that answers.
+	// refuseAfter is how long live points wait for credit from a group that answers.
 	refuseAfter = 900 * time.Millisecond
 	// A group that has not answered for this long is silent. It is probably choosing a leader, and its points wait for that.
 	silence = 500 * time.Millisecond
@@ -81,7 +81,12 @@ func (r *Router) newLane(send func(time.Duration, [][]byte) ([]byte, error), toR
 
 // offer queues a parcel, or refuses its chain.
 func (l *lane) offer(p *parcel, now time.Duration) {
-	if failed := l.down.Load(); failed != nil {
+	p.request.classify(p)
+	failed := l.down.Load()
+	if failed == nil && p.backfill && l.router.parcelBytes.Load() > maxParcelBytes/2 {
+		failed = laneFull
+	}
+	if failed != nil {
 		p.fail(failed).release()
 		return
 	}
@@ -92,7 +97,7 @@ func (l *lane) offer(p *parcel, now time.Duration) {
 		q, l.usedAt = &l.live, now
 	}
 	p.queued, q.parcels, q.points = now, append(q.parcels, p), q.points+len(p.lines)
-	eager := !l.router.beating.Load() && !p.request.relayed && !l.starting && len(l.calls) < eagerCalls
+	eager := l.router.atOnce() && !p.request.relayed && !l.starting && len(l.calls) < eagerCalls
 	if q.points >= fullCall || eager && l.router.takeCall() {
 		l.start()
 	}
@@ -193,12 +198,21 @@ func (l *lane) judge(p *parcel, now time.Duration, room int) *failure {
 	switch down := l.down.Load(); {
 	case down != nil:
 		return down
-	case room < 0 || l.overdue && now-l.answeredAt < silence && now-max(p.queued, l.resumedAt) > refuseAfter:
+	case room < 0 || l.overdue && now-l.answeredAt < silence && l.tooLong(p, now):
 		return laneFull
 	case l.overdue && p.request.deadline-now < lastChance || p.request.deadline-now <= rpc.BeatLength:
 		return stalled
 	}
 	return nil
+}
+
+// tooLong reports whether a parcel should wait no longer for credit. Backfill waits for as long as its request may, since
+// it comes again when it is refused, and has then to be received and parsed again.
+func (l *lane) tooLong(p *parcel, now time.Duration) bool {
+	if p.backfill {
+		return p.request.deadline-now < refuseAfter
+	}
+	return now-max(p.queued, l.resumedAt) > refuseAfter
 }
 
 // share orders the parcels by how many points their senders have in the queue up to them. Whoever asks for least

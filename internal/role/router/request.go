@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A request is a write whose points are on their way.
@@ -25,9 +26,10 @@ type request struct {
 	unsure  heldPoints      // points that wait for a newer view
 	ruledBy *cluster.Series // the settings, if they have refused a line
 
-	mu       sync.Mutex
-	accepted int // lines that a leader's answer has counted
-	refusals refusals
+	mu          sync.Mutex
+	accepted    int // lines that a leader's answer has counted
+	refusals    refusals
+	live, spare int // its fresh points, and what is left of its sender's spare ones
 }
 
 var requests = sync.Pool{New: func() any { return new(request) }}
@@ -43,6 +45,27 @@ func (r *Router) newRequest(timeout time.Duration, sender uint64, done func(Resu
 		r.rt.Go(r.keepTime)
 	}
 	return q
+}
+
+// meetSender takes up what is known of the request's sender.
+func (q *request) meetSender() {
+	r, rest := q.router, sched.Forever
+	if last, known := r.senders.find(q.sender); known {
+		rest, q.spare = r.rt.Elapsed()-last.answeredAt, last.spare
+	}
+	r.rhythm.meet(rest)
+}
+
+// classify lets an old parcel go as a live one, if the sender has enough spare points.
+func (q *request) classify(p *parcel) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch {
+	case !p.backfill:
+		q.live += len(p.lines)
+	case len(p.lines) <= q.spare:
+		p.backfill, q.spare = false, q.spare-len(p.lines)
+	}
 }
 
 // count takes a leader's answer for some lines: an outcome for each, or none if all were accepted.
@@ -66,6 +89,7 @@ func (q *request) release() {
 	r, done, result := q.router, q.done, q.refusals.result(q.points, q.accepted)
 	result.Unconfirmed = q.ruledBy
 	if !q.relayed {
+		r.senders.answered(q.sender, q.live, q.spare, r.rt.Elapsed())
 		r.accepted.Add(int64(result.Accepted))
 		for _, refusal := range result.Refused {
 			r.refused[refusal.Reason].Add(int64(len(refusal.Lines)))

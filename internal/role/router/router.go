@@ -45,20 +45,21 @@ type Agent interface {
 
 // Router takes writes. It runs tasks only while it has points to send, so it needs no closing.
 type Router struct {
-	rt     sched.Runtime
-	agent  Agent
-	cores  int
-	rhythm rhythm
-	relays relays
-	series seriesState
+	rt      sched.Runtime
+	agent   Agent
+	cores   int
+	rhythm  rhythm
+	senders senders
+	relays  relays
+	series  seriesState
 
 	layout     atomic.Pointer[layout]
 	rebuilding sync.Mutex
 
 	lanes  atomic.Pointer[[]*lane] // all that there have ever been
 	adding sync.Mutex
-	// beating is whether parcels wait for the beat.
-	beating atomic.Bool
+	// step is the time from one sending to the next: the beat, a part of it, or 0 if parcels go as they come.
+	step atomic.Int64
 	// spareCalls is how many more calls may start before the next beat, unless they are full or overdue.
 	spareCalls atomic.Int64
 	// used counts the lanes that have had live points of late, and behind those that lack credit for them.
@@ -87,7 +88,7 @@ func (r *Router) Write(body []byte, unit time.Duration) Result {
 		return refusal
 	}
 	return r.Confirm(r.await(func(done func(Result)) {
-		r.Submit(Submission{Body: body, Unit: unit, Timeout: AnswerWithin, Sender: r.strangers.Add(1) << 32, Done: done})
+		r.Submit(Submission{Body: body, Unit: unit, Timeout: AnswerWithin, Sender: -r.strangers.Add(1), Done: done})
 	}))
 }
 

@@ -11,7 +11,7 @@ type Submission struct {
 	Body []byte
 	// Unit is what the timestamps count, and Timeout bounds the time until Done.
 	Unit, Timeout time.Duration
-	// Sender is a random number for each connection. A group that cannot take all that it is offered is shared fairly among them.
+	// Sender numbers the connection. A group that cannot take all that it is offered is shared fairly among them.
 	Sender uint64
 	// Done is called once, on any task, and perhaps before Submit returns. It must not block.
 	Done func(Result)
@@ -26,7 +26,7 @@ func (r *Router) Submit(s Submission) {
 	}
 	q := r.newRequest(s.Timeout, s.Sender, s.Done)
 	q.unit = s.Unit
-	r.rhythm.meet(s.Sender)
+	q.meetSender()
 	p := q.newPass()
 	lines, settings := &p.parser, &p.view.Settings
 	for lines.Reset(s.Body, s.Unit, settings); lines.Next(); q.points++ {
@@ -57,7 +57,8 @@ func (r *Router) Room() bool {
 
 // Prospect returns Stored if a request would be taken now, and otherwise why it would wait or be refused whole.
 func (r *Router) Prospect() (reason point.Outcome, detail string) {
-	if reason, detail = r.obstacle(); reason == point.Stored && !r.Room() {
+	reason, detail = r.obstacle()
+	if reason == point.Stored && !r.Room() {
 		return point.Overloaded, "points arrive faster than the cluster stores them"
 	}
 	return reason, detail
@@ -83,6 +84,12 @@ func (r *Router) Shed(reason point.Outcome, detail string) Result {
 	return Result{Refused: []Refusal{{Reason: reason, Detail: detail}}}
 }
 
-// NextBeat returns the time until the router next sends, or false if it keeps no beat and sends each request at once.
-// While it keeps one, requests lose nothing by being read in rounds, if one round ends just before the beat.
-func (r *Router) NextBeat() (time.Duration, bool) { return r.agent.Beat().Until(0), r.beating.Load() }
+// NextSending returns the time until the router next sends, and its step from then on. Both are 0 if it sends each
+// request at once. Otherwise requests lose nothing by being read in rounds, if one round ends just before each sending.
+func (r *Router) NextSending() (until, step time.Duration) {
+	step = time.Duration(r.step.Load())
+	if step == 0 {
+		return 0, 0
+	}
+	return (r.agent.Beat().Until(0)-1)%step + 1, step
+}

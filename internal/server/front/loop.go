@@ -1,13 +1,11 @@
 package front
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
@@ -24,8 +22,8 @@ const (
 	roundBytes = 1 << 20
 )
 
-// roundLeads is how long before a beat the rounds begin, while the router keeps one. Writes wait for the beat anyway,
-// and the rounds get shorter so that the last ends in time. Without a beat, each arrival starts a round.
+// roundLeads is how long before the router sends the rounds begin. Writes wait for that anyway, and the rounds get
+// shorter so that the last ends in time. While the router sends at once, each arrival starts a round.
 var roundLeads = []time.Duration{20 * time.Millisecond, 9 * time.Millisecond, 4 * time.Millisecond, 1500 * time.Microsecond}
 
 // The loop reads the connections that send plain writes, all that are ready in each round.
@@ -125,17 +123,14 @@ func (l *loop) share(visits []visit, readers []*reader) {
 
 // pause waits until the next round is due.
 func (l *loop) pause(waiting bool) {
-	untilBeat, kept := l.server.Queue.NextBeat()
-	var pause time.Duration
-	if kept {
-		pause = untilBeat + rpc.BeatLength - roundLeads[0]
-		for _, lead := range slices.Backward(roundLeads) {
-			if lead < untilBeat {
-				pause = untilBeat - lead
-			}
+	until, step := l.server.Queue.NextSending()
+	pause := step
+	for _, lead := range roundLeads {
+		if lead < step && lead != until {
+			pause = min(pause, (until-lead+step)%step)
 		}
 	}
-	if waiting && (!kept || pause > retryRound) {
+	if waiting && (step == 0 || pause > retryRound) {
 		pause = retryRound
 	}
 	time.Sleep(pause)

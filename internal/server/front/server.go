@@ -10,7 +10,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime"
@@ -247,7 +246,7 @@ func (a accepting) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	s := a.server
-	c := &conn{server: s, life: newLife(elapsed()), keepAfter: 1, sender: intake.Sender{ID: rand.Uint64()}}
+	c := &conn{server: s, life: newLife(elapsed()), keepAfter: 1, sender: intake.Sender{ID: uint64(s.accepts)}}
 	c.socket = socket{polled: tcp.(*net.TCPConn), local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), owner: c}
 	c.stream, c.write.Sender, c.write.Done = &c.socket, &c.sender, c.finish
 	if s.TLS != nil {

@@ -40,7 +40,7 @@ func elapsed() time.Duration { return sched.Real{}.Elapsed() }
 type Router interface {
 	Submit(router.Submission)
 	Room() bool
-	NextBeat() (time.Duration, bool)
+	NextSending() (until, step time.Duration)
 	Prospect() (point.Outcome, string)
 	Shed(reason point.Outcome, detail string) router.Result
 	Claim(body []byte, unit time.Duration) (router.Result, bool)
@@ -302,8 +302,8 @@ func (q *Queue) charge(w *Write, cost int64, outgrown bool) bool {
 	return outgrown
 }
 
-// NextBeat is the router's.
-func (q *Queue) NextBeat() (time.Duration, bool) { return q.router.NextBeat() }
+// NextSending is the router's.
+func (q *Queue) NextSending() (until, step time.Duration) { return q.router.NextSending() }
 
 // Waiting returns how many writes wait for their turn.
 func (q *Queue) Waiting() int {

@@ -29,7 +29,7 @@ func (r *slowRouter) Submit(s router.Submission) {
 
 func (r *slowRouter) Room() bool                                        { return !r.full.Load() }
 func (r *slowRouter) Prospect() (point.Outcome, string)                 { return point.Stored, "" }
-func (r *slowRouter) NextBeat() (time.Duration, bool)                   { return 0, false }
+func (r *slowRouter) NextSending() (until, step time.Duration)          { return 0, 0 }
 func (r *slowRouter) Claim([]byte, time.Duration) (router.Result, bool) { return router.Result{}, true }
 func (r *slowRouter) Confirm(result router.Result) router.Result        { return result }
 

@@ -21,7 +21,7 @@ var smallThresholds = []edit{
 	{"role/store/gather.go", "maxGatheredBytes = 512 << 10", "maxGatheredBytes = 1 << 9"},
 	{"role/router/relay.go", "crowdedGroups = 64", "crowdedGroups = 2"},
 	{"role/router/parcel.go", "parcelLimit = 512 << 10", "parcelLimit = 1 << 10"},
-	{"role/router/beat.go", "busyCalls = 6", "busyCalls = 0"},
+	{"role/router/rhythm.go", "busyCalls = 6", "busyCalls = 0"},
 	{"role/store/pace.go", "affordableCalls = 400", "affordableCalls = 2"},
 	{"data/batch/answer.go", "LeastCredit = 48 << 10", "LeastCredit = 16"},
 	{"replication/consensus/log.go", "cacheBytes = 8 << 20", "cacheBytes = 1 << 10"},

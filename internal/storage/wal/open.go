@@ -9,6 +9,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
+// loadBytes is how much of a segment is read at once. The syncs of other nodes on the same disk queue behind one read.
+const loadBytes = 1 << 20
+
 // Open opens the log in cfg.Dir, or starts one there, and calls replay for each entry in the order written. An
 // entry's Data is valid only during that call. All that was replayed is durable when Open returns.
 //
@@ -145,8 +148,11 @@ func (r *recovery) load(s *segment) (err error) {
 	disk.SetDirect(s.file, true)
 	defer disk.SetDirect(s.file, false)
 	r.content = r.content[:s.bytes]
-	if n, err := s.file.ReadAt(r.content[:span], 0); n < len(r.content) {
-		return err
+	for from := 0; from < span; from += loadBytes {
+		to := min(from+loadBytes, span)
+		if n, err := s.file.ReadAt(r.content[from:to], int64(from)); from+n < min(to, len(r.content)) {
+			return err
+		}
 	}
 	return nil
 }

@@ -1,0 +1,189 @@
+package router
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	// A router sends on the beat once its requests overlap, and it makes busyCalls in a beat without.
+	busyCalls = 6
+	// It stops when none have overlapped for calmBeats.
+	calmBeats = 12
+	// idleBeats with no request end the router's task.
+	idleBeats = 25
+
+	// Senders that wait for each answer would be slowed by the beat. They are hurried: each rests for less than
+	// hurriedRest between an answer and its next request.
+	hurriedRest = 4 * rpc.BeatLength
+	// Senders that rest for less than leastRest on the beat have their next request ready, and fall behind.
+	leastRest = rpc.BeatLength / 3
+	// A proxy's connections are hurried too, and only the rate of requests tells them from senders that rest for longer.
+	// It is measured for at least measureBeats off the beat, and then watched for trialBeats.
+	measureBeats, trialBeats = 5, 12
+	// A trial's verdict stands for leastVerdict beats, and four times as long each time that it is repeated. So one
+	// that a stall has falsified costs little.
+	leastVerdict, mostVerdict = 12, 750
+
+	// Hurried senders get a part of the beat, of at least shortestStep, in which stepRequests must come.
+	shortestStep, stepRequests = rpc.BeatLength / 8, 8
+)
+
+// A tempo is when a router sends.
+type tempo uint8
+
+const (
+	offBeat tempo = iota // at once, or in steps that hurried senders can bear
+	onTrial              // on the beat, unless that slows the senders
+	onBeat
+)
+
+// rhythm chooses the step: the time from one sending to the next, or 0 if each request goes as it comes.
+type rhythm struct {
+	mu      sync.Mutex
+	running bool // the router's task
+	tempo   tempo
+	open    int     // requests
+	calm    int     // beats since two were open at once
+	idle    int     // beats since one was open
+	pause   int     // the beats to wait before the next trial, if the last one failed
+	keep    int     // and to stay on the beat, if it passed
+	usual   float64 // arrivals in a beat before the trial
+
+	beat, span traffic // in the present beat, and in the whole ones at this tempo
+}
+
+// traffic is what came and went in some beats.
+type traffic struct {
+	beats, calls, arrivals int
+	hurries                int           // arrivals of hurried senders
+	rested                 time.Duration // by those together
+}
+
+func (t traffic) plus(u traffic) traffic {
+	return traffic{t.beats + u.beats, t.calls + u.calls, t.arrivals + u.arrivals, t.hurries + u.hurries, t.rested + u.rested}
+}
+
+func (t traffic) hurried() bool { return 5*t.hurries > t.arrivals }
+
+func (t traffic) meanRest() time.Duration { return t.rested / time.Duration(max(t.hurries, 1)) }
+
+func (t traffic) restless() bool { return 2*t.hurries > t.arrivals && t.meanRest() < leastRest }
+
+// step returns the longest part of a beat that the senders can bear, or 0 if that would gather too little. They wait for
+// half a step on average, which must be well within their rest.
+func (t traffic) step() time.Duration {
+	step := rpc.BeatLength / 2
+	for step >= shortestStep && 2*step > 3*t.meanRest() {
+		step /= 2
+	}
+	if !t.hurried() || step < shortestStep || t.arrivals < t.beats*stepRequests*int(rpc.BeatLength/step) {
+		return 0
+	}
+	return step
+}
+
+// arrive counts a request as open. It reports whether the router's task has to be started.
+func (h *rhythm) arrive() (start bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	start = !h.running
+	if start {
+		h.running, h.calm, h.pause, h.keep = true, calmBeats, 0, 0
+		h.change(offBeat)
+	}
+	if h.open > 0 {
+		h.calm = 0
+	}
+	h.open, h.idle = h.open+1, 0
+	return start
+}
+
+// meet counts a request, and how long its sender has rested. One that another router passes on does not count, since it
+// follows that router's tempo.
+func (h *rhythm) meet(rest time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.beat.arrivals++
+	if rest < hurriedRest {
+		h.beat.hurries++
+		h.beat.rested += rest
+	}
+}
+
+func (h *rhythm) leave() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.open--
+}
+
+// next ends a beat in which the given number of calls were made. It returns the step from now on, or false if
+// the router's task should end.
+func (h *rhythm) next(calls int) (step time.Duration, running bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	last := h.beat.plus(traffic{beats: 1, calls: calls})
+	h.beat, h.span, h.calm = traffic{}, h.span.plus(last), h.calm+1
+	if h.open == 0 {
+		h.idle++
+	}
+	h.review(last)
+	h.running = h.idle < idleBeats
+	if h.tempo == offBeat {
+		return last.step(), h.running
+	}
+	return rpc.BeatLength, h.running
+}
+
+// review changes the tempo, given the last beat.
+func (h *rhythm) review(last traffic) {
+	span := h.span
+	switch {
+	case h.calm > calmBeats:
+		h.change(offBeat)
+	case h.tempo == offBeat:
+		h.considerTrial()
+	case h.tempo == onBeat && !span.hurried():
+		h.change(onBeat)
+	case h.tempo == onBeat && (span.beats >= h.keep || last.restless()):
+		h.change(offBeat)
+	case h.tempo == onTrial && span.hurried() && (h.slowed() || span.beats > 1 && last.restless()):
+		h.pause, h.keep = longer(h.pause), 0
+		h.change(offBeat)
+	case h.tempo == onTrial && span.beats >= trialBeats:
+		h.pause, h.keep = 0, longer(h.keep)
+		h.change(onBeat)
+	}
+}
+
+// considerTrial begins one if the router is busy, and its senders may be able to bear the beat.
+func (h *rhythm) considerTrial() {
+	span := h.span
+	if span.beats < measureBeats || span.beats < h.pause && span.hurried() {
+		return
+	}
+	// A proxy's connections rest for only half of any step. Senders that rest for longer have told what they can bear.
+	told := span.step() > 0 && span.meanRest() < rpc.BeatLength
+	if told || span.calls < busyCalls*span.beats && span.step() == 0 {
+		h.pause = 0
+		h.change(offBeat)
+		return
+	}
+	h.usual = float64(span.arrivals) / float64(span.beats)
+	h.change(onTrial)
+}
+
+func longer(verdict int) int { return min(max(4*verdict, leastVerdict), mostVerdict) }
+
+func (h *rhythm) change(to tempo) { h.tempo, h.span = to, traffic{} }
+
+// slowed reports whether arrivals have fallen by an eighth, and by more than chance explains.
+func (h *rhythm) slowed() bool {
+	const deviations = 3
+	expected, seen := h.usual*float64(h.span.beats), float64(h.span.arrivals)
+	chance := math.Sqrt(seen + expected*float64(h.span.beats)/float64(max(measureBeats, h.pause)))
+	return expected-seen > max(expected/8, deviations*chance)
+}
