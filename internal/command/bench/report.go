@@ -145,7 +145,7 @@ func (r *Report) judgeGates() {
 	miss(r.WorstWindowP99 >= maxP99Milliseconds, "a window's p99 wait was %.0f ms, not under %d", r.WorstWindowP99, maxP99Milliseconds)
 	miss(r.WorstCutoverP99 >= maxP99Milliseconds, "a cutover's p99 wait was %.0f ms, not under %d", r.WorstCutoverP99, maxP99Milliseconds)
 	miss(s.Backlog > maxBacklogPerProcess*float64(s.Processes), "%.0f log entries were waiting to be applied at the end", s.Backlog)
-	miss(s.Arrears > maxArrearsSeconds, "a store's background work was %.0f s overdue at the end", s.Arrears)
+	miss(s.PeakArrears > maxArrearsSeconds, "a store's background work was %.0f s overdue", s.PeakArrears)
 	miss(r.Config.Cores > 0 && s.PeakResident > maxBytesPerCore*r.Config.Cores, "the servers held %s, over 4 GiB a core", size(s.PeakResident))
 }
 

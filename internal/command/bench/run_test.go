@@ -193,7 +193,7 @@ func TestGates(t *testing.T) {
 		"window's p99 wait was 250":               func(r *Report) { r.Writes.Windows = []Percentiles{{P99: 1}, {P99: 250}} },
 		"cutover's p99":                           func(r *Report) { r.Cutovers = []Cutover{{Waits: Percentiles{P99: 300}}} },
 		"waiting to be applied":                   func(r *Report) { r.Servers.Backlog = 1e6 },
-		"31 s overdue":                            func(r *Report) { r.Servers.Arrears = 31 },
+		"31 s overdue":                            func(r *Report) { r.Servers.PeakArrears = 31 },
 		"over 4 GiB a core":                       func(r *Report) { r.Servers.PeakResident = 17 << 30 },
 		"no queries":                              func(r *Report) { r.Config.QueryRate = 0 },
 		"no server reported":                      func(r *Report) { r.Servers.Unreported = []string{backlogMetric} },

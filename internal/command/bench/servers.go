@@ -122,7 +122,7 @@ func (s *servers) discover(ctx context.Context) {
 	}
 }
 
-// scrape sums each metric over its labels. It returns nil if the process does not answer.
+// scrape sums each metric over its labels, but takes the highest of the arrears. It returns nil if the process does not answer.
 func (s *servers) scrape(ctx context.Context, address string) map[string]float64 {
 	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
@@ -135,7 +135,12 @@ func (s *servers) scrape(ctx context.Context, address string) map[string]float64
 	for lines := bufio.NewScanner(body); lines.Scan(); {
 		line := lines.Text()
 		if value, err := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64); err == nil {
-			metrics[line[:max(0, strings.IndexAny(line, "{ "))]] += value
+			name := line[:max(0, strings.IndexAny(line, "{ "))]
+			if name == arrearsMetric {
+				metrics[name] = max(metrics[name], value)
+			} else {
+				metrics[name] += value
+			}
 		}
 	}
 	return metrics

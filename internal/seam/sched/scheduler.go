@@ -29,8 +29,9 @@ const (
 	// longestWait bounds a wait for a slice, so that a Job notices in time that it should end. It does not hold for queries,
 	// of which so many may wait that those slices alone would fill a core.
 	longestWait = time.Second
-	// lateShare is the part of the cores that a class has whatever else runs, while one of its Jobs is overdue.
-	lateShare = 0.5
+	// The share of a class with an overdue Job rises evenly, and is lateShare once that is lateAfter overdue. So it takes
+	// from live writes only what it needs, and its arrears stay under lateAfter while half of the cores are enough for it.
+	lateShare, lateAfter = 0.5, 20 * time.Second
 	// queryAging is how far back in its queue a query falls for each moment that it has run, so short ones pass long ones.
 	queryAging = 20
 )
@@ -155,8 +156,8 @@ func (s *Scheduler) charge(j *Job, now time.Duration) {
 	c, ran, share := &s.classes[j.class], min(now-j.since, lease), classRules[j.class].share
 	if j.class == Query {
 		j.place += queryAging * ran
-	} else if c.jobs[0].due < now {
-		share = lateShare
+	} else if late := now - c.jobs[0].due; late > 0 {
+		share += (lateShare - share) * min(1, float64(late)/float64(lateAfter))
 	}
 	cost := time.Duration(float64(ran) / (share * float64(s.room.machine.Cores)))
 	// Slices count against the share while the class has room too, but leave only a short debt.

@@ -132,6 +132,24 @@ func TestAnOverdueJobGetsHalfOfAFullCoreAndShowsItsArrears(t *testing.T) {
 	})
 }
 
+func TestWorkThatFallsBehindTakesOnlyWhatItNeedsAndStaysWithinItsBound(t *testing.T) {
+	for _, need := range []float64{0.2, 0.45} {
+		onCore(t, 1, func(c *core) {
+			const period = 4 * time.Second
+			begin, arrears, most := c.w.Elapsed(), time.Duration(0), 0.0
+			for i := range 60 {
+				due, length := begin+time.Duration(i+1)*period, time.Duration(need*float64(period))
+				c.w.Sleep(due - period - c.w.Elapsed())
+				most = max(most, float64(length)/float64(c.work(sched.Upkeep, due-c.w.Elapsed(), length)))
+				arrears = max(arrears, c.w.Elapsed()-due)
+			}
+			if arrears > 20*time.Second || most > need*1.2 {
+				t.Errorf("work that needs %v of a full core took up to %.2f, and was %v overdue", need, most, arrears)
+			}
+		})
+	}
+}
+
 func TestAShortQueryPassesLongWork(t *testing.T) {
 	onCore(t, 0.5, func(c *core) {
 		c.flood(sched.Upkeep, time.Hour)
