@@ -84,6 +84,7 @@ func New(config Config) (*Client, error) {
 		MaxIdleConnsPerHost: maxIdleConnections,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
+		WriteBufferSize:     largeBody, // a small write leaves in one packet with its head
 	}
 	web := &http.Client{Transport: transport, CheckRedirect: keepMethod}
 	return &Client{config: config, routers: newRouters(web, bases, config.InOrder)}, nil
