@@ -6,12 +6,13 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -88,18 +89,26 @@ func idleTime() time.Duration {
 	return time.Duration(idle * float64(time.Second))
 }
 
-// cpuSeconds adds up the time of the CPUs that the process may use, since the machine started.
+// cpuSeconds adds up the time of the CPUs that the process may use, since the machine started. The scheduler asks ten
+// times a second, for which a parser of the whole file would take a hundredth of a core.
 func cpuSeconds() (idle, total float64) {
+	// A CPU's line counts hundredths of a second in each of its states. The columns after those count some time again.
+	const states, idleState, diskState = 8, 3, 4
 	var allowed unix.CPUSet
-	proc, err := procfs.NewDefaultFS()
-	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0
-	}
-	stat, _ := proc.Stat()
-	for id, c := range stat.CPU {
-		if allowed.IsSet(int(id)) {
-			idle += c.Idle + c.Iowait
-			total += c.Idle + c.Iowait + c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+	_ = unix.SchedGetaffinity(0, &allowed)
+	stat, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(stat)) {
+		name, times, _ := strings.Cut(line, " ")
+		id, err := strconv.Atoi(strings.TrimPrefix(name, "cpu"))
+		if err != nil || !allowed.IsSet(id) {
+			continue
+		}
+		for state, text := range strings.Fields(times)[:states] {
+			ticks, _ := strconv.ParseFloat(text, 64)
+			total += ticks / 100
+			if state == idleState || state == diskState {
+				idle += ticks / 100
+			}
 		}
 	}
 	return idle, total
