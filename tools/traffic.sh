@@ -46,6 +46,8 @@ declare -A rows=(
   [saturate]="$flood --saturate"
   [overload]="$flood --connections 400"
   [storm]="$flood --connections 2000"
+  [twice]="--batch 5000 --meters 18000000 --scattered --duration 4m --warmup 20s --heat-share 1 --heat-at 30s --heat-for 60s"
+  [reads]="$shape --scattered --queries 10000"
   [peak]="$peak"
   [half]="$peak --meters 20000000"
   [kill]="$peak --kill-at 50s"
@@ -56,7 +58,7 @@ summary='def r: . * 10 | round / 10;
   "\(.writes.points / .writes.seconds / 1000 | round) k/s, \(.points_per_cpu_second / 1000 | round) k/CPU-s, " +
   "p50 \(.writes.waits.p50_ms | r) p99 \(.writes.waits.p99_ms | r) window \(.worst_window_p99_ms | r) " +
   "cutover \(.worst_cutover_p99_ms | r) longest \(.writes.waits.max_ms | round) ms, " +
-  "\(.servers.peak_resident_bytes / 1073741824 | r) GiB, retried \(([.writes.retried[]] | add // 0) / .writes.points * 100 | r)%, " +
+  "arrears \(.servers.peak_arrears_seconds | r) s, \(.servers.peak_resident_bytes / 1073741824 | r) GiB, retried \(([.writes.retried[]] | add // 0) / .writes.points * 100 | r)%, " +
   "\(if .broken == [] then "clean" else .broken end) \(.missed | map(.[:50]) | join("; "))"'
 
 chosen=()
