@@ -80,7 +80,9 @@ func newRootCommand() *cobra.Command {
 		newAcceptClocksCommand(),
 		newRecoverCommand(),
 		newSettingsCommand(),
+		newQueriesCommand(),
 		newTokenCommand(),
+		newRevokeCommand(),
 	)
 	return root
 }

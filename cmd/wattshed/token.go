@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -35,10 +36,15 @@ func newTokenCreateCommand() *cobra.Command {
 		Example: "  wattshed token create collector-north --scope write > north.token",
 	}
 	scope := cmd.Flags().String("scope", "", "write, read, monitor (metrics only) or admin (required)")
+	var lifetime duration
+	cmd.Flags().Var(&lifetime, "expires", "end the token after this long, such as 12h or 90d (default: never)")
 	cobra.CheckErr(cmd.MarkFlagRequired("scope"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		token := auth.NewToken()
 		grant := api.TokenGrant{Scope: auth.Scope(*scope), SHA256: auth.HashToken(token)}
+		if cmd.Flags().Changed("expires") {
+			grant.Expires = time.Now().Add(time.Duration(lifetime))
+		}
 		if err := c.Call(cmd.Context(), http.MethodPut, tokenPath(args[0]), grant, nil); err != nil {
 			return err
 		}
@@ -48,7 +54,7 @@ func newTokenCreateCommand() *cobra.Command {
 }
 
 func newTokenListCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "list", Short: "List the tokens' names and scopes", Args: noArguments}
+	cmd := &cobra.Command{Use: "list", Short: "List the tokens, without their secrets", Args: noArguments}
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		var list api.TokenList
@@ -56,16 +62,23 @@ func newTokenListCommand() *cobra.Command {
 			return err
 		}
 		return show(list, func(out io.Writer) {
-			fmt.Fprintln(out, "NAME\tSCOPE")
+			fmt.Fprintln(out, "NAME\tSCOPE\tCREATED\tEXPIRES")
 			for _, token := range list.Tokens {
-				fmt.Fprintf(out, "%s\t%s\n", token.Name, token.Scope)
+				fmt.Fprintf(out, "%s\t%s\t%s\t%s\n", token.Name, token.Scope, formatOr(token.Created, "-"), formatOr(token.Expires, "never"))
 			}
 		})
 	})
 }
 
+func formatOr(t time.Time, unset string) string {
+	if t.IsZero() {
+		return unset
+	}
+	return formatInstant(t)
+}
+
 func newTokenRevokeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token on every node", Args: positional(1, 1, "the name of one token")}
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "Revoke a token on every node, and stop its queries", Args: positional(1, 1, "the name of one token")}
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		return c.Call(cmd.Context(), http.MethodDelete, tokenPath(args[0]), nil, nil)
 	})

@@ -31,6 +31,8 @@ type Config struct {
 
 	OpenBucket func(url string) (bucket.Bucket, error)
 	Usage      func() cluster.Usage
+	// Problems, if set, returns those that the process has found by itself.
+	Problems func() []cluster.Problem
 	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. No cores count as one.
 	Cores int
 	Idle  func() time.Duration
@@ -148,6 +150,9 @@ func (n *Node) report() *cluster.Report {
 	}
 	n.measure(report)
 	report.Problems = append(report.Problems, n.Probe.Problems()...)
+	if n.cfg.Problems != nil {
+		report.Problems = append(report.Problems, n.cfg.Problems()...)
+	}
 	return report
 }
 

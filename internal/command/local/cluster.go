@@ -84,14 +84,14 @@ func (c *Config) sets(flag string) bool {
 
 // Cluster is a running local cluster.
 type Cluster struct {
-	config          Config
-	lock            io.Closer
-	secure          bool
-	control         string
-	hostCredentials string
-	environment     []string
-	access          client.Config
-	probe           *client.Client
+	config      Config
+	lock        io.Closer
+	secure      bool
+	control     string
+	coldKey     []string // the environment of those that use the bucket
+	environment []string
+	access      client.Config
+	probe       *client.Client
 
 	mu        sync.Mutex
 	plan      *plan
@@ -174,18 +174,30 @@ func (c *Cluster) prepareAccess(context.Context) (err error) {
 	return err
 }
 
-func (c *Cluster) issueCredentials() (err error) {
-	if c.hostCredentials, err = auth.Issue(c.CredentialsDir(), []string{"localhost", loopback}); err != nil {
-		return err
+func (c *Cluster) issueCredentials() error {
+	for _, spec := range c.plan.Processes {
+		if err := c.issue(spec); err != nil {
+			return err
+		}
 	}
 	roots, rootsErr := auth.TrustedRoots(filepath.Join(c.CredentialsDir(), auth.AuthorityFile))
 	token, tokenErr := auth.ReadSecret(c.CredentialsDir(), auth.AdminTokenFile)
 	coldKey, keyErr := auth.ReadSecret(c.CredentialsDir(), auth.ColdKeyFile)
 	if c.plan.count(coldRole) > 0 {
-		c.environment = slices.Concat(c.environment, strings.Fields(coldKey), []string{"AWS_SESSION_TOKEN="})
+		c.coldKey = append(strings.Fields(coldKey), "AWS_SESSION_TOKEN=")
 	}
 	c.access = client.Config{URLs: []string{"https://" + c.plan.Processes[0].HTTP}, Token: token, TLS: &tls.Config{RootCAs: roots}}
 	return errors.Join(rootsErr, tokenErr, keyErr)
+}
+
+// issue makes a process a host of its own name, with only its own roles.
+func (c *Cluster) issue(spec Spec) error {
+	var roles []string
+	for _, role := range spec.Roles {
+		roles = append(roles, string(role))
+	}
+	_, err := auth.Issue(c.CredentialsDir(), []string{spec.Name, "localhost", loopback}, roles...)
+	return err
 }
 
 // startFounders starts all but the routers, so that no client meets a cluster that is not formed.
@@ -284,15 +296,18 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 func (c *Cluster) AddStore(ctx context.Context) (*Process, error) {
 	c.mu.Lock()
 	err := c.plan.add(cluster.Store)
-	name := c.plan.Processes[len(c.plan.Processes)-1].Name
+	spec := c.plan.Processes[len(c.plan.Processes)-1]
 	c.mu.Unlock()
+	if err == nil && c.secure {
+		err = c.issue(spec)
+	}
 	if err == nil {
 		err = c.startPlanned(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return c.Process(name), c.Process(name).WaitReady(ctx)
+	return c.Process(spec.Name), c.Process(spec.Name).WaitReady(ctx)
 }
 
 // Processes returns every process, running or not.

@@ -15,9 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -53,6 +54,11 @@ func (p *Process) URL() string {
 
 // Dir is the process's own folder.
 func (p *Process) Dir() string { return filepath.Join(p.cluster.config.Dir, p.Name) }
+
+// CredentialsDir is the process's host folder in a secure cluster.
+func (p *Process) CredentialsDir() string {
+	return filepath.Join(p.cluster.CredentialsDir(), auth.HostsDir, p.Name)
+}
 
 // LogFile holds the output of all the process's runs.
 func (p *Process) LogFile() string { return p.Dir() + ".log" }
@@ -90,7 +96,7 @@ func (p *Process) arguments() []string {
 		}
 	}
 	if p.cluster.secure {
-		args = append(args, "--credentials", p.cluster.hostCredentials)
+		args = append(args, "--credentials", p.CredentialsDir())
 	}
 	return append(args, "--dir", p.Dir())
 }
@@ -105,6 +111,9 @@ func (p *Process) Start(flags ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.cluster.config.Binary, slices.Concat(p.arguments(), flags)...)
 	cmd.Env, cmd.Stdout, cmd.Stderr = p.cluster.environment, log, log
+	if p.Has(cluster.Store) || p.Has(coldRole) {
+		cmd.Env = slices.Concat(cmd.Env, p.cluster.coldKey)
+	}
 	next, err := spawn(cmd, p.cpus)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", p.Name, err)

@@ -24,6 +24,7 @@ type Identity struct {
 	Zone  string
 	Addr  string // where other nodes reach it
 	HTTP  string
+	Host  string `json:",omitempty"` // as its certificate names it
 	// Disk is drawn at random when a node starts on an empty disk, or finds that its disk has forgotten
 	// something. Replicas are bound to it.
 	Disk uint64

@@ -62,7 +62,7 @@ func DecodeBundle(data []byte) (reports [][]byte, err error) {
 }
 
 func (r *Report) code(c *coder) {
-	texts(c, &r.Name, &r.Zone, &r.Addr, &r.HTTP, &r.Position.Cluster)
+	texts(c, &r.Name, &r.Zone, &r.Addr, &r.HTTP, &r.Host, &r.Position.Cluster)
 	list(c, &r.Roles, func(role *Role) { texts(c, role) })
 	numbers(c, &r.Disk, &r.Position.Revision, &r.Mark.Disk, &r.Mark.Boot, &r.Mark.Nonce, &r.Mark.Synced, &r.Pledge.Disk, &r.Pledge.Revision)
 	numbers(c, &r.Position.Version)

@@ -52,12 +52,6 @@ type HistoryPage struct {
 	Next   int
 }
 
-// TokenRequest adds a token or revokes the one of its name.
-type TokenRequest struct {
-	Token  Token
-	Revoke bool
-}
-
 // Status is the control leader's picture of the cluster's health.
 type Status struct {
 	Settled bool         `json:"settled"`
@@ -104,6 +98,4 @@ const (
 // ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.
 type ConfigureRequest struct {
 	From, To Settings
-	// Seen, if set, stands in place of those. It changes what the settings are when it arrives.
-	Seen *Sighting `json:",omitempty"`
 }

@@ -10,7 +10,7 @@ const sectionSize = 16
 
 // Deputy returns the node that deals with control for the named one, which may be itself, and how far down the list of
 // sections theirs is, from 0 to 1. There is none for a member of control, for a stranger, or in a cluster so small
-// that it would make one section.
+// that it would make one section. It is a store, since a router may not speak for others.
 //
 // Sections follow the zones, so that a zone which is cut off takes few other nodes' deputies with it.
 func (v *View) Deputy(name string) (deputy *Node, place float64) {
@@ -26,10 +26,10 @@ func (v *View) Deputy(name string) (deputy *Node, place float64) {
 		return nil, 0
 	}
 	first := own - own%sectionSize
-	for _, deputy = range listed[first : own+1] {
-		if !deputy.Down {
-			break
+	for _, n := range listed[first:min(first+sectionSize, len(listed))] {
+		if n.Has(Store) && (!n.Down || n == listed[own]) {
+			return n, float64(first) / float64(len(listed))
 		}
 	}
-	return deputy, float64(first) / float64(len(listed))
+	return nil, 0
 }

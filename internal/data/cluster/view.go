@@ -19,6 +19,7 @@ type View struct {
 	Revision    uint64 // rises with every change but the Clock's
 	Settings    Settings
 	Tokens      []Token
+	Revoked     Revocations
 	Bucket      BucketState
 	Nodes       []Node  // in order of name
 	Groups      []Group // group n is at index n
@@ -29,12 +30,6 @@ type View struct {
 	Present int64
 
 	extension *extension // this node's own, and nil unless control has fallen silent
-}
-
-// Token is a client's credential. Only the hash of its secret is kept.
-type Token struct {
-	Name, Scope string
-	Hash        [32]byte
 }
 
 // EmptyView returns the view of a node that has heard nothing yet.
@@ -104,6 +99,7 @@ type Update struct {
 	Clock       Clock
 	Settings    *Settings         `json:",omitempty"`
 	Tokens      []Token           `json:",omitempty"`
+	Revoked     Revocations       `json:",omitempty"`
 	Bucket      BucketState       `json:",omitempty"`
 	Nodes       []Node            `json:",omitempty"`
 	Groups      []Group           `json:",omitempty"`
@@ -122,7 +118,7 @@ func (v *View) Since(have Position) *Update {
 	if have.Revision >= v.Revision {
 		return u
 	}
-	u.Settings, u.Tokens, u.Bucket = &v.Settings, v.Tokens, v.Bucket
+	u.Settings, u.Tokens, u.Revoked, u.Bucket = &v.Settings, v.Tokens, v.Revoked, v.Bucket
 	if u.Schemes = v.Timeline.After(have.Version); have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
 	}
@@ -196,7 +192,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 	}
 	next := &View{
 		Incarnation: u.Incarnation, Format: u.Format,
-		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Timeline: line, Clock: u.Clock,
+		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 	}
 	next.Settings.Series = next.Settings.upgraded()

@@ -169,7 +169,7 @@ func (h *Host) flush() {
 
 func (h *Host) receive(req *rpc.Request) {
 	err := readFrame(req.Body, h.Witness, func(group timeline.GroupID, m *pb.Message, a remark) {
-		if r := h.Replica(group); r != nil && r.ID == m.GetTo() {
+		if r := h.Replica(group); r != nil && r.ID == m.GetTo() && req.Sender().Has(roleIn(group)) {
 			h.learnAddress(group, m.GetFrom(), req.From)
 			r.step(m, a, req.From)
 		}
@@ -178,4 +178,12 @@ func (h *Host) receive(req *rpc.Request) {
 		h.Log.Warn("dropped a frame", "from", req.From, "error", err)
 	}
 	h.flush()
+}
+
+// roleIn returns the role that a node needs to take part in a group.
+func roleIn(group timeline.GroupID) rpc.Roles {
+	if group == cluster.ControlGroup {
+		return rpc.Control
+	}
+	return rpc.Store
 }

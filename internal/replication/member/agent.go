@@ -38,6 +38,8 @@ type Config struct {
 // Agent holds one node's copy of the view.
 type Agent struct {
 	Config
+	// Admin gives orders with no token. See As.
+	Admin
 	view    atomic.Pointer[cluster.View]
 	changed sched.Watch
 
@@ -76,6 +78,7 @@ type viewRequest struct {
 // Start loads the node's stored copy of the view, and keeps it fresh from then on.
 func Start(cfg Config) (*Agent, error) {
 	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}}
+	a.Admin = a.As("")
 	a.hearsay = hearsay{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
 	view, err := loadView(cfg.FS)
 	if err != nil {

@@ -136,12 +136,8 @@ func (a *Agent) OpenGroupCall(request []byte) (group timeline.GroupID, echo clus
 	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadEcho(request[5:]), request[groupCallHead:], nil
 }
 
-func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
-	err = a.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
-		reply, err = rpc.CallJSON[Reply](a.Endpoint, addr, kind, timeout, request)
-		return err
-	})
-	return reply, err
+func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (Reply, error) {
+	return send[Reply](a.As(""), kind, timeout, request)
 }
 
 // callLeader tries the group's members, and follows their redirects, until one gives an answer that another

@@ -84,6 +84,10 @@ func (a *Agent) viewDeputy() string {
 
 // servePassReport adds a report to the next bundle.
 func (a *Agent) servePassReport(req *rpc.Request) {
+	if err := CheckReport(req, a.View()); err != nil {
+		req.Reply(nil, err)
+		return
+	}
 	d := &a.deputies
 	d.mu.Lock()
 	held := len(d.bundle)

@@ -45,14 +45,18 @@ func (s *Service) serveFounder(string, none) (founder, error) {
 	return f, nil
 }
 
-func (s *Service) serveInit(_ string, req cluster.InitRequest) (none, error) {
+func (s *Service) serveBegin(_ string, req cluster.InitRequest) (none, error) {
 	if err := req.Settings.Validate(); err != nil {
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	if req.Stores < req.Settings.Replicas {
 		return none{}, rpc.Errorf(rpc.Invalid, "%d replicas need at least as many stores; add stores or lower --replicas", req.Settings.Replicas)
 	}
-	if err := s.found(req.Settings); err != nil {
+	return none{}, s.found(req.Settings)
+}
+
+func (s *Service) serveInit(from string, req cluster.InitRequest) (none, error) {
+	if _, err := s.serveBegin(from, req); err != nil {
 		return none{}, err
 	}
 	l, err := s.leading()

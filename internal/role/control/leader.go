@@ -112,7 +112,7 @@ type draft struct {
 // revise makes the update one that changes more than the clock.
 func (d *draft) revise() {
 	if d.Settings == nil {
-		d.Revision, d.Settings, d.Tokens = d.view.Revision+1, new(d.view.Settings), d.view.Tokens
+		d.Revision, d.Settings, d.Tokens, d.Revoked = d.view.Revision+1, new(d.view.Settings), d.view.Tokens, d.view.Revoked
 	}
 }
 

@@ -64,7 +64,8 @@ func (s *Service) gatherViews() (missing []string) {
 	view := s.agent.View()
 	failed := make([]bool, len(view.Nodes))
 	_ = sched.Parallel(s.rt, len(view.Nodes), gatherWidth, func(i int) error {
-		failed[i] = s.agent.Pull(view.Nodes[i].Addr, gatherTimeout) != nil
+		err := s.agent.Pull(view.Nodes[i].Addr, gatherTimeout)
+		failed[i] = err != nil && rpc.CodeOf(err) != rpc.Denied // a router's view is not believed
 		return nil
 	})
 	for i, n := range view.Nodes {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -24,6 +25,9 @@ type heard struct {
 func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
 	l, err := s.leading()
 	if err != nil {
+		return nil, err
+	}
+	if err := member.CheckReport(req, l.view()); err != nil {
 		return nil, err
 	}
 	return nil, l.takeReport(req.Body, false)

@@ -158,7 +158,11 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 			continue
 		}
 		err := l.agent.Pull(r.Addr, gatherTimeout)
-		if err != nil && !errors.Is(err, cluster.ErrForked) {
+		// A router's view is not believed. The new incarnation makes it join control's history, or stop.
+		if rpc.CodeOf(err) == rpc.Denied && r.Position.Incarnation <= l.agent.View().Incarnation {
+			continue
+		}
+		if err != nil && !errors.Is(err, cluster.ErrForked) && rpc.CodeOf(err) != rpc.Denied {
 			return err
 		}
 		l.mu.Lock()

@@ -43,6 +43,7 @@ func New(agent *member.Agent, host *consensus.Host, identity func() cluster.Iden
 func (s *Service) Start() {
 	endpoint := s.agent.Endpoint
 	rpc.HandleJSON(endpoint, rpc.KindFound, s.serveFounder)
+	rpc.HandleJSON(endpoint, rpc.KindBegin, s.serveBegin)
 	rpc.HandleJSON(endpoint, rpc.KindInit, s.serveInit)
 	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
 	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
@@ -57,7 +58,9 @@ func (s *Service) Start() {
 	handle(s, rpc.KindAcceptClocks, (*leader).acceptClocks)
 	handle(s, rpc.KindConfigure, (*leader).configure)
 	handle(s, rpc.KindHistory, (*leader).history)
+	handle(s, rpc.KindLearn, (*leader).learn)
 	handle(s, rpc.KindToken, (*leader).token)
+	handle(s, rpc.KindRevoke, (*leader).revoke)
 	s.rt.Go(s.standby)
 	s.rt.Go(s.watchControl)
 }

@@ -3,19 +3,12 @@ package control
 import (
 	"cmp"
 	"reflect"
-	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// maxTokens bounds a list that travels with every change of the view.
-const maxTokens = 1000
-
 func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
-	if req.Seen != nil {
-		return l.learn(*req.Seen)
-	}
 	settings := req.To
 	if err := settings.Validate(); err != nil {
 		return none{}, rpc.Errorf(rpc.Invalid, "%v", err)
@@ -54,30 +47,6 @@ func (l *leader) learn(seen cluster.Sighting) (none, error) {
 			d.revise()
 			d.Settings = &settings
 		}
-		return nil
-	})
-}
-
-func (l *leader) token(req cluster.TokenRequest) (none, error) {
-	return none{}, l.amend(func(d *draft) error {
-		tokens := d.view.Tokens
-		i := slices.IndexFunc(tokens, func(t cluster.Token) bool { return t.Name == req.Token.Name })
-		switch {
-		case req.Revoke && i < 0:
-			return rpc.Errorf(rpc.NotFound, "the cluster has no token of that name")
-		case req.Revoke:
-			tokens = slices.Delete(slices.Clone(tokens), i, i+1)
-		case i >= 0 && tokens[i] == req.Token:
-			return nil
-		case i >= 0:
-			return rpc.Errorf(rpc.Conflict, "a token of that name exists; revoke it first")
-		case len(tokens) >= maxTokens:
-			return rpc.Errorf(rpc.Conflict, "the cluster has %d tokens; revoke some first", maxTokens)
-		default:
-			tokens = append(slices.Clip(tokens), req.Token)
-		}
-		d.revise()
-		d.Tokens = tokens
 		return nil
 	})
 }

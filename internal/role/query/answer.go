@@ -145,5 +145,5 @@ func (a *Answer) interrupted() error {
 	if a.deadline.Left() <= 0 {
 		return rpc.Errorf(rpc.Unavailable, "the query ran past its timeout; raise timeout or ask for less")
 	}
-	return a.ctx.Err()
+	return context.Cause(a.ctx)
 }

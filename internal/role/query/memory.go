@@ -30,7 +30,7 @@ const (
 )
 
 var (
-	errRouterFull = rpc.Errorf(rpc.Overloaded, "this router is running as many queries as its memory allows; ask again")
+	errRouterFull = rpc.Errorf(rpc.Overloaded, "this router is running as many queries as its memory, or the token's share of it, allows; ask again")
 	errMustWait   = errors.New("the query is large, and must wait for its memory")
 )
 
@@ -52,7 +52,7 @@ func (a *Answer) streamBytes(n, pageBytes int) int {
 // beginSmall takes the memory for the first pages of n streams.
 func (a *Answer) beginSmall(n, pageBytes int) error {
 	bytes := a.streamBytes(n, pageBytes)
-	if !a.reader.small.Acquire(int64(bytes+spareBytes), a.patience()) {
+	if !a.reader.small.take(a.ctx, bytes+spareBytes, a.patience()) {
 		return errRouterFull
 	}
 	a.held.small, a.held.streams, a.held.used = bytes+spareBytes, bytes, a.held.used+bytes
@@ -62,10 +62,10 @@ func (a *Answer) beginSmall(n, pageBytes int) error {
 // becomeLarge takes the memory for two full pages of n streams in place of the small ones, if it comes within the time.
 func (a *Answer) becomeLarge(n, pageBytes int, wait time.Duration) bool {
 	h, bytes := &a.held, a.streamBytes(n, 2*pageBytes)
-	if !a.reader.large.Acquire(int64(bytes+spareBytes), wait) {
+	if !a.reader.large.take(a.ctx, bytes+spareBytes, wait) {
 		return false
 	}
-	a.reader.small.Release(int64(h.small))
+	a.reader.small.give(a.ctx, h.small)
 	h.small, h.large, h.used, h.streams = 0, h.large+bytes+spareBytes, h.used-h.streams+bytes, bytes
 	a.calls.large.Store(true)
 	return true
@@ -82,8 +82,7 @@ func (a *Answer) addStream(pageBytes int) error {
 // other groups would otherwise wait while one has the next meters. A page of every stream takes so many bytes.
 func (a *Answer) deepen(bytes int) {
 	more := aheadBytes / bytes
-	if a.reader.large.Acquire(int64(more*bytes+largeMemory*2/3), 0) {
-		a.reader.large.Release(largeMemory * 2 / 3)
+	if a.reader.large.has(more*bytes+largeMemory*2/3) && a.reader.large.take(a.ctx, more*bytes, 0) {
 		a.depth, a.held.large, a.held.used = a.depth+more, a.held.large+more*bytes, a.held.used+more*bytes
 	}
 }
@@ -100,7 +99,7 @@ func (a *Answer) Reserve(bytes int) error {
 		return rpc.Errorf(rpc.Invalid, "the query needs more than its %d MiB of memory; choose a longer step, a shorter range or fewer meters", queryMemory>>20)
 	}
 	more := max(h.used-h.small-h.large, grant)
-	if !a.reader.large.Acquire(int64(more), a.patience()) {
+	if !a.reader.large.take(a.ctx, more, a.patience()) {
 		return errRouterFull
 	}
 	h.large += more
@@ -108,8 +107,6 @@ func (a *Answer) Reserve(bytes int) error {
 }
 
 func (a *Answer) freeMemory() {
-	a.reader.small.Release(int64(a.held.small))
-	if a.held.large > 0 {
-		a.reader.large.Release(int64(a.held.large))
-	}
+	a.reader.small.give(a.ctx, a.held.small)
+	a.reader.large.give(a.ctx, a.held.large)
 }

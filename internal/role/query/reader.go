@@ -31,7 +31,7 @@ type Agent interface {
 type Reader struct {
 	rt           sched.Runtime
 	agent        Agent
-	small, large *sched.Semaphore // of memory
+	small, large *pool
 	scheduler    *sched.Scheduler
 	gaps         gaps
 	silences     *silences
@@ -42,7 +42,7 @@ type Reader struct {
 // NewReader returns a Reader that reaches the stores through the agent.
 func NewReader(rt sched.Runtime, agent Agent) *Reader {
 	return &Reader{
-		rt: rt, agent: agent, small: sched.NewSemaphore(rt, smallMemory), large: sched.NewSemaphore(rt, largeMemory), silences: newSilences(),
+		rt: rt, agent: agent, small: newPool(rt, smallMemory), large: newPool(rt, largeMemory), silences: newSilences(),
 		gaps: gaps{lanes: map[lane]*gap{}}, pageBytes: maxPageBytes, forkRows: forkRows,
 	}
 }

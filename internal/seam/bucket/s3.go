@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -18,7 +19,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -49,9 +49,8 @@ type S3 struct {
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
-// roots, or the system's authorities if that is nil. Credentials come from AWS_ACCESS_KEY_ID,
-// AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN and from nowhere else, and the region from the host's name or
-// else AWS_REGION.
+// roots, or the system's authorities if that is nil, and those in AWS_CA_BUNDLE. The key comes from the environment,
+// AWS's shared files or, with InstanceRoleVariable, the platform. The region is that in the host's name, or else AWS_REGION.
 func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") || u.RawQuery != "" {
@@ -70,8 +69,11 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	if err := s3utils.CheckValidBucketNameStrict(name); err != nil {
 		return nil, fmt.Errorf("the cold URL should name a bucket, as in http://HOST:PORT/wattshed: %w", err)
 	}
+	if roots, err = withBundle(roots); err != nil {
+		return nil, err
+	}
 	core, err := minio.NewCore(u.Host, &minio.Options{
-		Creds:      credentials.NewEnvAWS(),
+		Creds:      keyChain(),
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
@@ -120,15 +122,34 @@ func (s *S3) Create() error {
 func (s *S3) Put(name string, data io.Reader, size int64) error {
 	ctx, cancel := callContext(size)
 	defer cancel()
-	info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, data, size, minio.PutObjectOptions{
-		SendContentMd5:       true,
-		DisableContentSha256: true,
-		DisableMultipart:     true,
-	})
-	if info.VersionID != "" {
-		s.versioning.Store(true)
+	source, start, err := rewindable(data, size)
+	if err != nil {
+		return s.describe("put", name, err)
 	}
-	return s.describe("put", name, err)
+	return s.describe("put", name, patiently(ctx, func() error {
+		info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, minio.PutObjectOptions{
+			SendContentMd5:       true,
+			DisableContentSha256: true,
+			DisableMultipart:     true,
+		})
+		if info.VersionID != "" {
+			s.versioning.Store(true)
+		}
+		return err
+	}))
+}
+
+// rewindable returns where the next size bytes of data can be read any number of times.
+func rewindable(data io.Reader, size int64) (source io.ReaderAt, start int64, err error) {
+	if file, ok := data.(interface {
+		io.ReaderAt
+		io.Seeker
+	}); ok {
+		start, err = file.Seek(0, io.SeekCurrent)
+		return file, start, err
+	}
+	whole, err := io.ReadAll(io.LimitReader(data, size))
+	return bytes.NewReader(whole), 0, err
 }
 
 // ReadAt makes one range request. The library repeats one that gets no answer, but not one whose answer is cut.
@@ -136,16 +157,16 @@ func (s *S3) ReadAt(name string, p []byte, off int64) error {
 	if len(p) == 0 {
 		return nil
 	}
-	err := s.readRange(name, p, off)
-	for attempt := 1; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
-		err = s.readRange(name, p, off)
+	ctx, cancel := callContext(int64(len(p)))
+	defer cancel()
+	err := errCut
+	for attempt := 0; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
+		err = patiently(ctx, func() error { return s.readRange(ctx, name, p, off) })
 	}
 	return s.describe("read", name, err)
 }
 
-func (s *S3) readRange(name string, p []byte, off int64) error {
-	ctx, cancel := callContext(int64(len(p)))
-	defer cancel()
+func (s *S3) readRange(ctx context.Context, name string, p []byte, off int64) error {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
 		return err
@@ -176,12 +197,26 @@ func (s *S3) Delete(name string) error { return s.describe("delete", name, s.rem
 func (s *S3) remove(name, version string) error {
 	ctx, cancel := callContext(0)
 	defer cancel()
-	return s.core.RemoveObject(ctx, s.bucket, s.folder+name, minio.RemoveObjectOptions{VersionID: version})
+	return patiently(ctx, func() error {
+		return s.core.RemoveObject(ctx, s.bucket, s.folder+name, minio.RemoveObjectOptions{VersionID: version})
+	})
 }
 
-// List reads the listing a page at a time.
+// List reads the listing a page at a time. If the service asks for fewer calls, it goes on from the last name.
 func (s *S3) List(prefix string, visit func(name string, size int64) error) error {
-	return s.list(minio.ListObjectsOptions{Prefix: prefix}, func(object minio.ObjectInfo) error { return visit(object.Key, object.Size) })
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	stalled := time.AfterFunc(callTimeout, cancel)
+	defer stalled.Stop()
+	options := minio.ListObjectsOptions{Prefix: prefix}
+	return patiently(ctx, func() error {
+		return s.list(options, func(object minio.ObjectInfo) error {
+			stalled.Stop()
+			defer stalled.Reset(callTimeout)
+			options.StartAfter = s.folder + object.Key
+			return visit(object.Key, object.Size)
+		})
+	})
 }
 
 // list has a timeout for each wait for the service, and none for the time that the visitor takes.

@@ -29,12 +29,12 @@ type Backup struct {
 
 type backups struct {
 	groups  Groups
-	prepare func(url string) error
+	control Control
 }
 
-// BackupRoutes copy the cluster to another bucket, which prepare makes ready.
-func BackupRoutes(groups Groups, prepare func(url string) error) []Route {
-	return []Route{{"POST /v1/backup", auth.Admin, answerJSON(http.StatusOK, backups{groups, prepare}.advance)}}
+// BackupRoutes copy the cluster to another bucket.
+func BackupRoutes(groups Groups, control Control) []Route {
+	return []Route{{"POST /v1/backup", auth.Admin, answerJSON(http.StatusOK, backups{groups, control}.advance)}}
 }
 
 func (s backups) advance(r *http.Request) (any, error) {
@@ -49,7 +49,7 @@ func (s backups) advance(r *http.Request) (any, error) {
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not formed yet")
 	case b.ID == "":
-		if err := s.prepare(b.URL); err != nil {
+		if err := adminOf(s.control, r).PrepareBucket(cluster.BucketRequest{URL: b.URL, Backup: true}); err != nil {
 			return nil, err
 		}
 		b.ID, b.Began, b.Groups = rand.Text(), view.Clock.Now(), liveGroups(view)
@@ -57,16 +57,16 @@ func (s backups) advance(r *http.Request) (any, error) {
 	case slices.ContainsFunc(b.Pending, func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")
 	}
-	s.poll(&b)
+	s.poll(&b, callerOf(r).Token)
 	return b, nil
 }
 
 // poll asks each pending group how far it is. One that cannot say is asked again in the next round.
-func (s backups) poll(b *Backup) {
+func (s backups) poll(b *Backup, token string) {
 	request, _ := json.Marshal(b.BackupRequest) // It cannot fail on strings and integers.
 	parts := make([]cluster.BackupProgress, len(b.Pending))
 	_ = sched.Parallel(sched.Real{}, len(parts), groupsAtOnce, func(i int) error {
-		answer, err := s.groups.CallGroup(b.Pending[i], rpc.KindBackup, catalogTimeout, request)
+		answer, err := s.groups.CallGroup(b.Pending[i], rpc.KindBackup, catalogTimeout, request, rpc.Signature(token))
 		if err == nil {
 			err = json.Unmarshal(answer, &parts[i])
 		}

@@ -22,6 +22,7 @@ var statusOfCode = map[rpc.Code]int{
 	rpc.Invalid:  http.StatusBadRequest,
 	rpc.NotFound: http.StatusNotFound,
 	rpc.Conflict: http.StatusConflict,
+	rpc.Denied:   http.StatusForbidden,
 }
 
 // answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,

@@ -51,12 +51,15 @@ func NewHandler(routes []Route, guard *auth.Guard, registry prometheus.Registere
 func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
-		refusal := guard.Check(r, route.Scope)
+		caller, refusal := guard.Admit(r, route.Scope)
 		if refusal == nil && lacksLength(r) && strings.HasPrefix(r.Header.Get("Content-Type"), "application/x-www-form-urlencoded") {
 			// A form that is not read would leave the request with only the parameters of its URL.
 			refusal = &auth.Refusal{Status: http.StatusLengthRequired, Message: lengthRequired}
 		}
 		if refusal == nil {
+			if route.Scope == auth.Read || route.Scope == auth.Admin {
+				r = withCaller(r, caller)
+			}
 			route.Handler(w, r)
 			return
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
@@ -18,15 +19,13 @@ import (
 type Control interface {
 	View() *cluster.View
 	Status() (*cluster.Status, error)
-	Init(cluster.InitRequest) error
-	Change(cluster.ChangeRequest) (cluster.ChangeResult, error)
 	Plan() (*timeline.Scheme, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
-	Retire(name string) error
-	Recover(cluster.RecoverRequest) (cluster.Recovery, error)
-	Configure(from, to cluster.Settings) error
-	Token(cluster.TokenRequest) error
+	As(token string) member.Admin
 }
+
+// adminOf returns what gives orders with a request's own token.
+func adminOf(control Control, r *http.Request) member.Admin { return control.As(callerOf(r).Token) }
 
 type layout struct{ control Control }
 
@@ -177,7 +176,7 @@ func (l layout) change(r *http.Request) (any, error) {
 	if err = cmp.Or(invalid(err), readJSON(r, &request)); err != nil {
 		return nil, err
 	}
-	result, err := l.control.Change(request)
+	result, err := adminOf(l.control, r).Change(request)
 	return map[string]any{"version": result.Version, "effective": unit.jsonTime(result.Effective)}, err
 }
 

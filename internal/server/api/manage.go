@@ -12,14 +12,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
-type manager struct {
-	control       Control
-	prepareBucket func(url string) error
-}
+type manager struct{ control Control }
 
 // ManageRoutes form the cluster, and change its settings and members.
-func ManageRoutes(control Control, prepareBucket func(url string) error) []Route {
-	m := manager{control, prepareBucket}
+func ManageRoutes(control Control) []Route {
+	m := manager{control}
 	return []Route{
 		{"POST /v1/init", auth.Admin, answerJSON(http.StatusOK, m.form)},
 		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, m.retire)},
@@ -35,17 +32,23 @@ func (m manager) form(r *http.Request) (any, error) {
 	if err := cmp.Or(readJSON(r, &request), invalid(request.Settings.Validate())); err != nil {
 		return nil, err
 	}
-	if request.Settings.ColdURL != "" && !m.control.View().Formed() {
-		if err := m.prepareBucket(request.Settings.ColdURL); err != nil {
+	admin, url := adminOf(m.control, r), request.Settings.ColdURL
+	if url != "" && m.control.View().Cluster == "" {
+		if err := admin.Begin(request); err != nil {
 			return nil, err
 		}
 	}
-	return request.Settings, m.control.Init(request)
+	if url != "" && !m.control.View().Formed() {
+		if err := admin.PrepareBucket(cluster.BucketRequest{URL: url}); err != nil {
+			return nil, err
+		}
+	}
+	return request.Settings, admin.Init(request)
 }
 
 func (m manager) retire(r *http.Request) (any, error) {
 	name := r.PathValue("name")
-	return map[string]any{"name": name, "state": cluster.Retiring}, m.control.Retire(name)
+	return map[string]any{"name": name, "state": cluster.Retiring}, adminOf(m.control, r).Retire(name)
 }
 
 func (m manager) recover(r *http.Request) (any, error) {
@@ -53,7 +56,7 @@ func (m manager) recover(r *http.Request) (any, error) {
 	if err := readJSON(r, &request); err != nil {
 		return nil, err
 	}
-	plan, err := m.control.Recover(request)
+	plan, err := adminOf(m.control, r).Recover(request)
 	// An empty list is not null.
 	return cluster.Recovery{
 		Losses: append([]cluster.Loss{}, plan.Losses...), Lost: append([]cluster.Missing{}, plan.Lost...),
@@ -139,9 +142,9 @@ func (m manager) configure(r *http.Request) (any, error) {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
 	if next.ColdURL != view.Settings.ColdURL {
-		if err := m.prepareBucket(next.ColdURL); err != nil {
+		if err := adminOf(m.control, r).PrepareBucket(cluster.BucketRequest{URL: next.ColdURL}); err != nil {
 			return nil, err
 		}
 	}
-	return next, m.control.Configure(view.Settings, next)
+	return next, adminOf(m.control, r).Configure(view.Settings, next)
 }

@@ -311,7 +311,28 @@ paths:
             schema: {$ref: "#/components/schemas/TokenGrant"}
             example: {scope: read, sha256: 0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef}
       responses: *object
-    delete: {summary: Revoke a token, x-scope: admin, responses: *object}
+    delete: {summary: Revoke a token and stop its queries, x-scope: admin, responses: *object}
+  /v1/revoke:
+    post:
+      summary: Revoke the certificates of hosts, and the tokens created since some time
+      x-scope: admin
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                hosts: {type: array, items: {type: string}}
+                issued_before: {type: string, format: date-time, description: "By the clock that issued the certificates. The default is now"}
+                tokens_since: {type: string, format: date-time}
+            example: {hosts: [db9.example.net]}
+      responses: *object
+  /v1/queries:
+    get: {summary: "The running `queries` of all routers, and the `silent` routers", x-scope: admin, responses: *object}
+  /v1/queries/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}, example: k3v7q2m5xa}]
+    delete: {summary: Stop a running query, x-scope: admin, responses: *object}
 
   /ready:
     get: {summary: 200 once this process can do its job, x-scope: public, security: [], responses: *object}
@@ -621,8 +642,9 @@ components:
       properties:
         scope: &scope {type: string, enum: [write, read, monitor, admin]}
         sha256: {type: string, pattern: "^[0-9a-f]{64}$"}
+        expires: {type: string, format: date-time}
     Tokens:
       type: object
       required: [tokens]
       properties:
-        tokens: {type: array, items: {type: object, additionalProperties: false, properties: {name: *text, scope: *scope}}}
+        tokens: {type: array, items: {type: object, additionalProperties: false, properties: {name: *text, scope: *scope, created: *text, expires: *text}}}

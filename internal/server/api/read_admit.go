@@ -50,6 +50,7 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 			refuse(w, err)
 			return
 		}
+		noteForm(r)
 		handler(w, r)
 	}
 	return []Route{{"GET " + path, auth.Read, admit}, {"POST " + path, auth.Read, admit}}

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -15,14 +16,28 @@ var tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}$`)
 // TokenGrant registers a token. The client draws the secret and sends only its hash, so the secret
 // does not travel, and a repeated request grants the same token.
 type TokenGrant struct {
-	Scope  auth.Scope `json:"scope"`
-	SHA256 auth.Hash  `json:"sha256"`
+	Scope   auth.Scope `json:"scope"`
+	SHA256  auth.Hash  `json:"sha256"`
+	Expires time.Time  `json:"expires,omitzero"`
 }
 
 // TokenInfo is all that can be read back about a token.
 type TokenInfo struct {
-	Name  string     `json:"name"`
-	Scope auth.Scope `json:"scope"`
+	Name    string     `json:"name"`
+	Scope   auth.Scope `json:"scope"`
+	Created time.Time  `json:"created,omitzero"`
+	Expires time.Time  `json:"expires,omitzero"`
+}
+
+func infoOf(token cluster.Token) TokenInfo {
+	info := TokenInfo{Name: token.Name, Scope: auth.Scope(token.Scope)}
+	if token.Created != 0 {
+		info.Created = time.Unix(0, token.Created).UTC()
+	}
+	if token.Expires != 0 {
+		info.Expires = time.Unix(0, token.Expires).UTC()
+	}
+	return info
 }
 
 // TokenList is the answer that lists the tokens.
@@ -32,20 +47,21 @@ type TokenList struct {
 
 type tokens struct{ control Control }
 
-// TokenRoutes list, grant and revoke the clients' tokens.
+// TokenRoutes list, grant and revoke the clients' tokens, and revoke hosts.
 func TokenRoutes(control Control) []Route {
 	t := tokens{control}
 	return []Route{
 		{"GET /v1/tokens", auth.Admin, answerJSON(http.StatusOK, t.list)},
 		{"PUT /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, t.grant)},
 		{"DELETE /v1/tokens/{name}", auth.Admin, answerJSON(http.StatusOK, t.revoke)},
+		{"POST /v1/revoke", auth.Admin, answerJSON(http.StatusOK, t.shutOut)},
 	}
 }
 
 func (t tokens) list(*http.Request) (any, error) {
 	list := TokenList{Tokens: []TokenInfo{}}
 	for _, token := range t.control.View().Tokens {
-		list.Tokens = append(list.Tokens, TokenInfo{token.Name, auth.Scope(token.Scope)})
+		list.Tokens = append(list.Tokens, infoOf(token))
 	}
 	return list, nil
 }
@@ -62,12 +78,36 @@ func (t tokens) grant(r *http.Request) (any, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "scope must be one of %v", auth.TokenScopes)
 	case grant.SHA256 == auth.Hash{}:
 		return nil, rpc.Errorf(rpc.Invalid, "sha256, the hash of the token's secret, is missing")
+	case !grant.Expires.IsZero() && !fitsNanoseconds(grant.Expires):
+		return nil, rpc.Errorf(rpc.Invalid, "expires must lie between 1970 and 2262")
 	}
 	token := cluster.Token{Name: name, Scope: string(grant.Scope), Hash: grant.SHA256}
-	return TokenInfo{name, grant.Scope}, t.control.Token(cluster.TokenRequest{Token: token})
+	if !grant.Expires.IsZero() {
+		token.Expires = grant.Expires.UnixNano()
+	}
+	return infoOf(token), adminOf(t.control, r).Token(cluster.TokenRequest{Token: token})
 }
 
 func (t tokens) revoke(r *http.Request) (any, error) {
 	name := r.PathValue("name")
-	return map[string]string{"name": name}, t.control.Token(cluster.TokenRequest{Token: cluster.Token{Name: name}, Revoke: true})
+	return map[string]string{"name": name}, adminOf(t.control, r).Token(cluster.TokenRequest{Token: cluster.Token{Name: name}, Revoke: true})
+}
+
+func fitsNanoseconds(t time.Time) bool { return t.Unix() > 0 && time.Unix(0, t.UnixNano()).Equal(t) }
+
+func (t tokens) shutOut(r *http.Request) (any, error) {
+	// A revocation cannot be undone, and one dated far ahead would keep a host out for that long.
+	const skew = time.Hour
+	request := cluster.RevokeRequest{IssuedBefore: time.Now()}
+	switch err := readJSON(r, &request); {
+	case err != nil:
+		return nil, err
+	case len(request.Hosts) == 0 && request.TokensSince.IsZero():
+		return nil, rpc.Errorf(rpc.Invalid, "give hosts, tokens_since or both")
+	case slices.ContainsFunc(request.Hosts, func(host string) bool { return !auth.IsHost(host) }):
+		return nil, rpc.Errorf(rpc.Invalid, "a host is one name or address, with no port: the first that its certificate was issued for")
+	case !fitsNanoseconds(request.IssuedBefore) || time.Until(request.IssuedBefore) > skew:
+		return nil, rpc.Errorf(rpc.Invalid, "issued_before lies before 1970, or over an hour ahead of this node's clock")
+	}
+	return adminOf(t.control, r).Revoke(request)
 }

@@ -62,11 +62,11 @@ var testCertificates = sync.OnceValue(func() []tls.Certificate {
 
 func newWriteRig(t testing.TB, kind portKind, adjust ...func(*front.Config)) *writeRig {
 	r := &writeRig{portKind: kind, t: t, cluster: routertest.New(sched.Real{}, 2, "m"), registry: prometheus.NewRegistry(), now: time.Now()}
-	guard := &auth.Guard{LoopbackOnly: true, Credentials: &auth.Credentials{}, Tokens: func(hash auth.Hash) (auth.Scope, bool) {
+	guard := &auth.Guard{LoopbackOnly: true, Credentials: &auth.Credentials{}, Tokens: func(hash auth.Hash) (auth.Grant, bool) {
 		if r.revocations.Load() > 0 {
-			return "", true
+			return auth.Grant{}, true
 		}
-		return map[auth.Hash]auth.Scope{auth.HashToken("writer"): auth.Write, auth.HashToken("reader"): auth.Read}[hash], true
+		return map[auth.Hash]auth.Grant{auth.HashToken("writer"): {Scope: auth.Write}, auth.HashToken("reader"): {Scope: auth.Read}}[hash], true
 	}}
 	queue := intake.NewQueue(router.New(sched.Real{}, r.cluster, 1), 2)
 	handler := NewHandler(WriteRoutes(queue, func() error { return nil }), guard, r.registry)

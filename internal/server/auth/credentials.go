@@ -1,16 +1,19 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"time"
+	"sync"
 )
 
-// The files of the operator's folder and of each host's. Both hold AuthorityFile and ColdKeyFile.
+// The files of the operator's folder and of each host's. Both hold AuthorityFile, and a host that uses the bucket has ColdKeyFile too.
 const (
 	AuthorityFile    = "ca.crt"
 	AdminTokenFile   = "admin.token"
@@ -25,63 +28,103 @@ const (
 // Credentials are what one host holds: its certificate, the cluster's authority, and the hashes of
 // the two tokens that work before the cluster is formed.
 type Credentials struct {
-	certificate tls.Certificate
-	authority   *x509.CertPool
-	builtIn     map[Hash]Scope
+	dir       string
+	authority *x509.CertPool
 	// Roots holds the cluster's authority and the system's, for reaching the cold store.
 	Roots *x509.CertPool
+
+	// mu guards what Reload replaces.
+	mu          sync.RWMutex
+	certificate *tls.Certificate
+	builtIn     map[Hash]Scope
 }
 
 // Load reads a host's folder, as Issue wrote it. It refuses a certificate that peers would refuse.
 func Load(dir string) (*Credentials, error) {
-	c := &Credentials{authority: x509.NewCertPool()}
-	if err := c.load(dir); err != nil {
+	c := &Credentials{dir: dir, authority: x509.NewCertPool()}
+	err := appendAuthorities(c.authority, filepath.Join(dir, AuthorityFile))
+	if err == nil {
+		c.Roots, err = TrustedRoots(filepath.Join(dir, AuthorityFile))
+	}
+	if err == nil {
+		_, err = c.Reload(func(Holder) error { return nil })
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s is not a usable host folder from `wattshed credentials`: %w", dir, err)
 	}
 	return c, nil
 }
 
-func (c *Credentials) load(dir string) (err error) {
-	if c.certificate, err = tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)); err != nil {
-		return err
-	}
-	if err := appendAuthorities(c.authority, filepath.Join(dir, AuthorityFile)); err != nil {
-		return err
-	}
-	if c.Roots, err = TrustedRoots(filepath.Join(dir, AuthorityFile)); err != nil {
-		return err
-	}
-	if _, err := c.certificate.Leaf.Verify(x509.VerifyOptions{Roots: c.authority}); err != nil {
-		return err
-	}
-	hashes, err := os.ReadFile(filepath.Join(dir, tokenHashesFile))
+// Reload takes the certificate and the built-in tokens that the folder holds now, if fits accepts the certificate.
+// It reports whether they differ from the old ones, which stay after an error.
+func (c *Credentials) Reload(fits func(Holder) error) (changed bool, err error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(c.dir, certificateFile), filepath.Join(c.dir, keyFile))
 	if err != nil {
-		return err
+		return false, err
 	}
-	return json.Unmarshal(hashes, &c.builtIn)
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: c.authority}); err != nil {
+		return false, err
+	}
+	holder := Holder{certificate.Leaf}
+	if len(holder.Roles()) == 0 {
+		return false, errors.New("its certificate carries no role; issue it again with `wattshed credentials --roles`")
+	}
+	var builtIn map[Hash]Scope
+	hashes, err := os.ReadFile(filepath.Join(c.dir, tokenHashesFile))
+	if err := cmp.Or(err, json.Unmarshal(hashes, &builtIn), fits(holder)); err != nil {
+		return false, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	changed = c.certificate == nil || !c.certificate.Leaf.Equal(certificate.Leaf) || !maps.Equal(c.builtIn, builtIn)
+	c.certificate, c.builtIn = &certificate, builtIn
+	return changed, nil
+}
+
+func (c *Credentials) current() *tls.Certificate {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.certificate
+}
+
+// Holder returns this host's present certificate.
+func (c *Credentials) Holder() Holder { return Holder{c.current().Leaf} }
+
+// builtInGrant gives a built-in token a name that no other token can have.
+func (c *Credentials) builtInGrant(hash Hash) Grant {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if scope := c.builtIn[hash]; scope != "" {
+		return Grant{"built-in " + string(scope), scope}
+	}
+	return Grant{}
 }
 
 // PeerTLS serves both ends of a connection between nodes. Each trusts the cluster's authority alone.
 func (c *Credentials) PeerTLS() *tls.Config {
-	return &tls.Config{
-		MinVersion:   tls.VersionTLS13,
-		Certificates: []tls.Certificate{c.certificate},
-		RootCAs:      c.authority,
-		ClientCAs:    c.authority,
-		ClientAuth:   tls.RequireAndVerifyClientCert,
-	}
+	config := c.ServerTLS()
+	config.MinVersion = tls.VersionTLS13
+	config.RootCAs, config.ClientCAs, config.ClientAuth = c.authority, c.authority, tls.RequireAndVerifyClientCert
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current(), nil }
+	return config
 }
 
 // ServerTLS is for HTTPS, where clients prove themselves with tokens.
 func (c *Credentials) ServerTLS() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{c.certificate}}
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current(), nil }}
 }
 
-// Covers returns an error if a peer that dials the host would refuse this certificate.
-func (c *Credentials) Covers(host string) error { return c.certificate.Leaf.VerifyHostname(host) }
+// A Holder is a host, as its certificate describes it.
+type Holder struct{ *x509.Certificate }
 
-// Expiry is when peers start to refuse this certificate.
-func (c *Credentials) Expiry() time.Time { return c.certificate.Leaf.NotAfter }
+// Host is the first name that the certificate was issued for.
+func (h Holder) Host() string { return h.Subject.CommonName }
+
+// Roles are the jobs that the host may do.
+func (h Holder) Roles() []string { return h.Subject.OrganizationalUnit }
+
+// Issued is in nanoseconds, by the operator's clock.
+func (h Holder) Issued() int64 { return h.SerialNumber.Int64() }
 
 // TrustedRoots returns the system's authorities and those in the PEM file. With no file it returns
 // nil, which crypto/tls takes to mean the system's alone.

@@ -14,9 +14,20 @@ type Refusal struct {
 	Message string
 }
 
-// Tokens looks up the revocable tokens by hash. It returns an empty scope for one that it does not
+// A Grant is the name and the scope of a token.
+type Grant struct {
+	Name  string
+	Scope Scope
+}
+
+// A Caller is who has made a request. It is empty where no token is needed.
+type Caller struct {
+	Name, Token string
+}
+
+// Tokens looks up the revocable tokens by hash. It returns an empty Grant for one that it does not
 // know, and says whether its list is current.
-type Tokens func(hash Hash) (scope Scope, current bool)
+type Tokens func(hash Hash) (grant Grant, current bool)
 
 // A Guard admits or refuses HTTP requests.
 type Guard struct {
@@ -32,39 +43,46 @@ var crossOrigin = http.NewCrossOriginProtection()
 
 // Check returns nil if the request may use a route that needs the scope.
 func (g *Guard) Check(r *http.Request, needed Scope) *Refusal {
+	_, refusal := g.Admit(r, needed)
+	return refusal
+}
+
+// Admit is Check that also says who is asking.
+func (g *Guard) Admit(r *http.Request, needed Scope) (Caller, *Refusal) {
 	if g.LoopbackOnly && !IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
-		return &Refusal{http.StatusForbidden, "this process has no credentials, so it answers only requests addressed to localhost or a loopback address"}
+		return Caller{}, &Refusal{http.StatusForbidden, "this process has no credentials, so it answers only requests addressed to localhost or a loopback address"}
 	}
 	// Reads count as unsafe too, since a page that cannot see an answer could still start a scan.
 	unsafe := http.Request{Method: http.MethodPost, URL: r.URL, Header: r.Header, Host: r.Host}
 	if (needed != Public || r.Method != http.MethodGet) && crossOrigin.Check(&unsafe) != nil {
-		return &Refusal{http.StatusForbidden, "requests from other web sites are refused"}
+		return Caller{}, &Refusal{http.StatusForbidden, "requests from other web sites are refused"}
 	}
 	if g.Credentials == nil || needed == Public {
-		return nil
+		return Caller{}, nil
 	}
-	return g.checkToken(presentedToken(r), needed)
+	return g.CheckToken(presentedToken(r), needed)
 }
 
-func (g *Guard) checkToken(token string, needed Scope) *Refusal {
+// CheckToken judges a token alone. The guard must have Credentials.
+func (g *Guard) CheckToken(token string, needed Scope) (Caller, *Refusal) {
 	if token == "" {
-		return &Refusal{http.StatusUnauthorized, fmt.Sprintf("this needs a %s token; send it as `Authorization: Token TOKEN`, or with --token", needed)}
+		return Caller{}, &Refusal{http.StatusUnauthorized, fmt.Sprintf("this needs a %s token; send it as `Authorization: Token TOKEN`, or with --token", needed)}
 	}
 	hash := HashToken(token)
-	scope, current := g.Credentials.builtIn[hash], true
-	if scope == "" && g.Tokens != nil {
-		scope, current = g.Tokens(hash)
+	grant, current := g.Credentials.builtInGrant(hash), true
+	if grant.Scope == "" && g.Tokens != nil {
+		grant, current = g.Tokens(hash)
 	}
-	switch {
+	switch scope := grant.Scope; {
 	case scope == "" && !current:
 		// Collectors drop a batch on a 401, so a node that may have missed a new token asks for a retry.
-		return &Refusal{http.StatusServiceUnavailable, "this node cannot check the token until it hears from the control group"}
+		return Caller{}, &Refusal{http.StatusServiceUnavailable, "this node cannot check the token until it hears from the control group"}
 	case scope == "":
-		return &Refusal{http.StatusUnauthorized, "the token is unknown or revoked"}
+		return Caller{}, &Refusal{http.StatusUnauthorized, "the token is unknown, expired or revoked"}
 	case !scope.Allows(needed):
-		return &Refusal{http.StatusForbidden, fmt.Sprintf("this needs a %s token, and got a %s token", needed, scope)}
+		return Caller{}, &Refusal{http.StatusForbidden, fmt.Sprintf("this needs a %s token, and got a %s token", needed, scope)}
 	}
-	return nil
+	return Caller{grant.Name, token}, nil
 }
 
 // IsLoopback reports whether a host name or address can only mean this machine.

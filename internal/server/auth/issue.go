@@ -12,10 +12,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -28,19 +30,29 @@ const (
 	backdating = 24 * time.Hour
 	// HostsDir is the folder, inside the operator's, that holds one folder for each host.
 	HostsDir = "hosts"
+	// ColdStoreRole is the role of a host that runs cold-store. It is no node.
+	ColdStoreRole = "cold-store"
 )
+
+// Roles are those that a certificate can carry.
+var Roles = []string{"control", "store", "router", ColdStoreRole}
 
 var hostPattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9_.-]*[A-Za-z0-9])?$`)
 
 // Issue writes the folder of a host that is reached by the given names and addresses, and returns
 // its path. It first creates whichever of the cluster's secrets are missing from the operator's
 // folder, so the same call starts a cluster, adds a host and renews a certificate.
-func Issue(dir string, names []string) (string, error) {
-	template, err := hostTemplate(names)
+//
+// With no roles, a host keeps those that it has, and a new one gets all.
+func Issue(dir string, names []string, roles ...string) (string, error) {
+	hostDir := filepath.Join(dir, HostsDir, names[0])
+	if len(roles) == 0 {
+		roles = rolesIn(hostDir)
+	}
+	template, err := hostTemplate(names, roles)
 	if err != nil {
 		return "", err
 	}
-	hostDir := filepath.Join(dir, HostsDir, names[0])
 	if err := os.MkdirAll(hostDir, 0o700); err != nil {
 		return "", err
 	}
@@ -55,20 +67,41 @@ func Issue(dir string, names []string) (string, error) {
 	if files[certificateFile], files[keyFile], err = certify(template, &authority); err != nil {
 		return "", err
 	}
-	return hostDir, writeFiles(hostDir, files)
+	if !slices.Contains(roles, "store") && !slices.Contains(roles, ColdStoreRole) {
+		delete(files, ColdKeyFile)
+		err = os.RemoveAll(filepath.Join(hostDir, ColdKeyFile))
+	}
+	return hostDir, errors.Join(err, writeFiles(hostDir, files))
 }
 
-func hostTemplate(names []string) (*x509.Certificate, error) {
+func rolesIn(hostDir string) []string {
+	old, err := tls.LoadX509KeyPair(filepath.Join(hostDir, certificateFile), filepath.Join(hostDir, keyFile))
+	if err == nil && len(Holder{old.Leaf}.Roles()) > 0 {
+		return Holder{old.Leaf}.Roles()
+	}
+	return Roles
+}
+
+// IsHost reports whether a certificate can be issued for a name.
+func IsHost(name string) bool { return net.ParseIP(name) != nil || hostPattern.MatchString(name) }
+
+func hostTemplate(names, roles []string) (*x509.Certificate, error) {
+	for _, role := range roles {
+		if !slices.Contains(Roles, role) {
+			return nil, fmt.Errorf("the roles are %s, and not %q", strings.Join(Roles, ", "), role)
+		}
+	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: names[0]},
-		NotAfter:    time.Now().Add(hostLifetime),
-		KeyUsage:    x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		SerialNumber: big.NewInt(time.Now().UnixNano()),
+		Subject:      pkix.Name{CommonName: names[0], OrganizationalUnit: roles},
+		NotAfter:     time.Now().Add(hostLifetime),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
 	for _, name := range names {
 		if ip := net.ParseIP(name); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else if hostPattern.MatchString(name) {
+		} else if IsHost(name) {
 			template.DNSNames = append(template.DNSNames, name)
 		} else {
 			return nil, fmt.Errorf("%q is not a host name or an IP address; leave out any port", name)

@@ -27,10 +27,10 @@ func issueAndLoad(t *testing.T, dir string, names ...string) *Credentials {
 func TestHostsIssuedAtDifferentTimesTrustEachOther(t *testing.T) {
 	dir := t.TempDir()
 	first, later := issueAndLoad(t, dir, "db1.example", "192.0.2.1"), issueAndLoad(t, dir, "db2.example")
-	if _, err := later.certificate.Leaf.Verify(x509.VerifyOptions{Roots: first.authority, DNSName: "db2.example"}); err != nil {
+	if _, err := later.Holder().Verify(x509.VerifyOptions{Roots: first.authority, DNSName: "db2.example"}); err != nil {
 		t.Error(err)
 	}
-	if first.Covers("192.0.2.1") != nil || first.Covers("db2.example") == nil {
+	if first.Holder().VerifyHostname("192.0.2.1") != nil || first.Holder().VerifyHostname("db2.example") == nil {
 		t.Error("a certificate must cover its host's names, and no others")
 	}
 	admin, err := ReadSecret(dir, AdminTokenFile)
@@ -83,7 +83,7 @@ func TestAnExpiredCertificateIsRefused(t *testing.T) {
 	dir := t.TempDir()
 	// The fake clock lets the test sleep through a certificate's life.
 	synctest.Test(t, func(t *testing.T) {
-		time.Sleep(time.Until(issueAndLoad(t, dir, "db1").Expiry()) + time.Second)
+		time.Sleep(time.Until(issueAndLoad(t, dir, "db1").Holder().NotAfter) + time.Second)
 		if _, err := Load(filepath.Join(dir, HostsDir, "db1")); err == nil || !strings.Contains(err.Error(), "expired") {
 			t.Errorf("loading an expired certificate gave %v", err)
 		}

@@ -1,76 +1,139 @@
 package daemon
 
 import (
+	"context"
+	"crypto/x509"
 	"errors"
 	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
-// foundingTimeout is how long a node that knows of no cluster asks control whether there is one.
-const foundingTimeout = time.Second
+const (
+	freshTimeout = 2 * time.Second
+	// A store tries all that it needs of the bucket at each trialPause, or retrialPause after a failure.
+	trialPause, retrialPause = 3 * time.Minute, 10 * time.Second
+)
 
-// prepareBucket makes sure that a cold URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes
-// one that is no other's, and leaves its mark as soon as it has an id. Any other takes only its own, at a new address.
-func (p *process) prepareBucket(agent *member.Agent, url string) error {
-	objects, err := bucket.OpenS3(url, p.roots())
-	if err != nil {
-		return rpc.Errorf(rpc.Invalid, "%v", err)
+func (p *process) openBucket(url string) (*bucket.S3, error) {
+	var roots *x509.CertPool
+	if p.guard.Credentials != nil {
+		roots = p.guard.Credentials.Roots
 	}
-	view := agent.View()
-	if view.Formed() && view.Settings.ColdURL != "" && view.Bucket != cluster.BucketUnused {
-		own, err := cold.Holds(objects, view.Cluster)
-		if err == nil && !own {
-			err = rpc.Errorf(rpc.Conflict, "that bucket is not this cluster's; copy all the objects of %s into it first", view.Settings.ColdURL)
-		}
-		return final(err)
-	}
-	return claimBucket(agent, objects, url, cold.Mark)
+	return bucket.OpenS3(url, roots)
 }
 
-// prepareBackup makes sure that a backup's bucket exists, and is neither the cluster's own nor another's.
-func (p *process) prepareBackup(agent *member.Agent, url string) error {
-	objects, err := bucket.OpenS3(url, p.roots())
+// prepareBucket makes sure that a URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes
+// one that is no other's, and leaves its mark. Any other takes only its own, at a new address. A backup's bucket
+// must be neither the cluster's own nor another's.
+func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, error) {
+	objects, err := p.openBucket(req.URL)
+	if err != nil {
+		return struct{}{}, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
+	view, err := p.agent.Fresh(freshTimeout)
 	switch {
 	case err != nil:
-		return rpc.Errorf(rpc.Invalid, "%v", err)
-	case strings.TrimSuffix(url, "/") == strings.TrimSuffix(agent.View().Settings.ColdURL, "/"):
-		return final(cold.ErrOwnBucket)
+	case req.Backup && strings.TrimSuffix(req.URL, "/") == strings.TrimSuffix(view.Settings.ColdURL, "/"):
+		err = cold.ErrOwnBucket
+	case req.Backup:
+		err = p.claimBucket(view, objects, req.URL, cold.MarkBackup)
+	case view.Formed() && view.Settings.ColdURL != "" && view.Bucket != cluster.BucketUnused:
+		err = p.recognizeBucket(view, objects)
+	default:
+		err = p.claimBucket(view, objects, req.URL, cold.Mark)
 	}
-	return claimBucket(agent, objects, url, cold.MarkBackup)
+	return struct{}{}, final(err)
 }
 
 // final keeps a caller from retrying a refusal.
 func final(err error) error {
-	if errors.Is(err, cold.ErrBackup) || errors.Is(err, cold.ErrOwnBucket) {
+	switch {
+	case errors.Is(err, cold.ErrBackup) || errors.Is(err, cold.ErrOwnBucket):
 		return rpc.Errorf(rpc.Conflict, "%v", err)
+	case bucket.Refused(err):
+		return rpc.Errorf(rpc.Conflict, "every store needs a key that may write, read, list and delete in the bucket: %v", err)
+	case errors.As(err, new(x509.UnknownAuthorityError)):
+		return rpc.Errorf(rpc.Conflict, "start the stores with the service's authority in AWS_CA_BUNDLE: %v", err)
 	}
 	return err
 }
 
-func claimBucket(agent *member.Agent, objects *bucket.S3, url string, mark func(bucket.Bucket, string) error) error {
+func (p *process) recognizeBucket(view *cluster.View, objects *bucket.S3) error {
+	own, err := cold.Holds(objects, view.Cluster)
+	switch {
+	case err != nil:
+		return err
+	case !own:
+		return rpc.Errorf(rpc.Conflict, "that bucket is not this cluster's; copy all the objects of %s into it first", view.Settings.ColdURL)
+	}
+	return p.prove(objects)
+}
+
+func (p *process) claimBucket(view *cluster.View, objects *bucket.S3, url string, mark func(bucket.Bucket, string) error) error {
 	if err := objects.Create(); err != nil {
 		return err
 	}
-	view := agent.View()
 	occupant, err := cold.Occupant(objects, view.Cluster)
-	if occupant != "" && view.Cluster == "" {
-		// This node may be the last to hear of the cluster that an earlier request has founded.
-		if view, err := agent.Fresh(foundingTimeout); err == nil && view.Cluster == occupant {
-			return nil
-		}
-	}
-	switch {
-	case occupant != "":
+	if occupant != "" {
 		return rpc.Errorf(rpc.Conflict, "the bucket holds the cluster %s; give another bucket, or add a prefix, as in %s/second",
 			occupant, strings.TrimSuffix(url, "/"))
-	case err != nil || view.Cluster == "":
+	}
+	if err == nil {
+		err = p.prove(objects)
+	}
+	if err != nil {
 		return err
 	}
-	return final(mark(objects, view.Cluster))
+	return mark(objects, view.Cluster)
+}
+
+func (p *process) prove(objects *bucket.S3) error {
+	p.proving.Lock()
+	defer p.proving.Unlock()
+	return objects.Prove(p.agent.Identity.Name)
+}
+
+// watchBucket finds a key that has lost a right before any data needs it.
+func (p *process) watchBucket(ctx context.Context) {
+	var due time.Time
+	every(ctx, time.Second, func() {
+		view := p.agent.View()
+		if time.Now().Before(due) || !view.Formed() || view.Settings.ColdURL == "" {
+			return
+		}
+		err := p.tryBucket(view)
+		if err == nil {
+			due = time.Now().Add(trialPause)
+			p.bucketProblem.Store(nil)
+			return
+		}
+		due = time.Now().Add(retrialPause)
+		p.bucketProblem.Store(new(cluster.Problemf("cold_store_failing",
+			"Store %s cannot write, read, list and delete in the bucket, so data will not go cold or expire. Check its key, and the bucket's room: %v",
+			p.agent.Identity.Name, err)))
+	})
+}
+
+// tryBucket writes only to the cluster's own bucket. The store itself reports one that is another's or cannot be read.
+func (p *process) tryBucket(view *cluster.View) error {
+	objects, err := p.openBucket(view.Settings.ColdURL)
+	if err != nil {
+		return err
+	}
+	if own, _ := cold.Holds(objects, view.Cluster); !own {
+		return nil
+	}
+	return p.prove(objects)
+}
+
+func (p *process) problems() []cluster.Problem {
+	if problem := p.bucketProblem.Load(); problem != nil {
+		return []cluster.Problem{*problem}
+	}
+	return nil
 }

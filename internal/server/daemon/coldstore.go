@@ -34,6 +34,9 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 		return err
 	}
 	defer p.lock.Close()
+	if p.guard.Credentials != nil {
+		go p.followCredentials(ctx, func(auth.Holder) error { return nil })
+	}
 	store, err := coldstore.Open(coldstore.Config{Dir: config.Dir, Key: key, Delay: config.Delay, Log: config.Log})
 	if err != nil {
 		return err

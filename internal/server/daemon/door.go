@@ -13,7 +13,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/api"
-	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/front"
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
@@ -69,8 +68,7 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 	port := front.Config{HTTP: p.httpServer(handler), TLS: p.serverTLS(), Places: places, Stop: d.stop}
 	if d.queue != nil {
 		// The loop cannot wait for control, so it leaves a token that this node does not know to the handler.
-		known := p.guard
-		known.Tokens = func(hash auth.Hash) (auth.Scope, bool) { return scopeOf(n.Agent.View(), hash), false }
+		known := p.knownTokens()
 		port.Recognise = handler.PlainWrites(&known, func() uint64 { return n.Agent.View().Revision })
 		port.Queue, port.Cores, port.Explain = d.queue, cores, api.ExplainWrite
 	}

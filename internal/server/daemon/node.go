@@ -3,9 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
-	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -14,7 +11,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/node"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/role/health"
 	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -23,15 +19,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc/tcp"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/api"
-	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/server/console"
 )
 
-const (
-	drainTimeout = 3 * time.Second
-	// tokenTimeout is how long a request with an unknown token waits for the newest list.
-	tokenTimeout = time.Second
-)
+const drainTimeout = 3 * time.Second
 
 // NodeConfig describes a node's process.
 type NodeConfig struct {
@@ -72,40 +63,70 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	n, err := p.startNode(config)
+	n, err := p.startNode(ctx, config)
 	if err != nil {
 		return err
 	}
 	if n.Store != nil {
 		go keepReserve(config.ReserveBytes, n.Host.Scheduler)
 	}
-	p.guard.Tokens = tokensOf(n.Agent)
+	p.agent, p.guard.Tokens = n.Agent, tokensOf(n.Agent)
+	close(p.viewRead)
+	if n.Store != nil {
+		rpc.HandleJSON(n.Agent.Endpoint, rpc.KindBucket, p.prepareBucket)
+		go p.watchBucket(ctx)
+	}
+	p.queries.Serve(n.Agent)
+	go every(ctx, reviewPause, func() { p.queries.Review(p.stillValid) })
 	// HTTP opens only now, so that clients go to another router while this one reads its disk.
 	door := &door{stop: ctx}
-	err = door.serve(p, n, config, p.nodeRoutes(n, config.Roles, door))
+	err = door.serve(p, n, config, api.Audited(p.nodeRoutes(n, config.Roles, door), p.Log))
 	n.Drain(drainTimeout)
 	runtime.KeepAlive(p.lock)
 	return err
 }
 
-func (p *process) startNode(config NodeConfig) (*node.Node, error) {
-	var peerTLS *tls.Config
-	if credentials := p.guard.Credentials; credentials != nil {
-		if err := credentials.Covers(hostOf(config.Advertise)); err != nil {
-			return nil, fmt.Errorf("other nodes would refuse this one; list its name in `wattshed credentials`: %w", err)
+// listen opens the node's port for other nodes. With credentials it checks them, and follows their renewals.
+func (p *process) listen(ctx context.Context, rt sched.Runtime, config NodeConfig) (*rpc.Endpoint, error) {
+	credentials := p.guard.Credentials
+	if credentials == nil {
+		network, err := tcp.Listen(config.Listen, config.Advertise, nil)
+		if err != nil {
+			return nil, err
 		}
-		peerTLS = credentials.PeerTLS()
+		network.Log = p.Log
+		return rpc.NewEndpoint(rt, network), nil
 	}
-	network, err := tcp.Listen(config.Listen, config.Advertise, peerTLS)
+	if err := config.fits(credentials.Holder()); err != nil {
+		return nil, err
+	}
+	network, err := tcp.Listen(config.Listen, config.Advertise, credentials.PeerTLS())
 	if err != nil {
 		return nil, err
 	}
+	network.Log, network.Vet = p.Log, p.vet
+	endpoint := rpc.NewEndpoint(rt, network)
+	endpoint.CheckOrders(p.checkOrder)
+	go every(ctx, reviewPause, network.Review)
+	go p.followCredentials(ctx, config.fits)
+	return endpoint, nil
+}
+
+func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node, error) {
 	rt, files := sched.Real{ClockOffset: config.ClockOffset}, disk.OS(config.Dir)
+	endpoint, err := p.listen(ctx, rt, config)
+	if err != nil {
+		return nil, err
+	}
+	identity := config.identity()
+	if p.guard.Credentials != nil {
+		identity.Host = p.guard.Credentials.Holder().Host()
+	}
 	return node.Start(node.Config{
-		Identity: config.identity(), Control: config.Control, Runtime: rt, FS: files,
-		Endpoint: rpc.NewEndpoint(rt, network), Log: p.Log, Usage: newUsageMeter(files).read,
+		Identity: identity, Control: config.Control, Runtime: rt, FS: files,
+		Endpoint: endpoint, Problems: p.problems, Log: p.Log, Usage: newUsageMeter(files).read,
 		Cores: cores, Idle: idleTime,
-		OpenBucket: func(url string) (bucket.Bucket, error) { return bucket.OpenS3(url, p.roots()) },
+		OpenBucket: func(url string) (bucket.Bucket, error) { return p.openBucket(url) },
 		Fatal: func(err error) {
 			p.Log.Error("the node cannot go on", "error", err)
 			os.Exit(1)
@@ -121,15 +142,14 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	routes := slices.Concat(api.ProcessRoutes(ready, p.registry),
 		api.StatusRoutes(n.Status, n.Agent.View), api.LayoutRoutes(n.Agent), api.TokenRoutes(n.Agent), api.UpkeepRoutes(n.Agent), api.ColdRoutes(n.Agent),
 		api.LoadRoutes(n.Agent.Load),
-		api.BackupRoutes(n.Agent, func(url string) error { return p.prepareBackup(n.Agent, url) }),
-		api.ManageRoutes(n.Agent, func(url string) error { return p.prepareBucket(n.Agent, url) }))
+		api.BackupRoutes(n.Agent, n.Agent), api.ManageRoutes(n.Agent), api.QueryRoutes(n.Agent))
 	if slices.Contains(roles, cluster.Control) {
 		p.collect(func(m metrics) { controlMetrics(m, n.Agent.View()) })
 	}
 	if n.Store != nil {
 		p.collect(func(m metrics) { storeMetrics(m, n.Store.Stats()) })
 		p.collect(func(m metrics) { schedulerMetrics(m, n.Host.Scheduler.Stats()) })
-		routes = append(routes, api.ReplicaRoutes(n.Store.ReplicaScan, n.Agent.View)...)
+		routes = append(routes, p.queries.Track(api.ReplicaRoutes(n.Store.ReplicaScan, n.Agent.View))...)
 	}
 	if slices.Contains(roles, cluster.Router) {
 		writer := router.New(n.Agent.Runtime, n.Agent, cores)
@@ -137,35 +157,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 		n.CountLines(writer.Lines)
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
-		routes = slices.Concat(routes, door.writeRoutes(writer, ready), api.ReadRoutes(newReader(n, writer, cores)), console.Routes())
+		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(newReader(n, writer, cores))), console.Routes())
 	}
 	return routes
-}
-
-func (p *process) roots() *x509.CertPool {
-	if p.guard.Credentials == nil {
-		return nil
-	}
-	return p.guard.Credentials.Roots
-}
-
-// tokensOf asks control before it calls a token unknown, so that a new token works on every node at
-// once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
-func tokensOf(agent *member.Agent) auth.Tokens {
-	return func(hash auth.Hash) (auth.Scope, bool) {
-		if scope := scopeOf(agent.View(), hash); scope != "" {
-			return scope, true
-		}
-		view, err := agent.Fresh(tokenTimeout)
-		return scopeOf(view, hash), err == nil
-	}
-}
-
-func scopeOf(view *cluster.View, hash auth.Hash) auth.Scope {
-	for i := range view.Tokens {
-		if view.Tokens[i].Hash == hash {
-			return auth.Scope(view.Tokens[i].Scope)
-		}
-	}
-	return ""
 }

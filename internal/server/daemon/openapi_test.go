@@ -156,6 +156,8 @@ func TestEveryAnswerMatchesTheDescription(t *testing.T) {
 			body = good
 		case o.Path == "/v1/backup":
 			body = `{"to":"` + c.Process(local.ColdStore).URL() + `/backups"}`
+		case o.Path == "/v1/queries/{id}":
+			status = http.StatusNotFound
 		case o.Path == "/v1/init":
 			body = `{"stores":1,"settings":` + send(t, c, "GET", c.RouterURLs()[0]+"/v1/settings", "").body + "}"
 		}

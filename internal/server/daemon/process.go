@@ -11,11 +11,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -47,11 +51,18 @@ type process struct {
 	guard    auth.Guard
 	registry *prometheus.Registry
 	lock     io.Closer
+
+	// The rest is a node's. Its peers wait until viewRead is closed, since only then are agent and the revocations known.
+	viewRead      chan struct{}
+	agent         *member.Agent
+	queries       api.Queries
+	proving       sync.Mutex // its trials of a bucket share one object
+	bucketProblem atomic.Pointer[cluster.Problem]
 }
 
 // openProcess checks that the addresses are safe to listen on, and takes the folder.
 func openProcess(options Options, addresses ...string) (p *process, err error) {
-	p = &process{Options: options, registry: prometheus.NewRegistry()}
+	p = &process{Options: options, registry: prometheus.NewRegistry(), viewRead: make(chan struct{})}
 	if options.CredentialsDir != "" {
 		if p.guard.Credentials, err = auth.Load(options.CredentialsDir); err != nil {
 			return nil, err
@@ -82,7 +93,7 @@ func (p *process) registerMetrics() {
 			m.gauge("disk_size_bytes", "Size of the disk of this process's folder.", total)
 		}
 		if credentials := p.guard.Credentials; credentials != nil {
-			m.seconds("certificate_remaining", "Time until this host's certificate expires.", time.Until(credentials.Expiry()))
+			m.seconds("certificate_remaining", "Time until this host's certificate expires.", time.Until(credentials.Holder().NotAfter))
 		}
 	})
 }

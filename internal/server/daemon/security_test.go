@@ -113,7 +113,9 @@ func checkPeersNeedCertificates(t *testing.T, c *local.Cluster) {
 	must(t, err)
 	stranger, err := auth.Load(dir)
 	must(t, err)
-	for name, certificate := range map[string]*tls.Certificate{"no": {}, "another cluster's": &stranger.PeerTLS().Certificates[0]} {
+	foreign, err := stranger.PeerTLS().GetClientCertificate(nil)
+	must(t, err)
+	for name, certificate := range map[string]*tls.Certificate{"no": {}, "another cluster's": foreign} {
 		conn, err := tls.Dial("tcp", c.Process("s1").Listen, &tls.Config{
 			RootCAs:              c.ClientConfig().TLS.RootCAs,
 			GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate, nil },

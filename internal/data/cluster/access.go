@@ -1,0 +1,44 @@
+package cluster
+
+import "time"
+
+// Token is a client's credential. Only the hash of its secret is kept.
+type Token struct {
+	Name, Scope string
+	Hash        [32]byte
+	Created     int64 `json:",omitempty"`
+	// Expires is when control removes it, or 0 for never.
+	Expires int64 `json:",omitempty"`
+}
+
+// TokenRequest adds a token or revokes the one of its name.
+type TokenRequest struct {
+	Token  Token
+	Revoke bool
+}
+
+// Revocations holds, by host, the time before which its certificates were issued that no longer count.
+type Revocations map[string]int64
+
+// RevokeRequest ends, in one step, what an intruder may hold.
+type RevokeRequest struct {
+	Hosts []string `json:"hosts,omitempty"`
+	// IssuedBefore is by the clock that issued the hosts' certificates.
+	IssuedBefore time.Time `json:"issued_before,omitzero"`
+	// TokensSince, if set, chooses the tokens that were created from then on.
+	TokensSince time.Time `json:"tokens_since,omitzero"`
+}
+
+// Revoked says what a RevokeRequest has ended.
+type Revoked struct {
+	Tokens []string `json:"tokens"`
+	// Nodes are those of the hosts. Retiring are those of them whose replicas are now rebuilt elsewhere.
+	Nodes    []string `json:"nodes"`
+	Retiring []string `json:"retiring"`
+}
+
+// BucketRequest asks a store to make a bucket ready for the cluster's cold tier, or for its backups.
+type BucketRequest struct {
+	URL    string
+	Backup bool
+}

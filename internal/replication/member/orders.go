@@ -1,0 +1,119 @@
+package member
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+const (
+	adminTimeout   = 6 * time.Second
+	recoverTimeout = 30 * time.Second
+	// bucketTimeout outlasts a call to a bucket that does not answer.
+	bucketTimeout = 30 * time.Second
+)
+
+// Admin gives orders with an admin's token, which the node that carries one out checks for itself.
+type Admin struct {
+	agent *Agent
+	token string // empty in a cluster with no tokens
+}
+
+// As returns an Admin whose orders bear the token.
+func (a *Agent) As(token string) Admin { return Admin{a, token} }
+
+func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
+	err = a.agent.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+		reply, err = rpc.OrderJSON[Reply](a.agent.Endpoint, addr, kind, timeout, request, a.token)
+		return err
+	})
+	return reply, err
+}
+
+// command asks control for a change, and lets this node's own view show it before returning.
+func command[Reply any](a Admin, kind rpc.Kind, request any) (Reply, error) {
+	reply, err := send[Reply](a, kind, adminTimeout, request)
+	if err == nil {
+		_, _ = a.agent.Fresh(statusTimeout) // the change stands even if this fails
+	} else if rpc.CodeOf(err) == rpc.Failed {
+		err = rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	return reply, err
+}
+
+func order(a Admin, kind rpc.Kind, request any) error {
+	_, err := command[struct{}](a, kind, request)
+	return err
+}
+
+// Begin takes only the first step of Init, after which stores can join.
+func (a Admin) Begin(req cluster.InitRequest) error { return order(a, rpc.KindBegin, req) }
+
+// Init takes the next steps of forming the cluster. While it returns rpc.Unavailable, which says what the
+// cluster waits for, call it again.
+func (a Admin) Init(req cluster.InitRequest) error { return order(a, rpc.KindInit, req) }
+
+// Change makes one scheme of an operator's changes.
+func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
+	if req.RequestID == "" {
+		req.RequestID = fmt.Sprintf("%016x", a.agent.Runtime.Rand()) // so that a retry makes no second scheme
+	}
+	return command[cluster.ChangeResult](a, rpc.KindChange, req)
+}
+
+// Retire starts to move every replica off a node.
+func (a Admin) Retire(name string) error { return order(a, rpc.KindRetire, name) }
+
+// Configure changes the settings, unless they are no longer from.
+func (a Admin) Configure(from, to cluster.Settings) error {
+	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
+}
+
+// Token adds or revokes a client's token.
+func (a Admin) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
+
+// Revoke shuts out hosts and tokens.
+func (a Admin) Revoke(req cluster.RevokeRequest) (cluster.Revoked, error) {
+	return command[cluster.Revoked](a, rpc.KindRevoke, req)
+}
+
+// Recover describes the groups that have lost their majority and the known losses, and does what the request says.
+func (a Admin) Recover(req cluster.RecoverRequest) (cluster.Recovery, error) {
+	plan, err := send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
+	if err == nil && (req.AcceptLoss || len(req.Groups) > 0) {
+		_, _ = a.agent.Fresh(statusTimeout) // so that this node's next read shows it
+	}
+	return plan, err
+}
+
+// Maintain starts or ends the maintenance of some nodes, or of this one if the request names none. It returns their names.
+func (a Admin) Maintain(req cluster.MaintenanceRequest) ([]string, error) {
+	if len(req.Nodes) == 0 {
+		req.Nodes = []string{a.agent.Identity.Name}
+	}
+	return req.Nodes, order(a, rpc.KindMaintain, req)
+}
+
+// AcceptClocks has cluster time follow a jump of the clocks now.
+func (a Admin) AcceptClocks() error { return order(a, rpc.KindAcceptClocks, struct{}{}) }
+
+// PrepareBucket has a store do the work, since no other node has the bucket's key.
+func (a Admin) PrepareBucket(req cluster.BucketRequest) error {
+	var stores []string
+	a.agent.Await(statusTimeout, func(view *cluster.View) bool {
+		for _, n := range view.Nodes {
+			if n.Has(cluster.Store) && !n.Down && !n.Retiring {
+				stores = append(stores, n.Addr)
+			}
+		}
+		return len(stores) > 0
+	})
+	if len(stores) == 0 {
+		return rpc.Errorf(rpc.Unavailable, "waiting for stores: none is up to try the bucket")
+	}
+	store := stores[a.agent.Runtime.Rand()%uint64(len(stores))]
+	_, err := rpc.OrderJSON[struct{}](a.agent.Endpoint, store, rpc.KindBucket, bucketTimeout, req, a.token)
+	return err
+}

@@ -1,0 +1,93 @@
+package query
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// greed is how many times the free memory one owner may hold. So one alone gets three quarters of a pool, and
+// however many want more, they come to equal shares and leave room for a newcomer.
+const greed = 3
+
+type ownerKey struct{}
+
+// WithOwner names whose share of the router's memory the queries of a context take.
+func WithOwner(ctx context.Context, owner string) context.Context {
+	return context.WithValue(ctx, ownerKey{}, owner)
+}
+
+// A pool is memory that queries share. Those with no owner take it in order of arrival.
+type pool struct {
+	rt   sched.Runtime
+	room *sched.Semaphore
+
+	mu        sync.Mutex
+	unclaimed int
+	claims    map[string]int // by owner
+	freed     sched.Watch
+}
+
+func newPool(rt sched.Runtime, bytes int) *pool {
+	return &pool{rt: rt, room: sched.NewSemaphore(rt, int64(bytes)), unclaimed: bytes, claims: map[string]int{}}
+}
+
+// take reports whether the memory came within the time.
+func (p *pool) take(ctx context.Context, bytes int, wait time.Duration) bool {
+	owner, owned := ctx.Value(ownerKey{}).(string)
+	if !owned {
+		return p.room.Acquire(int64(bytes), wait)
+	}
+	deadline := sched.After(p.rt, wait)
+	if !p.freed.Await(p.rt, wait, func() bool { return p.claim(owner, bytes) }) {
+		return false
+	}
+	taken := p.room.Acquire(int64(bytes), max(0, deadline.Left()))
+	if !taken {
+		p.unclaim(owner, bytes)
+	}
+	return taken
+}
+
+func (p *pool) give(ctx context.Context, bytes int) {
+	if bytes == 0 {
+		return
+	}
+	p.room.Release(int64(bytes))
+	if owner, owned := ctx.Value(ownerKey{}).(string); owned {
+		p.unclaim(owner, bytes)
+	}
+}
+
+// has reports whether so much is free now.
+func (p *pool) has(bytes int) bool {
+	free := p.room.Acquire(int64(bytes), 0)
+	if free {
+		p.room.Release(int64(bytes))
+	}
+	return free
+}
+
+func (p *pool) claim(owner string, bytes int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if held := p.claims[owner]; held > 0 && held+bytes > greed*(p.unclaimed-bytes) {
+		return false
+	}
+	p.claims[owner] += bytes
+	p.unclaimed -= bytes
+	return true
+}
+
+func (p *pool) unclaim(owner string, bytes int) {
+	p.mu.Lock()
+	p.unclaimed += bytes
+	p.claims[owner] -= bytes
+	if p.claims[owner] == 0 {
+		delete(p.claims, owner)
+	}
+	p.mu.Unlock()
+	p.freed.Changed()
+}

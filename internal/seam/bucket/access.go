@@ -1,0 +1,104 @@
+package bucket
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+const (
+	// InstanceRoleVariable, set to true, lets a process with no key ask its platform for one. That is off by
+	// default since it calls a metadata address, which elsewhere hangs or may be anyone's.
+	InstanceRoleVariable = "WATTSHED_S3_INSTANCE_ROLE"
+	// TrialPrefix begins the names of the objects that Prove writes.
+	TrialPrefix = "wattshed-trial/"
+
+	throttlePause = time.Second
+)
+
+// keyChain asks again whenever its key has expired. A file's key names no expiry, so it is read for each request.
+func keyChain() *credentials.Credentials {
+	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if os.Getenv(InstanceRoleVariable) == "true" {
+		providers = append(providers, &credentials.IAM{Endpoint: os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT")})
+	}
+	return credentials.NewChainCredentials(providers)
+}
+
+// withBundle adds the authorities of AWS_CA_BUNDLE to roots, where nil stands for the system's.
+func withBundle(roots *x509.CertPool) (*x509.CertPool, error) {
+	file := os.Getenv("AWS_CA_BUNDLE")
+	if file == "" {
+		return roots, nil
+	}
+	text, err := os.ReadFile(file)
+	if err == nil && roots == nil {
+		roots, err = x509.SystemCertPool()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
+	}
+	roots = roots.Clone()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("AWS_CA_BUNDLE: %s holds no PEM certificate", file)
+	}
+	return roots, nil
+}
+
+// patiently repeats a call for as long as the service asks for fewer, and the context lasts. The library gives up
+// within a second, which suits a service that is down.
+func patiently(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		answer, _ := errors.AsType[minio.ErrorResponse](err)
+		if !strings.HasPrefix(answer.Code, "SlowDown") && answer.StatusCode != http.StatusTooManyRequests {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(throttlePause):
+		}
+	}
+}
+
+// Refused reports whether the service has answered that the key does not allow a call.
+func Refused(err error) bool {
+	answer, _ := errors.AsType[minio.ErrorResponse](err)
+	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusUnauthorized
+}
+
+// Prove writes, reads, lists and deletes a small object, whose name is the caller's alone.
+func (s *S3) Prove(caller string) error {
+	name, text := TrialPrefix+caller, rand.Text()
+	if err := s.Put(name, strings.NewReader(text), int64(len(text))); err != nil {
+		return err
+	}
+	back, listed := make([]byte, len(text)), false
+	err := s.ReadAt(name, back, 0)
+	if err == nil {
+		err = s.List(name, func(found string, _ int64) error {
+			listed = listed || found == name
+			return nil
+		})
+	}
+	if err == nil && (!listed || string(back) != text) {
+		err = s.describe("check", name, errors.New("an object that was just written is not listed, or reads back otherwise"))
+	}
+	if err := errors.Join(err, s.Delete(name)); err != nil {
+		return err
+	}
+	if s.versioning.Load() {
+		_ = s.Purge(name, func(found string) bool { return found == name }) // the sweep reports versions that cannot go
+	}
+	return nil
+}

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+// auditedBytes is how much of a request's body is logged.
+const auditedBytes = 1000
+
+type callerKey struct{}
+
+func withCaller(r *http.Request, caller auth.Caller) *http.Request {
+	return r.WithContext(context.WithValue(r.Context(), callerKey{}, caller))
+}
+
+// callerOf is empty for a write, and in a cluster with no tokens.
+func callerOf(r *http.Request) auth.Caller {
+	caller, _ := r.Context().Value(callerKey{}).(auth.Caller)
+	return caller
+}
+
+// Audited logs each request that only an admin may make and that can change something.
+func Audited(routes []Route, log *slog.Logger) []Route {
+	for i, route := range routes {
+		if route.Scope != auth.Admin || strings.HasPrefix(route.Pattern, http.MethodGet) {
+			continue
+		}
+		routes[i].Handler = func(w http.ResponseWriter, r *http.Request) {
+			record := &auditRecord{ResponseWriter: w, ReadCloser: r.Body}
+			r.Body = record
+			route.Handler(record, r)
+			details := []any{"token", callerOf(r).Name, "client", r.RemoteAddr, "action", r.Method + " " + r.URL.Path, "status", record.status}
+			// A refused body may hold a secret, such as a cold URL with a password.
+			if record.status < http.StatusMultipleChoices && len(record.body) > 0 {
+				details = append(details, "request", strings.TrimSpace(string(record.body)))
+			}
+			log.Info("an admin's action", details...)
+		}
+	}
+	return routes
+}
+
+// auditRecord notes the start of a request's body, and the status of its answer.
+type auditRecord struct {
+	http.ResponseWriter
+	io.ReadCloser
+	body   []byte
+	status int
+}
+
+func (a *auditRecord) Read(p []byte) (int, error) {
+	n, err := a.ReadCloser.Read(p)
+	a.body = append(a.body, p[:min(n, auditedBytes-len(a.body))]...)
+	return n, err
+}
+
+func (a *auditRecord) WriteHeader(status int) {
+	a.status = status
+	a.ResponseWriter.WriteHeader(status)
+}
+
+func (a *auditRecord) Unwrap() http.ResponseWriter { return a.ResponseWriter }

@@ -1,0 +1,135 @@
+package daemon
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+const (
+	// tokenTimeout is how long a request with an unknown token waits for the newest list.
+	tokenTimeout = time.Second
+	// reviewPause is how long a revoked host or token may keep what it has open, once this node has heard.
+	reviewPause = 250 * time.Millisecond
+	reloadPause = 2 * time.Second
+)
+
+// every calls do at each pause until the context ends.
+func every(ctx context.Context, pause time.Duration, do func()) {
+	for ; ctx.Err() == nil; time.Sleep(pause) {
+		do()
+	}
+}
+
+// fits returns why a certificate is not one for this node, or nil.
+func (c *NodeConfig) fits(holder auth.Holder) error {
+	for _, role := range c.Roles {
+		if !slices.Contains(holder.Roles(), string(role)) {
+			return fmt.Errorf("the certificate of %s lacks the role %s; issue it with `wattshed credentials --roles`", holder.Host(), role)
+		}
+	}
+	if err := holder.VerifyHostname(hostOf(c.Advertise)); err != nil {
+		return fmt.Errorf("other nodes would refuse this one; list its name in `wattshed credentials`: %w", err)
+	}
+	return nil
+}
+
+// followCredentials takes up what the operator puts in the host's folder, for as long as the context lasts.
+func (p *process) followCredentials(ctx context.Context, fits func(auth.Holder) error) {
+	credentials := p.guard.Credentials
+	host, complaint := credentials.Holder().Host(), ""
+	every(ctx, reloadPause, func() {
+		changed, err := credentials.Reload(func(holder auth.Holder) error {
+			if holder.Host() != host {
+				return fmt.Errorf("the certificate is for %s, and this process was started as %s", holder.Host(), host)
+			}
+			return fits(holder)
+		})
+		switch {
+		case changed:
+			p.Log.Info("took up new credentials", "expires", credentials.Holder().NotAfter)
+		case err != nil && err.Error() != complaint:
+			p.Log.Warn("the credentials folder is unusable, so the old ones stay", "error", err)
+		}
+		complaint = fmt.Sprint(err)
+	})
+}
+
+// vet returns what a peer's certificate allows.
+func (p *process) vet(certificate *x509.Certificate) (*rpc.Sender, error) {
+	<-p.viewRead
+	holder := auth.Holder{Certificate: certificate}
+	sender := &rpc.Sender{Host: holder.Host(), Roles: rpc.RolesOf(holder.Roles()...)}
+	switch {
+	case sender.Roles == 0:
+		return nil, fmt.Errorf("the certificate of %s carries no role of a node", sender.Host)
+	case time.Now().After(holder.NotAfter):
+		return nil, fmt.Errorf("the certificate of %s has expired", sender.Host)
+	case holder.Issued() < p.agent.View().Revoked[sender.Host]:
+		return nil, fmt.Errorf("the certificate of %s is revoked", sender.Host)
+	}
+	return sender, nil
+}
+
+// checkOrder judges the token of an admin's request that another node has passed on, or this one.
+func (p *process) checkOrder(req *rpc.Request, token string) error {
+	<-p.viewRead
+	caller, refusal := p.guard.CheckToken(token, auth.Admin)
+	switch {
+	case refusal == nil:
+		if sender := req.Sender(); sender != nil && req.Kind() != rpc.KindBackup {
+			p.Log.Info("took an admin's order", "token", caller.Name, "through", sender.Host)
+		}
+		return nil
+	case refusal.Status == http.StatusServiceUnavailable:
+		return rpc.Errorf(rpc.Unavailable, "%s", refusal.Message)
+	}
+	p.Log.Warn("refused an order", "from", req.From, "error", refusal.Message)
+	return rpc.Errorf(rpc.Denied, "node %s refuses the request: %s", p.agent.Identity.Name, refusal.Message)
+}
+
+// stillValid reports whether a token that was admitted has not been revoked since.
+func (p *process) stillValid(caller auth.Caller) bool {
+	if p.guard.Credentials == nil {
+		return true
+	}
+	known := p.knownTokens()
+	_, refusal := known.CheckToken(caller.Token, auth.Public)
+	return refusal == nil
+}
+
+// knownTokens returns a guard that never waits for control, and so refuses a token that this node has not heard of.
+func (p *process) knownTokens() auth.Guard {
+	known := p.guard
+	known.Tokens = func(hash auth.Hash) (auth.Grant, bool) { return grantOf(p.agent.View(), hash), false }
+	return known
+}
+
+// tokensOf asks control before it calls a token unknown, so that a new token works on every node at
+// once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
+func tokensOf(agent *member.Agent) auth.Tokens {
+	return func(hash auth.Hash) (auth.Grant, bool) {
+		if grant := grantOf(agent.View(), hash); grant.Scope != "" {
+			return grant, true
+		}
+		view, err := agent.Fresh(tokenTimeout)
+		return grantOf(view, hash), err == nil
+	}
+}
+
+func grantOf(view *cluster.View, hash auth.Hash) auth.Grant {
+	for i := range view.Tokens {
+		if token := &view.Tokens[i]; token.Hash == hash {
+			return auth.Grant{Name: token.Name, Scope: auth.Scope(token.Scope)}
+		}
+	}
+	return auth.Grant{}
+}
