@@ -175,6 +175,10 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 		req.Header.Set("Authorization", "Token "+c.config.Token)
 	}
 	resp, err := c.routers.do(router, req)
+	if _, isAnswer := errors.AsType[*Error](context.Cause(ctx)); isAnswer && err != nil {
+		// net/http gives the cause of the context's end as the error. It is another request's answer, and says nothing of these lines.
+		return nil, fmt.Errorf("%w after another request failed: %s", ctx.Err(), context.Cause(ctx).Error())
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -176,3 +176,17 @@ func TestRefusalsThatNoOneHearsAreAnErrorOfClose(t *testing.T) {
 		t.Errorf("Close gave %v", err)
 	}
 }
+
+func TestNoRequestTakesAnotherOnesAnswerForItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := (&standIn{deadPrefix: "dead"}).client(t, time.Second)
+		_, answer := c.WriteLines(t.Context(), []byte("m0\ndead1\n"), Nanoseconds)
+		// A Writer that stops ends its other requests so, and an errgroup does too.
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cancel(answer)
+		result, err := c.WriteLines(ctx, []byte("m2\nm3\nm4\n"), Nanoseconds)
+		if !errors.Is(err, context.Canceled) || result.Accepted != 0 || len(result.Refused) != 1 || len(result.Refused[0].Lines) != 3 {
+			t.Errorf("lines that were never sent ended as %+v, with %v", result, err)
+		}
+	})
+}
