@@ -56,7 +56,6 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, 0, done})
 			r.pendingBytes += size
 			err = nil
-			r.askWanted()
 		}
 	})
 	r.host.flush()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -21,7 +22,7 @@ type reads struct {
 	ledRound, ledTerm               uint64 // the last round that confirmed this replica as the leader, and in which term
 	readers                         int    // that wait for entries to be applied
 	readAskedAt                     uint64 // in ticks
-	sharingUntil                    uint64 // in ticks: till then a leader's rounds wait for an entry to go with
+	quickest, quickestAt            uint64 // the follower that last ended a round, and in which tick
 	// readBase starts the rounds' numbers on the wire, so that an answer to an earlier boot matches none.
 	readBase uint64
 }
@@ -51,8 +52,8 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 		if r.established() {
 			index, term = r.hard.Commit, r.hard.Term
 		}
-		if !r.sharing() {
-			r.askWanted()
+		if r.readDone == r.readAsked {
+			r.askReadIndex()
 		}
 	})
 	r.host.flush()
@@ -75,9 +76,6 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 // confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.
 func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
 	confirmed := term == 0
-	if !confirmed {
-		r.hurryRound(round, deadline)
-	}
 	r.await(deadline.Left(), func() bool {
 		confirmed = confirmed || r.ledTerm == term && r.ledRound >= round
 		return confirmed || !r.leading || r.hard.Term != term
@@ -88,33 +86,11 @@ func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
 	return nil
 }
 
-// ShareRounds has the leader confirm its reads in the frames that carry its entries, for the next moments. That saves
-// four messages for each read, which then waits for up to a beat.
-func (r *Replica) ShareRounds() {
-	const ticks = 3
-	r.locked(func() { r.sharingUntil = r.ticks + ticks })
-}
-
-func (r *Replica) sharing() bool { return r.established() && r.ticks < r.sharingUntil }
-
-// hurryRound starts a round that no entry has taken along within a beat.
-func (r *Replica) hurryRound(round uint64, deadline sched.Deadline) {
-	asked := func() bool { return r.readAsked >= round }
-	if r.await(min(deadline.Left(), rpc.BeatLength), asked) {
-		return
-	}
-	r.drive(func() {
-		r.sharingUntil = 0
-		r.askWanted()
-	})
-	r.host.flush()
-}
-
-// askWanted starts a round if one is wanted, and none is under way.
-func (r *Replica) askWanted() {
-	if r.readWanted > r.readAsked && r.readDone == r.readAsked {
-		r.askReadIndex()
-	}
+// spared reports whether a message asks a second follower to confirm a read. The quickest one makes a majority of three, and
+// the others are asked again with the next tick.
+func (r *Replica) spared(m *pb.Message) bool {
+	return m.GetType() == pb.MsgHeartbeat && len(m.Context) > 0 && r.quickest != 0 && r.quickestAt == r.ticks &&
+		m.GetTo() != r.quickest && len(r.conf().Voters) <= 3
 }
 
 func (r *Replica) unreadable() error {
@@ -145,7 +121,7 @@ func (r *Replica) finishReads(states []raft.ReadState) {
 			r.readIndex, r.ledRound, r.ledTerm = max(r.readIndex, r.termStart), round, r.hard.Term
 		}
 		r.changed.Changed()
-		if r.readWanted > r.readAsked && !r.sharing() {
+		if r.readWanted > r.readAsked {
 			r.askReadIndex()
 		}
 	}

@@ -20,22 +20,29 @@ func TestALeaderThatIsCutOffConfirmsNoRead(t *testing.T) {
 	})
 }
 
-func TestSharedRoundsGoWithEntriesOrWithinABeat(t *testing.T) {
-	runTrio(t, 1, func(g *trio) {
-		g.write(time.Second)
-		leader := g.replica(0)
-		for _, entryAfter := range []time.Duration{10 * time.Millisecond, time.Second} {
-			g.read(0) // a tick starts a round if the last was long ago
-			leader.ShareRounds()
-			g.w.Go(func() {
-				g.w.Sleep(entryAfter)
-				_, _ = leader.Commit([]byte("entry"), time.Second)
-			})
-			start, want := g.w.Elapsed(), min(entryAfter, 40*time.Millisecond)
-			_, err := leader.Read(time.Second)
-			if took := g.w.Elapsed() - start; err != nil || took < want || took > want+5*time.Millisecond {
-				t.Errorf("with an entry after %v, a read took %v: %v", entryAfter, took, err)
+func TestCloseReadsAskOneFollowerAndOutliveIt(t *testing.T) {
+	const reads = 200
+	for _, lost := range []string{"b", "c"} {
+		runTrio(t, 1, func(g *trio) {
+			g.write(time.Second)
+			leader := g.replica(0)
+			read := func() {
+				start := g.w.Elapsed()
+				if _, err := leader.Read(time.Second); err != nil || g.w.Elapsed()-start > tickInterval+10*time.Millisecond {
+					t.Errorf("a read took %v: %v", g.w.Elapsed()-start, err)
+				}
 			}
-		}
-	})
+			before := leader.host.Endpoint.Stats().MessagesSent
+			for range reads {
+				read()
+			}
+			if sent := leader.host.Endpoint.Stats().MessagesSent - before; sent < reads || sent > reads*5/4 {
+				t.Errorf("%d reads took %d messages from the leader", reads, sent)
+			}
+			g.w.Cut("a", lost)
+			for range reads {
+				read()
+			}
+		})
+	}
 }

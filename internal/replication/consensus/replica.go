@@ -146,7 +146,12 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		if acked {
 			r.noteAck(m.GetFrom())
 		}
-		if r.processReady(acked); acked && r.leading && r.replaying() {
+		round := r.readDone
+		r.processReady(acked)
+		if m.GetType() == pb.MsgHeartbeatResp && r.readDone > round {
+			r.quickest, r.quickestAt = m.GetFrom(), r.ticks
+		}
+		if acked && r.leading && r.replaying() {
 			r.handOver(r.host.group(r.Group)) // writes wait for this, so it does not wait for a tick
 		}
 	})
@@ -174,7 +179,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
-			case r.needless(m):
+			case r.needless(m), r.spared(m):
 			default:
 				r.send(m)
 			}

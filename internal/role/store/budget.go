@@ -54,9 +54,6 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	if w.request.OnBeat() {
 		c.hold, c.pace = s.agent.Beat().PassOnDelay(), s.pacer.count(s.rt.Elapsed())
 	}
-	if c.pace > 1 {
-		w.replica.ShareRounds()
-	}
 	if s.metersExceed(meterShare) {
 		refused := w.machine.engine.Strangers(w.points)
 		if !s.metersExceed(movedShare) {
