@@ -11,14 +11,21 @@ type chunkScan struct {
 	pages pageFetcher
 
 	parser pageParser
-	page   int64 // where the parser's page starts
+	page   placed // the parser's
 	done   bool
+	// limit is the next listed meter, or the start of the range. Once the scan is inside the range, it is its end.
+	limit  limit
+	inside bool
 }
 
 func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
-	s.file, s.sel, s.done = f, sel, !sel.Overlaps(f.info.From, f.info.To)
+	s.file, s.sel, s.done, s.inside = f, sel, !sel.Overlaps(f.info.From, f.info.To), false
 	s.parser.reset(nil)
 	s.pages.start(sel, ahead)
+	s.limit.set(sel.Keys.Start)
+	if len(sel.Meters) > 0 {
+		s.limit.set(sel.Meters[0])
+	}
 }
 
 // next returns the next chunk, which is valid until the next call, or nil at the end.
@@ -30,25 +37,42 @@ func (s *chunkScan) next() (*record, error) {
 				return nil, err
 			}
 		case !s.parser.advance():
-			return nil, s.file.damaged(s.page, errMalformed)
-		case s.wants(s.parser.key.meter) && s.parser.key.time < s.sel.To && !s.superseded():
+			return nil, s.damaged(errMalformed)
+		case !s.inside && s.limit.above(&s.parser):
+		case s.wants() && s.parser.key.time < s.sel.To && !s.superseded():
 			return &s.parser.record, nil
 		}
 	}
 	return nil, nil
 }
 
-// wants reports whether the meter is selected, and ends the scan once no later one can be.
-func (s *chunkScan) wants(meter []byte) bool {
-	if len(s.sel.Meters) == 0 {
-		s.done = s.sel.Keys.End != "" && string(meter) >= s.sel.Keys.End
-		return !s.done && string(meter) >= s.sel.Keys.Start
+// damaged blames the page in hand.
+func (s *chunkScan) damaged(reason error) error { return s.file.damaged(s.page.offset, reason) }
+
+// wants reports whether the parser's meter, which is not below the next that could be, is selected. It ends the scan once no
+// later one can be, and leaves a page that has no more of them.
+func (s *chunkScan) wants() bool {
+	if len(s.sel.Meters) > 0 {
+		return s.wantsListed(s.parser.key.meter)
 	}
+	if !s.inside {
+		s.inside = true
+		s.limit.set(s.sel.Keys.End)
+	}
+	s.done = s.sel.Keys.End != "" && !s.limit.above(&s.parser)
+	return !s.done
+}
+
+func (s *chunkScan) wantsListed(meter []byte) bool {
 	for s.sel.Meters[0] < string(meter) {
 		if s.done = len(s.sel.Meters) == 1; s.done {
 			return false
 		}
 		s.sel.Meters = s.sel.Meters[1:]
+		s.limit.set(s.sel.Meters[0])
+	}
+	if len(s.sel.Meters) <= s.page.listedAfter {
+		s.parser.rest = nil
 	}
 	return s.sel.Meters[0] == string(meter)
 }
@@ -67,16 +91,16 @@ func (s *chunkScan) superseded() bool {
 	return peek.advance() && peek.key.time <= bound
 }
 
-func (s *chunkScan) turnPage() error {
-	page, offset, err := s.pages.next(s.file)
+func (s *chunkScan) turnPage() (err error) {
+	var page []byte
+	page, s.page, err = s.pages.next(s.file)
 	if s.done = page == nil; s.done {
 		return err
 	}
-	payload, err := checkedPayload(page, offset)
+	payload, err := checkedPayload(page, s.page.offset)
 	if err != nil {
-		return s.file.damaged(offset, err)
+		return s.damaged(err)
 	}
-	s.page = offset
 	s.parser.reset(payload)
 	return nil
 }

@@ -169,7 +169,7 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 			return in.advance()
 		}
 		if in.piece, err = in.decode(in.chunk); in.piece == nil {
-			return cmp.Or(err, f.damaged(in.chunks.page, errMalformed))
+			return cmp.Or(err, in.chunks.damaged(errMalformed))
 		}
 		in.times = w.shape.header(in.piece).times
 	}
@@ -191,7 +191,7 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 
 func (in *compactInput[T]) addUp(cells *Sums) error {
 	if _, err := cells.addChunk(&in.codec, in.chunk, math.MinInt64, math.MaxInt64); err != nil {
-		return in.chunks.file.damaged(in.chunks.page, err)
+		return in.chunks.damaged(err)
 	}
 	return nil
 }

@@ -19,7 +19,7 @@ type ReadAhead struct {
 // maxRead cuts a long run of pages into reads that can go side by side.
 const maxRead = 1 << 20
 
-var diskReadAhead = ReadAhead{First: 32 << 10, Most: 128 << 10, Gap: 8 << 10, Run: inTurn}
+var diskReadAhead = ReadAhead{First: 32 << 10, Most: 128 << 10, Gap: 4 << 10, Run: inTurn}
 
 func inTurn(reads int, read func(i int) error) error {
 	for i := range reads {
@@ -62,6 +62,8 @@ func (p *pageFetcher) release() {
 type placed struct {
 	span
 	at int64
+	// listedAfter is how many of the listed meters lie wholly in later pages.
+	listedAfter int
 }
 
 func (p *pageFetcher) start(sel point.Selector, ahead ReadAhead) {
@@ -71,18 +73,18 @@ func (p *pageFetcher) start(sel point.Selector, ahead ReadAhead) {
 }
 
 // next returns the next page, unchecked, or nil at the end.
-func (p *pageFetcher) next(f *file) (page []byte, offset int64, err error) {
+func (p *pageFetcher) next(f *file) (page []byte, at placed, err error) {
 	if p.visited == len(p.pages) {
 		if p.walk.done {
-			return nil, 0, nil
+			return nil, at, nil
 		}
 		if err := p.fetch(f); err != nil {
-			return nil, 0, err
+			return nil, at, err
 		}
 	}
 	next := p.pages[p.visited]
 	p.visited++
-	return (*p.buffer)[next.at:][:next.size], next.offset, nil
+	return (*p.buffer)[next.at:][:next.size], next, nil
 }
 
 func (p *pageFetcher) fetch(f *file) error {
@@ -107,12 +109,12 @@ func (p *pageFetcher) fetch(f *file) error {
 			return f.damaged(page.offset, errMalformed)
 		}
 		if len(p.reads) == 0 || page.offset-p.end > p.ahead.Gap || p.reads[len(p.reads)-1].size >= maxRead {
-			p.reads = append(p.reads, placed{page, size})
+			p.reads = append(p.reads, placed{span: page, at: size})
 		}
 		read := &p.reads[len(p.reads)-1]
 		read.size = page.end() - read.offset
 		size, p.end = read.at+read.size, page.end()
-		p.pages = append(p.pages, placed{page, size - page.size})
+		p.pages = append(p.pages, placed{page, size - page.size, p.walk.listedAfter()})
 	}
 	p.reserve(size)
 	p.ahead.First = min(2*p.ahead.First, p.ahead.Most)

@@ -26,7 +26,7 @@ type mark struct {
 	rest           int // where the next entry starts
 }
 
-const markEvery, markBytes = 32, 40
+const markEvery, markBytes = 16, 40
 
 func appendSpan(dst []byte, s span) []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.offset)), uint64(s.size))
@@ -73,6 +73,9 @@ type indexSearch struct {
 	following key
 	// held has pages that were read ahead, whatever the cache does with them.
 	held map[int64]*indexPage
+	// leaf is the last index page of the lowest level that was searched, and afterLeaf the first key beyond it.
+	leaf      *indexPage
+	afterLeaf key
 }
 
 // pick returns the child of the page's last entry that does not lie beyond, or of its first if all do. If an entry follows
@@ -103,7 +106,16 @@ func (s *indexSearch) pick(p *indexPage, beyond func(k key, pointer []byte) bool
 // locate returns the page of a level that would hold k. Data pages are level 0.
 func (s *indexSearch) locate(f *file, k key, level int) (child span, err error) {
 	s.following.meter = s.following.meter[:0]
-	for page, below := f.root, f.levels-1; ; below-- {
+	page, below := f.root, f.levels-1
+	if level == 0 && s.inLeaf(k) {
+		page, below = s.leaf, 0
+		s.following.set(s.afterLeaf)
+	}
+	for ; ; below-- {
+		if below == 0 && page != s.leaf {
+			s.leaf = page
+			s.afterLeaf.set(s.following)
+		}
 		child, _ = s.pick(page, func(entry key, _ []byte) bool { return entry.compare(k) > 0 }, func(m *mark) bool { return page.key(m).compare(k) > 0 })
 		if child.size == 0 {
 			return child, f.damaged(page.offset, errMalformed)
@@ -117,6 +129,11 @@ func (s *indexSearch) locate(f *file, k key, level int) (child span, err error) 
 			}
 		}
 	}
+}
+
+func (s *indexSearch) inLeaf(k key) bool {
+	return s.leaf != nil && len(s.leaf.marks) > 0 && s.leaf.key(&s.leaf.marks[0]).compare(k) <= 0 &&
+		(len(s.afterLeaf.meter) == 0 || k.compare(s.afterLeaf) < 0)
 }
 
 // passOffset sets s.following to the first key of a data page that lies at that offset, or soon after it.
@@ -190,6 +207,18 @@ func (w *pageWalk) next(f *file) (span, error) {
 		w.aim(*following)
 	}
 	return page, err
+}
+
+// listedAfter returns how many of the listed meters lie wholly beyond the page that next returned.
+func (w *pageWalk) listedAfter() int {
+	switch meters := w.sel.Meters; {
+	case w.done || len(meters) == 0:
+		return 0
+	case meters[0] == string(w.search.following.meter):
+		return len(meters) - 1
+	default:
+		return len(meters)
+	}
 }
 
 // readIndexAhead reads side by side the lowest index pages of the next listed meters, at most so many. In a large file each

@@ -147,7 +147,7 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 		if !p.covers(chunk.partition) {
 			n, err := into.addChunk(&s.codec, chunk, sel.From, sel.To)
 			if err != nil {
-				return p.file.damaged(s.chunks.page, err)
+				return s.chunks.damaged(err)
 			}
 			rows += n
 		}

@@ -2,8 +2,10 @@ package block
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
 // Data pages and index pages are both lists of records. Each record is written as its difference from the
@@ -69,14 +71,47 @@ func (p *pageBuilder) add(r record) {
 // pageParser walks the records of one page. The id of the current record is overwritten by the next.
 type pageParser struct {
 	record
-	rest []byte
-	id   [point.MaxMeterLen]byte
+	rest   []byte
+	shared int // how many leading bytes the id was written to share with the one before
+	id     [point.MaxMeterLen + suffixMask + 1]byte
 }
 
 func (p *pageParser) reset(payload []byte) { p.record, p.rest = record{}, payload }
 
 // advance moves to the next record, of which there must be bytes left, and reports whether it is well formed.
 func (p *pageParser) advance() bool {
+	// Nearly every record has a short suffix, step and length, which are read as whole words.
+	const usualHead = 32
+	if len(p.rest) < usualHead {
+		return p.advanceByBytes()
+	}
+	head := (*[usualHead]byte)(p.rest)
+	suffix, unit := int(head[0]&suffixMask), head[0]>>timeShift
+	at, shared, step := 1+suffix, len(p.key.meter)-suffix, uint32(0)
+	if unit != 0 {
+		var size int
+		step, size = shortUvarint(binary.LittleEndian.Uint32(head[at:]))
+		at += size
+	}
+	length, size := shortUvarint(binary.LittleEndian.Uint32(head[at:]))
+	start, end := at+size, at+size+int(length)
+	if head[0]&(idRespelt|newPartition) != 0 || shared < 0 || at-suffix > 5 || size > 4 || end > len(p.rest) {
+		return p.advanceByBytes()
+	}
+	*(*[suffixMask + 1]byte)(p.id[shared:]) = [suffixMask + 1]byte(head[1:])
+	p.key.time += varint.Unzigzag(uint64(step)) * timeUnits[unit]
+	p.shared, p.body, p.rest = shared, p.rest[start:end], p.rest[end:]
+	return true
+}
+
+// shortUvarint reads the varint that begins a word. Its size is 5 if it does not end there.
+func shortUvarint(word uint32) (n uint32, size int) {
+	ends := ^word & 0x80808080
+	word &= ends ^ (ends - 1)
+	return word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000 | word>>3&0xfe00000, bits.TrailingZeros32(ends)/8 + 1
+}
+
+func (p *pageParser) advanceByBytes() bool {
 	flags, in := p.rest[0], p.rest[1:]
 	suffix := int(flags & suffixMask)
 	shared := len(p.key.meter) - suffix
@@ -86,10 +121,10 @@ func (p *pageParser) advance() bool {
 		}
 		shared, suffix, in = int(in[0]), int(in[1]), in[2:]
 	}
-	if shared < 0 || shared > len(p.key.meter) || shared+suffix > len(p.id) || suffix > len(in) {
+	if shared < 0 || shared > len(p.key.meter) || shared+suffix > point.MaxMeterLen || suffix > len(in) {
 		return false
 	}
-	p.key.meter, in = append(p.id[:shared], in[:suffix]...), in[suffix:]
+	p.key.meter, p.shared, in = append(p.id[:shared], in[:suffix]...), shared, in[suffix:]
 	if flags&newPartition != 0 {
 		step, size := binary.Varint(in)
 		if size <= 0 {
@@ -110,4 +145,25 @@ func (p *pageParser) advance() bool {
 	}
 	p.body, p.rest = in[size:][:length], in[size:][length:]
 	return true
+}
+
+// limit tells whether the ids of consecutive records lie below one id, mostly without looking at them.
+type limit struct {
+	id []byte
+	// matched is how many leading bytes the last record had in common with id, if it lay below.
+	matched int
+}
+
+func (l *limit) set(id string) { l.id, l.matched = append(l.id[:0], id...), point.MaxMeterLen }
+
+// above reports whether the limit is above the parser's id. It must have been asked about the record before, or set since.
+func (l *limit) above(p *pageParser) bool { return p.shared > l.matched || l.compare(p.key.meter) }
+
+func (l *limit) compare(meter []byte) (above bool) {
+	n := point.SharedPrefix(meter, l.id)
+	l.matched = point.MaxMeterLen
+	if above = n < len(l.id) && (n == len(meter) || meter[n] < l.id[n]); above {
+		l.matched = n
+	}
+	return above
 }

@@ -53,7 +53,7 @@ func (s *scan[T]) decode(chunk *record) (*T, error) {
 	f, sel := s.chunks.file, &s.chunks.sel
 	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, f.info.Fields)
 	if err := s.shape.decode(&s.codec, &s.decoded, chunk.body, chunk.key.time, sel); err != nil {
-		return nil, f.damaged(s.chunks.page, err)
+		return nil, s.chunks.damaged(err)
 	}
 	times := s.shape.header(&s.decoded).times
 	if times[0] >= sel.From && times[len(times)-1] < sel.To {
@@ -73,7 +73,8 @@ func (s *scan[T]) Close() {
 	if s.scanState != nil {
 		s.chunks.pages.release()
 		s.chunks.parser.reset(nil)
-		s.chunks.file, s.chunks.pages.walk.search.held = nil, nil
+		s.chunks.file, s.chunks.pages.walk.search.held, s.chunks.pages.walk.search.leaf = nil, nil, nil
+		s.chunks.pages.walk.search.parser.reset(nil)
 		scanPools[s.shape.kind()].Put(s.scanState)
 		s.scanState = nil
 	}

@@ -51,7 +51,7 @@ type seriesShape struct{}
 func (seriesShape) kind() uint8 { return 1 }
 
 // Raw points are read from local disks, where a small page makes one meter's read cheap.
-func (seriesShape) pageBytes() int { return 8 << 10 }
+func (seriesShape) pageBytes() int { return 4 << 10 }
 
 func (seriesShape) grain() int64 { return int64(time.Hour) }
 

@@ -141,7 +141,8 @@ func (w *Writer[T]) addRecord(level int, r record) {
 		w.levels = append(w.levels, &pageBuilder{})
 	}
 	page, limit := w.levels[level], indexPageBytes
-	if level == 0 {
+	if level <= 1 {
+		// The lowest index pages are too many to stay cached, so a read pays for one as it does for its data.
 		limit = w.shape.pageBytes()
 	}
 	if len(page.bytes) >= limit {
