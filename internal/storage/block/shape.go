@@ -90,12 +90,16 @@ func (seriesShape) decode(c *column.Codec, s *point.Series, chunk []byte, firstT
 	if !sel.Newest {
 		return c.DecodeSeries(s, chunk, firstTime, sel.Skip)
 	}
-	s.Times = c.Begin(s.Times, chunk, firstTime)
-	row := len(s.Times) - 1
-	for row > 0 && s.Times[row] >= sel.To {
-		row--
+	rows, gap := c.BeginEven(chunk)
+	row, newest := rows-1, firstTime+gap*int64(rows-1)
+	if gap == 0 || newest < firstTime || newest >= sel.To {
+		s.Times = c.Begin(s.Times, chunk, firstTime)
+		for row > 0 && s.Times[row] >= sel.To {
+			row--
+		}
+		newest = s.Times[row]
 	}
-	s.Times = append(s.Times[:0], s.Times[row])
+	s.Times = append(s.Times[:0], newest)
 	wanted := column.WantedFields(len(s.Values), sel.Skip)
 	for f := range s.Values {
 		s.Values[f] = column.Resized(s.Values[f], 1)

@@ -19,8 +19,9 @@ type Sums struct {
 	byStart map[int64]*Step
 	last    *Step
 
-	times []int64
-	runs  []run
+	times   []int64
+	runs    []run
+	running []int64 // the sum of a column before each row
 }
 
 // run is the rows of a piece or a chunk that lie in one step.
@@ -92,11 +93,35 @@ func (s *Sums) addValues(field int, values []point.Value) {
 	}
 }
 
+// addScaled passes the column once. Among many meters a step soon has extremes that few columns exceed, and a run then costs a subtraction.
 func (s *Sums) addScaled(field int, scaled column.Scaled) {
-	for i := 0; i < len(s.runs) && len(scaled.Integers) > 0; i++ {
-		r := &s.runs[i]
-		r.step.Fields[field].addIntegers(scaled.Integers[r.from:r.to], scaled.Scale)
+	list := scaled.Integers
+	if len(list) == 0 {
+		return
 	}
+	s.running = column.Resized(s.running, len(list)+1)
+	least, greatest := accumulate(s.running, list)
+	short := scaled.Scale <= batchScale && sumFits(len(list), least, greatest)
+	for _, r := range s.runs {
+		t := &r.step.Fields[field]
+		if short && t.spans(least, greatest, scaled.Scale) {
+			t.count += int64(r.to - r.from)
+			t.addDecimal(s.running[r.to]-s.running[r.from], scaled.Scale)
+		} else {
+			t.addIntegers(list[r.from:r.to], scaled.Scale)
+		}
+	}
+}
+
+//go:noinline
+func accumulate(running, list []int64) (least, greatest int64) {
+	least, greatest, running[0] = list[0], list[0], 0
+	sum, after := int64(0), running[1:][:len(list)]
+	for i, n := range list {
+		least, greatest, sum = min(least, n), max(greatest, n), sum+n
+		after[i] = sum
+	}
+	return least, greatest
 }
 
 // AddSeries adds the points of a piece, and calls Spent.
@@ -119,8 +144,40 @@ func (s *Sums) addEncoded(piece *point.Series, packed []column.Scaled) {
 	}
 }
 
-// addChunk adds a chunk's points in [from, to), and returns how many rows it decoded.
-func (s *Sums) addChunk(c *column.Codec, chunk *record, from, to int64) (int, error) {
+// countEven is count for so many rows that lie one gap apart from a first time on, of which it takes those in [from, to).
+func (s *Sums) countEven(first, gap int64, rows int, from, to int64) {
+	last := first + gap*int64(rows-1)
+	before := func(t int64) int { // counts the rows
+		if t > last {
+			return rows
+		}
+		return int((t - first + gap - 1) / gap)
+	}
+	row, end := 0, 0
+	if first < to {
+		end = before(to)
+	}
+	if first < from {
+		row = before(from)
+	}
+	if len(s.runs) > 0 {
+		s.last = s.runs[0].step // Meters begin alike.
+	}
+	for s.runs = s.runs[:0]; row < end; {
+		step := s.At(first + gap*int64(row))
+		next := min(end, before(step.End))
+		step.Count += int64(next - row)
+		s.runs, row = append(s.runs, run{step, row, next}), next
+	}
+}
+
+// countChunk begins to read a chunk, counts its points in [from, to), and returns how many rows it has.
+func (s *Sums) countChunk(c *column.Codec, chunk *record, from, to int64) int {
+	// Times within a century and a half of the epoch leave room for any steps.
+	if rows, gap := c.BeginEven(chunk.body); gap > 0 && chunk.key.time>>62 == 0 {
+		s.countEven(chunk.key.time, gap, rows, from, to)
+		return rows
+	}
 	s.times = c.Begin(s.times, chunk.body, chunk.key.time)
 	first, end := 0, len(s.times)
 	for first < end && s.times[first] < from {
@@ -129,10 +186,19 @@ func (s *Sums) addChunk(c *column.Codec, chunk *record, from, to int64) (int, er
 	for first < end && s.times[end-1] >= to {
 		end--
 	}
-	if err := c.Err(); err != nil || first == end {
-		return len(s.times), err
+	if c.Err() != nil {
+		end = first
 	}
 	s.count(s.times, first, end)
+	return len(s.times)
+}
+
+// addChunk adds a chunk's points in [from, to), and returns how many rows it decoded.
+func (s *Sums) addChunk(c *column.Codec, chunk *record, from, to int64) (int, error) {
+	rows := s.countChunk(c, chunk, from, to)
+	if len(s.runs) == 0 {
+		return rows, c.Err()
+	}
 	for f := range column.WantedFields(s.fields, s.skip) {
 		if s.skip.Has(f) {
 			c.SkipField()
@@ -142,7 +208,7 @@ func (s *Sums) addChunk(c *column.Codec, chunk *record, from, to int64) (int, er
 			s.addScaled(f, scaled)
 		}
 	}
-	return len(s.times), c.Err()
+	return rows, c.Err()
 }
 
 // Join adds all that other Sums of the same steps hold.

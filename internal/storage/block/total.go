@@ -128,6 +128,11 @@ func (t *Total) addIntegers(list []int64, scale int) {
 	}
 }
 
+// spans reports whether decimals between two extremes, in units of 10^-scale up to batchScale, would leave the Total's as they are.
+func (t *Total) spans(least, greatest int64, scale int) bool {
+	return t.batched && t.batchLeast <= least*batchUnits[scale] && greatest*batchUnits[scale] <= t.batchGreatest
+}
+
 func sumFits(count int, least, greatest int64) bool {
 	return bits.Len64(uint64(max(greatest, -least)))+bits.Len(uint(count)) < 64
 }

@@ -89,7 +89,7 @@ func (c *Codec) ReadOne(row int) point.Value {
 		if p.width == noWidth {
 			return point.Missing
 		}
-		return point.FromDecimal(p.member(c.reader.in, row), p.scale)
+		return scaledDown(&usualValues()[p.scale], p.member(c.reader.in, row), p.scale)
 	}
 	r := &c.reader
 	if !r.flag() {
