@@ -1,0 +1,39 @@
+package member
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+)
+
+// The first record gets a true checksum, so that the fuzzer reaches what lies behind it.
+func FuzzViewFile(f *testing.F) {
+	f.Add(append([]byte{viewFileVersion}, "{}"...), []byte{0, 0, 0, 0, 1, 0, 0, 0, 2})
+	dir := f.TempDir()
+	f.Fuzz(func(t *testing.T, record, rest []byte) {
+		framed := append(binary.LittleEndian.AppendUint32(nil, uint32(len(record))), record...)
+		content := append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(framed)), framed...)
+		if err := os.WriteFile(filepath.Join(dir, viewFile), append(content, rest...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if view, err := loadView(disk.OS(dir)); err == nil && view == nil {
+			t.Fatal("there is neither a view nor an error")
+		}
+	})
+}
+
+func FuzzOpenGroupCall(f *testing.F) {
+	f.Add(append([]byte{groupCallVersion}, make([]byte, groupCallHead)...))
+	f.Fuzz(func(t *testing.T, request []byte) {
+		group, echo, body, err := new(Agent).OpenGroupCall(request)
+		again := append(echo.Append(binary.LittleEndian.AppendUint32([]byte{groupCallVersion}, uint32(group))), body...)
+		if err == nil && !bytes.Equal(again, request) {
+			t.Fatalf("%x was read as %x", request, again)
+		}
+	})
+}
