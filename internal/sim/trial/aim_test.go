@@ -7,6 +7,9 @@ import (
 	"strings"
 )
 
+// changedSpans is no entry of a list. Naming it makes every trial a merging one.
+const changedSpans = "changed spans"
+
 // aim has the faults that -faults names.
 var aim []string
 
@@ -18,7 +21,7 @@ func init() {
 }
 
 func checkFaults(names []string) error {
-	var known []string
+	known := []string{changedSpans}
 	for _, f := range slices.Concat(passingFaults, lastingFaults, bucketFaults) {
 		known = append(known, f.name)
 	}

@@ -5,13 +5,13 @@ var replicationBugs = []bug{
 	{"acknowledge before the sync", ordinary, []edit{
 		{"storage/wal/writer.go", "if !written || !w.survive(file.Sync()) {", "if w.cfg.Runtime.Go(func() { _ = file.Sync() }); !written {"},
 	}},
-	{"carry on after a failed sync", ordinary, []edit{
+	{"carry on after a failed sync", ordinary.under("failed sync", "power cut of many"), []edit{
 		{"storage/wal/writer.go", "if syncErr != nil {", "if syncErr = nil; syncErr != nil {"},
 	}},
 	{"checkpoint files are not synced", ordinary, []edit{
 		{"seam/disk/sealed.go", "errors.Join(w.Flush(), w.sink.file.Sync())", "w.Flush()"},
 	}},
-	{"an old copy of a disk votes", ordinary, []edit{
+	{"an old copy of a disk votes", ordinary.under("old copy of a disk", "kill"), []edit{
 		{"replication/consensus/marks.go", "if seen.Boot < m.earlier[0].Boot ||", "if true ||"},
 	}},
 	{"an emptied disk keeps its identity", ordinary, []edit{
@@ -42,7 +42,7 @@ var replicationBugs = []bug{
 	{"delete a replica that the view no longer names", ruinous, []edit{
 		{"replication/consensus/roster.go", "needed[i] = !h.superfluous(replicas[i], view)", "needed[i] = false"},
 	}},
-	{"delete the replicas of an old disk", ruinous, []edit{
+	{"delete the replicas of an old disk", ruinous.under("every disk rolled back"), []edit{
 		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
 	}},
 	{"keep the list of files only in the log", ruinous, []edit{
@@ -57,7 +57,7 @@ var replicationBugs = []bug{
 	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
 		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
 	}},
-	{"salvage forgets the points that were too old", ruinous, []edit{
+	{"salvage forgets the points that were too old", ruinous.under("forked history"), []edit{
 		{"role/store/salvage.go", "if !point.Outcome(outcome).Accepted() {", "if outcome == 0xff {"},
 	}},
 	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{

@@ -5,7 +5,7 @@ var storageBugs = []bug{
 	{"drop before the cold commit", ordinary, []edit{
 		{"storage/catalog/edit.go", "c.Intents = append(c.Intents,", "c.raiseBelow(e.To)\nc.Intents = append(c.Intents,"},
 	}},
-	{"a merge drops every block that overlaps it", ordinary, []edit{
+	{"a merge drops every block that overlaps it", directed("storage/hot", "TestChangingTheRetentionLosesNoPoint/60_s_to_160"), []edit{
 		{"storage/hot/sealed/plan.go", "return s.mergeOf(v, from, from+span, rest[:within])", "b := s.mergeOf(v, from, from+span, rest[:within])\n" +
 			"if b != nil && within < len(rest) && rest[within].From < b.to {\nb.edit.Inputs = append(b.edit.Inputs, rest[within].Name)\n}\nreturn b"},
 		{"storage/catalog/edit.go", "merged.Points < least || ", ""},
@@ -14,7 +14,7 @@ var storageBugs = []bug{
 	{"drop the window before the block is here", ordinary, []edit{
 		{"storage/hot/sealed/follow.go", "min(st.from, c.Sealed)", "c.Sealed"},
 	}},
-	{"drop a merge's inputs before its output is here", ordinary, []edit{
+	{"drop a merge's inputs before its output is here", ordinary.under(changedSpans), []edit{
 		{"storage/hot/sealed/follow.go", "case st.to <= sealed:\n\t\t\tblocks = append(blocks, st.own...)", "case st.to <= sealed:"},
 	}},
 	{"seal time that is still open", ordinary, []edit{
@@ -63,7 +63,7 @@ var storageBugs = []bug{
 	{"a late point leaves its gap open", ordinary, []edit{
 		{"storage/hot/window/meters/history.go", "\t*word &^= bit\n", ""},
 	}},
-	{"serve a block that fails its checksum", ordinary, []edit{
+	{"serve a block that fails its checksum", ordinary.under("damaged file", "cold store trouble"), []edit{
 		{"storage/block/format.go", " || binary.LittleEndian.Uint32(page[size:]) != checksum(page[:size], offset)", ""},
 	}},
 	{"commit a block that only the leader has", directed("storage/hot", "TestABlockThatOnlyTheLeaderHasIsNotCommitted"), []edit{

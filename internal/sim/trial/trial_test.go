@@ -134,11 +134,15 @@ func (t *trial) configure() {
 		s.Replicas = 5
 	}
 	s.Lead, s.LateWindow = pick(w, 1, 2, s.Lead/time.Second)*time.Second, pick(w, 3*time.Second, 6*time.Second, 12*time.Second)
+	mustMerge := slices.Contains(aim, changedSpans)
+	if mustMerge {
+		s.LateWindow = 3 * time.Second
+	}
 	s.HotRetention, s.ColdBucket = s.LateWindow+pick(w, 0, s.LateWindow), pick(w, time.Second, 2500*time.Millisecond, 4*time.Second)
 	s.ColdURL, s.ColdRetention = "simulated", pick(w, 30*time.Second, 100*time.Second, 5*time.Minute)
 	s.KeepRaw, s.Autopilot = t.Chance(0.25), t.Chance(0.75)
 	t.settings, t.ledger, t.changeEvery = s, newLedger(s.ColdBucket), pick(w, time.Second, time.Second, 5*time.Second)
-	t.maxBatch, t.merging = pick(w, 4, 20, 20), s.LateWindow <= 6*time.Second && t.Chance(0.4)
+	t.maxBatch, t.merging = pick(w, 4, 20, 20), mustMerge || s.LateWindow <= 6*time.Second && t.Chance(0.4)
 	if s.Autopilot && t.Chance(0.3) {
 		// The autopilot ignores a light load, and leaves an operator's partitions alone.
 		t.maxBatch, t.changeEvery = 60, time.Minute

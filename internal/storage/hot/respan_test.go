@@ -32,7 +32,7 @@ func (b *onDisk) restartWith(retention time.Duration) {
 }
 
 func TestChangingTheRetentionLosesNoPoint(t *testing.T) {
-	for _, c := range [][2]time.Duration{{160, 240}, {240, 160}, {60, 100}} {
+	for _, c := range [][2]time.Duration{{160, 240}, {240, 160}, {60, 100}, {60, 160}} {
 		t.Run(fmt.Sprintf("%d s to %d s", c[0], c[1]), func(t *testing.T) {
 			b, m := newOnDisk(t), newModel()
 			b.restartWith(c[0] * time.Second)
