@@ -17,7 +17,7 @@ const (
 	// cacheBytes is how much of a replica's newest committed entries stays in memory. Older ones are read
 	// back from the write-ahead log, for a follower or a state machine that lags.
 	cacheBytes = 8 << 20
-	// diskReadBytes bounds one read of the log for a follower that lags.
+	// diskReadBytes is the usual read of the log for a follower that lags.
 	diskReadBytes = 256 << 10
 	// slotBytes is what an entry counts for beside its data.
 	slotBytes = 64
@@ -57,6 +57,7 @@ func (s *slot) cachedBytes() int64 {
 // raftLog is the index of one replica's entries in the shared log. It holds an entry from the moment when
 // the write is queued.
 type raftLog struct {
+	readFor        uint64 // the last index when entries were last read from the disk for a follower
 	base, baseTerm uint64 // the entry before slots[0]
 	slots          []slot
 	evicted        uint64 // no entry up to this index is cached
@@ -173,10 +174,12 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if first := s.log.at(lo); sending && len(first.data) < int(first.size) {
 		// These come from the disk while live writes wait for the lock. So read little, and then rest as long.
 		started := s.host.Runtime.Elapsed()
-		if started < s.readsRestUntil {
+		maxSize = min(maxSize, max(diskReadBytes, 2*uint64(s.log.at(s.log.last()).size)))
+		// Without room, each new entry lets twice its size go, so the follower gains however busy the leader is.
+		if s.log.readFor == s.log.last() && (started < s.readsRestUntil || !s.host.Scheduler.MaySend(int(maxSize))) {
 			return nil, nil // the next acknowledgment, proposal or heartbeat asks again
 		}
-		maxSize = min(maxSize, diskReadBytes)
+		s.log.readFor = s.log.last()
 		defer func() { s.readsRestUntil = 2*s.host.Runtime.Elapsed() - started }()
 	}
 	var entries []*pb.Entry

@@ -23,6 +23,8 @@ const (
 	quietAfter = time.Second
 	// idleReserve is how much of one core is kept idle. It grows with the root of the number of cores, as queues need.
 	idleReserve = 0.15
+	// busySpan is about how far back busy looks.
+	busySpan = 2 * time.Second
 	// leastRoom keeps the cost of a slice finite, in cores.
 	leastRoom = 0.02
 )
@@ -33,6 +35,7 @@ type room struct {
 	machine Machine
 	cores   float64       // the rate at which Jobs may run
 	freeAt  time.Duration // when the slices so far are paid for
+	busy    float64       // the part of the cores that is neither idle nor taken by Jobs
 
 	measuredAt, idle time.Duration
 	taken            time.Duration // since measuredAt
@@ -74,5 +77,6 @@ func (r *room) measure(now time.Duration) {
 		r.cores = taken + (free-reserve)/2
 	}
 	r.cores = min(max(r.cores, leastRoom), all)
+	r.busy += (max(0, 1-(free+taken)/all) - r.busy) * min(1, float64(period)/float64(busySpan))
 	r.measuredAt, r.idle, r.taken, r.writes = now, idle, 0, writes
 }

@@ -32,6 +32,11 @@ const (
 	// The share of a class with an overdue Job rises evenly, and is lateShare once that is lateAfter overdue. So it takes
 	// from live writes only what it needs, and its arrears stay under lateAfter while half of the cores are enough for it.
 	lateShare, lateAfter = 0.5, 20 * time.Second
+	// pageCost is what a query's Job is charged for the messages that brought it and take its answer, which cost a short
+	// one more than its slices do.
+	pageCost = 300 * time.Microsecond
+	// megabyteCost is what the network of a small machine takes to send that much.
+	megabyteCost = 8 * time.Millisecond
 	// queryAging is how far back in its queue a query falls for each moment that it has run, so short ones pass long ones.
 	queryAging = 20
 )
@@ -145,9 +150,42 @@ func (j *Job) End() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, c := s.rt.Elapsed(), &s.classes[j.class]
+	if j.class == Query {
+		j.since -= pageCost
+	}
 	s.charge(j, now)
 	c.jobs = without(c.jobs, j)
 	s.wakeNext(now)
+}
+
+// MaySend reports whether there is room to send some bytes to a peer that catches up, and charges them if so. It does not
+// wait, and the caller must see to it that the peer makes some progress where there is never room.
+func (s *Scheduler) MaySend(bytes int) bool {
+	if s == nil {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.rt.Elapsed()
+	s.room.measure(now)
+	if s.room.freeAt-classRules[CatchUp].ahead > now {
+		return false
+	}
+	cost := megabyteCost * time.Duration(bytes) >> 20
+	s.classes[CatchUp].used += cost
+	s.room.take(cost, now)
+	return true
+}
+
+// Busy returns the part of the cores that has lately gone to other work than Jobs, such as live writes and the network.
+func (s *Scheduler) Busy() float64 {
+	if s == nil {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.room.measure(s.rt.Elapsed())
+	return s.room.busy
 }
 
 // charge ends a slice.

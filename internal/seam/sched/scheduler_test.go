@@ -150,6 +150,26 @@ func TestWorkThatFallsBehindTakesOnlyWhatItNeedsAndStaysWithinItsBound(t *testin
 	}
 }
 
+func TestBytesForAPeerThatCatchesUpTakeOnlyTheRoomThatIsLeft(t *testing.T) {
+	for _, want := range []struct{ live, least, most float64 }{{0.2, 0.55, 0.7}, {0.7, 0.1, 0.2}, {1, 0.01, 0.05}} {
+		onCore(t, want.live, func(c *core) {
+			c.w.Go(func() {
+				for ; ; c.w.Sleep(5 * time.Millisecond) {
+					for i := 0; i < 4 && c.MaySend(256<<10); {
+						i++
+					}
+				}
+			})
+			if got := c.share(sched.CatchUp); got < want.least || got > want.most {
+				t.Errorf("beside writes that take %v, sending took %.2f; want %v to %v", want.live, got, want.least, want.most)
+			}
+			if got := c.Busy(); got < want.live-0.1 || got > want.live+0.1 {
+				t.Errorf("writes that take %v count as %.2f", want.live, got)
+			}
+		})
+	}
+}
+
 func TestAShortQueryPassesLongWork(t *testing.T) {
 	onCore(t, 0.5, func(c *core) {
 		c.flood(sched.Upkeep, time.Hour)
