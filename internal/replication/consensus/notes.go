@@ -123,7 +123,7 @@ func (h *Host) LoadNote(name string, value any) error {
 func (h *Host) recoverLog() (err error) {
 	streams := map[uint64]*raftLog{}
 	cfg := wal.Config{Runtime: h.Runtime, FS: h.FS, Dir: logDir, Fatal: h.Fatal, Linked: func() bool { return len(h.copies()) > 0 }}
-	cfg.SyncDelay = h.Endpoint.Beat().SyncDelay
+	cfg.SyncDelay, cfg.Completed = h.Endpoint.Beat().SyncDelay, h.flush
 	h.wal, err = wal.Open(cfg, func(e wal.Entry, pos wal.Position) {
 		if streams[e.Stream] == nil {
 			streams[e.Stream] = &raftLog{}

@@ -56,6 +56,7 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, 0, done})
 			r.pendingBytes += size
 			err = nil
+			r.askWanted()
 		}
 	})
 	r.host.flush()
@@ -87,15 +88,13 @@ func (r *Replica) noteAck(follower uint64) {
 	r.ackedAt[follower] = r.ticks
 }
 
-// needless reports whether a message is a heartbeat that confirms no read, for a data group's follower that has
-// acknowledged entries since the last tick. Those showed each side that the other is there. On the beat, heartbeats
-// would be a third of a store's wake-ups.
+// needless reports whether a message only asks after a data group's follower that has just acknowledged entries, which
+// showed each side that the other is there. That is a heartbeat that confirms no read, or the empty append that the library
+// sends for each answer to a heartbeat while entries are on their way.
 func (r *Replica) needless(m *pb.Message) bool {
-	if m.GetType() != pb.MsgHeartbeat || len(m.Context) > 0 || r.Group == cluster.ControlGroup {
-		return false
-	}
+	asking := m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 || m.GetType() == pb.MsgApp && len(m.Entries) == 0
 	at, ever := r.ackedAt[m.GetTo()]
-	return ever && at+1 == r.ticks
+	return asking && r.Group != cluster.ControlGroup && ever && at+1 >= r.ticks
 }
 
 func (r *Replica) ageProposals() {

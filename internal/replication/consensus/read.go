@@ -14,7 +14,10 @@ import (
 // readRetryTicks is how long to wait for a read index, since the library drops requests without notice.
 const readRetryTicks = 2
 
-// reads batches linearizable reads into rounds, one at a time. A read is served by any round that starts
+// shareWait is how long a crowded leader's read waits for company, which spares it two messages.
+const shareWait = 15 * time.Millisecond
+
+// reads batches linearizable reads into rounds. A read is served by any round that starts
 // after it arrives.
 type reads struct {
 	readWanted, readAsked, readDone uint64 // numbers of rounds
@@ -23,6 +26,7 @@ type reads struct {
 	readers                         int    // that wait for entries to be applied
 	readAskedAt                     uint64 // in ticks
 	quickest, quickestAt            uint64 // the follower that last ended a round, and in which tick
+	sharingUntil                    uint64 // in ticks: till then a leader's rounds wait for company
 	// readBase starts the rounds' numbers on the wire, so that an answer to an earlier boot matches none.
 	readBase uint64
 }
@@ -52,8 +56,8 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 		if r.established() {
 			index, term = r.hard.Commit, r.hard.Term
 		}
-		if r.readDone == r.readAsked {
-			r.askReadIndex()
+		if !r.sharing() {
+			r.askWanted()
 		}
 	})
 	r.host.flush()
@@ -76,6 +80,10 @@ func (r *Replica) ReadAhead(timeout time.Duration) (machine Machine, confirm fun
 // confirm waits for a round to show that the replica still led in a term. A term of 0 needs no proof.
 func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
 	confirmed := term == 0
+	if !confirmed && !r.await(min(deadline.Left(), shareWait), func() bool { return r.readAsked >= round }) {
+		r.drive(r.askWanted)
+		r.host.flush()
+	}
 	r.await(deadline.Left(), func() bool {
 		confirmed = confirmed || r.ledTerm == term && r.ledRound >= round
 		return confirmed || !r.leading || r.hard.Term != term
@@ -84,6 +92,21 @@ func (r *Replica) confirm(round, term uint64, deadline sched.Deadline) error {
 		return r.unreadable()
 	}
 	return nil
+}
+
+// ShareRounds has the leader's reads wait for up to shareWait for an entry or for other reads, for the next moments.
+func (r *Replica) ShareRounds() {
+	const ticks = 3
+	r.locked(func() { r.sharingUntil = r.ticks + ticks })
+}
+
+func (r *Replica) sharing() bool { return r.established() && r.ticks < r.sharingUntil }
+
+// askWanted starts a round if one is wanted. Unless rounds are shared, it waits for the one that is under way.
+func (r *Replica) askWanted() {
+	if r.readWanted > r.readAsked && (r.readDone == r.readAsked || r.sharing()) {
+		r.askReadIndex()
+	}
 }
 
 // spared reports whether a message asks a second follower to confirm a read. The quickest one makes a majority of three, and
@@ -121,7 +144,7 @@ func (r *Replica) finishReads(states []raft.ReadState) {
 			r.readIndex, r.ledRound, r.ledTerm = max(r.readIndex, r.termStart), round, r.hard.Term
 		}
 		r.changed.Changed()
-		if r.readWanted > r.readAsked {
+		if r.readWanted > r.readAsked && !r.sharing() {
 			r.askReadIndex()
 		}
 	}

@@ -3,6 +3,8 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A leader that is cut off still thinks that it leads, and reads ahead. Few trials have a stale answer to show for that.
@@ -45,4 +47,44 @@ func TestCloseReadsAskOneFollowerAndOutliveIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSharedRoundsAreFewAndSoon(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(time.Second)
+		const reads = 200
+		leader := g.replica(0)
+		before := leader.host.Endpoint.Stats().MessagesSent
+		_ = sched.Parallel(g.w, reads, reads, func(i int) error {
+			g.w.Sleep(time.Duration(i) * 5 * time.Millisecond)
+			leader.ShareRounds()
+			start := g.w.Elapsed()
+			if _, err := leader.Read(time.Second); err != nil || g.w.Elapsed()-start > shareWait+5*time.Millisecond {
+				t.Errorf("a read took %v: %v", g.w.Elapsed()-start, err)
+			}
+			return nil
+		})
+		if sent := leader.host.Endpoint.Stats().MessagesSent - before; sent > reads/2 {
+			t.Errorf("%d reads took %d messages from the leader", reads, sent)
+		}
+	})
+}
+
+func TestReadsBesideEntriesProvokeNoEmptyAppends(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(time.Second)
+		const rounds = 100
+		leader := g.replica(0)
+		before := leader.host.Endpoint.Stats().MessagesSent
+		for range rounds {
+			_ = leader.Propose([]byte("entry"), func([]byte, error) {})
+			if _, err := leader.Read(time.Second); err != nil {
+				t.Error(err)
+			}
+			g.w.Sleep(10 * time.Millisecond)
+		}
+		if sent := leader.host.Endpoint.Stats().MessagesSent - before; sent > rounds*13/4 {
+			t.Errorf("%d entries and as many reads took %d messages from the leader", rounds, sent)
+		}
+	})
 }

@@ -244,6 +244,7 @@ func (r *Replica) persist(m *pb.Message) {
 	}
 }
 
+// deliver is called by the log, which flushes once for all the groups that a sync has served.
 func (r *Replica) deliver(responses []*pb.Message) {
 	r.drive(func() {
 		onlyAcks := true
@@ -257,7 +258,6 @@ func (r *Replica) deliver(responses []*pb.Message) {
 		}
 		r.processReady(onlyAcks)
 	})
-	r.host.flush()
 }
 
 // commit makes changes of membership take effect at once, and leaves the other entries to the applying task.

@@ -52,7 +52,11 @@ func (s *Store) describeBudget(report *cluster.Report) {
 func (s *Store) offer(w *write, view *cluster.View) {
 	c := call{entry: w.entry, points: w.points.Len(), from: w.request.From, reply: w.reply}
 	if w.request.OnBeat() {
-		c.hold, c.pace = s.agent.Beat().PassOnDelay(), s.pacer.count(s.rt.Elapsed())
+		c.pace = s.pacer.count(s.rt.Elapsed(), s.host.Scheduler.Busy)
+		c.hold = s.agent.Beat().PassOnDelay(c.pace > 1)
+	}
+	if c.pace > 1 {
+		w.replica.ShareRounds()
 	}
 	if s.metersExceed(meterShare) {
 		refused := w.machine.engine.Strangers(w.points)

@@ -68,8 +68,13 @@ func extend(end *atomic.Int64, moment time.Duration) {
 }
 
 // PassOnDelay returns how long a leader should hold a call that was sent on the beat. However the calls are
-// spread, it then makes at most two entries in a beat.
-func (b *Beat) PassOnDelay() time.Duration { return min(b.Until(passOn), b.Until(passOn+step)) }
+// spread, it then makes at most two entries in a beat, or one if it is crowded.
+func (b *Beat) PassOnDelay(crowded bool) time.Duration {
+	if crowded {
+		return b.Until(passOn + step)
+	}
+	return min(b.Until(passOn), b.Until(passOn+step))
+}
 
 // SyncDelay returns how long a sync should wait for the other writes of the present beat.
 func (b *Beat) SyncDelay() time.Duration {

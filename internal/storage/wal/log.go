@@ -57,6 +57,8 @@ type Config struct {
 	Fatal func(error)
 	// SyncDelay, if set, returns how long a write that is made now should wait for others to share its sync.
 	SyncDelay func() time.Duration
+	// Completed, if set, is called after the done functions of each sync.
+	Completed func()
 	// SegmentBytes is the size at which a segment ends. Zero means the default.
 	SegmentBytes int
 	// Linked, if set, reports whether a segment's file may have another name. No file is then used again.

@@ -178,4 +178,7 @@ func (w *writer) complete(b *batch) {
 	for _, done := range b.done {
 		done()
 	}
+	if w.cfg.Completed != nil {
+		w.cfg.Completed()
+	}
 }
