@@ -75,6 +75,21 @@ With that cure, 15 stores and 9 routers rode out the heatwave and a death, with 
 two schemes moved 95 ranges, the takers fell behind on their new meters, and waits stayed between 5 and 60 s. So a share is now cut for want of CPU only while the stores average 60% or less. The model then
 refuses 0.54, 0.80 and 1.04%.
 
+## Relief that no caller had asked for
+
+Twelve minutes of faults at the peak, on 15 stores and 9 routers of one core, drew 31 handovers and 10 schemes ([the run](real-machines.md#one-fault-after-another)). Most of the late windows followed one of those, and not a fault.
+
+| What it did | Why that was wrong | Now |
+|---|---|---|
+| A store that stood in for a dead one handed over its own group, at 81% of its CPU and a p99 of 171 ms | No caller was waiting. The heir led two groups for six minutes | Only a store that routers call slow hands over. The bound for that rose from 60 to 100 ms, since a beat alone is 40 |
+| A store that led two and lagged gave up both | One was enough, and two heirs were now near their limit | One at a time, if its CPU explains the lag |
+| Every leadership stayed away for 2 minutes or more | Each passing trouble left a pair of stores with none and two, and those with two failed next | 15 s after a shortage of CPU, whose end can be seen. Two minutes for a disk or link, whose end cannot |
+| Three schemes took ranges off a store whose core a neighbour filled | It led nothing by then, and kept up. The takers did not | A share is cut only for a store that lags or falls behind, or while points are refused |
+| A store with 150 ms of delay on its link led for 35 s | The learned cost of a leadership had reached its top, so no heir seemed to fit | The cost is the measured 0.4 and is no longer learned. It does not count when the cause is not CPU |
+| Backlogs after a cut link and a power cut drew six schemes | Growth with refusals passed for a heatwave | Not in a spell of trouble that a fault began. A new planner takes replicas that are catching up for such a fault |
+
+The model now has the routers' signal, and refuses 0.92, 0.40 and 1.05%. On seed 0 that is no better than doing nothing: its slow store only stands by, which costs writes nothing on real machines.
+
 ## What is not known
 
 - A backlog that follows a fault outside the cluster, such as a collector's lost link, still looks like a heatwave. The pause between schemes bounds the cost.

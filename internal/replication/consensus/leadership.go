@@ -14,14 +14,15 @@ import (
 )
 
 const (
-	// claimTicks is how long the preferred leader must have been fit before it asks to lead.
+	// claimTicks is how long the preferred leader must have been fit before it asks to lead. The time before it was preferred counts.
 	claimTicks = 15
 	// offerTicks is how often a follower that needs a copy of the checkpoint is told so.
 	offerTicks = 5
 )
 
 type leadership struct {
-	fitTicks       int
+	fitTicks       int           // for which it has been ready to lead, and preferred
+	readyTicks     int           // likewise, preferred or not
 	leaderCommit   uint64        // the highest commit index in a leader's append
 	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
 	confProposed   uint64        // the index of the last change of membership proposed here
@@ -43,7 +44,7 @@ func (r *Replica) tick(hostUnfit bool) {
 		group := r.host.group(r.Group)
 		r.reviewDuty(group)
 		if r.leading {
-			r.fitTicks = 0
+			r.fitTicks, r.readyTicks = 0, 0
 			r.lead(group)
 		} else {
 			r.claim(group)
@@ -59,12 +60,14 @@ func (r *Replica) claim(group *cluster.Group) {
 	if voters := r.conf().Voters; r.leader == 0 && (len(voters) == 1 || preferred && r.hard.Term == 1) {
 		_ = r.node.Campaign() // a new or lone group need not wait for a timeout
 	}
-	r.fitTicks++
-	if !preferred || !r.readyToLead() || !staying(group, r.ID) {
+	r.fitTicks, r.readyTicks = r.fitTicks+1, r.readyTicks+1
+	if !r.readyToLead() {
+		r.fitTicks, r.readyTicks = 0, 0
+	} else if !preferred || !staying(group, r.ID) {
 		r.fitTicks = 0
 	}
-	if r.fitTicks >= claimTicks {
-		r.fitTicks = 0
+	if r.fitTicks > 0 && r.readyTicks >= claimTicks {
+		r.fitTicks, r.readyTicks = 0, 0
 		r.node.TransferLeader(r.ID)
 	}
 }

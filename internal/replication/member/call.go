@@ -158,7 +158,10 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 		err := attempt(addr, allowed.Left())
 		switch code := rpc.CodeOf(err); {
 		case code != rpc.Unavailable && code != rpc.NotLeader:
-			a.leaders.set(group, addr)
+			// An error may be this node's own, as when a call that hung is withdrawn, and says nothing of who leads.
+			if err == nil {
+				a.leaders.set(group, addr)
+			}
 			return err
 		case code == rpc.Unavailable:
 			failure = err

@@ -14,7 +14,7 @@ import (
 
 const (
 	// A leader is slow if its answers take over longWait on average, and waitRatio times as long as most leaders'.
-	longWait, waitRatio = 60 * time.Millisecond, 3
+	longWait, waitRatio = 100 * time.Millisecond, 3
 	// unanswered is the least that a write with no answer counts for.
 	unanswered = time.Second
 )

@@ -306,3 +306,32 @@ func TestLeadershipsDoNotGoRoundWhereLeadingIsDear(t *testing.T) {
 		}
 	}
 }
+
+func TestAFullCoreThatNoCallerNoticesMovesNothing(t *testing.T) {
+	f := steadyFarm(t, 12, 0.45)
+	changes := len(f.changes)
+	f.machines["s0004"].speed *= f.machines["s0004"].work / 0.92
+	f.refusesNothing(5*time.Minute, "with a busy store")
+	if len(f.changes) > changes || f.moved > 0 {
+		t.Fatalf("%+v\n%s", f.changes[changes:], f.reasons())
+	}
+}
+
+func TestALeadershipReturnsSoonAfterAShortageOfCPU(t *testing.T) {
+	f := steadyFarm(t, 12, 0.55)
+	f.machines["s0004"].speed /= 2
+	f.until(5*time.Second, "it hands over", func() bool { return f.census().leads["s0004"] == 0 })
+	f.machines["s0004"].speed *= 2
+	f.until(30*time.Second, "its leadership returns", func() bool { return f.census().leads["s0004"] == 1 })
+}
+
+func TestAStoreWithASlowDiskHandsOverInABusyClusterAndIsSeldomTriedAgain(t *testing.T) {
+	f := steadyFarm(t, 12, 0.7)
+	f.machines["s0004"].slowDisk = true
+	f.until(5*time.Second, "it hands over", func() bool { return f.census().leads["s0004"] == 0 })
+	changes := len(f.changes)
+	f.run(10 * time.Minute)
+	if len(f.changes)-changes > 4 || f.moved > 0 {
+		t.Fatalf("%+v\n%s", f.changes[changes:], f.reasons())
+	}
+}

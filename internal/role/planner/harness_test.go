@@ -77,7 +77,7 @@ func newWorld(t testing.TB, seed uint64, stores int, zones ...string) *world {
 func storeName(i int) string { return fmt.Sprintf("s%04d", i) }
 
 func (w *world) addNode(name, zone string, roles ...cluster.Role) {
-	id := cluster.Identity{Name: name, Zone: zone, Roles: roles, Disk: w.rng.Uint64()}
+	id := cluster.Identity{Name: name, Addr: name, Zone: zone, Roles: roles, Disk: w.rng.Uint64()}
 	w.view.Nodes = append(w.view.Nodes, cluster.Node{Identity: id})
 	slices.SortFunc(w.view.Nodes, func(a, b cluster.Node) int { return strings.Compare(a.Name, b.Name) })
 }

@@ -4,57 +4,35 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 )
 
 // maxLeaderChains bounds the chains of handovers that one call starts.
 const maxLeaderChains = 64
 
-// What one more leadership adds to a store's CPU, as a part of what it uses for each group that it leads, is learned from the
-// last handover. Routers' packets and queries follow the leader, so it is about 0.65 on one-core machines and far less on large ones.
-const leastLeadershipCost, mostLeadershipCost = 0.2, 1.0
+// leadershipCost is what one more leadership adds to a store's CPU, as a part of what it uses for each group that it leads.
+// Routers' packets and queries follow the leader. It was measured on one-core machines, and is less on large ones.
+const leadershipCost = 0.4
 
-// A handover is remembered until its effect on the heir shows.
-type handover struct {
-	heir *strain // nil for none
-	at   time.Duration
-	cpu  float64 // the heir's, before
-	led  int     // likewise, and at least 1
-}
-
-// learnLeadershipCost judges the last handover, once it has had its time.
-func (p *Planner) learnLeadershipCost() {
-	if last := p.handover; last.heir != nil && p.now-last.at >= effectTime {
-		p.leadershipCost, p.handover = (last.heir.busy()/max(last.cpu, 0.01)-1)*float64(last.led), handover{}
-	}
-}
-
-// relieve has a store that is short of CPU hand over one leadership, and one that lags all of them.
+// relieve has a store that lags hand over one leadership if it is short of CPU, and otherwise all of them. A full core that
+// no caller notices moves nothing, since a handover also rouses a spare.
 func (r *roster) relieve() {
-	now := r.planner.now
-	r.planner.learnLeadershipCost()
+	p := r.planner
 	for _, h := range r.ready {
-		lagging := h.state.lagging
-		if !h.state.overworked() || !h.state.rested(now) {
+		cause := h.state.lag
+		if cause == notLagging || cause == shortOfCPU && !h.state.rested(p.now) {
 			continue
-		}
-		reason := fmt.Sprintf("store %s is short of CPU", h.Name)
-		if lagging {
-			reason = fmt.Sprintf("store %s answers slowly", h.Name)
 		}
 		for t, heir := r.bestHeir(h); t != nil; t, heir = r.bestHeir(h) {
 			// A store that only gives up what it had too much of may be given it again.
-			if r.acting(h) <= r.acting(heir)+1 || lagging {
-				h.state.yield(now)
+			if r.acting(h) <= r.acting(heir)+1 || cause != shortOfCPU {
+				h.state.yield(p.now)
 			}
-			if r.planner.handover.heir == nil {
-				r.planner.handover = handover{&heir.state.strain, now, heir.state.busy(), max(1, r.acting(heir))}
-			}
-			t.lead(heir, reason)
-			h.state.relieved, heir.state.relieved, heir.state.yielded = now, now, max(0, heir.state.yielded-1)
-			if !lagging {
+			t.lead(heir, fmt.Sprintf("store %s %s", h.Name, lagReasons[cause]))
+			h.state.relieved, heir.state.relieved, heir.state.yielded = p.now, p.now, max(0, heir.state.yielded-1)
+			if cause == shortOfCPU {
 				break
 			}
+			p.weather.slowedAt = p.now
 		}
 	}
 }
@@ -77,24 +55,35 @@ func (r *roster) bestHeir(h *host) (best *team, heir *host) {
 // mayInherit reports whether a member can lead t in place of h. The one that stands by applies the log already, and h then
 // becomes the group's spare, which does not. Any other member, or one that has had to yield, only evens out the leaderships.
 func (r *roster) mayInherit(t *team, h, heir *host) bool {
-	state, evens := heir.state, r.acting(heir)+1 < r.acting(h)
-	// A store that lags gives up all its groups at once, several of which may have the same heir.
-	rested := state.rested(r.planner.now) || h.state.lagging && state.relieved == r.planner.now
-	ready := heir.canLead() && !state.lagging && rested && r.planner.groups[t.record.ID].copies[heir.Name].caughtUp
-	// A busy leader is better than one that routers cannot reach.
-	if evens && r.cpuAsHeir(heir) < h.state.cpu || h.state.silent && heir == t.after(h) {
-		return ready
+	state, standsBy := heir.state, heir == t.after(h)
+	if !heir.canLead() || state.lag != notLagging || !r.planner.groups[t.record.ID].copies[heir.Name].caughtUp {
+		return false
 	}
-	roomless := func(m *host) bool { return m != h && (m.state.busy() > cpuTight || r.planner.tight(m.Name)) }
-	// An heir that is no idler would only be where h is now.
-	swap := r.acting(heir)+1 == r.acting(h) && state.cpu > cpuHigh/2
-	return ready && heir == t.after(h) && state.yielded == 0 && !swap && r.cpuAsHeir(heir) < cpuFull && !slices.ContainsFunc(t.members, roomless)
+	faulty := state.yielded > 0 && state.yieldedFor != shortOfCPU
+	switch {
+	case h.state.lag == unreachable: // any leader is better than that
+		return standsBy
+	case h.state.lag == slowDevice:
+		return standsBy && !faulty && !state.choked.on
+	case faulty || !state.rested(r.planner.now):
+		return false
+	case r.acting(heir)+1 < r.acting(h):
+		return r.cpuAsHeir(heir) < h.state.busy()
+	}
+	// The heir must end up better off than h is, and the spare has to start applying.
+	most := cpuFull
+	if r.planner.weather.refusing() {
+		most = cpuOverfull
+	}
+	roomless := func(m *host) bool {
+		return m != h && (r.cpuAsHeir(m) >= most || m.state.choked.on || m.state.lag != notLagging)
+	}
+	return standsBy && state.yielded == 0 && !slices.ContainsFunc(t.members, roomless)
 }
 
 // cpuAsHeir returns how busy a store would be if it led one group more.
 func (r *roster) cpuAsHeir(h *host) float64 {
-	cost := min(max(r.planner.leadershipCost, leastLeadershipCost), mostLeadershipCost)
-	return h.state.busy() * (1 + cost/float64(max(1, r.acting(h))))
+	return h.state.busy() * (1 + leadershipCost/float64(max(1, r.acting(h))))
 }
 
 // after returns the member that follows h.
@@ -162,6 +151,11 @@ func (h *host) canLead() bool { return h.wanted() && h.Serves() && !h.maintained
 // burden counts the groups that h leads, and those that it has had to give up.
 func (r *roster) burden(h *host) int { return h.leads + h.state.yielded }
 
+// mayLeadMore reports whether a store can be given a leadership for the sake of evenness.
+func (r *roster) mayLeadMore(h *host) bool {
+	return h.canLead() && h.state.yielded == 0 && !r.planner.tight(h.Name) && r.acting(h) == h.leads
+}
+
 // passOn finds the shortest chain of handovers from a store with the given burden to one with at least two
 // less, and makes it. The stores in between end up leading as many groups as before.
 func (r *roster) passOn(burden int) bool {
@@ -173,7 +167,7 @@ func (r *roster) passOn(burden int) bool {
 	for ; len(queue) > 0; queue = queue[1:] {
 		for _, t := range queue[0].teams {
 			for _, next := range t.members {
-				if _, seen := via[next]; seen || t.leader != queue[0] || !next.canLead() || next.state.yielded > 0 || r.planner.tight(next.Name) {
+				if _, seen := via[next]; seen || t.leader != queue[0] || !r.mayLeadMore(next) {
 					continue
 				}
 				if via[next] = t; r.burden(next) > burden-2 {

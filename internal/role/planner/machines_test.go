@@ -26,6 +26,7 @@ type machine struct {
 	taken    int64   // of the disk, by other things
 	work     float64 // what it was asked for in the last second, as a part of its speed
 	returned time.Duration
+	slowDisk bool
 }
 
 // A farm is a world whose stores have limits. What a group's leader and standby cannot take is refused, never reaches
@@ -118,7 +119,23 @@ func (f *farm) second() {
 			f.Observe(f.clock, report)
 		}
 	}
-	f.Observe(f.clock, &cluster.Report{Identity: cluster.Identity{Name: "router"}, Lines: f.lines})
+	f.Observe(f.clock, &cluster.Report{Identity: cluster.Identity{Name: "router"}, Lines: f.lines, Slow: f.slowLeaders()})
+}
+
+// slowLeaders returns the leaders whose core is full or whose disk is slow. Where most are, a router names none.
+func (f *farm) slowLeaders() (slow []string) {
+	for _, g := range dataGroups(f.view) {
+		if members := f.serving(&g); len(members) >= 2 {
+			m := f.machines[members[0].Node]
+			if m.work > 0.97 || m.slowDisk {
+				slow = append(slow, members[0].Node)
+			}
+		}
+	}
+	if 2*len(slow) > len(dataGroups(f.view)) {
+		return nil
+	}
+	return slow
 }
 
 func (f *farm) serve(g *cluster.Group, offered float64) {
@@ -159,7 +176,7 @@ func (f *farm) describe(n *cluster.Node) *cluster.Report {
 		if own == nil {
 			continue
 		}
-		replica := cluster.ReplicaReport{Group: g.ID, Replica: own.Replica, Term: 1, HotBytes: f.bytes[g.ID], CaughtUp: !f.catchingUp(n.Name)}
+		replica := cluster.ReplicaReport{Group: g.ID, Replica: own.Replica, Term: 1, HotBytes: f.bytes[g.ID], CaughtUp: !f.catchingUp(n.Name) && m.work <= 1}
 		if bytes, copying := f.copied[own.Replica]; copying {
 			replica.HotBytes, replica.CaughtUp = bytes, false
 		}

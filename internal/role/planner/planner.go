@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,23 +22,23 @@ type Planner struct {
 	surveyed time.Duration
 	unrest   unrest
 	// outageUntil is when repair stops allowing for the last outage.
-	outageUntil    time.Duration
-	patience       time.Duration     // how long a node may be away before it is replaced
-	blamed         map[string]*blame // by address
-	weather        weather
-	problems       []cluster.Problem // of the last call to Groups
-	meanCPU        float64           // of the stores that are up
-	handover       handover
-	leadershipCost float64
-	peaks          map[timeline.PartitionID]float64 // the highest steady rate of each current partition
+	outageUntil time.Duration
+	patience    time.Duration     // how long a node may be away before it is replaced
+	blamed      map[string]*blame // by address
+	weather     weather
+	problems    []cluster.Problem                // of the last call to Groups
+	meanCPU     float64                          // of the stores that are up
+	peaks       map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
 type nodeState struct {
-	away      spell         // how long it has been down or stuck
-	returned  time.Duration // when that last ended, or 0
-	displaced bool          // its replicas were rebuilt elsewhere, and it has yet to get as many back
-	usage     cluster.Usage
-	lines     cluster.Lines
+	away       spell         // how long it has been down or stuck
+	returned   time.Duration // when that last ended, or 0
+	firstHeard time.Duration
+	keepsUp    bool // all its replicas were caught up at its last report
+	displaced  bool // its replicas were rebuilt elsewhere, and it has yet to get as many back
+	usage      cluster.Usage
+	lines      cluster.Lines
 	strain
 }
 
@@ -85,7 +86,8 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	node := entry(p.nodes, r.Name)
 	node.observe(now, r.Usage, p.meanCPU)
 	p.weather.count(now, node.lines, r.Lines)
-	node.usage, node.lines = r.Usage, r.Lines
+	node.usage, node.lines, node.firstHeard = r.Usage, r.Lines, cmp.Or(node.firstHeard, now)
+	node.keepsUp = len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(replica cluster.ReplicaReport) bool { return !replica.CaughtUp })
 	for _, addr := range r.Slow {
 		entry(p.blamed, addr).note(now, slices.Contains(r.Silent, addr))
 	}
@@ -95,6 +97,10 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 			g.copies = map[string]copyState{}
 		}
 		g.copies[r.Name] = copyState{replica.CaughtUp, replica.HotBytes}
+		// After a stop of all nodes the planner is new too, and has seen none of them leave.
+		if !replica.CaughtUp && replica.Commit > youngLog && now-node.firstHeard < effectTime {
+			node.returned = now
+		}
 		if !replica.CaughtUp && node.returned != 0 && now-node.returned < longestReturn {
 			p.weather.shakenAt = now
 		}

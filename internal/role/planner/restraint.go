@@ -20,6 +20,8 @@ const (
 	grownBy = 1.1
 	// longestReturn bounds how long the catching up of a store that has returned holds the autopilot back.
 	longestReturn = 5 * time.Minute
+	// A group with a log of up to youngLog entries has nothing to catch up on.
+	youngLog = 1000
 	// chronicAfter is how long trouble may hold the autopilot back. After that it is taken for the normal state.
 	chronicAfter = 2 * time.Minute
 	// In a cluster with no room, only a load of grossRatio times the share is worth a move.
@@ -38,6 +40,7 @@ type weather struct {
 	faded           time.Duration
 	refusedAt       time.Duration // when the cluster was last refusing
 	shakenAt        time.Duration // when a store last left, returned, or was catching up after that
+	slowedAt        time.Duration // when one last gave up a leadership for its disk or its link
 	troubled        spell
 	totals          [time.Minute / surveyEvery]float64 // the load at each of the last surveys, oldest first
 }
@@ -61,6 +64,9 @@ func (w *weather) refusing() bool {
 	return w.refused > max(leastLoad, refusedShare*(w.stored+w.refused))
 }
 
+// faultAt returns when a store's fault last showed.
+func (w *weather) faultAt() time.Duration { return max(w.shakenAt, w.slowedAt) }
+
 func (p *Planner) lately(moment time.Duration) bool { return moment != 0 && p.now-moment < remembered }
 
 func (p *Planner) watchWeather() {
@@ -68,12 +74,12 @@ func (p *Planner) watchWeather() {
 	if w.fade(p.now); w.refusing() {
 		w.refusedAt = p.now
 	}
-	w.troubled.note(p.now, p.lately(w.shakenAt) || p.lately(w.refusedAt))
+	w.troubled.note(p.now, p.lately(w.faultAt()) || p.lately(w.refusedAt))
 }
 
 // shaken reports whether a store's fault still shows in the figures.
 func (p *Planner) shaken() bool {
-	return p.lately(p.weather.shakenAt) && !p.weather.troubled.lasted(chronicAfter)
+	return p.lately(p.weather.faultAt()) && !p.weather.troubled.lasted(chronicAfter)
 }
 
 // roomless reports whether the stores are too busy on the whole for any move to help.
@@ -107,7 +113,8 @@ func (l *layout) addRefused() {
 // restrained reports whether the autopilot must leave the balance as it is for now.
 func (l *layout) restrained() bool {
 	p, w := l.planner, &l.planner.weather
-	heatwave := w.refusing() && l.total > grownBy*w.totals[0]
+	// The backlog that follows a fault looks the same as a heatwave.
+	heatwave := w.refusing() && l.total > grownBy*w.totals[0] && w.faultAt() < w.troubled.first
 	slowStore := slices.ContainsFunc(l.resources, func(r *resource) bool {
 		node := peek(p.nodes, r.store)
 		return node.pressed.on && node.shed > 0

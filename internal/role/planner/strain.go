@@ -7,8 +7,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// A store that is short of something is relieved by the cheapest means first, and one step at a time. For CPU that is
-// handing over a group's leadership, which moves no meter. If the store is still short once that has had its effect,
+// A store is relieved only when callers feel its shortage, by the cheapest means first, and one step at a time. The first is
+// handing over a group's leadership, which moves no meter. If the store still cannot keep up once that has had its effect,
 // its share of the load is cut. CPU here is always less what background work took, since that only fills idle time.
 
 // A node is strained above the high mark of any resource, and at ease below all the low marks. In between its
@@ -23,22 +23,21 @@ const (
 	cpuMargin = 0.20
 	// A store above cpuTight, and cpuMargin/2 above the mean, is given nothing more.
 	cpuTight = 0.70
-	// No store is given a leadership that would take it above cpuFull.
-	cpuFull = 0.95
+	// No store is given a leadership that would take it above cpuFull, or above cpuOverfull while points are being refused.
+	cpuFull, cpuOverfull = 0.95, 1.05
 	// cpuMemory is about how long a node's CPU is averaged over.
 	cpuMemory = 8 * time.Second
 
 	// A store lags once routers have called it slow in lagStrikes seconds, none over blameFor after the last. One
 	// stall of a second makes two.
 	lagStrikes, blameFor = 3, 3500 * time.Millisecond
-	// handOverAfter is how long a store must have been short of CPU in every report before it gives up a leadership.
-	// Its average must be over cpuTight too, which a burst from an easy load does not bring about.
-	handOverAfter = 2 * time.Second
+	// It is unreachable once they have had no answer in silentStrikes of those, though control has heard from it within heardWithin.
+	silentStrikes, heardWithin = 2, 1500 * time.Millisecond
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
-	// A store takes a leadership back after it has been at ease for firstReturn. If that proves too much, the next wait
-	// is twice as long, up to lastReturn.
-	firstReturn, lastReturn = 2 * time.Minute, time.Hour
+	// A store takes a leadership back after it has been at ease for firstReturn. Nothing shows whether a disk or a link has recovered,
+	// so that wait is blindReturn. If it proves too short, the next is twice as long, up to lastReturn.
+	firstReturn, blindReturn, lastReturn = 15 * time.Second, 2 * time.Minute, time.Hour
 
 	// Each cut leaves a store keptShare of its share, down to 1-maxShed of an equal one.
 	keptShare, maxShed = 0.7, 0.75
@@ -46,13 +45,25 @@ const (
 	maxStrainSteps     = 2 * time.Second // a node that was silent for longer is not judged for that time
 )
 
+// A lag is why routers get a store's answers slowly.
+type lag int
+
+const (
+	notLagging lag = iota
+	shortOfCPU
+	slowDevice // its CPU does not explain it, so its disk, its link or a quota does
+	unreachable
+)
+
+var lagReasons = [...]string{shortOfCPU: "is short of CPU", slowDevice: "answers slowly", unreachable: "does not answer the routers"}
+
 // strain is what a node is short of, and what it has been spared for that.
 type strain struct {
-	cpu     float64 // a moving average
-	cpuNow  float64 // in its last report
-	choked  spell   // how long every report has shown it short of CPU
-	lagging bool
-	silent  bool    // it lags, and routers get no answer from it at all
+	cpu     float64       // a moving average
+	cpuNow  float64       // in its last report
+	choked  spell         // how long every report has shown it short of CPU
+	fullAt  time.Duration // when a report last showed over cpuHigh; 0 for never
+	lag     lag
 	pressed spell   // how long it has been short of something on average
 	atEase  spell   // how long it has had CPU to spare
 	share   float64 // its load at the last survey, as a part of an equal share
@@ -60,6 +71,7 @@ type strain struct {
 
 	relieved   time.Duration // when it was last given relief, or took over another's leadership; 0 for never
 	yielded    int           // the leaderships that it has given up
+	yieldedFor lag           // the last time
 	returnWait time.Duration
 	shed       float64 // the part of an equal share that it is spared
 }
@@ -71,6 +83,9 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 	}
 	s.cpu += (cpu - s.cpu) * elapsed / cpuMemory.Seconds()
 	s.cpuNow = cpu
+	if cpu > cpuHigh {
+		s.fullAt = now
+	}
 	tooBusy := max(cpuHigh, meanCPU+cpuMargin)
 	s.choked.note(now, cpu > tooBusy)
 
@@ -88,7 +103,7 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 	if short != "" {
 		s.short = short
 	}
-	s.atEase.note(now, !s.lagging && s.cpu < cpuLow)
+	s.atEase.note(now, s.lag == notLagging && s.cpu < cpuLow)
 	if s.atEase.on && memory < memoryLow && disk < diskLow {
 		s.shed = max(0, s.shed-easePerSecond*elapsed)
 	}
@@ -108,11 +123,6 @@ func (s *strain) regain(now time.Duration) {
 // busy returns the CPU of a store that may be given work. A rise counts at once, and a fall only on average.
 func (s *strain) busy() float64 { return max(s.cpu, s.cpuNow) }
 
-// overworked reports whether the store should lead less.
-func (s *strain) overworked() bool {
-	return s.lagging || s.choked.lasted(handOverAfter) && s.cpu > cpuTight
-}
-
 // rested reports whether the last relief has had its time.
 func (s *strain) rested(now time.Duration) bool {
 	return s.relieved == 0 || now-s.relieved >= effectTime
@@ -122,7 +132,10 @@ func (s *strain) yield(now time.Duration) {
 	if s.yielded == 0 {
 		s.returnWait = min(max(firstReturn, 2*s.returnWait), lastReturn)
 	}
-	s.yielded, s.relieved = s.yielded+1, now
+	if s.lag != shortOfCPU {
+		s.returnWait = max(s.returnWait, blindReturn)
+	}
+	s.yielded, s.yieldedFor, s.relieved = s.yielded+1, s.lag, now
 }
 
 // blame counts the seconds in which routers have lately called a store slow.
@@ -147,10 +160,20 @@ func (p *Planner) watchLag(view *cluster.View) {
 		if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down || p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime {
 			delete(p.blamed, node.Addr)
 		}
-		s := p.nodes[node.Name]
-		s.lagging = peek(p.blamed, node.Addr).strikes >= lagStrikes
-		s.silent = peek(p.blamed, node.Addr).silences >= lagStrikes
-		if s.lagging || s.yielded > 0 && p.lately(s.relieved) {
+		s, blamed := p.nodes[node.Name], peek(p.blamed, node.Addr)
+		switch {
+		case p.now-s.pressed.last > heardWithin: // it may have stopped, and then its groups choose for themselves
+			s.lag = notLagging
+		case blamed.silences >= silentStrikes && !s.choked.on || blamed.silences >= lagStrikes:
+			s.lag = unreachable
+		case blamed.strikes < lagStrikes || p.now-blamed.last > heardWithin:
+			s.lag = notLagging
+		case s.fullAt != 0 && p.now-s.fullAt <= blameFor:
+			s.lag = shortOfCPU
+		default:
+			s.lag = slowDevice
+		}
+		if s.lag != notLagging || s.yielded > 0 && p.lately(s.relieved) {
 			message := fmt.Sprintf("Store %s has been slow or short of CPU, so it is to lead fewer groups.", node.Name)
 			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})
 		}
@@ -160,12 +183,14 @@ func (p *Planner) watchLag(view *cluster.View) {
 // tight reports whether a store has nothing to spare while others have.
 func (p *Planner) tight(name string) bool {
 	s := peek(p.nodes, name)
-	return s.choked.on || s.lagging || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
+	return s.choked.on || s.lag != notLagging || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
 }
 
-// canAbsorb reports whether the stores have the CPU for taking over another's work. Meters that have just moved cost twice
-// the usual, so relieving one store in a busy cluster overloads several.
-func (p *Planner) canAbsorb() bool { return p.meanCPU <= cpuLow }
+// mayShedCPU reports whether a store's full core holds its groups up, and the others have the CPU for taking over its work.
+// Meters that have just moved cost more than usual, so relieving one store in a busy cluster overloads several.
+func (p *Planner) mayShedCPU(s *nodeState) bool {
+	return p.meanCPU <= cpuLow && (s.lag != notLagging || !s.keepsUp || p.weather.refusing())
+}
 
 // shed cuts the share of each store that is still short once every earlier change has had its effect. One that has
 // over an equal share needs no cut to be relieved.
@@ -175,7 +200,7 @@ func (p *Planner) shed(view *cluster.View) {
 	}
 	for i := range view.Nodes {
 		s := p.nodes[view.Nodes[i].Name]
-		if !view.Nodes[i].Down && s.pressed.lasted(effectTime) && s.rested(p.now) && s.share <= storeBand.tooHigh && (s.short != "CPU" || p.canAbsorb()) {
+		if !view.Nodes[i].Down && s.pressed.lasted(effectTime) && s.rested(p.now) && s.share <= storeBand.tooHigh && (s.short != "CPU" || p.mayShedCPU(s)) {
 			s.shed, s.relieved = min(maxShed, 1-(1-s.shed)*keptShare), p.now
 		}
 	}
