@@ -29,6 +29,7 @@ settings=()   # flags of `wattshed init`
 fleet=()      # flags that `wattshed bench` and `wattshed bench ids` share
 load=()       # the other flags of `wattshed bench`; with none, the cluster stays idle
 faults=()     # each is "SECONDS_INTO_THE_LOAD ACTION WHOM": a fault_ function, and a pattern of names or such as zone-c
+reserve=0     # --reserve-memory of each store
 pause=5       # seconds from that threshold to the start of the load
 patience=300  # seconds that the cluster has to form
 # shellcheck source=/dev/null
@@ -59,7 +60,7 @@ load_start() {
 
 # The functions from here to start_node act on the node that its variables line, name, roles and zone describe.
 launch() {
-  wattshed node --name "$name" --roles "$roles" --zone "$zone" --dir "$dir/$name" --insecure \
+  wattshed node --name "$name" --roles "$roles" --zone "$zone" --dir "$dir/$name" --insecure --reserve-memory "$reserve" \
     --listen "$(peer_address "$line")" --http "$(http_address "$line")" \
     --control "$(peer_address 0),$(peer_address 1),$(peer_address 2)" >>"$logs/$name.log" 2>&1 &
   echo $! >"$dir/$name.pid"

@@ -332,3 +332,16 @@ func TestAStoreIsSparedForAFullCoreButNotForFlushesOrSealing(t *testing.T) {
 	w.usage["s0004"] = cluster.Usage{CPU: 0.99}
 	w.until(time.Minute, "relief", func() bool { return w.share("s0004") < 0.75 })
 }
+
+func TestStoresThatAreEquallyFullPassNoLoadAround(t *testing.T) {
+	w := newWorld(t, 1, 10).addCollectors(100, false).form(40)
+	w.run(40 * time.Second)
+	for _, node := range w.view.Nodes {
+		w.usage[node.Name] = cluster.Usage{DiskFree: 3, DiskTotal: 100, MemoryBytes: 92, MemoryLimit: 100}
+		w.run(time.Second)
+	}
+	version := w.version()
+	if w.run(3 * time.Minute); w.version() > version || w.nodes["s0000"].shed > 0 {
+		t.Fatal(w.reasons())
+	}
+}

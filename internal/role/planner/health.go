@@ -18,7 +18,8 @@ const (
 // watch notes which nodes are down and which groups cannot take writes.
 func (p *Planner) watch(view *cluster.View, now time.Duration) {
 	p.now = now
-	var cpu, stores float64
+	var sum busyness
+	var stores float64
 	for i := range view.Nodes {
 		node, state := &view.Nodes[i], entry(p.nodes, view.Nodes[i].Name)
 		if away := !node.Serves(); node.Has(cluster.Store) && away != state.away.on && state.away.last != 0 {
@@ -29,10 +30,12 @@ func (p *Planner) watch(view *cluster.View, now time.Duration) {
 		}
 		state.away.note(now, !node.Serves())
 		if node.Has(cluster.Store) && !node.Down {
-			cpu, stores = cpu+state.cpu, stores+1
+			used := state.busyness()
+			sum, stores = busyness{sum.cpu + used.cpu, sum.memory + used.memory, sum.disk + used.disk}, stores+1
 		}
 	}
-	p.meanCPU = cpu / max(stores, 1)
+	stores = max(stores, 1)
+	p.mean = busyness{sum.cpu / stores, sum.memory / stores, sum.disk / stores}
 	p.watchWeather()
 	for i := range view.Groups {
 		g, state := &view.Groups[i], entry(p.groups, view.Groups[i].ID)

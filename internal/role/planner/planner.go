@@ -27,7 +27,7 @@ type Planner struct {
 	blamed      map[string]*blame // by address
 	weather     weather
 	problems    []cluster.Problem                // of the last call to Groups
-	meanCPU     float64                          // of the stores that are up
+	mean        busyness                         // of the stores that are up
 	peaks       map[timeline.PartitionID]float64 // the highest steady rate of each current partition
 }
 
@@ -84,9 +84,9 @@ func New() *Planner {
 func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.now = now
 	node := entry(p.nodes, r.Name)
-	node.observe(now, r.Usage, p.meanCPU)
+	node.observe(now, r.Usage, p.mean)
 	p.weather.count(now, node.lines, r.Lines)
-	node.usage, node.lines, node.firstHeard = r.Usage, r.Lines, cmp.Or(node.firstHeard, now)
+	node.lines, node.firstHeard = r.Lines, cmp.Or(node.firstHeard, now)
 	node.keepsUp = len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(replica cluster.ReplicaReport) bool { return !replica.CaughtUp })
 	for _, addr := range r.Slow {
 		entry(p.blamed, addr).note(now, slices.Contains(r.Silent, addr))

@@ -83,7 +83,7 @@ func (p *Planner) shaken() bool {
 }
 
 // roomless reports whether the stores are too busy on the whole for any move to help.
-func (p *Planner) roomless() bool { return p.weather.troubled.on && p.meanCPU > cpuHigh }
+func (p *Planner) roomless() bool { return p.weather.troubled.on && p.mean.cpu > cpuHigh }
 
 // addRefused makes the pieces' rates what they were offered. A piece is taken to get no less than it lately did. What was
 // refused beyond that belongs to the stores that are short of CPU, though it at most doubles a rate, since senders repeat it.

@@ -21,6 +21,8 @@ const (
 	// cpuMargin is how far above the stores' mean a store must be to count as short of CPU. Without that much room
 	// elsewhere, relief only passes the trouble on.
 	cpuMargin = 0.20
+	// spaceMargin is the same for memory and disk.
+	spaceMargin = 0.02
 	// A store above cpuTight, and cpuMargin/2 above the mean, is given nothing more.
 	cpuTight = 0.70
 	// No store is given a leadership that would take it above cpuFull, or above cpuOverfull while points are being refused.
@@ -76,7 +78,17 @@ type strain struct {
 	shed       float64 // the part of an equal share that it is spared
 }
 
-func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
+// busyness is the part of each resource that is in use.
+type busyness struct{ cpu, memory, disk float64 }
+
+func (s *nodeState) busyness() busyness {
+	u := &s.usage
+	return busyness{s.cpu, fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)}
+}
+
+// observe takes a report's usage. The mean is that of all stores.
+func (s *nodeState) observe(now time.Duration, u cluster.Usage, mean busyness) {
+	s.usage = u
 	elapsed, cpu := min(now-s.pressed.last, maxStrainSteps).Seconds(), max(0, u.CPU-u.Background)
 	if s.pressed.last == 0 {
 		s.cpu = cpu
@@ -86,15 +98,14 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 	if cpu > cpuHigh {
 		s.fullAt = now
 	}
-	tooBusy := max(cpuHigh, meanCPU+cpuMargin)
+	tooBusy := max(cpuHigh, mean.cpu+cpuMargin)
 	s.choked.note(now, cpu > tooBusy)
 
-	memory, disk := fraction(u.MemoryBytes, u.MemoryLimit), fraction(u.DiskTotal-u.DiskFree, u.DiskTotal)
-	short := ""
+	used, short := s.busyness(), ""
 	switch {
-	case disk > diskHigh:
+	case used.disk > max(diskHigh, mean.disk+spaceMargin):
 		short = "disk"
-	case memory > memoryHigh:
+	case used.memory > max(memoryHigh, mean.memory+spaceMargin):
 		short = "memory"
 	case s.cpu > tooBusy:
 		short = "CPU"
@@ -104,7 +115,7 @@ func (s *strain) observe(now time.Duration, u cluster.Usage, meanCPU float64) {
 		s.short = short
 	}
 	s.atEase.note(now, s.lag == notLagging && s.cpu < cpuLow)
-	if s.atEase.on && memory < memoryLow && disk < diskLow {
+	if s.atEase.on && used.memory < memoryLow && used.disk < diskLow {
 		s.shed = max(0, s.shed-easePerSecond*elapsed)
 	}
 	s.regain(now)
@@ -183,13 +194,13 @@ func (p *Planner) watchLag(view *cluster.View) {
 // tight reports whether a store has nothing to spare while others have.
 func (p *Planner) tight(name string) bool {
 	s := peek(p.nodes, name)
-	return s.choked.on || s.lag != notLagging || s.cpu > max(cpuTight, p.meanCPU+cpuMargin/2)
+	return s.choked.on || s.lag != notLagging || s.cpu > max(cpuTight, p.mean.cpu+cpuMargin/2)
 }
 
 // mayShedCPU reports whether a store's full core holds its groups up, and the others have the CPU for taking over its work.
 // Meters that have just moved cost more than usual, so relieving one store in a busy cluster overloads several.
 func (p *Planner) mayShedCPU(s *nodeState) bool {
-	return p.meanCPU <= cpuLow && (s.lag != notLagging || !s.keepsUp || p.weather.refusing())
+	return p.mean.cpu <= cpuLow && (s.lag != notLagging || !s.keepsUp || p.weather.refusing())
 }
 
 // shed cuts the share of each store that is still short once every earlier change has had its effect. One that has
