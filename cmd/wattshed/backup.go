@@ -25,17 +25,20 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup",
 		Short: "Copy everything to another bucket",
 		Long: "Backup has the stores copy all that was acknowledged before it began. It copies only what the bucket\n" +
-			"lacks, so running it again resumes or renews it. It deletes nothing there.",
+			"lacks, so running it again resumes or renews it. Once it is whole, it deletes what only\n" +
+			"backups older than --keep need.",
 		GroupID: groupManage,
 		Args:    noArguments,
 		Example: "  wattshed backup --to https://s3.example.net/backups/grid",
 	}
 	to := cmd.Flags().String("to", "", "`URL` of the bucket, with a prefix if it is shared (required)")
 	patience := cmd.Flags().Duration("patience", time.Minute, "give up once it has failed for this long without progress")
+	keep := duration(7 * 24 * time.Hour)
+	cmd.Flags().Var(&keep, "keep", "keep an earlier backup for this long after the next one began; 0 keeps all")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		var b api.Backup
-		b.URL = *to
+		b.URL, b.Keep = *to, time.Duration(keep)
 		if err := backUp(cmd.Context(), c, &b, *patience, cmd.ErrOrStderr()); err != nil {
 			return err
 		}

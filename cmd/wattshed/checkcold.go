@@ -138,7 +138,7 @@ func coldVerdict(reports []cold.GroupReport) error {
 		problems += len(r.Problems)
 	}
 	if problems > 0 {
-		return fmt.Errorf("the check found damage in %d places; restore those objects from the bucket's versions or a backup", problems)
+		return fmt.Errorf("the check found damage in %d places; restore those objects from the bucket's versions or a copy; in a backup, remove them and back up again", problems)
 	}
 	return nil
 }

@@ -27,8 +27,8 @@ func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore",
 		Short: "Form a cluster from a backup, or from a lost cluster's bucket",
-		Long: "Restore takes the place of init, on empty nodes at any addresses. It returns once the stores have the hot\n" +
-			"tier. They read cold data from the source, which is never written, until they have copied it.",
+		Long: "Restore takes the place of init, on empty nodes at any addresses. It returns once the cluster serves.\n" +
+			"The stores read from the source, which is never written, until they have copied it.",
 		GroupID: groupRun,
 		Args:    noArguments,
 		Example: "  wattshed restore --from https://s3.example.net/backups/grid --stores 3 --cold-url https://s3.example.net/grid2",
@@ -41,6 +41,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.IntVar(&f.replicas, "replicas", 0, "copies of each partition, if not as many as the source had")
 	flags.Var((*duration)(&f.hot), "hot-retention", "keep full resolution this long, if not as long as the source did")
 	flags.Var((*duration)(&f.cold), "cold-retention", "keep history this long, if not as long as the source did")
+	asOf := flags.Time("as-of", time.Time{}, []string{time.RFC3339}, "restore the last backup that began by this time, in RFC 3339 (default the newest)")
 	timeout := flags.Duration("timeout", 24*time.Hour, "stop waiting after this long")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cobra.CheckErr(cmd.MarkFlagRequired("stores"))
@@ -49,7 +50,14 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		plan, err := source.PlanRestore(f.from, f.cluster)
+		latest := int64(math.MaxInt64)
+		if !asOf.IsZero() {
+			latest = asOf.Add(time.Second).UnixNano() - 1 // backup prints its time to the second
+		}
+		plan, err := source.PlanRestore(f.from, f.cluster, latest)
+		if err == nil && !asOf.IsZero() && !plan.FromBackup {
+			err = usagef("--as-of needs a backup; a cluster's own bucket holds only its last state")
+		}
 		if err != nil {
 			return err
 		}

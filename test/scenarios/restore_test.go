@@ -15,6 +15,9 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 var restoredUntil = regexp.MustCompile(`holds all points .* before (\S+)\.`)
@@ -34,15 +37,33 @@ func (r *rig) restored(from string) (*rig, time.Time) {
 	return heir, until
 }
 
+// checkLastTwoAreKept requires that the first backup is gone, and that the one from before a time can be restored.
+func (r *rig) checkLastTwoAreKept(backups *switchedStore, first []string, between time.Time) {
+	r.Helper()
+	left := slices.DeleteFunc(backups.objects(""), func(name string) bool { return !slices.Contains(first, name) })
+	if len(left) == len(first) {
+		r.Errorf("all of the first backup is left: %v", left)
+	}
+	objects, err := bucket.OpenS3(backups.url+"/grid", nil)
+	r.must(err)
+	plan, err := cold.NewTier(sched.Real{}, objects, 0).PlanRestore("", "", between.UnixNano())
+	r.must(err)
+	if manifests := backups.objects("manifest-"); len(manifests) != 2*len(plan.Origins) || plan.Until > between.UnixNano() || len(plan.Lacks) > 0 {
+		r.Errorf("the bucket has %v, and the earlier backup is %+v", manifests, plan)
+	}
+}
+
 func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing.T) {
 	own, backups := newSwitchedStore(t), newSwitchedStore(t)
 	r := start(t, local.Config{Stores: 3}, "--late-window=6s", "--hot-retention=9s", "--cold-bucket=1s", "--keep-raw", "--cold-url="+own.url)
 	stop := r.load(r.api)
 	r.split("m")
 	r.command("backup", "--to", backups.url+"/grid")
+	first := backups.objects(".0")
 	own.awaitMore(2)
 	r.change(client.Change{Move: r.owner("z").ID})
 	r.command("backup", "--to", backups.url+"/grid")
+	between := time.Now()
 	copied := backups.objects(".raw.")
 	modified := func() (times []time.Time) {
 		for _, name := range copied {
@@ -53,8 +74,10 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 		return times
 	}
 	before := modified()
+	own.awaitMore(2) // cluster time moves in steps, and the next backup is to begin later
 	stop()
-	r.must(localtest.Contains(r.command("backup", "--to", backups.url+"/grid"), "The backup is whole"))
+	r.must(localtest.Contains(r.command("backup", "--to", backups.url+"/grid", "--keep=1ms"), "The backup is whole"))
+	r.checkLastTwoAreKept(backups, first, between)
 	for refusal, args := range map[string][]string{
 		"holds a backup":       {"settings", "--cold-url", backups.url + "/grid"},
 		"cluster's cold store": {"backup", "--to", strings.Replace(own.url, "127.0.0.1", "localhost", 1)},

@@ -35,6 +35,7 @@ var Kinds = map[string]Health{
 	"log_stuck":           Degraded,
 	"repair_blocked":      Degraded,
 	"cold_store_failing":  Degraded,
+	"reclaiming":          Degraded,
 	"restoring":           Degraded,
 	"bucket_rival":        Degraded,
 	"versions_kept":       Degraded,

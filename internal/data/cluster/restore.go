@@ -1,6 +1,10 @@
 package cluster
 
-import "github.com/veltra-grid/wattshed/internal/data/timeline"
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
 
 // Portrait is what a bucket keeps of a view: enough to form another cluster that reads the same files.
 type Portrait struct {
@@ -61,6 +65,8 @@ type BackupRequest struct {
 	// Began is the cluster's time at the first request, and Groups are all that it had then.
 	Began  int64              `json:"began"`
 	Groups []timeline.GroupID `json:"groups"`
+	// Keep is how long a backup stays once a later one has replaced it. 0 is for ever.
+	Keep time.Duration `json:"keep,omitempty"`
 }
 
 // BackupProgress is how far a part of a backup has come. Bytes that an earlier backup copied count as done.

@@ -187,7 +187,8 @@ func (r *Replica) apply(entry slot) (err error) {
 				return errors.New("the log cannot be read back")
 			}
 		}
-		if result, count, err = r.machine.Apply(data); err != nil {
+		result, count, err = r.machine.Apply(data)
+		if err != nil {
 			return err
 		}
 	}
@@ -252,6 +253,9 @@ func (r *Replica) revive() bool {
 			r.locked(func() { r.unopened = err != nil })
 			if err == nil {
 				return true
+			}
+			if peers := r.peers(); errors.Is(err, ErrBorrowed) && len(peers) > 0 {
+				err = errors.Join(err, r.takePeers(peers[attempt%len(peers)], cp.Index+1))
 			}
 		}
 		if err != nil {

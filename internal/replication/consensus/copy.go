@@ -61,7 +61,8 @@ func (r *Replica) followOffer(o *offer) error {
 	r.drive(func() {
 		// The leader repeats its offer for as long as it stands.
 		m := r.offer.message
-		if r.offer = nil; err == nil && slices.Contains(cp.Conf.all(), r.ID) {
+		r.offer = nil
+		if err == nil && slices.Contains(cp.Conf.all(), r.ID) {
 			r.installing, m.Snapshot = cp, cp.snapshot()
 			_ = r.node.Step(m)
 		}
@@ -102,7 +103,15 @@ func (r *Replica) mend(cp checkpoint, attempt int) error {
 			return nil
 		}
 	}
-	theirs, err := r.copyCheckpoint(peers[attempt%len(peers)], imageRequest{peerRequest: r.peerRequest(), MinIndex: cp.Index}, r.isStopped)
+	return r.takePeers(peers[attempt%len(peers)], cp.Index)
+}
+
+// ErrBorrowed marks a failure of OpenMachine to read something outside its folder, which a later checkpoint may do without.
+var ErrBorrowed = errors.New("the checkpoint needs more than its files")
+
+// takePeers replaces the checkpoint with a peer's at or above an index.
+func (r *Replica) takePeers(addr string, index uint64) error {
+	theirs, err := r.copyCheckpoint(addr, imageRequest{peerRequest: r.peerRequest(), MinIndex: index}, r.isStopped)
 	if err != nil {
 		return err
 	}
@@ -181,7 +190,8 @@ func (r *Replica) copyFiles(addr string, cp checkpoint, needless func() bool) er
 		if err == nil {
 			r.verified = append(r.verified, name)
 		}
-		if failure = cmp.Or(failure, err); err != nil && rpc.CodeOf(err) != rpc.NotFound {
+		failure = cmp.Or(failure, err)
+		if err != nil && rpc.CodeOf(err) != rpc.NotFound {
 			break
 		}
 	}

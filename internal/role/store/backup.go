@@ -106,6 +106,9 @@ func (m *machine) runBackup(b *backup) {
 	for running := true; running; {
 		err := m.store.tier.BackUp(&b.Backup)
 		m.replica.Damage(err)
+		if err == nil {
+			m.prune(b)
+		}
 		running = err != nil && b.Stopped() == nil
 		m.backups.mu.Lock()
 		b.running, b.whole, b.troubled = running, err == nil, nil
@@ -117,6 +120,13 @@ func (m *machine) runBackup(b *backup) {
 		if running {
 			sched.Sleep(m.store.rt, backupRetry)
 		}
+	}
+}
+
+// prune does not fail the backup, which is whole. The next one tries again.
+func (m *machine) prune(b *backup) {
+	if err := b.Prune(); err != nil {
+		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}
 }
 

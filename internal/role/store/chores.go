@@ -29,6 +29,10 @@ func (m *machine) startChores() {
 	rt.Go(func() {
 		m.repeat("raise the floor", func() (bool, error) { return false, m.raiseFloor(step) }, func() time.Duration { return pause })
 	})
+	if m.borrower.owes() {
+		download := m.unlessResting((&downloader{machine: m}).step)
+		rt.Go(func() { m.repeat("copy a block from the source", download, func() time.Duration { return pause }) })
+	}
 	m.startKeepers()
 }
 
@@ -41,7 +45,8 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
 		}
 		m.replica.Damage(err)
-		if failing = err != nil; failing || !more {
+		failing = err != nil
+		if failing || !more {
 			// All the chores of a store wake at the same moments, since waking costs more than an idle step.
 			period := pause()
 			m.changed.Await(m.store.rt, period-m.store.rt.Elapsed()%period, func() bool { return m.closed.Load() || !failing && m.Catalog() != seen })

@@ -81,7 +81,15 @@ func (m *machine) Commit(edit []byte) (answer []byte, err error) {
 	return m.replica.Commit(append([]byte{entryEdit}, edit...), commitTimeout)
 }
 
-func (m *machine) Obtain(name string) bool { return m.replica.Obtain(name) }
+// Obtain turns to the bucket for a stranded block.
+func (m *machine) Obtain(name string) bool {
+	if m.replica.Obtain(name) {
+		return true
+	}
+	stranded := m.Catalog().Stranded
+	i := slices.IndexFunc(stranded, func(c catalog.Copy) bool { return c.Name == name })
+	return i >= 0 && m.store.tier.Source("").Download(stranded[i], m.store.host.FS, m.dir, m.store.host.Scheduler, m.stopped) == nil
+}
 
 func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }
 
@@ -124,8 +132,9 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	case err != nil:
 		problems = append(problems, cluster.Problemf("cold_store_failing", "Nothing can go cold: %v", err))
 	}
-	if usage.BorrowedBytes > 0 {
-		problems = append(problems, cluster.Problemf("restoring", "The cluster still reads cold data from the bucket that it was restored from. Keep that until this ends."))
+	c := m.Catalog()
+	if len(c.Stranded) > 0 || m.Settings().ColdURL != "" && c.SurvivedAt(m.RebuiltAt()) != nil {
+		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Reads lack that until this ends."))
 	}
 	if usage.Damaged > 0 {
 		problems = append(problems, cluster.Problemf("cold_damaged",
@@ -136,6 +145,14 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		if !slices.Contains(report.Problems, p) {
 			report.Problems = append(report.Problems, p)
 		}
+	}
+}
+
+// describeSource adds the problem of a replica that needs the bucket which it was restored from.
+func (m *machine) describeSource(report *cluster.Report) {
+	problem := cluster.Problemf("restoring", "The cluster still reads from the bucket that it was restored from. Keep that until this ends.")
+	if (m.borrower.owes() || m.Leading() && m.Catalog().Usage().BorrowedBytes > 0) && !slices.Contains(report.Problems, problem) {
+		report.Problems = append(report.Problems, problem)
 	}
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -75,4 +76,16 @@ func (x *extents) restore(all []extent) {
 	for _, e := range all {
 		x.put(e)
 	}
+}
+
+// widened returns a selector of a range that also holds all of a partition.
+func widened(sel point.Selector, p *timeline.Partition) point.Selector {
+	all := point.Selector{Keys: p.Keys, From: p.From, To: p.Until}
+	if sel.From < sel.To {
+		all.Keys.Start, all.From, all.To = min(sel.Keys.Start, p.Keys.Start), min(sel.From, p.From), max(sel.To, p.Until)
+		if p.Keys.End != "" {
+			all.Keys.End = max(sel.Keys.End, p.Keys.End)
+		}
+	}
+	return all
 }

@@ -35,6 +35,8 @@ type state struct {
 	Hot     []byte
 	Cold    []byte `json:",omitempty"` // the catalog, in version 1; it is now part of Hot
 	Extents []extent
+	// Borrowed are the blocks that Hot names and the checkpoint's files lack.
+	Borrowed borrowing `json:",omitzero"`
 }
 
 // machine is the state machine of one data replica. What it holds depends on the log alone.
@@ -42,11 +44,16 @@ type machine struct {
 	store    *Store
 	replica  *consensus.Replica
 	fields   int
+	dir      string
+	borrower *borrower
 	engine   *hot.Engine
 	keeper   *cold.Keeper
 	load     loadMeter
 	gatherer gatherer
 	backups  backups
+	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.
+	downloading *sched.Semaphore
+	downloaded  atomic.Bool
 
 	mu      sync.Mutex // guards extents
 	extents extents
@@ -82,20 +89,25 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	restoring := len(encoded) == 0 && origin != nil
 	var err error
 	if restoring {
-		if saved, err = s.restoredState(r, dir, origin); err != nil {
+		saved, err = s.restoredState(r, dir, origin)
+		if err != nil {
 			return nil, err
 		}
 	}
 	settings := &view.Settings
-	m := &machine{store: s, replica: r, fields: len(settings.Fields), unsaved: restoring}
+	m := &machine{store: s, replica: r, dir: dir, fields: len(settings.Fields), unsaved: restoring}
+	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
 	m.gatherer.rt = s.rt
 	m.gatherer.propose = func(entry []byte, done func([]byte, error)) error { return r.Propose(entry, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
 	m.engine, err = hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
+		Runtime: s.rt, FS: m.borrower, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
 	}, saved.Hot)
+	if err != nil && !restoring && m.borrower.owes() {
+		err = fmt.Errorf("%w: %w", consensus.ErrBorrowed, err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +119,10 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 	kind, body := entry[0], entry[1:]
 	m.atFlush = kind == entryFlush
+	if m.downloaded.Load() {
+		m.downloaded.Store(false)
+		m.unsaved = true
+	}
 	switch {
 	case kind == entryFlush:
 		if len(body) == 8 {
@@ -151,7 +167,8 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	m.mu.Unlock()
 	stored, worst := 0, point.Stored
 	for _, outcome := range m.outcomes {
-		if worst = max(worst, outcome); outcome == point.Stored {
+		worst = max(worst, outcome)
+		if outcome == point.Stored {
 			stored++
 		}
 	}
@@ -201,18 +218,22 @@ func (m *machine) Crowded() bool { return m.engine.Crowded() }
 
 func (m *machine) Freeze() consensus.Frozen {
 	m.atFlush, m.unsaved = false, false
-	return &frozen{m.engine.Freeze(), m.extents.list()}
+	return &frozen{m.engine.Freeze(), m.extents.list(), m.borrower, borrowing{}}
 }
 
 func (m *machine) Close() {
 	m.closed.Store(true)
 	m.changed.Changed()
 	m.engine.Close()
+	m.downloading.Acquire(1, sched.Forever)
+	m.downloading.Release(1)
 }
 
 type frozen struct {
 	*hot.Checkpoint
-	extents []extent
+	extents  []extent
+	borrower *borrower
+	borrowed borrowing
 }
 
 func (f *frozen) Write() (encoded []byte, files []string, err error) {
@@ -220,6 +241,12 @@ func (f *frozen) Write() (encoded []byte, files []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	encoded, err = json.Marshal(state{Version: stateVersion, Hot: hotState, Extents: f.extents})
+	files, f.borrowed = f.borrower.split(files)
+	encoded, err = json.Marshal(state{Version: stateVersion, Hot: hotState, Extents: f.extents, Borrowed: f.borrowed})
 	return encoded, files, err
+}
+
+func (f *frozen) Commit() {
+	f.Checkpoint.Commit()
+	f.borrower.commit(f.borrowed)
 }

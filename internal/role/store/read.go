@@ -128,6 +128,10 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 		sel = e.selector()
 	}
 	m.mu.Unlock()
+	// Blocks that a rebuilt group has reclaimed are in no extent.
+	if p := s.agent.View().Timeline.Partition(id); p != nil && p.From < m.RebuiltAt() {
+		sel = widened(sel, p)
+	}
 	return &partitionCursor{snap.Scan(sel), snap, r, uint32(id)}, nil
 }
 
@@ -170,7 +174,8 @@ type partitionCursor struct {
 func (c *partitionCursor) Next() (*point.Series, error) {
 	for {
 		series, err := c.all.Next()
-		if c.replica.Damage(err); series == nil || series.Partition == c.partition {
+		c.replica.Damage(err)
+		if series == nil || series.Partition == c.partition {
 			return series, err
 		}
 	}

@@ -14,14 +14,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
 // A restored group's log begins as any other's does. Only its first state is not empty: each founding replica makes
-// the same one from the group's Origin, and opens once it has all the hot points. So no replica ever lacks any.
+// the same one from the group's Origin, and opens once it has the points of open time. It borrows the rest.
 
 const (
 	// A block's download is tried downloadAttempts times, since a replica that fails to open starts afresh.
@@ -36,12 +38,23 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 		return saved, err
 	}
 	saved.Version = stateVersion
-	for _, b := range image.First.Blocks {
-		if err := s.download(r, func() error { return image.Download(s.host.FS, dir, b.Name) }); err != nil {
+	saved.Borrowed.URL = origin.URL
+	for _, copied := range image.Copies {
+		switch {
+		case !slices.Contains(catalog.Names(image.First.Blocks), copied.Name):
+		case copied.To <= image.First.Sealed:
+			saved.Borrowed.Copies = append(saved.Borrowed.Copies, copied)
+		default: // Apply reads it, and must not wait for a bucket.
+			err = s.download(r, func() error {
+				return s.tier.Source(origin.URL).Download(copied, s.host.FS, dir, nil, func() error { return nil })
+			})
+		}
+		if err != nil {
 			return saved, err
 		}
 	}
-	if saved.Hot, err = s.withTail(image, dir); err != nil {
+	saved.Hot, err = s.withTail(image, s.newBorrower(saved.Borrowed), dir)
+	if err != nil {
 		return saved, err
 	}
 	saved.Extents, err = extentsOf(image, r.Group)
@@ -63,13 +76,14 @@ func (s *Store) download(r *consensus.Replica, attempt func() error) (err error)
 }
 
 // withTail returns the state of an engine with the image's blocks, and its tail in the open window.
-func (s *Store) withTail(image *cold.Image, dir string) (saved []byte, err error) {
-	if saved, err = hot.StateOf(image.First); err != nil {
+func (s *Store) withTail(image *cold.Image, files disk.FS, dir string) (saved []byte, err error) {
+	saved, err = hot.StateOf(image.First)
+	if err != nil {
 		return nil, err
 	}
 	settings := &s.agent.View().Settings
 	engine, err := hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.host.FS, Dir: dir, Fields: len(settings.Fields), Shared: s.shared,
+		Runtime: s.rt, FS: files, Dir: dir, Fields: len(settings.Fields), Shared: s.shared,
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention,
 	}, saved)
 	if err != nil {

@@ -60,7 +60,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	}
 	var err error
 	v.engine, err = hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.host.FS, Dir: surplus.Dir, Fields: v.fields, Shared: hot.NewShared(),
+		Runtime: s.rt, FS: s.newBorrower(saved.Borrowed), Dir: surplus.Dir, Fields: v.fields, Shared: hot.NewShared(),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold,
 	}, saved.Hot)
 	if err != nil {

@@ -563,6 +563,7 @@ components:
       required: [to]
       properties:
         to: {type: string}
+        keep: {type: integer, description: "Nanoseconds that a backup stays after the next began (default for ever)"}
         id: {type: string}
         began: {type: integer, description: The nanosecond before which all that was acknowledged is copied}
         groups: {type: array, nullable: true, items: {type: integer}}

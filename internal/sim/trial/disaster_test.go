@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -66,7 +67,7 @@ func (t *trial) foreseeDisaster() {
 // backUp does what `wattshed backup` does, for as long as its patience lasts.
 func (t *trial) backUp(patience time.Duration) error {
 	began, deadline := t.Elapsed(), sched.After(t, patience)
-	request := cluster.BackupRequest{URL: backupURL, ID: fmt.Sprint(t.Rand()), Began: t.Now()}
+	request := cluster.BackupRequest{URL: backupURL, ID: fmt.Sprint(t.Rand()), Began: t.Now(), Keep: pick(t.World, 0, time.Nanosecond, 10*time.Second)}
 	h := pick(t.World, t.with(cluster.Router)...)
 	err := t.ask(h, func() error {
 		view, err := h.node.Agent.Fresh(time.Second)
@@ -124,7 +125,7 @@ func (t *trial) loseEverything() {
 		h.gone = true
 		h.machine.CutPower()
 	}
-	plan, err := cold.NewTier(t, source.Objects, 0).PlanRestore(sourceURL, "")
+	plan, err := cold.NewTier(t, source.Objects, 0).PlanRestore(sourceURL, "", math.MaxInt64)
 	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose.
 	lately := t.disaster.drilled > 0 && t.Elapsed()-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
 	if lately && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
@@ -160,6 +161,9 @@ func (t *trial) loseEverything() {
 		// The second answer has to do without the source.
 		t.await("copying the source", recoveryLimit, heir.independent)
 		source.Failure = 1
+		for _, h := range heir.hosts[1:] {
+			h.machine.CutPower()
+		}
 	}
 	t.counts["clusters restored"]++
 }

@@ -36,6 +36,8 @@ type Catalog struct {
 	// The bucket has Copies of all the blocks' points below Mirrored. Later ones may lack late points. They are in order of From.
 	Mirrored int64  `json:"mirrored,omitempty"`
 	Copies   []Copy `json:"copies,omitempty"`
+	// Stranded are the copies that a lost history made, of time in which the group has no block. They are in order of From.
+	Stranded []Copy `json:"stranded,omitempty"`
 
 	// Lineage says who made the revisions above Unsigned, in order.
 	Lineage  []Era  `json:"lineage,omitempty"`
@@ -130,7 +132,7 @@ func (c *Catalog) InBucket(name string) bool { return slices.Contains(c.objects(
 // objects returns the names of those.
 func (c *Catalog) objects() []string {
 	names := slices.Concat(Names(c.Segments), Names(c.Merging))
-	for _, copied := range c.Copies {
+	for _, copied := range slices.Concat(c.Copies, c.Stranded) {
 		names = append(names, copied.Object)
 	}
 	return names

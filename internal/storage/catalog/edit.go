@@ -42,6 +42,8 @@ const (
 	Announce Kind = "announce"
 	// Resume ends the search for lost history, and takes the cold tier of Lost if there is one.
 	Resume Kind = "resume"
+	// Reclaim makes Blocks, a stack of stranded copies, live. Its intent is of Merging.
+	Reclaim Kind = "reclaim"
 )
 
 // Edit is one change to a Catalog. It names what it was made from, and takes effect only while all of that is live.
@@ -85,6 +87,7 @@ func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	if err := next.change(e, floor); err != nil {
 		return nil, err
 	}
+	next.settleStranded()
 	next.settleMirror()
 	uploadEnded := slices.ContainsFunc(c.Intents, func(in Intent) bool { return c.Uploads(in.Revision) && !next.Uploads(in.Revision) })
 	if uploadEnded || !slices.Equal(next.objects(), c.objects()) {
@@ -130,6 +133,9 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Damaged, Sound:
 		c.mark(e.Inputs, e.Kind == Damaged)
 		c.unmirror(e.Inputs)
+		c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool { return slices.Contains(e.Inputs, s.Object) })
+	case Reclaim:
+		return c.reclaim(e)
 	case Announce:
 		c.Written = e.To
 	case Resume:
@@ -298,6 +304,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Segments, c.Merging, c.RetainedFrom = lost.Segments, lost.Merging, lost.RetainedFrom
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored = nil, 0
+	c.strand(lost)
 	c.raiseBelow(lost.Below)
 	return nil
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // Backup copies one group to another bucket, in the layout of its own. Objects have names that follow from their
-// content, so it copies only what is missing. It deletes nothing, and the manifest comes last.
+// content, so it copies only what is missing. The manifest comes last.
 type Backup struct {
 	Request   cluster.BackupRequest
 	Group     Group
@@ -75,7 +75,8 @@ func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) 
 // survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
 func (b *Backup) survey() (err error) {
 	b.sound = map[string]bool{}
-	if b.held, err = b.to.inventoryOf(b.folder); err != nil || len(b.held.manifests) == 0 {
+	b.held, err = b.to.inventoryOf(b.folder)
+	if err != nil || len(b.held.manifests) == 0 {
 		return err
 	}
 	last, err := b.to.readManifest(b.held.manifests[len(b.held.manifests)-1])
@@ -96,7 +97,7 @@ func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
-	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
+	m.Blocks, m.Early, m.Stranded = c.Closed(), 0, nil // the tail has the points of the early blocks
 	total := c.Usage().SummaryBytes + c.Usage().RawBytes
 	for _, hotBlock := range m.Blocks {
 		total += hotBlock.Bytes
@@ -174,7 +175,8 @@ func (b *Backup) finish(hot Snapshot) error {
 		return err
 	}
 	m.Cluster, m.Backup = portrait, &catalog.Backup{Began: b.Request.Began, Groups: b.Request.Groups}
-	if m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields)); err != nil {
+	m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields))
+	if err != nil {
 		return err
 	}
 	data := m.Encode()
@@ -189,7 +191,8 @@ func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err e
 		var info block.Info
 		points := &countedPoints{Cursor: hot.Scan(point.Selector{From: sealed, To: math.MaxInt64}), job: l.job}
 		err := l.putFile(fileOfCopy(catalog.Copy{Object: name}), b.Stopped, func(w io.Writer) (err error) {
-			if info, err = writeAll(points, fields)(w); err == nil && info.Rows == 0 {
+			info, err = writeAll(points, fields)(w)
+			if err == nil && info.Rows == 0 {
 				err = errNoRows
 			}
 			return err

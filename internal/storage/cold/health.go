@@ -37,8 +37,8 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
 	if h.Rival != "" {
-		add("bucket_rival", "A copy of this cluster writes to the same bucket. Both keep serving, and neither deletes anything there "+
-			"until the other has stopped. `wattshed check-cold` lists its manifests.")
+		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has lately written to the same bucket. All is served, "+
+			"but nothing there is deleted until a day after that has stopped. `wattshed check-cold` lists its manifests.")
 	}
 	if h.purging != nil {
 		add("versions_kept", "The bucket keeps versions of expired data: %v", h.purging)

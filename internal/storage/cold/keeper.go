@@ -64,6 +64,9 @@ type Keeper struct {
 	recheckDue time.Duration
 	sweeper    sweeper
 	scrub      scrubPosition
+
+	copiesScrubbed uint64
+	copyScrubDue   time.Duration
 }
 
 type chore struct {
@@ -85,6 +88,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 		chore{name: "merge", run: k.merge},
 		chore{name: "sweep", run: k.sweep},
 		chore{name: "scrub", run: k.scrubSome},
+		chore{name: "scrub of the mirror", run: k.scrubCopy},
 		chore{name: "recheck", run: k.recheck},
 	)
 	return k

@@ -14,7 +14,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -40,8 +39,8 @@ type Plan struct {
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
-// holds several clusters.
-func (t *Tier) PlanRestore(url, clusterID string) (*Plan, error) {
+// holds several clusters. It passes over the backups that began after a time.
+func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	folders, err := t.foldersOf(clusterID)
 	if err != nil {
 		return nil, err
@@ -53,8 +52,8 @@ func (t *Tier) PlanRestore(url, clusterID string) (*Plan, error) {
 		if err != nil {
 			continue
 		}
-		name, m, err := t.lastManifest(folders[folder].manifests)
-		if err == nil && m == nil && folders[folder].segments {
+		name, m, err := t.lastManifest(folders[folder].manifests, asOf)
+		if err == nil && len(folders[folder].manifests) == 0 && folders[folder].segments {
 			err = fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder)
 		}
 		if err == nil && m != nil {
@@ -90,7 +89,7 @@ func (t *Tier) foldersOf(clusterID string) (map[string]*inventory, error) {
 }
 
 // lastManifest returns the last of the history that was written last, or nil. It fails if a rival ran until then too.
-func (t *Tier) lastManifest(manifests []object) (name string, last *catalog.Manifest, err error) {
+func (t *Tier) lastManifest(manifests []object, asOf int64) (name string, last *catalog.Manifest, err error) {
 	heads := map[string]*catalog.Manifest{}
 	for _, o := range slices.Backward(manifests) {
 		if slices.ContainsFunc(slices.Collect(maps.Values(heads)), func(m *catalog.Manifest) bool { return m.Committed(o.Stamp) }) {
@@ -99,6 +98,9 @@ func (t *Tier) lastManifest(manifests []object) (name string, last *catalog.Mani
 		m, err := t.readManifest(o)
 		if err != nil {
 			return "", nil, err
+		}
+		if m.Backup != nil && m.Backup.Began > asOf {
+			continue
 		}
 		heads[o.name] = m
 		if last == nil || m.Written > last.Written {
@@ -220,24 +222,6 @@ func (t *Tier) OpenImage(origin *cluster.Origin) (*Image, error) {
 		image.First, err = image.Restored(origin)
 	}
 	return image, err
-}
-
-// Download copies one of the first catalog's blocks into a folder.
-func (i *Image) Download(fsys disk.FS, dir, name string) error {
-	copied := i.Copies[slices.IndexFunc(i.Copies, func(c catalog.Copy) bool { return c.Name == name })]
-	w, err := disk.CreateSealed(fsys, dir, disk.LabelOf(name))
-	if err != nil {
-		return err
-	}
-	if err := fileOfCopy(copied).copyTo(w, i.source.bucket); err != nil {
-		w.Abandon()
-		return err
-	}
-	got, err := w.Seal()
-	if err == nil && got != name {
-		err = errors.Join(fmt.Errorf("%w: %s does not match the hash in its name", ErrDamaged, copied.Object), fsys.Remove(path.Join(dir, got)))
-	}
-	return err
 }
 
 // ScanTail visits the points that a backup took from the open window, in order of meter.

@@ -26,7 +26,8 @@ func (k *Keeper) sweep() (_ bool, err error) {
 	switch {
 	case s.next != nil && now-s.nextAt >= k.ages.grace:
 		var finished bool
-		if finished, err = k.sweepBy(s.next); finished {
+		finished, err = k.sweepBy(s.next)
+		if finished {
 			s.swept = s.next.Revision
 		}
 		if finished || err == nil {
@@ -160,7 +161,7 @@ func (k *Keeper) noteMissing(held *inventory) error {
 		return s.Damaged || held.lacks(s) == nil
 	})
 	names := catalog.Names(missing)
-	for _, copied := range k.catalog.Copies {
+	for _, copied := range slices.Concat(k.catalog.Copies, k.catalog.Stranded) {
 		if held.lacksCopy(copied) != nil {
 			names = append(names, copied.Object)
 		}

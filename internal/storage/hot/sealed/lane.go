@@ -34,8 +34,16 @@ func (s *Shelf) Seal() (worked bool, err error) { return s.lanes.sealing.step(s.
 
 // Merge is like Seal, for the blocks that replace others.
 func (s *Shelf) Merge() (worked bool, err error) {
-	if worked, err = s.lanes.merging.step(s.planMerge); worked || err != nil {
-		return worked, err
+	// A merge could span the time that is to be reclaimed, so it waits unless that fails.
+	var failure error
+	if len(s.Catalog().Stranded) > 0 {
+		worked, failure = s.lanes.reclaiming.step(s.planReclaim)
+	}
+	if !worked {
+		worked, err = s.lanes.merging.step(s.planMerge)
+	}
+	if worked || err != nil || failure != nil {
+		return worked, errors.Join(failure, err)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -148,6 +156,9 @@ func (l *lane) run(b *build) error {
 // offer has the followers fetch an edit's blocks, and returns its intent once a majority holds them.
 func (l *lane) offer(edit *catalog.Edit) (intent uint64, err error) {
 	intent, err = l.editor.Propose(catalog.Edit{Kind: catalog.Intend, Task: l.task, Blocks: edit.Blocks})
+	if err == nil && edit.Kind == catalog.Reclaim {
+		err = l.fetchAll(edit.Blocks)
+	}
 	rt, names := l.cfg.Runtime, catalog.Names(edit.Blocks)
 	patience := firstDoubt
 	for doubt := sched.After(rt, patience); err == nil && !l.cfg.Group.HeldByMajority(names); {

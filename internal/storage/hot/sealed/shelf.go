@@ -120,7 +120,7 @@ func namesOf(blocks []*Block) (names []string) {
 type Shelf struct {
 	cfg    Config
 	editor *catalog.Editor
-	lanes  struct{ sealing, merging lane }
+	lanes  struct{ sealing, merging, reclaiming lane }
 
 	// mu also makes the boundary between the blocks and the window move in one step.
 	mu       sync.Mutex
@@ -142,6 +142,7 @@ func Open(cfg Config, saved State, c *catalog.Catalog) (*Shelf, error) {
 	}
 	s.editor = catalog.NewEditor(log{s.cfg.Group, s}, cfg.Runtime.Rand())
 	s.lanes.sealing, s.lanes.merging = lane{Shelf: s, task: catalog.Sealing}, lane{Shelf: s, task: catalog.Merging}
+	s.lanes.reclaiming = s.lanes.merging
 	var blocks []*Block
 	defer func() { release(blocks) }()
 	for _, name := range saved.Blocks {

@@ -1,0 +1,68 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// leastDownloadRate is the bytes a second below which a long download is overdue.
+const leastDownloadRate = 4 << 20
+
+// A Source is a bucket with copies of blocks.
+type Source struct {
+	tier *Tier
+	url  string
+}
+
+// Source returns the bucket at a URL, or the Tier's own for "".
+func (t *Tier) Source(url string) Source { return Source{t, url} }
+
+// Reader reads a copy where it is.
+func (s Source) Reader(copied catalog.Copy) io.ReaderAt {
+	return stripeReader{s.tier.homeOf(segment{Source: s.url}), fileOfCopy(copied)}
+}
+
+// Download puts a copy into a folder, under its block's name. It asks stopped after each object.
+func (s Source) Download(copied catalog.Copy, fsys disk.FS, dir string, scheduler *sched.Scheduler, stopped func() error) error {
+	w, err := disk.CreateSealed(fsys, dir, disk.LabelOf(copied.Name))
+	if err != nil {
+		return err
+	}
+	err = s.tier.labour(scheduler, time.Minute+time.Duration(copied.Bytes/leastDownloadRate)*time.Second, func(l *labour) error {
+		return fileOfCopy(copied).copyTo(pacedWriter{w, l, stopped}, l.readerOf(segment{Source: s.url}))
+	})
+	if err != nil {
+		w.Abandon()
+		return err
+	}
+	got, err := w.Seal()
+	if err == nil && got != copied.Name {
+		err = errors.Join(fmt.Errorf("%w: %s does not match the hash in its name", ErrDamaged, copied.Object), fsys.Remove(path.Join(dir, got)))
+	}
+	return err
+}
+
+// pacedWriter writes outside its labour's slices, since the disk may keep it waiting, and takes a turn for each write.
+type pacedWriter struct {
+	to      io.Writer
+	labour  *labour
+	stopped func() error
+}
+
+func (w pacedWriter) Write(p []byte) (n int, err error) {
+	if err := w.stopped(); err != nil {
+		return 0, err
+	}
+	err = w.labour.aside(func() error {
+		n, err = w.to.Write(p)
+		return err
+	})
+	return n, err
+}

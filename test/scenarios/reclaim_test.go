@@ -1,0 +1,63 @@
+package scenarios_test
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+)
+
+func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T) {
+	own := newSwitchedStore(t)
+	r := start(t, local.Config{Stores: 3, Controls: 1}, "--lead=500ms", "--late-window=3s", "--cold-url="+own.url)
+	r.writeFor(r.api, 2*time.Second)
+	r.awaitMirrored(own.url, time.Now())
+	r.wipe("s1", "s2", "s3")
+	r.restart("s1", "s2", "s3")
+	localtest.Eventually(t, func() error {
+		plan, err := r.plan("--dry-run")
+		var groups []string
+		for _, loss := range plan.Losses {
+			groups = append(groups, fmt.Sprint(loss.Group))
+		}
+		if len(groups) < 6 {
+			return errors.Join(err, errors.New("some groups still have a majority"))
+		}
+		_, err = r.plan("--group", strings.Join(groups, ","))
+		return err
+	})
+	r.awaitProblem("reclaiming", true)
+	r.awaitStates("up")
+	r.command("recover", "--accept-loss") // or the group would first wait two minutes for its old disks
+	r.awaitProblem("reclaiming", false)
+	r.checkReadings()
+	held := 0
+	for _, p := range r.partitions() {
+		held += len(r.raw(r.api.Node(r.Process(p.Leader).HTTP).ReplicaReadings(t.Context(), p.ID)))
+	}
+	if held != len(r.acked) {
+		t.Errorf("the leaders' audits have %d of %d points", held, len(r.acked))
+	}
+}
+
+// awaitMirrored waits until a restore from a cold URL would have all points before a time.
+func (r *rig) awaitMirrored(url string, until time.Time) {
+	r.Helper()
+	objects, err := bucket.OpenS3(url, nil)
+	r.must(err)
+	localtest.Eventually(r.T, func() error {
+		plan, err := cold.NewTier(sched.Real{}, objects, 0).PlanRestore(url, "", math.MaxInt64)
+		if err == nil && (plan.Until < until.UnixNano() || len(plan.Unknown) > 0) {
+			err = fmt.Errorf("the bucket has all before %v, but for the groups %v", time.Unix(0, plan.Until), plan.Unknown)
+		}
+		return err
+	})
+}
