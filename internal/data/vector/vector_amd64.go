@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/cpu"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // Wide reports whether the processor has the instructions that this project's assembly uses. Only a test changes it.
@@ -26,3 +28,33 @@ func packBytes(packed *byte, numbers *uint64, count int, bytes uint, base uint64
 
 //go:noescape
 func above(places, numbers *uint64, count int, base, limit uint64) int
+
+//go:noescape
+func toCodes(codes *int64, count int, values *point.Value, stride int) bool
+
+//go:noescape
+func fromCodes(values *point.Value, stride int, codes *int64, count int) bool
+
+//go:noescape
+func insert(words *uint64, misfit *bool, count int, values *point.Value, stride int, f *Field, s *Scaler)
+
+//go:noescape
+func extract(values *point.Value, count int, words *uint64, f *Field, zero point.Value)
+
+//go:noescape
+func integers(list *int64, count int, values *point.Value, s *Scaler, f *Figures)
+
+//go:noescape
+func pickReduced(values *point.Value, places *int32, count int, loose *point.Value, length int)
+
+//go:noescape
+func nibbles(packed, text *byte, length int, places *[256]byte) bool
+
+//go:noescape
+func fromNibbles(text, packed *byte, length int, letters *[16]byte)
+
+//go:noescape
+func split(firsts, steps *uint64, values *point.Value, count int, starts *byte) (unlike point.Value, used uint64)
+
+//go:noescape
+func join(rows *uint64, count int, firsts, steps *uint64, starts *byte, zero, mask uint64)

@@ -1,12 +1,5 @@
 #include "textflag.h"
-
-// Every loop counts its numbers down in CX. LANES sets K1 to the lanes of the next eight that there are, so no loop has a
-// second part for the last few, and none touches memory beyond them.
-#define LANES MOVL $8, AX; CMPQ CX, AX; CMOVQLT CX, AX; MOVL $0xff, BX; BZHIL AX, BX, BX; KMOVB BX, K1
-#define NEXT(label) SUBQ $8, CX; JGT label
-#define EACH(value, vector) MOVQ $value, AX; VPBROADCASTQ AX, vector
-#define LOWBITS(count, register) MOVQ $-1, register; BZHIQ count, register, register
-#define IOTA(vector) MOVQ $0x0706050403020100, AX; VMOVQ AX, X0; VPMOVZXBQ X0, vector
+#include "lanes_amd64.h"
 
 // func extremes(numbers *uint64, count int) (least, greatest int64)
 TEXT ·extremes(SB), NOSPLIT, $0-32
@@ -22,10 +15,8 @@ loop:
 	ADDQ    $64, SI
 	NEXT(loop)
 
-#define FOLD(lanes) VALIGNQ $lanes, Z0, Z0, Z2; VPMINSQ Z2, Z0, Z0; VALIGNQ $lanes, Z1, Z1, Z2; VPMAXSQ Z2, Z1, Z1
-	FOLD(4)
-	FOLD(2)
-	FOLD(1)
+	FOLD(VPMINSQ, Z0)
+	FOLD(VPMAXSQ, Z1)
 	VMOVQ X0, least+16(FP)
 	VMOVQ X1, greatest+24(FP)
 	VZEROUPPER

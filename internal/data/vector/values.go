@@ -1,0 +1,144 @@
+package vector
+
+import (
+	"math"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// These loops turn values into integers and back. One that takes a stride works on every stride-th value, from the first.
+
+// A Code stands for a decimal as its mantissa above ScaleBits of scale, or else is MissingCode.
+const (
+	ScaleBits   = 4
+	MissingCode = 1<<ScaleBits - 1
+)
+
+// Codes sets the codes of values, at least one, unless one is neither a decimal nor missing.
+func Codes(codes []int64, values []point.Value, stride int) (ok bool) {
+	if _ = values[(len(codes)-1)*stride]; Wide {
+		return toCodes(&codes[0], len(codes), &values[0], stride)
+	}
+	for i := range codes {
+		mantissa, scale := values[i*stride].Parts()
+		if codes[i] = mantissa<<ScaleBits | int64(scale); scale >= MissingCode {
+			if codes[i] = MissingCode; values[i*stride] != point.Missing {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// FromCodes undoes Codes. If it reports true, all the values are decimals in their canonical form.
+func FromCodes(values []point.Value, stride int, codes []int64) (canonical bool) {
+	if _ = values[(len(codes)-1)*stride]; Wide {
+		return fromCodes(&values[0], stride, &codes[0], len(codes))
+	}
+	for i, code := range codes {
+		value := point.FromReduced(code>>ScaleBits, int(code&MissingCode))
+		if code == MissingCode {
+			value = point.Missing
+		}
+		values[i*stride] = value
+	}
+	return false
+}
+
+// A Scaler turns decimals into integers in units of one scale.
+type Scaler struct {
+	// These are by a decimal's own scale. A mantissa fits if its magnitude is below the limit.
+	factors, limits [16]int64
+}
+
+// Scalers has the Scaler of each scale. An integer that one gives is a mantissa too.
+var Scalers = func() (all [point.MaxScale + 1]Scaler) {
+	for scale := range all {
+		for own := range scale + 1 {
+			factor := point.Pow10[scale-own]
+			all[scale].factors[own], all[scale].limits[own] = factor, (point.MantissaLimit-1)/factor+1
+		}
+	}
+	return all
+}()
+
+// Field is where a value lies in a word: as the excess of its integer over Base, which is 0 if it is missing.
+type Field struct {
+	Scale      int
+	Base       int64
+	Mask       uint64
+	Shift      uint
+	WordStride int
+}
+
+// Insert adds values to words, and sets misfit for those that the field cannot hold.
+func (f *Field) Insert(words []uint64, misfit []bool, values []point.Value, stride int) {
+	s, last := &Scalers[f.Scale], len(misfit)-1
+	if _, _ = words[last*f.WordStride], values[last*stride]; Wide && f.WordStride == 1 {
+		insert(&words[0], &misfit[0], len(misfit), &values[0], stride, f, s)
+		return
+	}
+	for i := range misfit {
+		mantissa, own := values[i*stride].Parts()
+		excess := uint64(mantissa*s.factors[own%16] - f.Base)
+		if own < 16 && max(mantissa, -mantissa) < s.limits[own%16] && excess-1 < f.Mask {
+			words[i*f.WordStride] |= excess << (f.Shift % 64)
+		} else if values[i*stride] != point.Missing {
+			misfit[i] = true
+		}
+	}
+}
+
+// Extract sets values, at least one, from words. Each decimal gets the field's scale, though it may end in zeros.
+func (f *Field) Extract(values []point.Value, words []uint64) {
+	zero := point.FromReduced(0, f.Scale)
+	if _ = words[(len(values)-1)*f.WordStride]; Wide && f.WordStride == 1 {
+		extract(&values[0], len(values), &words[0], f, zero)
+		return
+	}
+	const mantissaMask = 2*point.MantissaLimit - 1
+	shift, mask, base, stride := f.Shift%64, f.Mask, uint64(f.Base), f.WordStride
+	for i := range values {
+		excess := words[i*stride] >> shift & mask
+		missing := point.Value(int64(excess-1) >> 63) // all ones, as point.Missing is, if the excess is 0
+		values[i] = zero | point.Value(excess+base)&mantissaMask | missing
+	}
+}
+
+// Figures describes a list of integers.
+type Figures struct {
+	Least, Greatest, Sum int64
+	// Scale is the largest that their values had, and above point.MaxScale if one was no decimal.
+	Scale uint64
+}
+
+// Integers sets the list, of at least one, to the values in units of 10^-scale. All but the Scale of the Figures is right only
+// if that is at most the given one, and nothing overflows.
+func Integers(list []int64, values []point.Value, scale int) (f Figures) {
+	s := &Scalers[scale]
+	if list = list[:len(values)]; Wide {
+		integers(&list[0], len(list), &values[0], s, &f)
+		return f
+	}
+	least, greatest, sum, largest := int64(math.MaxInt64), int64(math.MinInt64), int64(0), uint64(0)
+	for i, value := range values {
+		mantissa, own := value.Parts()
+		n := mantissa * s.factors[own%16]
+		list[i], least, greatest, sum, largest = n, min(least, n), max(greatest, n), sum+n, max(largest, own)
+	}
+	return Figures{least, greatest, sum, largest}
+}
+
+// PickReduced sets values to the loose ones at some places, with no zeros at the end of a decimal.
+func PickReduced(values, loose []point.Value, places []int32) {
+	if values = values[:len(places)]; Wide && len(places) > 0 {
+		pickReduced(&values[0], &places[0], len(places), &loose[0], len(loose))
+		return
+	}
+	for i, place := range places {
+		values[i] = loose[place]
+		if mantissa, scale, ok := values[i].Decimal(); ok {
+			values[i] = point.FromDecimal(mantissa, scale)
+		}
+	}
+}
