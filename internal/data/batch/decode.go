@@ -1,13 +1,16 @@
 package batch
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 var (
@@ -21,6 +24,9 @@ var (
 // It accepts only valid points with the given number of fields, and keeps no reference to data. After an
 // error p is empty.
 func (p *Points) Decode(data []byte, fields int) (err error) {
+	if p.scratch != nil {
+		p.scratch.doubtful = false
+	}
 	for p.Reset(fields); len(data) > 0 && err == nil; {
 		data, err = p.AddSegment(data)
 	}
@@ -34,15 +40,38 @@ func (p *Points) Decode(data []byte, fields int) (err error) {
 }
 
 func (p *Points) validate() error {
-	// With every id starting a character, one check of all the ids together covers each of them.
-	for _, start := range p.IDEnds[:max(0, p.Len()-1)] {
-		if !utf8.RuneStart(p.IDs[start]) {
+	if !isASCII(p.IDs) {
+		// With every id starting a character, one check of all the ids together covers each of them.
+		for _, start := range p.IDEnds[:p.Len()-1] {
+			if !utf8.RuneStart(p.IDs[start]) {
+				return errMeter
+			}
+		}
+		if !utf8.Valid(p.IDs) {
 			return errMeter
 		}
 	}
-	if !utf8.Valid(p.IDs) {
-		return errMeter
+	if p.Fields == 0 && p.Len() > 0 {
+		return errValues
 	}
+	if p.scratch == nil || !p.scratch.doubtful {
+		return nil
+	}
+	return p.validateValues()
+}
+
+func isASCII(text []byte) bool {
+	var seen uint64
+	for ; len(text) >= 32; text = text[32:] {
+		seen |= binary.LittleEndian.Uint64(text) | binary.LittleEndian.Uint64(text[8:]) | binary.LittleEndian.Uint64(text[16:]) | binary.LittleEndian.Uint64(text[24:])
+	}
+	for _, b := range text {
+		seen |= uint64(b)
+	}
+	return seen&0x8080808080808080 == 0
+}
+
+func (p *Points) validateValues() error {
 	unreduced, gaps := 0, false
 	for _, v := range p.Values {
 		if mantissa, scale, ok := v.Decimal(); ok && mantissa == int64(int32(mantissa)) && scale <= point.MaxScale {
@@ -58,7 +87,7 @@ func (p *Points) validate() error {
 			return errValues
 		}
 	}
-	if unreduced != 0 || p.Fields == 0 && p.Len() > 0 {
+	if unreduced != 0 {
 		return errValues
 	}
 	return nil
@@ -76,68 +105,65 @@ func (p *Points) AddSegment(data []byte) ([]byte, error) {
 		return nil, fmt.Errorf("batch: a segment has %d fields, not %d", data[1], p.Fields)
 	}
 	rows, prefixLen, first := int(data[2])+1, int(data[3]), p.Len()
-	p.Partitions, p.Times, p.Values = extend(p.Partitions, rows), extend(p.Times, rows), extend(p.Values, rows*p.Fields)
-
-	partitions, _, data := openColumn(data[headerLen:], rows)
-	readPartitions(partitions, p.Partitions[first:])
-	times, millis, data := openColumn(data, rows)
-	readTimes(times, p.Times[first:], int64(1+bit(millis)*(millisecond-1)))
-	for field := range p.Fields {
-		data = readValues(data, rows, p.Values[first*p.Fields+field:], p.Fields)
+	if p.scratch == nil {
+		p.scratch = new(scratch)
 	}
-	lengths, packed, data := openColumn(data, rows)
+	p.Extend(rows, 0)
+	numbers := p.scratch.numbers[:rows]
+	_, data = readColumn(numbers, data[headerLen:])
+	partitions := p.Partitions[first:][:len(numbers)]
+	for i, n := range numbers {
+		partitions[i] = uint32(n)
+	}
+	times := p.Times[first:]
+	millis, data := readColumn(times, data)
+	for i := 0; millis && i < len(times); i++ {
+		times[i] *= millisecond
+	}
+	for field := range p.Fields {
+		data = p.scratch.readValues(data, rows, p.Values[first*p.Fields+field:], p.Fields)
+	}
+	packed, data := readColumn(numbers, data)
 	if data == nil {
 		return nil, errTruncated
 	}
-	return p.decodeMeters(data, prefixLen, lengths, rows, packed)
+	return p.decodeMeters(data, prefixLen, numbers, packed)
 }
 
-func readPartitions(c column, into []uint32) {
-	for i := range into {
-		into[i] = uint32(c.at(i))
-	}
-}
-
-func readTimes(c column, into []int64, unit int64) {
-	for i := range into {
-		into[i] = c.at(i) * unit
-	}
+// scratch is what decoding keeps from one segment to the next.
+type scratch struct {
+	numbers  [maxSegmentPoints]int64
+	text     []byte // the rests of a segment's ids
+	doubtful bool   // a value may be missing, or not canonical
 }
 
 // readValues reads a column into every stride-th value.
-func readValues(data []byte, rows int, values []point.Value, stride int) []byte {
-	c, decimals, rest := openColumn(data, rows)
+func (s *scratch) readValues(data []byte, rows int, values []point.Value, stride int) []byte {
+	numbers := s.numbers[:rows]
+	decimals, rest := readColumn(numbers, data)
 	if decimals {
-		readDecimals(c, rows, values, stride)
+		s.doubtful = !vector.FromCodes(values, stride, numbers) || s.doubtful
 		return rest
 	}
-	for i := range rows {
-		values[i*stride] = point.Value(c.at(i))
+	for i, n := range numbers {
+		values[i*stride] = point.Value(n)
 	}
+	s.doubtful = true
 	return rest
 }
 
-func readDecimals(c column, rows int, values []point.Value, stride int) {
-	for i := range rows {
-		n := c.at(i)
-		v := point.FromReduced(n>>scaleBits, int(n&missingScale))
-		if n == missingScale {
-			v = point.Missing
-		}
-		values[i*stride] = v
-	}
-}
-
-// decodeMeters appends the ids of the given lengths, and returns what follows the segment.
-func (p *Points) decodeMeters(data []byte, prefixLen int, lengths column, rows int, packed bool) ([]byte, error) {
-	first, start := len(p.IDEnds), len(p.IDs)
-	p.IDEnds = extend(p.IDEnds, rows)
-	ends := p.IDEnds[first:]
-	shortest, longest := readEnds(lengths, ends, uint32(start))
+// decodeMeters sets the last ids, which have the given lengths, and returns what follows the segment.
+func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64, packed bool) ([]byte, error) {
+	shortest, longest := vector.Extremes(lengths)
 	if shortest < int64(max(1, prefixLen)) || longest > point.MaxMeterLen {
 		return nil, errLength
 	}
-	textLen := int(ends[rows-1]) - start - rows*prefixLen
+	ends, end := p.IDEnds[p.Len()-len(lengths):][:len(lengths)], uint32(len(p.IDs))
+	for i, length := range lengths {
+		end += uint32(length)
+		ends[i] = end
+	}
+	textLen := int(end) - len(p.IDs) - len(lengths)*prefixLen
 	size := prefixLen + textLen
 	if packed {
 		size = prefixLen + packedLen(textLen)
@@ -145,18 +171,14 @@ func (p *Points) decodeMeters(data []byte, prefixLen int, lengths column, rows i
 	if len(data) < size+padLen {
 		return nil, errTruncated
 	}
-	prefix, text := data[:prefixLen], data[prefixLen:size]
-	if p.scratch == nil {
-		p.scratch = new(scratch)
-	}
-	s := p.scratch
+	prefix, text, s := data[:prefixLen], data[prefixLen:size], p.scratch
 	switch {
 	case prefixLen == 0 && packed:
-		p.IDs = s.appendUnpacked(p.IDs, text, textLen)
+		p.IDs = appendUnpacked(p.IDs, text, textLen)
 	case prefixLen == 0:
 		p.IDs = append(p.IDs, text...)
 	case packed:
-		s.text = s.appendUnpacked(s.text[:0], text, textLen)
+		s.text = appendUnpacked(s.text[:0], text, textLen)
 		p.IDs = s.appendPrefixed(p.IDs, prefix, ends, int(longest))
 	default:
 		s.text = append(s.text[:0], text...)
@@ -165,46 +187,31 @@ func (p *Points) decodeMeters(data []byte, prefixLen int, lengths column, rows i
 	return data[size+padLen:], nil
 }
 
-// readEnds adds up a column of lengths.
-func readEnds(c column, ends []uint32, end uint32) (shortest, longest int64) {
-	shortest, longest = c.at(0), c.at(0)
-	for i := range ends {
-		length := c.at(i)
-		shortest, longest, end = min(shortest, length), max(longest, length), end+uint32(length)
-		ends[i] = end
-	}
-	return shortest, longest
-}
-
-// scratch is what decoding keeps from one segment to the next.
-type scratch struct {
-	text    []byte // the rests of a segment's ids
-	letters alphabet
-	pairs   [256]uint16 // the two letters that each packed byte stands for
-}
-
 // appendPrefixed appends the ids with the given ends, each of which is the prefix and then the next part of the text.
 func (s *scratch) appendPrefixed(ids, prefix []byte, ends []uint32, longest int) []byte {
-	at, last := len(ids), int(ends[len(ends)-1])
-	s.text, ids = slices.Grow(s.text, shortLen), extend(ids, last-at+shortLen)
-	text := s.text[:cap(s.text)]
-	if len(prefix) > shortLen || longest-len(prefix) > shortLen {
-		for _, end := range ends {
-			at += copy(ids[at:], prefix)
-			text, at = text[copy(ids[at:end], text):], int(end)
-		}
-		return ids[:last]
+	at := len(ids)
+	ids = extend(ids, int(ends[len(ends)-1])-at)
+	if len(prefix) <= shortLen && longest-len(prefix) <= shortLen {
+		var head [shortLen]byte
+		joinShort(withSlack(&ids), at, ends, &head, copy(head[:], prefix), withSlack(&s.text))
+		return ids
 	}
-	var head [shortLen]byte
-	copy(head[:], prefix)
-	read := 0
+	text := s.text
 	for _, end := range ends {
-		moveShort(ids[at:], head[:])
-		at += len(prefix)
-		moveShort(ids[at:], text[read:])
-		read, at = read+int(end)-at, int(end)
+		at += copy(ids[at:], prefix)
+		text, at = text[copy(ids[at:end], text):], int(end)
 	}
-	return ids[:last]
+	return ids
+}
+
+//go:noinline
+func joinShort(ids unsafe.Pointer, at int, ends []uint32, prefix *[shortLen]byte, prefixLen int, text unsafe.Pointer) {
+	skipped := at // the bytes before an id that are not in the text
+	for _, end := range ends {
+		moveShort(ids, at, unsafe.Pointer(prefix), 0)
+		moveShort(ids, at+prefixLen, text, at-skipped)
+		at, skipped = int(end), skipped+prefixLen
+	}
 }
 
 // canonical reports whether v is finite, and the one Value that stands for its float.

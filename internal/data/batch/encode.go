@@ -2,11 +2,12 @@ package batch
 
 import (
 	"encoding/binary"
-	"math"
-	"slices"
+	"math/bits"
 	"sync"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // Encoder turns points into segments. What it returns depends on no other bytes, so the output of
@@ -65,19 +66,19 @@ func (e *Encoder) Pick(rows *Points, places []uint16) {
 	}
 }
 
-// columns holds the space in which a column is worked out.
-var columns = sync.Pool{New: func() any { return new([maxSegmentPoints]int64) }}
+// scratches holds the space in which segments are worked out.
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func appendSegment(dst []byte, p *Points) []byte {
-	buffer := columns.Get().(*[maxSegmentPoints]int64)
-	defer columns.Put(buffer)
-	numbers, prefix := buffer[:p.Len()], p.sharedPrefix()
-	dst = append(dst, version, byte(p.Fields), byte(len(numbers)-1), byte(len(prefix)))
-
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	numbers := s.numbers[:p.Len()]
+	dst = append(dst, version, byte(p.Fields), byte(len(numbers)-1), 0)
+	prefixLenAt := len(dst) - 1
 	for i, partition := range p.Partitions[:len(numbers)] {
 		numbers[i] = int64(partition)
 	}
-	dst = appendTimes(appendColumn(dst, numbers), p.Times, numbers)
+	dst = appendTimes(appendColumn(dst, numbers, false), p.Times, numbers)
 	for field := range p.Fields {
 		dst = appendValues(dst, p.Values[field:], p.Fields, numbers)
 	}
@@ -85,93 +86,77 @@ func appendSegment(dst []byte, p *Points) []byte {
 	for i, end := range p.IDEnds[:len(numbers)] {
 		numbers[i], start = int64(end-start), end
 	}
-	flagAt := len(dst)
-	dst = append(appendColumn(dst, numbers), prefix...)
-	textAt := len(dst)
-	dst = p.appendRests(dst, len(prefix))
-	if text := dst[textAt:]; pack(text) {
-		dst = dst[:textAt+packedLen(len(text))]
-		dst[flagAt] |= flagBit
+	shortest, longest := vector.Extremes(numbers)
+	prefixLen, flagAt, text := p.sharedPrefix(int(shortest)), len(dst), p.IDs
+	dst[prefixLenAt] = byte(prefixLen)
+	if prefixLen > 0 {
+		s.text = p.appendRests(s.text[:0], prefixLen, int(longest))
+		text = s.text
 	}
+	dst, packed := appendText(append(appendColumn(dst, numbers, false), p.IDs[:prefixLen]...), text)
+	dst[flagAt] |= byte(bit(packed)) * flagBit
 	return append(dst, make([]byte, padLen)...)
 }
 
-// sharedPrefix returns what all the ids begin with. Most ids only have to be seen to begin with it too.
-func (p *Points) sharedPrefix() []byte {
-	const known = 16
-	p.IDs = slices.Grow(p.IDs, shortLen)
-	ids, prefix := p.IDs[:cap(p.IDs)], p.Meter(0)
-	low, high := binary.LittleEndian.Uint64(ids), binary.LittleEndian.Uint64(ids[8:])
-	var lowMask, highMask uint64
-	for i := 1; i < len(p.IDEnds) && len(prefix) > 0; i++ {
-		start, end := p.IDEnds[i-1], p.IDEnds[i]
-		id := (*[known]byte)(ids[start:])
-		differs := (binary.LittleEndian.Uint64(id[:])^low)&lowMask | (binary.LittleEndian.Uint64(id[8:])^high)&highMask
-		if differs != 0 || int(end-start) < len(prefix) || len(prefix) > known || i == 1 {
-			prefix = prefix[:point.SharedPrefix(prefix, ids[start:end])]
-			lowMask, highMask = 1<<(8*len(prefix))-1, 1<<(8*max(len(prefix)-8, 0))-1
+// sharedPrefix returns how many bytes all the ids begin with, given the length of the shortest. It compares a word of each at a time.
+func (p *Points) sharedPrefix(shortest int) int {
+	ids, last := withSlack(&p.IDs), len(p.IDEnds)-1
+	shared := min(shortest, point.SharedPrefix(p.Meter(0), p.Meter(last)))
+	for depth := 0; depth < shared; depth += 8 {
+		lead, differing := wordAt(ids, depth), uint64(0)
+		for _, start := range p.IDEnds[:last] {
+			differing |= wordAt(ids, int(start)+depth) ^ lead
+		}
+		if differing != 0 {
+			return min(shared, depth+bits.TrailingZeros64(differing)/8)
 		}
 	}
-	return prefix
+	return shared
 }
 
-// appendRests appends what each id has after the prefix. The ids must have shortLen of spare capacity.
-func (p *Points) appendRests(dst []byte, prefixLen int) []byte {
-	if prefixLen == 0 {
-		return append(dst, p.IDs...)
-	}
-	at, ids, start := len(dst), p.IDs[:cap(p.IDs)], 0
-	dst = extend(dst, len(p.IDs)+shortLen)
-	for _, end := range p.IDEnds {
-		n := int(end) - start - prefixLen
-		if n <= shortLen {
-			moveShort(dst[at:], ids[start+prefixLen:])
-		} else {
-			copy(dst[at:], ids[start+prefixLen:end])
+// wordAt returns eight bytes that the caller knows to be in bounds.
+func wordAt(base unsafe.Pointer, offset int) uint64 {
+	return binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(base, offset))[:])
+}
+
+// appendRests appends what each id has after the prefix.
+func (p *Points) appendRests(dst []byte, prefixLen, longest int) []byte {
+	at, start := len(dst), prefixLen
+	dst = extend(dst, len(p.IDs)-p.Len()*prefixLen)
+	if longest-prefixLen > shortLen {
+		for _, end := range p.IDEnds {
+			at, start = at+copy(dst[at:], p.IDs[start:end]), int(end)+prefixLen
 		}
-		at, start = at+n, int(end)
+		return dst
 	}
-	return dst[:at]
+	to, from := withSlack(&dst), withSlack(&p.IDs)
+	for _, end := range p.IDEnds {
+		moveShort(to, at, from, start)
+		at, start = at+int(end)-start, int(end)+prefixLen
+	}
+	return dst
 }
 
 func appendTimes(dst []byte, times, numbers []int64) []byte {
-	lowest, highest := int64(math.MaxInt64), int64(math.MinInt64)
 	for i, time := range times[:len(numbers)] {
 		n := time / millisecond
 		if n*millisecond != time {
-			return appendColumn(dst, times)
+			return appendColumn(dst, times, false)
 		}
-		numbers[i], lowest, highest = n, min(lowest, n), max(highest, n)
+		numbers[i] = n
 	}
-	return appendBounded(dst, numbers, lowest, highest, true)
+	return appendColumn(dst, numbers, true)
 }
 
 // appendValues appends the column of every stride-th value.
 func appendValues(dst []byte, values []point.Value, stride int, numbers []int64) []byte {
-	if lowest, highest, ok := decimals(values, stride, numbers); ok {
-		return appendBounded(dst, numbers, lowest, highest, true)
+	if vector.Codes(numbers, values, stride) {
+		return appendColumn(dst, numbers, true)
 	}
 	for i := range numbers {
 		numbers[i] = int64(values[i*stride])
 	}
-	return appendColumn(dst, numbers)
-}
-
-// decimals fills numbers from every stride-th value, unless one is neither a decimal nor missing.
-func decimals(values []point.Value, stride int, numbers []int64) (lowest, highest int64, ok bool) {
-	lowest, highest = math.MaxInt64, math.MinInt64
-	for i := range numbers {
-		mantissa, scale := values[i*stride].Parts()
-		n := mantissa<<scaleBits | int64(scale)
-		if scale >= missingScale {
-			if values[i*stride] != point.Missing {
-				return 0, 0, false
-			}
-			n = missingScale
-		}
-		numbers[i], lowest, highest = n, min(lowest, n), max(highest, n)
-	}
-	return lowest, highest, true
+	return appendColumn(dst, numbers, false)
 }
 
 // Encode appends the encoding of all of p to dst.

@@ -3,9 +3,10 @@
 package batch
 
 import (
-	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -71,54 +72,54 @@ func (p *Points) Pick(other *Points, places []uint16) {
 	first, fields := p.Len(), other.Fields
 	p.Fields = fields
 	p.Extend(len(places), 0)
-	partitions, times, values := p.Partitions[first:][:len(places)], p.Times[first:][:len(places)], p.Values[first*fields:]
+	partitions, times := p.Partitions[first:][:len(places)], p.Times[first:][:len(places)]
 	for i, place := range places {
 		partitions[i], times[i] = other.Partitions[place], other.Times[place]
 	}
-	for field := range fields {
-		pickField(values[field:], other.Values[field:], fields, places)
-	}
+	pickValues(p.Values[first*fields:], other.Values, fields, places)
 	p.pickMeters(other, places, p.IDEnds[first:])
 }
 
+func pickValues(to, from []point.Value, fields int, places []uint16) {
+	const shortFields = shortLen / 8
+	at := 0
+	for _, place := range places {
+		if start := int(place) * fields; fields <= shortFields && at+shortFields <= len(to) && start+shortFields <= len(from) {
+			moveShort(unsafe.Pointer(unsafe.SliceData(to)), 8*at, unsafe.Pointer(unsafe.SliceData(from)), 8*start)
+		} else {
+			copy(to[at:], from[start:start+fields])
+		}
+		at += fields
+	}
+}
+
 func (p *Points) pickMeters(other *Points, places []uint16, ends []uint32) {
-	other.IDs = slices.Grow(other.IDs, shortLen)
-	ids, at, from, fromEnds := p.IDs[:cap(p.IDs)], len(p.IDs), other.IDs[:cap(other.IDs)], other.IDEnds
+	p.IDs = slices.Grow(p.IDs, len(places)*shortLen)
+	from, fromEnds, ids := withSlack(&other.IDs), other.IDEnds, p.IDs
 	ends = ends[:len(places)]
 	for i, place := range places {
-		start := 0
+		start, end, at := 0, int(fromEnds[place]), len(ids)
 		if place > 0 {
 			start = int(fromEnds[place-1])
 		}
-		length := int(fromEnds[place]) - start
-		if length <= shortLen && at+shortLen <= len(ids) {
-			moveShort(ids[at:], from[start:])
+		if end-start <= shortLen && at+shortLen <= cap(ids) {
+			moveShort(unsafe.Pointer(unsafe.SliceData(ids)), at, from, start)
+			ids = ids[:at+end-start]
 		} else {
-			ids = append(ids[:at], from[start:start+length]...)
-			ids = ids[:cap(ids)]
+			ids = append(ids, other.IDs[start:end]...)
 		}
-		at += length
-		ends[i] = uint32(at)
+		ends[i] = uint32(len(ids))
 	}
-	p.IDs = ids[:at]
-}
-
-//go:noinline
-func pickField(to, from []point.Value, stride int, places []uint16) {
-	at := 0
-	for _, place := range places {
-		to[at], at = from[int(place)*stride], at+stride
-	}
+	p.IDs = ids
 }
 
 // LeadKeys sets keys to the point.LeadKey of what the ids from the first on have after depth bytes, which they must reach.
 // It returns the bits in which any two differ.
 func (p *Points) LeadKeys(keys []uint64, first, depth int) (differing uint64) {
-	p.IDs = slices.Grow(p.IDs, shortLen)
-	ids, start, all := p.IDs[:cap(p.IDs)], p.idBytes(first)+depth, ^uint64(0)
+	ids, start, all := withSlack(&p.IDs), p.idBytes(first)+depth, ^uint64(0)
 	for i, end := range p.IDEnds[first:][:len(keys)] {
 		length := min(uint(int(end)-start), point.LeadBytes+1)
-		key := binary.BigEndian.Uint64(ids[start:start+8])&leadMasks[length] | uint64(length)
+		key := bits.ReverseBytes64(wordAt(ids, start))&leadMasks[length] | uint64(length)
 		keys[i], differing, all, start = key, differing|key, all&key, int(end)+depth
 	}
 	return differing &^ all

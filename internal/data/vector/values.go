@@ -107,7 +107,7 @@ func (f *Field) Extract(values []point.Value, words []uint64) {
 
 // Figures describes a list of integers.
 type Figures struct {
-	Least, Greatest, Sum int64
+	Least, Greatest int64
 	// Scale is the largest that their values had, and above point.MaxScale if one was no decimal.
 	Scale uint64
 }
@@ -120,13 +120,13 @@ func Integers(list []int64, values []point.Value, scale int) (f Figures) {
 		integers(&list[0], len(list), &values[0], s, &f)
 		return f
 	}
-	least, greatest, sum, largest := int64(math.MaxInt64), int64(math.MinInt64), int64(0), uint64(0)
+	least, greatest, largest := int64(math.MaxInt64), int64(math.MinInt64), uint64(0)
 	for i, value := range values {
 		mantissa, own := value.Parts()
 		n := mantissa * s.factors[own%16]
-		list[i], least, greatest, sum, largest = n, min(least, n), max(greatest, n), sum+n, max(largest, own)
+		list[i], least, greatest, largest = n, min(least, n), max(greatest, n), max(largest, own)
 	}
-	return Figures{least, greatest, sum, largest}
+	return Figures{least, greatest, largest}
 }
 
 // PickReduced sets values to the loose ones at some places, with no zeros at the end of a decimal.

@@ -153,7 +153,6 @@ TEXT ·integers(SB), NOSPLIT, $0-40
 	DECIMALS
 	VPSRLQ $1, Z31, Z4
 	VPSLLQ $63, Z31, Z5
-	VPXORQ Z6, Z6, Z6
 	VPXORQ Z7, Z7, Z7
 
 loop:
@@ -166,18 +165,15 @@ loop:
 	VMOVDQU64   Z1, K1, (DI)
 	VPMINSQ     Z1, Z4, K1, Z4
 	VPMAXSQ     Z1, Z5, K1, Z5
-	VPADDQ      Z1, Z6, K1, Z6
 	VPMAXUQ     Z2, Z7, K1, Z7
 	ADDQ        $64, SI
 	ADDQ        $64, DI
 	NEXT(loop)
 	FOLD(VPMINSQ, Z4)
 	FOLD(VPMAXSQ, Z5)
-	FOLD(VPADDQ, Z6)
 	FOLD(VPMAXUQ, Z7)
 	VMOVQ X4, Figures_Least(R9)
 	VMOVQ X5, Figures_Greatest(R9)
-	VMOVQ X6, Figures_Sum(R9)
 	VMOVQ X7, Figures_Scale(R9)
 	VZEROUPPER
 	RET

@@ -27,9 +27,6 @@ const (
 	packedColumnBytes = 1 + binary.MaxVarintLen64 + packedRows*wordBits/8 + 8
 )
 
-// scaleUnits[scale][own] turns a mantissa of one scale into an integer at another.
-var scaleUnits = [plainScale + 1][plainScale + 1]int64{{1}, {10, 1}, {100, 10, 1}, {1000, 100, 10, 1}}
-
 // Scaled is a column of decimals, as integers in units of 10^-Scale.
 type Scaled struct {
 	Integers []int64
@@ -88,29 +85,16 @@ func (c *Codec) packValues(out []byte, values []point.Value, field int) ([]byte,
 	column := &c.packed[field]
 	column.Integers = c.packedRoom[field][:len(values)]
 	// A field mostly has the scale that it had in the last chunk.
-	least, greatest, scale := scaleAll(column.Integers, values, column.Scale)
-	if scale > plainScale {
+	figures := vector.Integers(column.Integers, values, column.Scale)
+	if figures.Scale > plainScale {
 		column.Integers = nil
 		return append(out, noWidth), !slices.ContainsFunc(values, func(v point.Value) bool { return v != point.Missing })
 	}
-	if int(scale) != column.Scale {
-		column.Scale = int(scale)
-		least, greatest, _ = scaleAll(column.Integers, values, column.Scale)
+	if int(figures.Scale) != column.Scale {
+		column.Scale = int(figures.Scale)
+		figures = vector.Integers(column.Integers, values, column.Scale)
 	}
-	return pack(out, column.Integers, least, greatest, column.Scale)
-}
-
-// scaleAll fills the list, and returns its extremes. They are right if the values' largest scale, which it also returns,
-// is the given one.
-func scaleAll(list []int64, values []point.Value, scale int) (least, greatest int64, largest uint64) {
-	units := &scaleUnits[scale&plainScale]
-	least, greatest, list = math.MaxInt64, math.MinInt64, list[:len(values)]
-	for i, v := range values {
-		mantissa, own := v.Parts()
-		n := mantissa * units[own&plainScale]
-		list[i], least, greatest, largest = n, min(least, n), max(greatest, n), max(largest, own)
-	}
-	return least, greatest, largest
+	return pack(out, column.Integers, figures.Least, figures.Greatest, column.Scale)
 }
 
 // pack appends a column, for which out has room.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
@@ -49,10 +50,10 @@ func (s *sample) learn(from, to int64) *layout {
 			l.unit = unit
 		}
 	}
-	l.time = place{shift: 1, base: point.AlignDown(from, l.unit)}
+	l.time.Shift, l.time.Base = 1, point.AlignDown(from, l.unit)
 	// The spare bit keeps the mask below what pack makes of a time that is no multiple of the unit.
-	width := min(bits.Len64(uint64((to-l.time.base)/l.unit)), 63-bits.Len64(uint64(l.unit)))
-	l.time.mask = 1<<width - 1
+	width := min(bits.Len64(uint64((to-l.time.Base)/l.unit)), 63-bits.Len64(uint64(l.unit)))
+	l.time.Mask = 1<<width - 1
 	used, widths := []int{1 + width}, make([]int, len(s.Values)) // bits, by word and by field
 	for field, values := range s.Values {
 		var p place
@@ -72,13 +73,13 @@ func (s *sample) learn(from, to int64) *layout {
 
 // learnField returns a field's scale and the bits that it needs. The base is the middle of its range.
 func learnField(values []point.Value, spared int) (p place, width int) {
-	for p.scale = range point.MaxScale + 1 {
+	for p.Scale = range point.MaxScale + 1 {
 		var scaled []int64
 		unfit := 0
 		for _, value := range values {
 			mantissa, own, ok := value.Decimal()
-			if ok && own <= p.scale && max(mantissa, -mantissa) < point.MantissaLimit/point.Pow10[p.scale-own] {
-				scaled = append(scaled, mantissa*point.Pow10[p.scale-own])
+			if ok && own <= p.Scale && max(mantissa, -mantissa) < point.MantissaLimit/point.Pow10[p.Scale-own] {
+				scaled = append(scaled, mantissa*point.Pow10[p.Scale-own])
 			} else if value != point.Missing {
 				unfit++
 			}
@@ -92,17 +93,17 @@ func learnField(values []point.Value, spared int) (p place, width int) {
 		slices.Sort(scaled)
 		ends := len(scaled) / outlierShare
 		least, most := scaled[ends], scaled[len(scaled)-1-ends]
-		p.base = least + (most-least)/2
+		p.Base = least + (most-least)/2
 		return p, bits.Len64(uint64(most-least)+2) + headroomBits
 	}
-	return place{scale: wholeValue}, 64
+	return place{Field: vector.Field{Scale: wholeValue}}, 64
 }
 
 // spread shares a word's spare bits among its fields, and places them with their ranges around their bases.
 func (l *layout) spread(word, spare int, widths []int) {
 	var sharing []int
 	for field, p := range l.fields {
-		if p.word == word && p.scale != wholeValue {
+		if p.word == word && p.Scale != wholeValue {
 			sharing = append(sharing, field)
 		}
 	}
@@ -111,7 +112,7 @@ func (l *layout) spread(word, spare int, widths []int) {
 		extra := spare / (len(sharing) - i)
 		p, width := &l.fields[field], min(widths[field]+extra, 62)
 		spare, end = spare-extra, end-width
-		p.shift, p.mask, p.base = uint(end), 1<<width-1, p.base-1<<(width-1)
-		p.setForms()
+		p.Shift, p.Mask, p.Base = uint(end), 1<<width-1, p.Base-1<<(width-1)
+		p.WordStride = l.words
 	}
 }

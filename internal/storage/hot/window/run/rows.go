@@ -3,9 +3,9 @@ package run
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // Rows is some points, column by column. Its values are loose: a decimal may have trailing zeros, so that a column keeps
@@ -62,22 +62,15 @@ func (r *Rows) Append(other *Rows, from, to int) {
 
 // Pick appends the rows of other at some places, and reduces their values. The skipped fields get arbitrary ones.
 func (r *Rows) Pick(other *Rows, places []int32, skip point.FieldSet) {
-	start, usual := r.Len(), usualValues()
+	start := r.Len()
 	r.Resize(start + len(places))
-	gather(r.Times[start:], other.Times, places)
-	gather(r.Partitions[start:], other.Partitions, places)
+	times, partitions := r.Times[start:][:len(places)], r.Partitions[start:][:len(places)]
+	for i, place := range places {
+		times[i], partitions[i] = other.Times[place], other.Partitions[place]
+	}
 	for field, from := range other.Values {
-		if skip.Has(field) {
-			continue
-		}
-		to := r.Values[field][start:][:len(places)]
-		for i, place := range places {
-			value := from[place]
-			if key := value ^ decimalZero; key&^usualKeys == 0 {
-				to[i] = usual[(key>>(scaleShift-usualBits)|key)%usualCount]
-			} else {
-				to[i] = Reduce(value)
-			}
+		if !skip.Has(field) {
+			vector.PickReduced(r.Values[field][start:], from, places)
 		}
 	}
 }
@@ -97,25 +90,11 @@ func Reduce(loose point.Value) point.Value {
 	return loose
 }
 
-// Most readings have a small mantissa and scale, and are reduced by a table. Working one out takes a branch on whether
-// it ends in a zero, which is often mispredicted.
+// A point.Value has its scale above the bits of its mantissa.
 const (
-	scaleShift   = 47 // of a point.Value
+	scaleShift   = 47
 	mantissaMask = 1<<scaleShift - 1
-	usualBits    = 14
-	usualCount   = 4 << usualBits
-	usualKeys    = 3<<scaleShift | (1<<usualBits - 1)
 )
-
-var decimalZero = point.FromReduced(0, 0)
-
-var usualValues = sync.OnceValue(func() *[usualCount]point.Value {
-	values := new([usualCount]point.Value)
-	for i := range values {
-		values[i] = point.FromDecimal(int64(i%(1<<usualBits)), i>>usualBits)
-	}
-	return values
-})
 
 // Batch is the rows of some meters, in any order, with a list of each meter's.
 type Batch struct {
