@@ -15,9 +15,17 @@
 #define PARTS(value, mantissa, scale) VPSRLQ $47, value, scale; VPSUBQ Z30, scale, scale; VPSLLQ $17, value, mantissa; VPSRAQ $17, mantissa, mantissa
 #define VALUE(mantissa, scale, value) VPSLLQ $17, mantissa, value; VPADDQ Z30, scale, Z15; VPSHRDQ $17, Z15, value, value
 
-// STRIDED sets Z29 to the places of eight values at a stride, and the register that holds that to the bytes which they span.
-#define STRIDED(stride) IOTA(Z29); VPBROADCASTQ stride, Z15; VPMULUDQ Z15, Z29, Z29; SHLQ $6, stride
-#define GATHER(from, vector) KMOVB K1, K7; VPXORQ vector, vector, vector; VPGATHERQQ (from)(Z29*8), K7, vector
+// STRIDED sets Z29 to the places of eight values at a stride, and turns the register that holds that into bytes.
+#define STRIDED(stride) IOTA(Z29); VPBROADCASTQ stride, Z15; VPMULUDQ Z15, Z29, Z29; SHLQ $3, stride
+
+// GATHER follows LANES. It sets Z0 to the values at SI that lie DX bytes apart, and moves SI on. Single loads are quicker than
+// the instruction for it, which only the last few take.
+#define PAIR(vector) VMOVQ (SI), vector; VPINSRQ $1, (SI)(DX*1), vector, vector; LEAQ (SI)(DX*2), SI
+#define GATHER \
+	CMPQ CX, $8; JGE eight; KMOVB K1, K7; VPXORQ Z0, Z0, Z0; VPGATHERQQ (SI)(Z29*8), K7, Z0; JMP gathered; \
+eight: \
+	PAIR(X0); PAIR(X12); PAIR(X13); PAIR(X14); VINSERTI128 $1, X12, Y0, Y0; VINSERTI128 $1, X14, Y13, Y13; VINSERTI64X4 $1, Y13, Z0, Z0; \
+gathered:
 
 // TENTHS sets Z27 and Z28 for TENTH, which sets quotient to a tenth of a magnitude, and keeps in a mask the lanes where that is exact.
 #define TENTHS EACH(0xcccccccccccccccd, Z27); EACH(0x1999999999999999, Z28)

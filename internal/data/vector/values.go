@@ -129,15 +129,14 @@ func Integers(list []int64, values []point.Value, scale int) (f Figures) {
 	return Figures{least, greatest, largest}
 }
 
-// PickReduced sets values to the loose ones at some places, with no zeros at the end of a decimal.
-func PickReduced(values, loose []point.Value, places []int32) {
-	if values = values[:len(places)]; Wide && len(places) > 0 {
-		pickReduced(&values[0], &places[0], len(places), &loose[0], len(loose))
+// Reduce drops the zeros at the end of each decimal, which makes it canonical.
+func Reduce(values []point.Value) {
+	if Wide && len(values) > 0 {
+		reduce(&values[0], len(values))
 		return
 	}
-	for i, place := range places {
-		values[i] = loose[place]
-		if mantissa, scale, ok := values[i].Decimal(); ok {
+	for i, value := range values {
+		if mantissa, scale, ok := value.Decimal(); ok {
 			values[i] = point.FromDecimal(mantissa, scale)
 		}
 	}

@@ -15,7 +15,7 @@ TEXT ·toCodes(SB), NOSPLIT, $0-33
 
 loop:
 	LANES
-	GATHER(SI, Z0)
+	GATHER
 	PARTS(Z0, Z1, Z2)
 	VPSLLQ    $const_ScaleBits, Z1, Z1
 	VPORQ     Z2, Z1, Z1
@@ -24,7 +24,6 @@ loop:
 	VPCMPUQ   $4, Z31, Z0, K2, K2
 	KORB      K2, K4, K4
 	VMOVDQU64 Z1, K1, (DI)
-	ADDQ      DX, SI
 	ADDQ      $64, DI
 	NEXT(loop)
 	KORTESTB K4, K4
@@ -62,7 +61,7 @@ loop:
 	TENTH(Z1, Z1, K2)
 	KORB        K2, K4, K4
 	ADDQ        $64, SI
-	ADDQ        DX, DI
+	LEAQ        (DI)(DX*8), DI
 	NEXT(loop)
 	VPSRLQ   $46, Z4, Z4
 	VPTESTMQ Z4, Z4, K2
@@ -90,7 +89,7 @@ TEXT ·insert(SB), NOSPLIT, $0-56
 
 loop:
 	LANES
-	GATHER(SI, Z0)
+	GATHER
 	PARTS(Z0, Z1, Z2)
 	VPCMPUQ      $1, Z8, Z2, K1, K2 // K2 keeps the lanes that fit
 	VMOVDQU64    Scaler_limits(R10), Z3
@@ -109,7 +108,6 @@ loop:
 	KXORB        K1, K2, K2
 	VPCMPUQ      $4, Z31, Z0, K2, K2
 	VMOVDQU8     X9, K2, (R8)
-	ADDQ         DX, SI
 	ADDQ         $64, DI
 	ADDQ         $8, R8
 	NEXT(loop)
@@ -181,23 +179,18 @@ loop:
 // DROPZERO takes a zero from the end of the magnitudes in Z4, as far as the lanes of K2 have one and their scales in Z2 allow.
 #define DROPZERO VPTESTMQ Z2, Z2, K2, K2; TENTH(Z4, Z3, K2); VMOVDQA64 Z3, K2, Z4; VPADDQ Z31, Z2, K2, Z2
 
-// func pickReduced(values *point.Value, places *int32, count int, loose *point.Value, length int)
-TEXT ·pickReduced(SB), NOSPLIT, $0-40
-	MOVQ         values+0(FP), DI
-	MOVQ         places+8(FP), R8
-	MOVQ         count+16(FP), CX
-	MOVQ         loose+24(FP), SI
-	VPBROADCASTQ length+32(FP), Z9
+// func reduce(values *point.Value, count int)
+TEXT ·reduce(SB), NOSPLIT, $0-16
+	MOVQ   values+0(FP), DI
+	MOVQ   count+8(FP), CX
 	DECIMALS
 	TENTHS
 	EACH(16, Z8)
-	VPXORQ       Z10, Z10, Z10
+	VPXORQ Z10, Z10, Z10
 
 loop:
 	LANES
-	VPMOVZXDQ.Z (R8), K1, Z29
-	VPCMPUQ     $1, Z9, Z29, K1, K1 // nothing is read from beyond the loose values
-	GATHER(SI, Z0)
+	VMOVDQU64.Z (DI), K1, Z0
 	PARTS(Z0, Z1, Z2)
 	VPCMPUQ     $1, Z8, Z2, K3
 	KMOVB       K3, K2
@@ -214,7 +207,6 @@ more:
 	VALUE(Z4, Z2, Z1)
 	VMOVDQA64 Z1, K3, Z0
 	VMOVDQU64 Z0, K1, (DI)
-	ADDQ      $32, R8
 	ADDQ      $64, DI
 	NEXT(loop)
 	VZEROUPPER

@@ -89,12 +89,10 @@ func TestFieldsAgree(t *testing.T) {
 
 func TestIntegersAndReducedValuesAgree(t *testing.T) {
 	agree(t, func(rng *rand.Rand, length int) []any {
-		values, list, picked, places := drawValues(rng, length), make([]int64, length+1), make([]point.Value, length+1), make([]int32, length)
-		for i := range places {
-			places[i] = rng.Int32N(int32(length))
-		}
-		PickReduced(picked, values, places)
-		return []any{Integers(list, values, rng.IntN(point.MaxScale+1)), list, picked}
+		values, list := drawValues(rng, length+1), make([]int64, length+1)
+		figures := Integers(list, values[:length], rng.IntN(point.MaxScale+1))
+		Reduce(values[:length])
+		return []any{figures, list, values}
 	})
 }
 

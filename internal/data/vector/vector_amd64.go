@@ -45,7 +45,7 @@ func extract(values *point.Value, count int, words *uint64, f *Field, zero point
 func integers(list *int64, count int, values *point.Value, s *Scaler, f *Figures)
 
 //go:noescape
-func pickReduced(values *point.Value, places *int32, count int, loose *point.Value, length int)
+func reduce(values *point.Value, count int)
 
 //go:noescape
 func nibbles(packed, text *byte, length int, places *[256]byte) bool

@@ -37,7 +37,7 @@ func extract(values *point.Value, count int, words *uint64, f *Field, zero point
 
 func integers(list *int64, count int, values *point.Value, s *Scaler, f *Figures) { panic(narrow) }
 
-func pickReduced(values *point.Value, places *int32, count int, loose *point.Value, length int) {
+func reduce(values *point.Value, count int) {
 	panic(narrow)
 }
 

@@ -110,7 +110,9 @@ var errUnsure = rpc.Errorf(rpc.Unsure, "the group's leader is not yet sure of th
 // place holds the remaining points against a view, up to the first that fails.
 func (w *write) place(view *cluster.View) error {
 	points, group := w.points, w.replica.Group
-	for i := w.placed; i < points.Len(); i++ {
+	known := plots.Get().(*plotCache)
+	defer plots.Put(known)
+	for i := known.admit(view, points, w.placed, group); i < points.Len(); i = known.admit(view, points, i+1, group) {
 		p, time := view.Timeline.Partition(timeline.PartitionID(points.Partitions[i])), points.Times[i]
 		switch {
 		case p == nil || time >= view.Sure(p):
@@ -119,6 +121,7 @@ func (w *write) place(view *cluster.View) error {
 		case p.Group != group || time < p.From || time >= p.Until || !p.Keys.Contains(points.Meter(i)):
 			return rpc.Errorf(rpc.Invalid, "a point does not belong to partition %d of group %d", p.ID, group)
 		}
+		known.learn(p)
 	}
 	return nil
 }

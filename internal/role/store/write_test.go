@@ -33,13 +33,17 @@ func TestALeaderTrustsNoRouter(t *testing.T) {
 		"at it, in the parent":      {1, "a", threshold, rpc.Invalid},
 		"before it, in the child":   {2, "a", threshold - 1, rpc.Invalid},
 		"outside the keys":          {2, "m", threshold, rpc.Invalid},
+		"far outside the keys":      {2, "z", threshold, rpc.Invalid},
+		"just inside them":          {2, "l\xff", threshold, 0},
 		"another group's":           {3, "m", threshold, rpc.Invalid},
 		"at the horizon":            {2, "a", horizon, rpc.Unsure},
 		"an unknown partition":      {4, "a", threshold, rpc.Unsure},
 	} {
 		var points batch.Points
 		points.Add(1, []byte("a"), 0, nil)
+		points.Add(2, []byte("a"), threshold, nil) // so the leader has seen both its partitions
 		points.Add(c.partition, []byte(c.meter), c.time, nil)
+		points.IDs = append(points.IDs, make([]byte, leadBytes)...)[:len(points.IDs)]
 		w := write{replica: &consensus.Replica{Group: 1}, points: &points}
 		if err := w.place(view); rpc.CodeOf(err) != c.want {
 			t.Errorf("%s: %v", name, err)

@@ -317,6 +317,7 @@ func (m *memtable) makeBusy(meter uint32) {
 	r.copy([]uint32{meter})
 	r.decode(0)
 	r.Settle(0, math.MaxInt64)
+	r.Reduce(0)
 	s.leaves[0].Pick(&r.Rows, r.Order, 0)
 	m.busy[meter], m.heap = s, m.heap+len(r.Order)*rowBytes(fields)
 	head := m.cell(m.first(meter))

@@ -170,6 +170,7 @@ func (c *cursor) settleFound(from, to int64) {
 	c.found.Ends = append(c.found.Ends[:0], int32(c.found.Len()))
 	c.found.Settle(from, to)
 	c.rows.Resize(0)
+	c.found.Reduce(c.sel.Skip)
 	c.rows.Pick(&c.found.Rows, c.found.Order, c.sel.Skip)
 }
 
@@ -211,6 +212,7 @@ func (h *head) advance(sel *point.Selector) (err error) {
 		if h.batch, h.busy, err = h.next(); h.batch == nil {
 			return err
 		}
+		h.batch.Reduce(sel.Skip)
 	}
 }
 

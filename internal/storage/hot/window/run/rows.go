@@ -60,17 +60,24 @@ func (r *Rows) Append(other *Rows, from, to int) {
 	}
 }
 
-// Pick appends the rows of other at some places, and reduces their values. The skipped fields get arbitrary ones.
+// Pick appends the rows of other at some places. The skipped fields get arbitrary values.
 func (r *Rows) Pick(other *Rows, places []int32, skip point.FieldSet) {
 	start := r.Len()
 	r.Resize(start + len(places))
-	times, partitions := r.Times[start:][:len(places)], r.Partitions[start:][:len(places)]
-	for i, place := range places {
-		times[i], partitions[i] = other.Times[place], other.Partitions[place]
-	}
+	gather(r.Times[start:], other.Times, places)
+	gather(r.Partitions[start:], other.Partitions, places)
 	for field, from := range other.Values {
 		if !skip.Has(field) {
-			vector.PickReduced(r.Values[field][start:], from, places)
+			gather(r.Values[field][start:], from, places)
+		}
+	}
+}
+
+// Reduce reduces all values but those of the skipped fields.
+func (r *Rows) Reduce(skip point.FieldSet) {
+	for field, values := range r.Values {
+		if !skip.Has(field) {
+			vector.Reduce(values)
 		}
 	}
 }
