@@ -26,7 +26,8 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 	if report.Print(t.Output()); len(report.Broken) > 0 {
 		t.FailNow()
 	}
-	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok"} {
+	for _, evidence := range []string{"lines conflict", "lines too_old", "lines future", "rows cold", "rows aggregated", "replicas audited", "changes answered", "health ok",
+		"lines acknowledged through the Go Writer", "lines acknowledged through the command line"} {
 		if report.Seen[evidence] == 0 {
 			t.Errorf("the run had no %s", evidence)
 		}
@@ -161,6 +162,39 @@ var plants = []struct {
 			h.Health, h.Problems = "ok", nil
 			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
 		}
+	}},
+	{"an outage that pages no one", check.Honest, func(r *record.Record) {
+		for i := range r.Healths {
+			h := &r.Healths[i]
+			h.Health = "failing"
+			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
+		}
+		for i := range r.Scrapes {
+			r.Scrapes[i].Paging = false
+		}
+	}},
+	{"a dead node that health hides", check.Honest, func(r *record.Record) {
+		r.Faults = append(r.Faults, record.Fault{Down: 1, End: lastWrite(r).End})
+	}},
+	{"a fast line stored while control is there", check.JustRefusals, func(r *record.Record) {
+		r.Settings.Lead, r.Faults = time.Hour, nil
+		lastWrite(r).Lines[0].Time += int64(2 * r.Settings.MaxFuture)
+	}},
+	{"a line stored beyond the lead", check.JustRefusals, func(r *record.Record) {
+		r.Faults = append(r.Faults, record.Fault{Control: true, End: lastWrite(r).End})
+		lastWrite(r).Lines[0].Time += int64(2 * r.Settings.MaxFuture)
+	}},
+	{"a loss declared without a disaster", check.NoFalseLoss, func(r *record.Record) {
+		read, _ := lastRow(r, false, raw)
+		read.Complete, read.Lost = false, []record.Span{{}}
+	}},
+	{"a lost point outside the declared spans", check.Durable, func(r *record.Record) {
+		read, i := lastRow(r, false, raw)
+		read.Rows, read.Complete, read.Lost = slices.Delete(read.Rows, i, i+1), false, []record.Span{{Until: read.Rows[i].Time}}
+	}},
+	{"a program that miscounts", check.WellFormed, func(r *record.Record) {
+		w := lastWrite(r)
+		w.Via, w.Status, w.Refused = "a program", 0, []record.Refusal{{Reason: "unavailable", Lines: []int{1}}}
 	}},
 	{"health that stays bad", check.Honest, func(r *record.Record) {
 		h := &r.Healths[len(r.Healths)-1]

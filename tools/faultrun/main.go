@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"regexp"
 	"strings"
 	"time"
 
@@ -24,7 +25,7 @@ import (
 
 // shortSettings take a point through every tier within two minutes.
 var shortSettings = record.Settings{
-	LateWindow: 8 * time.Second, MaxFuture: 10 * time.Second, HotRetention: 12 * time.Second, ColdBucket: 4 * time.Second, ColdRetention: 100 * time.Second,
+	Lead: 4 * time.Second, LateWindow: 8 * time.Second, MaxFuture: 10 * time.Second, HotRetention: 12 * time.Second, ColdBucket: 4 * time.Second, ColdRetention: 100 * time.Second,
 }
 
 type options struct {
@@ -48,6 +49,7 @@ func parse(args []string) (o options) {
 	flags.Uint64Var(&o.Load.Seed, "seed", 1, "seed of the load and the faults")
 	flags.IntVar(&o.Load.Feeders, "feeders", 10, "collectors, of 20 meters each")
 	flags.IntVar(&o.Load.Spread, "spread", 0, "partitions to begin with, over which some requests scatter; with 68 stores, 300 bring in the relays")
+	flags.DurationVar(&s.Lead, "lead", shortSettings.Lead, "the cluster's setting")
 	flags.DurationVar(&s.LateWindow, "late-window", shortSettings.LateWindow, "the cluster's setting")
 	flags.DurationVar(&s.MaxFuture, "max-future", shortSettings.MaxFuture, "the cluster's setting")
 	flags.DurationVar(&s.HotRetention, "hot-retention", shortSettings.HotRetention, "the cluster's setting")
@@ -58,13 +60,17 @@ func parse(args []string) (o options) {
 	flags.IntVar(&o.Cluster.Stores, "stores", 5, "run: stores")
 	flags.IntVar(&o.Cluster.Routers, "routers", 3, "run: routers")
 	flags.IntVar(&o.Cluster.Controls, "controls", 3, "run: nodes that take only the control role; with 0, three stores take it")
-	flags.DurationVar(&o.Longest, "longest", 20*time.Second, "run: the longest that a fault lasts")
+	flags.DurationVar(&o.Longest, "longest", 20*time.Second, "run: the longest that a fault lasts; from 20s, some are whole outages")
 	flags.DurationVar(&o.Rest, "rest", 0, "run: the least time between faults, in which a fleet can catch up")
 	flags.BoolVar(&o.SmallDisks, "small-disks", false, "run: give each process an ext4 loop mount, to fill and to cut power to; needs root")
 	flags.Int64Var(&o.DiskMiB, "disk-mib", 256, "run: the size of each small disk")
 	flags.IntVar(&o.Load.Fleet, "fleet", 0, "run: meters that the benchmark drives beside the recorded load, and then audits")
 	flags.BoolVar(&o.Load.Restful, "restful", false, "audit replicas only after a fault, so that they rest; run: aim half of the faults at them")
-	flags.StringVar(&o.Only, "only", "", "run: draw only the faults whose names contain this")
+	flags.BoolVar(&o.Ruinous, "ruinous", false, "run: add disasters, after which a loss must be declared or mended")
+	flags.Func("only", "run: draw only the faults whose names match this `regexp`", func(text string) (err error) {
+		o.Only, err = regexp.Compile(text)
+		return err
+	})
 	flags.Func("paused", "check: `URL,FROM,TO` of a router that you paused, in Unix milliseconds; may be repeated", o.addPause)
 	_ = flags.Parse(args) // It exits on an error.
 	return o

@@ -28,7 +28,8 @@ const (
 	WellFormed   Promise = "answers have the documented status and shape"
 	OneTimeline  Promise = "all routers show one timeline, which tiles ids and time"
 	Horizon      Promise = "no scheme appears below a published horizon"
-	Honest       Promise = "health is failing while requests fail, and ok soon after the cure"
+	Honest       Promise = "health shows a failure within 15 s and pages for an outage, and is ok within a minute of the cure"
+	NoFalseLoss  Promise = "a loss is declared only after a majority has been harmed"
 	Heals        Promise = "processes keep running, and the cluster heals by itself"
 )
 

@@ -33,9 +33,33 @@ func (c *checker) checkHealth() {
 		if c.Supervised && cured && h.Health != "ok" {
 			c.fail(Honest, "a minute after the cure, %s is %s: %v", describe(h.Call), h.Health, h.Problems)
 		}
+		down := func(f record.Fault) bool { return f.Down != 0 && f.Down+healthLag < h.Start && h.End < f.End }
+		if i := slices.IndexFunc(c.Faults, down); i >= 0 {
+			if c.Seen["health with a node down for 15 s"]++; h.Health == "ok" {
+				c.fail(Honest, "%s is ok 15 s into: %s", describe(h.Call), c.Faults[i].What)
+			}
+		}
 	}
 	for _, o := range c.outages() {
 		c.checkOutage(o)
+		c.checkPaged(o)
+	}
+}
+
+// checkPaged requires the alert to fire in time, and then for as long as the outage lasts.
+func (c *checker) checkPaged(o outage) {
+	var early []bool
+	for _, s := range c.Scrapes {
+		switch {
+		case s.End < o.from:
+		case s.Start <= o.from+healthLag:
+			early = append(early, s.Paging)
+		case s.End < o.to && !s.Paging:
+			c.fail(Honest, "no alert pages at %.12s, though requests fail at %s from %.12s to %.12s", clock(s.Start), o.first.URL, clock(o.from), clock(o.to))
+		}
+	}
+	if len(early) > 0 && !slices.Contains(early, true) {
+		c.fail(Honest, "no alert pages, though requests fail at %s from %.12s to %.12s: %s", o.first.URL, clock(o.from), clock(o.to), o.first.Error)
 	}
 }
 
@@ -59,12 +83,12 @@ func (c *checker) checkOutage(o outage) {
 func (c *checker) outages() (long []outage) {
 	var failed []record.Call
 	for _, w := range c.Writes {
-		if w.Status == http.StatusServiceUnavailable && !w.CutOff {
+		if w.Status == http.StatusServiceUnavailable && !w.CutOff && w.Via == "" {
 			failed = append(failed, w.Call)
 		}
 	}
 	for _, r := range c.Reads {
-		if r.Status == http.StatusServiceUnavailable && r.Asked.Partition == 0 {
+		if (r.Status == http.StatusServiceUnavailable || len(r.Lost) > 0) && r.Asked.Partition == 0 {
 			failed = append(failed, r.Call)
 		}
 	}

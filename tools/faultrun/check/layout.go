@@ -11,12 +11,6 @@ import (
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
 
-func holds(p record.Partition, meter string, t int64) bool {
-	return p.Start <= meter && (p.End == "" || meter < p.End) && inForce(p, t)
-}
-
-func inForce(p record.Partition, t int64) bool { return p.From <= t && (p.Until == 0 || t < p.Until) }
-
 func (c *checker) checkLayout() {
 	timeline := c.checkSchemes()
 	c.checkChanges(timeline)

@@ -23,6 +23,9 @@ type point struct {
 	// known has the values that an acknowledgment or a read has shown, and since has when each was first shown.
 	known record.Values
 	since [len(record.Fields)]int64
+	// doubted means that the cluster declared a loss that covers the point, and givenUp is when an operator accepted it.
+	doubted, clashed bool
+	givenUp          int64
 }
 
 // attempt is one line that was sent for a point.
@@ -30,10 +33,12 @@ type attempt struct {
 	*record.Call
 	values  record.Values
 	outcome string
+	// retried means that a program may have sent the line several times for this one outcome.
+	retried bool
 }
 
 func (a *attempt) mayBeStored() bool {
-	return a.outcome == record.Acknowledged || a.outcome == record.Unanswered || a.outcome == "unavailable"
+	return a.outcome == record.Acknowledged || a.outcome == record.Unanswered || a.outcome == "unavailable" || a.retried && a.outcome == "too_old"
 }
 
 func newLedger(writes []record.Write) ledger {
@@ -51,7 +56,7 @@ func newLedger(writes []record.Write) ledger {
 				index[key{line.Meter, line.Time}] = p
 				l.points[p.meter] = append(l.points[p.meter], p)
 			}
-			p.attempts = append(p.attempts, attempt{&writes[w].Call, line.Values, outcome})
+			p.attempts = append(p.attempts, attempt{&writes[w].Call, line.Values, outcome, writes[w].Via != ""})
 		}
 	}
 	l.meters = slices.Sorted(maps.Keys(l.points))
@@ -76,22 +81,31 @@ func (p *point) learn(field int, value float64, when int64) bool {
 	if p.known[field] == 0 || p.known[field] == value && when < p.since[field] {
 		p.known[field], p.since[field] = value, when
 	}
-	return p.known[field] == value
+	if p.doubted && p.known[field] != value {
+		// A value that its group has forgotten gives way to another, and the cluster declares the clash.
+		p.clashed = true
+	}
+	return p.known[field] == value || p.clashed
 }
 
-// mustShow reports whether a read that starts then has to show the field.
-func (p *point) mustShow(field int, start int64) bool {
-	return p.known[field] != 0 && p.since[field] < start
+// mustShow reports whether the read has to show the field. A replica cannot say what its group has lost.
+func (p *point) mustShow(field int, read *record.Read) bool {
+	excused := p.doubted && (p.givenUp != 0 && p.givenUp < read.End || read.Asked.Partition != 0 || p.within(read.Lost))
+	return p.known[field] != 0 && p.since[field] < read.Start && !excused && !p.clashed
 }
 
-// mustExist reports whether a read that starts then has to show the point. Every line has the mark.
-func (p *point) mustExist(start int64) bool { return p.mustShow(record.MarkField, start) }
+// mustExist reports whether the read has to show the point. Every line has the mark.
+func (p *point) mustExist(read *record.Read) bool { return p.mustShow(record.MarkField, read) }
+
+func (p *point) within(spans []record.Span) bool {
+	return slices.ContainsFunc(spans, func(s record.Span) bool { return s.Holds(p.meter, p.time) })
+}
 
 // mayShow returns the values that the field may have in a read that ends then. A line that
 // disagrees with any known value was refused whole, and so gives none.
 func (p *point) mayShow(field int, end int64) (values []float64) {
 	for _, a := range p.attempts {
-		if a.mayBeStored() && a.Start < end && a.values[field] != 0 && !disagree(a.values, p.known) {
+		if a.mayBeStored() && a.Start < end && a.values[field] != 0 && (p.doubted || !disagree(a.values, p.known)) {
 			values = append(values, a.values[field])
 		}
 	}

@@ -41,10 +41,10 @@ func (c *checker) mayOmit(read *record.Read, p *point) bool {
 	voltage := p.known[record.VoltageField]
 	switch read.Asked.Kind {
 	case record.Band:
-		return voltage <= record.BandMax || !p.mustShow(record.VoltageField, read.Start)
+		return voltage <= record.BandMax || !p.mustShow(record.VoltageField, read)
 	case record.Top:
 		return len(read.Rows) == record.TopRows &&
-			(ranksBelow(read.Rows[record.TopRows-1], p.meter, voltage) || !p.mustShow(record.VoltageField, read.Start))
+			(ranksBelow(read.Rows[record.TopRows-1], p.meter, voltage) || !p.mustShow(record.VoltageField, read))
 	case record.Latest, record.Silent:
 		if i := slices.IndexFunc(read.Rows, func(row record.Row) bool { return row.Meter == p.meter }); i >= 0 {
 			return p.time < read.Rows[i].Time

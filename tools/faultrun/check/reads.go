@@ -62,11 +62,15 @@ func (c *checker) checkRead(read *record.Read) {
 	if !notHere && !slices.Contains([]int{0, http.StatusOK, http.StatusServiceUnavailable}, read.Status) {
 		c.fail(WellFormed, "%s: %s", about(read), read.Error)
 	}
-	if read.Status != http.StatusOK || !read.Complete {
+	switch {
+	case read.Status == http.StatusOK && read.Complete:
+		c.Seen["answers complete"]++
+	case read.Status == http.StatusOK && len(read.Lost) > 0:
+		c.Seen["answers that declare a loss"]++
+	default:
 		c.Seen["answers failed"]++
 		return
 	}
-	c.Seen["answers complete"]++
 	c.Seen["rows of "+string(read.Asked.Kind)] += len(read.Rows)
 	shown := map[*point]bool{}
 	for i, row := range read.Rows {
@@ -85,7 +89,7 @@ func (c *checker) checkRead(read *record.Read) {
 		owed = c.owedByReplica
 	}
 	for _, p := range owed(read) {
-		if p.mustExist(read.Start) && !shown[p] && !c.mayOmit(read, p) {
+		if p.mustExist(read) && !shown[p] && !c.mayOmit(read, p) {
 			c.fail(Durable, "%v is missing from %s", p, about(read))
 		}
 	}
@@ -111,7 +115,7 @@ func (c *checker) owedByReplica(read *record.Read) []*point {
 	c.Seen["replicas audited"]++
 	young := c.pointsOf(c.Prefix, read.End-int64(c.Settings.HotRetention)+clockSlack, math.MaxInt64)
 	partition := c.partitions[read.Asked.Partition]
-	return slices.DeleteFunc(young, func(p *point) bool { return !holds(partition, p.meter, p.time) })
+	return slices.DeleteFunc(young, func(p *point) bool { return !partition.Holds(p.meter, p.time) })
 }
 
 func (c *checker) pointsOf(prefix string, from, to int64) (points []*point) {
@@ -134,7 +138,7 @@ func (c *checker) checkRow(read *record.Read, row record.Row) []*point {
 	}
 	from, to := max(row.Time, read.From, read.RetainedFrom), min(max(row.End, row.Time+1), read.To)
 	if id := read.Asked.Partition; id != 0 {
-		if from, to = row.Time, row.Time+1; !holds(c.partitions[id], row.Meter, row.Time) {
+		if from, to = row.Time, row.Time+1; !c.partitions[id].Holds(row.Meter, row.Time) {
 			c.fail(Placed, "%s at %s is under %+v on %s", row.Meter, clock(row.Time), c.partitions[id], describe(read.Call))
 		}
 	}
@@ -168,7 +172,7 @@ func (c *checker) checkRaw(read *record.Read, row record.Row, points []*point) {
 		return
 	}
 	for field, cell := range row.Cells() {
-		if p := points[0]; cell.Value == 0 && p.mustShow(field, read.Start) {
+		if p := points[0]; cell.Value == 0 && p.mustShow(field, read) {
 			c.fail(Durable, "%v lacks its %s in %s", p, record.Fields[field], about(read))
 		} else if cell.Value != 0 && !slices.Contains(p.mayShow(field, read.End), cell.Value) {
 			c.fail(OnlySent, "%v has the %s %v in %s", p, record.Fields[field], cell.Value, about(read))

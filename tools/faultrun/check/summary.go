@@ -38,7 +38,7 @@ func (c *checker) summaryProblem(read *record.Read, row record.Row, points []*po
 func limits(read *record.Read, field int, points []*point) (low, high record.Cell) {
 	low.Min, high.Min = math.Inf(1), math.Inf(1)
 	for _, p := range points {
-		if p.mustShow(field, read.Start) {
+		if p.mustShow(field, read) {
 			value := p.known[field]
 			low.Count, low.Sum, low.Max, high.Min = low.Count+1, low.Sum+value, max(low.Max, value), min(high.Min, value)
 		}
@@ -67,7 +67,7 @@ func marks(read *record.Read, points []*point) (must, may uint64, distinct bool)
 			if may&mark != 0 {
 				return 0, 0, false
 			}
-			if may |= mark; p.mustExist(read.Start) {
+			if may |= mark; p.mustExist(read) {
 				must |= mark
 			}
 		}

@@ -19,6 +19,7 @@ func (c *checker) checkWrites() {
 		c.checkWriteAnswer(&c.Writes[i])
 	}
 	c.ledger = newLedger(c.Writes)
+	c.checkLosses()
 	for _, meter := range c.ledger.meters {
 		for _, p := range c.ledger.points[meter] {
 			for _, a := range p.attempts {
@@ -30,6 +31,10 @@ func (c *checker) checkWrites() {
 }
 
 func (c *checker) checkWriteAnswer(w *record.Write) {
+	if w.Via != "" {
+		c.checkCarried(w)
+		return
+	}
 	excuses := func(f record.Fault) bool {
 		return slices.Contains(f.Frozen, w.URL) && f.Start < w.End && w.Start < f.End
 	}
@@ -68,6 +73,43 @@ func (c *checker) checkWriteAnswer(w *record.Write) {
 	}
 }
 
+// checkCarried holds a write that went by a proxy or a program to what these promise: success means that all is stored.
+func (c *checker) checkCarried(w *record.Write) {
+	accepted := 0
+	for _, outcome := range w.Outcomes() {
+		if outcome == record.Acknowledged {
+			accepted++
+		}
+	}
+	c.Seen["lines acknowledged through "+w.Via] += accepted
+	if len(w.Refused) > 0 && (w.Status == http.StatusNoContent || w.Accepted != accepted) {
+		c.fail(WellFormed, "%s counts %d of %d lines with the status %d and %+v", describe(w.Call), w.Accepted, len(w.Lines), w.Status, w.Refused)
+		// Its word binds no read, so that one fault is not reported as many.
+		w.Status, w.Refused = 0, nil
+	}
+}
+
+// futureLimit is how far ahead a line that the call stored may be. Only control can say that a line is from the
+// future, so while it is away, or its clocks are ahead, the limit is the lead.
+func (c *checker) futureLimit(call *record.Call) time.Duration {
+	lead, away := c.Settings.Lead, !c.Supervised
+	for _, f := range c.Faults {
+		if f.Start >= call.End {
+			break
+		}
+		recent := call.Start < f.End+startLimit
+		away = away || f.Control && recent
+		// The horizon that a longer lead has set stays for a while.
+		if f.Lead > lead || f.Lead != 0 && !recent {
+			lead = f.Lead
+		}
+	}
+	if !away {
+		return c.Settings.MaxFuture
+	}
+	return max(c.Settings.MaxFuture, lead)
+}
+
 func (c *checker) checkOutcome(p *point, a attempt) {
 	just := true
 	switch a.outcome {
@@ -77,8 +119,7 @@ func (c *checker) checkOutcome(p *point, a attempt) {
 				c.fail(FirstStands, "two values were acknowledged for %v", p)
 			}
 		}
-		ahead := func(f record.Fault) bool { return f.Ahead && f.Start < a.End && a.Start < f.End }
-		just = p.time < a.End+int64(c.Settings.MaxFuture)+clockSlack || slices.ContainsFunc(c.Faults, ahead)
+		just = p.time < a.End+int64(c.futureLimit(a.Call))+clockSlack
 	case "conflict":
 		just = slices.ContainsFunc(p.attempts, func(rival attempt) bool {
 			return rival.mayBeStored() && rival.Start < a.End && disagree(rival.values, a.values)

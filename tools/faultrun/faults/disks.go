@@ -52,17 +52,33 @@ func (b *breaker) wipeDisk(p *local.Process) string {
 	return p.Name
 }
 
-func (b *breaker) restore() string {
-	p := b.victim()
-	backup := p.Dir() + ".copy"
-	b.kill(p)
-	b.must(os.CopyFS(backup, os.DirFS(p.Dir())))
-	b.start(p)
+func (b *breaker) restore() string { return b.rollBack(b.victim()) }
+
+// rollBack copies the processes' folders, lets them run on, and puts the copies back.
+func (b *breaker) rollBack(processes ...*local.Process) string {
+	b.kill(processes...)
+	for _, p := range processes {
+		b.must(os.CopyFS(p.Dir()+".copy", os.DirFS(p.Dir())))
+	}
+	b.startAll(processes)
 	time.Sleep(copyAge)
-	b.kill(p)
-	b.must(errors.Join(empty(p.Dir()), os.CopyFS(p.Dir(), os.DirFS(backup)), os.RemoveAll(backup)))
-	b.start(p)
-	return p.Name
+	if b.fault.Ruinous {
+		// A majority that has just started needs a while to take points.
+		time.Sleep(copyAge + b.upTo(b.Longest))
+	}
+	b.kill(processes...)
+	for _, p := range processes {
+		backup := p.Dir() + ".copy"
+		b.must(errors.Join(empty(p.Dir()), os.CopyFS(p.Dir(), os.DirFS(backup)), os.RemoveAll(backup)))
+	}
+	b.startAll(processes)
+	return names(processes)
+}
+
+func (b *breaker) startAll(processes []*local.Process) {
+	for _, p := range processes {
+		b.start(p)
+	}
 }
 
 // flipBits harms up to three files, and draws the kind of each first, so that rare kinds get their turn.

@@ -31,6 +31,8 @@ type kind struct {
 	inject func() string
 	// joins lets it be the second fault of a round, and alone keeps a second from joining it.
 	joins, alone bool
+	// least is the shortest time that it lasts.
+	least time.Duration
 }
 
 func (b *breaker) kinds() []kind {
@@ -58,6 +60,12 @@ func (b *breaker) kinds() []kind {
 		kinds = append(kinds, change, change,
 			kind{name: "change the lead", inject: b.changeLead},
 			kind{name: "set most of control's clocks wrong", alone: true, inject: b.jumpClocks})
+	}
+	if b.Longest >= outageLength {
+		kinds = append(kinds, b.outages()...)
+	}
+	if b.Ruinous {
+		kinds = append(kinds, b.disasters()...)
 	}
 	if b.Load.Restful {
 		kinds = slices.Concat(kinds, b.raids(), b.raids(), b.raids())
@@ -93,6 +101,7 @@ func (b *breaker) killOrPause(processes ...*local.Process) string {
 }
 
 func (b *breaker) addCuts(links map[link]bool) {
+	b.fault.Control = true
 	maps.Copy(links, b.network.cuts())
 	b.network.setCuts(links)
 }
@@ -175,16 +184,13 @@ func (b *breaker) jumpClocks() string {
 	members := b.cluster.WithRole(cluster.Control)
 	members = members[b.random.IntN(1+(len(members)-1)/2):]
 	offset := load.Pick(b.random, []string{"20s", "-20s", "24h", "-24h"})
-	b.ahead = offset[0] != '-'
 	b.kill(members...)
 	for _, p := range members {
 		b.start(p, "--clock-offset", offset)
 	}
 	time.Sleep(jumpLength)
 	b.kill(members...)
-	for _, p := range members {
-		b.start(p)
-	}
+	b.startAll(members)
 	return names(members) + " by " + offset
 }
 

@@ -90,6 +90,7 @@ func (b *breaker) cutPower(processes ...*local.Process) string {
 func (b *breaker) fillDisks() string {
 	nodes := b.nodes()
 	nodes = slices.DeleteFunc(nodes, func(p *local.Process) bool { return !hasDisk(p) })[:1+b.random.IntN(3)]
+	b.strike(nodes)
 	ctx, stop := context.WithCancel(context.Background())
 	var fillers sync.WaitGroup
 	for _, p := range nodes {

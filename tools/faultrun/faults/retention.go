@@ -19,6 +19,8 @@ var longRetentions = []time.Duration{21, 27, 34}
 // retentionRunWindows is the length, in late windows, of a run that has time for merges, and for going cold afterwards.
 const retentionRunWindows = 15
 
+const longestLead = 8 * time.Second
+
 // changeRetention sets the next hot retention, which stays, and kills the stores. After the long ones comes the
 // run's own again, which is the least that the checks go by.
 func (b *breaker) changeRetention() string {
@@ -36,14 +38,22 @@ func (b *breaker) changeRetention() string {
 
 // changeLead sets a lead that stays, and kills some nodes before they may have heard of it.
 func (b *breaker) changeLead() string {
-	lead := time.Duration(2+b.random.IntN(7)) * time.Second
+	lead := longestLead - time.Duration(6-b.random.IntN(7))*time.Second
+	b.fault.Lead = lead
 	if b.changeSettings(api.SettingsChange{Lead: &lead, MaxFuture: &b.Load.Settings.MaxFuture}) != nil {
+		// A change that got no answer may have been made or not.
+		b.fault.Lead = longestLead
 		return missed
 	}
 	return fmt.Sprintf("to %v, and kill %s", lead, b.kill(b.some(3)...))
 }
 
 func (b *breaker) changeSettings(change api.SettingsChange) error {
+	return b.manage(http.MethodPatch, "/v1/settings", change, nil)
+}
+
+// manage makes an operator's call.
+func (b *breaker) manage(method, path string, in, out any) error {
 	config := b.cluster.ClientConfig()
 	config.RetryFor = handoverWait
 	control, err := client.New(config)
@@ -51,7 +61,7 @@ func (b *breaker) changeSettings(change api.SettingsChange) error {
 		return err
 	}
 	defer control.Close()
-	return control.Call(context.Background(), http.MethodPatch, "/v1/settings", change, nil)
+	return control.Call(context.Background(), method, path, in, out)
 }
 
 // mergedBlocks counts the files that span more than one seal.

@@ -1,6 +1,5 @@
-// Package faults runs a local cluster under load and breaks it in seeded ways. It stays within what is
-// promised: a majority of every group keeps its disk, and a majority of the control members keep right clocks
-// but for seconds.
+// Package faults runs a local cluster under load and breaks it in seeded ways. A majority of the control members keep
+// right clocks but for seconds and, unless the run is ruinous, a majority of every group keeps its disk.
 package faults
 
 import (
@@ -11,12 +10,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/tools/faultrun/carry"
 	"github.com/veltra-grid/wattshed/tools/faultrun/load"
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
 )
@@ -38,8 +40,10 @@ type Config struct {
 	// SmallDisks gives each process a file system of its own, which can be filled, or lose power.
 	SmallDisks bool
 	DiskMiB    int64
-	// Only limits the faults to those whose names contain it.
-	Only string
+	// Ruinous adds disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
+	Ruinous bool
+	// Only limits the faults to those whose names it matches.
+	Only *regexp.Regexp
 	// Log gets a line for each fault.
 	Log io.Writer
 }
@@ -55,10 +59,9 @@ type breaker struct {
 	// These describe the round under way.
 	killed map[*local.Process]bool
 	paused []*local.Process
-	ended  []string
+	fault  record.Fault
 	undo   []func()
 	audits []trio
-	ahead  bool
 
 	// Only damaged may lose or corrupt data until damageEnds, by when a flipped bit has been found or has aged out.
 	damaged    *local.Process
@@ -84,12 +87,18 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 		return nil, err
 	}
 	defer b.cluster.Close()
-	kinds := slices.DeleteFunc(b.kinds(), func(k kind) bool { return !strings.Contains(k.name, config.Only) })
+	kinds := slices.DeleteFunc(b.kinds(), func(k kind) bool { return config.Only != nil && !config.Only.MatchString(k.name) })
 	if len(kinds) == 0 {
-		return nil, fmt.Errorf("no fault has %q in its name", config.Only)
+		return nil, fmt.Errorf("no fault's name matches %q", config.Only)
 	}
 	b.network.cluster, b.clients.Routers = b.cluster, b.cluster.RouterURLs()
 	b.clients.Note(func(r *record.Record) { r.Supervised = true })
+	carriers, err := carry.Start(b.Cluster.Binary, b.Cluster.Dir, b.clients.Routers)
+	if err != nil {
+		return nil, err
+	}
+	defer carriers.Close()
+	b.clients.Carriers = carriers.All
 
 	loading, stopLoad := context.WithCancel(context.Background())
 	go func() {
@@ -111,8 +120,8 @@ func Run(ctx context.Context, config Config) (*record.Record, error) {
 func (b *breaker) clusterConfig() (local.Config, error) {
 	config, s := b.Cluster, b.Load.Settings
 	config.Advertise, config.ColdDelay = b.network.advertise, coldDelay
-	config.Settings = strings.Fields(fmt.Sprintf("--late-window %v --max-future %v --hot-retention %v --cold-bucket %v --cold-retention %v",
-		s.LateWindow, s.MaxFuture, s.HotRetention, s.ColdBucket, s.ColdRetention))
+	config.Settings = strings.Fields(fmt.Sprintf("--lead %v --late-window %v --max-future %v --hot-retention %v --cold-bucket %v --cold-retention %v",
+		s.Lead, s.LateWindow, s.MaxFuture, s.HotRetention, s.ColdBucket, s.ColdRetention))
 	if b.Load.Spread == 0 {
 		return config, nil
 	}
@@ -139,23 +148,32 @@ func (b *breaker) breakUntilDone(ctx context.Context, kinds []kind) {
 
 func (b *breaker) play(ctx context.Context, round []kind) {
 	resting := b.awaitRest(ctx)
-	fault := record.Fault{Start: time.Now().UnixNano(), Resting: resting}
+	b.fault = record.Fault{Start: time.Now().UnixNano(), Resting: resting}
 	// Most faults are short, and a few last long enough for repair to begin.
-	length := shortestFault + b.upTo(b.upTo(b.Longest))
+	length := max(round[0].least, shortestFault+b.upTo(b.upTo(b.Longest)))
 	var done []string
 	for _, k := range round {
 		done = append(done, k.name+" "+k.inject())
 	}
-	fault.Ahead, b.ahead = b.ahead, false
-	fault.What = strings.Join(done, ", and ")
-	fmt.Fprintf(b.Log, "%s %s for %v, with %d replicas resting\n", time.Now().UTC().Format("15:04:05.000"), fault.What, length.Round(time.Millisecond), resting)
+	b.fault.What = strings.Join(done, ", and ")
+	fmt.Fprintf(b.Log, "%s %s for %v, with %d replicas resting\n", time.Now().UTC().Format("15:04:05.000"), b.fault.What, length.Round(time.Millisecond), resting)
+	injected := time.Now().UnixNano()
 	load.Sleep(ctx, length)
-	for _, p := range b.paused {
-		fault.Frozen = append(fault.Frozen, p.URL())
+	for _, p := range b.cluster.Processes() {
+		frozen := slices.Contains(b.paused, p)
+		if frozen {
+			b.fault.Frozen = append(b.fault.Frozen, p.URL())
+		}
+		if p.Name != local.ColdStore && (frozen || !p.Running()) {
+			b.fault.Down = injected
+		}
 	}
 	b.heal()
-	fault.End, fault.Ended, b.ended = time.Now().UnixNano(), b.ended, nil
-	b.clients.Note(func(r *record.Record) { r.Faults = append(r.Faults, fault) })
+	if b.fault.Ruinous {
+		b.settleLosses()
+	}
+	b.fault.End = time.Now().UnixNano()
+	b.clients.Note(func(r *record.Record) { r.Faults = append(r.Faults, b.fault) })
 	for _, t := range b.audits {
 		b.audit(t)
 	}
@@ -220,8 +238,9 @@ func (b *breaker) stop(processes ...*local.Process) string {
 func (b *breaker) end(processes []*local.Process, how func(*local.Process)) string {
 	// A process in a slow sync takes long to die, and the others must not stay frozen meanwhile.
 	var dying sync.WaitGroup
+	b.strike(processes)
 	for _, p := range processes {
-		b.killed[p], b.ended = true, append(b.ended, p.URL())
+		b.killed[p], b.fault.Ended = true, append(b.fault.Ended, p.URL())
 		dying.Go(func() { how(p) })
 	}
 	dying.Wait()
@@ -232,8 +251,16 @@ func (b *breaker) pause(processes ...*local.Process) string {
 	for _, p := range processes {
 		p.Pause()
 	}
+	b.strike(processes)
 	b.paused = append(b.paused, processes...)
 	return names(processes)
+}
+
+// strike notes whether harm to the processes can part a router from control.
+func (b *breaker) strike(processes []*local.Process) {
+	for _, p := range processes {
+		b.fault.Control = b.fault.Control || p.Has(cluster.Control) || p.Has(cluster.Router)
+	}
 }
 
 func names(processes []*local.Process) string {

@@ -19,6 +19,7 @@ type Status struct {
 	Settled bool
 	Nodes   []struct {
 		Name, HTTP, State string
+		Roles             []string
 		ControlLeader     bool `json:"control_leader"`
 	}
 }

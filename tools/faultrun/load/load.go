@@ -36,7 +36,12 @@ type Config struct {
 	Restful bool
 	// Fleet is how many meters the benchmark drives beside this load. The audits of replicas are then left to it.
 	Fleet int
+	// Carriers take some of the batches to the routers.
+	Carriers []Carrier
 }
+
+// Carrier takes a body to the routers by way of a proxy or a program, and returns what that said of it.
+type Carrier func(random *rand.Rand, body string) record.Write
 
 // Clients is the load on one cluster.
 type Clients struct {
@@ -91,6 +96,7 @@ func (c *Clients) Run(ctx context.Context) *record.Record {
 	}
 	start(oddInterval, (&oddSender{Clients: c}).send)
 	start(oddInterval, c.readOdd)
+	start(time.Second, (&monitor{Clients: c}).scrape)
 	clients.Wait()
 	c.finish()
 	return &c.record
@@ -106,10 +112,7 @@ func (c *Clients) finish() {
 	}
 	c.require(deadline, "every replica is read", c.auditAll)
 	for _, router := range c.Routers {
-		c.require(deadline, "everything is read through "+router, func() error {
-			from, to := c.began.Add(-time.Hour).UnixNano(), time.Now().Add(2*time.Hour).UnixNano()
-			return c.read(router, record.Question{Kind: record.Readings, Prefix: c.record.Prefix, From: from, To: to})
-		})
+		c.require(deadline, "everything is read through "+router, func() error { return c.ReadAll(router) })
 		c.require(deadline, "the schemes are read from "+router, func() error { return c.copySchemes(router) })
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/tools/faultrun/record"
@@ -37,8 +39,9 @@ func (c *Clients) askPrometheus(router string, q record.Question) {
 		"time":  {time.Unix(0, q.To).UTC().Format(time.RFC3339Nano)},
 	}
 	var answer struct {
-		Status string
-		Data   struct {
+		Status   string
+		Warnings []string
+		Data     struct {
 			Result []struct {
 				Metric struct{ Meter string }
 				Value  [2]any
@@ -47,7 +50,7 @@ func (c *Clients) askPrometheus(router string, q record.Question) {
 	}
 	read := record.Read{Asked: q}
 	read.Call, _ = c.call(router, "/api/v1/query?"+form.Encode(), "", &answer)
-	read.From, read.To, read.Complete = q.From, q.To, answer.Status == "success"
+	read.From, read.To, read.Complete = q.From, q.To, answer.Status == "success" && !slices.ContainsFunc(answer.Warnings, warnsOfLoss)
 	for _, series := range answer.Data.Result {
 		// What is no number becomes 0, which the checker takes for a wrong sum.
 		sum, _ := strconv.ParseFloat(fmt.Sprint(series.Value[1]), 64)
@@ -55,3 +58,5 @@ func (c *Clients) askPrometheus(router string, q record.Question) {
 	}
 	c.Note(func(r *record.Record) { r.Reads = append(r.Reads, read) })
 }
+
+func warnsOfLoss(warning string) bool { return strings.Contains(warning, "wattshed recover") }

@@ -64,6 +64,12 @@ func (c *Clients) read(base string, q record.Question) (err error) {
 	return err
 }
 
+// ReadAll reads, and records, every point of the run.
+func (c *Clients) ReadAll(router string) error {
+	from, to := c.began.Add(-time.Hour).UnixNano(), time.Now().Add(2*time.Hour).UnixNano()
+	return c.read(router, record.Question{Kind: record.Readings, Prefix: c.record.Prefix, From: from, To: to})
+}
+
 // auditSomething reads the replicas of a partition that may still hold hot points.
 func (c *Clients) auditSomething(random *rand.Rand) {
 	router := c.anyRouter(random)

@@ -19,6 +19,7 @@ const (
 	reportsPerBucket = 16
 	retryPause       = 400 * time.Millisecond
 	maxAttempts      = 20
+	carriedEvery     = 40
 )
 
 func (c *Clients) reportInterval() time.Duration { return c.Settings.ColdBucket / reportsPerBucket }
@@ -118,7 +119,7 @@ func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
 // deliver sends a batch until each line has a final outcome, at times whole and at times only what is left.
 func (c *Clients) deliver(random *rand.Rand, lines []record.Line) {
 	for attempt := 1; len(lines) > 0 && attempt <= maxAttempts; attempt++ {
-		write, _ := c.write(c.anyRouter(random), lines)
+		write := c.writeSomehow(random, lines)
 		var left []record.Line
 		for i, outcome := range write.Outcomes() {
 			if !record.Final(outcome) {
@@ -134,6 +135,20 @@ func (c *Clients) deliver(random *rand.Rand, lines []record.Line) {
 		}
 		time.Sleep(retryPause)
 	}
+}
+
+// writeSomehow gives one batch in carriedEvery to each carrier.
+func (c *Clients) writeSomehow(random *rand.Rand, lines []record.Line) record.Write {
+	draw := random.IntN(carriedEvery)
+	if draw >= len(c.Carriers) {
+		write, _ := c.write(c.anyRouter(random), lines)
+		return write
+	}
+	start := time.Now().UnixNano()
+	write := c.Carriers[draw](random, spell(lines))
+	write.URL, write.Start, write.End, write.Lines = write.Via, start, time.Now().UnixNano(), lines
+	c.Note(func(r *record.Record) { r.Writes = append(r.Writes, write) })
+	return write
 }
 
 func (c *Clients) writeAllMeters(router string) error {

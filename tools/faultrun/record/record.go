@@ -25,7 +25,7 @@ type Values [len(Fields)]float64
 
 // Settings are the cluster's settings that the promises refer to.
 type Settings struct {
-	LateWindow, MaxFuture, HotRetention, ColdBucket, ColdRetention time.Duration
+	Lead, LateWindow, MaxFuture, HotRetention, ColdBucket, ColdRetention time.Duration
 }
 
 // Record is a whole run.
@@ -42,7 +42,9 @@ type Record struct {
 	Listings [][]Partition
 	Changes  []Change
 	Healths  []Health
+	Scrapes  []Scrape
 	Faults   []Fault
+	Losses   []Loss
 	// Troubles are failures seen during the run: a process that ended by itself, or a cluster that did not heal.
 	Troubles []string
 }
@@ -70,6 +72,8 @@ type Write struct {
 	Lines    []Line
 	Accepted int
 	Refused  []Refusal
+	// Via names the proxy or the program that carried the batch. Its Status is 204 for a success, and only then.
+	Via string `json:",omitempty"`
 	// Due, if set, is when the router's time to answer began: after the body, and any earlier answer on the connection.
 	Due int64 `json:",omitempty"`
 	// CutOff means that the sender left before the body's end, and Dropped that the connection ended at an earlier request.
@@ -192,6 +196,24 @@ type Answer struct {
 	From, To     int64
 	RetainedFrom int64 `json:"retained_from,omitempty"`
 	Complete     bool
+	Lost         []Span `json:",omitempty"`
+}
+
+// Span is the meters in [Start, End) over the time [From, Until). An End of "" and an Until of 0 are open.
+type Span struct {
+	Start, End  string
+	From, Until int64
+}
+
+// Holds reports whether the point lies in the span.
+func (s Span) Holds(meter string, t int64) bool {
+	return s.Start <= meter && (s.End == "" || meter < s.End) && s.From <= t && (s.Until == 0 || t < s.Until)
+}
+
+// Loss is an operator's call that gave up on spans which the cluster had declared to lack points.
+type Loss struct {
+	Call
+	Spans []Span
 }
 
 // Row is a point, or a summary if it has an End.
@@ -222,12 +244,11 @@ type Scheme struct {
 
 // Partition is an entry of /v1/partitions. Until is 0 while it is open.
 type Partition struct {
-	ID          int
-	Start, End  string
-	From, Until int64
-	Group       int
-	Replicas    []string
-	Leader      string
+	ID int
+	Span
+	Group    int
+	Replicas []string
+	Leader   string
 }
 
 // Change is one attempt to change the scheme, and its answer.
@@ -246,6 +267,12 @@ type Health struct {
 	Problems []struct{ Kind, Message string }
 }
 
+// Scrape is one look at the metrics of the routers and the control members. Paging means that the alert for failing health would fire.
+type Scrape struct {
+	Start, End int64
+	Paging     bool
+}
+
 // Fault is something that was done to the cluster. Frozen and Ended have the URLs of the processes that it paused and ended.
 type Fault struct {
 	Start, End    int64
@@ -253,6 +280,12 @@ type Fault struct {
 	Frozen, Ended []string
 	// Resting is how many replicas rested when the fault began.
 	Resting int
-	// Ahead means that most of control's clocks were ahead, and the limit for fast meters with them.
-	Ahead bool `json:",omitzero"`
+	// Control means that routers may have been without control, or without its right time.
+	Control bool `json:",omitzero"`
+	// Lead, if set, is the cluster's lead from then on.
+	Lead time.Duration `json:",omitempty"`
+	// Down, if set, is the time from which a node was killed or paused until the End.
+	Down int64 `json:",omitempty"`
+	// Ruinous means that a majority may have forgotten points, so that the cluster may declare a loss.
+	Ruinous bool `json:",omitzero"`
 }

@@ -1,0 +1,35 @@
+package check
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/tools/faultrun/record"
+)
+
+// checkLosses marks the points that the cluster has declared it may lack, which it may do only after a disaster.
+func (c *checker) checkLosses() {
+	declared := map[record.Span]bool{}
+	for i := range c.Reads {
+		read := &c.Reads[i]
+		ruined := func(f record.Fault) bool { return f.Ruinous && f.Start < read.End }
+		if len(read.Lost) > 0 && c.Supervised && !slices.ContainsFunc(c.Faults, ruined) {
+			c.fail(NoFalseLoss, "%+v in %s", read.Lost, about(read))
+		}
+		for _, span := range read.Lost {
+			declared[span] = true
+		}
+	}
+	spans := slices.Collect(maps.Keys(declared))
+	for _, points := range c.ledger.points {
+		for _, p := range points {
+			for _, loss := range c.Losses {
+				if p.givenUp == 0 && p.within(loss.Spans) && p.attempts[0].Start < loss.End {
+					p.givenUp = loss.Start
+					c.Seen["points in spans that were given up"]++
+				}
+			}
+			p.doubted = p.givenUp != 0 || p.within(spans)
+		}
+	}
+}
