@@ -78,6 +78,12 @@ func (c *collector) silent(meter int, now time.Time) bool {
 	return c.feeder%5 == 4 && meter > 1 && now.Sub(c.began)/(3*c.Settings.LateWindow)%2 == 1
 }
 
+// addsFields holds for one late window in three. A field that comes late has its span sealed again whole, and the
+// other spans take their late points as a layer.
+func (c *collector) addsFields(now time.Time) bool {
+	return now.Sub(c.began)/c.Settings.LateWindow%3 == 0
+}
+
 // stamp is the very time of the reading, or for every other feeder a whole millisecond on a steady beat.
 func (c *collector) stamp(meter int, now time.Time) int64 {
 	if c.feeder%2 == 0 {
@@ -101,7 +107,9 @@ func (c *collector) plan(random *rand.Rand, line record.Line, now time.Time) {
 		hold(line, delay)
 	case 6, 7: // A field is added.
 		other.Values[0] = 0
-		hold(other, delay/2)
+		if c.addsFields(now) {
+			hold(other, delay/2)
+		}
 	case 8: // A rival value races it.
 		other.Values[0]++
 		hold(other, 0)
