@@ -190,7 +190,8 @@ var plants = []struct {
 	}},
 	{"a lost point outside the declared spans", check.Durable, func(r *record.Record) {
 		read, i := lastRow(r, false, raw)
-		read.Rows, read.Complete, read.Lost = slices.Delete(read.Rows, i, i+1), false, []record.Span{{Until: read.Rows[i].Time}}
+		read.Complete, read.Lost = false, []record.Span{{Until: read.Rows[i].Time}}
+		read.Rows = slices.Delete(read.Rows, i, i+1)
 	}},
 	{"a program that miscounts", check.WellFormed, func(r *record.Record) {
 		w := lastWrite(r)
