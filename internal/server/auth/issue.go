@@ -98,10 +98,10 @@ func hostTemplate(names, roles []string) (*x509.Certificate, error) {
 		KeyUsage:     x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	for _, name := range names {
+	for i, name := range names {
 		if ip := net.ParseIP(name); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
-		} else if IsHost(name) {
+		} else if IsHost(name) || i > 0 && IsHost(strings.TrimPrefix(name, "*.")) {
 			template.DNSNames = append(template.DNSNames, name)
 		} else {
 			return nil, fmt.Errorf("%q is not a host name or an IP address; leave out any port", name)

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -74,6 +75,7 @@ func openProcess(options Options, addresses ...string) (p *process, err error) {
 			return nil, fmt.Errorf("%s can be reached from other machines; give --credentials (see `wattshed credentials --help`), or --insecure to let anyone in", address)
 		}
 	}
+	heedContainer()
 	p.registerMetrics()
 	p.lock, err = dirlock.Take(options.Dir)
 	return p, err
@@ -125,7 +127,8 @@ type portServer interface {
 
 // serve serves until the context ends, and then lets the requests under way finish.
 func (p *process) serve(ctx context.Context, server portServer, listener net.Listener) error {
-	p.Log.Info("serving", "http", listener.Addr().String(), "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version)
+	p.Log.Info("serving", "http", listener.Addr().String(), "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version,
+		"cores", cores, "memory", humanize.IBytes(uint64(memoryLimit())))
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()
 	select {

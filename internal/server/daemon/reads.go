@@ -14,7 +14,7 @@ func newReader(n *node.Node, writer *router.Router, cores int) *query.Reader {
 		reader.Schedule(n.Host.Scheduler)
 		return reader
 	}
-	machine := sched.Machine{Cores: cores, Idle: idleTime, Writes: func() int64 { return writer.Stats().Accepted }}
+	machine := sched.Machine{Cores: cores, Idle: newIdleMeter(), Writes: func() int64 { return writer.Stats().Accepted }}
 	reader.Schedule(sched.NewScheduler(n.Agent.Runtime, machine))
 	return reader
 }

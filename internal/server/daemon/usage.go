@@ -2,34 +2,18 @@ package daemon
 
 import (
 	"fmt"
-	"math"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
-
-// cores is how many the process may keep busy. Go has worked that out from its affinity, its container and GOMAXPROCS.
-var cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-
-// containerMemory returns the limit of the process's control group, if it has one.
-var containerMemory = sync.OnceValue(func() int64 {
-	limit, err := memlimit.FromCgroup()
-	if err != nil {
-		return math.MaxInt64
-	}
-	return int64(min(limit, math.MaxInt64))
-})
 
 // memoryLimit returns how much memory the process may use, or 0 if the system does not say.
 func memoryLimit() int64 {
@@ -55,12 +39,9 @@ func newUsageMeter(files disk.FS) *usageMeter { return &usageMeter{files: files,
 // read leaves at zero any figure that the system does not give.
 func (m *usageMeter) read() cluster.Usage {
 	var usage cluster.Usage
-	var self syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &self) == nil {
-		now, cpu := time.Now(), time.Duration(self.Utime.Nano()+self.Stime.Nano())
-		usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(cores))
-		m.lastAt, m.lastCPU = now, cpu
-	}
+	now, cpu := time.Now(), ownCPU()
+	usage.CPU = min(1, float64(cpu-m.lastCPU)/float64(max(1, now.Sub(m.lastAt)))/float64(cores))
+	m.lastAt, m.lastCPU = now, cpu
 	usage.CPU = max(usage.CPU, m.machineCPU())
 	usage.MemoryLimit = memoryLimit()
 	var mappedPages, residentPages int64
