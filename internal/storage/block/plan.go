@@ -134,7 +134,7 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 	const pauseRows, chunkWork = 1 << 12, 8
 	sel := p.sel
 	sel.Keys = keys
-	s := newScan(p.file, sel)
+	s, heap := newScan(p.file, sel), newHeap(into, sel.From, sel.To)
 	defer s.Close()
 	for rows := 0; ; rows += chunkWork {
 		chunk, err := s.chunks.next()
@@ -142,10 +142,11 @@ func (p *SumPlan) AddStretch(keys point.KeyRange, into *Sums) error {
 			if err != nil {
 				return err
 			}
+			heap.flush()
 			return into.Spent(rows)
 		}
 		if !p.covers(chunk.partition) {
-			n, err := into.addChunk(&s.codec, chunk, sel.From, sel.To)
+			n, err := heap.add(&s.codec, chunk)
 			if err != nil {
 				return s.chunks.damaged(err)
 			}

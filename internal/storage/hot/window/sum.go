@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
@@ -156,12 +157,8 @@ func (a *adder) stepOfAll(first, last int64) *block.Step {
 	return nil
 }
 
-// alike reports whether a value is a decimal of the same scale as another.
-func alike(value, decimal point.Value) bool {
-	_, scale := value.Parts()
-	_, other := decimal.Parts()
-	return scale == other
-}
+// mantissaBits lie below the scale of a decimal point.Value.
+const mantissaBits = 47
 
 // leading returns the first decimal among some values, and its scale.
 func leading(values []point.Value) (point.Value, int) {
@@ -173,48 +170,39 @@ func leading(values []point.Value) (point.Value, int) {
 	return point.FromReduced(0, 0), 0
 }
 
-// addTo adds all the rows to one step.
+// addTo adds all the rows, whose times need not be set, to one step.
 func (a *adder) addTo(step *block.Step, rows *run.Rows) error {
-	a.addPart(step, rows, 0, rows.Len())
+	clear(rows.Times)
+	a.addPart(step, rows, 0, rows.Len(), vector.Sieve{Length: 1})
 	return a.into.Spent(rows.Len())
 }
 
-// addPart adds the rows [from, to) to one step.
-func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int) {
-	step.Count += int64(to - from)
+// add adds the selected rows.
+func (a *adder) add(rows *run.Rows) error {
+	a.into.Divide(rows.Times, a.sel.From, a.sel.To, func(step *block.Step, from, to int, sieve vector.Sieve) {
+		a.addPart(step, rows, from, to, sieve)
+	})
+	return a.into.Spent(rows.Len())
+}
+
+// addPart adds to one step those of the rows [from, to) whose times the sieve passes.
+func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int, sieve vector.Sieve) {
+	times, passed := rows.Times[from:to], 0
 	for field, values := range rows.Values {
 		if a.sel.Skip.Has(field) {
 			continue
 		}
 		values = values[from:to]
 		lead, scale := leading(values)
-		count, least, most, sum := int64(len(values)), int64(math.MaxInt64), int64(math.MinInt64), int64(0)
-		for _, value := range values {
-			if !alike(value, lead) {
-				count--
-				step.Fields[field].Add([]point.Value{run.Reduce(value)})
-				continue
+		sieve.Bits, sieve.Like = mantissaBits, uint64(lead)
+		var sum vector.Sum
+		passed, sum = vector.SumWhere(times, values, &sieve)
+		step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
+		for row := 0; sum.Count < int64(passed) && row < len(values); row++ {
+			if (values[row]^lead)>>mantissaBits != 0 && uint64(times[row]-sieve.Low) < sieve.Length {
+				step.Fields[field].Add([]point.Value{run.Reduce(values[row])})
 			}
-			mantissa, _ := value.Parts()
-			least, most, sum = min(least, mantissa), max(most, mantissa), sum+mantissa
 		}
-		step.Fields[field].AddScaled(count, least, most, sum, scale)
 	}
-}
-
-// add adds the selected rows, a stretch that lies in one step at a time.
-func (a *adder) add(rows *run.Rows) error {
-	for from, times := 0, rows.Times; from < len(times); {
-		to := from + 1
-		if a.sel.From <= times[from] && times[from] < a.sel.To {
-			step := a.into.At(times[from])
-			start := max(step.Start, a.sel.From)
-			for length := uint64(min(step.End, a.sel.To) - start); to < len(times) && uint64(times[to]-start) < length; {
-				to++
-			}
-			a.addPart(step, rows, from, to)
-		}
-		from = to
-	}
-	return a.into.Spent(rows.Len())
+	step.Count += int64(passed)
 }
