@@ -25,7 +25,7 @@ const (
 	minReadAhead = 128 << 10
 	// joinGap is about what a bucket delivers in a tenth of the time that a request takes.
 	joinGap = 64 << 10
-	// segmentsAtOnce and readsAtOnce bound a scan's requests: across segments, and within each.
+	// segmentsAtOnce and readsAtOnce bound a scan's requests: across segments, and within each. A few segments share the former.
 	segmentsAtOnce = 64
 	readsAtOnce    = 16
 	// uploadsAtOnce bounds the handovers and merges of one process, and so their memory and CPU.
@@ -128,11 +128,12 @@ func (t *Tier) Raw(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Se
 
 // readAhead is for a file that may have about so many bytes read ahead.
 func (t *Tier) readAhead(bytes int) block.ReadAhead {
+	width := max(readsAtOnce, segmentsAtOnce*bytes/scanBytes)
 	return block.ReadAhead{
 		First: int64(max(bytes/4, minReadAhead)),
 		Most:  int64(max(bytes, minReadAhead)),
 		Gap:   joinGap,
-		Run:   func(reads int, read func(int) error) error { return sched.Parallel(t.rt, reads, readsAtOnce, read) },
+		Run:   func(reads int, read func(int) error) error { return sched.Parallel(t.rt, reads, width, read) },
 	}
 }
 
