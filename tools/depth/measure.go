@@ -19,14 +19,18 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
+// steadyRuns is how many queries in a row show what one costs the stores.
+const steadyRuns = 10
+
 // trial is one kind of query and its timings.
 type trial struct {
 	name       string
 	ask        func(meter int) question
 	cold, warm []time.Duration
 	bytes      int64
-	// These are the reads of the bucket and the stores' processor time, in all the runs with cold caches.
-	coldReads, cpuSeconds float64
+	// These are the reads of the bucket in all the runs with cold caches, and the reads and the stores' processor time in
+	// steadyRuns.
+	coldReads, steadyReads, steadySeconds float64
 }
 
 func (t *trial) Write(p []byte) (int, error) {
@@ -74,7 +78,7 @@ func measure(ctx context.Context, o options) error {
 		took, err := s.restartStores(ctx)
 		restarts = append(restarts, took)
 		for _, t := range trials {
-			err = cmp.Or(err, s.count(ctx, t, -1), s.time(ctx, t, rng.IntN(s.Meters), &t.cold), s.count(ctx, t, 1))
+			err = cmp.Or(err, s.during(ctx, "cold_reads_total", &t.coldReads, func() error { return s.time(ctx, t, rng.IntN(s.Meters), &t.cold) }))
 		}
 		for _, t := range trials {
 			err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), &t.warm))
@@ -83,21 +87,39 @@ func measure(ctx context.Context, o options) error {
 			return err
 		}
 	}
-	fmt.Println("| Query | Answer | Cold reads | Processor | Cold caches: p50, p99, worst | Warm: p50, p99, worst |\n|---|---|---|---|---|---|")
+	fmt.Println("| Query | Answer | Cold reads: cold caches; steady | Stores' processor time | Cold caches: p50, p99, worst | Warm: p50, p99, worst |")
+	fmt.Println("|---|---|---|---|---|---|")
 	for _, t := range slices.Concat(rounds...) {
-		fmt.Printf("| %s | %d kB | %.0f | %.0f ms | %s | %s |\n", t.name, t.bytes/int64(2*o.samples)/1000,
-			t.coldReads/float64(o.samples), 1000*t.cpuSeconds/float64(o.samples), quantiles(t.cold), quantiles(t.warm))
+		n, size := float64(o.samples), t.bytes/int64(2*o.samples)
+		if err := s.repeat(ctx, t, rng, steadyRuns); err != nil {
+			return err
+		}
+		fmt.Printf("| %s | %d kB | %.0f; %.0f | %.0f ms | %s | %s |\n", t.name, size/1000, t.coldReads/n, t.steadyReads/steadyRuns,
+			1000*t.steadySeconds/steadyRuns, quantiles(t.cold), quantiles(t.warm))
 	}
 	fmt.Printf("all stores restart and serve in %s\n", quantiles(restarts))
 	return s.describe(ctx)
 }
 
-// count adds the stores' counters to the trial's, or with a sign of -1 takes them off.
-func (s *served) count(ctx context.Context, t *trial, sign float64) error {
-	reads, readsErr := s.metric(ctx, "cold_reads_total")
-	seconds, err := s.metric(ctx, "process_cpu_seconds_total")
-	t.coldReads, t.cpuSeconds = t.coldReads+sign*reads, t.cpuSeconds+sign*seconds
-	return cmp.Or(readsErr, err)
+// during adds to sum what a counter of the stores gains while work runs.
+func (s *served) during(ctx context.Context, counter string, sum *float64, work func() error) error {
+	before, err := s.metric(ctx, counter)
+	err = cmp.Or(err, work())
+	after, afterErr := s.metric(ctx, counter)
+	*sum += after - before
+	return cmp.Or(err, afterErr)
+}
+
+// repeat asks a trial's query so many times in a row.
+func (s *served) repeat(ctx context.Context, t *trial, rng *rand.Rand, runs int) error {
+	return s.during(ctx, "cold_reads_total", &t.steadyReads, func() error {
+		return s.during(ctx, "process_cpu_seconds_total", &t.steadySeconds, func() (err error) {
+			for range runs {
+				err = cmp.Or(err, s.time(ctx, t, rng.IntN(s.Meters), new([]time.Duration)))
+			}
+			return err
+		})
+	})
 }
 
 func (s *served) time(ctx context.Context, t *trial, meter int, times *[]time.Duration) error {
