@@ -2,6 +2,7 @@ package hot
 
 import (
 	"math"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -10,8 +11,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
 
-// blocksPerTask is how many blocks share a task when a scan begins, so that a week waits for the disk only a few times.
-const blocksPerTask = 4
+const (
+	// blocksPerTask is how many blocks share a task when a scan begins, so that a week waits for the disk only a few times.
+	blocksPerTask = 4
+	// Blocks of the last cachedTime are likely to be in memory, where a task would cost more than their read.
+	cachedTime = int64(time.Hour)
+)
 
 // Snapshot holds all the points that an engine had at one moment, whatever is sealed or dropped afterwards.
 // Its scans may also show some of what was applied later. It stays valid until Release, even if the engine is
@@ -78,9 +83,13 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	v := s.version
 	sel.From = max(sel.From, v.Catalog.Below)
 	var cursors []point.Cursor[point.Series]
+	old := 0
 	for _, b := range v.Closed {
 		if info := b.Info(); info.From < sel.To && info.To > sel.From {
 			cursors = append(cursors, b.Scan(sel))
+			if info.From < v.Sealed-cachedTime {
+				old++
+			}
 		}
 	}
 	if sel.To > v.Sealed {
@@ -93,7 +102,7 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 	if sel.Newest {
 		return &heldCursor{block.Newest(sel.Meters, cursors...), v}
 	}
-	return &heldCursor{block.MergeAtOnce(s.engine.cfg.Runtime, len(cursors)/blocksPerTask, cursors...), v}
+	return &heldCursor{block.MergeAtOnce(s.engine.cfg.Runtime, old/blocksPerTask, cursors...), v}
 }
 
 // heldCursor holds the version that its cursor reads. Without one it fails.
