@@ -55,11 +55,15 @@ type heap struct {
 	into     *Sums
 	from, to int64
 	times    []int64
-	columns  []column.Scaled // by field, up to the last that is wanted
+	columns  []column.Scaled // by field, up to the last that is wanted; each has room for all the times
 }
 
 func newHeap(into *Sums, from, to int64) *heap {
-	return &heap{into, from, to, make([]int64, 0, heapRows+shortRows), make([]column.Scaled, column.WantedFields(into.fields, into.skip))}
+	h := &heap{into, from, to, make([]int64, 0, heapRows+shortRows), make([]column.Scaled, column.WantedFields(into.fields, into.skip))}
+	for f := range h.columns {
+		h.columns[f].Integers = make([]int64, cap(h.times))
+	}
+	return h
 }
 
 // add takes a chunk's points in [from, to), now or by the next flush, and returns how many rows it decoded.
@@ -83,7 +87,7 @@ func (h *heap) take(c *column.Codec, chunk *record) bool {
 			continue
 		}
 		own := &h.columns[f]
-		read, _ := c.ReadScaled()
+		read, _ := c.ReadScaledInto(own.Integers[held:])
 		if len(read.Integers) == 0 {
 			return false
 		}
@@ -91,7 +95,7 @@ func (h *heap) take(c *column.Codec, chunk *record) bool {
 			h.flush()
 			return h.take(c, chunk)
 		}
-		own.Integers, own.Scale = append(own.Integers[:held], read.Integers...), max(own.Scale, read.Scale)
+		own.Scale = max(own.Scale, read.Scale)
 		for i := held; read.Scale < own.Scale && i < held+rows; i++ {
 			own.Integers[i] *= point.Pow10[own.Scale-read.Scale]
 		}

@@ -63,8 +63,11 @@ func (c *Codec) ReadField(values []point.Value) {
 
 // ReadScaled returns a field of short decimals as integers, and any other as values. It may return neither if no row
 // has the field. They are valid until the next call.
-func (c *Codec) ReadScaled() (Scaled, []point.Value) {
-	r, list := &c.reader, c.lists[0][:c.rows]
+func (c *Codec) ReadScaled() (Scaled, []point.Value) { return c.ReadScaledInto(c.lists[0][:]) }
+
+// ReadScaledInto is ReadScaled, and puts any integers at the start of room, which must have a place for each row.
+func (c *Codec) ReadScaledInto(room []int64) (Scaled, []point.Value) {
+	r, list := &c.reader, room[:c.rows]
 	switch {
 	case c.unpacking:
 		p := r.packedColumn(c.rows)
