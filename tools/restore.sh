@@ -54,6 +54,7 @@ taskset -c "${GENERATOR:-$all}" "$program" bench --url "$url" "${fleet[@]}" --du
   --heat-at $((seconds / 3))s --heat-for $((seconds - seconds / 3))s --audit-share 0.01 --report "$dir/run.json" "$@" >"$dir/run.log" 2>&1 &
 load=$!
 sleep $((seconds / 2))
+kill -0 "$load" 2>/dev/null || { cat "$dir/run.log"; exit 1; }
 backup "The backup in the heatwave"
 wait "$load" || echo "The run does not count."
 jq -r '"The worst 10 s had a p99 of \(.worst_window_p99_ms | round) ms. \(.writes.points) points. Broken: \(.broken). Missed: \(.missed)."' "$dir/run.json"
