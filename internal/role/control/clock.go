@@ -83,20 +83,39 @@ func (l *leader) present(view *cluster.View) int64 {
 	members := l.memberClocks(view)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return max(members.present(), max(l.clock.timeAt(l.rt.Elapsed()), members.reckoned)+int64(view.Clock.Followed))
+	return l.clock.present(view.Clock, members, l.rt.Elapsed())
 }
 
 // timekeeper keeps cluster time for one term. Its moments are read from the leader's monotonic clock.
 type timekeeper struct {
 	origin    int64 // cluster time at moment 0
 	began, at time.Duration
+	// live is the time that live points bore at moment 0. It follows the clocks back only once they have been
+	// behind it for long, as they have for behindFor.
+	live      int64
+	behindFor time.Duration
 }
 
 func newTimekeeper(c cluster.Clock, now time.Duration) timekeeper {
-	return timekeeper{origin: c.Time - int64(now), began: now, at: now}
+	return timekeeper{origin: c.Time - int64(now), began: now, at: now, live: c.Now() - int64(now)}
 }
 
 func (k *timekeeper) timeAt(now time.Duration) int64 { return k.origin + int64(now) }
+
+func (k *timekeeper) present(c cluster.Clock, members clocks, now time.Duration) int64 {
+	return max(members.present(), max(k.timeAt(now), members.reckoned)+int64(c.Followed), k.live+int64(now))
+}
+
+// followLive takes a new reading of live, after the clocks have been watched for a further while.
+func (k *timekeeper) followLive(read int64, watched time.Duration) {
+	k.behindFor += watched
+	switch {
+	case time.Duration(k.live-read) < jumpNoise:
+		k.live, k.behindFor = max(read, k.live-int64(time.Millisecond)), 0 // a late report, or drift
+	case k.behindFor >= cluster.HorizonPatience:
+		k.live, k.behindFor = read, 0
+	}
+}
 
 // advance returns the clock that follows c, or c if too few members' clocks are known.
 func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, members clocks, now time.Duration) cluster.Clock {
@@ -125,6 +144,7 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 		k.origin += int64(c.Jump)
 		c.Followed, c.Jump, c.JumpFor = max(jump-c.Jump, 0), 0, 0
 	}
+	k.followLive(k.origin+int64(c.Followed), watched)
 	c.Time = floorMilli(k.timeAt(now))
 	if c.Aged != 0 || present-agreed <= int64(maxFoundingDoubt) {
 		c.Aged = min(c.Time, floorMilli(agreed))

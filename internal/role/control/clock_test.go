@@ -93,3 +93,23 @@ func TestAClusterFormedWithWrongClocksComesRight(t *testing.T) {
 func TestOneSlowClockCannotStartAgesFarBehind(t *testing.T) {
 	newKeeperRig(t).run(time.Second, -day, 0, missing).run(time.Second, -day, 0, 0).expect("with all three", 0, 0)
 }
+
+func TestReportsThatWaitedOutAPauseMakeNoLivePointFuture(t *testing.T) {
+	const lag = 6 * time.Second // of cluster time, as after a stop of all nodes
+	r := newKeeperRig(t).run(time.Second, -lag, -lag, -lag).run(time.Minute, 0, 0, 0)
+	behind := func(errors ...time.Duration) time.Duration {
+		members := clocks{members: 3}
+		for _, wrongBy := range errors {
+			members.readings = append(members.readings, r.now()+int64(wrongBy))
+		}
+		return time.Duration(r.now() - r.keeper.present(r.clock, members, r.elapsed))
+	}
+	r.run(3*time.Second, -5*time.Second, -5*time.Second, 0)
+	if got := behind(-5*time.Second, -5*time.Second, 0); got > 0 {
+		t.Errorf("old reports put the present %v back", got)
+	}
+	r.run(time.Minute, -5*time.Second, -5*time.Second, 0)
+	if got := behind(-5*time.Second, -5*time.Second, 0); got.Round(time.Second) != 5*time.Second {
+		t.Errorf("clocks that have stayed 5 s back put the present %v back", got)
+	}
+}
