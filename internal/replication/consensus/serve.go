@@ -7,22 +7,15 @@ import (
 	"io/fs"
 	"path"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// This file serves a replica's checkpoint to its peers, and scrubs it so that what is served is whole.
+// This file serves a replica's checkpoint to its peers.
 
-const (
-	chunkBytes = 1 << 20
-	// scrubBytesPerSecond reads a terabyte in three days.
-	scrubBytesPerSecond = 4 << 20
-	scrubPause          = 10 * time.Second
-)
+const chunkBytes = 1 << 20
 
 // peerRequest names a group and the member that asks, which keeps the groups of two clusters apart.
 type peerRequest struct {
@@ -119,37 +112,4 @@ func chunkOf(file disk.File, offset int64) ([]byte, error) {
 		return nil, err
 	}
 	return chunk, nil
-}
-
-// pacer is a writer that takes its time.
-type pacer struct{ rt sched.Runtime }
-
-func (p pacer) Write(data []byte) (int, error) {
-	sched.Sleep(p.rt, time.Duration(len(data))*time.Second/scrubBytesPerSecond)
-	return len(data), nil
-}
-
-// scrubLoop reads every checkpoint's files over and over, to find damage in data that no one reads.
-func (h *Host) scrubLoop() {
-	for {
-		sched.Sleep(h.Runtime, scrubPause)
-		for _, r := range h.Replicas() {
-			for _, name := range r.files() {
-				err := disk.ReadSealed(h.FS, path.Join(r.dir, name), pacer{h.Runtime})
-				if err != nil && slices.Contains(r.files(), name) {
-					r.Damage(&disk.CorruptError{Path: path.Join(r.dir, name), Reason: err.Error()})
-				}
-			}
-		}
-	}
-}
-
-// files returns none once the replica has stopped, since its folder may then be removed.
-func (r *Replica) files() []string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.stopped {
-		return nil
-	}
-	return r.note.Checkpoint.Files
 }
