@@ -20,6 +20,7 @@ var sizes = map[string][]string{
 	"floor.pml":    {""},
 	"handover.pml": {""},
 	"catalog.pml":  {""},
+	"layers.pml":   {""},
 	"pledges.pml":  {"-DFOUNDERS=2 -DSTORES=4", "-DFOUNDERS=3 -DSTORES=4", "-DFOUNDERS=1 -DSTORES=3"},
 }
 
