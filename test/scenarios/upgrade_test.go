@@ -1,0 +1,169 @@
+package scenarios_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/breadth"
+)
+
+// nextRelease builds the program as it is, but for supporting one more cluster format.
+func nextRelease(t *testing.T) string {
+	dir := t.TempDir()
+	source, err := filepath.Abs("../../internal/data/cluster/format.go")
+	localtest.Must(t, err)
+	text, err := os.ReadFile(source)
+	localtest.Must(t, err)
+	edited, overlay, program := filepath.Join(dir, "format.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "wattshed")
+	localtest.Must(t, os.WriteFile(edited, regexp.MustCompile(`NewestFormat Format = \d+`).ReplaceAll(text, []byte("$0 + 1")), 0o600))
+	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{source: edited}})
+	localtest.Must(t, err)
+	localtest.Must(t, os.WriteFile(overlay, replacements, 0o600))
+	if output, err := exec.Command("go", "build", "-pgo=off", "-overlay", overlay, "-o", program, "../../cmd/wattshed").CombinedOutput(); err != nil {
+		t.Fatalf("building the next release: %v\n%s", err, output)
+	}
+	return program
+}
+
+// startAs runs a cluster of some program, whose processes start again as whichever was installed last.
+func startAs(t *testing.T, program string, settings ...string) *rig {
+	r := &rig{T: t, acked: map[key]bool{}, config: local.Config{
+		Dir: t.TempDir(), Binary: filepath.Join(t.TempDir(), "wattshed"), Routers: 2, Settings: append(settings, "--autopilot=false"),
+	}}
+	r.install(program)
+	var err error
+	r.Cluster, err = local.Start(t.Context(), r.config)
+	r.must(err)
+	t.Cleanup(r.Close)
+	r.api = localtest.Client(t, r.Cluster)
+	return r
+}
+
+func (r *rig) install(program string) {
+	r.must(os.RemoveAll(r.config.Binary))
+	r.must(os.Symlink(program, r.config.Binary))
+}
+
+func (r *rig) restartAs(program string, names ...string) {
+	r.Helper()
+	r.install(program)
+	for _, name := range names {
+		p := r.Process(name)
+		p.Stop()
+		r.must(p.Start())
+		r.must(p.WaitReady(r.Context()))
+		r.awaitStates("up", name)
+	}
+}
+
+func (r *rig) logsOf(names ...string) string {
+	var all []byte
+	for _, name := range names {
+		log, err := os.ReadFile(r.Process(name).LogFile())
+		r.must(err)
+		all = append(all, log...)
+	}
+	return string(all)
+}
+
+func (r *rig) awaitExit(name string) {
+	r.Helper()
+	localtest.Eventually(r.T, func() error {
+		if r.Process(name).Running() {
+			return fmt.Errorf("%s still runs", name)
+		}
+		return nil
+	})
+}
+
+func TestARollingUpgradeAndAStepBackRefuseNoWrite(t *testing.T) {
+	breadth.FullOnly(t, "builds the program a second time")
+	t.Parallel()
+	present, next := localtest.Binary(t), nextRelease(t)
+	r := startAs(t, present, "--late-window=20s")
+	stop := r.load(r.api)
+	raised := func() error {
+		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", cluster.NewestFormat+1))
+	}
+
+	r.restartAs(next, "s1", "r1", "s2")
+	r.restartAs(present, "s1")
+	r.restartAs(next, "s3", "r2")
+	r.split("m") // The control leader has heard of every node by the time that this commits.
+	if raised() == nil {
+		t.Fatal("the format rose while a node ran the older program")
+	}
+	r.restartAs(next, "s1")
+	localtest.Eventually(t, raised)
+
+	r.install(present)
+	for _, name := range []string{"s2", "r1"} {
+		r.Process(name).Stop()
+		r.must(r.Process(name).Start())
+		r.awaitExit(name)
+		r.must(localtest.Contains(r.logsOf(name), "too old for the cluster's format"))
+	}
+	r.restartAs(next, "s2", "r1")
+	stop()
+	r.audit()
+}
+
+func TestTheFirstReleaseIsRefusedAsAPeerAndItsDataOpensWhole(t *testing.T) {
+	release := os.Getenv("WATTSHED_FIRST_RELEASE")
+	if release == "" {
+		t.Skip("needs the first release's program in WATTSHED_FIRST_RELEASE")
+	}
+	t.Parallel()
+	r := startAs(t, release, "--late-window=20s")
+	r.loadUntilSealed()
+
+	// Beside the first release, a node joins nothing and says why.
+	r.install(localtest.Binary(t))
+	r.Process("s1").Kill()
+	r.must(r.Process("s1").Start())
+	localtest.Eventually(t, func() error { return localtest.Contains(r.logsOf("s1"), "stop all nodes, upgrade them") })
+	r.write(spread(time.Now()))
+
+	for _, p := range r.Processes() {
+		p.Kill()
+	}
+	for _, p := range r.Processes() {
+		r.must(p.Start())
+	}
+	r.awaitStates("up", "s1", "s2", "s3", "r1", "r2")
+	r.audit()
+	r.loadUntilSealed()
+	r.audit()
+
+	r.install(release)
+	r.Process("s3").Stop()
+	r.must(r.Process("s3").Start())
+	r.awaitExit("s3")
+	r.must(localtest.Contains(r.logsOf("s3"), "which this program does not know"))
+	r.restartAs(localtest.Binary(t), "s3")
+	r.audit()
+}
+
+// loadUntilSealed writes live points until some of them are in a block.
+func (r *rig) loadUntilSealed() {
+	r.Helper()
+	defer r.load(r.api)()
+	from := fmt.Sprint("block-", time.Now().UnixNano())
+	localtest.Eventually(r.T, func() error {
+		names, err := filepath.Glob(filepath.Join(r.Process("s2").Dir(), "groups", "*", "block-*"))
+		if !slices.ContainsFunc(names, func(name string) bool { return filepath.Base(name) > from }) {
+			err = fmt.Errorf("s2 has only %v", names)
+		}
+		return err
+	})
+}
