@@ -27,6 +27,14 @@ eight: \
 	PAIR(X0); PAIR(X12); PAIR(X13); PAIR(X14); VINSERTI128 $1, X12, Y0, Y0; VINSERTI128 $1, X14, Y13, Y13; VINSERTI64X4 $1, Y13, Z0, Z0; \
 gathered:
 
+// SCATTER is the reverse of GATHER, to DI.
+#define UNPAIR(vector) VMOVQ vector, (DI); VPEXTRQ $1, vector, (DI)(DX*1); LEAQ (DI)(DX*2), DI
+#define SCATTER \
+	CMPQ CX, $8; JGE eight; VPSCATTERQQ Z0, K1, (DI)(Z29*8); JMP scattered; \
+eight: \
+	VEXTRACTI32X4 $1, Z0, X12; VEXTRACTI32X4 $2, Z0, X13; VEXTRACTI32X4 $3, Z0, X14; UNPAIR(X0); UNPAIR(X12); UNPAIR(X13); UNPAIR(X14); \
+scattered:
+
 // TENTHS sets Z27 and Z28 for TENTH, which sets quotient to a tenth of a magnitude, and keeps in a mask the lanes where that is exact.
 #define TENTHS EACH(0xcccccccccccccccd, Z27); EACH(0x1999999999999999, Z28)
 #define TENTH(magnitude, quotient, mask) VPMULLQ Z27, magnitude, quotient; VPRORQ $1, quotient, quotient; VPCMPUQ $2, Z28, quotient, mask, mask

@@ -53,7 +53,7 @@ loop:
 	VPCMPEQQ    Z3, Z0, K2
 	VALUE(Z1, Z2, Z0)
 	VMOVDQA64   Z31, K2, Z0
-	VPSCATTERQQ Z0, K1, (DI)(Z29*8)
+	SCATTER
 	VPABSQ      Z1, Z1
 	VPORQ       Z1, Z4, Z4
 	VPMAXUQ     Z2, Z5, Z5
@@ -61,7 +61,6 @@ loop:
 	TENTH(Z1, Z1, K2)
 	KORB        K2, K4, K4
 	ADDQ        $64, SI
-	LEAQ        (DI)(DX*8), DI
 	NEXT(loop)
 	VPSRLQ   $46, Z4, Z4
 	VPTESTMQ Z4, Z4, K2
