@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 const testMeters = 60_000
 
 func TestAHeatwaveIsSpreadAndMergedBack(t *testing.T) {
-	breadth.FullOnly(t, "it plays a fleet for two minutes")
 	t.Parallel()
 	trial := heatwave{stores: 9, partitions: 3, share: 0.25}.play(t, testMeters)
 	trial.wantBalanceBefore(heatEnds)
@@ -37,14 +35,12 @@ func TestAClusterSpreadsAndUsesANewStore(t *testing.T) {
 }
 
 func TestNewIDsAtTheTopAreFollowed(t *testing.T) {
-	breadth.FullOnly(t, "it plays a fleet for two minutes")
 	t.Parallel()
 	trial := rollout(t, testMeters)
 	trial.wantBalanceBefore(trial.fleet.Duration)
 }
 
 func TestARunawayMeterAndAnOperatorAreLeftAlone(t *testing.T) {
-	breadth.FullOnly(t, "it plays a fleet for two minutes")
 	t.Parallel()
 	trial := runaway(t, testMeters)
 	trial.wantBalanceBefore(trial.fleet.Duration)

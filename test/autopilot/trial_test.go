@@ -22,6 +22,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
@@ -64,6 +65,9 @@ func newFleet(meters int, duration time.Duration) fleet.Config {
 
 // start forms a cluster. With one partition it gets no sample of the fleet's ids.
 func start(t testing.TB, stores, partitions int, config fleet.Config, settings ...string) *trial {
+	if _, isTest := t.(*testing.T); isTest {
+		breadth.FullOnly(t, "it plays a fleet for up to two minutes")
+	}
 	sampled := &config
 	if partitions == 1 {
 		sampled = nil

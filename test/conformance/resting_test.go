@@ -87,8 +87,10 @@ func TestRecoverKeepsAllThatARestingSurvivorLogged(t *testing.T) {
 	}
 }
 
+// On a quiet disk the resting replica takes 103 of its 130 ticks. Sealing, uploading and copying are a chain of syncs,
+// which other clusters on the same disk can stretch beyond that.
 func TestColdDataLeavesTheDisksOfRestingReplicasOnTime(t *testing.T) {
-	s := newSite(t)
+	s := newLoneSite(t)
 	router, _ := s.trio(shortAges() + s.coldStore())
 	var written []int64
 	for end := time.Now().Add(ticks(220)); time.Now().Before(end); time.Sleep(ticks(1)) {

@@ -35,6 +35,11 @@ type site struct {
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
+	return newLoneSite(t)
+}
+
+// newLoneSite is for a test that the package's other clusters must not slow down.
+func newLoneSite(t *testing.T) *site {
 	return &site{t, t.TempDir(), fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(250), rand.IntN(250), 1+rand.IntN(250)), 2000 + rand.IntN(5000)}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 const even = 1.25
@@ -45,7 +46,7 @@ func TestHeatwave(t *testing.T) {
 		{name: "on many small partitions", stores: 9, collectors: 120, partitions: 500, hot: 30},
 		{name: "with scattered ids", stores: 9, collectors: 60, partitions: 18, hot: 15, scattered: true},
 	} {
-		for seed := range uint64(2) {
+		for seed := range breadth.Of[uint64](1, 2) {
 			t.Run(fmt.Sprint(c.name, seed), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, seed, c.stores).addCollectors(c.collectors, c.scattered).form(c.partitions)

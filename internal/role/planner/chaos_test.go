@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // upset does one random thing to the cluster or its fleet.
@@ -36,7 +37,7 @@ func (w *world) upset() {
 
 // The world fails on any scheme that breaks the tiling, and the census on any group that is malformed.
 func TestAnyHistoryEndsInWholeGroups(t *testing.T) {
-	for seed := range uint64(4) {
+	for seed := range breadth.Of[uint64](1, 4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			zones := [][]string{nil, {"a", "b", "c"}}[seed%2]

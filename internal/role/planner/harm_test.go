@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // steadyFarm returns a cluster that has run for over a minute.
@@ -94,7 +95,7 @@ func TestAHeatwaveThatOverloadsOneStoreIsSpread(t *testing.T) {
 
 // The same history is played with the autopilot, and with leaderships and ranges left where they are.
 func TestOnUnequalAndChangingMachinesTheAutopilotRefusesLess(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := range breadth.Of[uint64](1, 3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			play := func(steered bool) (*farm, float64) {

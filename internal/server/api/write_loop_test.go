@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/server/front"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // converse sends the parts one after another on a connection that has made a plain write, and then ends its side. It
@@ -105,7 +106,7 @@ func (r *writeRig) randomRequest(rng *rand.Rand) string {
 
 func TestTheLoopAnswersAsNetHTTPDoes(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		const conversations = 300
+		conversations := breadth.Of(100, 300)
 		pair, rng, answered := newTwins(t, secure), rand.New(rand.NewPCG(1, 2)), 0
 		for range conversations {
 			var parts []string
@@ -131,7 +132,7 @@ var stamps = regexp.MustCompile(`\d{19}`)
 
 func FuzzTheLoopAnswersAsNetHTTPDoes(f *testing.F) {
 	pair, rng := newTwins(f, false), rand.New(rand.NewPCG(3, 4))
-	for seeds := 0; seeds < 40; {
+	for seeds := 0; seeds < breadth.Of(10, 40); {
 		if request := pair.loop.randomRequest(rng); len(request) < 500 {
 			f.Add(request, uint16(rng.IntN(1000)))
 			seeds++

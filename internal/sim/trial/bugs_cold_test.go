@@ -9,16 +9,16 @@ var coldBugs = []bug{
 	{"sweep an upload in progress", ordinary, []edit{
 		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.until < c.RetainedFrom\n\t}\n\treturn !c.Uploads(o.Revision) &&", "return"},
 	}},
-	{"adopt a manifest that the log did not commit", ordinary, []edit{
+	{"adopt a manifest that the log did not commit", ordinary.under("drill on copied disks", "kill"), []edit{
 		{"role/store/cold.go", "return m.group().RebuiltAt", "return m.store.rt.Now() - int64(m.store.rt.Elapsed())"},
 	}},
-	{"delete while a rival runs", ordinary, []edit{
+	{"delete while a rival runs", directed("storage/cold", "TestACloneWithShorterRetentionsDeletesNothingOfTheOriginals"), []edit{
 		{"storage/cold/sweep.go", "return v.contested || ", "return "},
 	}},
-	{"delete inherited objects without a wait", ordinary, []edit{
+	{"delete inherited objects without a wait", directed("storage/cold", "TestACloneWithShorterRetentionsDeletesNothingOfTheOriginals"), []edit{
 		{"storage/cold/sweep.go", " || !v.settled && !v.tier.signed(o.Writer)", ""},
 	}},
-	{"write to a bucket without the mark", ordinary, []edit{
+	{"write to a bucket without the mark", ordinary.under("empty bucket", "busy store"), []edit{
 		{"storage/cold/mark.go", "marked || state == cluster.BucketUnused", "true"},
 	}},
 	{"sweep a bucket that lacks the replacement", ordinary, []edit{

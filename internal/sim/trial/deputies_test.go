@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // watchPeak returns a function that gives the most messages that any control member has handled in one second
@@ -131,7 +132,7 @@ func TestAFailedDeputyTakesNoNodeWithIt(t *testing.T) {
 		},
 	} {
 		// The fault strikes at different moments between two reports.
-		for delay := time.Duration(0); delay < time.Second; delay += 330 * time.Millisecond {
+		for delay := time.Duration(0); delay < time.Second; delay += breadth.Of(time.Second, 330*time.Millisecond) {
 			simulate(t, func(s *site) {
 				s.grow(smallSize)
 				s.Sleep(3*time.Second + delay)
@@ -196,7 +197,7 @@ func TestReportsThatWaitedAtADeputyDoNotRaiseTheDead(t *testing.T) {
 }
 
 func TestControlDoesNotTakeItsOwnPauseForTheSilenceOfOthers(t *testing.T) {
-	for delay := time.Duration(0); delay < time.Second; delay += 130 * time.Millisecond {
+	for delay := time.Duration(0); delay < time.Second; delay += breadth.Of(4*130*time.Millisecond, 130*time.Millisecond) {
 		simulate(t, func(s *site) {
 			s.grow(smallSize)
 			s.Sleep(4*time.Second + delay)

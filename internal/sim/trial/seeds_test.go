@@ -31,7 +31,7 @@ var (
 
 const (
 	// The other kinds of trial have their numbers for fullSeeds, and keep that proportion.
-	plainSeeds, fullSeeds = 34, 200
+	plainSeeds, fullSeeds = 14, 200
 	// The seeds that are left would make shardsPerCore processes for each core. Few waste less on warming up, and many share better.
 	shardsPerCore = 4
 	maxShardSeeds = 16

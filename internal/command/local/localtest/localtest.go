@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,12 +27,23 @@ const (
 
 var (
 	binary string
-	build  = sync.OnceValues(func() ([]byte, error) {
-		// Unlike go build, go run keeps the linked program in Go's cache, so all packages share one link.
-		copyHere := fmt.Sprintf("cp -t '%s'", filepath.Dir(binary))
-		return exec.Command("go", "run", "-pgo=off", "-exec", copyHere, "github.com/veltra-grid/wattshed/cmd/wattshed").CombinedOutput()
-	})
+	build  = sync.OnceValues(buildInTurn)
 )
+
+// buildInTurn lets one package at a time build, so that the others find the result in Go's cache. Unlike go build,
+// go run keeps the linked program there too.
+func buildInTurn() ([]byte, error) {
+	turn, err := os.Open(os.TempDir())
+	if err != nil {
+		return nil, err
+	}
+	defer turn.Close()
+	if err := syscall.Flock(int(turn.Fd()), syscall.LOCK_EX); err != nil {
+		return nil, err
+	}
+	copyHere := fmt.Sprintf("cp -t '%s'", filepath.Dir(binary))
+	return exec.Command("go", "run", "-pgo=off", "-exec", copyHere, "github.com/veltra-grid/wattshed/cmd/wattshed").CombinedOutput()
+}
 
 // Main is the TestMain of a package that uses this one. It owns the folder of the built program. Tests of
 // real processes mostly wait, so more run at once than there are cores, unless -parallel says otherwise.
