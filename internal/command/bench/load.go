@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/bench/fleet"
 )
@@ -68,6 +70,25 @@ func newLoad(r *run) (*load, error) {
 	}
 	l.collectors, l.catchingUp = l.collectors[:r.Connections], l.collectors[r.Connections:]
 	return l, nil
+}
+
+// open makes the collectors' connections, as a running fleet has them. One generator that began thousands of TLS handshakes in
+// the first second would measure its own processor. A connection that fails here is made when it is needed.
+func (l *load) open(ctx context.Context, patience time.Duration) {
+	const atOnce = 16
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var opening errgroup.Group
+	opening.SetLimit(atOnce)
+	for _, collector := range l.collectors {
+		opening.Go(func() error {
+			if answer, err := collector.Get(ctx, "/ping"); err == nil {
+				answer.Close()
+			}
+			return nil
+		})
+	}
+	_ = opening.Wait()
 }
 
 func (l *load) send(ctx context.Context) {

@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// openPatience bounds the opening of the connections before a run.
+	openPatience = 30 * time.Second
 	// openConnections is enough that batches wait for the servers, not for a connection.
 	openConnections       = 256
 	saturatingConnections = 16
@@ -178,10 +180,15 @@ func (r *run) chooseStart(ctx context.Context) error {
 	if time.Since(begin) > time.Second {
 		return fmt.Errorf("the start time %s has passed", begin.Format(time.RFC3339))
 	}
+	patience := openPatience
+	if !r.Fleet.Start.IsZero() {
+		patience = min(patience, time.Until(begin)-time.Second)
+	}
 	r.startAt(begin)
 	if err := r.checkUnused(ctx); err != nil {
 		return err
 	}
+	r.load.open(ctx, patience)
 	r.servers.sample(ctx)
 	if now := time.Now(); r.Shard.Count == 1 && now.After(begin) {
 		r.startAt(now)
