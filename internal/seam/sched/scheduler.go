@@ -2,6 +2,7 @@ package sched
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -42,7 +43,8 @@ const (
 )
 
 // classRules ranks the classes. Each may take the room that lies up to ahead in the future, and so finds room where
-// a later class finds none. Each has share of the cores when there is no room at all.
+// a later class finds none. Each has share of one core when there is no room at all. That grows only with the root of the
+// number of cores, since several stores may have the same ones.
 var classRules = [Classes]struct {
 	ahead time.Duration
 	share float64
@@ -191,13 +193,14 @@ func (s *Scheduler) Busy() float64 {
 // charge ends a slice.
 func (s *Scheduler) charge(j *Job, now time.Duration) {
 	s.running = without(s.running, j)
-	c, ran, share := &s.classes[j.class], min(now-j.since, lease), classRules[j.class].share
+	c, ran, all := &s.classes[j.class], min(now-j.since, lease), float64(s.room.machine.Cores)
+	share := classRules[j.class].share * math.Sqrt(all)
 	if j.class == Query {
 		j.place += queryAging * ran
 	} else if late := now - c.jobs[0].due; late > 0 {
-		share += (lateShare - share) * min(1, float64(late)/float64(lateAfter))
+		share += (lateShare*all - share) * min(1, float64(late)/float64(lateAfter))
 	}
-	cost := time.Duration(float64(ran) / (share * float64(s.room.machine.Cores)))
+	cost := time.Duration(float64(ran) / share)
 	// Slices count against the share while the class has room too, but leave only a short debt.
 	c.shareAt = min(max(c.shareAt, now-ran-burst)+cost, now+max(cost, 2*burst))
 	c.used += ran
