@@ -88,3 +88,19 @@ func TestReadsBesideEntriesProvokeNoEmptyAppends(t *testing.T) {
 		}
 	})
 }
+
+func TestEntriesProposedTogetherShareAFrame(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(time.Second)
+		leader := g.replica(0)
+		before := leader.host.Endpoint.Stats().MessagesSent
+		leader.host.Together(func() {
+			for range 5 {
+				_ = leader.Propose([]byte("entry"), func([]byte, error) {})
+			}
+		})
+		if sent := leader.host.Endpoint.Stats().MessagesSent - before; sent != 2 {
+			t.Errorf("%d messages went to two followers", sent)
+		}
+	})
+}

@@ -134,6 +134,21 @@ func readFrame(data []byte, witness func(cluster.Mark), take func(timeline.Group
 type outbox struct {
 	mu     sync.Mutex
 	frames []frame
+	held   int // by calls of Together
+}
+
+// Together runs work, which must not block, and then sends what the replicas have made in one frame for each peer.
+func (h *Host) Together(work func()) {
+	h.outbox.hold(1)
+	work()
+	h.outbox.hold(-1)
+	h.flush()
+}
+
+func (o *outbox) hold(change int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.held += change
 }
 
 func (r *Replica) send(m *pb.Message) {
@@ -159,6 +174,9 @@ func (r *Replica) send(m *pb.Message) {
 func (h *Host) flush() {
 	h.outbox.mu.Lock()
 	defer h.outbox.mu.Unlock()
+	if h.outbox.held > 0 {
+		return
+	}
 	for i := range h.outbox.frames {
 		f := &h.outbox.frames[i]
 		h.Endpoint.Send(f.addr, rpc.KindRaft, f.finish(h.Mark())...)

@@ -12,13 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// When a lane calls.
-const (
-	// eagerCalls may be in flight before a router that keeps no beat lets parcels wait for an answer.
-	eagerCalls = 8
-	// fullCall is how many points make a call that does not wait for the beat.
-	fullCall = 32 << 10
-)
+// eagerCalls may be in flight before a router that sends at once lets parcels wait for an answer.
+const eagerCalls = 8
 
 // When a lane refuses.
 const (
@@ -98,7 +93,7 @@ func (l *lane) offer(p *parcel, now time.Duration) {
 	}
 	p.queued, q.parcels, q.points = now, append(q.parcels, p), q.points+len(p.lines)
 	eager := l.router.atOnce() && !p.request.relayed && !l.starting && len(l.calls) < eagerCalls
-	if q.points >= fullCall || eager && l.router.takeCall() {
+	if q.points >= rpc.FullCall || eager && l.router.takeCall() {
 		l.start()
 	}
 	l.countBehind()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -33,6 +34,7 @@ type call struct {
 type gatherer struct {
 	rt      sched.Runtime
 	propose func(entry []byte, done func(outcomes []byte, err error)) error
+	onPhase func() // is called first when calls have been held for long enough
 
 	mu      sync.Mutex
 	calls   []call // not yet proposed
@@ -53,6 +55,8 @@ func (g *gatherer) offer(c call) {
 	g.calls, g.bytes = append(g.calls, c), g.bytes+len(c.entry)
 	var own []call
 	switch {
+	case c.points >= rpc.FullCall && g.entries < eagerEntries:
+		own = g.take()
 	case c.hold > 0 && !g.tended:
 		g.tend(c.hold)
 	case c.hold == 0 && g.entries < eagerEntries:
@@ -71,9 +75,30 @@ func (g *gatherer) tend(wait time.Duration) {
 		sched.Sleep(g.rt, due.Left())
 		g.mu.Lock()
 		g.tended = false
-		calls := g.take()
 		g.mu.Unlock()
-		g.commit(calls)
+		if wait > 0 {
+			g.onPhase()
+		}
+		g.passOn()
+	})
+}
+
+// passOn proposes the calls that wait.
+func (g *gatherer) passOn() {
+	g.mu.Lock()
+	calls := g.take()
+	g.mu.Unlock()
+	g.commit(calls)
+}
+
+// passOn proposes the waiting calls of all the store's groups, so that their entries share frames.
+func (s *Store) passOn() {
+	s.host.Together(func() {
+		for _, r := range s.host.Replicas() {
+			if m, ok := r.Machine().(*machine); ok {
+				m.gatherer.passOn()
+			}
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ func simulateGathering(t *testing.T, body func(r *gatherRig)) {
 	t.Helper()
 	if err := sim.Run(1, func(w *sim.World) {
 		r := &gatherRig{World: w}
+		r.onPhase = func() {}
 		r.rt, r.beat, r.propose = w, rpc.NewBeat(w), func(entry []byte, done func([]byte, error)) error {
 			if r.refusal == nil {
 				r.log = append(r.log, string(entry[1:]))
@@ -81,6 +83,17 @@ func TestCallsShareAnEntryAndKeepTheirOutcomes(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFullCallWaitsForNoPhase(t *testing.T) {
+	simulateGathering(t, func(r *gatherRig) {
+		r.onBeat = true
+		start := r.Elapsed()
+		r.write(strings.Repeat("a", rpc.FullCall))
+		if took := r.Elapsed() - start; took > commitTime {
+			t.Errorf("it took %v", took)
+		}
+	})
 }
 
 func TestCallsThatArriveAllThroughABeatMakeTwoEntries(t *testing.T) {

@@ -14,6 +14,8 @@ const (
 	// Routers send at phase 0. Leaders pass on what they have at passOn, and what came too late for that one step
 	// afterwards. Stores sync at the end of each of those two steps.
 	passOn, step = 5 * time.Millisecond, 10 * time.Millisecond
+	// FullCall is how many points cost so much more than their messages do that they wait for no phase.
+	FullCall = 12 << 10
 )
 
 // Strike is what the sender of a frame knows of the present beat.

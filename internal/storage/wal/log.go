@@ -22,6 +22,8 @@ const (
 	maxSegmentAge = 15 * time.Second
 	// maxBatchBytes ends a batch, so that the first writes of a backlog do not wait for the last.
 	maxBatchBytes = 4 << 20
+	// A batch of largeBatchBytes is worth a sync of its own, and waits for no further writes.
+	largeBatchBytes = 256 << 10
 	// lazyDelay is how long a write that no one waits for may stay unsynced.
 	lazyDelay = 500 * time.Millisecond
 )

@@ -59,7 +59,7 @@ func (l *Log) barrier() *batch {
 func (l *Log) await(b *batch, done func()) {
 	b.done = append(b.done, done)
 	var delay time.Duration
-	if l.cfg.SyncDelay != nil {
+	if l.cfg.SyncDelay != nil && b.size < largeBatchBytes {
 		delay = l.cfg.SyncDelay()
 	}
 	l.hurry(b, delay)
