@@ -63,11 +63,14 @@ func (l *leader) expireTokens(d *draft) error {
 }
 
 func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err error) {
+	if l.listened() < currentFor {
+		return done, errUnheard
+	}
 	err = l.amend(func(d *draft) error {
 		done.Tokens = d.dropTokens(func(t cluster.Token) bool {
 			return !req.TokensSince.IsZero() && !time.Unix(0, t.Created).Before(req.TokensSince)
 		})
-		done.Nodes, done.Retiring = d.dismiss(req.Hosts)
+		done.Nodes, done.Retiring = d.dismiss(req.Hosts, l.asHeard(d.view))
 		if len(req.Hosts) == 0 {
 			return nil
 		}
@@ -80,25 +83,26 @@ func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err er
 		if len(d.Revoked) > maxRevocations {
 			return rpc.Errorf(rpc.Conflict, "at most %d hosts can be revoked", maxRevocations)
 		}
-		return checkRemainder(d.view, done.Nodes)
+		return checkRemainder(l.asHeard(d.view), done.Nodes)
 	})
 	return done, err
 }
 
 // dismiss drafts the retirement of the hosts' nodes whose replicas have somewhere to go. The others are merely down.
-func (d *draft) dismiss(hosts []string) (nodes, retiring []string) {
+// It marks them in after, a copy of the view, so that each is judged without those before it.
+func (d *draft) dismiss(hosts []string, after *cluster.View) (nodes, retiring []string) {
 	nodes, retiring = []string{}, []string{}
-	after := *d.view
-	after.Nodes = slices.Clone(after.Nodes)
 	for i := range after.Nodes {
 		n := &after.Nodes[i]
 		if !slices.Contains(hosts, n.Host) {
 			continue
 		}
 		nodes = append(nodes, n.Name)
-		if after.HoldsReplica(n.Name) && (n.Retiring || checkRetirement(&after, n) == nil) {
+		if after.HoldsReplica(n.Name) && (n.Retiring || checkRetirement(after, n) == nil) {
 			n.Retiring, retiring = true, append(retiring, n.Name)
-			d.setNode(*n)
+			record := *d.view.Node(n.Name)
+			record.Retiring = true
+			d.setNode(record)
 		}
 	}
 	return nodes, retiring
@@ -107,9 +111,9 @@ func (d *draft) dismiss(hosts []string) (nodes, retiring []string) {
 // checkRemainder refuses to shut out so much of control that the rest could commit nothing more.
 func checkRemainder(view *cluster.View, shut []string) error {
 	members := view.Groups[cluster.ControlGroup].Staying()
-	left := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return slices.Contains(shut, m.Node) })
+	left := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return slices.Contains(shut, m.Node) || view.Node(m.Node).Down })
 	if 2*len(left) <= len(members) {
-		return rpc.Errorf(rpc.Conflict, "control would lose its majority; first add nodes with the control role, or revoke one host at a time")
+		return rpc.Errorf(rpc.Conflict, "control would lose its majority; first start its other members or add some, or revoke one host at a time")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -40,7 +41,7 @@ func (l *leader) maintain(req cluster.MaintenanceRequest) (none, error) {
 // checkMajorities returns an error if one of the nodes' groups needs it for a majority that has caught up.
 func (l *leader) checkMajorities(view *cluster.View, excused []string) error {
 	if l.listened() < currentFor {
-		return rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+		return errUnheard
 	}
 	reports := l.fresh(downAfter)
 	for _, g := range view.Groups {
@@ -79,15 +80,31 @@ func (l *leader) retire(name string) (none, error) {
 		n := *old
 		n.Retiring = true
 		d.setNode(n)
-		return checkRetirement(d.view, old)
+		heard := l.asHeard(d.view)
+		err := checkRetirement(heard, heard.Node(name))
+		if err != nil && l.listened() < currentFor {
+			return rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+		}
+		return err
 	})
+}
+
+var errUnheard = rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+
+// asHeard returns a copy of the view in which the nodes are down that the status shows so. Their records lag behind that.
+func (l *leader) asHeard(view *cluster.View) *cluster.View {
+	heard, reports := *view, l.fresh(downAfter)
+	heard.Nodes = slices.Clone(view.Nodes)
+	for i := range heard.Nodes {
+		heard.Nodes[i].Down = reports[heard.Nodes[i].Name] == nil
+	}
+	return &heard
 }
 
 // checkRetirement returns an error if a node's replicas have nowhere to go, or control would be left unable to lose
 // a member, as it can now.
 func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
-	const safeControl = 3
-	var stores, controls int
+	var stores, controls, controlsUp int
 	for i := range view.Nodes {
 		n := &view.Nodes[i]
 		if n == leaver || n.Retiring {
@@ -99,10 +116,15 @@ func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
 		if n.Has(cluster.Control) {
 			controls++
 		}
+		if n.Has(cluster.Control) && !n.Down {
+			controlsUp++
+		}
 	}
 	switch {
-	case leaver.Has(cluster.Control) && (controls == 0 || controls+1 == safeControl):
+	case leaver.Has(cluster.Control) && (controls == 0 || controls+1 == planner.SafeControl):
 		return rpc.Errorf(rpc.Conflict, "without %s, control would go from %d members to %d; first start another node with the control role", leaver.Name, controls+1, controls)
+	case leaver.Has(cluster.Control) && !leaver.Down && controlsUp < min(controls, planner.SafeControl):
+		return rpc.Errorf(rpc.Conflict, "without %s, only %d of control's members would be up; first start the others, or another node with the control role", leaver.Name, controlsUp)
 	case leaver.Has(cluster.Store) && stores < view.Settings.Replicas && view.HoldsReplica(leaver.Name):
 		return rpc.Errorf(rpc.Conflict, "without %s, %d stores would be left for %d replicas; first add a store", leaver.Name, stores, view.Settings.Replicas)
 	}

@@ -19,6 +19,9 @@ const (
 	outagePatience = 10
 )
 
+// SafeControl is the fewest members with which control can lose one.
+const SafeControl = 3
+
 // RepairDelay returns how long one node may be down before its replicas are rebuilt elsewhere.
 func RepairDelay(s *cluster.Settings) time.Duration {
 	return min(max(s.LateWindow/15, 15*time.Second), 5*time.Minute)
@@ -220,7 +223,9 @@ func (t *team) replace(leaver, joiner *host, reason string) bool {
 
 // controlChange returns the next step toward a control group of all the nodes that have the role and are not
 // retiring. Its Reason is empty if there is none.
-func controlChange(view *cluster.View) GroupChange {
+//
+// A member that stays away only raises the majority, so it is left out until it returns, if enough others are there.
+func (p *Planner) controlChange(view *cluster.View) GroupChange {
 	g := &view.Groups[cluster.ControlGroup]
 	staying := g.Staying()
 	living := 0
@@ -242,8 +247,12 @@ func controlChange(view *cluster.View) GroupChange {
 	for _, m := range staying {
 		n := view.Node(m.Node)
 		keepsMajority := living-oneIf(alive(view, m)) > (len(staying)-1)/2
-		if (n.Retiring || !n.Has(cluster.Control)) && keepsMajority && len(staying) == len(g.Members) {
+		switch {
+		case !keepsMajority || len(staying) < len(g.Members):
+		case n.Retiring || !n.Has(cluster.Control):
 			return GroupChange{Remove: []uint64{m.Replica}, Reason: fmt.Sprintf("control member %s is retiring", n.Name)}
+		case n.Down && living >= SafeControl && p.overdue(view, n, RepairDelay(&view.Settings)):
+			return GroupChange{Remove: []uint64{m.Replica}, Reason: fmt.Sprintf("control member %s has stayed away", n.Name)}
 		}
 	}
 	return controlLeader(view, g)

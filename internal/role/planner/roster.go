@@ -31,7 +31,7 @@ func (p *Planner) Groups(view *cluster.View, now time.Duration) []GroupChange {
 	p.watchLag(view)
 	var changes []GroupChange
 	if len(view.Groups) > 0 && p.hasMajority(view, &view.Groups[cluster.ControlGroup]) {
-		if change := controlChange(view); change.Reason != "" {
+		if change := p.controlChange(view); change.Reason != "" {
 			changes = append(changes, change)
 		}
 	}

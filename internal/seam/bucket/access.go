@@ -23,15 +23,30 @@ const (
 	TrialPrefix = "wattshed-trial/"
 
 	throttlePause = time.Second
+	keyRest       = 250 * time.Millisecond
 )
 
-// keyChain asks again whenever its key has expired. A file's key names no expiry, so it is read for each request.
+// restedChain keeps a key for a moment. A file's key names no expiry, nor does the lack of any, so the library would
+// read the files for each request.
+type restedChain struct {
+	credentials.Chain
+	askedAt time.Time
+}
+
+func (c *restedChain) RetrieveWithCredContext(from *credentials.CredContext) (credentials.Value, error) {
+	defer func() { c.askedAt = time.Now() }()
+	return c.Chain.RetrieveWithCredContext(from)
+}
+
+func (c *restedChain) IsExpired() bool { return time.Since(c.askedAt) > keyRest && c.Chain.IsExpired() }
+
+// keyChain asks again whenever its key has expired.
 func keyChain() *credentials.Credentials {
 	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
 	if os.Getenv(InstanceRoleVariable) == "true" {
 		providers = append(providers, &credentials.IAM{Endpoint: os.Getenv("AWS_EC2_METADATA_SERVICE_ENDPOINT")})
 	}
-	return credentials.NewChainCredentials(providers)
+	return credentials.New(&restedChain{Chain: credentials.Chain{Providers: providers}})
 }
 
 // withBundle adds the authorities of AWS_CA_BUNDLE to roots, where nil stands for the system's.

@@ -53,6 +53,15 @@ func signer(t *testing.T) func() string {
 	}
 }
 
+func awaitKey(t *testing.T, sign func() string, want string) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); sign() != want; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("no request was signed by %s", want)
+		}
+	}
+}
+
 func TestAKeyFileIsFollowedAndNoMetadataServiceIsAskedByDefault(t *testing.T) {
 	file := keyless(t, func(http.ResponseWriter, *http.Request) { t.Error("the metadata service was asked") })
 	sign := signer(t)
@@ -61,9 +70,7 @@ func TestAKeyFileIsFollowedAndNoMetadataServiceIsAskedByDefault(t *testing.T) {
 	}
 	for _, want := range []string{"first", "second"} {
 		must(t, os.WriteFile(file, fmt.Appendf(nil, "[default]\naws_access_key_id=%s\naws_secret_access_key=s\n", want), 0o600))
-		if id := sign(); id != want {
-			t.Errorf("signed by %q, and the file holds %s", id, want)
-		}
+		awaitKey(t, sign, want)
 	}
 }
 
@@ -80,9 +87,9 @@ func TestAnInstanceRolesKeyIsRenewedOnceItHasExpired(t *testing.T) {
 	})
 	t.Setenv(bucket.InstanceRoleVariable, "true")
 	sign := signer(t)
-	sign()
-	if second, third := sign(), sign(); second != "key2" || third != "key2" {
-		t.Errorf("signed by %s and then %s", second, third)
+	awaitKey(t, sign, "key2")
+	if n := issued.Load(); n != 2 {
+		t.Errorf("%d keys were fetched", n)
 	}
 }
 
