@@ -127,8 +127,36 @@ func TestHotAnswersEqualPrometheusOwn(t *testing.T) {
 		`max_over_time(voltage[5m:17s])`, `sum_over_time((load offset 7s)[5m:70s] offset 11s)`, `last_over_time(load[90s])`,
 		`max_over_time(sum_over_time(load[9m:2m])[11m:3m] @ 2000)`, `sum_over_time((load @ 777)[3m:1m])`,
 		`quantile_over_time(0.9, voltage[5m])`, `absent(voltage{job="x"})`,
+		`sum(load)`, `avg((temperature offset 70s))`, `min(voltage{meter!="007"}) - max(load @ 900)`, `count({meter=~"north/.*|é"}) * 2`,
+		`count(temperature{meter="a.b"}) or vector(-1)`, `sum(load{meter="none"}) or sum(count(load))`, `max_over_time(sum(load)[5m:70s])`,
 	}, overTime...)...)
 	compare(t, reports(0), querytest.Tiers{}, requests[:1], `voltage{meter="007"}[10m]`)
+}
+
+func TestAnAggregateOfAllSeriesFollowsTheirGapsAndHoldsOneAtATime(t *testing.T) {
+	gappy := slices.DeleteFunc(reports(0), func(p querytest.Point) bool { return p.Time/int64(7*time.Minute)%2 == 1 })
+	compare(t, gappy, querytest.Tiers{}, []Request{every(time.Second, 0, 3600), every(61*time.Second, 5, 4000)},
+		`sum(load)`, `avg(load)`, `min(temperature)`, `max(voltage offset 1m)`, `count(temperature)`)
+
+	fleet := make([]querytest.Point, 2*maxRoom/roomySteps)
+	for i := range fleet {
+		fleet[i] = querytest.Point{Meter: fmt.Sprintf("m%05d", i), Time: hour, Values: slices.Repeat([]point.Value{point.FromFloat(1e308)}, 3)}
+	}
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), fleet)
+	engine, r := NewEngine(query.NewReader(sched.Real{}, cluster)), every(time.Second, 0, roomySteps)
+	if got := outcome(t, engine, r, `sum by (meter) (load)`); !strings.HasPrefix(got, "refused") {
+		t.Fatalf("the fleet fits the engine: %s", got)
+	}
+	r.Expr = `count(load) + avg(load) / 1e308`
+	err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) {
+		got := samplesOf(result)
+		if len(got) != int(lookback.Seconds()) || math.Abs(slices.Max(slices.Collect(maps.Values(got)))-float64(len(fleet)+1)) > 1e-9 {
+			t.Errorf("got %d samples: %.200v", len(got), fmt.Sprint(got))
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestOverTimeFunctionsAreExactOverWholeColdBuckets(t *testing.T) {

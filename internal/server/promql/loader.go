@@ -38,6 +38,8 @@ type loader struct {
 	// at cellEdge.
 	cellWidth, cellEdge int64
 	series, counts      []prom.Series
+	// whole is set if each meter's series are folded into it, and then dropped.
+	whole *fold
 
 	answer *query.Answer
 	// reduced is set if the answer's rows are cells, and not points and cold buckets.
@@ -54,6 +56,9 @@ func newLoader(q *querier, u *use, g grid, c choice) *loader {
 		l.cellWidth = cmp.Or(g.step, g.reach)
 	case needFigures:
 		l.cellWidth = gcd(g.reach, g.step)
+	}
+	if u.foldedBy != 0 {
+		l.whole = newFold(u.foldedBy, g)
 	}
 	return l
 }
@@ -85,6 +90,11 @@ func (l *loader) load(ctx context.Context) error {
 		if err := l.loadPlace(ctx, place); err != nil {
 			return err
 		}
+	}
+	if l.whole != nil {
+		l.series = []prom.Series{l.whole.result()}
+		l.budget.addSeries(l.use)
+		l.budget.samples += int64(len(l.whole.steps))
 	}
 	empty := func(s prom.Series) bool { return len(s.Floats) == 0 }
 	l.series, l.counts = slices.DeleteFunc(l.series, empty), slices.DeleteFunc(l.counts, empty)
@@ -171,6 +181,11 @@ func (l *loader) addAnswer(place point.Selector) error {
 
 func (l *loader) beginMeter(meter string) {
 	for _, name := range l.answer.Fields {
+		if l.whole != nil {
+			// This reuses the memory of the last meter's samples.
+			l.series, l.meanAt = slices.Grow(l.series, 1)[:len(l.series)+1], append(l.meanAt, never)
+			continue
+		}
 		series := prom.Series{Metric: labels.FromStrings(model.MetricNameLabel, name, MeterLabel, meter)}
 		l.series, l.meanAt = append(l.series, series), append(l.meanAt, never)
 		l.budget.addSeries(l.use)
@@ -184,9 +199,20 @@ func (l *loader) endMeter() error {
 	shown := slices.ContainsFunc(l.meanAt, func(t int64) bool { return t != never })
 	l.meanAt = l.meanAt[:0]
 	if shown {
-		return l.showMean()
+		if err := l.showMean(); err != nil {
+			return err
+		}
 	}
-	return nil
+	if l.whole == nil {
+		return nil
+	}
+	for i := range l.series {
+		s := &l.series[i]
+		l.budget.spend(l.whole.add(s.Floats))
+		l.budget.samples, s.Floats = l.budget.samples-int64(len(s.Floats)), s.Floats[:0]
+	}
+	l.series = l.series[:0]
+	return l.budget.check()
 }
 
 // showMean notes that a bucket's mean will stand in for points, or fails if it must not.

@@ -27,7 +27,9 @@ type use struct {
 	// spoiler is the operation that a bucket's mean would make false, or nil if means can stand in for points.
 	spoiler parser.Node
 	// pooled is set if only the figure over all meters is used, so that stores can add them up.
-	pooled     bool
+	pooled bool
+	// foldedBy is the aggregation over all series that is made while they are read, if any.
+	foldedBy   parser.ItemType
 	inSubquery bool
 	// steps is how often the selector is evaluated, and workOfSample and workOfSeries what the engine spends on each.
 	steps, workOfSample, workOfSeries int64
@@ -40,6 +42,8 @@ type plan struct {
 	// uses is keyed by a selector's first matcher, which is all that the engine shows of the selector.
 	uses map[*labels.Matcher]*use
 	cost staticCost
+	// folded lists the aggregations that the engine will get one series for.
+	folded []*parser.AggregateExpr
 }
 
 // scope is what the operations above a node make of it.
@@ -72,9 +76,15 @@ func (s scope) spoiltBy(node parser.Node) scope {
 	return s
 }
 
+// newPlan may change the statement to suit the series that the engine will get.
 func newPlan(statement *parser.EvalStmt) *plan {
 	p := &plan{uses: map[*labels.Matcher]*use{}, cost: staticCost{labelBytes: longestLabel(statement.Expr)}}
 	p.visit(statement.Expr, scope{span: statement.End.UnixMilli() - statement.Start.UnixMilli(), step: statement.Interval.Milliseconds()})
+	for _, node := range p.folded {
+		if node.Op == parser.COUNT {
+			node.Op = parser.SUM
+		}
+	}
 	return p
 }
 
@@ -122,6 +132,9 @@ func (p *plan) visitAggregate(node *parser.AggregateExpr, s scope) {
 		s.workOfSeries, s.pool = 0, node.Op
 	}
 	p.visit(node.Expr, s)
+	if selector, plain := unwrapped(node.Expr).(*parser.VectorSelector); plain && foldable[s.pool] && !s.inSubquery {
+		p.uses[selector.LabelMatchers[0]].foldedBy, p.folded = node.Op, append(p.folded, node)
+	}
 }
 
 // visitBinary lets means through an operation whose result is then the mean of the true results.
