@@ -9,6 +9,7 @@ package sched
 import (
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -50,7 +51,29 @@ func (r Real) Now() int64 { return time.Now().UnixNano() + int64(r.ClockOffset) 
 func (Real) Elapsed() time.Duration { return time.Since(origin) }
 
 // Go implements Runtime.
-func (Real) Go(task func()) { go task() }
+func (Real) Go(task func()) {
+	select {
+	case handOver <- task:
+	default:
+		go work(task)
+	}
+}
+
+// A few goroutines stay for the next task, since growing a new one's stack is a twentieth of a short read.
+const maxIdle = 4
+
+var (
+	handOver = make(chan func())
+	idle     atomic.Int32
+)
+
+func work(task func()) {
+	for task(); idle.Add(1) <= maxIdle; task() {
+		task = <-handOver
+		idle.Add(-1)
+	}
+	idle.Add(-1)
+}
 
 // NewSignal implements Runtime.
 func (Real) NewSignal() Signal { return &realSignal{notified: make(chan struct{}, 1)} }
