@@ -1,7 +1,10 @@
 // Package varint reads the messages and pages that are built from encoding/binary's variable-length integers.
 package varint
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // Zigzag maps signed numbers to unsigned ones, so that those near zero stay small.
 func Zigzag(n int64) uint64 { return uint64(n<<1 ^ n>>63) }
@@ -58,4 +61,11 @@ func (r *Reader) Bytes() []byte {
 		return taken[:len(taken):len(taken)]
 	}
 	return nil
+}
+
+// Short reads, with no branch, the unsigned varint that begins a little-endian word. Its size is 5 if it does not end there.
+func Short(word uint32) (n uint32, size int) {
+	ends := ^word & 0x80808080
+	word &= ends ^ (ends - 1)
+	return word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000 | word>>3&0xfe00000, bits.TrailingZeros32(ends)/8 + 1
 }

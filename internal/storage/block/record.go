@@ -2,7 +2,6 @@ package block
 
 import (
 	"encoding/binary"
-	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
@@ -90,10 +89,10 @@ func (p *pageParser) advance() bool {
 	at, shared, step := 1+suffix, len(p.key.meter)-suffix, uint32(0)
 	if unit != 0 {
 		var size int
-		step, size = shortUvarint(binary.LittleEndian.Uint32(head[at:]))
+		step, size = varint.Short(binary.LittleEndian.Uint32(head[at:]))
 		at += size
 	}
-	length, size := shortUvarint(binary.LittleEndian.Uint32(head[at:]))
+	length, size := varint.Short(binary.LittleEndian.Uint32(head[at:]))
 	start, end := at+size, at+size+int(length)
 	if head[0]&(idRespelt|newPartition) != 0 || shared < 0 || at-suffix > 5 || size > 4 || end > len(p.rest) {
 		return p.advanceByBytes()
@@ -102,13 +101,6 @@ func (p *pageParser) advance() bool {
 	p.key.time += varint.Unzigzag(uint64(step)) * timeUnits[unit]
 	p.shared, p.body, p.rest = shared, p.rest[start:end], p.rest[end:]
 	return true
-}
-
-// shortUvarint reads the varint that begins a word. Its size is 5 if it does not end there.
-func shortUvarint(word uint32) (n uint32, size int) {
-	ends := ^word & 0x80808080
-	word &= ends ^ (ends - 1)
-	return word&0x7f | word>>1&0x3f80 | word>>2&0x1fc000 | word>>3&0xfe00000, bits.TrailingZeros32(ends)/8 + 1
 }
 
 func (p *pageParser) advanceByBytes() bool {

@@ -126,7 +126,11 @@ func (r *bitReader) packedColumn(n int) packedColumn {
 	if p.width == noWidth {
 		return p
 	}
-	least, size := binary.Uvarint(rest)
+	short, size := varint.Short(binary.LittleEndian.Uint32(rest))
+	least := uint64(short)
+	if size > 4 {
+		least, size = binary.Uvarint(rest)
+	}
 	p.least, p.at = varint.Unzigzag(least), r.at+8*uint(size)
 	r.at = (p.at + uint(n)*p.width + 7) &^ 7
 	if size <= 0 || p.width > wordBits || r.at > r.size {
