@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -165,14 +167,9 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	m.mu.Lock()
 	m.extents.cover(&m.points, m.engine.Novel())
 	m.mu.Unlock()
-	stored, worst := 0, point.Stored
-	for _, outcome := range m.outcomes {
-		worst = max(worst, outcome)
-		if outcome == point.Stored {
-			stored++
-		}
-	}
-	if worst.Accepted() {
+	outcomes := unsafe.Slice((*byte)(unsafe.SliceData(m.outcomes)), len(m.outcomes))
+	stored := bytes.Count(outcomes, []byte{byte(point.Stored)})
+	if stored == len(outcomes) || slices.Max(m.outcomes).Accepted() {
 		m.replays.remember()
 		return nil, stored, nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
@@ -133,7 +134,7 @@ func (a *applier) applyGroup(from, to int) error {
 		a.novel = append(a.novel, int32(from+int(i)))
 	}
 	clear(outcomes) // to Stored
-	oldest, last := bounds(times)
+	oldest, last := vector.Extremes(times)
 	fresh := len(numbers)
 	if oldest < max(floor, a.blindBelow) {
 		fresh -= a.markOld(times, outcomes)
@@ -161,14 +162,6 @@ func (a *applier) applyGroup(from, to int) error {
 		}
 	}
 	return nil
-}
-
-func bounds(times []int64) (oldest, last int64) {
-	oldest, last = times[0], times[0]
-	for _, time := range times {
-		oldest, last = min(oldest, time), max(last, time)
-	}
-	return oldest, last
 }
 
 // markOld refuses the points of a group that are below the floor, and returns how many. It makes suspects of those
