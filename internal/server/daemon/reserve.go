@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	reserveEvery = time.Second
 	// reserveWithin puts the reserve behind all other upkeep.
 	reserveWithin = 24 * time.Hour
+	// The heap's limit moves in steps of the process's memory. It leaves some spare, and has some at the least.
+	heapSteps, spareSteps, leastSteps = 32, 6, 6
 )
 
 // takeReserve fills a new store's reserve of memory on all cores, before it joins. A store that has data is needed at
@@ -42,12 +45,25 @@ func takeReserve(config *NodeConfig) error {
 	return errors.Join(failures...)
 }
 
-// keepReserve refills the reserve in a store's spare time, for as long as the process runs.
+// keepReserve refills the reserve in a store's spare time, and fits the heap around it, for as long as the process runs.
 func keepReserve(bytes int64, scheduler *sched.Scheduler) {
 	for range time.Tick(reserveEvery) {
 		job := scheduler.Begin(sched.Upkeep, reserveWithin)
 		_ = fillReserve(bytes, job) // Apply reports a lack of memory, if it comes to that
 		job.End()
+		fitHeap()
+	}
+}
+
+// fitHeap has the collector keep the heap within the memory that the tables leave, which it cannot see.
+func fitHeap() {
+	step := memoryLimit() / heapSteps
+	if step == 0 {
+		return
+	}
+	limit := max(heapSteps-spareSteps-region.Held()/step, leastSteps) * step
+	if limit != debug.SetMemoryLimit(-1) { // a change stops the program for a moment
+		debug.SetMemoryLimit(limit)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,15 +16,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
-// memoryLimit returns how much memory the process may use, or 0 if the system does not say.
-func memoryLimit() int64 {
+// memoryLimit returns how much memory the process may use, or 0 if the system does not say. It is as at the start,
+// since a store then lowers the limit of its heap.
+var memoryLimit = sync.OnceValue(func() int64 {
 	var machine syscall.Sysinfo_t
 	if syscall.Sysinfo(&machine) != nil {
 		return 0
 	}
 	// A negative limit reads GOMEMLIMIT without changing it.
 	return min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1), containerMemory())
-}
+})
 
 // usageMeter measures how much of its machine the process takes. One task at a time may read it.
 type usageMeter struct {

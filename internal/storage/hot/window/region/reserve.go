@@ -41,6 +41,13 @@ func Reserve(bytes int64) (lacked bool, err error) {
 	return true, err
 }
 
+// Held returns the bytes of all the chunks, whether they are used or in reserve.
+func Held() int64 {
+	reserve.Lock()
+	defer reserve.Unlock()
+	return int64(reserve.used+reserve.coming+len(reserve.chunks)) * ChunkBytes
+}
+
 // mapChunk returns a chunk of zeros.
 func mapChunk() (chunk []byte, err error) {
 	reserve.Lock()
