@@ -151,9 +151,9 @@ func (h *host) canLead() bool { return h.wanted() && h.Serves() && !h.maintained
 // burden counts the groups that h leads, and those that it has had to give up.
 func (r *roster) burden(h *host) int { return h.leads + h.state.yielded }
 
-// mayLeadMore reports whether a store can be given a leadership for the sake of evenness.
-func (r *roster) mayLeadMore(h *host) bool {
-	return h.canLead() && h.state.yielded == 0 && !r.planner.tight(h.Name) && r.acting(h) == h.leads
+// mayLeadMore reports whether a store can be given t for the sake of evenness. A new group brings no load yet.
+func (r *roster) mayLeadMore(h *host, t *team) bool {
+	return h.canLead() && h.state.yielded == 0 && (t.record == nil || !r.planner.tight(h.Name) && r.acting(h) == h.leads)
 }
 
 // passOn finds the shortest chain of handovers from a store with the given burden to one with at least two
@@ -167,7 +167,7 @@ func (r *roster) passOn(burden int) bool {
 	for ; len(queue) > 0; queue = queue[1:] {
 		for _, t := range queue[0].teams {
 			for _, next := range t.members {
-				if _, seen := via[next]; seen || t.leader != queue[0] || !r.mayLeadMore(next) {
+				if _, seen := via[next]; seen || t.leader != queue[0] || !r.mayLeadMore(next, t) {
 					continue
 				}
 				if via[next] = t; r.burden(next) > burden-2 {
