@@ -89,7 +89,8 @@ func (n *Node) startReplicas() (err error) {
 		return err
 	}
 	if cfg.Identity.Has(cluster.Store) {
-		if n.Store, err = store.New(n.Agent, n.Host, cfg.OpenBucket); err != nil {
+		n.Store, err = store.New(n.Agent, n.Host, cfg.OpenBucket)
+		if err != nil {
 			return err
 		}
 		n.Host.Salvage = n.Store.Salvage

@@ -117,11 +117,13 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 func (c *Cluster) makePlan(context.Context) (err error) {
 	if c.config.Binary == "" {
-		if c.config.Binary, err = os.Executable(); err != nil {
+		c.config.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
-	if c.plan, err = loadPlan(c.config.Dir); err != nil {
+	c.plan, err = loadPlan(c.config.Dir)
+	if err != nil {
 		return err
 	}
 	if len(c.plan.Processes) == 0 {
@@ -256,7 +258,8 @@ func (c *Cluster) form(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if <-init.exited; !cmd.ProcessState.Success() {
+	<-init.exited
+	if !cmd.ProcessState.Success() {
 		return cmp.Or(context.Cause(ctx), fmt.Errorf("forming the cluster failed:\n%s", bytes.TrimSpace(output.Bytes())))
 	}
 	c.plan.Formed = true

@@ -137,7 +137,8 @@ func spawn(cmd *exec.Cmd, cpus []int) (*run, error) {
 		if err == nil {
 			err = cmd.Start()
 		}
-		if started <- err; err == nil {
+		started <- err
+		if err == nil {
 			// The exit status stays in cmd.ProcessState.
 			_ = cmd.Wait()
 		}

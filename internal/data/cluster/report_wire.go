@@ -31,7 +31,8 @@ func DecodeReport(data []byte) (*Report, error) {
 		return nil, errBadReport
 	}
 	r, c := new(Report), coder{decoding: true, in: varint.Reader{Rest: data[1:]}}
-	if r.code(&c); c.in.Bad || len(c.in.Rest) > 0 {
+	r.code(&c)
+	if c.in.Bad || len(c.in.Rest) > 0 {
 		return nil, errBadReport
 	}
 	return r, nil
@@ -118,7 +119,8 @@ func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Bucket)
 	list(c, &r.Conf, func(id *uint64) { numbers(c, id) })
 	loaded := r.Load != nil
-	if c.flag(&loaded); loaded {
+	c.flag(&loaded)
+	if loaded {
 		if c.decoding {
 			r.Load = &Load{Points: map[timeline.PartitionID]int64{}}
 		}
@@ -132,7 +134,8 @@ func (l *Load) code(c *coder) {
 	list(c, &partitions, func(id *timeline.PartitionID) {
 		points := l.Points[*id]
 		numbers(c, id)
-		if numbers(c, &points); c.decoding {
+		numbers(c, &points)
+		if c.decoding {
 			l.Points[*id] = points
 		}
 	})

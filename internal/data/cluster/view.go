@@ -119,7 +119,8 @@ func (v *View) Since(have Position) *Update {
 		return u
 	}
 	u.Settings, u.Tokens, u.Revoked, u.Bucket = &v.Settings, v.Tokens, v.Revoked, v.Bucket
-	if u.Schemes = v.Timeline.After(have.Version); have.Version < u.Folded {
+	u.Schemes = v.Timeline.After(have.Version)
+	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
 	}
 	for _, n := range v.Nodes {

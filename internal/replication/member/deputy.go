@@ -62,7 +62,8 @@ func (a *Agent) section() section {
 func (a *Agent) trust(deputy string, works bool) {
 	a.deputies.mu.Lock()
 	defer a.deputies.mu.Unlock()
-	if a.deputies.failed = deputy; works {
+	a.deputies.failed = deputy
+	if works {
 		a.deputies.failed = ""
 	}
 }

@@ -40,7 +40,8 @@ func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
 	if folded := view.Timeline.Past().Version; folded > 0 {
 		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
 	}
-	if loss.Recovered = apply; !apply {
+	loss.Recovered = apply
+	if !apply {
 		return loss, nil
 	}
 	leap := *view

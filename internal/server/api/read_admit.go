@@ -65,7 +65,8 @@ func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err
 	r.Body = http.MaxBytesReader(w, r.Body, maxReadFormBytes)
 	if size < 0 {
 		allowBody(w, smallFormBytes)
-		if size, err = sizeOfChunked(r); err != nil {
+		size, err = sizeOfChunked(r)
+		if err != nil {
 			return 0, formError(err)
 		}
 	}
