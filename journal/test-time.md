@@ -1,0 +1,56 @@
+# The time that the tests take
+
+## The problem
+
+`go test ./...` took 21 to 25 minutes on two cores. Catching the planted bugs took over 20 minutes on 20 cores, so CI had dropped them.
+
+## Planted bugs
+
+Each bug was a compile and a link of the simulator, one after the other, and then a search on every core in shards of four seeds.
+
+| Option | Verdict |
+|---|---|
+| Hooks in the product | No. The product would carry its own bugs |
+| Keep a build for each bug, and run them side by side | A build takes 10 to 25 CPU-seconds, and most bugs fall to the first seed, in under one |
+| Record the seed that catches each | Any change of schedule makes the record stale |
+| One build, in which each edited function branches to an edited copy of itself | Chosen. An edit must lie within a function, so the two bugs that need other constants run in the build with small thresholds |
+
+With the builds gone, a few bugs took nearly all the time. Drawing only the faults that bring a bug out mended most of them.
+
+| Bug | First catch, all faults | Aimed at | Seeds that catch it |
+|---|---|---|---|
+| Serve a block that fails its checksum | None of 40 | Damaged files, a troubled cold store | 6 of 12 |
+| Write to a bucket without the mark | 30th | An empty bucket | 4 of 10 |
+| Delete the replicas of an old disk | 22nd | Every disk rolled back | 5 of 8 |
+| Salvage forgets the points that were too old | None of 40 | A forked history | 3 of 12 |
+| Adopt a manifest that the log did not commit | None of 40 | Drills | 1 of 10 |
+| An old copy of a disk votes | 38th | Old copies | 1 of 10 |
+| Carry on after a failed sync | 34th | Failed syncs, power cuts | 1 of 10 |
+| Drop a merge's inputs before its output is here | 20th | Changed spans | 1 of 10 |
+| Delete inherited objects without a wait | None of 40 | Drills | 1 of 10 |
+| Delete while a rival runs | None of 40 | Drills | 0 of 10 |
+| A merge drops every block that overlaps it | None of 40 | Changed spans | 0 of 24 |
+
+The last three went to directed tests, so the trials are no evidence for those rules. The very last showed a gap: no test had a merge whose span ends inside the next block.
+Aiming did nothing for a read from a stale timeline, which about one seed in 25 catches.
+
+A catch now counts only if the seed passes without the bug. Before, a broken cluster would have caught everything.
+
+## The suite
+
+The tests took 1,440 CPU-seconds without the simulator's package. The dearest were the scenarios (327), the autopilot (214), the models (206) and the fault run (124).
+
+I hoped for a faster simulator, but its profile is flat: the largest part is allocation, at 22%, and `GOGC=600` gained 8%. The waste was elsewhere.
+
+- Garbling a log listed the whole disk for every bit that it flipped, which was half of such a seed.
+- One test built a form of 50,000 meters by adding to a string.
+- Twelve packages each linked the program, and on an empty cache two compiled it side by side, for 90 CPU-seconds each. `go run -exec` keeps the link in Go's cache, and a lock makes packages take turns.
+- Tests of real processes mostly wait, and ran two at a time. The scenarios' waits alone add up to over 15 minutes.
+
+That was not enough. On an empty cache, compiling, vetting and linking take about 500 CPU-seconds of the 1,200 that two cores have in ten minutes. Go does much of it twice,
+since the command is built with a profile and the other packages are not. So a plain run takes a share of the seeds and sizes, and CI takes them all.
+
+## A test that failed now and then
+
+`TestColdDataLeavesTheDisksOfRestingReplicasOnTime` runs at a tenth of the ages, and allows 13 s. The replicas that apply the log drop a point after 9.5 s. The resting one
+copies a checkpoint at most once a second, and takes 10.3 to 11 s. With five clusters on one core and a busy disk it took 13 to 17.8 s. The limit stays, and the test now runs before its package's other clusters start.
