@@ -7,10 +7,12 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // This file serves a replica's checkpoint to its peers.
@@ -77,7 +79,15 @@ func (r *Replica) fetchChunk(addr, name string, offset int64) ([]byte, error) {
 }
 
 func (h *Host) serveFile(req *rpc.Request) {
-	h.Runtime.Go(func() { req.Reply(h.readChunk(req.Body)) })
+	// A chunk waits for room, but not for so long that the peer would do better to make the file itself.
+	const patience, look = 100 * time.Millisecond, 10 * time.Millisecond
+	h.Runtime.Go(func() {
+		chunk, err := h.readChunk(req.Body)
+		for waited := time.Duration(0); len(chunk) == chunkBytes && waited < patience && !h.Scheduler.MaySend(chunkBytes); waited += look {
+			sched.Sleep(h.Runtime, look)
+		}
+		req.Reply(chunk, err)
+	})
 }
 
 func (h *Host) readChunk(request []byte) ([]byte, error) {
