@@ -2,6 +2,7 @@ package scenarios_test
 
 import (
 	"bytes"
+	"context"
 	"maps"
 	"os"
 	"os/exec"
@@ -53,6 +54,22 @@ func (r *rig) checkLastTwoAreKept(backups *switchedStore, first []string, betwee
 	}
 }
 
+// checkDamageIsNamed corrupts all the blocks of a backup, and requires a restore to end and say so.
+func (r *rig) checkDamageIsNamed(backups *switchedStore) {
+	r.Helper()
+	url, dir := backups.url+"/grid", backups.dir
+	for _, name := range backups.objects(".block.") {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		r.must(err)
+		clear(data[len(data)/2:])
+		r.must(os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
+	defer cancel()
+	out, _ := exec.CommandContext(ctx, localtest.Binary(r.T), "up", "--dir", r.TempDir(), "--stores=1", "--http=127.0.0.3:"+port(r.Process("r1").HTTP), "--restore-from", url).CombinedOutput()
+	r.must(localtest.Contains(string(out), "The source of the restore is damaged", "/000000000000-"))
+}
+
 func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing.T) {
 	own, backups := newSwitchedStore(t), newSwitchedStore(t)
 	r := start(t, local.Config{Stores: 3}, "--late-window=6s", "--hot-retention=9s", "--cold-bucket=1s", "--keep-raw", "--cold-url="+own.url)
@@ -96,6 +113,7 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 	heir.acked = maps.Clone(r.acked)
 	heir.checkReadings()
 	heir.awaitProblem("restoring", false)
+	saved := backups.dir
 	backups.serve(backups.emptyDir())
 	heir.write(spread(time.Now()))
 	heir.split("f")
@@ -105,6 +123,8 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 	heir.checkCold("", "--url", heir.RouterURLs()[0])
 	heir.Close()
 
+	backups.serve(saved)
+	r.checkDamageIsNamed(backups)
 	untouched := own.objects("")
 	heir, until := r.restored(own.url)
 	found := heir.raw(heir.api.Readings(t.Context(), client.Query{From: lostAt.Add(-time.Hour), To: until}))

@@ -160,7 +160,7 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	l.forming = true
 	if !timed || len(view.Groups) == 1 || slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return !g.Live }) {
 		if req.Restore != nil {
-			return waitingFor("the stores to copy the hot tier; their logs say if they cannot")
+			return l.waitingForSource()
 		}
 		return waitingFor("the replica groups to start")
 	}

@@ -50,6 +50,22 @@ func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
 	}
 }
 
+// waitingForSource returns why a restored cluster has not formed. It is called with l.mu held.
+func (l *leader) waitingForSource() error {
+	for _, name := range slices.Sorted(maps.Keys(l.reports)) {
+		for _, p := range l.reports[name].Problems {
+			switch {
+			case l.rt.Elapsed()-l.reports[name].at > downAfter:
+			case p.Kind == "cold_damaged":
+				return rpc.Errorf(rpc.Conflict, "%s The same command then goes on.", p.Message)
+			case p.Kind == "cold_unreadable":
+				return rpc.Errorf(rpc.Failed, "%s", p.Message)
+			}
+		}
+	}
+	return waitingFor("the stores to load the newest points")
+}
+
 // takeTimeline drafts the source's timeline as the cluster's own, with the spans that were known to lack points.
 func (d *draft) takeTimeline(source *cluster.Portrait) error {
 	line, err := source.Timeline()

@@ -181,6 +181,7 @@ func (d *downloader) step() (more bool, err error) {
 	}
 	block := d.borrower.next(d.failed)
 	if block == nil {
+		d.store.noteSource(d.replica.Group, nil)
 		d.downloaded.Store(true)
 		if d.Leading() {
 			d.proposeFlush()
@@ -190,6 +191,7 @@ func (d *downloader) step() (more bool, err error) {
 	if !d.replica.Obtain(block.Name) {
 		err = d.borrower.source.Download(block.Copy, d.borrower.FS, d.dir, d.store.host.Scheduler, d.stopped)
 	}
+	d.store.noteSource(d.replica.Group, err)
 	if err == nil {
 		err = d.borrower.arrive(block, d.dir)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -17,12 +18,13 @@ const coldCacheBytes = 128 << 20
 
 // coldSide is what a Store's groups share of the cold tier. It is unused while the cluster has no cold URL.
 type coldSide struct {
-	tier *cold.Tier
+	tier           *cold.Tier
+	sourceTroubles sourceTroubles
 }
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
 	s.tier = cold.NewTier(s.rt, &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}, coldCacheBytes)
-	s.tier.Open = openBucket
+	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
 	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
 	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
 	s.rt.Go(func() {
@@ -145,14 +147,6 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		if !slices.Contains(report.Problems, p) {
 			report.Problems = append(report.Problems, p)
 		}
-	}
-}
-
-// describeSource adds the problem of a replica that needs the bucket which it was restored from.
-func (m *machine) describeSource(report *cluster.Report) {
-	problem := cluster.Problemf("restoring", "The cluster still reads from the bucket that it was restored from. Keep that until this ends.")
-	if (m.borrower.owes() || m.Leading() && m.Catalog().Usage().BorrowedBytes > 0) && !slices.Contains(report.Problems, problem) {
-		report.Problems = append(report.Problems, problem)
 	}
 }
 

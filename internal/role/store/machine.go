@@ -93,7 +93,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	if restoring {
 		saved, err = s.restoredState(r, dir, origin)
 		if err != nil {
-			return nil, err
+			return nil, s.withoutSource(r, err)
 		}
 	}
 	settings := &view.Settings
@@ -107,12 +107,13 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 		Runtime: s.rt, FS: m.borrower, Dir: dir, Fields: m.fields, Shared: s.shared, Group: m, Turn: uint64(r.Group),
 		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, Scheduler: s.host.Scheduler, Log: m, ColdCatalog: saved.Cold,
 	}, saved.Hot)
-	if err != nil && !restoring && m.borrower.owes() {
-		err = fmt.Errorf("%w: %w", consensus.ErrBorrowed, err)
+	if err != nil && m.borrower.owes() {
+		return nil, s.withoutSource(r, m.borrower.blame(err))
 	}
 	if err != nil {
 		return nil, err
 	}
+	s.noteSource(r.Group, nil)
 	m.startChores()
 	return m, nil
 }

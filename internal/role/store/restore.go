@@ -53,12 +53,19 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 			return saved, err
 		}
 	}
-	saved.Hot, err = s.withTail(image, s.newBorrower(saved.Borrowed), dir)
+	borrower := s.newBorrower(saved.Borrowed)
+	saved.Hot, err = s.withTail(image, borrower, dir)
 	if err != nil {
-		return saved, err
+		return saved, borrower.blame(err)
 	}
 	saved.Extents, err = extentsOf(image, r.Group)
 	return saved, err
+}
+
+// withoutSource returns the error of a replica that could not open for want of its source. A peer may have all that it needs.
+func (s *Store) withoutSource(r *consensus.Replica, cause error) error {
+	s.noteSource(r.Group, cause)
+	return fmt.Errorf("%w: %w", consensus.ErrBorrowed, cause)
 }
 
 func (s *Store) download(r *consensus.Replica, attempt func() error) (err error) {

@@ -90,10 +90,10 @@ func (s *Store) Describe(report *cluster.Report) {
 	s.describeBudget(report)
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
+		s.describeSource(report, r.Group)
 		if m := s.machine(r.Group); m != nil {
 			stats := m.engine.Stats()
 			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
-			m.describeSource(report)
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
 				load.Thin(len(s.agent.View().Groups))
 				r.Load = load

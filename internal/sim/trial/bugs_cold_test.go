@@ -24,11 +24,11 @@ var coldBugs = []bug{
 	{"sweep a bucket that lacks the replacement", ordinary, []edit{
 		{"storage/cold/sweep.go", "replaced := o.Revision > v.unsoundFrom", "replaced := true"},
 	}},
-	{"the source may go while a block is borrowed", ordinary, []edit{
+	{"take a borrowed block for one that is on the disk", ordinary, []edit{
 		{"role/store/borrow.go", "b.owing = len(saved.Copies) > 0", "b.owing = false"},
 	}},
 	{"prune what a backup needs", ordinary, []edit{
-		{"storage/cold/prune.go", "for _, copied := range m.AllCopies() {", "for _, copied := range m.Copies {"},
+		{"storage/cold/prune.go", "needed[name] = true", "needed[name] = false"},
 	}},
 	{"a backup lacks the open window", ordinary, []edit{
 		{"storage/cold/backup.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},

@@ -26,7 +26,14 @@ func (t *Tier) Source(url string) Source { return Source{t, url} }
 
 // Reader reads a copy where it is.
 func (s Source) Reader(copied catalog.Copy) io.ReaderAt {
-	return stripeReader{s.tier.homeOf(segment{Source: s.url}), fileOfCopy(copied)}
+	return copyReader{stripeReader{s.tier.homeOf(segment{Source: s.url}), fileOfCopy(copied)}}
+}
+
+type copyReader struct{ stripes io.ReaderAt }
+
+func (r copyReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.stripes.ReadAt(p, offset)
+	return n, blameBucket(err)
 }
 
 // Download puts a copy into a folder, under its block's name. It asks stopped after each object.

@@ -36,6 +36,8 @@ type Plan struct {
 
 	backup  *catalog.Backup    // the oldest that any group is restored from
 	holders []timeline.GroupID // those with data in the bucket
+	// passedOver is set if some group has only later backups than the one asked for.
+	passedOver bool
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
@@ -56,6 +58,7 @@ func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 		if err == nil && len(folders[folder].manifests) == 0 && folders[folder].segments {
 			err = fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder)
 		}
+		p.passedOver = p.passedOver || m == nil && len(folders[folder].manifests) > 0
 		if err == nil && m != nil {
 			err = p.add(timeline.GroupID(group), &cluster.Origin{URL: url, Manifest: name}, m, folders[folder])
 		}
@@ -153,6 +156,8 @@ func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Ma
 
 func (p *Plan) check() error {
 	switch {
+	case len(p.Origins) == 0 && p.passedOver:
+		return errors.New("no backup that the bucket still has began by that time; give a later one")
 	case len(p.Origins) == 0:
 		return errors.New("the bucket holds no data to restore")
 	case p.Portrait == nil:
