@@ -55,7 +55,7 @@ var storageBugs = []bug{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
 	{"store a resent point again", ordinary, []edit{
-		{"storage/hot/window/load.go", "w.blindBelow = v.runsBelow", "if v != nil {\nreturn\n}"},
+		{"storage/hot/window/load.go", "w.blindBelow = v.filesBelow", "if v != nil {\nreturn\n}"},
 	}},
 	{"a thinned table forgets its meters' times", ordinary, []edit{
 		{"storage/hot/window/meters/thin.go", "*t.next.states.At(heir) = *s", "if s != nil {\n*t.next.states.At(heir) = state{until: 1}\ncontinue\n}"},

@@ -65,11 +65,13 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 	}
 	defer e.leave()
 	if c.state == nil {
-		if c.figures.openState, err = c.flush.Write(e.leadersWindow); err != nil {
+		c.figures.openState, err = c.flush.Write(e.leadersWindow)
+		if err != nil {
 			return nil, nil, err
 		}
 		c.figures.Catalog = c.catalog.Encode()
-		if c.state, err = c.figures.encode(); err != nil {
+		c.state, err = c.figures.encode()
+		if err != nil {
 			return nil, nil, err
 		}
 	}

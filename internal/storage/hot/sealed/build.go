@@ -64,7 +64,8 @@ type cursorFeed struct {
 func (f cursorFeed) Step(rows int64) (done bool, err error) {
 	for rows > 0 && err == nil {
 		var series *point.Series
-		if series, err = f.cursor.Next(); series == nil {
+		series, err = f.cursor.Next()
+		if series == nil {
 			return err == nil, err
 		}
 		rows, err = rows-int64(len(series.Times)), f.writer.Add(series)

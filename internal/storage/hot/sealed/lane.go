@@ -163,7 +163,8 @@ func (l *lane) offer(edit *catalog.Edit) (intent uint64, err error) {
 	patience := firstDoubt
 	for doubt := sched.After(rt, patience); err == nil && !l.cfg.Group.HeldByMajority(names); {
 		sched.Sleep(rt, askAgainAfter)
-		if err = errors.Join(l.cfg.Stopped(), l.editor.Pursues(l.task, intent), l.inputsLive(edit)); err == nil && doubt.Left() <= 0 {
+		err = errors.Join(l.cfg.Stopped(), l.editor.Pursues(l.task, intent), l.inputsLive(edit))
+		if err == nil && doubt.Left() <= 0 {
 			// Followers refuse a file that was damaged after it was made.
 			if len(names) == 1 {
 				err = disk.ReadSealed(l.cfg.FS, path.Join(l.cfg.Dir, names[0]), io.Discard)

@@ -201,7 +201,8 @@ func (s *Shelf) Catalog() *catalog.Catalog {
 func (s *Shelf) Edit(encoded []byte) (answer []byte, err error) {
 	s.follow(func(old *Version) *catalog.Catalog {
 		var next *catalog.Catalog
-		if next, answer, err = old.Catalog.Apply(encoded, s.cfg.Window.Floor()); err != nil {
+		next, answer, err = old.Catalog.Apply(encoded, s.cfg.Window.Floor())
+		if err != nil {
 			return old.Catalog
 		}
 		open := max(old.Catalog.Sealed, old.Sealed, next.Below)

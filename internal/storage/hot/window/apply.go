@@ -155,7 +155,7 @@ func (a *applier) applyGroup(from, to int) error {
 	}
 	for _, s := range suspects {
 		holder := a.findInMemory(s)
-		if holder == nil && pts.Times[s.at] < a.version.runsBelow {
+		if holder == nil && pts.Times[s.at] < a.version.filesBelow {
 			a.deferred = append(a.deferred, s)
 		} else if err := a.settle(s, holder); err != nil {
 			return err

@@ -173,7 +173,7 @@ func (f *flush) writeRoster(out io.Writer, list []uint32) error {
 // which only makes them suspects.
 func (f *flush) writeHistory(out io.Writer, count int) error {
 	m, w := f.frozen.live(), run.NewPageWriter(out)
-	until := max(f.frozen.runsBelow, m.last.Load()+1)
+	until := max(f.frozen.filesBelow, m.last.Load()+1)
 	var page []byte
 	for from := 0; from < count; from += meters.PageMeters {
 		f.window.readLocked(func() { page = m.table.AppendHistory(page[:0], from, min(from+meters.PageMeters, count), until) })

@@ -14,7 +14,7 @@ func (w *Window) load() {
 	v := w.acquire()
 	defer v.Release()
 	defer w.loaded.Store(true)
-	w.blindBelow = v.runsBelow
+	w.blindBelow = v.filesBelow
 	if v.saved.History == "" {
 		return
 	}

@@ -44,14 +44,14 @@ type contents struct {
 type version struct {
 	held.Count
 	contents
-	runsBelow int64 // every point in a run or a block is stamped below this
+	filesBelow int64 // every point in a run or a block is stamped below this
 }
 
 // hold returns a version of c with one holder.
 func (c contents) hold() *version {
-	v := &version{contents: c, runsBelow: below(c.runs)}
+	v := &version{contents: c, filesBelow: below(c.runs)}
 	if c.early > c.sealed {
-		v.runsBelow = max(v.runsBelow, c.early)
+		v.filesBelow = max(v.filesBelow, c.early)
 	}
 	v.Free = func() { c.each((*held.Count).Release) }
 	c.each((*held.Count).Retain)
