@@ -120,18 +120,3 @@ func (h *heap) flush() {
 	})
 	h.times = h.times[:0]
 }
-
-// addSieved adds the integers, in units of 10^-scale, whose times the sieve passes, and returns how many they are.
-func (t *Total) addSieved(times, list []int64, scale int, sieve *vector.Sieve) int {
-	rows, sum := vector.SumWhere(times, list, sieve)
-	if sumFits(rows, sum.Least, sum.Greatest) {
-		t.AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
-		return rows
-	}
-	for i, n := range list {
-		if uint64(times[i]-sieve.Low) < sieve.Length {
-			t.AddScaled(1, n, n, n, scale)
-		}
-	}
-	return rows
-}

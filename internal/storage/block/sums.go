@@ -19,9 +19,8 @@ type Sums struct {
 	byStart map[int64]*Step
 	last    *Step
 
-	times   []int64
-	runs    []run
-	running []int64 // the sum of a column before each row
+	times []int64
+	runs  []run
 }
 
 // run is the rows of a piece or a chunk that lie in one step.
@@ -93,35 +92,11 @@ func (s *Sums) addValues(field int, values []point.Value) {
 	}
 }
 
-// addScaled passes the column once. Among many meters a step soon has extremes that few columns exceed, and a run then costs a subtraction.
 func (s *Sums) addScaled(field int, scaled column.Scaled) {
-	list := scaled.Integers
-	if len(list) == 0 {
-		return
+	for i := 0; i < len(s.runs) && len(scaled.Integers) > 0; i++ {
+		r := &s.runs[i]
+		r.step.Fields[field].addIntegers(scaled.Integers[r.from:r.to], scaled.Scale)
 	}
-	s.running = column.Resized(s.running, len(list)+1)
-	least, greatest := accumulate(s.running, list)
-	short := scaled.Scale <= batchScale && sumFits(len(list), least, greatest)
-	for _, r := range s.runs {
-		t := &r.step.Fields[field]
-		if short && t.spans(least, greatest, scaled.Scale) {
-			t.count += int64(r.to - r.from)
-			t.addDecimal(s.running[r.to]-s.running[r.from], scaled.Scale)
-		} else {
-			t.addIntegers(list[r.from:r.to], scaled.Scale)
-		}
-	}
-}
-
-//go:noinline
-func accumulate(running, list []int64) (least, greatest int64) {
-	least, greatest, running[0] = list[0], list[0], 0
-	sum, after := int64(0), running[1:][:len(list)]
-	for i, n := range list {
-		least, greatest, sum = min(least, n), max(greatest, n), sum+n
-		after[i] = sum
-	}
-	return least, greatest
 }
 
 // AddSeries adds the points of a piece, and calls Spent.
