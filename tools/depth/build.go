@@ -78,7 +78,8 @@ func build(ctx context.Context, o options) error {
 		return err
 	}
 	b.clock.set(r.start())
-	if b.api, err = client.New(c.ClientConfig()); err != nil {
+	b.api, err = client.New(c.ClientConfig())
+	if err != nil {
 		return err
 	}
 	if err := b.replay(ctx, step); err != nil {

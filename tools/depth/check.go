@@ -74,7 +74,8 @@ func (r *record) randomQuestion(rng *rand.Rand) question {
 			q.Meters = append(q.Meters, meterID(meter))
 		}
 	}
-	if q.aggregate = len(q.meters) > 100 || rng.IntN(2) == 0; q.aggregate {
+	q.aggregate = len(q.meters) > 100 || rng.IntN(2) == 0
+	if q.aggregate {
 		q.Step, q.ByMeter = []time.Duration{0, 15 * time.Minute, time.Hour, day}[rng.IntN(4)], rng.IntN(2) == 0
 	}
 	return q
@@ -102,7 +103,8 @@ func check(ctx context.Context, o options) error {
 	var points atomic.Int64
 	err = sched.Parallel(sched.Real{}, len(questions), checkers, func(i int) error {
 		n, err := s.verify(ctx, questions[i])
-		if points.Add(n); err != nil {
+		points.Add(n)
+		if err != nil {
 			return fmt.Errorf("/v1/%s?%s: %w", questions[i].path(), questions[i].Values().Encode(), err)
 		}
 		return nil

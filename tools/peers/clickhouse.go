@@ -27,12 +27,14 @@ ENGINE = MergeTree PARTITION BY intDiv(ts, 86400000) ORDER BY (id, ts)`
 type clickHouse struct{ peer }
 
 func (c *clickHouse) start(ctx context.Context, s setup, dir string) (pids []int, err error) {
-	if c.address, err = freeAddress(); err != nil {
+	c.address, err = freeAddress()
+	if err != nil {
 		return nil, err
 	}
 	_, port, _ := net.SplitHostPort(c.address)
 	files := map[string]string{"chdb.py": chdbServer}
-	if pids, err = c.launch(ctx, s, dir, files, "python3", "chdb.py", s.chdb, port, strconv.Itoa(len(s.cpus))); err != nil {
+	pids, err = c.launch(ctx, s, dir, files, "python3", "chdb.py", s.chdb, port, strconv.Itoa(len(s.cpus)))
+	if err != nil {
 		return nil, err
 	}
 	_, err = c.query(ctx, "CSV", clickHouseTable)

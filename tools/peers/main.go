@@ -65,17 +65,20 @@ func main() {
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := compare(ctx, s, strings.Split(*names, ","), *rounds)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		log.Fatal(err)
 	}
 }
 
 // compare prints a Markdown table, a row as each trial ends.
 func compare(ctx context.Context, s setup, names []string, rounds int) (err error) {
-	if s.cpus, err = testbed.ParseCPUs(s.cpuList); err != nil {
+	s.cpus, err = testbed.ParseCPUs(s.cpuList)
+	if err != nil {
 		return err
 	}
-	if s.chdb, err = filepath.Abs(s.chdb); err != nil {
+	s.chdb, err = filepath.Abs(s.chdb)
+	if err != nil {
 		return err
 	}
 	for _, name := range names {

@@ -110,13 +110,15 @@ func runTrial(ctx context.Context, s setup, name string) error {
 	}
 	settle(ctx, pids)
 	r.settledCPU, r.resident = cpuSeconds(pids)-before, peakResident(pids)
-	if r.disk, err = under.diskBytes(ctx); err != nil {
+	r.disk, err = under.diskBytes(ctx)
+	if err != nil {
 		return err
 	}
 	if err := r.askFleetwide(ctx, f, want(), under, pids); err != nil {
 		return err
 	}
-	if r.reads, err = readBack(ctx, f, under); err != nil {
+	r.reads, err = readBack(ctx, f, under)
+	if err != nil {
 		return err
 	}
 	fmt.Println(r.row(name))
@@ -163,7 +165,8 @@ func (r *result) load(ctx context.Context, f *fleet.Fleet, under system, connect
 func settle(ctx context.Context, pids []int) {
 	for deadline := time.Now().Add(maxSettling); time.Now().Before(deadline); {
 		before := cpuSeconds(pids)
-		if bench.Sleep(ctx, quietFor); cpuSeconds(pids)-before < quietCores*quietFor.Seconds() || ctx.Err() != nil {
+		bench.Sleep(ctx, quietFor)
+		if cpuSeconds(pids)-before < quietCores*quietFor.Seconds() || ctx.Err() != nil {
 			return
 		}
 	}

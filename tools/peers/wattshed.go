@@ -25,7 +25,8 @@ type wattshed struct {
 func (w *wattshed) start(ctx context.Context, s setup, dir string) (pids []int, err error) {
 	w.lateWindow = windowIntervals * s.fleet.Interval
 	config := local.Config{Binary: s.binary, Dir: dir, CPUs: s.cpus, Settings: []string{"--late-window=" + w.lateWindow.String()}}
-	if w.bed, err = testbed.Start(ctx, config, &s.fleet); err != nil {
+	w.bed, err = testbed.Start(ctx, config, &s.fleet)
+	if err != nil {
 		return nil, err
 	}
 	for _, p := range w.bed.Processes() {

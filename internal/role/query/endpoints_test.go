@@ -37,7 +37,8 @@ func feed(b *testing.B, c *client.Client, prefix string, extra, meters int, span
 			lines = fmt.Appendf(lines, "r,meter=%s/m%06d voltage=%.*f,load=%.*f,temperature=%.*f %d\n",
 				prefix, meter, 1+extra, 230+2*rng.NormFloat64(), 3+extra, rng.ExpFloat64(), 1+extra, 21+rng.Float64()/4, at.Unix())
 		}
-		if at = at.Add(15 * time.Second); len(lines) > 1<<20 || !at.Before(now) {
+		at = at.Add(15 * time.Second)
+		if len(lines) > 1<<20 || !at.Before(now) {
 			if result, err := c.WriteLines(b.Context(), lines, client.Seconds); err != nil || len(result.Refused) > 0 {
 				b.Fatalf("%+v: %v", result, err)
 			}

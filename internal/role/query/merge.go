@@ -55,11 +55,15 @@ func (m *merger) first() (*stream, error) {
 	if len(m.streams) == 0 {
 		return nil, nil
 	}
-	if top := m.streams[0]; top.more() {
+	switch top := m.streams[0]; {
+	case top.more():
 		heap.Fix(&m.streams, 0)
-	} else if top.err != nil {
+	case top.err != nil:
 		return nil, top.err
-	} else if heap.Pop(&m.streams); len(m.streams) == 0 {
+	default:
+		heap.Pop(&m.streams)
+	}
+	if len(m.streams) == 0 {
 		return nil, nil
 	}
 	return m.streams[0], nil
@@ -79,7 +83,8 @@ func (m *merger) next() (*Rows, error) {
 	from, to := top.at, max(top.at+1, top.rows.reach(top.at, rival))
 	if !top.rows.Raw() {
 		// The last of these may reach over the rival's row, or be continued on the group's next page.
-		if to--; to == from {
+		to--
+		if to == from {
 			return m.fold(top)
 		}
 	}

@@ -13,7 +13,8 @@ func TestOwnersComeToEqualSharesAndLeaveRoomForANewcomer(t *testing.T) {
 			held[owner] += 10
 		}
 	}
-	if fill("early"); held["early"] != 750 {
+	fill("early")
+	if held["early"] != 750 {
 		t.Errorf("one owner alone got %d of 1000", held["early"])
 	}
 	for range 100 {

@@ -33,7 +33,8 @@ func (a *Answer) Limit(n int) {
 	source := a.rows
 	a.rows = func() (*Rows, error) {
 		rows, err := source()
-		if n--; n >= 0 {
+		n--
+		if n >= 0 {
 			return rows, err
 		}
 		a.More, a.rows = rows != nil, noRows
@@ -104,7 +105,8 @@ func (a *Answer) KeepTop(n int, ranking Ranking) error {
 		}
 		row := new(Rows)
 		row.copyRow(in.rows, in.at)
-		if best = append(best, row); len(best) == 2*n {
+		best = append(best, row)
+		if len(best) == 2*n {
 			cut()
 			sorted = true
 		}

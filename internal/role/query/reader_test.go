@@ -62,7 +62,8 @@ func TestExtentIsOneThatEveryGroupCanServe(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, reader := moved(t, somePoints)
-			if cluster.Current.Clock.Time, cluster.Current.Clock.Aged = c.time, c.aged; c.noColdTier {
+			cluster.Current.Clock.Time, cluster.Current.Clock.Aged = c.time, c.aged
+			if c.noColdTier {
 				cluster.Current.Settings.ColdURL = ""
 			}
 			cluster.BeforePage = func(group timeline.GroupID, tiers *querytest.Tiers) error {
@@ -142,7 +143,8 @@ func TestAnswerThatCannotBeWholeFails(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		pages := 0
 		cluster.BeforePage = func(_ timeline.GroupID, tiers *querytest.Tiers) error {
-			if pages++; pages > 10 {
+			pages++
+			if pages > 10 {
 				return fault(tiers, cancel)
 			}
 			return nil
@@ -196,7 +198,8 @@ func TestDenseMeter(t *testing.T) {
 	if rows, _ := whole(t)(answer, err); accountFor(rows, points) != nil || answer.Explain().Pages < 3 {
 		t.Errorf("got %+v from %+v", rows, answer.Explain())
 	}
-	if answer, err = reader.Aggregate(t.Context(), everything, query.Grouping{Step: 1}); err == nil {
+	answer, err = reader.Aggregate(t.Context(), everything, query.Grouping{Step: 1})
+	if err == nil {
 		_, err = drain(answer)
 	}
 	if rpc.CodeOf(err) != rpc.Invalid || !strings.Contains(err.Error(), "memory") {

@@ -188,7 +188,8 @@ func (p *pager) nextRows() (*Rows, error) {
 	from, to := tier.at, min(len(tier.rows.Times), tier.at+column.MaxRows)
 	if p.full() {
 		stop := p.cleanBreak(tier.rows.Meter)
-		if to = min(to, tier.rows.reach(from, stop)); to == from {
+		to = min(to, tier.rows.reach(from, stop))
+		if to == from {
 			p.next = position{string(tier.rows.Meter), stop}
 			return nil, nil
 		}

@@ -72,7 +72,8 @@ func TestARepeatedCallSharesThePageThatIsRunning(t *testing.T) {
 	if c.Stores.Admit(message, note) != nil {
 		t.Fatal("the page would be read twice")
 	}
-	if call.Finish([]byte("page"), nil); !slices.Equal(pages, []string{"page", "page"}) {
+	call.Finish([]byte("page"), nil)
+	if !slices.Equal(pages, []string{"page", "page"}) {
 		t.Errorf("the two attempts got %q", pages)
 	}
 }

@@ -44,7 +44,8 @@ func (s *silences) called(group timeline.GroupID, now time.Duration) {
 func (s *silences) returned(group timeline.GroupID, answered bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open[group]--; answered {
+	s.open[group]--
+	if answered {
 		delete(s.since, group)
 	}
 }

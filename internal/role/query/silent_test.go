@@ -23,7 +23,8 @@ type outage struct {
 
 func (o *outage) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
 	if left := o.end.Left(); group == o.group && left > 0 {
-		if sched.Sleep(o.rt, min(left, timeout)); left > timeout {
+		sched.Sleep(o.rt, min(left, timeout))
+		if left > timeout {
 			return nil, rpc.Errorf(rpc.Unavailable, "no leader")
 		}
 	}

@@ -154,7 +154,8 @@ func filter(source cursor, keep func(r *Rows, i int) bool) cursor {
 	in, out := lookahead{source: source}, new(Rows)
 	return func() (*Rows, error) {
 		for in.more() {
-			if in.at++; keep(in.rows, in.at-1) {
+			in.at++
+			if keep(in.rows, in.at-1) {
 				return out.view(in.rows, in.at-1, in.at), nil
 			}
 		}

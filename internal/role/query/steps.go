@@ -21,7 +21,8 @@ type steps struct {
 // span returns the step that holds t, which they must cover.
 func (s *steps) span(t int64) (start, end int64) {
 	if s.width > 0 {
-		if start = t - (t-s.offset)%s.width; start > t {
+		start = t - (t-s.offset)%s.width
+		if start > t {
 			start -= s.width
 		}
 		return start, start + min(s.width, math.MaxInt64-max(0, start))

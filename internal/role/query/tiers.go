@@ -86,7 +86,8 @@ func adapt[T any](source point.Cursor[T], skip point.FieldSet, set func(*Rows, *
 			return nil, nil
 		}
 		piece, err := source.Next()
-		if ended = piece == nil || err != nil; ended {
+		ended = piece == nil || err != nil
+		if ended {
 			return nil, err
 		}
 		set(rows, piece, skip)

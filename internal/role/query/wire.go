@@ -201,7 +201,8 @@ func decodePage(message []byte) (page, error) {
 	for range p.count() {
 		g.cuts = append(g.cuts, p.Int())
 	}
-	if g.body = p.Rest; p.Bad {
+	g.body = p.Rest
+	if p.Bad {
 		return page{}, errMalformed
 	}
 	return g, nil

@@ -37,7 +37,8 @@ func choose(fields []string, matchers []*labels.Matcher) choice {
 		case model.MetricNameLabel:
 			names = append(names, m)
 		case MeterLabel:
-			if c.filters = append(c.filters, m); breadth(stemsOfMatcher(m)) < breadth(stems) {
+			c.filters = append(c.filters, m)
+			if breadth(stemsOfMatcher(m)) < breadth(stems) {
 				stems = stemsOfMatcher(m)
 			}
 		default:

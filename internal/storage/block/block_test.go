@@ -35,7 +35,8 @@ func randomRows(rng *rand.Rand, meters, mostPoints int) []row {
 	for _, id := range slices.Compact(ids) {
 		r := row{meter: id, time: rng.Int64N(1e6) - 5e5}
 		for range 1 + rng.IntN(mostPoints) {
-			if r.time += 1 + rng.Int64N(1000); rng.IntN(700) == 0 {
+			r.time += 1 + rng.Int64N(1000)
+			if rng.IntN(700) == 0 {
 				r.partition = rng.Uint32()
 			}
 			r.values = [2]point.Value{point.FromDecimal(rng.Int64N(99), 1), point.FromFloat(rng.Float64())}
@@ -235,7 +236,8 @@ func TestMergeOrdersRowsThatInterleave(t *testing.T) {
 				share = rng.IntN(len(shares))
 			}
 			shares[share], want = append(shares[share], r), append(want, r)
-			if r.values[0] = 0; share+1 < len(shares) && rng.IntN(10) == 0 {
+			r.values[0] = 0
+			if share+1 < len(shares) && rng.IntN(10) == 0 {
 				shares[share+1], want = append(shares[share+1], r), append(want, r)
 			}
 		}

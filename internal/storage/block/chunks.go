@@ -65,7 +65,8 @@ func (s *chunkScan) wants() bool {
 
 func (s *chunkScan) wantsListed(meter []byte) bool {
 	for s.sel.Meters[0] < string(meter) {
-		if s.done = len(s.sel.Meters) == 1; s.done {
+		s.done = len(s.sel.Meters) == 1
+		if s.done {
 			return false
 		}
 		s.sel.Meters = s.sel.Meters[1:]
@@ -94,7 +95,8 @@ func (s *chunkScan) superseded() bool {
 func (s *chunkScan) turnPage() (err error) {
 	var page []byte
 	page, s.page, err = s.pages.next(s.file)
-	if s.done = page == nil; s.done {
+	s.done = page == nil
+	if s.done {
 		return err
 	}
 	payload, err := checkedPayload(page, s.page.offset)

@@ -64,7 +64,8 @@ func (c *Compaction[T]) Step(rows int64) (done bool, err error) {
 		}
 	}
 	for before := w.info.Rows; w.err == nil && w.info.Rows-before < rows; {
-		if c.meter = leastMeter(c.meter, c.inputs); len(c.meter) == 0 {
+		c.meter = leastMeter(c.meter, c.inputs)
+		if len(c.meter) == 0 {
 			return true, nil
 		}
 		c.moveMeter()
@@ -168,7 +169,8 @@ func (c *Compaction[T]) moveBefore(in *compactInput[T], rival int64) (err error)
 			w.copyChunk(in.chunk, rows, f.info.To)
 			return in.advance()
 		}
-		if in.piece, err = in.decode(in.chunk); in.piece == nil {
+		in.piece, err = in.decode(in.chunk)
+		if in.piece == nil {
 			return cmp.Or(err, in.chunks.damaged(errMalformed))
 		}
 		in.times = w.shape.header(in.piece).times

@@ -123,8 +123,10 @@ func (s *indexSearch) locate(f *file, k key, level int) (child span, err error) 
 		if below <= level {
 			return child, nil
 		}
-		if page = s.held[child.offset]; page == nil {
-			if page, err = f.indexPage(child); err != nil {
+		page = s.held[child.offset]
+		if page == nil {
+			page, err = f.indexPage(child)
+			if err != nil {
 				return child, err
 			}
 		}
@@ -153,7 +155,8 @@ func (s *indexSearch) passOffset(f *file, offset int64) (err error) {
 			// It lies between this page and the last that this page points to.
 			offset, page, level = max(offset, page.offset)+1, f.root, f.levels
 		default:
-			if page, err = f.indexPage(child); err != nil {
+			page, err = f.indexPage(child)
+			if err != nil {
 				return err
 			}
 			level--
@@ -180,11 +183,13 @@ func (w *pageWalk) aim(k key) {
 		for len(meters) > 0 && meters[0] < string(w.target.meter) {
 			meters = meters[1:]
 		}
-		if w.done = len(meters) == 0; w.done {
+		w.done = len(meters) == 0
+		if w.done {
 			return
 		}
 		w.sel.Meters, lowest = meters, meters[0]
-	} else if w.done = w.sel.Keys.End != "" && string(w.target.meter) >= w.sel.Keys.End; w.done {
+	} else if w.sel.Keys.End != "" && string(w.target.meter) >= w.sel.Keys.End {
+		w.done = true
 		return
 	}
 	if lowest > string(w.target.meter) {
@@ -236,7 +241,8 @@ func (w *pageWalk) readIndexAhead(f *file, meters int, run func(int, func(int) e
 	}
 	pages := make([]*indexPage, len(wanted))
 	err := run(len(wanted), func(i int) (err error) {
-		if pages[i] = w.search.held[wanted[i].offset]; pages[i] == nil {
+		pages[i] = w.search.held[wanted[i].offset]
+		if pages[i] == nil {
 			pages[i], err = f.indexPage(wanted[i])
 		}
 		return err

@@ -60,7 +60,8 @@ func (m *merge[T]) Next() (*T, error) {
 		m.begin()
 	case len(m.heap) > 0:
 		if top, last := m.heap[0], len(m.heap)-1; top.taken == len(top.times) {
-			if m.err = m.refill(top); top.piece == nil {
+			m.err = m.refill(top)
+			if top.piece == nil {
 				m.heap[0], m.heap = m.heap[last], m.heap[:last]
 			}
 		}
@@ -71,7 +72,8 @@ func (m *merge[T]) Next() (*T, error) {
 	}
 	top := m.heap[0]
 	from := top.taken
-	if top.taken = m.clearRun(top); from == 0 && top.taken == len(top.times) {
+	top.taken = m.clearRun(top)
+	if from == 0 && top.taken == len(top.times) {
 		return top.piece, nil
 	}
 	m.shape.view(&m.part, top.piece, from, top.taken)
@@ -102,7 +104,8 @@ func (m *merge[T]) begin() {
 // refill leaves the head without a piece at the end of its cursor, and after an error.
 func (m *merge[T]) refill(head *mergeHead[T]) error {
 	piece, err := m.cursors[head.cursor].Next()
-	if head.piece = nil; piece != nil && err == nil {
+	head.piece = nil
+	if piece != nil && err == nil {
 		h := m.shape.header(piece)
 		head.piece, head.meter, head.times, head.taken = piece, h.meter, h.times, 0
 	}
@@ -115,7 +118,8 @@ func (m *merge[T]) clearRun(top *mergeHead[T]) int {
 	for _, rival := range m.heap[1:min(3, len(m.heap))] {
 		if next := rival.times[rival.taken]; next <= top.times[end-1] && bytes.Equal(rival.meter, top.meter) {
 			var tied bool
-			if end, tied = slices.BinarySearch(top.times[:end], next); tied && top.cursor < rival.cursor {
+			end, tied = slices.BinarySearch(top.times[:end], next)
+			if tied && top.cursor < rival.cursor {
 				end++
 			}
 			end = max(end, top.taken+1)

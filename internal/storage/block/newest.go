@@ -50,10 +50,14 @@ type lazyHead[T Piece] struct {
 func (h *lazyHead[T]) advance(shape shape[T]) (err error) {
 	h.meter, h.begun = nil, true
 	if h.file != nil {
-		if h.chunk, err = h.file.chunks.next(); h.chunk != nil {
+		h.chunk, err = h.file.chunks.next()
+		if h.chunk != nil {
 			h.meter = h.chunk.key.meter
 		}
-	} else if h.piece, err = h.cursor.Next(); h.piece != nil {
+		return err
+	}
+	h.piece, err = h.cursor.Next()
+	if h.piece != nil {
 		h.meter = shape.header(h.piece).meter
 	}
 	return err

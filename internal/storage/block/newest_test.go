@@ -38,7 +38,8 @@ func TestNewestFindsEachMetersLastRowAcrossFilesThatOverlap(t *testing.T) {
 		sel.Newest = true
 		cursors := make([]point.Cursor[point.Series], len(files))
 		for i, file := range files {
-			if cursors[i] = file.Scan(sel); rng.IntN(3) == 0 {
+			cursors[i] = file.Scan(sel)
+			if rng.IntN(3) == 0 {
 				// This is not a file's own cursor, so it cannot be passed undecoded.
 				cursors[i] = struct{ point.Cursor[point.Series] }{cursors[i]}
 			}

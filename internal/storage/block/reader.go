@@ -41,7 +41,8 @@ func Open[T Piece](source io.ReaderAt, size int64, name string, cache *Cache) (*
 	if f.Kind != shapeOf[T]().kind() {
 		return nil, r.damaged(size, errors.New("it holds another kind of row"))
 	}
-	if r.root, err = parseIndexPage(slices.Clone(tail[root.offset-start:][:root.size]), root.offset); err != nil {
+	r.root, err = parseIndexPage(slices.Clone(tail[root.offset-start:][:root.size]), root.offset)
+	if err != nil {
 		return nil, r.damaged(root.offset, err)
 	}
 	r.info, r.levels = Info{size, int(f.Fields), f.Rows, f.From, f.To}, int(f.Levels)

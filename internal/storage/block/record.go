@@ -154,7 +154,8 @@ func (l *limit) above(p *pageParser) bool { return p.shared > l.matched || l.com
 func (l *limit) compare(meter []byte) (above bool) {
 	n := point.SharedPrefix(meter, l.id)
 	l.matched = point.MaxMeterLen
-	if above = n < len(l.id) && (n == len(meter) || meter[n] < l.id[n]); above {
+	above = n < len(l.id) && (n == len(meter) || meter[n] < l.id[n])
+	if above {
 		l.matched = n
 	}
 	return above

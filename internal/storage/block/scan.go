@@ -26,7 +26,8 @@ var scanPools [3]sync.Pool
 
 func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
 	s := &scan[T]{shape: shapeOf[T]()}
-	if s.scanState, _ = scanPools[s.shape.kind()].Get().(*scanState[T]); s.scanState == nil {
+	s.scanState, _ = scanPools[s.shape.kind()].Get().(*scanState[T])
+	if s.scanState == nil {
 		s.scanState = &scanState[T]{}
 	}
 	s.chunks.start(&r.file, sel, r.ahead)
@@ -37,11 +38,13 @@ func newScan[T Piece](r *Reader[T], sel point.Selector) *scan[T] {
 func (s *scan[T]) Next() (*T, error) {
 	for s.err == nil && s.scanState != nil {
 		var chunk *record
-		if chunk, s.err = s.chunks.next(); chunk == nil {
+		chunk, s.err = s.chunks.next()
+		if chunk == nil {
 			break
 		}
 		var piece *T
-		if piece, s.err = s.decode(chunk); piece != nil {
+		piece, s.err = s.decode(chunk)
+		if piece != nil {
 			return piece, nil
 		}
 	}

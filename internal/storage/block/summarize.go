@@ -63,7 +63,8 @@ func (s *summarizer) addBucket() error {
 			s.totals[f].Add(s.piece.Values[f][s.taken:to])
 		}
 		count += to - s.taken
-		if s.taken = to; to == len(times) {
+		s.taken = to
+		if to == len(times) {
 			s.piece = nil
 		}
 		if err := s.fill(); err != nil {

@@ -47,7 +47,8 @@ func (w *Writer[T]) Add(piece *T) error {
 		return w.err
 	}
 	order := bytes.Compare(h.meter, held.meter)
-	if w.err = w.check(h, order); w.err != nil {
+	w.err = w.check(h, order)
+	if w.err != nil {
 		return w.err
 	}
 	if order != 0 || h.partition != held.partition {
@@ -57,7 +58,8 @@ func (w *Writer[T]) Add(piece *T) error {
 	w.count(len(h.times), h.times[0], h.times[len(h.times)-1])
 	for from := 0; ; held.times = nil {
 		to := from + w.room(held.times, h.times[from:])
-		if w.shape.extend(&w.pending, piece, from, to); to == len(h.times) {
+		w.shape.extend(&w.pending, piece, from, to)
+		if to == len(h.times) {
 			return w.err
 		}
 		w.cutChunk(h)
