@@ -174,12 +174,10 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	if first := s.log.at(lo); sending && len(first.data) < int(first.size) {
 		// These come from the disk while live writes wait for the lock. So read little, and then rest as long.
 		started := s.host.Runtime.Elapsed()
-		maxSize = min(maxSize, max(diskReadBytes, 2*uint64(s.log.at(s.log.last()).size)))
-		// Without room, each new entry lets twice its size go, so the follower gains however busy the leader is.
-		if s.log.readFor == s.log.last() && (started < s.readsRestUntil || !s.host.Scheduler.MaySend(int(maxSize))) {
+		maxSize = min(maxSize, s.readAllowance(started))
+		if maxSize == 0 {
 			return nil, nil // the next acknowledgment, proposal or heartbeat asks again
 		}
-		s.log.readFor = s.log.last()
 		defer func() { s.readsRestUntil = 2*s.host.Runtime.Elapsed() - started }()
 	}
 	var entries []*pb.Entry
@@ -197,6 +195,18 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 		entries = append(entries, e)
 	}
 	return entries, nil
+}
+
+// readAllowance returns how many bytes may now be read from the disk for a follower. Where there is no room, each new entry
+// lets twice its size go, so the follower gains however busy the leader is.
+func (s storage) readAllowance(now time.Duration) (bytes uint64) {
+	if last := s.log.last(); last != s.log.readFor {
+		s.log.readFor, bytes = last, 2*(uint64(s.log.at(last).size)+slotBytes)
+	}
+	if bytes < diskReadBytes && now >= s.readsRestUntil && s.host.Scheduler.MaySend(diskReadBytes) {
+		return diskReadBytes
+	}
+	return bytes
 }
 
 // Snapshot only tells a follower to come and copy the checkpoint.

@@ -67,3 +67,36 @@ func TestALeaderRestsAsLongAsItReadsItsLogForALaggingFollower(t *testing.T) {
 		t.Logf("it caught up in %v, beside %v of reading", g.w.Elapsed()-start, leader.spent)
 	})
 }
+
+func TestALeaderWithNoRoomLetsAFollowerGainSlowly(t *testing.T) {
+	const entryBytes, period = 64 << 10, 10 * time.Millisecond
+	runTrio(t, 1, func(g *trio) {
+		var writes int64
+		leader := g.hosts[0]
+		leader.Scheduler = sched.NewScheduler(leader.Runtime, sched.Machine{
+			Cores: 1, Idle: func() time.Duration { return 0 }, Writes: func() int64 { return writes },
+		})
+		write := func() {
+			next := g.w.Elapsed() + period
+			if _, err := g.replica(0).Commit(make([]byte, entryBytes), time.Second); err != nil {
+				t.Fatal(err)
+			}
+			writes++
+			leader.Scheduler.Busy()
+			g.w.Sleep(next - g.w.Elapsed())
+		}
+		mend := g.w.Cut("a", "c")
+		const missed = 5 * cacheBytes / entryBytes
+		for range missed {
+			write()
+		}
+		mend()
+		for g.replica(2).Report().LastIndex+2 < g.replica(0).Report().LastIndex && writes < 3*missed {
+			write()
+		}
+		// It gains at least one entry for each new one. The last cacheBytes come at once.
+		if took := writes - missed; took < missed/4 || took > missed {
+			t.Errorf("the follower made up for %d entries beside %d new ones", missed, took)
+		}
+	})
+}

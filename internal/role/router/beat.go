@@ -16,12 +16,11 @@ func (r *Router) keepTime() {
 	sleep, beat, calls := r.rt.NewSignal(), r.agent.Beat(), r.calls.Load()
 	for turn := 0; ; {
 		number := beat.Number()
-		for phase := r.earlyPhase(); phase != 0 && beat.Number() == number; phase = r.earlyPhase() {
-			sleep.Wait(beat.Until(phase))
-			r.sendEarly()
-		}
-		if beat.Number() == number {
-			sleep.Wait(beat.Until(0))
+		for beat.Number() == number {
+			sleep.Wait(r.untilSending())
+			if beat.Number() == number {
+				r.sendEarly()
+			}
 		}
 		made := r.calls.Load() - calls
 		calls += made
@@ -37,16 +36,16 @@ func (r *Router) keepTime() {
 	}
 }
 
-// earlyPhase returns when the router next sends within the present beat, or 0 if it does not.
-func (r *Router) earlyPhase() time.Duration {
-	step, now := time.Duration(r.step.Load()), rpc.BeatLength-r.agent.Beat().Until(0)
-	switch {
-	case step > 0 && step < rpc.BeatLength:
-		return (now - now%step + step) % rpc.BeatLength
-	case now < relayPhase && r.relays.inUse(r.rt.Elapsed()):
-		return relayPhase
+// untilSending returns the time until the next step, the relays' phase or the beat, whichever comes first.
+func (r *Router) untilSending() time.Duration {
+	beat := r.agent.Beat()
+	if until, step := r.NextSending(); step > 0 && step < rpc.BeatLength {
+		return until
 	}
-	return 0
+	if r.relays.inUse(r.rt.Elapsed()) {
+		return min(beat.Until(relayPhase), beat.Until(0))
+	}
+	return beat.Until(0)
 }
 
 // sendEarly lets lanes send between two beats: all of them in a step, and otherwise those to relays.

@@ -50,7 +50,8 @@ func newLevel[T any](starts []string, values []T, below T, depth int) *index[T] 
 	x.tree = make([]uint64, 1<<height)
 	for node := 1; node < len(x.tree); node++ {
 		rank := (2*node+1)<<(height-bits.Len(uint(node))) - len(x.tree)
-		if x.tree[node] = math.MaxUint64; rank < len(x.leaves) {
+		x.tree[node] = math.MaxUint64
+		if rank < len(x.leaves) {
 			x.tree[node] = x.leaves[rank].key
 		}
 	}

@@ -49,7 +49,8 @@ func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) 
 // put takes one point.
 func (p *pass) put(line uint32, meter []byte, time int64, values []point.Value) {
 	p.lines[p.stage.Len()] = line
-	if p.stage.Add(0, meter, time, values); p.stage.Len() == stageSize {
+	p.stage.Add(0, meter, time, values)
+	if p.stage.Len() == stageSize {
 		p.flush()
 	}
 }
@@ -62,7 +63,8 @@ func (p *pass) addAlike() {
 		for i := range p.lines[first:][:count] {
 			p.lines[first+i] = line + 1 + uint32(i)
 		}
-		if p.request.points += count; p.stage.Len() < stageSize {
+		p.request.points += count
+		if p.stage.Len() < stageSize {
 			return
 		}
 		p.flush()

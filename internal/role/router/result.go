@@ -120,7 +120,8 @@ func (r refusals) result(points, accepted int) Result {
 func describe(notes []note, quoting bool) string {
 	texts := make([]string, len(notes))
 	for i, n := range notes {
-		if texts[i] = fmt.Sprintf("line %d: %s%s", n.line, n.cause, n.more); quoting && n.quote != "" {
+		texts[i] = fmt.Sprintf("line %d: %s%s", n.line, n.cause, n.more)
+		if quoting && n.quote != "" {
 			texts[i] = fmt.Sprintf("line %d, at %s: %s%s", n.line, n.quote, n.cause, n.more)
 		}
 	}

@@ -93,7 +93,8 @@ func (r *Router) Confirm(result Result) Result {
 	result.Unconfirmed = nil
 	now, view, err := r.rt.Elapsed(), r.agent.View(), error(nil)
 	if now >= time.Duration(r.series.confirmedUntil.Load()) {
-		if view, err = r.agent.Fresh(confirmPatience); err == nil {
+		view, err = r.agent.Fresh(confirmPatience)
+		if err == nil {
 			r.series.confirmedUntil.Store(int64(now + confirmedFor))
 		}
 	}

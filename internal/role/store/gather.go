@@ -104,7 +104,8 @@ func (s *Store) passOn() {
 
 // take returns the calls that wait, which the caller must commit. It needs the lock.
 func (g *gatherer) take() (calls []call) {
-	if calls, g.calls, g.bytes = g.calls, nil, 0; len(calls) > 0 {
+	calls, g.calls, g.bytes = g.calls, nil, 0
+	if len(calls) > 0 {
 		if g.entries == 0 {
 			g.credit.resume(g.rt.Elapsed())
 		}
@@ -137,7 +138,8 @@ func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
 	for _, c := range calls {
 		g.credit.open(c.from, -c.points)
 	}
-	if g.entries--; len(g.calls) > 0 && !g.tended {
+	g.entries--
+	if len(g.calls) > 0 && !g.tended {
 		g.tend(0) // this task holds the replica's lock
 	}
 	g.mu.Unlock()

@@ -189,7 +189,8 @@ func (c *conn) readBody(w http.ResponseWriter, r *http.Request) (intake.Body, in
 // or others need it later, the connection is closed.
 func (c *conn) reserve(bytes int) (release func()) {
 	for deadline := elapsed() + reservePatience; elapsed() < deadline; time.Sleep(retryEvery) {
-		if release = c.server.Memory.Reserve(bytes, c.abort); release != nil {
+		release = c.server.Memory.Reserve(bytes, c.abort)
+		if release != nil {
 			return release
 		}
 	}

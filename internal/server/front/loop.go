@@ -76,7 +76,10 @@ func (l *loop) run() {
 		var err error
 		if len(visits) > 0 {
 			ready = l.poller.poll(events)
-		} else if ready, err = l.poller.wait(events); err != nil {
+		} else {
+			ready, err = l.poller.wait(events)
+		}
+		if err != nil {
 			return
 		}
 		visits = l.find(visits, ready)

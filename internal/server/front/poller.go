@@ -68,7 +68,8 @@ func (p *poller) wait(events []unix.EpollEvent) (ready []unix.EpollEvent, err er
 			// Taking the bell's event is what disarms it.
 			pollSet(bell, events[:1])
 		}
-		if ready = p.poll(events); len(ready) > 0 {
+		ready = p.poll(events)
+		if len(ready) > 0 {
 			return true
 		}
 		arm := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}

@@ -102,7 +102,8 @@ func (s *socket) Write(p []byte) (int, error) {
 	sent := 0
 	if len(s.unsent) == 0 {
 		var errno syscall.Errno
-		if sent, errno = s.transfer(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL); errno != 0 && errno != unix.EAGAIN {
+		sent, errno = s.transfer(unix.SYS_SENDTO, p, unix.MSG_NOSIGNAL)
+		if errno != 0 && errno != unix.EAGAIN {
 			return 0, errno
 		}
 	}

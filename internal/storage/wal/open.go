@@ -134,10 +134,12 @@ func (r *recovery) replayAll(first uint64, found []*segment) error {
 }
 
 func (r *recovery) load(s *segment) (err error) {
-	if s.file, err = r.cfg.FS.Open(r.path(s.name())); err != nil {
+	s.file, err = r.cfg.FS.Open(r.path(s.name()))
+	if err != nil {
 		return err
 	}
-	if s.bytes, err = s.file.Size(); err != nil {
+	s.bytes, err = s.file.Size()
+	if err != nil {
 		return err
 	}
 	s.full = s.bytes >= int64(r.cfg.SegmentBytes)

@@ -63,7 +63,8 @@ func (c *cork) Write(p []byte) (int, error) {
 	if c.held == nil {
 		return c.Conn.Write(p)
 	}
-	if *c.held = append(*c.held, p...); len(*c.held) < corkBytes {
+	*c.held = append(*c.held, p...)
+	if len(*c.held) < corkBytes {
 		return len(p), nil
 	}
 	_, err := c.Conn.Write(*c.held)

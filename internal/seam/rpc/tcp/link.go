@@ -104,7 +104,8 @@ func (l *link) writeDirect(conn *connection, f frame) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.writing, l.wroteAt = len(l.queue) > 0, time.Now(); l.writing {
+	l.writing, l.wroteAt = len(l.queue) > 0, time.Now()
+	if l.writing {
 		go l.drain()
 	}
 }
