@@ -233,14 +233,16 @@ func checkOwnRoles(s secured) {
 }
 
 // export starts a read that is too long for the sockets' buffers, and leaves it unread.
-func (s secured) export(router, token string) io.Reader {
+func (s secured) export(router, token string) io.Reader { return s.ask(router, token).Body }
+
+func (s secured) ask(router, token string) *http.Response {
 	target := s.Process(router).URL() + "/v1/readings?prefix=&from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&format=csv&p=" + token
 	request, err := http.NewRequestWithContext(s.Context(), http.MethodGet, target, nil)
 	must(s.T, err)
 	response, err := (&http.Transport{TLSClientConfig: s.ClientConfig().TLS}).RoundTrip(request)
 	must(s.T, err)
 	s.Cleanup(func() { response.Body.Close() })
-	return response.Body
+	return response
 }
 
 // awaitQueries waits until the running queries are those of the tokens, and returns them.
@@ -265,6 +267,23 @@ func (s secured) fill() {
 	file := filepath.Join(s.TempDir(), "points.lp")
 	must(s.T, os.WriteFile(file, []byte(lines.String()), 0o600))
 	s.run("write", "--precision", "ms", file)
+}
+
+func TestOneTokensQueriesLeaveRoomForAnothers(t *testing.T) {
+	t.Parallel()
+	s := secured{t, localtest.Start(t, local.Config{Stores: 1, Secure: true})}
+	s.fill()
+	greedy, modest := s.run("token", "create", "greedy", "--scope", "read"), s.run("token", "create", "modest", "--scope", "read")
+	for running := 0; s.ask("r1", greedy).StatusCode == http.StatusOK; running++ {
+		if running == 1000 {
+			t.Fatal("no export was refused")
+		}
+	}
+	for range 2 {
+		if status := s.ask("r1", modest).StatusCode; status != http.StatusOK {
+			t.Errorf("another token's export got %d", status)
+		}
+	}
 }
 
 func TestTheCureForALeakEndsTokensQueriesAndMembership(t *testing.T) {
