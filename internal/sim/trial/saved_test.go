@@ -143,17 +143,27 @@ func unpack(archive string) (fstest.MapFS, error) {
 	return nil, err
 }
 
+// writeSaved holds some meters' points back for ten seconds at a time, so that there are layers.
 func writeSaved(h *host, second int) error {
 	var lines []byte
 	for meter := range savedMeters {
-		id, at, values := savedPoint(meter, second)
-		var fields []string
-		for _, name := range slices.Sorted(maps.Keys(values)) {
-			fields = append(fields, fmt.Sprint(name, "=", values[name]))
+		first := second
+		if meter%8 == 0 {
+			if second%10 != 9 && second != savedSeconds-1 {
+				continue
+			}
+			first -= second % 10
 		}
-		lines = fmt.Appendf(lines, "reading,meter=%s %s %d\n", id, strings.Join(fields, ","), at)
+		for ; first <= second; first++ {
+			id, at, values := savedPoint(meter, first)
+			var fields []string
+			for _, name := range slices.Sorted(maps.Keys(values)) {
+				fields = append(fields, fmt.Sprint(name, "=", values[name]))
+			}
+			lines = fmt.Appendf(lines, "reading,meter=%s %s %d\n", id, strings.Join(fields, ","), at)
+		}
 	}
-	if result := h.router.Write(lines, time.Nanosecond); result.Accepted != savedMeters {
+	if result := h.router.Write(lines, time.Nanosecond); result.Accepted != bytes.Count(lines, []byte("\n")) {
 		return fmt.Errorf("second %d: %+v", second, result)
 	}
 	return nil
