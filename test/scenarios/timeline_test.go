@@ -11,6 +11,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 // slowWriter passes on bytesPerSecond.
@@ -81,7 +82,15 @@ func TestALongTimelineReachesARouterOverASlowLink(t *testing.T) {
 		r.must(err)
 	}
 	r.rejoin("r2")
-	r.api = r.api.Node(r.Process("r2").HTTP) // it retries, since the link may still be busy
+	// A router whose saved horizon still holds is ready before the timeline has come. From then on, no retry is allowed.
+	r.api = r.via("r2")
+	localtest.Eventually(t, func() error {
+		line, err := r.api.Schemes(t.Context(), time.Time{}, time.Time{})
+		if err == nil && len(line.Schemes) < 5 {
+			err = fmt.Errorf("r2 has %d of the 5 schemes", len(line.Schemes))
+		}
+		return err
+	})
 	r.write(spread(time.Now()))
 	r.checkReadings()
 }
