@@ -80,7 +80,7 @@ func (r *Router) tick(turn int) (next int) {
 		}
 	}
 	r.used.Store(int64(used))
-	r.relays.noteCrowd(waiting, now)
+	r.relays.noteBeat(waiting, len(lanes), now)
 	spare := max(callsPerBeat*r.cores, (waiting+longestRound-1)/longestRound)
 	for i := 0; i < len(lanes) && spare > 0; i++ {
 		if l := lanes[(turn+i)%len(lanes)]; l.waiting(beat) {

@@ -25,7 +25,7 @@ import (
 // the calls itself, since a point that arrives twice is stored once.
 
 const (
-	// A router relays while it calls at least this many groups at once, and for crowdedFor afterwards.
+	// A router relays while a request, or beat after beat, has points for at least this many groups, and for crowdedFor afterwards.
 	crowdedGroups = 64
 	crowdedFor    = 5 * time.Second
 	// relayPhase is when in the beat a router sends to its relays, in time for their own calls.
@@ -52,6 +52,7 @@ type relay struct {
 type relays struct {
 	endpoint     *rpc.Endpoint
 	crowdedUntil atomic.Int64
+	usualCrowd   float64 // the lanes that have lately waited for each beat; only the router's task uses it
 
 	mu       sync.Mutex
 	revision uint64
@@ -88,6 +89,19 @@ func (s *relays) inUse(now time.Duration) bool {
 func (s *relays) noteCrowd(groups int, now time.Duration) {
 	if groups >= crowdedGroups {
 		s.crowdedUntil.Store(int64(now + crowdedFor))
+	}
+}
+
+// noteBeat records how many of the lanes wait for a beat. One burst does not turn the relays on, nor does a crowd that is
+// hardly more than a team's own messages: twice the root of twice the groups, as teamOf shows.
+func (s *relays) noteBeat(waiting, lanes int, now time.Duration) {
+	const beats = 8
+	if s.inUse(now) {
+		return // the relays hide the crowd
+	}
+	s.usualCrowd += (float64(waiting) - s.usualCrowd) / beats
+	if s.usualCrowd > 3*math.Sqrt(2*float64(lanes)) {
+		s.noteCrowd(int(s.usualCrowd), now)
 	}
 }
 

@@ -136,6 +136,22 @@ func TestRelaysCutCallsAndWaits(t *testing.T) {
 	}
 }
 
+func TestRelaysAreUsedOnlyWhereTheySaveMessages(t *testing.T) {
+	for _, c := range []struct {
+		groups, usual, burst int
+		want                 bool
+	}{{150, 32, 150, false}, {150, 80, 80, true}, {750, 8, 200, false}, {750, 80, 80, false}, {750, 200, 200, true}} {
+		var s relays
+		for range 50 {
+			s.noteBeat(c.usual, c.groups, 0)
+		}
+		s.noteBeat(c.burst, c.groups, 0)
+		if got := s.crowdedUntil.Load() > 0; got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestTeamsAreDisjointAndAgreedOn(t *testing.T) {
 	view := &cluster.View{}
 	for i := range 50 {
