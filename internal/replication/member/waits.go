@@ -15,6 +15,8 @@ import (
 const (
 	// A leader is slow if its answers take over longWait on average, and waitRatio times as long as most leaders'.
 	longWait, waitRatio = 100 * time.Millisecond, 3
+	// It is named only after leastLong long waits. Among many stores each gets few calls, and a lost packet would decide its average.
+	leastLong = 3
 	// unanswered is the least that a write with no answer counts for.
 	unanswered = time.Second
 )
@@ -24,6 +26,7 @@ type waits struct {
 	mu     sync.Mutex
 	period map[string]waitSum       // since the last report, by address
 	means  map[string]time.Duration // of each store's last period with a write
+	long   map[string]int           // its waits over longWait, since its last period that was not slow
 }
 
 type waitSum struct {
@@ -45,7 +48,7 @@ func (w *waits) note(addr string, kind rpc.Kind, waited time.Duration, err error
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.period == nil {
-		w.period, w.means = map[string]waitSum{}, map[string]time.Duration{}
+		w.period, w.means, w.long = map[string]waitSum{}, map[string]time.Duration{}, map[string]int{}
 	}
 	if kind == rpc.KindProbe && err == nil {
 		// With no traffic, that is all there is to compare a silent store with.
@@ -53,6 +56,9 @@ func (w *waits) note(addr string, kind rpc.Kind, waited time.Duration, err error
 			w.means[addr] = waited
 		}
 		return
+	}
+	if waited > longWait {
+		w.long[addr]++
 	}
 	sum := w.period[addr]
 	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1, sum.answered + answered}
@@ -69,8 +75,10 @@ func (w *waits) takeSlow() (slow, silent []string) {
 		w.means[addr] = sum.total / time.Duration(sum.calls)
 	}
 	usual := slices.Sorted(maps.Values(w.means))[(len(w.means)-1)/2]
-	for addr := range w.period {
-		if w.means[addr] > max(longWait, waitRatio*usual) {
+	for addr, sum := range w.period {
+		if w.means[addr] <= max(longWait, waitRatio*usual) {
+			delete(w.long, addr)
+		} else if w.long[addr] >= leastLong || sum.answered == 0 {
 			slow = append(slow, addr)
 		}
 	}
