@@ -64,9 +64,21 @@ A meter that moves is new to its group, but a move of a tenth of the fleet now t
 So there is no gain here, and the goal of 1.2 times is not shown. The two bad runs were not profiled. In the worse, the median rose from 16 to between 39 and 62 ms for 40 s with over a core idle, while other work shared the
 disk. That suggests the disk, and does not prove it. The profiled run shows where a move's lasting cost is: moved meters lie apart from their collector's others, so guesses fail and probing grows from 0.02 to 0.17 cores.
 
+## A reserve
+
+On 4 cores the first interval still failed. In a profile of it, 870 of 2,970 ns a point were page faults, at 5 ns a byte on a busy host, and the cluster took 1.25 M of the 2.67 M points/s that it was offered.
+No layout removes those bytes, so they are now touched before they are needed.
+
+| Option | Verdict |
+|---|---|
+| A share of the machine's memory at every start | It would cost a laptop gigabytes for a demonstration, and three stores on one machine cannot tell their shares |
+| A sixteenth of what the tables hold, refilled in the scheduler's spare time | Always on. It is meant for moves and splits, which were not measured again, and costs 6% more memory |
+| `--reserve-memory`, which a new store takes on all cores before it joins | Off by default, since only the operator knows the fleet's size. `wattshed bench` gives it to the cluster that it starts |
+
+With the flag, the same run took all its points, and faults were 74 ns of 1,460. The work is moved, not saved: three stores on 4 cores take about 10 s to start. A store that returns with its data does not wait for the reserve, and pays as before.
+
 ## Not built
 
-- Touching memory ahead, on another task. It moves the work, and the cores were full.
 - Letting the standby fall behind while meters are new. It would halve the cost, and make a failover at that moment take as long.
 - A sort on just the bits in which ids differ. We estimate 0.15 cores.
 

@@ -13,6 +13,8 @@ type extent struct {
 	Partition       uint32
 	Lowest, Highest string
 	Oldest, Newest  int64
+
+	lowest, highest lead // of those ids
 }
 
 func (e extent) selector() point.Selector {
@@ -26,6 +28,7 @@ func (x *extents) put(e extent) {
 	if missing := int(e.Partition) + 1 - len(*x); missing > 0 {
 		*x = append(*x, make(extents, missing)...)
 	}
+	e.lowest, e.highest = leadOfBound(e.Lowest), leadOfBound(e.Highest)
 	(*x)[e.Partition] = &e
 }
 
@@ -44,12 +47,13 @@ func (x *extents) cover(points *batch.Points, places []int32) {
 		newest := oldest + hot.Era - 1
 		switch {
 		case e == nil:
-			x.put(extent{points.Partitions[i], string(meter), string(meter), oldest, newest})
+			x.put(extent{Partition: points.Partitions[i], Lowest: string(meter), Highest: string(meter), Oldest: oldest, Newest: newest})
 			continue
+		case cap(meter) >= leadBytes && leadOfPadded(meter).between(e.lowest, e.highest):
 		case string(meter) < e.Lowest:
-			e.Lowest = string(meter)
+			e.Lowest, e.lowest = string(meter), leadOfBound(string(meter))
 		case string(meter) > e.Highest:
-			e.Highest = string(meter)
+			e.Highest, e.highest = string(meter), leadOfBound(string(meter))
 		}
 		e.Oldest, e.Newest = min(e.Oldest, oldest), max(e.Newest, newest)
 	}

@@ -30,6 +30,15 @@ func leadOfBound(id string) lead {
 	return leadOf(&text)
 }
 
+// leadOfPadded returns the lead of an id that has leadBytes of capacity.
+func leadOfPadded(id []byte) lead {
+	text, mask := (*[leadBytes]byte)(id[:leadBytes]), &leadMasks[min(len(id), leadBytes)]
+	return lead{binary.BigEndian.Uint64(text[:]) & mask.high, binary.BigEndian.Uint64(text[8:]) & mask.middle, binary.BigEndian.Uint64(text[16:]) & mask.low}
+}
+
+// between reports whether a lies strictly between two others.
+func (a lead) between(lower, upper lead) bool { return lower.below(a)&a.below(upper) != 0 }
+
 // below returns 1 if a is below b, and otherwise 0.
 func (a lead) below(b lead) uint64 {
 	_, borrow := bits.Sub64(a.low, b.low, 0)
@@ -88,11 +97,9 @@ func (c *plotCache) admit(view *cluster.View, points *batch.Points, i int, group
 		start = int(ends[i-1])
 	}
 	for ; i < len(ends) && start+leadBytes <= len(ids); i, start = i+1, int(ends[i]) {
-		id, mask := leadOf((*[leadBytes]byte)(ids[start:start+leadBytes])), &leadMasks[min(uint(int(ends[i])-start), leadBytes)]
-		id = lead{id.high & mask.high, id.middle & mask.middle, id.low & mask.low}
 		p := &c.plots[partitions[i]%cachedPlots]
 		if p.generation != c.generation || p.partition != partitions[i] || p.group != group || times[i] < p.from || times[i] >= p.until ||
-			p.start.below(id)&id.below(p.end) == 0 {
+			!leadOfPadded(ids[start:ends[i]]).between(p.start, p.end) {
 			break
 		}
 	}

@@ -167,7 +167,7 @@ func extentsOf(image *cold.Image, group timeline.GroupID) (all []extent, err err
 	for _, p := range line.Partitions() {
 		if p.Group == group && p.Until > image.Below {
 			last := cmp.Or(p.Keys.End, strings.Repeat(string(utf8.MaxRune), point.MaxMeterLen/utf8.UTFMax+1))
-			all = append(all, extent{uint32(p.ID), p.Keys.Start, last, max(p.From, image.Below), min(p.Until, end)})
+			all = append(all, extent{Partition: uint32(p.ID), Lowest: p.Keys.Start, Highest: last, Oldest: max(p.From, image.Below), Newest: min(p.Until, end)})
 		}
 	}
 	return all, nil
