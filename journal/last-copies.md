@@ -70,3 +70,16 @@ So if a copy has a leftover and over twice as many entries since the parting as 
 - **A silent store looked up.** `recover` chose a home by the view, half a second before control marked that node down.
 - **The log used up a full disk's reserve.** Slightly larger checkpoints tipped a test over. A full disk now ends its segments and takes idle checkpoints every 2 s.
 - Reading each place that deletes found two more: a log that had lost its last checkpoint's note had the newer files discarded as strays, and so did a checkpoint that lacked a file.
+
+## A copy that chased checkpoints
+
+A new member copies the leader's checkpoint, and asks for a newer one when a file has gone. With small thresholds the simulator showed a leader replacing its files faster than they could be copied, so the copy never ended.
+The leader now holds that checkpoint's files open for the member, until it has not read for 5 s. Open files need no record and no cleaning up after a crash, which links or a pin in the engine would.
+
+## Blocks that only the bucket has
+
+A group that lost every disk took back its cold segments, and left a week of mirrored blocks to be swept. They are now **stranded** in its catalog, and reclaimed like any block: a majority fetches them, and an edit makes them live.
+We first meant to adopt them in the edit that resumes the cold tier. One corrupt object would then have stopped every later merge.
+
+A block is reclaimed only where the group has none of its own, since neither can be shown to hold the other. So a stale survivor still lacks the span in which it stopped. The gap stays declared, and the third replica
+has nothing to read in a block's place for the moments until it has fetched it.
