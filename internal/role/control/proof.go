@@ -18,7 +18,7 @@ func (w wreck) gap() cluster.Gap {
 			gap.GivenUp = append(gap.GivenUp, m.Replica)
 		}
 	}
-	if !w.heir.Whole || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
+	if !w.heir.Whole || w.forgotten > 0 || slices.ContainsFunc(w.aside, func(r relic) bool { return !r.Whole }) {
 		gap.Needed = int64(w.half()) - int64(len(w.group.Members)-len(gap.GivenUp))
 	}
 	// Histories may have parted, so each other whole copy has to be held against the heir.

@@ -59,3 +59,25 @@ func TestAGapClosesByItselfOnlyIfTheCopiesHoldEverythingBetweenThem(t *testing.T
 		}
 	}
 }
+
+func TestNoOneWaitsForAMemberThatItsOwnDiskHasForgotten(t *testing.T) {
+	group := cluster.Group{ID: 1, Members: []cluster.Member{{Node: "s1", Replica: 1, Disk: 10}, {Node: "s2", Replica: 2, Disk: 20}, {Node: "s3", Replica: 3, Disk: 30}}}
+	report := func(disk uint64, aside ...cluster.AsideReport) *cluster.Report {
+		return &cluster.Report{Identity: cluster.Identity{Name: "s", Disk: disk}, Aside: aside}
+	}
+	for name, c := range map[string]struct {
+		third     *cluster.Report
+		forgotten int
+	}{
+		"an old copy of its disk":  {report(31, cluster.AsideReport{Group: 2, Disk: 30}), 1},
+		"its disk, still starting": {report(30, cluster.AsideReport{Group: 2, Disk: 30}), 0},
+		"an empty disk":            {report(31), 0},
+		"silence":                  {nil, 0},
+	} {
+		whole := cluster.AsideReport{ID: 9, Group: 1, Replica: 1, Disk: 10, Sound: true, Whole: true, LastIndex: 5}
+		w := assess(&cluster.View{}, group, map[string]*cluster.Report{"s1": report(10, whole), "s3": c.third})
+		if declared := w.gap().Needed > 0; w.forgotten != c.forgotten || declared != (c.forgotten > 0) {
+			t.Errorf("%s: %d are forgotten, and the gap is %+v", name, w.forgotten, w.gap())
+		}
+	}
+}

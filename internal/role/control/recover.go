@@ -95,7 +95,7 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 		if l.unledFor(g.ID) < electionPatience {
 			continue
 		}
-		if w := assess(d.view, g, reports); len(w.absent) == 0 && len(w.aside) > 0 && cannotElect(w.live) {
+		if w := assess(d.view, g, reports); len(w.absent) == w.forgotten && len(w.aside) > 0 && cannotElect(w.live) {
 			err = cmp.Or(err, l.rebuild(d, w))
 		}
 	}
@@ -166,6 +166,7 @@ type wreck struct {
 	running, aside []relic
 	live           []cluster.ReplicaReport // of those that run
 	absent         []cluster.Member        // those that have nothing to show
+	forgotten      int                     // how many of those were on a disk that is back, and was set aside without them
 	heir           relic                   // its node is "" if there is no copy
 }
 
@@ -186,6 +187,9 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 			}, m.Node})
 		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
 			w.absent = append(w.absent, m)
+			if reports[m.Node] != nil && slices.ContainsFunc(reports[m.Node].Aside, func(a cluster.AsideReport) bool { return a.Disk == m.Disk && a.Disk != reports[m.Node].Disk }) {
+				w.forgotten++
+			}
 		}
 	}
 	w.heir = best(slices.Concat(w.running, w.aside))
