@@ -191,7 +191,7 @@ func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err e
 		var info block.Info
 		points := &countedPoints{Cursor: hot.Scan(point.Selector{From: sealed, To: math.MaxInt64}), job: l.job}
 		err := l.putFile(fileOfCopy(catalog.Copy{Object: name}), b.Stopped, func(w io.Writer) (err error) {
-			info, err = writeAll(points, fields)(w)
+			info, err = writeAll(points, fields)(io.MultiWriter(w, tailProgress{b}))
 			if err == nil && info.Rows == 0 {
 				err = errNoRows
 			}
@@ -207,4 +207,13 @@ func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err e
 		return nil, nil
 	}
 	return tail, err
+}
+
+// tailProgress counts the bytes of the open window as they are made, since their total is not known before.
+type tailProgress struct{ backup *Backup }
+
+func (p tailProgress) Write(data []byte) (int, error) {
+	p.backup.TotalBytes.Add(int64(len(data)))
+	p.backup.DoneBytes.Add(int64(len(data)))
+	return len(data), nil
 }
