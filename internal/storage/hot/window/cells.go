@@ -18,6 +18,7 @@ type cellReader struct {
 	busy      []int // the meters of the Batch that are busy, and have no rows in it
 	entries   []uint64
 	stretches []stretch
+	touched   uint64 // takes the results of loads that are made only to fill the cache
 }
 
 // stretch is some consecutive entries of one layout.
@@ -61,6 +62,7 @@ func (r *cellReader) copy(numbers []uint32) {
 func (r *cellReader) cache(links [readGroup]link, count int) {
 	words := &r.memtable.words
 	for range cachedCells {
+		r.cacheRests(links[:count])
 		for i, at := range links[:count] {
 			links[i] = link(*words.At(at.address()))
 		}
@@ -71,6 +73,24 @@ func (r *cellReader) cache(links [readGroup]link, count int) {
 		}
 		count = further
 	}
+}
+
+// cacheRests does so for what cells have after their first line, if entries take several words.
+func (r *cellReader) cacheRests(links []link) {
+	m, touched := r.memtable, r.touched
+	if m.layouts[m.current].words == 1 {
+		return
+	}
+	for _, at := range links {
+		if at.address() == 0 {
+			continue
+		}
+		cell := m.cell(at)
+		for word := len(cell) - 1; word > 0; word -= lineWords {
+			touched += cell[word]
+		}
+	}
+	r.touched = touched
 }
 
 func (r *cellReader) copyCell(l *layout, cell []uint64) {
