@@ -39,7 +39,8 @@ func appendText(dst, text []byte) (_ []byte, packed bool) {
 	start := len(dst)
 	dst = extend(dst, packedLen(len(text)))
 	letters, nibbles := dst[start:][:alphabetLen], dst[start+alphabetLen:]
-	if copy(letters, hexDigits); vector.Nibbles(nibbles, text, hexPlaces) {
+	copy(letters, hexDigits)
+	if vector.Nibbles(nibbles, text, hexPlaces) {
 		return dst, true
 	}
 	var places [256]byte

@@ -50,7 +50,8 @@ func (e *Encoder) Join(other *Encoder) {
 // have the same number of values.
 func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point.Value) {
 	e.open.Fields = len(values)
-	if e.open.Add(partition, meter, time, values); e.open.Len() == maxSegmentPoints {
+	e.open.Add(partition, meter, time, values)
+	if e.open.Len() == maxSegmentPoints {
 		e.Bytes()
 	}
 }
@@ -59,7 +60,8 @@ func (e *Encoder) Add(partition uint32, meter []byte, time int64, values []point
 func (e *Encoder) Pick(rows *Points, places []uint16) {
 	for len(places) > 0 {
 		count := min(len(places), maxSegmentPoints-e.open.Len())
-		if e.open.Pick(rows, places[:count]); e.open.Len() == maxSegmentPoints {
+		e.open.Pick(rows, places[:count])
+		if e.open.Len() == maxSegmentPoints {
 			e.Bytes()
 		}
 		places = places[count:]

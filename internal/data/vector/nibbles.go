@@ -1,9 +1,12 @@
 package vector
 
+import "encoding/binary"
+
 // Nibbles sets packed to the places of the text's bytes, two to a byte and the first lowest. It reports false if a byte has
 // no place below 16.
 func Nibbles(packed, text []byte, places *[256]byte) (ok bool) {
-	if packed = packed[:(len(text)+1)/2]; Wide && len(text) > 0 {
+	packed = packed[:(len(text)+1)/2]
+	if Wide && len(text) > 0 {
 		return nibbles(&packed[0], &text[0], len(text), places)
 	}
 	var seen byte
@@ -19,11 +22,20 @@ func Nibbles(packed, text []byte, places *[256]byte) (ok bool) {
 
 // FromNibbles sets two bytes of text for each packed one, to the letters at its places.
 func FromNibbles(text, packed []byte, letters *[16]byte) {
-	if text = text[:2*len(packed)]; Wide && len(packed) > 0 {
+	text = text[:2*len(packed)]
+	if Wide && len(packed) > 0 {
 		fromNibbles(&text[0], &packed[0], len(packed), letters)
 		return
 	}
+	var pairs [256]uint16
+	for both := range pairs {
+		pairs[both] = uint16(letters[both&15]) | uint16(letters[both>>4&15])<<8
+	}
+	for ; len(packed) >= 4 && len(text) >= 8; packed, text = packed[4:], text[8:] {
+		low, high := uint64(pairs[packed[0]])|uint64(pairs[packed[1]])<<16, uint64(pairs[packed[2]])|uint64(pairs[packed[3]])<<16
+		binary.LittleEndian.PutUint64(text, low|high<<32)
+	}
 	for i, both := range packed {
-		text[2*i], text[2*i+1] = letters[both&15], letters[both>>4]
+		binary.LittleEndian.PutUint16(text[2*i:], pairs[both])
 	}
 }

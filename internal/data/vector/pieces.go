@@ -27,7 +27,7 @@ func Split(firsts, steps []uint64, values []point.Value, starts []byte) (unlike 
 // Join sets each row, of at least one, to zero with the masked bits of its piece's first number plus the zigzag steps so far.
 // Each list must be as long as the rows.
 func Join[T ~int64 | ~uint64](rows []T, firsts, steps []uint64, starts []byte, zero, mask T) {
-	if _, _, _ = firsts[len(rows)-1], steps[len(rows)-1], starts[(len(rows)-1)/8]; Wide {
+	if _, _, _ = firsts[len(rows)-1], steps[len(rows)-1], starts[(len(rows)-1)/8]; Wide && len(rows) >= lanes {
 		join(first(rows), len(rows), &firsts[0], &steps[0], &starts[0], uint64(zero), uint64(mask))
 		return
 	}

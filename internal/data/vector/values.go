@@ -2,6 +2,7 @@ package vector
 
 import (
 	"math"
+	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
@@ -21,8 +22,10 @@ func Codes(codes []int64, values []point.Value, stride int) (ok bool) {
 	}
 	for i := range codes {
 		mantissa, scale := values[i*stride].Parts()
-		if codes[i] = mantissa<<ScaleBits | int64(scale); scale >= MissingCode {
-			if codes[i] = MissingCode; values[i*stride] != point.Missing {
+		codes[i] = mantissa<<ScaleBits | int64(scale)
+		if scale >= MissingCode {
+			codes[i] = MissingCode
+			if values[i*stride] != point.Missing {
 				return false
 			}
 		}
@@ -35,12 +38,13 @@ func FromCodes(values []point.Value, stride int, codes []int64) (canonical bool)
 	if _ = values[(len(codes)-1)*stride]; Wide {
 		return fromCodes(&values[0], stride, &codes[0], len(codes))
 	}
-	for i, code := range codes {
+	at := 0
+	for _, code := range codes {
 		value := point.FromReduced(code>>ScaleBits, int(code&MissingCode))
 		if code == MissingCode {
 			value = point.Missing
 		}
-		values[i*stride] = value
+		values[at], at = value, at+stride
 	}
 	return false
 }
@@ -92,7 +96,7 @@ func (f *Field) Insert(words []uint64, misfit []bool, values []point.Value, stri
 // Extract sets values, at least one, from words. Each decimal gets the field's scale, though it may end in zeros.
 func (f *Field) Extract(values []point.Value, words []uint64) {
 	zero := point.FromReduced(0, f.Scale)
-	if _ = words[(len(values)-1)*f.WordStride]; Wide && f.WordStride == 1 {
+	if _ = words[(len(values)-1)*f.WordStride]; Wide && f.WordStride == 1 && len(values) >= lanes {
 		extract(&values[0], len(values), &words[0], f, zero)
 		return
 	}
@@ -116,7 +120,8 @@ type Figures struct {
 // if that is at most the given one, and nothing overflows.
 func Integers(list []int64, values []point.Value, scale int) (f Figures) {
 	s := &Scalers[scale]
-	if list = list[:len(values)]; Wide {
+	list = list[:len(values)]
+	if Wide {
 		integers(&list[0], len(list), &values[0], s, &f)
 		return f
 	}
@@ -135,9 +140,27 @@ func Reduce(values []point.Value) {
 		reduce(&values[0], len(values))
 		return
 	}
+	usual := usualValues()
 	for i, value := range values {
-		if mantissa, scale, ok := value.Decimal(); ok {
-			values[i] = point.FromDecimal(mantissa, scale)
+		mantissa, scale := value.Parts()
+		if uint64(mantissa) < usualMantissas && scale < usualScales {
+			values[i] = usual[scale][mantissa]
+		} else if scale < 16 {
+			values[i] = point.FromDecimal(mantissa, int(scale))
 		}
 	}
 }
+
+// Most readings have a small mantissa and scale, and are reduced by a table. Working one out takes a branch on whether
+// it ends in a zero, which is often mispredicted.
+const usualScales, usualMantissas = 4, 1 << 14
+
+var usualValues = sync.OnceValue(func() *[usualScales][usualMantissas]point.Value {
+	values := new([usualScales][usualMantissas]point.Value)
+	for scale := range values {
+		for mantissa := range usualMantissas {
+			values[scale][mantissa] = point.FromDecimal(int64(mantissa), scale)
+		}
+	}
+	return values
+})

@@ -48,7 +48,8 @@ func TestCodesAgree(t *testing.T) {
 			return nil
 		}
 		back := slices.Clone(values)
-		if FromCodes(back, stride, codes[:length]); !slices.Equal(back, values) {
+		FromCodes(back, stride, codes[:length])
+		if !slices.Equal(back, values) {
 			t.Fatalf("%x come back as %x", values, back)
 		}
 		return []any{codes}
@@ -136,7 +137,8 @@ func TestNibblesAgree(t *testing.T) {
 		if !Nibbles(packed, text, &places) {
 			return nil
 		}
-		if FromNibbles(back, packed[:(len(text)+1)/2], &letters); !slices.Equal(back[:len(text)], text) {
+		FromNibbles(back, packed[:(len(text)+1)/2], &letters)
+		if !slices.Equal(back[:len(text)], text) {
 			t.Fatalf("%x comes back as %x", text, back)
 		}
 		return []any{packed, back}

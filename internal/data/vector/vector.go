@@ -2,10 +2,21 @@
 // processor with AVX-512 runs eight numbers at a time, with the same result.
 package vector
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"unsafe"
+)
 
 // MaxWidth is the most bits that lie within one load of 8 bytes wherever they start.
 const MaxWidth = 56
+
+// lanes is how many numbers a vector has. Fewer are quicker in a plain loop, which matters to the read of one meter.
+const lanes = 8
+
+// wordAt returns eight bytes that the caller knows to be in bounds. Checking each costs a third of a loop's time.
+func wordAt(bytes []byte, offset uint) []byte {
+	return (*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(bytes)), offset))[:]
+}
 
 // Extremes returns the least and the greatest of some signed numbers, at least one.
 func Extremes[T ~int64 | ~uint64](numbers []T) (least, greatest int64) {
@@ -26,13 +37,24 @@ func Unpack[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, bas
 		return
 	}
 	packed, bit = packed[bit/8:], bit%8
-	if _ = packed[(bit+uint(len(numbers)-1)*width)/8+7]; Wide {
+	if _ = packed[(bit+uint(len(numbers)-1)*width)/8+7]; Wide && len(numbers) >= lanes {
 		unpack(first(numbers), len(numbers), &packed[0], bit, width, uint64(base))
 		return
 	}
 	mask := uint64(1)<<width - 1
-	for i := range numbers {
-		numbers[i], bit = base+T(binary.LittleEndian.Uint64(packed[bit/8:])>>(bit%8)&mask), bit+width
+	switch {
+	case width == 0:
+		for i := range numbers {
+			numbers[i] = base
+		}
+	case (width|bit)%8 == 0:
+		for i, at := 0, uint(0); i < len(numbers); i, at = i+1, at+width/8 {
+			numbers[i] = base + T(binary.LittleEndian.Uint64(wordAt(packed, at))&mask)
+		}
+	default:
+		for i := range numbers {
+			numbers[i], bit = base+T(binary.LittleEndian.Uint64(wordAt(packed, bit/8))>>(bit%8)&mask), bit+width
+		}
 	}
 }
 
@@ -48,11 +70,18 @@ func Pack[T ~int64 | ~uint64](packed []byte, numbers []T, width uint, base T) {
 		packBytes(&packed[0], first(numbers), len(numbers), width/8, uint64(base), &lowBytes[width/8])
 		return
 	}
+	if width%8 == 0 && width > 0 {
+		for i, n := range numbers {
+			binary.LittleEndian.PutUint64(wordAt(packed, uint(i)*(width/8)), uint64(n-base))
+		}
+		return
+	}
 	mask, pending, filled := uint64(1)<<width-1, uint64(0), uint(0)
 	for _, n := range numbers {
 		low := uint64(n-base) & mask
 		pending |= low << (filled % 64)
-		if filled += width; filled >= 64 {
+		filled += width
+		if filled >= 64 {
 			binary.LittleEndian.PutUint64(packed, pending)
 			filled -= 64
 			packed, pending = packed[8:], low>>(width-filled)
@@ -79,7 +108,8 @@ func Above(places, numbers []uint64, base, limit uint64) (count int) {
 		return above(&places[0], &numbers[0], len(numbers), base, limit)
 	}
 	for place, n := range numbers {
-		if places[count] = uint64(place); n-base > limit {
+		places[count] = uint64(place)
+		if n-base > limit {
 			count++
 		}
 	}

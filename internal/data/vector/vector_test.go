@@ -61,7 +61,8 @@ func TestExtremesAndAbove(t *testing.T) {
 		var signed []int64
 		var want []uint64
 		for place, n := range numbers {
-			if signed = append(signed, int64(n)); n-base > limit {
+			signed = append(signed, int64(n))
+			if n-base > limit {
 				want = append(want, uint64(place))
 			}
 		}

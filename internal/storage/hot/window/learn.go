@@ -58,7 +58,8 @@ func (s *sample) learn(from, to int64) *layout {
 	for field, values := range s.Values {
 		var p place
 		p, widths[field] = learnField(values, spared)
-		if p.word = slices.IndexFunc(used, func(n int) bool { return n+widths[field] <= 64 }); p.word < 0 {
+		p.word = slices.IndexFunc(used, func(n int) bool { return n+widths[field] <= 64 })
+		if p.word < 0 {
 			p.word, used = len(used), append(used, 0)
 		}
 		used[p.word] += widths[field]

@@ -269,7 +269,8 @@ func (m *memtable) addOther(p *packed, i int) error {
 		var whole [1 + point.MaxFields]uint64
 		layout, entry = plain, whole[:1+fields]
 		m.layouts[plain].pack(entry, p.misfit[i:], p.times[i:i+1], values)
-		if m.misfits++; behind != 0 && behind.layout() == plain && enter(m.cell(behind), partition, entry) {
+		m.misfits++
+		if behind != 0 && behind.layout() == plain && enter(m.cell(behind), partition, entry) {
 			return nil
 		}
 	}

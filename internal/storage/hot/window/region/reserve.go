@@ -35,7 +35,8 @@ func Reserve(bytes int64) (lacked bool, err error) {
 	}
 	reserve.Lock()
 	defer reserve.Unlock()
-	if reserve.coming--; err == nil {
+	reserve.coming--
+	if err == nil {
 		reserve.chunks = append(reserve.chunks, chunk)
 	}
 	return true, err
