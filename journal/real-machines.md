@@ -16,5 +16,49 @@ kill and 15.5 s at the return on 21 + 11. Hosts differ between runs, so no pair 
 
 **The wrong guess** was that a leadership is the cheapest thing to move. It moves no meter, but on a one-core machine it moves a third of a core of packets and queries.
 
-**What is left.** A meter that is new to a group costs about twice the usual for one interval, mostly in page faults. That is why the first window of every run is late, and why a scheme at the peak can tip a busy cluster over.
+**What was left.** A meter that was new to a group cost about twice the usual for one interval, mostly in page faults, until [a reserve](fresh-memory.md) took those away.
 Sixteen stores get 18 groups, so two of them lead twice from the start.
+
+## One fault after another
+
+Twelve minutes on 15 stores and 9 routers, with large requests, 500 queries a second, and the heatwave from second 20. One run each, on different hosts, with clean audits. Each cell is the worst 10 s p99 in ms
+from the fault to the next one.
+
+| Second | Fault | `3fa911c` | `6f5f3ad` |
+|--:|---|--:|--:|
+| 60, 100 | A store is killed, and returns | 212 | 208 |
+| 150 | A store is paused | 1,235 | 1,199 |
+| 180 | It resumes | 7,757 | 430 |
+| 230, 240 | A store loses its disk, and returns empty | 1,124 | 289 |
+| 300 | A busy loop takes half of a store's core for 50 s | 576 | 205 |
+| 395 | A store's disk is capped at 8 MiB and 40 operations a second, for 40 s | 2,209 | 1,210, and 254 at most after 10 s |
+| 465 | A store's packets are delayed by 150 ms, for 40 s | 705, for all 40 s | 423, for one window |
+| 535 | The routers cannot reach a store, for 40 s | 9,700, and over 1,100 for all 40 s | 2,946, for one window |
+| 620 | Every process is killed, and started 5 s later (2 s in the second run) | 60,000, and not back within the gate in 95 s | 19,617; back within the gate 48 s after the start |
+| | Handovers and schemes that nobody asked for | 31 and 10 | 8 and 0 |
+
+The second build has [a planner that waits for callers' word](planner-restraint.md#relief-that-no-caller-had-asked-for), half the messages, and catch-up that the sender paces. No run has one of those alone.
+
+**Where the tail comes from.** I expected flushes or the garbage collector, and timed each log write, entry, call and 20 ms sleep in a throwaway build. With no fault, nearly every call over 170 ms was on the one
+store whose host stalled it, or had no slow step in any process, as a lost packet would have it. A machine reports steal that grows with its own load, 25% when it is full, so 50% busy is two thirds of what it can do.
+
+**A pointer that a caller's own error could set.** While the routers were cut from one store, some calls waited out a whole attempt on it for all 40 s, though it led nothing. A router remembered as a group's leader
+any address whose call ended in an error other than silence or a redirect, and its own full send queue is such an error. It now remembers only an address that answered. I did not trace that cause, but the waits are gone.
+
+**After a stop of all nodes** a store replays up to a minute of log for two groups, which fills its core for 10 to 20 s. The routers then drain that backlog at 97% of theirs.
+
+## The rehearsal on 198 machines
+
+`full.plan` at `5404104` with 150 stores and 45 one-core routers. Every audit was clean, and **the gate was missed throughout the heatwave**: 290 to 420 ms, up to 10.6 s with a zone cut off, and 21 s with the fleet tripled,
+where one batch was never acknowledged. The stores were 20 to 45% busy. The routers' machines were 70 to 90% busy with their processes at 16%. Among so many groups each request is a call of its own, which makes seven
+packets, and these tunnels take 0.1 ms for each. So 60 one-core routers cannot carry collectors' traffic on such a network, whatever the process does, and the plan now asks for three cores there.
+
+- Six stores handed over for "answering slowly" to routers that were themselves full. A store that gets few calls is now named only after three long waits in a row.
+- The 2% audit took 13 s. Last time it could not finish: single meters cost a cold page each, so the sample is now in runs of up to 128.
+
+The same machines, as 135 stores and 60 routers, with large requests for 60 s and the first 20 left out:
+
+| Ids | Heatwave | For each node | p99 of each 10 s in it | Bottleneck |
+|---|--:|--:|--:|---|
+| Regional | 24 M points/s | 121,000 | 324, 232, 450 ms | Twelve of 16 generators saw at most 195 ms. The other four were on machines that were 71 to 92% busy |
+| Scattered | 10 M points/s | 50,000 | 308, 262, 323 ms | Each request waits for a relay and for the slowest of 135 groups. Stores were 30% busy, and routers 55% |
