@@ -90,6 +90,9 @@ func (a *Agent) Beat() *rpc.Beat { return a.Endpoint.Beat() }
 //
 // The reply to a write ends in a Stamp, which CallGroup takes off and repeats in its later calls.
 func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if int(group) >= len(a.View().Groups) {
+		return nil, rpc.Errorf(rpc.Unavailable, "this node has not heard of group %d yet", group)
+	}
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
 	doubt := false
