@@ -31,3 +31,6 @@ free, the rule by which switches share their buffers. One alone gets 75%, and tw
 
 **The bucket is tried by a store.** `init` used to prepare it on whichever node was asked, which is why routers had the key. Stores can join only once a first view exists, so that now comes first. A cluster with a bad cold URL is
 then begun but not formed, and takes other settings at the next `init`.
+
+**How it was checked.** With the check on who may answer a view taken out, control committed a router's forged token, and with the shares taken out a second token's export got a 503. Sixteen of the
+scenarios of faults, rollbacks and recoveries were run once more with certificates between the nodes, and passed, so the table lacks no call that they need.

@@ -55,10 +55,10 @@ func signer(t *testing.T) func() string {
 
 func awaitKey(t *testing.T, sign func() string, want string) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); sign() != want; time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("no request was signed by %s", want)
-		}
+	sign()
+	time.Sleep(300 * time.Millisecond) // a key is kept for 250 ms at least, and no longer once it is stale
+	if id := sign(); id != want {
+		t.Fatalf("signed by %q, and not by %s", id, want)
 	}
 }
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,6 +94,7 @@ func TestACertificateAllowsOnlyItsRoles(t *testing.T) {
 	c := localtest.Start(t, local.Config{Controls: 1, Stores: 1, Routers: 1, Secure: true})
 	for name, check := range map[string]func(secured){
 		"a router makes no call of a replica":       checkRouterCalls,
+		"a store has no say in control":             checkStoreVotes,
 		"an order needs an admin's token":           checkOrdersNeedTokens,
 		"a router joins as nothing else":            checkRouterReports,
 		"a router's view is not believed":           checkRouterViews,
@@ -118,6 +121,28 @@ func checkRouterCalls(s secured) {
 	elsewhere := s.peer("in2", "router", "db1.example:7086")
 	if _, err := s.view(elsewhere); err == nil {
 		s.Error("a peer spoke for an address that its certificate lacks")
+	}
+}
+
+// checkStoreVotes sends control a call for votes, as docs/formats/consensus.md draws it. Only a control host's is answered.
+func checkStoreVotes(s secured) {
+	const version, vote, term, urgent, emptyRemark = 3, 5, 1000, "\x10CampaignTransfer", "\x00\x00\x00\x00\x00\x00\x00"
+	control, answered := s.Process("c1").Listen, map[string]*atomic.Bool{"store": {}, "control": {}}
+	for _, role := range []string{"store", "control"} {
+		peer := s.peer("new-"+role, role, "")
+		peer.Handle(rpc.KindRaft, func(*rpc.Request) { answered[role].Store(true) })
+		view, err := s.view(peer)
+		must(s.T, err)
+		var frame []byte
+		for _, n := range [16]uint64{0: version, 6: vote, 7: view.Groups[cluster.ControlGroup].Members[0].Replica, 8: 7, 9: term} {
+			frame = binary.AppendUvarint(frame, n)
+		}
+		peer.Send(control, rpc.KindRaft, frame, []byte(urgent+emptyRemark))
+	}
+	localtest.Eventually(s.T, func() error { return localtest.Contains(fmt.Sprint(answered["control"].Load()), "true") })
+	s.run("token", "create", "elected", "--scope", "read") // which needs a leader again
+	if answered["store"].Load() {
+		s.Error("control let a store stand for election")
 	}
 }
 
@@ -233,16 +258,21 @@ func checkOwnRoles(s secured) {
 }
 
 // export starts a read that is too long for the sockets' buffers, and leaves it unread.
-func (s secured) export(router, token string) io.Reader { return s.ask(router, token).Body }
+func (s secured) export(router, token string) io.Reader { return s.ask(router, token).body }
 
-func (s secured) ask(router, token string) *http.Response {
+type unread struct {
+	status int
+	body   io.Reader
+}
+
+func (s secured) ask(router, token string) unread {
 	target := s.Process(router).URL() + "/v1/readings?prefix=&from=2000-01-01T00:00:00Z&to=2100-01-01T00:00:00Z&format=csv&p=" + token
 	request, err := http.NewRequestWithContext(s.Context(), http.MethodGet, target, nil)
 	must(s.T, err)
 	response, err := (&http.Transport{TLSClientConfig: s.ClientConfig().TLS}).RoundTrip(request)
 	must(s.T, err)
 	s.Cleanup(func() { response.Body.Close() })
-	return response
+	return unread{response.StatusCode, response.Body}
 }
 
 // awaitQueries waits until the running queries are those of the tokens, and returns them.
@@ -274,13 +304,13 @@ func TestOneTokensQueriesLeaveRoomForAnothers(t *testing.T) {
 	s := secured{t, localtest.Start(t, local.Config{Stores: 1, Secure: true})}
 	s.fill()
 	greedy, modest := s.run("token", "create", "greedy", "--scope", "read"), s.run("token", "create", "modest", "--scope", "read")
-	for running := 0; s.ask("r1", greedy).StatusCode == http.StatusOK; running++ {
+	for running := 0; s.ask("r1", greedy).status == http.StatusOK; running++ {
 		if running == 1000 {
 			t.Fatal("no export was refused")
 		}
 	}
 	for range 2 {
-		if status := s.ask("r1", modest).StatusCode; status != http.StatusOK {
+		if status := s.ask("r1", modest).status; status != http.StatusOK {
 			t.Errorf("another token's export got %d", status)
 		}
 	}
