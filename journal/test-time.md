@@ -44,7 +44,7 @@ I hoped for a faster simulator, but its profile is flat: the largest part is all
 
 - Garbling a log listed the whole disk for every bit that it flipped, which was half of such a seed.
 - One test built a form of 50,000 meters by adding to a string.
-- Twelve packages each linked the program, and on an empty cache two compiled it side by side, for 90 CPU-seconds each. `go run -exec` keeps the link in Go's cache, and a lock makes packages take turns.
+- Twelve packages each linked the program, and on an empty cache two compiled it side by side, for about 80 CPU-seconds each. `go run -exec` keeps the link in Go's cache, and a lock makes packages take turns.
 - Tests of real processes mostly wait, and ran two at a time. The scenarios' waits alone add up to over 15 minutes.
 
 That was not enough. On an empty cache, compiling, vetting and linking take about 500 CPU-seconds of the 1,200 that two cores have in ten minutes. Go does much of it twice,

@@ -182,7 +182,10 @@ func (r *rig) acceptLoss(missing int) {
 
 func TestDamageNearTheEndOfEveryLogCostsNoPointThatAnotherHolds(t *testing.T) {
 	r := start(t, local.Config{}, "--lead=1s")
-	r.writeFor(r.api, time.Second)
+	// A busy machine needs more than a second for the batches that are damaged below.
+	for points := 0; points < 25*len(spread(time.Now())); {
+		points += r.writeFor(r.api, time.Second)
+	}
 	r.kill("s1", "s2", "s3")
 	for i, name := range []string{"s1", "s2", "s3"} {
 		r.zeroInLog(name, 3+5*i)
