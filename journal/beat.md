@@ -49,7 +49,7 @@ Rows of `tools/traffic.sh`, shortened to 55 s for the first and 45 s for the oth
 | `batch-1` | 5 k, 5 k, 4 k | 4 k, 4 k, 4 k | 17 to 19 | 98, 82, 305 |
 
 The last row gained nothing, and its tail is worse. Its 256 connections can carry only 6,400 requests a second on the beat, and are offered up to 10,000. So the router leaves the beat, and each trial probably leaves a backlog.
-A shorter beat for such senders, as the first release had, would serve them better than none.
+They have since got [a part of the beat](write-path.md#senders-with-too-few-connections).
 
 ## The phase
 
@@ -133,7 +133,7 @@ The runs had 1.5 million scattered meters at 3 s, in requests of 5,000, with the
 | 60 s held back, sent in 2 s | 103 | 105 | 0.15 | 0.65 |
 | 120 s held back, sent in 1 s | 297 | 424 | 1.8 | 2.1 |
 
-With 80 ms in place of 50, the resend gave 388. A true backlog ends up to half a second later, probably because the allowance starts small. Refused backfill is parsed again at each retry, which nothing bounds yet.
+With 80 ms in place of 50, the resend gave 388. A true backlog ends up to half a second later, probably because the allowance starts small. [A later entry](write-path.md) goes on from here.
 
 ## What went, and what stayed
 

@@ -13,8 +13,8 @@ commit from 25 ms to over 100, and a death at the peak cost seconds.
 **Room.** Every 100 ms the rate becomes what jobs took, plus half of the idle time beyond a reserve of 0.15 √cores. A full machine does not show by how much it is short, so the rate
 then falls to 0.6 of what was taken. With no live write for a second there is no limit, so a fleet-wide query on a quiet cluster has every core.
 
-**Rank without starvation.** A higher class may borrow room from further in the future, so it finds room where a lower one does not. Each class also has a least share, and half of
-the cores once one of its jobs is overdue. That is what makes deferred work finish: under overload it takes time from writes, which are then refused early.
+**Rank without starvation.** A higher class may borrow room from further in the future, so it finds room where a lower one does not. Each class also has a least share, which
+[rises to half of the cores](write-path.md#the-bound-on-arrears) once one of its jobs is overdue. That is what makes deferred work finish: under overload it takes time from writes, which are then refused early.
 
 **A slice is a lease, not a lock.** A job that blocks on a disk loses its core after 5 ms. So a forgotten wait costs accuracy, never a deadlock.
 
