@@ -43,6 +43,7 @@ type situation struct {
 	leading, voter bool
 	spare          bool // control's layout has it outside the majority that applies
 	full           bool // its disk has no room for a copy beside the files that it replaces
+	borrows        bool // its machine has to finish a download, and then take a checkpoint
 	open           bool // its machine is
 	lagging        bool // its machine is far behind
 
@@ -137,7 +138,7 @@ func (s rester) skipTarget(in situation) uint64 {
 // needed reports whether the group wants the replica's machine to be current. While a member is dead, one that
 // rests goes on resting whatever control makes of the layout.
 func (s rester) needed(in situation) bool {
-	if in.full || in.now-s.sparedAt > laggingTicks {
+	if in.full || in.borrows || in.now-s.sparedAt > laggingTicks {
 		return true
 	}
 	return !in.spare && (s.duty != logOnly || s.unproven || !in.leader.bereaved)

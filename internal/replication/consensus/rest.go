@@ -24,6 +24,9 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 		in.leader.bereaved = true // an election is no reason to wake
 	}
 	in.spare, in.full = group != nil && r.spare(group), r.host.full()
+	if m, ok := r.machine.(interface{ Borrows() bool }); ok {
+		in.borrows = m.Borrows()
+	}
 	r.assume(r.next(in))
 	if r.resting() && r.copyDue() {
 		r.wake.Notify()

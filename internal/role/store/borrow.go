@@ -207,3 +207,6 @@ func (m *machine) stopped() error {
 	}
 	return nil
 }
+
+// Borrows keeps the replica from resting. In an idle group it would wait a minute for a checkpoint of the leader's.
+func (m *machine) Borrows() bool { return m.borrower.owes() }
