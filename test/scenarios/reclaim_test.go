@@ -36,6 +36,8 @@ func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T)
 	})
 	r.awaitProblem("reclaiming", true)
 	r.awaitStates("up")
+	// A read also brings the router's echo, which would declare the loss again after it was accepted.
+	r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing == len(r.acked) })
 	r.command("recover", "--accept-loss") // or the group would first wait two minutes for its old disks
 	r.awaitProblem("reclaiming", false)
 	r.checkReadings()
