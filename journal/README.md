@@ -48,6 +48,7 @@ day, and a command that comes with a commit belongs to that commit. [The manual]
 | [block-codec](block-codec.md) | Which of six coders, and how do blocks merge without decoding? |
 | [block-shipping](block-shipping.md) | Does every replica build its blocks, or copy the leader's? |
 | [one-catalog](one-catalog.md) | What says which files a group has, and when may a replica drop what a block was made from? |
+| [layers](layers.md) | How is time sealed while it is still open? |
 | [backup](backup.md) | What must a bucket keep to make a cluster again, and how does a restored group get its first state? |
 | [shared-bucket](shared-bucket.md) | What may a cluster delete from a bucket that may be old, full, or shared with a copy of itself? |
 | [cold-tier](cold-tier.md) | How does data go cold exactly once while leaders change? |

@@ -32,6 +32,9 @@ checkpoint, and a leader that can get a committed block from no one builds it ag
 - Followers fetch the top level of merge too, which they used to copy together locally. That is one more copy of the hot data over the network, about 1.7 B a point for each follower.
 - Sealing needs a majority that applies its log, where each replica used to manage alone.
 
-## Layers
+## Getting a file
 
-The design allows files that overlap in time, for sealing early and for salvage. Nothing makes such files yet, so the catalog refuses them. Edits already name every file that they touch, which is the rule that layers need.
+One routine copies a file, by a name that holds its hash. A replica learns names in three ways: from the catalog, from a peer's checkpoint when it is new, damaged or resting, and from the leader's flush. The files of
+a flush stay out of the catalog, since a follower can always make its own, and a commit would make each flush wait for a majority.
+
+[Layers](layers.md) came later, and rest on the rule that an edit names every file that it touches.
