@@ -71,6 +71,11 @@ func (h *heap) add(c *column.Codec, chunk *record) (int, error) {
 	if len(h.times) >= heapRows {
 		h.flush()
 	}
+	held := len(h.times)
+	if rows := column.UnpackOnto(h.times[:cap(h.times)], h.columns, held, chunk.body, chunk.key.time, h.into.skip); rows > 0 {
+		h.times = h.times[:held+rows]
+		return rows, nil
+	}
 	if rows := column.Rows(chunk.body); rows <= shortRows && h.take(c, chunk) {
 		return rows, nil
 	}
