@@ -4,7 +4,7 @@ With [the beat](beat.md) and [the scheduler](scheduler.md) in place, live writes
 one-core machines spent more on packets than on points. This entry says what stalled, what each change gained, and why each mechanism of the write path is still there.
 
 The runs had 8 CPUs of a machine that other work kept loaded, so the rows of `tools/traffic.sh` are scaled down. The host took up to 45% of those CPUs' time, and others shared the disk. Each figure is one
-run unless several are given, and every sampled audit was clean.
+run unless several are given, and every sampled audit that finished was clean.
 
 ## What stalled
 
@@ -26,22 +26,29 @@ that were my scaled-down router's or generator's: in one run with a window of 1,
 
 ## The rows after these changes
 
-| Row, as scaled | Worst p99 of 10 s, ms: before | After (`317e873` to `95743aa`) |
+| Row, as scaled | Worst p99 of 10 s, ms: before | After (`317e873` to `a3b9736`) |
 |---|--:|--:|
-| `collapse`: 6 stores, 1 router, 2.25 M points/s, 2 minutes | 1,813, of the router's making | 186; 1,306, of the generator's |
-| `collapse-moving`, the same | | 14,188. The host took 40%, and the router's and generator's CPUs were full |
+| `collapse`: 6 stores, 1 router, 2.25 M points/s, 2 minutes | 1,813, of the router's making | 186. Earlier, 1,306 of the generator's making, and 371 beside other work on its CPUs and disk |
+| `collapse-moving`, the same | | 189; and 14,188 while the host took 40%, and the router's and generator's CPUs were full |
 | `resend`: 60 s again within 8 s | 269, and a longest wait of 16,479 | 183 and 225; longest 206 and 281 |
 | `reads`: 6,000 queries a second offered to 2 CPUs | 372 | 269; 272, with the host taking a fifth. **Still over the gate** |
-| `collectors-secure`: 3 stores, 2 routers, from the first second | 12,641 | 126, at 397,000 points a CPU-second against 431,000 without TLS |
+| `collectors-secure`: 3 stores, 2 routers, from the first second | 12,641, with 6 stores and half the generator | 126, at 397,000 points a CPU-second against 431,000 without TLS |
 
 `twice` triples the fleet for a minute. Here all four processes had one core, which stores about 770,000 points a second with its flushes and followers.
 
 | Offered, thousands a second | Stored in each 10 s until the backlog had gone | Points a CPU-second | Then |
 |---|---|--:|---|
 | 400, then 1,200 | 690 to 1,078 | 786,000 | The backlog had gone 40 s after the surge, and the next window's p99 was 118 ms |
-| 500, then 1,500 | 880 to 1,258 for 90 s, and then 397 to 663 | 755,000 | The run ended as the backlog did, so it shows no return to the gate |
+| 500, then 1,500 | 880 to 1,258 for 90 s, and then 397 to 663 | 755,000 | The run ended as the backlog did, so it shows no return to the gate. In a second such run the audit gave up on a replica that was still catching up |
 
 So a point costs the same under overload, but the rate is uneven. Live writes first take the time of followers and flushes, and the overdue work then takes it back.
+
+Against `ace122f`, alternating, on four CPUs and for 30 s, in thousands of points a CPU-second. The gain includes that of the parser and the window.
+
+| Row, as scaled | `ace122f` | `95743aa` |
+|---|--:|--:|
+| `collectors`: 3 M meters, 3 stores and a router | 118, 138, 108 | 358, 286, 340 |
+| `peak`: 10 M meters | 240, 201, 241 | 471, 586, 729 |
 
 ## The bound on arrears
 
@@ -93,7 +100,7 @@ Large requests at 2.7 M points/s on 5 CPUs. Alike runs differ by a sixth in proc
 | A leader does not hold a call of 8,192 | 54, 66 | 865, 939 |
 | Nor does the log hold 256 KiB | 51, 44 | 880, 959 |
 | Nor does the router hold 8,192 | 26 | 938 |
-| **All three, at 12,288**, which makes two calls a beat at the fleet's peak and not three | Not measured here | |
+| **All three, at 12,288**, which makes two calls a beat at the fleet's peak and not three | Not measured at this rate | |
 
 ## What is left of the write path, and why
 
