@@ -46,7 +46,7 @@ in all during D, E and F, and for 1 s during the others.
 21 M meters that report every 6 s, 3.5 M points/s for 18 s, with the servers on 2 CPUs and their data in memory (`-- --dir /dev/shm`). A refused batch comes again, so the connections
 set the offered load. Three runs of each commit in turn, with these rows and `scattered` side by side on an otherwise idle machine.
 
-| Thousands of points stored a second | `4790b39`, which refused at once | `04c62c4`, which [makes bodies wait](../../docs/writing.md#what-a-router-does-when) |
+| Thousands of points stored a second | `4790b39`, which refused at once | `04c62c4`, which [makes bodies wait](../../docs/writing.md#waits-and-overload) |
 |---|--:|--:|
 | `overload -- --connections 1000` | 915, 1,472, 1,596 | 1,690, 1,783, 1,732 |
 | `storm`, 2,000 connections | 829, 1,243, 1,387 | 1,630, 1,678, 1,639 |
