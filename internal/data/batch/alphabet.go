@@ -3,7 +3,7 @@ package batch
 import (
 	"bytes"
 
-	"github.com/veltra-grid/wattshed/internal/data/vector"
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 )
 
 // Ids are most of a batch's bytes unless they share a long prefix, and what follows that is usually a serial number
@@ -40,7 +40,7 @@ func appendText(dst, text []byte) (_ []byte, packed bool) {
 	dst = extend(dst, packedLen(len(text)))
 	letters, nibbles := dst[start:][:alphabetLen], dst[start+alphabetLen:]
 	copy(letters, hexDigits)
-	if vector.Nibbles(nibbles, text, hexPlaces) {
+	if bulk.Nibbles(nibbles, text, hexPlaces) {
 		return dst, true
 	}
 	var places [256]byte
@@ -59,13 +59,13 @@ func appendText(dst, text []byte) (_ []byte, packed bool) {
 		letters[count], places[b] = byte(b), byte(count)
 		count++
 	}
-	return dst, vector.Nibbles(nibbles, text, &places)
+	return dst, bulk.Nibbles(nibbles, text, &places)
 }
 
 // appendUnpacked appends the text of the given length that appendText packed into data.
 func appendUnpacked(dst, data []byte, textLen int) []byte {
 	start, nibbles := len(dst), data[alphabetLen:packedLen(textLen)]
 	dst = extend(dst, 2*len(nibbles))
-	vector.FromNibbles(dst[start:], nibbles, (*alphabet)(data))
+	bulk.FromNibbles(dst[start:], nibbles, (*alphabet)(data))
 	return dst[:start+textLen]
 }

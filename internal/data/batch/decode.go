@@ -9,8 +9,8 @@ import (
 	"unicode/utf8"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 var (
@@ -24,9 +24,6 @@ var (
 // It accepts only valid points with the given number of fields, and keeps no reference to data. After an
 // error p is empty.
 func (p *Points) Decode(data []byte, fields int) (err error) {
-	if p.scratch != nil {
-		p.scratch.doubtful = false
-	}
 	for p.Reset(fields); len(data) > 0 && err == nil; {
 		data, err = p.AddSegment(data)
 	}
@@ -53,9 +50,6 @@ func (p *Points) validate() error {
 	}
 	if p.Fields == 0 && p.Len() > 0 {
 		return errValues
-	}
-	if p.scratch == nil || !p.scratch.doubtful {
-		return nil
 	}
 	return p.validateValues()
 }
@@ -132,9 +126,8 @@ func (p *Points) AddSegment(data []byte) ([]byte, error) {
 
 // scratch is what decoding keeps from one segment to the next.
 type scratch struct {
-	numbers  [maxSegmentPoints]int64
-	text     []byte // the rests of a segment's ids
-	doubtful bool   // a value may be missing, or not canonical
+	numbers [maxSegmentPoints]int64
+	text    []byte // the rests of a segment's ids
 }
 
 // readValues reads a column into every stride-th value.
@@ -142,19 +135,18 @@ func (s *scratch) readValues(data []byte, rows int, values []point.Value, stride
 	numbers := s.numbers[:rows]
 	decimals, rest := readColumn(numbers, data)
 	if decimals {
-		s.doubtful = !vector.FromCodes(values, stride, numbers) || s.doubtful
+		bulk.FromCodes(values, stride, numbers)
 		return rest
 	}
 	for i, n := range numbers {
 		values[i*stride] = point.Value(n)
 	}
-	s.doubtful = true
 	return rest
 }
 
 // decodeMeters sets the last ids, which have the given lengths, and returns what follows the segment.
 func (p *Points) decodeMeters(data []byte, prefixLen int, lengths []int64, packed bool) ([]byte, error) {
-	shortest, longest := vector.Extremes(lengths)
+	shortest, longest := bulk.Extremes(lengths)
 	if shortest < int64(max(1, prefixLen)) || longest > point.MaxMeterLen {
 		return nil, errLength
 	}

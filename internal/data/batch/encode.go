@@ -6,8 +6,8 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // Encoder turns points into segments. What it returns depends on no other bytes, so the output of
@@ -88,7 +88,7 @@ func appendSegment(dst []byte, p *Points) []byte {
 	for i, end := range p.IDEnds[:len(numbers)] {
 		numbers[i], start = int64(end-start), end
 	}
-	shortest, longest := vector.Extremes(numbers)
+	shortest, longest := bulk.Extremes(numbers)
 	prefixLen, flagAt, text := p.sharedPrefix(int(shortest)), len(dst), p.IDs
 	dst[prefixLenAt] = byte(prefixLen)
 	if prefixLen > 0 {
@@ -152,7 +152,7 @@ func appendTimes(dst []byte, times, numbers []int64) []byte {
 
 // appendValues appends the column of every stride-th value.
 func appendValues(dst []byte, values []point.Value, stride int, numbers []int64) []byte {
-	if vector.Codes(numbers, values, stride) {
+	if bulk.Codes(numbers, values, stride) {
 		return appendColumn(dst, numbers, true)
 	}
 	for i := range numbers {

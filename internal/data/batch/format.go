@@ -6,7 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/veltra-grid/wattshed/internal/data/vector"
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 )
 
 // The layout of a segment, which docs/formats/batch.md draws. Every column has one width, so no row depends on
@@ -31,7 +31,7 @@ const (
 
 // appendColumn appends numbers as their lowest, and each one's distance from it in as few bytes as the greatest needs.
 func appendColumn(dst []byte, numbers []int64, flag bool) []byte {
-	lowest, highest := vector.Extremes(numbers)
+	lowest, highest := bulk.Extremes(numbers)
 	width := (bits.Len64(uint64(highest-lowest)) + 7) >> 3
 	dst = binary.AppendVarint(append(dst, byte(width<<1|bit(flag))), lowest)
 	if width == 0 {
@@ -39,7 +39,7 @@ func appendColumn(dst []byte, numbers []int64, flag bool) []byte {
 	}
 	start := len(dst)
 	dst = extend(dst, len(numbers)*width+8)
-	vector.Pack(dst[start:], numbers, uint(8*width), lowest)
+	bulk.Pack(dst[start:], numbers, uint(8*width), lowest)
 	return dst[:len(dst)-8]
 }
 
@@ -55,7 +55,7 @@ func readColumn(numbers []int64, data []byte) (flag bool, rest []byte) {
 		return false, nil
 	}
 	// Numbers that take no bytes are read from one byte earlier, so that a whole word lies there.
-	vector.Unpack(numbers, data[n+min(width, 1):], 0, uint(8*width), lowest)
+	bulk.Unpack(numbers, data[n+min(width, 1):], 0, uint(8*width), lowest)
 	return flag, data[1+n+len(numbers)*width:]
 }
 

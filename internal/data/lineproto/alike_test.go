@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // compareAlike holds each point that Alike gives against Next alone, and returns how many there were.
@@ -40,9 +39,6 @@ func compareAlike(t *testing.T, body string, unit time.Duration) (alike int) {
 
 // Each body repeats a few lines with other digits and ids, and now and then a wrong byte.
 func TestAlikeAgreesWithNext(t *testing.T) {
-	if !vector.Wide {
-		t.Skip("this processor lacks AVX-512")
-	}
 	rng, alike, total := rand.New(rand.NewPCG(3, 4)), 0, 0
 	pick := func(options ...string) string { return options[rng.IntN(len(options))] }
 	for range 1500 {

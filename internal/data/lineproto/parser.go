@@ -57,7 +57,6 @@ type Parser struct {
 	dialects   []*dialect
 	fields     []string // that the dialects spell
 
-	model  model
 	values [point.MaxFields]point.Value
 	copies []byte // of the lines that have no padding after them in the body, and of names without their escapes
 }
@@ -66,7 +65,7 @@ type Parser struct {
 // The settings must not change until the next Reset.
 func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settings) {
 	p.rest, p.Line, p.Meter, p.Culprit, p.Measurement, p.blamed = bytes.TrimPrefix(body, []byte(byteOrderMark)), 0, nil, nil, nil, nil
-	p.copies, p.model = p.copies[:0], model{}
+	p.copies = p.copies[:0]
 	p.unit, p.maxCount = int64(unit), math.MaxInt64/max(int64(unit), 1)
 	p.adopt(settings)
 }
@@ -74,7 +73,7 @@ func (p *Parser) Reset(body []byte, unit time.Duration, settings *cluster.Settin
 // Next moves to the next line that is neither blank nor a comment, and reports whether there is one.
 func (p *Parser) Next() bool {
 	for len(p.rest) > 0 {
-		p.Line, p.model.shape = p.Line+1, nil
+		p.Line++
 		line := p.rest
 		end := bytes.IndexByte(line, '\n')
 		if end < 0 {
@@ -109,29 +108,37 @@ func (p *Parser) parse(s []byte, i, end int) Fault {
 		return fault
 	}
 	i = skipSpaces(s, i)
+	if p.readKnownTail(s, i, end, p.Values) {
+		return 0
+	}
+	fault = p.parseTail(s, i)
+	if fault != 0 || end-i >= maxTail || i < lookBack {
+		return fault
+	}
+	known := &p.dialect.shapes[(*window)(s[i-lookBack:]).slot(end-i)]
+	if *known == nil {
+		*known = new(shape)
+	}
+	(*known).learn(s[i:end+1], p.dialect.order[:], len(p.Values))
+	return 0
+}
+
+// readKnownTail sets values and Time from the tail s[i:end], if that has a known shape and is valid.
+func (p *Parser) readKnownTail(s []byte, i, end int, values []point.Value) bool {
 	if end-i >= maxTail || i < lookBack {
-		return p.parseTail(s, i)
+		return false
 	}
 	t := (*window)(s[i-lookBack:])
-	known := &p.dialect.shapes[t.slot(end-i)]
-	if shape := *known; shape != nil && shape.matches(t) {
-		if shape.sparse {
-			p.values = noValues
-		}
-		if count, ok := shape.read(t, &p.values); ok && count <= uint64(p.maxCount) {
-			p.Time = p.nanoseconds(int64(count))
-			p.model.shape, p.model.line, p.model.first = shape, s, i
-			return 0
-		}
-		return p.parseTail(s, i)
+	shape := p.dialect.shapes[t.slot(end-i)]
+	if shape == nil || !shape.matches(t) {
+		return false
 	}
-	if fault = p.parseTail(s, i); fault == 0 {
-		if *known == nil {
-			*known = new(shape)
-		}
-		(*known).learn(s[i:end+1], p.dialect.order[:], len(p.Values))
+	if shape.sparse {
+		copy(values, noValues[:])
 	}
-	return fault
+	count, ok := shape.read(t, values)
+	p.Time = p.nanoseconds(int64(count))
+	return ok && count <= uint64(p.maxCount)
 }
 
 // parseTail reads the fields and the timestamp, whatever their shape.

@@ -64,8 +64,6 @@ type dialect struct {
 	keys   []literal              // each field's name less the suffix, with its equals sign
 	order  [point.MaxFields]uint8 // which field the last line had at each position
 	shapes [1 << shapeBits]*shape
-	// vectorShapes are those of the lines that Alike has followed.
-	vectorShapes [1 << shapeBits]*vectorShape
 }
 
 // adopt makes the parser follow the settings. It keeps what it has learned if they have not changed.

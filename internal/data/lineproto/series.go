@@ -31,7 +31,6 @@ func (p *Parser) parseSeries(s []byte, i int) (int, Fault) {
 			return 0, p.blame(MeterNotUTF8, p.Meter)
 		}
 	}
-	p.model.from, p.model.to = i, end
 	if len(p.Meter) > point.MaxMeterLen {
 		return 0, p.blame(LongMeter, p.Meter)
 	}

@@ -21,7 +21,6 @@ const (
 	digitBits = 0x0f * eachByte
 	// Every digit has this bit, which the signs, points and separators lack.
 	digitMark = 0x10 * eachByte
-	golden    = 0x9e3779b97f4a7c15
 )
 
 // A window is the text around a tail. A whole block can be read at any offset that a byte holds.
@@ -32,6 +31,7 @@ func (t *window) word(at uint8) uint64 { return word(t[:], int(at)) }
 // slot returns where the shape of a tail of the given length is kept. It hashes the digitMark of each character but
 // the last few, which are the timestamp's.
 func (t *window) slot(length int) uint64 {
+	const golden = 0x9e3779b97f4a7c15
 	hash := uint64(length)
 	for at := uint8(lookBack); int(at) <= length-lookBack; at += 16 {
 		hash = bits.RotateLeft64(hash, 2) + t.word(at)&digitMark + word(t[:], int(at)+8)&digitMark*2
@@ -44,9 +44,6 @@ type shape struct {
 	numbers []number
 	stamp   [3]digitRun // the timestamp's last 8 digits, the 8 before them, and the rest
 	sparse  bool        // some of the cluster's fields are missing
-
-	fitsVector bool
-	vector     vectorShape // of this tail if that fits, and otherwise of an earlier one
 }
 
 // A block matches blockLen characters, each by the bits of its mask. Of a digit those are the upper four, and read
@@ -100,7 +97,7 @@ func newNumber(text []byte, start, end int, field uint8) number {
 // learn makes s the shape of a valid tail, given with its newline, whose fields come in the given order. If
 // the timestamp is negative or overlong, s matches nothing.
 func (s *shape) learn(text []byte, order []uint8, fields int) {
-	s.blocks, s.numbers, s.fitsVector = s.blocks[:0], s.numbers[:0], false
+	s.blocks, s.numbers = s.blocks[:0], s.numbers[:0]
 	var free [maxTail]bool // where any digit may stand
 	at := 0
 	for more := true; more; more = text[at] == ',' {
@@ -121,7 +118,6 @@ func (s *shape) learn(text []byte, order []uint8, fields int) {
 	}
 	markDigits(text[start:], free[start:])
 	s.setBlocks(text, free[:])
-	s.fitsVector = s.vector.learn(s, text, free[:], fields)
 }
 
 func isDigit(c byte) bool { return c-'0' <= 9 }
@@ -169,7 +165,7 @@ func (s *shape) matches(t *window) bool {
 
 // read stores the values of a tail that matches, and returns its timestamp's count. It fails if a number is out of
 // range, or has one of the six characters that follow the digits in ASCII.
-func (s *shape) read(t *window, values *[point.MaxFields]point.Value) (count uint64, ok bool) {
+func (s *shape) read(t *window, values []point.Value) (count uint64, ok bool) {
 	const pastNine = 6 * eachByte // carries into the digitMark
 	low, middle, high := t.word(s.stamp[0].at)&s.stamp[0].mask, t.word(s.stamp[1].at)&s.stamp[1].mask, t.word(s.stamp[2].at)&s.stamp[2].mask
 	carries, long := (low+pastNine)|(middle+pastNine)|(high+pastNine), false
@@ -184,13 +180,13 @@ func (s *shape) read(t *window, values *[point.MaxFields]point.Value) (count uin
 		}
 		carries |= digits + pastNine
 		zeros := min(bits.LeadingZeros64(digits|1)&^7, n.fractionBits)
-		values[n.field%point.MaxFields] = point.FromReduced(n.sign*int64(eightDigits(digits<<(zeros&63))), (n.fractionBits-zeros)>>3)
+		values[n.field] = point.FromReduced(n.sign*int64(eightDigits(digits<<(zeros&63))), (n.fractionBits-zeros)>>3)
 	}
 	return count, carries&digitMark == 0 && (!long || s.readLong(t, values))
 }
 
 // readLong stores the values that read leaves: those that are not short, and negative zeros, which are no decimals.
-func (s *shape) readLong(t *window, values *[point.MaxFields]point.Value) bool {
+func (s *shape) readLong(t *window, values []point.Value) bool {
 	for i := range s.numbers {
 		if n := &s.numbers[i]; n.sign <= 0 && t.word(n.at)&(n.beforePoint|n.rest) == 0 {
 			var fault Fault

@@ -1,41 +1,37 @@
 package block
 
 import (
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
 // A meter has only a few recent points in each step, and finding where they end costs more than adding them. So the rows of many
-// meters are laid end to end, and sieved once for each step.
+// meters are laid end to end, and added in one pass if they lie in one step.
 
 const (
 	// A heap takes chunks of up to shortRows, until it has heapRows.
 	shortRows, heapRows = 32, 512
-	// sievedSteps is the most steps for which sieving all the rows beats finding each one's stretches, given wide vectors.
-	sievedSteps = 12
 )
 
 // Divide finds the steps of the times that lie in [from, to), in any order. It gives add a step and some rows, of which it
 // must take those that the sieve's Low and Length pass. Each such time is passed once.
-func (s *Sums) Divide(times []int64, from, to int64, add func(step *Step, first, end int, sieve vector.Sieve)) {
+func (s *Sums) Divide(times []int64, from, to int64, add func(step *Step, first, end int, sieve bulk.Sieve)) {
 	if len(times) == 0 {
 		return
 	}
-	sieveOf := func(step *Step) vector.Sieve {
+	sieveOf := func(step *Step) bulk.Sieve {
 		low := max(step.Start, from)
-		return vector.Sieve{Low: low, Length: uint64(min(step.End, to) - low)}
+		return bulk.Sieve{Low: low, Length: uint64(min(step.End, to) - low)}
 	}
-	earliest, latest := vector.Extremes(times)
-	var few [sievedSteps]*Step
-	steps, t := few[:0], max(earliest, from)
-	for ; t <= min(latest, to-1) && len(steps) < sievedSteps && (vector.Wide || len(steps) == 0); t = steps[len(steps)-1].End {
-		steps = append(steps, s.At(t))
+	earliest, latest := bulk.Extremes(times)
+	t, last := max(earliest, from), min(latest, to-1)
+	if t > last {
+		return
 	}
-	if t > min(latest, to-1) {
-		for _, step := range steps {
-			add(step, 0, len(times), sieveOf(step))
-		}
+	only := s.At(t)
+	if only.End > last {
+		add(only, 0, len(times), sieveOf(only))
 		return
 	}
 	for first, end := 0, 1; first < len(times); first, end = end, end+1 {
@@ -113,7 +109,7 @@ func (h *heap) take(c *column.Codec, chunk *record) bool {
 }
 
 func (h *heap) flush() {
-	h.into.Divide(h.times, h.from, h.to, func(step *Step, first, end int, sieve vector.Sieve) {
+	h.into.Divide(h.times, h.from, h.to, func(step *Step, first, end int, sieve bulk.Sieve) {
 		rows, times := 0, h.times[first:end]
 		sieve.Bits = 64
 		for f, own := range h.columns {

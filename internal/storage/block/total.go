@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // Total adds up one field's values, or summaries of them. The zero Total is empty. Decimals are added
@@ -114,27 +114,24 @@ func (t *Total) AddScaled(count, least, greatest, sum int64, scale int) {
 	t.widen(low, rank(low), high, rank(high))
 }
 
-// Up to fewRows are added up sooner than vectors are set up.
-const fewRows = 8
-
 // addIntegers adds decimals that are given in units of 10^-scale.
 func (t *Total) addIntegers(list []int64, scale int) {
-	if len(list) <= fewRows {
-		least, greatest, sum := int64(math.MaxInt64), int64(math.MinInt64), int64(0)
-		for _, n := range list {
-			least, greatest, sum = min(least, n), max(greatest, n), sum+n
-		}
-		if sumFits(len(list), least, greatest) {
-			t.AddScaled(int64(len(list)), least, greatest, sum, scale)
-			return
-		}
+	least, greatest, sum := int64(math.MaxInt64), int64(math.MinInt64), int64(0)
+	for _, n := range list {
+		least, greatest, sum = min(least, n), max(greatest, n), sum+n
 	}
-	t.addSieved(list, list, scale, &vector.Sieve{Low: math.MinInt64, Length: math.MaxUint64, Bits: 64})
+	if sumFits(len(list), least, greatest) {
+		t.AddScaled(int64(len(list)), least, greatest, sum, scale)
+		return
+	}
+	for _, n := range list {
+		t.AddScaled(1, n, n, n, scale)
+	}
 }
 
 // addSieved adds those of such decimals whose keys the sieve passes, and returns how many they are.
-func (t *Total) addSieved(keys, list []int64, scale int, sieve *vector.Sieve) int {
-	rows, sum := vector.SumWhere(keys, list, sieve)
+func (t *Total) addSieved(keys, list []int64, scale int, sieve *bulk.Sieve) int {
+	rows, sum := bulk.SumWhere(keys, list, sieve)
 	if sumFits(rows, sum.Least, sum.Greatest) {
 		t.AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
 		return rows

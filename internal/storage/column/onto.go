@@ -3,9 +3,9 @@ package column
 import (
 	"encoding/binary"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // usualHead reads the head of a packed column of n members at a byte of the input, and returns where the next begins. It is
@@ -52,7 +52,7 @@ func UnpackOnto(times []int64, fields []Scaled, row int, chunk []byte, first int
 		if int(scale) != fields[f].Scale {
 			return 0
 		}
-		vector.Unpack(fields[f].Integers[row:][:rows], in, 8*start, width, least)
+		bulk.Unpack(fields[f].Integers[row:][:rows], in, 8*start, width, least)
 	}
 	return int(rows)
 }

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // A chunk of a few minutes is coded again by the first merge, so it is only packed: each column is its least member and
@@ -85,14 +85,14 @@ func (c *Codec) packValues(out []byte, values []point.Value, field int) ([]byte,
 	column := &c.packed[field]
 	column.Integers = c.packedRoom[field][:len(values)]
 	// A field mostly has the scale that it had in the last chunk.
-	figures := vector.Integers(column.Integers, values, column.Scale)
+	figures := bulk.Integers(column.Integers, values, column.Scale)
 	if figures.Scale > plainScale {
 		column.Integers = nil
 		return append(out, noWidth), !slices.ContainsFunc(values, func(v point.Value) bool { return v != point.Missing })
 	}
 	if int(figures.Scale) != column.Scale {
 		column.Scale = int(figures.Scale)
-		figures = vector.Integers(column.Integers, values, column.Scale)
+		figures = bulk.Integers(column.Integers, values, column.Scale)
 	}
 	return pack(out, column.Integers, figures.Least, figures.Greatest, column.Scale)
 }
@@ -104,7 +104,7 @@ func pack(out []byte, list []int64, least, greatest int64, scale int) ([]byte, b
 	if width == 0 || width > wordBits {
 		return out, width == 0
 	}
-	vector.Pack(out[len(out):cap(out)], list, width, least)
+	bulk.Pack(out[len(out):cap(out)], list, width, least)
 	return out[:len(out)+(len(list)*int(width)+7)/8], true
 }
 
@@ -145,7 +145,7 @@ func (p *packedColumn) member(in []byte, i int) int64 {
 }
 
 func (p *packedColumn) unpack(list []int64, in []byte) {
-	vector.Unpack(list, in, p.at, p.width, p.least)
+	bulk.Unpack(list, in, p.at, p.width, p.least)
 }
 
 // unpackTimes fills all but the first of the times.

@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
@@ -134,7 +134,7 @@ func (a *applier) applyGroup(from, to int) error {
 		a.novel = append(a.novel, int32(from+int(i)))
 	}
 	clear(outcomes) // to Stored
-	oldest, last := vector.Extremes(times)
+	oldest, last := bulk.Extremes(times)
 	fresh := len(numbers)
 	if oldest < max(floor, a.blindBelow) {
 		fresh -= a.markOld(times, outcomes)

@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
@@ -22,16 +22,16 @@ type layout struct {
 // place is where a number lies in an entry. A time's has no scale, and a field's may have wholeValue.
 type place struct {
 	word int
-	vector.Field
+	bulk.Field
 }
 
 // wholeValue is the scale of a field that takes a word, and is kept as it is.
 const wholeValue = -1
 
 func plainLayout(fields int) *layout {
-	l := &layout{words: 1 + fields, time: place{Field: vector.Field{Shift: 1, Mask: math.MaxInt64}}, unit: 1}
+	l := &layout{words: 1 + fields, time: place{Field: bulk.Field{Shift: 1, Mask: math.MaxInt64}}, unit: 1}
 	for field := range fields {
-		l.fields = append(l.fields, place{1 + field, vector.Field{Scale: wholeValue}})
+		l.fields = append(l.fields, place{1 + field, bulk.Field{Scale: wholeValue}})
 	}
 	return l
 }

@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
 
@@ -97,7 +97,7 @@ func learnField(values []point.Value, spared int) (p place, width int) {
 		p.Base = least + (most-least)/2
 		return p, bits.Len64(uint64(most-least)+2) + headroomBits
 	}
-	return place{Field: vector.Field{Scale: wholeValue}}, 64
+	return place{Field: bulk.Field{Scale: wholeValue}}, 64
 }
 
 // spread shares a word's spare bits among its fields, and places them with their ranges around their bases.

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
@@ -173,20 +173,20 @@ func leading(values []point.Value) (point.Value, int) {
 // addTo adds all the rows, whose times need not be set, to one step.
 func (a *adder) addTo(step *block.Step, rows *run.Rows) error {
 	clear(rows.Times)
-	a.addPart(step, rows, 0, rows.Len(), vector.Sieve{Length: 1})
+	a.addPart(step, rows, 0, rows.Len(), bulk.Sieve{Length: 1})
 	return a.into.Spent(rows.Len())
 }
 
 // add adds the selected rows.
 func (a *adder) add(rows *run.Rows) error {
-	a.into.Divide(rows.Times, a.sel.From, a.sel.To, func(step *block.Step, from, to int, sieve vector.Sieve) {
+	a.into.Divide(rows.Times, a.sel.From, a.sel.To, func(step *block.Step, from, to int, sieve bulk.Sieve) {
 		a.addPart(step, rows, from, to, sieve)
 	})
 	return a.into.Spent(rows.Len())
 }
 
 // addPart adds to one step those of the rows [from, to) whose times the sieve passes.
-func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int, sieve vector.Sieve) {
+func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int, sieve bulk.Sieve) {
 	times, passed := rows.Times[from:to], 0
 	for field, values := range rows.Values {
 		if a.sel.Skip.Has(field) {
@@ -195,8 +195,8 @@ func (a *adder) addPart(step *block.Step, rows *run.Rows, from, to int, sieve ve
 		values = values[from:to]
 		lead, scale := leading(values)
 		sieve.Bits, sieve.Like = mantissaBits, uint64(lead)
-		var sum vector.Sum
-		passed, sum = vector.SumWhere(times, values, &sieve)
+		var sum bulk.Sum
+		passed, sum = bulk.SumWhere(times, values, &sieve)
 		step.Fields[field].AddScaled(sum.Count, sum.Least, sum.Greatest, sum.Total, scale)
 		for row := 0; sum.Count < int64(passed) && row < len(values); row++ {
 			if (values[row]^lead)>>mantissaBits != 0 && uint64(times[row]-sieve.Low) < sieve.Length {

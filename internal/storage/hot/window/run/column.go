@@ -6,13 +6,13 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 const (
 	// Numbers that are wider than maxWidth take 64 bits.
-	maxWidth = vector.MaxWidth
+	maxWidth = bulk.MaxWidth
 	// placeBits holds a place in a column.
 	placeBits = 9
 	// widthSamples is about how many numbers of a column decide its width.
@@ -43,7 +43,7 @@ type patches struct{ places, highs [pageRows]uint64 }
 func (e *columnEncoder) append(page []byte, numbers []uint64, list *patches) []byte {
 	var least, most int64
 	if len(numbers) > 0 {
-		least, most = vector.Extremes(numbers)
+		least, most = bulk.Extremes(numbers)
 	}
 	return e.appendAbove(page, numbers, least, loadable(bits.Len64(uint64(most-least))), list)
 }
@@ -74,7 +74,7 @@ func (e *columnEncoder) appendAbove(page []byte, numbers []uint64, least int64, 
 
 // find lists the numbers whose excess needs more than a width, and returns how many there are.
 func (p *patches) find(numbers []uint64, least uint64, width int) int {
-	count := vector.Above(p.places[:], numbers, least, 1<<width-1)
+	count := bulk.Above(p.places[:], numbers, least, 1<<width-1)
 	for i, place := range p.places[:count] {
 		p.highs[i] = (numbers[place] - least) >> (width & 63)
 	}
@@ -106,7 +106,7 @@ func appendPacked(page []byte, numbers []uint64, least uint64, width int) []byte
 	}
 	start, length := len(page), (len(numbers)*width+7)/8
 	page = slices.Grow(page, length+slack)
-	vector.Pack(page[start:start+length+slack], numbers, uint(width), least)
+	bulk.Pack(page[start:start+length+slack], numbers, uint(width), least)
 	return page[:start+length]
 }
 
@@ -168,7 +168,7 @@ func (c *column) sum(count int) uint64 {
 // unpack sets numbers to those of the column from a place on.
 func (c *column) unpack(numbers []uint64, first int) []uint64 {
 	width := c.lows.width
-	vector.Unpack(numbers, c.lows.bytes, uint(first)*width, width, c.least)
+	bulk.Unpack(numbers, c.lows.bytes, uint(first)*width, width, c.least)
 	patch := 0
 	if first > 0 {
 		patch = sort.Search(c.patches, func(patch int) bool { return int(c.places.at(patch)) >= first })

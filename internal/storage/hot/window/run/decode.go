@@ -8,7 +8,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // page is a parsed page.
@@ -36,19 +35,35 @@ type valueColumns struct {
 	firstException uint64 // its code
 }
 
-// scratch is the space for decoding, which any number of pages may share.
-type scratch struct {
-	// These describe the pieces that are being decoded.
-	from, pieces, rows int
-	starts             startBits
-
-	numbers, steps [pageRows]uint64
+// layout maps the rows of some pieces to an array of the pieces' first numbers followed by their steps.
+type layout struct {
+	pieces int
+	places []uint16 // by row
+	steps  []int8   // by row: -1 if it has a step, and 0 if it is the first of its piece
 }
 
-// choose prepares to decode a page's pieces [from, to), at least one.
-func (s *scratch) choose(p *page, from, to int) {
-	s.from, s.pieces, s.rows = from, to-from, int(p.starts[to]-p.starts[from])
-	s.starts.set(p.starts[from:to])
+// set lays out the pieces that start at the given rows. One more row is where the last one ends.
+func (l *layout) set(starts []uint16) {
+	l.pieces = len(starts) - 1
+	rows := int(starts[l.pieces] - starts[0])
+	// A piece gets four rows whatever its length, and the next overwrites what is too much.
+	places, steps := resized(l.places, rows+3), resized(l.steps, rows+3)
+	row, next := 0, uint16(l.pieces) // the place of the next step
+	for piece := range l.pieces {
+		length := int(starts[piece+1] - starts[piece])
+		*(*[4]uint16)(places[row:]), *(*[4]int8)(steps[row:]) = [4]uint16{uint16(piece), next, next + 1, next + 2}, [4]int8{0, -1, -1, -1}
+		for i := 4; i < length; i++ {
+			places[row+i], steps[row+i] = next+uint16(i-1), -1
+		}
+		row, next = row+length, next+uint16(length-1)
+	}
+	l.places, l.steps = places[:rows], steps[:rows]
+}
+
+// scratch is the space for decoding, which any number of pages may share.
+type scratch struct {
+	layout  layout
+	numbers [pageRows]uint64
 }
 
 // parse reports whether data, which must have slack after it, is a page with the given number of fields.
@@ -147,56 +162,57 @@ func (p *page) decode(dst *Rows, from, to int, skip point.FieldSet, s *scratch) 
 	if from == to {
 		return
 	}
-	s.choose(p, from, to)
+	s.layout.set(p.starts[from : to+1])
 	start := dst.Len()
-	dst.Resize(start + s.rows)
-	p.decodePartitions(dst.Partitions[start:], s)
-	p.decodeTimes(dst.Times[start:], s)
-	p.decodeValues(dst, start, skip, s)
-}
-
-func (p *page) decodePartitions(rows []uint32, s *scratch) {
-	partitions, done := p.partitions.unpack(s.numbers[:s.pieces], s.from), 0
-	for piece, partition := range partitions {
-		if piece+1 < len(partitions) && partitions[piece+1] == partition {
-			continue
-		}
-		for end := int(p.starts[s.from+piece+1] - p.starts[s.from]); done < end; done++ {
-			rows[done] = uint32(partition)
-		}
+	dst.Resize(start + len(s.layout.places))
+	partitions, piece := p.partitions.unpack(s.numbers[:to-from], from), -1
+	for row, step := range s.layout.steps {
+		piece += 1 + int(step)
+		dst.Partitions[start+row] = uint32(partitions[piece])
 	}
+	p.decodeTimes(dst.Times[start:], from, s)
+	p.decodeValues(dst, start, from, skip, s)
 }
 
-// unpack sets the scratch's numbers and steps to those of the chosen pieces.
-func (p *page) unpack(c *columnPair, s *scratch) (firsts, steps []uint64) {
-	return c.firsts.unpack(s.numbers[:s.pieces], s.from), c.steps.unpack(s.steps[:s.rows-s.pieces], int(p.starts[s.from])-s.from)
+// unpack sets the scratch's numbers to the firsts and the steps of the pieces in its layout, which begin with from.
+func (p *page) unpack(c *columnPair, from int, s *scratch) (firsts, steps []uint64) {
+	pieces := s.layout.pieces
+	return c.firsts.unpack(s.numbers[:pieces], from), c.steps.unpack(s.numbers[pieces:len(s.layout.places)], int(p.starts[from])-from)
 }
 
-func (p *page) decodeTimes(times []int64, s *scratch) {
-	firsts, steps := p.unpack(&p.times, s)
-	base, firstUnit, stepUnit := p.timeBase, p.firstUnit, p.stepUnit
+func (p *page) decodeTimes(times []int64, from int, s *scratch) {
+	firsts, steps := p.unpack(&p.times, from, s)
 	for i, first := range firsts {
-		firsts[i] = base + first*firstUnit
+		firsts[i] = p.timeBase + first*p.firstUnit
 	}
 	for i, step := range steps {
-		steps[i] = varint.Zigzag(int64(step * stepUnit))
+		steps[i] = step * p.stepUnit
 	}
-	vector.Join(times, s.numbers[:], s.steps[:], s.starts[:], 0, -1)
+	places := s.layout.places
+	hasStep, sum := s.layout.steps[:len(places)], uint64(0)
+	times = times[:len(places)]
+	for row, place := range places {
+		sum = sum&uint64(hasStep[row]) + s.numbers[place%pageRows]
+		times[row] = int64(sum)
+	}
 }
 
-func (p *page) decodeValues(dst *Rows, start int, skip point.FieldSet, s *scratch) {
+func (p *page) decodeValues(dst *Rows, start, from int, skip point.FieldSet, s *scratch) {
 	for field := range p.values {
 		if skip.Has(field) {
 			continue
 		}
 		c := &p.values[field]
-		p.unpack(&c.columnPair, s)
+		firsts, _ := p.unpack(&c.columnPair, from, s)
+		for i, first := range firsts {
+			firsts[i] = varint.Zigzag(int64(first))
+		}
 		values, zero := dst.Values[field][start:], point.FromReduced(0, c.scale)
 		if len(c.exceptions) == 0 {
-			vector.Join(values, s.numbers[:], s.steps[:], s.starts[:], zero, mantissaMask)
+			s.join(values, zero, mantissaMask)
 			continue
 		}
-		vector.Join(values, s.numbers[:], s.steps[:], s.starts[:], 0, math.MaxUint64)
+		s.join(values, 0, math.MaxUint64)
 		listed := uint64(len(c.exceptions) / 8)
 		for row, code := range values {
 			values[row] = zero | code&mantissaMask
@@ -204,5 +220,16 @@ func (p *page) decodeValues(dst *Rows, start int, skip point.FieldSet, s *scratc
 				values[row] = point.Value(binary.LittleEndian.Uint64(c.exceptions[8*place:]))
 			}
 		}
+	}
+}
+
+// join adds up the zigzag firsts and steps, and sets each value to zero with the masked bits of its sum.
+func (s *scratch) join(values []point.Value, zero, mask point.Value) {
+	places := s.layout.places
+	hasStep, sum := s.layout.steps[:len(places)], int64(0)
+	values = values[:len(places)]
+	for row, place := range places {
+		sum = sum&int64(hasStep[row]) + varint.Unzigzag(s.numbers[place%pageRows])
+		values[row] = zero | point.Value(sum)&mask
 	}
 }

@@ -6,25 +6,13 @@ import (
 	"math/bits"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
+	"github.com/veltra-grid/wattshed/internal/data/varint"
 )
 
 // pageRows is the most rows in a page. The rows of one meter and partition in a page are a piece. Times and
 // values have one column for the first row of each piece, and one for the steps to the others. Columns have
 // fixed widths, so that a look-up decodes only the piece that it wants.
 const pageRows = 1 << placeBits
-
-// startBits has a bit for each row of some pieces, which is set if one starts there.
-type startBits [pageRows / 8]byte
-
-// set takes the rows at which the pieces start, and counts from the first.
-func (b *startBits) set(starts []uint16) {
-	*b = startBits{}
-	for _, start := range starts {
-		row := (start - starts[0]) % pageRows
-		b[row/8] |= 1 << (row % 8)
-	}
-}
 
 // pageEncoder gathers the rows of a page.
 type pageEncoder struct {
@@ -37,7 +25,6 @@ type pageEncoder struct {
 	partitions [pageRows]uint64     // by piece
 	starts     [pageRows + 1]uint16 // by piece: its first row
 	stepped    [pageRows]uint16     // the other rows
-	startBits  startBits
 
 	columns       [3 + 2*(1+point.MaxFields)]columnEncoder
 	column        int // the next of them
@@ -54,7 +41,6 @@ func (e *pageEncoder) encode(page []byte) []byte {
 	for piece := range lengths {
 		lengths[piece] = uint64(e.starts[piece+1] - e.starts[piece])
 	}
-	e.startBits.set(e.starts[:e.pieces])
 	page = binary.AppendUvarint(binary.AppendUvarint(page, uint64(e.pieces-1)), uint64(e.rows-e.pieces))
 	page = e.append(e.append(page, e.gaps[:e.pieces]), lengths)
 	page = e.appendTimes(e.append(page, e.partitions[:e.pieces]))
@@ -133,6 +119,8 @@ func allMultiples(numbers []uint64, divisor int64) bool {
 	return true
 }
 
+func mantissa(v point.Value) int64 { return int64(v<<(64-scaleShift)) >> (64 - scaleShift) }
+
 // appendValues writes a field as mantissas at one scale. The values that have none are listed as they are,
 // and the codes just below the least mantissa point into that list.
 func (e *pageEncoder) appendValues(page []byte, values *[pageRows]point.Value) []byte {
@@ -151,7 +139,28 @@ func (e *pageEncoder) appendValues(page []byte, values *[pageRows]point.Value) [
 // split sets the firsts and the steps from the values' mantissas. It returns the bits in which any two values differ, and
 // those that any step has.
 func (e *pageEncoder) split(values *[pageRows]point.Value) (unlike point.Value, used uint64) {
-	return vector.Split(e.firsts[:], e.steps[:], values[:e.rows], e.startBits[:])
+	firsts, lead := e.firsts[:e.pieces], values[0]
+	for piece, row := range e.starts[:len(firsts)] {
+		value := values[row%pageRows]
+		firsts[piece], unlike = uint64(mantissa(value)), unlike|(value^lead)
+	}
+	// Two values of one scale and sign differ as their mantissas do, so the mantissas are taken out only if need be.
+	steps := e.steps[:e.rows-e.pieces]
+	stepped := e.stepped[:len(steps)]
+	for i, row := range stepped {
+		value := values[row%pageRows]
+		step := varint.Zigzag(int64(value - values[(row-1)%pageRows]))
+		steps[i], used, unlike = step, used|step, unlike|(value^lead)
+	}
+	if unlike>>(scaleShift-1) == 0 {
+		return unlike, used
+	}
+	used = 0
+	for i, row := range stepped {
+		steps[i] = varint.Zigzag(mantissa(values[row%pageRows]) - mantissa(values[(row-1)%pageRows]))
+		used |= steps[i]
+	}
+	return unlike, used
 }
 
 // appendScale appends the scale and the exceptions of values of any kind, and sets their codes.

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/bulk"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/vector"
 )
 
 // Rows is some points, column by column. Its values are loose: a decimal may have trailing zeros, so that a column keeps
@@ -77,7 +77,7 @@ func (r *Rows) Pick(other *Rows, places []int32, skip point.FieldSet) {
 func (r *Rows) Reduce(skip point.FieldSet) {
 	for field, values := range r.Values {
 		if !skip.Has(field) {
-			vector.Reduce(values)
+			bulk.Reduce(values)
 		}
 	}
 }

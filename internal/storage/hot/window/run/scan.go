@@ -169,12 +169,12 @@ func (r *Run) Rows(sel *point.Selector, share, shares int, timed bool, visit fun
 		if from == to {
 			continue
 		}
-		c.scratch.choose(&c.page, from, to)
-		rows.Resize(c.scratch.rows)
+		c.scratch.layout.set(c.page.starts[from : to+1])
+		rows.Resize(len(c.scratch.layout.places))
 		if timed {
-			c.page.decodeTimes(rows.Times, c.scratch)
+			c.page.decodeTimes(rows.Times, from, c.scratch)
 		}
-		c.page.decodeValues(&rows, 0, sel.Skip, c.scratch)
+		c.page.decodeValues(&rows, 0, from, sel.Skip, c.scratch)
 		if err := visit(&rows); err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package vector
+package bulk
 
 import (
 	"math"
@@ -17,9 +17,6 @@ const (
 
 // Codes sets the codes of values, at least one, unless one is neither a decimal nor missing.
 func Codes(codes []int64, values []point.Value, stride int) (ok bool) {
-	if _ = values[(len(codes)-1)*stride]; Wide {
-		return toCodes(&codes[0], len(codes), &values[0], stride)
-	}
 	for i := range codes {
 		mantissa, scale := values[i*stride].Parts()
 		codes[i] = mantissa<<ScaleBits | int64(scale)
@@ -33,11 +30,8 @@ func Codes(codes []int64, values []point.Value, stride int) (ok bool) {
 	return true
 }
 
-// FromCodes undoes Codes. If it reports true, all the values are decimals in their canonical form.
-func FromCodes(values []point.Value, stride int, codes []int64) (canonical bool) {
-	if _ = values[(len(codes)-1)*stride]; Wide {
-		return fromCodes(&values[0], stride, &codes[0], len(codes))
-	}
+// FromCodes undoes Codes.
+func FromCodes(values []point.Value, stride int, codes []int64) {
 	at := 0
 	for _, code := range codes {
 		value := point.FromReduced(code>>ScaleBits, int(code&MissingCode))
@@ -46,17 +40,16 @@ func FromCodes(values []point.Value, stride int, codes []int64) (canonical bool)
 		}
 		values[at], at = value, at+stride
 	}
-	return false
 }
 
-// A Scaler turns decimals into integers in units of one scale.
-type Scaler struct {
+// A scaler turns decimals into integers in units of one scale.
+type scaler struct {
 	// These are by a decimal's own scale. A mantissa fits if its magnitude is below the limit.
 	factors, limits [16]int64
 }
 
-// Scalers has the Scaler of each scale. An integer that one gives is a mantissa too.
-var Scalers = func() (all [point.MaxScale + 1]Scaler) {
+// scalers has the scaler of each scale. An integer that one gives is a mantissa too.
+var scalers = func() (all [point.MaxScale + 1]scaler) {
 	for scale := range all {
 		for own := range scale + 1 {
 			factor := point.Pow10[scale-own]
@@ -77,11 +70,7 @@ type Field struct {
 
 // Insert adds values to words, and sets misfit for those that the field cannot hold.
 func (f *Field) Insert(words []uint64, misfit []bool, values []point.Value, stride int) {
-	s, last := &Scalers[f.Scale], len(misfit)-1
-	if _, _ = words[last*f.WordStride], values[last*stride]; Wide && f.WordStride == 1 {
-		insert(&words[0], &misfit[0], len(misfit), &values[0], stride, f, s)
-		return
-	}
+	s := &scalers[f.Scale]
 	for i := range misfit {
 		mantissa, own := values[i*stride].Parts()
 		excess := uint64(mantissa*s.factors[own%16] - f.Base)
@@ -96,10 +85,6 @@ func (f *Field) Insert(words []uint64, misfit []bool, values []point.Value, stri
 // Extract sets values, at least one, from words. Each decimal gets the field's scale, though it may end in zeros.
 func (f *Field) Extract(values []point.Value, words []uint64) {
 	zero := point.FromReduced(0, f.Scale)
-	if _ = words[(len(values)-1)*f.WordStride]; Wide && f.WordStride == 1 && len(values) >= lanes {
-		extract(&values[0], len(values), &words[0], f, zero)
-		return
-	}
 	const mantissaMask = 2*point.MantissaLimit - 1
 	shift, mask, base, stride := f.Shift%64, f.Mask, uint64(f.Base), f.WordStride
 	for i := range values {
@@ -119,12 +104,8 @@ type Figures struct {
 // Integers sets the list, of at least one, to the values in units of 10^-scale. All but the Scale of the Figures is right only
 // if that is at most the given one, and nothing overflows.
 func Integers(list []int64, values []point.Value, scale int) (f Figures) {
-	s := &Scalers[scale]
+	s := &scalers[scale]
 	list = list[:len(values)]
-	if Wide {
-		integers(&list[0], len(list), &values[0], s, &f)
-		return f
-	}
 	least, greatest, largest := int64(math.MaxInt64), int64(math.MinInt64), uint64(0)
 	for i, value := range values {
 		mantissa, own := value.Parts()
@@ -136,10 +117,6 @@ func Integers(list []int64, values []point.Value, scale int) (f Figures) {
 
 // Reduce drops the zeros at the end of each decimal, which makes it canonical.
 func Reduce(values []point.Value) {
-	if Wide && len(values) > 0 {
-		reduce(&values[0], len(values))
-		return
-	}
 	usual := usualValues()
 	for i, value := range values {
 		mantissa, scale := value.Parts()

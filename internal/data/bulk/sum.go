@@ -1,4 +1,4 @@
-package vector
+package bulk
 
 import "math"
 
@@ -18,10 +18,6 @@ type Sieve struct {
 // SumWhere returns how many rows the sieve takes, and the Sum of their numbers that count.
 func SumWhere[K, T ~int64 | ~uint64](keys []K, numbers []T, sieve *Sieve) (rows int, sum Sum) {
 	numbers, sum = numbers[:len(keys)], Sum{Least: math.MaxInt64, Greatest: math.MinInt64}
-	if Wide && len(keys) > 0 {
-		rows = sumWhere(first(keys), first(numbers), len(keys), sieve, &sum)
-		return rows, sum
-	}
 	for i, key := range keys {
 		if uint64(key)-uint64(sieve.Low) >= sieve.Length {
 			continue

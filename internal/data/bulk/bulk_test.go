@@ -1,4 +1,4 @@
-package vector
+package bulk
 
 import (
 	"bytes"
@@ -8,14 +8,11 @@ import (
 	"testing"
 )
 
-// bothWays runs a check on lists of every short length, with the plain loops and then with the processor's best.
-func bothWays(t *testing.T, check func(t *testing.T, rng *rand.Rand, length int)) {
-	defer func(wide bool) { Wide = wide }(Wide)
-	for _, Wide = range []bool{false, Wide} {
-		rng := rand.New(rand.NewPCG(1, 2))
-		for length := range 90 {
-			check(t, rng, length)
-		}
+// eachLength runs a check on lists of every short length.
+func eachLength(t *testing.T, check func(t *testing.T, rng *rand.Rand, length int)) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	for length := range 90 {
+		check(t, rng, length)
 	}
 }
 
@@ -28,7 +25,7 @@ func draw(rng *rand.Rand, length int) []uint64 {
 }
 
 func TestPackedNumbersLieEndToEndAndComeBack(t *testing.T) {
-	bothWays(t, func(t *testing.T, rng *rand.Rand, length int) {
+	eachLength(t, func(t *testing.T, rng *rand.Rand, length int) {
 		for width := uint(0); width <= 64; width++ {
 			if width > MaxWidth && width < 64 {
 				continue
@@ -44,19 +41,19 @@ func TestPackedNumbersLieEndToEndAndComeBack(t *testing.T) {
 			packed := bytes.Repeat([]byte{0xaa}, len(want)+8+1)
 			Pack(packed[:len(want)+8], numbers, width, base)
 			if !bytes.HasPrefix(packed, want) || packed[len(want)+8] != 0xaa {
-				t.Fatalf("wide %v: %d numbers of %d bits are packed as %x, not %x", Wide, length, width, packed, want)
+				t.Fatalf("%d numbers of %d bits are packed as %x, not %x", length, width, packed, want)
 			}
 			from, got := rng.IntN(length+1), append(make([]uint64, length), 7)
 			Unpack(got[from:length], packed[:len(want)+8], uint(from)*width, width, base)
 			if !slices.Equal(got[from:length], kept[from:]) || got[length] != 7 {
-				t.Fatalf("wide %v: %d bits from %d are unpacked as %x, not %x", Wide, width, from, got, kept)
+				t.Fatalf("%d bits from %d are unpacked as %x, not %x", width, from, got, kept)
 			}
 		}
 	})
 }
 
 func TestExtremesAndAbove(t *testing.T) {
-	bothWays(t, func(t *testing.T, rng *rand.Rand, length int) {
+	eachLength(t, func(t *testing.T, rng *rand.Rand, length int) {
 		numbers, base, limit := draw(rng, length+1), rng.Uint64()>>rng.IntN(64), rng.Uint64()>>rng.IntN(64)
 		var signed []int64
 		var want []uint64
@@ -67,11 +64,11 @@ func TestExtremesAndAbove(t *testing.T) {
 			}
 		}
 		if least, greatest := Extremes(numbers); least != slices.Min(signed) || greatest != slices.Max(signed) {
-			t.Fatalf("wide %v: the extremes of %d are not %d and %d", Wide, signed, least, greatest)
+			t.Fatalf("the extremes of %d are not %d and %d", signed, least, greatest)
 		}
 		places := append(make([]uint64, len(numbers)), 7)
 		if count := Above(places, numbers, base, limit); !slices.Equal(places[:count], want) || places[len(numbers)] != 7 {
-			t.Fatalf("wide %v: the places are %d, not %d", Wide, places[:count], want)
+			t.Fatalf("the places are %d, not %d", places[:count], want)
 		}
 	})
 }

@@ -1,6 +1,5 @@
-// Package vector holds the loops over columns of numbers that most of a point's cost goes to. Each is a plain loop, which a
-// processor with AVX-512 runs eight numbers at a time, with the same result.
-package vector
+// Package bulk holds the tight loops over columns of numbers that batches, runs and blocks share.
+package bulk
 
 import (
 	"encoding/binary"
@@ -10,9 +9,6 @@ import (
 // MaxWidth is the most bits that lie within one load of 8 bytes wherever they start.
 const MaxWidth = 56
 
-// lanes is how many numbers a vector has. Fewer are quicker in a plain loop, which matters to the read of one meter.
-const lanes = 8
-
 // wordAt returns eight bytes that the caller knows to be in bounds. Checking each costs a third of a loop's time.
 func wordAt(bytes []byte, offset uint) []byte {
 	return (*[8]byte)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(bytes)), offset))[:]
@@ -21,9 +17,6 @@ func wordAt(bytes []byte, offset uint) []byte {
 // Extremes returns the least and the greatest of some signed numbers, at least one.
 func Extremes[T ~int64 | ~uint64](numbers []T) (least, greatest int64) {
 	least, greatest = int64(numbers[0]), int64(numbers[0])
-	if Wide {
-		return extremes(first(numbers), len(numbers))
-	}
 	for _, n := range numbers {
 		least, greatest = min(least, int64(n)), max(greatest, int64(n))
 	}
@@ -37,10 +30,7 @@ func Unpack[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, bas
 		return
 	}
 	packed, bit = packed[bit/8:], bit%8
-	if _ = packed[(bit+uint(len(numbers)-1)*width)/8+7]; Wide && len(numbers) >= lanes {
-		unpack(first(numbers), len(numbers), &packed[0], bit, width, uint64(base))
-		return
-	}
+	_ = packed[(bit+uint(len(numbers)-1)*width)/8+7]
 	mask := uint64(1)<<width - 1
 	switch {
 	case width == 0:
@@ -61,15 +51,7 @@ func Unpack[T ~int64 | ~uint64](numbers []T, packed []byte, bit, width uint, bas
 // Pack writes the low width bits of each number's excess over base, as Unpack reads them, and fills the last byte with
 // zeros. It may write anything to the 8 bytes after that, which packed must have.
 func Pack[T ~int64 | ~uint64](packed []byte, numbers []T, width uint, base T) {
-	const maxJoined = MaxWidth / 4 // four numbers are joined into one word
-	if _ = packed[(uint(len(numbers))*width+7)/8+7]; Wide && len(numbers) > 0 && width <= maxJoined {
-		packBits(&packed[0], first(numbers), len(numbers), width, uint64(base))
-		return
-	}
-	if Wide && len(numbers) > 0 && width%8 == 0 {
-		packBytes(&packed[0], first(numbers), len(numbers), width/8, uint64(base), &lowBytes[width/8])
-		return
-	}
+	_ = packed[(uint(len(numbers))*width+7)/8+7]
 	if width%8 == 0 && width > 0 {
 		for i, n := range numbers {
 			binary.LittleEndian.PutUint64(wordAt(packed, uint(i)*(width/8)), uint64(n-base))
@@ -90,23 +72,10 @@ func Pack[T ~int64 | ~uint64](packed []byte, numbers []T, width uint, base T) {
 	binary.LittleEndian.PutUint64(packed, pending)
 }
 
-// lowBytes lists, for each width in bytes, where the low bytes of eight numbers lie.
-var lowBytes = func() (places [9][64]byte) {
-	for width := range places {
-		for i := range 8 * width {
-			places[width][i] = byte(i/width*8 + i%width)
-		}
-	}
-	return places
-}()
-
 // Above sets places to those of the numbers whose excess over base is above limit, and returns how many there are. It needs
 // room for as many places as there are numbers.
 func Above(places, numbers []uint64, base, limit uint64) (count int) {
 	places = places[:len(numbers)]
-	if Wide && len(numbers) > 0 {
-		return above(&places[0], &numbers[0], len(numbers), base, limit)
-	}
 	for place, n := range numbers {
 		places[count] = uint64(place)
 		if n-base > limit {

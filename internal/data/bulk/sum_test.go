@@ -1,4 +1,4 @@
-package vector
+package bulk
 
 import (
 	"math"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestSumWhereTakesJustWhatItsSievePasses(t *testing.T) {
-	bothWays(t, func(t *testing.T, rng *rand.Rand, length int) {
+	eachLength(t, func(t *testing.T, rng *rand.Rand, length int) {
 		for _, bits := range []uint64{20, 47, 64} {
 			sieve := Sieve{Low: rng.Int64N(40) - 20, Length: rng.Uint64N(60), Bits: bits, Like: rng.Uint64()}
 			keys, numbers := make([]int64, length), make([]uint64, length)

@@ -1,4 +1,4 @@
-package vector
+package bulk
 
 import "encoding/binary"
 
@@ -6,9 +6,6 @@ import "encoding/binary"
 // no place below 16.
 func Nibbles(packed, text []byte, places *[256]byte) (ok bool) {
 	packed = packed[:(len(text)+1)/2]
-	if Wide && len(text) > 0 {
-		return nibbles(&packed[0], &text[0], len(text), places)
-	}
 	var seen byte
 	for ; len(text) >= 2 && len(packed) > 0; text, packed = text[2:], packed[1:] {
 		low, high := places[text[0]], places[text[1]]
@@ -23,10 +20,6 @@ func Nibbles(packed, text []byte, places *[256]byte) (ok bool) {
 // FromNibbles sets two bytes of text for each packed one, to the letters at its places.
 func FromNibbles(text, packed []byte, letters *[16]byte) {
 	text = text[:2*len(packed)]
-	if Wide && len(packed) > 0 {
-		fromNibbles(&text[0], &packed[0], len(packed), letters)
-		return
-	}
 	var pairs [256]uint16
 	for both := range pairs {
 		pairs[both] = uint16(letters[both&15]) | uint16(letters[both>>4&15])<<8

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package lineproto
-
-func scanAlike(*vectorScan) int { return 0 }

@@ -1,5 +1,0 @@
-//go:build !amd64
-
-package vector
-
-func sumWhere(*uint64, *uint64, int, *Sieve, *Sum) int { return 0 }
