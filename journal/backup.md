@@ -44,7 +44,7 @@ At first a replica also downloaded all its blocks before it opened, which at ful
 Blocks of open time are still downloaded first, since Apply reads them, and a backup's open window is applied first. That is what a restore now waits for. It grows with the points of the last 13 minutes for each store, and not with history.
 
 We assumed that a replica needs its source only while it reports so. One seed in 700 had a founder that rested before its first checkpoint, lost power once the source was gone, and never opened again. A replica
-that cannot read its source now takes a peer's checkpoint. One that still borrows does not rest. A tester found that one corrupt index kept a restore waiting for a day, with health `ok`. It now ends, and names the object.
+that cannot read its source now takes a peer's checkpoint. One that still borrows does not rest. A later test found that one corrupt index kept a restore waiting for a day, with health `ok`. It now ends, and names the object.
 
 `tools/restore.sh`, one run each, with the load generator and the bucket on the servers' cores:
 

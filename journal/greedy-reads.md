@@ -21,7 +21,7 @@ selector serves for zooming in.
 It counts the samples that it holds, and looks at its deadline between two series. It also allocates by the steps of a subquery, makes room for 5,000 samples in each series that it creates, and runs one
 series' windows without a pause. Each of those now has a limit that is checked before it runs, as do the parser's depth, patterns and labels that double.
 
-My first limits counted only the series that were loaded. A tester then ended a router with `count_values("a", vector(time()))[900s:1ms]`, which loads none and makes 900,000.
+My first limits counted only the series that were loaded. A later test then ended a router with `count_values("a", vector(time()))[900s:1ms]`, which loads none and makes 900,000.
 
 ## Forms
 
