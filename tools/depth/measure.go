@@ -87,6 +87,9 @@ func measure(ctx context.Context, o options) error {
 			return err
 		}
 	}
+	if err := await("the stores to fall quiet", func() (bool, error) { return s.quiet(ctx) }); err != nil {
+		return err
+	}
 	fmt.Println("| Query | Answer | Cold reads: cold caches; steady | Stores' processor time | Cold caches: p50, p99, worst | Warm: p50, p99, worst |")
 	fmt.Println("|---|---|---|---|---|---|")
 	for _, t := range slices.Concat(rounds...) {
@@ -108,6 +111,17 @@ func (s *served) during(ctx context.Context, counter string, sum *float64, work 
 	after, afterErr := s.metric(ctx, counter)
 	*sum += after - before
 	return cmp.Or(err, afterErr)
+}
+
+// quiet reports whether the work that follows a restart has ended.
+func (s *served) quiet(ctx context.Context) (bool, error) {
+	const quietCores = 0.15
+	var seconds float64
+	err := s.during(ctx, "process_cpu_seconds_total", &seconds, func() error {
+		bench.Sleep(ctx, time.Second)
+		return nil
+	})
+	return seconds < quietCores, err
 }
 
 // repeat asks a trial's query so many times in a row.
