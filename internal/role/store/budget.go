@@ -18,11 +18,13 @@ const (
 	// movedShare, in the first part of a late window that movingShare gives.
 	movedShare  = 0.55
 	movingShare = 0.25
+	// The shares are of what is left after the program, its heap and the fresh points, which take fixedBytes however few meters there are.
+	fixedBytes = 128 << 20
 )
 
 // budget is a store's limit on its meters.
 type budget struct {
-	memory  atomic.Int64 // that the process may use; 0 while that is not known
+	memory  atomic.Int64 // that the shares are of; 0 while that is not known
 	refused atomic.Int64 // points
 }
 
@@ -40,7 +42,8 @@ func (s *Store) metersExceed(share float64) bool {
 
 // describeBudget takes the store's memory from a report, and adds the problem of a store that is at its limit.
 func (s *Store) describeBudget(report *cluster.Report) {
-	s.budget.memory.Store(report.Usage.MemoryLimit)
+	memory := report.Usage.MemoryLimit
+	s.budget.memory.Store(memory - min(fixedBytes, memory/3))
 	if s.metersExceed(meterShare) {
 		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",
 			"Store %s has as many meters as its memory allows, and refuses new ones. Stop the sender that invents ids, or add memory or stores.",
