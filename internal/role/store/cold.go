@@ -29,7 +29,8 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
 	s.rt.Go(func() {
 		for ; ; sched.Sleep(s.rt, cold.ProbePeriod) {
-			view := s.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Settings.ColdURL != "" })
+			// The settings come before the bucket is made, and the first scheme after.
+			view := s.agent.Await(sched.Forever, func(v *cluster.View) bool { return v.Formed() && v.Settings.ColdURL != "" })
 			s.tier.Probe(view.Cluster)
 		}
 	})
