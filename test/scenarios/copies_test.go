@@ -292,6 +292,29 @@ func TestAMajorityThatForgetsGetsItsPointsBackFromTheStoreThatDidNot(t *testing.
 	r.audit()
 }
 
+func TestAStoreThatReturnsAfterTheLateWindowStillGivesItsPointsBack(t *testing.T) {
+	r := start(t, local.Config{}, "--lead=1s", "--late-window=6s")
+	r.writeFor(r.api, 300*time.Millisecond)
+	r.kill("s3")
+	r.write(spread(time.Now()))
+	restore := r.snapshot("s1")
+	r.writeFor(r.api, time.Second)
+	r.kill("s2")
+	restore()
+	r.restart("s1", "s3")
+	// The two go on for longer than s2 had, so the group does not go back to its copy.
+	localtest.Eventually(t, func() error { return r.send(r.api, spread(time.Now())) })
+	r.writeFor(r.api, 10*time.Second)
+	r.restart("s2")
+	r.awaitSurvey(nothingLost)
+	r.awaitNoCopies()
+	r.audit()
+	r.kill("s1", "s2", "s3")
+	r.restart("s1", "s2", "s3")
+	r.awaitStates("up", "s1", "s2", "s3")
+	r.audit()
+}
+
 func TestAGroupThatWasGivenUpAndOnlyCutOffLosesNothing(t *testing.T) {
 	r := start(t, local.Config{Stores: 2, Controls: 1, Routers: 2}, "--lead=1s", "--replicas=1")
 	r.writeFor(r.api, 300*time.Millisecond)

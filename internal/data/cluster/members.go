@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -69,6 +70,8 @@ type Group struct {
 	// histories that need no new gap, each standing for all up to it in its leadership.
 	Closed  []uint64 `json:",omitempty"`
 	Settled []Stamp  `json:",omitempty"`
+	// Salvage stores points below the floor. It has stored none below Mended.From, and none since the time Mended.To.
+	Mended point.Span `json:",omitzero"`
 	// ReckonedAt is when a gap was last declared, and AcceptedAt when an operator last gave up on one.
 	ReckonedAt int64 `json:",omitempty"`
 	AcceptedAt int64 `json:",omitempty"`

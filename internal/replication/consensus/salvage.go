@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"errors"
 	"path"
 	"time"
 
@@ -26,7 +27,7 @@ type Surplus struct {
 	// InCheckpoint is set if the checkpoint itself holds some of it, all of which is stamped at or after From.
 	InCheckpoint bool
 	From         int64
-	Floor        int64 // the group takes no point below this
+	Floor        int64 // the group's, below which its log takes no point
 	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
 	Replay func(apply func(entry []byte, surplus bool) error) error
 }
@@ -40,6 +41,13 @@ func (l *Leftover) Cover(from, until int64) {
 		l.From = from
 	}
 	l.From, l.Until = min(l.From, from), max(l.Until, until)
+}
+
+// NotYet is the error of a salvage that has done what it can for now, and should be repeated after so long.
+type NotYet time.Duration
+
+func (NotYet) Error() string {
+	return "the group cannot take some of its points until it has sealed their time"
 }
 
 // salvaging is how far the salvage of a copy has come.
@@ -68,7 +76,8 @@ func (c *Copy) salvage(a account) {
 	state := salvaged
 	if err != nil {
 		h.Log.Warn("cannot salvage a copy yet", "folder", c.dir, "error", err)
-		sched.Sleep(h.Runtime, salvagePause)
+		wait, _ := errors.AsType[NotYet](err)
+		sched.Sleep(h.Runtime, max(salvagePause, time.Duration(wait)))
 		state = salvageFailed
 	} else {
 		h.Log.Info("salvaged a copy", "folder", c.dir, "whole", leftover.Until == 0)

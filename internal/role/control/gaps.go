@@ -51,6 +51,7 @@ func (l *leader) recordCopies(d *draft) error {
 			closeGaps(&g, c)
 		}
 		g.Gaps = slices.DeleteFunc(g.Gaps, func(gap cluster.Gap) bool { return len(gap.GivenUp) > 0 && isVoid(gap, g, d.view) })
+		l.noteMended(&g, old.Gaps, d.view)
 		if !reflect.DeepEqual(g, old) {
 			d.setGroup(g)
 		}
@@ -118,7 +119,28 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, routerIsSilent 
 	}
 }
 
+// noteMended remembers the gaps that have ended or shrunk, in which salvage may have stored points.
+func (l *leader) noteMended(g *cluster.Group, before []cluster.Gap, view *cluster.View) {
+	for _, old := range before {
+		if slices.ContainsFunc(g.Gaps, func(gap cluster.Gap) bool {
+			return gap.ID == old.ID && gap.From <= old.From && (gap.Until >= old.Until || old.Until == timeline.Open)
+		}) {
+			continue
+		}
+		now := l.agent.NextHorizon()
+		if g.Mended.To < now-int64(view.Settings.HotRetention) {
+			g.Mended.From = old.From
+		}
+		g.Mended = point.Span{From: min(g.Mended.From, old.From), To: now}
+	}
+}
+
+// declare adds a gap, which begins at the floor of the last state that the group still has. If salvage has stored points
+// since then, the group may have lost those too.
 func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
+	if gap.From < g.Mended.To {
+		gap.From = min(gap.From, g.Mended.From)
+	}
 	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, gap.From).UTC())
 	g.Gaps = slices.Concat(g.Gaps, []cluster.Gap{gap})
 	g.ReckonedAt = max(l.agent.NextHorizon(), g.ReckonedAt+1)
@@ -180,6 +202,7 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 				noteClosed(&g, gap.ID)
 			}
 			g.Gaps, g.AcceptedAt = nil, max(l.agent.NextHorizon(), g.AcceptedAt+1)
+			l.noteMended(&g, gaps, d.view)
 			d.setGroup(g)
 		}
 	}

@@ -259,7 +259,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	}
 	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
 	old, horizon := w.group, floorMilli(l.agent.NextHorizon())
-	g := cluster.Group{ID: old.ID, Live: old.Live, RebuiltAt: max(horizon, old.RebuiltAt+1), Gaps: old.Gaps, ReckonedAt: old.ReckonedAt}
+	g := cluster.Group{ID: old.ID, Live: old.Live, RebuiltAt: max(horizon, old.RebuiltAt+1), Gaps: old.Gaps, ReckonedAt: old.ReckonedAt, Mended: old.Mended}
 	g.Settled, g.AcceptedAt = old.Settled, old.AcceptedAt
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet

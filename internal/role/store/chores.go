@@ -69,7 +69,7 @@ func (m *machine) unlessResting(step func() (bool, error)) func() (bool, error) 
 func (m *machine) raiseFloor(step time.Duration) error {
 	floor := m.store.agent.View().Oldest()
 	floor -= floor % int64(step)
-	if floor <= max(0, m.engine.Floor()) || !m.Leading() || awaitsSalvage(m.store.agent.View(), m.replica.Group) {
+	if floor <= max(0, m.engine.Floor()) || !m.Leading() {
 		return nil
 	}
 	if m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 {

@@ -185,8 +185,25 @@ func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
 		m.extents.dropBelow(below)
 		m.mu.Unlock()
 	}
+	if err == nil && m.engine.Catalog() != before {
+		err = m.coverAdded(edit)
+	}
 	m.changed.Changed()
 	return answer, err
+}
+
+// coverAdded widens the extents by the points that an edit has added to sealed time.
+func (m *machine) coverAdded(edit []byte) error {
+	points, err := m.engine.AddedBy(edit)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range int32(points.Len()) {
+		m.extents.cover(points, []int32{i})
+	}
+	return nil
 }
 
 // WantsCheckpoint also has the leader mark the place for the group's next one.

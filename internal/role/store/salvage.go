@@ -3,13 +3,11 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
@@ -19,24 +17,30 @@ import (
 )
 
 // Salvage writes again the points that a copy holds and its group lacks. They take the ordinary way through the log,
-// so a repeat stores nothing and the first value stands. Closed time takes none, so there they are only compared. One that
-// is missing there, or whose value clashes, stays in the copy, and its span stays declared.
+// so a repeat stores nothing and the first value stands. The leader compares those below the floor with its blocks, and adds
+// the missing ones as layers. A point that is cold, or whose value clashes, stays in the copy, and its span stays declared.
 
 const (
-	salvageBatchPoints = 4096
+	salvageBatchPoints = 8192
 	salvageTimeout     = 10 * time.Second
-	// salvageTime is how long a group keeps its floor still for salvage, once it is known to lack points.
-	salvageTime = 2 * time.Minute
+	// salvageDue is how long salvage makes do with the time that live writes leave.
+	salvageDue = 30 * time.Second
+	// maxAddedPoints is how many points of closed time a group may lack for salvage to add them. With more it is
+	// quicker to go back to the copy.
+	maxAddedPoints = 1 << 26
+	// Points that the group cannot take yet are offered again after a salvageRetries part of the late window.
+	salvageRetries = 10
+)
+
+// The first byte of a request of salvage says whose copy the points are from. Only the group's own is followed by a gap
+// in that group, which any addition to closed time needs: see cluster.Group.Mended.
+const (
+	fromOtherGroup = iota
+	fromOwnGroup
 )
 
 // Floor tells consensus from when on a history that parts here can differ.
 func (m *machine) Floor() int64 { return m.engine.Floor() }
-
-// awaitsSalvage reports whether a group should close no more time yet.
-func awaitsSalvage(view *cluster.View, group timeline.GroupID) bool {
-	g := &view.Groups[group]
-	return len(g.Gaps) > 0 && view.Clock.Horizon < g.ReckonedAt+int64(salvageTime)
-}
 
 // salvager sends the points of one copy.
 type salvager struct {
@@ -46,12 +50,15 @@ type salvager struct {
 	fields   int
 	waiting  map[timeline.GroupID]*batch.Points
 	leftover consensus.Leftover
+	group    timeline.GroupID // the copy's
+	missing  int              // how many points the groups lacked
+	deferred bool             // some have to be offered again
 }
 
 // Salvage adds the surplus of a copy to the groups that own its points, and returns the times of those that it cannot.
 func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	settings := &s.agent.View().Settings
-	v := &salvager{Store: s, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
+	v := &salvager{Store: s, group: surplus.Group, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
 	var saved state
 	if len(surplus.State) > 0 {
 		if err := json.Unmarshal(surplus.State, &saved); err != nil {
@@ -67,7 +74,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 		return v.leftover, err
 	}
 	defer v.engine.Close()
-	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageTime/4)
+	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
 		err = v.offerCheckpoint(surplus.From, surplus.Floor)
@@ -78,40 +85,57 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	if err == nil {
 		err = v.sendAll()
 	}
+	if err == nil && v.deferred {
+		err = consensus.NotYet(settings.LateWindow / salvageRetries)
+	}
 	return v.leftover, err
 }
 
-// offerCheckpoint offers the checkpoint's points from a time on, and leaves its cold time over. There may be days of
-// closed time, so the first point that the group lacks there leaves all of it over.
+// offerCheckpoint offers the checkpoint's points from a time on, and leaves its cold time over. Open time goes first, before
+// it closes. Closed time goes a block at a time, so that a batch makes few layers.
 func (v *salvager) offerCheckpoint(from, floor int64) error {
 	snap := v.engine.Snapshot()
 	defer snap.Release()
-	err := v.scan(snap.Scan(point.Selector{From: from, To: max(from, floor)}), func() bool { return v.leftover.Until != 0 })
-	if err == nil {
-		err = v.sendAll()
-	}
-	if err != nil {
-		return err
-	}
-	if oldest, _ := snap.Oldest(); v.leftover.Until != 0 {
-		v.leftover.Cover(max(from, oldest), floor)
-	}
+	from = snap.Catalog().ChangedFrom(from)
 	for _, segment := range snap.Catalog().Segments {
 		if segment.To > from {
 			v.leftover.Cover(max(from, segment.From), segment.To)
 		}
 	}
-	return v.scan(snap.Scan(point.Selector{From: max(from, floor), To: math.MaxInt64}), func() bool { return false })
+	until := max(from, floor)
+	err := v.scan(snap.Scan(point.Selector{From: until, To: math.MaxInt64}), func() bool { return false })
+	starts := []int64{from}
+	for _, b := range snap.Catalog().BlocksIn(from, until) {
+		if !b.Late && b.From > from {
+			starts = append(starts, b.From)
+		}
+	}
+	v.missing = 0
+	tooMany := func() bool { return v.missing > maxAddedPoints }
+	for _, start := range slices.Backward(starts) {
+		if err == nil {
+			err = v.scan(snap.Scan(point.Selector{From: start, To: until}), tooMany)
+		}
+		until = start
+	}
+	if oldest, _ := snap.Oldest(); tooMany() {
+		v.leftover.Cover(max(from, oldest), floor)
+		v.deferred = false
+	}
+	return err
 }
 
-// scan offers a cursor's points until it has seen enough.
+// scan offers a cursor's points, and sends them, until it has seen enough.
 func (v *salvager) scan(cursor point.Cursor[point.Series], enough func() bool) error {
 	defer cursor.Close()
 	values := make([]point.Value, v.fields)
 	for !enough() {
 		series, err := cursor.Next()
-		if series == nil || err != nil {
+		if err != nil {
 			return err
+		}
+		if series == nil {
+			break
 		}
 		for i, stamp := range series.Times {
 			for field := range values {
@@ -123,7 +147,7 @@ func (v *salvager) scan(cursor point.Cursor[point.Series], enough func() bool) e
 		}
 		v.job.Yield()
 	}
-	return nil
+	return v.sendAll()
 }
 
 // replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time.
@@ -134,6 +158,9 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 		v.job.Yield()
 		if entry[0] == entryFloor && len(entry) == 9 {
 			v.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(entry[1:])))
+		}
+		if entry[0] == entryEdit && wanted {
+			return v.offerAdded(entry[1:])
 		}
 		if entry[0] != entryPoints {
 			return nil
@@ -150,6 +177,15 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 		}
 		return err
 	})
+}
+
+// offerAdded offers the points that an earlier salvage had given the copy.
+func (v *salvager) offerAdded(edit []byte) error {
+	points, err := v.engine.AddedBy(edit)
+	for i := 0; err == nil && i < points.Len(); i++ {
+		err = v.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
+	}
+	return err
 }
 
 // offer places a point afresh, since a copy that was cut off may have missed a scheme.
@@ -186,17 +222,28 @@ func (v *salvager) sendAll() (err error) {
 func (v *salvager) send(group timeline.GroupID) (err error) {
 	points := v.waiting[group]
 	delete(v.waiting, group)
+	head := []byte{fromOtherGroup, entryPoints}
+	if group == v.group {
+		head[0] = fromOwnGroup
+	}
 	var outcomes []byte
 	v.job.Aside(func() {
 		for deadline := sched.After(v.rt, salvageTimeout); ; sched.Sleep(v.rt, salvageTimeout/100) {
-			outcomes, err = v.agent.CallGroup(group, rpc.KindSalvage, salvageTimeout, points.Encode([]byte{entryPoints}))
+			outcomes, err = v.agent.CallGroup(group, rpc.KindSalvage, salvageTimeout, points.Encode(slices.Clip(head)))
 			if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() <= 0 {
 				return
 			}
 		}
 	})
 	for i, outcome := range outcomes {
-		if !point.Outcome(outcome).Accepted() {
+		switch point.Outcome(outcome) {
+		case point.Repeat:
+		case point.Stored:
+			v.missing++
+		case point.Unavailable:
+			v.missing++
+			v.deferred = true
+		default:
 			v.leftover.Cover(points.Times[i], points.Times[i]+1)
 		}
 	}
@@ -205,58 +252,48 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 
 // serveSalvage commits an entry of salvaged points, and answers with their outcomes unless all were accepted.
 func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
-	r, entry, err := s.leaderFor(req)
+	r, body, err := s.leaderFor(req)
 	if err != nil {
 		return nil, err
 	}
 	view := s.agent.View()
 	var points batch.Points
-	if len(entry) == 0 || entry[0] != entryPoints || points.Decode(entry[1:], len(view.Settings.Fields)) != nil {
+	if len(body) < 2 || body[1] != entryPoints || points.Decode(body[2:], len(view.Settings.Fields)) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
 	if !view.HasRoom(&view.Groups[r.Group]) {
 		return nil, errNoRoom
 	}
-	outcomes, err := r.Commit(entry, commitTimeout)
-	if err != nil || len(outcomes) != points.Len() || !slices.Contains(outcomes, byte(point.TooOld)) {
-		return outcomes, err
+	answer, err := r.Commit(body[1:], commitTimeout)
+	if err != nil || len(answer) != points.Len() || !slices.Contains(answer, byte(point.TooOld)) {
+		return answer, err
 	}
-	_, snap, err := s.current(r, commitTimeout)
-	if err != nil {
-		return nil, err
+	outcomes := make([]point.Outcome, len(answer))
+	for i := range answer {
+		outcomes[i] = point.Outcome(answer[i])
 	}
-	defer snap.Release()
-	return outcomes, s.findRepeats(snap, &points, outcomes)
+	err = s.salvageClosed(r, &points, outcomes, body[0] == fromOwnGroup)
+	for i := range answer {
+		answer[i] = byte(outcomes[i])
+	}
+	return answer, err
 }
 
-// findRepeats gives the outcome Repeat to each point that is too old, if the hot tier has all its values.
-func (s *Store) findRepeats(snap *snapshot, points *batch.Points, outcomes []byte) error {
+// salvageClosed settles the outcomes of the points that were too old for the log.
+func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcomes []point.Outcome, mayAdd bool) error {
+	m, snap, err := s.current(r, commitTimeout)
+	if err != nil {
+		return err
+	}
+	defer snap.Release()
 	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
-	defer job.End()
-	places, sel := map[string][]int{}, point.Selector{From: math.MaxInt64}
-	for i, stamp := range points.Times {
-		if point.Outcome(outcomes[i]) == point.TooOld {
-			meter := string(points.Meter(i))
-			places[meter], sel.From, sel.To = append(places[meter], i), min(sel.From, stamp), max(sel.To, stamp+1)
-		}
+	closed, err := snap.Compare(points, outcomes, job)
+	job.End()
+	if r.Damage(err) || err != nil || !mayAdd {
+		return err
 	}
-	sel.Meters = slices.Sorted(maps.Keys(places))
-	cursor := snap.Scan(sel)
-	defer cursor.Close()
-	for {
-		series, err := cursor.Next()
-		if series == nil {
-			return err
-		}
-		for _, i := range places[string(series.Meter)] {
-			row, same := slices.BinarySearch(series.Times, points.Times[i])
-			for field, value := range points.ValuesOf(i) {
-				same = same && (value == point.Missing || value == series.Values[field][row])
-			}
-			if same {
-				outcomes[i] = byte(point.Repeat)
-			}
-		}
-		job.Yield()
-	}
+	// A layer would make the group give up the mirrored blocks of its time, which may hold more than the copy.
+	c := snap.catalog
+	searching := snap.settings.ColdURL != "" && c.SurvivedAt(m.RebuiltAt()) != nil
+	return closed.Add(searching || len(c.Stranded) > 0)
 }

@@ -96,6 +96,13 @@ func sealedName(stem string, hash *xxhash.Digest) string {
 	return fmt.Sprintf("%s.%016x", stem, hash.Sum64())
 }
 
+// NameOf returns the name that a sealed file with a label and some bytes has.
+func NameOf(label string, body []byte) string {
+	hash := xxhash.New()
+	_, _ = hash.Write(body) // It cannot fail.
+	return sealedName(label, hash)
+}
+
 // OpenSealed opens a sealed file that should exist, so its absence is a CorruptError.
 func OpenSealed(fsys FS, file string) (File, error) {
 	f, err := fsys.Open(file)

@@ -57,8 +57,9 @@ var replicationBugs = []bug{
 	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
 		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
 	}},
-	{"salvage forgets the points that were too old", ruinous.under("forked history"), []edit{
-		{"role/store/salvage.go", "if !point.Outcome(outcome).Accepted() {", "if outcome == 0xff {"},
+	{"salvage forgets the points that were too old", late, []edit{
+		{"role/store/salvage.go", "			v.deferred = true\n", ""},
+		{"role/store/salvage.go", "case point.Repeat:", "case point.Repeat, point.TooOld:"},
 	}},
 	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{
 		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},

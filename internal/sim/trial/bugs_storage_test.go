@@ -54,6 +54,18 @@ var storageBugs = []bug{
 	{"the copy of a layer replaces that of its block", directed("storage/catalog", "TestTheMirrorHoldsOnTimePointsBeforeTheirTimeCloses"), []edit{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
+	{"salvage adds a point that the blocks have", late, []edit{
+		{"storage/hot/closed.go", "outcomes[i] = outcomeOf(pts.ValuesOf(i), series, row)", "_ = row"},
+	}},
+	{"a checkpoint does not write an added layer", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
+		{"storage/hot/sealed/added.go", "s.unwritten[b.Name] = bodies[i]", ""},
+	}},
+	{"a later loss leaves out what salvage had added", directed("sim/trial", "TestPointsThatWereAddedAndThenRolledBackAreDeclared"), []edit{
+		{"role/control/gaps.go", "if gap.From < g.Mended.To {", "if false {"},
+	}},
+	{"an addition overlooks another", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
+		{"storage/catalog/added.go", " || !slices.Equal(Names(c.BlocksIn(e.From, e.To)), e.Inputs)", ""},
+	}},
 	{"store a resent point again", ordinary, []edit{
 		{"storage/hot/window/load.go", "w.blindBelow = v.filesBelow", "if v != nil {\nreturn\n}"},
 	}},

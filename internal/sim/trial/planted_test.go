@@ -51,6 +51,7 @@ var (
 	restful  = judge{folder: trialFolder, firstSeed: firstRestfulSeed}
 	crowded  = judge{folder: trialFolder, firstSeed: firstCrowdedSeed}
 	ruinous  = judge{folder: trialFolder, firstSeed: firstRuinousSeed}
+	late     = judge{folder: trialFolder, firstSeed: firstLateSeed}
 	relayed  = judge{folder: trialFolder, firstSeed: firstCrowdedSeed, small: true}
 )
 

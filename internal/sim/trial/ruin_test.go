@@ -23,8 +23,9 @@ import (
 const (
 	firstRuinousSeed = 3_000_000_001
 	ruinousSeeds     = 30
-	// salvageWindow is a late window that outlasts a trial, so that salvage can add every point.
+	// salvageWindow is a late window that outlasts a trial. Salvage can add every point unless time goes cold.
 	salvageWindow = 10 * time.Minute
+	shortWindow   = 6 * time.Second
 	// checkpointLimit is longer than a point waits for a checkpoint.
 	checkpointLimit = 70 * time.Second
 )
@@ -41,6 +42,8 @@ type ruin struct {
 	heals      bool
 	// blind is set while no one who could be asked can know of the loss.
 	blind bool
+	// staysHot keeps a trial with a short late window from having a cold store.
+	staysHot bool
 }
 
 type ruinKind struct {
@@ -60,11 +63,11 @@ func TestNoLastCopyIsDestroyed(t *testing.T) {
 	requirePromises(t, firstRuinousSeed-1+*firstSeed, ruinousSeeds**seedCount/fullSeeds)
 }
 
-// Salvage cannot add a point that has left the late window, so the group has to go back to the copies that hold those.
+// Salvage cannot add a point that has gone cold, so the group has to go back to the copies that hold those.
 func TestAGroupThatWasGivenUpGetsItsWholePastBack(test *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never}
-		r.form(true, 6*time.Second)
+		r.form(true, shortWindow)
 		r.Go(r.keepWriting)
 		r.Sleep(2 * checkpointLimit)
 		r.abandon()
@@ -88,8 +91,15 @@ func TestAGroupThatWasGivenUpGetsItsWholePastBack(test *testing.T) {
 func (t *trial) runRuin(seed uint64) {
 	kinds := aimed(ruins, func(k ruinKind) string { return k.name })
 	r, kind := &ruin{trial: t, keptBefore: never}, kinds[seed%uint64(len(kinds))]
+	if seed >= firstLateSeed {
+		kind = ruinKind{lateReturn, (*ruin).returnLate}
+	}
 	t.counts["ruin: "+kind.name]++
-	r.form(kind.name == "group given up while cut off", pick(t.World, salvageWindow, salvageWindow, 6*time.Second))
+	lateWindow := pick(t.World, salvageWindow, salvageWindow, shortWindow)
+	if kind.name == lateReturn {
+		lateWindow, r.staysHot = shortWindow, t.Chance(0.7)
+	}
+	r.form(kind.name == "group given up while cut off", lateWindow)
 	t.Go(r.keepWriting)
 	t.Go(r.keepSurveying)
 	t.Sleep(t.Between(time.Second, pick(t.World, 10*time.Second, checkpointLimit)))
@@ -122,7 +132,7 @@ func (r *ruin) form(wide bool, lateWindow time.Duration) {
 	r.onEvent, r.Preemption = func(*host) { clear(r.elected) }, pick(r.World, 0, 0.01, 0.2)
 	r.settings = cluster.DefaultSettings()
 	r.settings.Autopilot, r.settings.LateWindow = false, lateWindow
-	if s := &r.settings; s.LateWindow < salvageWindow && r.Chance(0.7) {
+	if s := &r.settings; s.LateWindow < salvageWindow && r.Chance(0.7) && !r.staysHot {
 		s.ColdURL, s.HotRetention, s.ColdBucket = "simulated", 2*s.LateWindow, time.Second
 	}
 	r.meters, r.ledger = []string{"a", "b", "k", "m", "x", "z"}, newLedger(time.Second)
@@ -254,7 +264,10 @@ func (r *ruin) rollBackAll() {
 }
 
 // fork lets an old copy and a member that was away go on together, while the one that holds everything reboots.
-func (r *ruin) fork() {
+func (r *ruin) fork() { r.forkFor(func(func()) { r.Sleep(r.Between(0, 20*time.Second)) }) }
+
+// forkFor has that store stay away for as long as a function takes, which may let control back in.
+func (r *ruin) forkFor(stayAway func(mend func())) {
 	order := r.Random.Perm(3)
 	old, whole, away := r.stores[order[0]], r.stores[order[1]], r.stores[order[2]]
 	r.takeDown(away, true)
@@ -271,7 +284,7 @@ func (r *ruin) fork() {
 	old.machine.Disk.Restore(image)
 	old.keptDown--
 	away.keptDown--
-	r.Sleep(r.Between(0, 20*time.Second))
+	stayAway(mend)
 	whole.keptDown--
 	r.Sleep(r.Between(0, 3*time.Second))
 	mend()
@@ -338,7 +351,7 @@ func (r *ruin) settle() {
 	r.Sleep(2 * witnessTime)
 	r.quiet, r.blind = true, false
 	r.await("taking writes", recoveryLimit, r.writeEverywhere)
-	salvageable := r.settings.LateWindow == salvageWindow
+	salvageable := r.settings.ColdURL == ""
 	var missing []*entry
 	r.await("serving what the copies hold", recoveryLimit, func() error {
 		return r.ask(r.writer, func() (err error) {

@@ -29,6 +29,9 @@ type Catalog struct {
 
 	Segments []Segment `json:"segments"`         // disjoint, in order of time and then of id
 	Blocks   []Block   `json:"blocks,omitempty"` // in order of From
+	// No point has been added to sealed time below AddedFrom, nor since the floor passed AddedUnder.
+	AddedFrom  int64 `json:"added_from,omitempty"`
+	AddedUnder int64 `json:"added_under,omitempty"`
 	// Merging holds the segments that an unfinished join has made. Nothing reads them until the last is added.
 	Merging []Segment `json:"merging,omitempty"`
 	Intents []Intent  `json:"intents,omitempty"` // at most one for each Task

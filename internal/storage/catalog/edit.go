@@ -23,6 +23,9 @@ const (
 	// SealEarly says that Blocks hold the on-time points from From up to To. Either From is where the early blocks end, or the
 	// edit replaces the one of that time, Inputs.
 	SealEarly Kind = "seal_early"
+	// Add makes Blocks, whose bytes are Bodies, layers of the sealed time from From up to To. Inputs are all the blocks with
+	// some of that time, and have none of their points.
+	Add Kind = "add"
 	// Merge replaces the neighbouring blocks Inputs by the one in Blocks. Its intent is of Task.
 	Merge Kind = "merge"
 	// HandOver says that Segment, or nothing, holds all the points from From, which is the catalog's Below, up to
@@ -57,6 +60,7 @@ type Edit struct {
 	To      int64    `json:"to,omitempty"`
 	Inputs  []string `json:"inputs,omitempty"`
 	Blocks  []Block  `json:"blocks,omitempty"`
+	Bodies  [][]byte `json:"bodies,omitempty"`
 	Segment *Segment `json:"segment,omitempty"`
 	Copy    *Copy    `json:"copy,omitempty"`
 	Lost    *Catalog `json:"lost,omitempty"`
@@ -103,7 +107,7 @@ func (e *Edit) touchesBucket() bool {
 	if e.Kind == Intend {
 		return e.Task == Uploading || e.Task == Mirroring
 	}
-	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Merge, Announce, Resume}, e.Kind)
+	return !slices.Contains([]Kind{Abandon, Seal, Layer, SealEarly, Add, Merge, Announce, Resume}, e.Kind)
 }
 
 // change works on a copy of a catalog, which shares its slices with the original.
@@ -118,6 +122,8 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 		return c.seal(e, floor)
 	case SealEarly:
 		return c.sealEarly(e)
+	case Add:
+		return c.addBlocks(e, floor)
 	case Merge:
 		return c.merge(e)
 	case HandOver:
@@ -162,6 +168,12 @@ func (c *Catalog) merge(e *Edit) error {
 	first := slices.IndexFunc(c.Blocks, func(b Block) bool { return slices.Contains(e.Inputs, b.Name) })
 	end := first + len(e.Inputs)
 	if !c.fulfil(e.Task, e) || first < 0 || end > len(c.Blocks) || !slices.Equal(Names(c.Blocks[first:end]), e.Inputs) {
+		return ErrOvertaken
+	}
+	// A layer may have been added while the output was being made.
+	if len(e.Blocks) == 1 && slices.ContainsFunc(c.BlocksIn(e.Blocks[0].From, e.Blocks[0].To), func(b Block) bool {
+		return IsAdded(b.Name) && slices.Index(e.Inputs, b.Name) < 0
+	}) {
 		return ErrOvertaken
 	}
 	if len(e.Blocks) != 1 {

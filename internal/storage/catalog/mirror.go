@@ -24,15 +24,21 @@ func (c *Catalog) NextToMirror() *Block {
 	if next := c.firstUncopied(c.Mirrored); next != nil {
 		return next
 	}
-	return c.firstUncopied(c.Below)
+	if i := slices.IndexFunc(c.Blocks, c.uncopied); i >= 0 {
+		return &c.Blocks[i]
+	}
+	return nil
 }
 
-// firstUncopied returns the first block that ends after a time and has no copy, or nil.
+func (c *Catalog) uncopied(b Block) bool {
+	return !slices.ContainsFunc(c.Copies, func(copied Copy) bool { return copied.Name == b.Name })
+}
+
+// firstUncopied returns the first block that ends after a time and has no copy, or nil. Added layers do not count, so they
+// hold no merged block above Mirrored, where a restore would take it for an early one.
 func (c *Catalog) firstUncopied(after int64) *Block {
-	for i, b := range c.Blocks {
-		if b.To > after && !slices.ContainsFunc(c.Copies, func(copied Copy) bool { return copied.Name == b.Name }) {
-			return &c.Blocks[i]
-		}
+	if i := slices.IndexFunc(c.Blocks, func(b Block) bool { return b.To > after && !IsAdded(b.Name) && c.uncopied(b) }); i >= 0 {
+		return &c.Blocks[i]
 	}
 	return nil
 }

@@ -93,7 +93,7 @@ func (c *Catalog) place(e *Edit, replaced []Block) error {
 		if b.To > e.To {
 			return fmt.Errorf("block %s ends in time that is not being sealed", b.Name)
 		}
-		b.Uncounted, b.Late = b.From < c.Below, e.Kind == Layer
+		b.Uncounted, b.Late = b.From < c.Below, e.Kind == Layer || e.Kind == Add
 		c.Blocks = append(c.Blocks, b)
 	}
 	slices.SortStableFunc(c.Blocks, compareBlocks)

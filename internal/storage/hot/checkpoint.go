@@ -65,6 +65,9 @@ func (c *Checkpoint) Write() (state []byte, files []string, err error) {
 	}
 	defer e.leave()
 	if c.state == nil {
+		if err := e.shelf.WriteAdded(c.figures.sealedState); err != nil {
+			return nil, nil, err
+		}
 		c.figures.openState, err = c.flush.Write(e.leadersWindow)
 		if err != nil {
 			return nil, nil, err

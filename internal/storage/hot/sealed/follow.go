@@ -13,18 +13,18 @@ import (
 
 // update calls change with mu held, and then takes as many of the catalog's blocks as are here.
 func (s *Shelf) update(change func()) {
-	s.follow(func(v *Version) *catalog.Catalog {
+	s.follow(func(v *Version) (*catalog.Catalog, []*Block) {
 		change()
-		return v.Catalog
+		return v.Catalog, nil
 	})
 }
 
-// follow is update for a change that may give another catalog.
-func (s *Shelf) follow(change func(*Version) *catalog.Catalog) {
+// follow is update for a change that may give another catalog, and layers that it adds.
+func (s *Shelf) follow(change func(*Version) (*catalog.Catalog, []*Block)) {
 	s.mu.Lock()
 	old := s.current
-	c := change(old)
-	next := s.withEarly(c, s.closestTo(c))
+	c, added := change(old)
+	next := s.withEarly(c, s.closestTo(c, with(old.Blocks, added)))
 	s.current = newVersion(c, next)
 	if next.Sealed > old.Sealed || next.Early > old.Early {
 		s.shed()
@@ -41,7 +41,7 @@ func (s *Shelf) follow(change func(*Version) *catalog.Catalog) {
 // that goes cold without a block.
 func (s *Shelf) shed() {
 	v := s.current
-	s.cfg.Window.Shed(v.Sealed, v.Early, held.Keep(v.Blocks, func(b *Block) bool { return b.Info().To > v.Sealed }))
+	s.cfg.Window.Shed(v.Sealed, v.Early, held.Keep(v.Blocks, func(b *Block) bool { return !v.closed(b) }))
 	open := s.cfg.Window.Snapshot()
 	defer open.Release()
 	if open.Oldest() == math.MaxInt64 {
@@ -51,13 +51,13 @@ func (s *Shelf) shed() {
 
 // closestTo returns blocks that hold all the replica's points below a bound. Wherever the catalog's own are all here,
 // they take the place of what they were made from.
-func (s *Shelf) closestTo(c *catalog.Catalog) holding {
+func (s *Shelf) closestTo(c *catalog.Catalog, own []*Block) holding {
 	var blocks []*Block
-	own := held.Keep(s.current.Blocks, func(b *Block) bool { return b.Info().To > c.Below })
+	own = held.Keep(own, func(b *Block) bool { return b.Info().To > c.Below })
 	sealed := max(s.current.Sealed, c.Below)
 	s.surplus = nil
 	for _, st := range stretches(own, c.Blocks) {
-		named, here := s.findAll(st.named)
+		named, here := s.findAll(st.named, st.own)
 		ready := here && st.to <= c.Sealed
 		if ready && !st.accounted(c.Below) {
 			ready, s.surplus = false, fmt.Errorf("%s has points that the group's catalog lacks, so it is kept", st.own[0].Name)
@@ -98,9 +98,13 @@ func (s *Shelf) withEarly(c *catalog.Catalog, h holding) holding {
 	return h
 }
 
-func (s *Shelf) findAll(named []catalog.Block) (blocks []*Block, all bool) {
+func (s *Shelf) findAll(named []catalog.Block, own []*Block) (blocks []*Block, all bool) {
 	for _, b := range named {
-		blocks = append(blocks, s.find(b.Name))
+		found := s.find(b.Name)
+		if i := slices.IndexFunc(own, func(o *Block) bool { return o.Name == b.Name }); i >= 0 {
+			found = own[i]
+		}
+		blocks = append(blocks, found)
 	}
 	return blocks, !slices.Contains(blocks, nil)
 }

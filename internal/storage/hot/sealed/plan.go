@@ -125,6 +125,13 @@ func (s *Shelf) planMerge(v *Version) *build {
 	if upload := c.Intent(catalog.Uploading); upload != nil {
 		hotFrom = max(hotFrom, upload.Until)
 	}
+	if s.mergesWait(c) {
+		return nil
+	}
+	if stack := stackToFold(c, hotFrom); stack != nil {
+		from, to := catalog.StackOf(stack[0], stack)
+		return s.mergeOf(v, from, to, stack)
+	}
 	for level := 1; level < len(limits.Spans); level++ {
 		span, due := limits.Spans[level], c.Sealed-limits.delay(level, s.cfg.Turn)
 		for rest := c.Blocks; len(rest) > 0; {
@@ -133,13 +140,19 @@ func (s *Shelf) planMerge(v *Version) *build {
 			for within < len(rest) && rest[within].To <= from+span {
 				within++
 			}
-			if within > 1 && from >= hotFrom && from+span <= due {
+			if within > 1 && from >= hotFrom && from+span <= due && wholeStacks(c, rest[:within]) {
 				return s.mergeOf(v, from, from+span, rest[:within])
 			}
 			rest = rest[max(within, 1):]
 		}
 	}
 	return nil
+}
+
+// wholeStacks reports whether no other block overlaps the time of some neighbours.
+func wholeStacks(c *catalog.Catalog, blocks []catalog.Block) bool {
+	_, to := catalog.StackOf(blocks[len(blocks)-1], c.Blocks)
+	return len(c.BlocksIn(blocks[0].From, to)) == len(blocks)
 }
 
 // mergeOf returns nil unless the inputs are here, and the disk has room.

@@ -11,6 +11,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -79,7 +80,7 @@ type Version struct {
 	// Catalog also says below which time the points are cold, and must not be shown.
 	Catalog *catalog.Catalog
 	holding
-	// Closed are the Blocks below Sealed. The window reads the others.
+	// Closed are the Blocks below Sealed, and the added layers. The window reads the others.
 	Closed []*Block
 }
 
@@ -90,9 +91,11 @@ type holding struct {
 	Early  int64    // the window has its on-time points below this in Blocks; never under Sealed
 }
 
+func (h holding) closed(b *Block) bool { return b.Info().To <= h.Sealed || catalog.IsAdded(b.Name) }
+
 // newVersion returns a Version with one holder.
 func newVersion(c *catalog.Catalog, h holding) *Version {
-	v := &Version{Catalog: c, holding: h, Closed: held.Keep(h.Blocks, func(b *Block) bool { return b.Info().To <= h.Sealed })}
+	v := &Version{Catalog: c, holding: h, Closed: held.Keep(h.Blocks, h.closed)}
 	for _, b := range h.Blocks {
 		b.Retain()
 	}
@@ -123,20 +126,23 @@ type Shelf struct {
 	lanes  struct{ sealing, merging, reclaiming lane }
 
 	// mu also makes the boundary between the blocks and the window move in one step.
-	mu       sync.Mutex
-	current  *Version
-	staged   map[string]*Block // here and open, and not yet in current
-	owned    map[string]bool   // the files that Sweep may remove
-	claimed  map[string]bool   // the labels of the files that some task is making, offering or removing
-	surplus  error             // why some blocks here cannot give way to the catalog's
-	changed  bool              // files have come or gone since the last Freeze
-	unsealed int64
-	written  int64
+	mu         sync.Mutex
+	current    *Version
+	staged     map[string]*Block // here and open, and not yet in current
+	owned      map[string]bool   // the files that Sweep may remove
+	claimed    map[string]bool   // the labels of the files that some task is making, offering or removing
+	surplus    error             // why some blocks here cannot give way to the catalog's
+	changed    bool              // files have come or gone since the last Freeze
+	unwritten  map[string][]byte // the added layers that no checkpoint has
+	mergeAfter time.Duration     // when none has been added for a while
+	unsealed   int64
+	written    int64
 }
 
 // Open reads only the indexes of the saved blocks.
 func Open(cfg Config, saved State, c *catalog.Catalog) (*Shelf, error) {
 	s := &Shelf{cfg: cfg, staged: map[string]*Block{}, owned: map[string]bool{}, claimed: map[string]bool{}, unsealed: saved.UnsealedPoints}
+	s.unwritten = map[string][]byte{}
 	if cfg.Group == nil {
 		s.cfg.Group = alone{s}
 	}
@@ -199,15 +205,17 @@ func (s *Shelf) Catalog() *catalog.Catalog {
 
 // Edit applies an edit of the catalog, and returns the answer for the replica that proposed it.
 func (s *Shelf) Edit(encoded []byte) (answer []byte, err error) {
-	s.follow(func(old *Version) *catalog.Catalog {
-		var next *catalog.Catalog
+	s.follow(func(old *Version) (next *catalog.Catalog, added []*Block) {
 		next, answer, err = old.Catalog.Apply(encoded, s.cfg.Window.Floor())
+		if err == nil && next != old.Catalog {
+			added, err = s.takeAdded(encoded)
+		}
 		if err != nil {
-			return old.Catalog
+			return old.Catalog, nil
 		}
 		open := max(old.Catalog.Sealed, old.Sealed, next.Below)
 		s.unsealed = max(0, s.unsealed-pointsFrom(next, open)+pointsFrom(old.Catalog, open))
-		return next
+		return next, added
 	})
 	return answer, err
 }
@@ -251,7 +259,10 @@ func (s *Shelf) Changed() bool {
 func (s *Shelf) Sweep(durable State) {
 	var names []string
 	// An early block may have waited for this flush.
-	s.update(func() { names = slices.Sorted(maps.Keys(s.owned)) })
+	s.update(func() {
+		s.forgetAdded(durable)
+		names = slices.Sorted(maps.Keys(s.owned))
+	})
 	for _, name := range names {
 		if slices.Contains(durable.Blocks, name) || !s.claimUnless(disk.LabelOf(name), name) {
 			continue

@@ -1,0 +1,78 @@
+package trial
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+const (
+	lateReturn    = "a store returns after the late window"
+	firstLateSeed = 4_000_000_001
+)
+
+func TestALastCopyThatReturnsLateIsStillSalvaged(t *testing.T) {
+	requirePromises(t, firstLateSeed-1+*firstSeed, ruinousSeeds**seedCount/fullSeeds)
+}
+
+// returnLate is a fork that lasts until the time of the missing points is closed, sealed or merged.
+func (r *ruin) returnLate() {
+	r.forkFor(func(mend func()) {
+		r.Sleep(10 * time.Second)
+		r.blind = true // until the store is back, perhaps no one knows
+		mend()
+		r.Sleep(r.Between(0, 60*time.Second))
+	})
+}
+
+// A gap begins at the floor of the state that survived, and salvage has stored points below that.
+func TestPointsThatWereAddedAndThenRolledBackAreDeclared(test *testing.T) {
+	err := sim.Run(3, func(w *sim.World) {
+		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never, staysHot: true}
+		r.form(false, shortWindow)
+		r.Go(r.keepWriting)
+		r.Sleep(5 * time.Second)
+		images := map[*host]sim.Image{}
+		r.forkFor(func(mend func()) {
+			r.Sleep(10 * time.Second)
+			r.blind = true
+			mend()
+			r.Sleep(40 * time.Second)
+			for _, h := range r.stores {
+				if h.keptDown == 0 {
+					images[h] = h.machine.Disk.Copy()
+				}
+			}
+		})
+		r.awaitSurvey("serving everything", func(missing, lost int) bool { return missing+lost == 0 })
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		r.whileOff(func(i int, d *sim.Disk) {
+			if image, taken := images[r.stores[i]]; taken {
+				d.Restore(image)
+			} else {
+				d.Wipe()
+			}
+		})
+		r.awaitWhole()
+		r.Sleep(2 * witnessTime)
+		r.blind = false
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func (r *ruin) awaitSurvey(what string, good func(missing, lost int) bool) {
+	r.await(what, recoveryLimit, func() error {
+		return r.ask(r.writer, func() error {
+			missing, lost, err := r.survey()
+			if err == nil && !good(len(missing), len(lost)) {
+				err = fmt.Errorf("%d points are missing, in %v", len(missing), lost)
+			}
+			return err
+		})
+	})
+}

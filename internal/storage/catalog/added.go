@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+)
+
+// Salvage may find points of time that is sealed already. The leader compares them with the blocks, and commits the new ones
+// as small layers. Their bytes are in the edit, so a replica has them as soon as it applies that.
+
+// AddedSuffix ends the label of such a layer.
+const AddedSuffix = "-added"
+
+// IsAdded reports whether the named block is such a layer.
+func IsAdded(name string) bool { return strings.Contains(name, AddedSuffix+".") }
+
+func (c *Catalog) addBlocks(e *Edit, floor int64) error {
+	if e.From < c.Below || e.To > c.Sealed || !slices.Equal(Names(c.BlocksIn(e.From, e.To)), e.Inputs) {
+		return ErrOvertaken
+	}
+	if len(e.Bodies) != len(e.Blocks) || slices.ContainsFunc(e.Blocks, func(b Block) bool { return !IsAdded(b.Name) }) {
+		return errors.New("an added block comes with its bytes")
+	}
+	if c.AddedUnder <= c.Below {
+		c.AddedFrom = e.From
+	}
+	c.AddedFrom, c.AddedUnder = min(c.AddedFrom, e.From), floor
+	return c.place(e, nil)
+}
+
+// ChangedFrom returns a time below which no point has been stored since the group's floor was the given one.
+func (c *Catalog) ChangedFrom(floor int64) int64 {
+	if c.AddedUnder > 0 && floor <= c.AddedUnder {
+		return min(floor, c.AddedFrom)
+	}
+	return floor
+}
+
+// Bodies returns the blocks that an encoded edit would add, with their bytes. Any other edit has none.
+func Bodies(encoded []byte) ([]Block, [][]byte) {
+	var edit Edit
+	e, err := unwrap(encoded)
+	if err != nil || e.Version != formatVersion || json.Unmarshal(e.Body, &edit) != nil || edit.Kind != Add || len(edit.Bodies) != len(edit.Blocks) {
+		return nil, nil
+	}
+	return edit.Blocks, edit.Bodies
+}
