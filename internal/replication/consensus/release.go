@@ -131,7 +131,9 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	// Even a surplus that is salvaged at once has to be declared, or a router's echo of it would pass for a new loss.
 	declared := accepted || slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID })
 	held = held || s.state == salvaged && s.leftover.Until == 0 && declared
-	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || s.state == salvageFailed && !accepted) {
+	// Another copy may have closed this one's gap, while that of a rebuilding still needs both.
+	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0)
+	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || again) {
 		s.state = beingSalvaged
 		c.host.Runtime.Go(func() { c.salvage(a) })
 	}
