@@ -54,11 +54,30 @@ So control does it after 3 s. Three stores that also ran control took 25 M point
 ## Salvage
 
 Salvage opens the copy's hot tier, replays its log there, and sends what the surplus entries stored through the group's log. Sending the raw entries would be
-simpler, but a line that was refused as a conflict would then look like a clash. The group holds its floor for two minutes after a gap is declared. Below the floor the leader only compares.
-The points that it lacks there stay in the copy, and the gap shrinks to their times.
+simpler, but a line that was refused as a conflict would then look like a clash. Points that cannot be added stay in the copy, and the gap shrinks to their times.
 
-That left the worst case unmended: a group that goes on from an old copy, or from none, while a store that holds days returns. With a late window of 4 s, 2,012 of 8,896 points stayed missing.
+At first that was every point below the floor, which left the worst case unmended: a group that goes on from an old copy, or from none, while a store that holds days returns. With a late window of 4 s, 2,012 of 8,896 points stayed missing.
 So if a copy has a leftover and over twice as many entries since the parting as its group, control rebuilds the group from that copy, and salvages the shorter history. None was then missing.
+
+### Below the floor
+
+A fork whose last store came back after the late window still lost 2,184 of 25,896 points. The leader now compares each batch with its blocks, and commits the missing points as [layers](layers.md). The edit is void if the
+blocks of that time have changed. Salvage no longer holds the floor still.
+
+| The layer travels | |
+|---|---|
+| As a file that a majority fetches first | A replica that lacks it could lead, and answer without those points after the gap has closed. No one could build it again |
+| **As bytes in the edit** | Every replica that applies the edit has it. Its next checkpoint writes the file |
+
+Time between `sealed` and the floor takes neither a write nor a layer, so those points are offered again, for up to 9 minutes at the defaults. At most 256 layers wait for a merge. On real processes, 3 M points of closed time
+were back 24 s after their store, with one such merge between two attempts.
+
+**A gap begins at a floor, and these points lie below it.** A group that was rolled back to before a salvage would have lost them in silence. So control widens a gap by those that ended since its floor, and a copy's catalog says how far back to offer.
+
+These stay declared: cold time, a clash, a field that a sealed point lacks, and closed points that a missed scheme gives to another group. Past 67 M missing points salvage stops, and leaves the case to the rebuilding above.
+A restore from the bucket may lack added points until their layers are mirrored.
+
+The new retries showed an older fault: once another copy had closed its gap, a copy whose first attempt had failed was never tried again.
 
 ## What went wrong
 
