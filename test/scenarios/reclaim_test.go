@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -21,6 +22,9 @@ func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T)
 	r.writeFor(r.api, 2*time.Second)
 	r.awaitMirrored(own.url, time.Now())
 	r.wipe("s1", "s2", "s3")
+	own.hung.Lock()
+	answer := sync.OnceFunc(own.hung.Unlock)
+	defer answer()
 	r.restart("s1", "s2", "s3")
 	localtest.Eventually(t, func() error {
 		plan, err := r.plan("--dry-run")
@@ -38,7 +42,9 @@ func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T)
 	r.awaitStates("up")
 	// A read also brings the router's echo, which would declare the loss again after it was accepted.
 	r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing == len(r.acked) })
-	r.command("recover", "--accept-loss") // or the group would first wait two minutes for its old disks
+	answer()
+	r.awaitSurvey(func(missing int, lost []lostSpan) bool { return missing == 0 && len(lost) > 0 })
+	r.command("recover", "--accept-loss")
 	r.awaitProblem("reclaiming", false)
 	r.checkReadings()
 	held := 0
