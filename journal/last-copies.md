@@ -102,3 +102,9 @@ We first meant to adopt them in the edit that resumes the cold tier. One corrupt
 
 A block is reclaimed only where the group has none of its own, since neither can be shown to hold the other. So a stale survivor still lacks the span in which it stopped. The gap stays declared, and the third replica
 has nothing to read in a block's place for the moments until it has fetched it.
+
+## A gap that the group itself disproves
+
+A router's echo showed a loss, and the store with the lost history then returned, won an election, and became the heir of a rebuilding. The group now held those entries, but only a copy that is set aside could close
+a gap, so reads said `complete:false` until an operator accepted a loss that was none. Control cannot see this in the heir's report, which names only its last reign; I tried that first. So the leader, which has the lineage, now
+reports a gap whose entry it has committed.

@@ -91,6 +91,8 @@ type ReplicaReport struct {
 	// Lacks is the gap that a router has shown, by an acknowledgment that the log does not hold. Its ID is 0 if
 	// there is none.
 	Lacks Gap
+	// Disproves is the id of a gap whose entries the leader holds after all, since the group went back to their history; or 0.
+	Disproves uint64
 }
 
 // Load is the traffic that was offered to a group's leader in some period, refused points included.

@@ -107,7 +107,7 @@ func (g *Gap) code(c *coder) {
 
 func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Group)
-	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision, &r.Tally)
+	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision, &r.Tally, &r.Disproves)
 	r.Lacks.code(c)
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.Votes)

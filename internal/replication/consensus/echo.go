@@ -74,3 +74,18 @@ func (r *Replica) undeclared() cluster.Gap {
 	}
 	return cluster.Gap{}
 }
+
+// disproved returns the id of a gap that stands only for entries which this log has committed, or 0.
+func (r *Replica) disproved() uint64 {
+	group := r.host.group(r.Group)
+	if group == nil {
+		return 0
+	}
+	for _, gap := range group.Gaps {
+		shown, ofRebuilding := gap.Shown, len(gap.GivenUp)+len(gap.Awaits) > 0
+		if !ofRebuilding && shown.Reign != forgotten && shown.Index != 0 && shown.Index <= r.hard.Commit && r.lineage.stamp(shown.Index) == shown {
+			return gap.ID
+		}
+	}
+	return 0
+}

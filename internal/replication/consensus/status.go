@@ -84,7 +84,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.conf().Revision
-		report.Tally = r.tally
+		report.Tally, report.Disproves = r.tally, r.disproved()
 	}
 	return report
 }

@@ -39,6 +39,7 @@ func (l *leader) recordCopies(d *draft) error {
 			}
 		}
 	}
+	leaders := leadersOf(reports)
 	for _, old := range d.view.Groups {
 		if len(old.Gaps)+len(shown[old.ID]) == 0 {
 			continue
@@ -49,6 +50,10 @@ func (l *leader) recordCopies(d *draft) error {
 		for _, c := range copies[g.ID] {
 			unbind(&g, c, d.view)
 			closeGaps(&g, c)
+		}
+		if i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == leaders[g.ID].Disproves }); i >= 0 {
+			noteClosed(&g, g.Gaps[i].ID)
+			g.Gaps = slices.Delete(g.Gaps, i, i+1)
 		}
 		g.Gaps = slices.DeleteFunc(g.Gaps, func(gap cluster.Gap) bool { return len(gap.GivenUp) > 0 && isVoid(gap, g, d.view) })
 		l.noteMended(&g, old.Gaps, d.view)
