@@ -62,3 +62,28 @@ The same machines, as 135 stores and 60 routers, with large requests for 60 s an
 |---|--:|--:|--:|---|
 | Regional | 24 M points/s | 121,000 | 324, 232, 450 ms | Twelve of 16 generators saw at most 195 ms. The other four were on machines that were 71 to 92% busy |
 | Scattered | 10 M points/s | 50,000 | 308, 262, 323 ms | Each request waits for a relay and for the slowest of 135 groups. Stores were 30% busy, and routers 55% |
+
+## Twenty-six minutes, three ways
+
+`heat.plan` at `52efb27`, side by side. That build, like the two above it, had loops in assembly that [have since been removed](per-point.md).
+
+| Traffic | Stores + routers | Windows over the gate: of the 100 before any fault; of all 156 | Worst | What happened |
+|---|---|--:|--:|---|
+| Large requests, regional | 15 + 9 | 0; 5 | 1,206 ms | The pause cost one window. Four were at 251 to 329 ms while the dead store's replicas were copied. No point was sent again, and no leadership was handed over |
+| Large requests, scattered | 21 + 11 | 26; 46 | 1,601 ms | Every request waits for the slowest of 21 stores, which was at 524 ms before any fault. The replacement cost the worst four windows |
+| Collectors | 15 + 25 | 2, at 252 and 259 ms; 47 | Over 60 s | The emptied store was still copying one group 200 s later, since its leader was 90% busy and copies wait for room. The plan then killed that leader, so the group lost its majority. The collectors' connections filled with that group's retries, and the load fell behind for good. The audit could not read that group |
+
+The third is two faults in one group, which the promises do not cover, but the slow copy made it so. A copy could come from the member that stands by, when the leader has no room.
+
+**A scheme change every 5 s**, with every fourth moving 200 partitions, on 15 + 9 for 150 s: a p99 of 213 ms, between runs of 142 and 157 with none, and no refusal. Late points go to the ended partitions, so each request
+makes more calls, and probably for that reason the stores ask for every second beat.
+
+## A thousand machines
+
+`full.plan` at `dfb4ac9`; [the benchmarks](../docs/benchmarks.md#a-thousand-machines) have the figures. Writes did well, and the one cold store did not. Its tunnel runs on one core, which was 97% busy from the tripling at the latest
+until 9 minutes after the load. It took in 24 GB, where the first release's run left 8.8: the mirror adds the hot blocks, and at this plan's retention of 2 minutes all data also goes cold at once. Stores then took it for hung, and refused
+cold reads with that reason. Two audits failed so. The third ran once its disk was full and the uploads had stopped, with a minute of machine time left. The rehearsal's cold store had peaked at 89%, which I saw and did not act on.
+
+- Uploads should give way to reads, across the cluster. Nothing paces them now but each store's own processor.
+- One batch of 14 million was never acknowledged, here and in the rehearsal. The Go client spent its 30 s on one cut-off router after another.
+- The control leader's machine was 41 to 52% busy before the faults, and 59 to 72% with the fleet tripled and 5,000 partitions.

@@ -67,7 +67,7 @@ func TestNoLastCopyIsDestroyed(t *testing.T) {
 // In the last of these seeds, a group goes back to the history that a router's echo had shown to be lost.
 func TestAGapEndsWhenItsHistoryReturns(t *testing.T) {
 	t.Parallel()
-	program{path: os.Args[0], faults: []string{"forked history"}}.requirePromises(t, firstRuinousSeed+7, 3)
+	program{path: os.Args[0], faults: []string{"forked history"}}.requirePromises(t, firstRuinousSeed+6, 3)
 }
 
 // Salvage cannot add a point that has gone cold, so the group has to go back to the copies that hold those.
