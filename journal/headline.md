@@ -99,3 +99,8 @@ waves of 0.6 cores. Staggering the splits gave no gain that we could tell from n
 With a store restarted at the peak, clients waited up to 6.4 s in one run of two, though the store led no data group. A leader that feeds a lagging follower reads
 its log from disk under the group's lock, up to 16 MB at a time, and the log's own task needs that lock to report a sync. We reasoned our way to that, and did not
 catch it in a profile. Reads are now 256 KB, with a rest as long as each took (`43a4516`). In the next run, the longest wait during the catch-up was 135 ms.
+
+## Five cores
+
+At `0c5003d` the same 30 minutes ran on 5 cores, with the memory limit in force: 882,000 points a CPU-second, and one late window, at second 1,310, whose cause is not known. The run on 6 cores at `9b0a712` had
+855,000 and 14 late windows. Four cores were not tried for 30 minutes, since the heatwave took up to 4.6.

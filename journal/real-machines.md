@@ -80,7 +80,7 @@ makes more calls, and probably for that reason the stores ask for every second b
 
 ## A thousand machines
 
-`full.plan` at `dfb4ac9`; [the benchmarks](../docs/benchmarks.md#a-thousand-machines) have the figures. Writes did well, and the one cold store did not. Its tunnel runs on one core, which was 97% busy from the tripling at the latest
+`full.plan` at `dfb4ac9`, whose program is that of `0c5003d`; [the benchmarks](../docs/benchmarks.md#a-thousand-machines) have the figures. Writes did well, and the one cold store did not. Its tunnel runs on one core, which was 97% busy from the tripling at the latest
 until 9 minutes after the load. It took in 24 GB, where the first release's run left 8.8: the mirror adds the hot blocks, and at this plan's retention of 2 minutes all data also goes cold at once. Stores then took it for hung, and refused
 cold reads with that reason. Two audits failed so. The third ran once its disk was full and the uploads had stopped, with a minute of machine time left. The rehearsal's cold store had peaked at 89%, which I saw and did not act on.
 
