@@ -40,8 +40,10 @@ type Plan struct {
 	passedOver bool
 }
 
+var errUnfinished = errors.New("the backup was never finished; run it again")
+
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
-// holds several clusters. It passes over the backups that began after a time.
+// holds several clusters. It passes over the backups that began after a time, and over one that some group never finished.
 func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	folders, err := t.foldersOf(clusterID)
 	if err != nil {
@@ -67,6 +69,12 @@ func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 		}
 	}
 	err = p.check()
+	if errors.Is(err, errUnfinished) {
+		earlier, failed := t.PlanRestore(url, clusterID, p.backup.Began-1)
+		if failed == nil {
+			return earlier, nil
+		}
+	}
 	if p.FromBackup || len(p.holders) == 0 {
 		p.OnTimeUntil = p.Until
 	}
@@ -170,7 +178,7 @@ func (p *Plan) check() error {
 		return p.findUnknown()
 	}
 	if slices.ContainsFunc(p.backup.Groups, func(group timeline.GroupID) bool { return p.Origins[group] == nil }) {
-		return errors.New("the backup was never finished; run it again")
+		return errUnfinished
 	}
 	return nil
 }
