@@ -75,6 +75,9 @@ The same machines, as 135 stores and 60 routers, with large requests for 60 s an
 
 The third is two faults in one group, which the promises do not cover, but the slow copy made it so. A copy could come from the member that stands by, when the leader has no room.
 
+The first row was run again at `3af5210`, in Go alone and on other hosts, and was worse: 2 and 8 late windows. The two before any fault, at 396 and 312 ms, came at seconds 460 and 470, about when the first spans are sealed.
+The paused store's return cost 4.8 s, where it had cost nothing. I did not find out whether the build or the hosts made the difference.
+
 **A scheme change every 5 s**, with every fourth moving 200 partitions, on 15 + 9 for 150 s: a p99 of 213 ms, between runs of 142 and 157 with none, and no refusal. Late points go to the ended partitions, so each request
 makes more calls, and probably for that reason the stores ask for every second beat.
 
