@@ -7,8 +7,11 @@ import "errors"
 // older one cannot read. The first release had none, which counts as 0.
 type Format uint32
 
+// Format2 allows what docs/formats/README.md lists under that number.
+const Format2 Format = 2
+
 // NewestFormat is the highest format that this program supports.
-const NewestFormat Format = 1
+const NewestFormat Format = 2
 
 // ErrTooOld marks data of a format above NewestFormat.
 var ErrTooOld = errors.New("this program is too old for the cluster's format; upgrade it")
