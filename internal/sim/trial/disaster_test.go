@@ -84,10 +84,12 @@ func (t *trial) backUp(patience time.Duration) error {
 	body, _ := json.Marshal(request)
 	err = sched.Parallel(t, len(request.Groups), len(request.Groups), func(i int) error {
 		for progress := new(cluster.BackupProgress); !progress.Whole; t.Sleep(100 * time.Millisecond) {
-			if deadline.Left() <= 0 {
+			// A backup that began in the storm can outlast the cluster.
+			routers := t.with(cluster.Router)
+			if deadline.Left() <= 0 || len(routers) == 0 {
 				return errors.New("the backup is not whole: " + progress.Trouble)
 			}
-			h := pick(t.World, t.with(cluster.Router)...)
+			h := pick(t.World, routers...)
 			_ = t.ask(h, func() error { // The next round asks again.
 				answer, err := h.node.Agent.CallGroup(request.Groups[i], rpc.KindBackup, time.Second, body)
 				return errors.Join(err, json.Unmarshal(answer, progress))
