@@ -128,6 +128,7 @@ func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration,
 
 func (g *agingGroup) ID() (string, string)         { return "aging", fmt.Sprint("aging/", g.id) }
 func (g *agingGroup) Bucket() cluster.BucketState  { return cluster.BucketUnused }
+func (g *agingGroup) Format() cluster.Format       { return cluster.NewestFormat }
 func (g *agingGroup) RebuiltAt() int64             { return 0 }
 func (g *agingGroup) AwaitedFrom() int64           { return math.MaxInt64 }
 func (g *agingGroup) Settings() *cluster.Settings  { return &g.Current.Settings }

@@ -49,6 +49,8 @@ func (m *machine) group() *cluster.Group { return &m.store.agent.View().Groups[m
 
 func (m *machine) RebuiltAt() int64 { return m.group().RebuiltAt }
 
+func (m *machine) Format() cluster.Format { return m.store.agent.View().Format }
+
 func (m *machine) AwaitedFrom() int64 {
 	from := int64(math.MaxInt64)
 	for _, gap := range m.group().Gaps {

@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 // Catalog must not be changed, except by Apply, which makes a new one. It has no clock and does no I/O. The zero
 // Catalog is that of a new group.
 type Catalog struct {
+	// Format is the highest cluster format under which an edit was made, from 2 on. It selects the rules for edits.
+	Format cluster.Format `json:"format,omitempty"`
 	// Revision counts the edits that took effect.
 	Revision uint64 `json:"revision"`
 	// Edition is the last revision that changed what the bucket should hold, or ended an upload.

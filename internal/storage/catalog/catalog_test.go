@@ -19,9 +19,10 @@ type memoryLog struct {
 	rebuiltAt int64
 }
 
-func (l *memoryLog) Leading() bool     { return true }
-func (l *memoryLog) RebuiltAt() int64  { return l.rebuiltAt }
-func (l *memoryLog) Catalog() *Catalog { return l.catalog }
+func (l *memoryLog) Leading() bool          { return true }
+func (l *memoryLog) RebuiltAt() int64       { return l.rebuiltAt }
+func (l *memoryLog) Format() cluster.Format { return cluster.NewestFormat }
+func (l *memoryLog) Catalog() *Catalog      { return l.catalog }
 
 func (l *memoryLog) Commit(edit []byte) (answer []byte, err error) {
 	before := l.catalog.Encode()

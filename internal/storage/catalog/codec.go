@@ -6,10 +6,12 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// formatVersion is what is written. release.go reads the earlier ones.
-const formatVersion = 3
+// formatVersion is written under cluster format 1, and newestVersion from format 2 on. release.go reads the earlier ones.
+const formatVersion, newestVersion = 3, 4
 
 // envelope carries a catalog or an edit as JSON, so that a person can read a manifest in the bucket.
 type envelope struct {
@@ -18,8 +20,14 @@ type envelope struct {
 	Body     json.RawMessage `json:"body"`
 }
 
-func wrap[T Catalog | Manifest | Edit](body *T) []byte {
+func (c *Catalog) format() cluster.Format { return c.Format }
+func (e *Edit) format() cluster.Format    { return e.Format }
+
+func wrap(body interface{ format() cluster.Format }) []byte {
 	inner, _ := json.Marshal(body) // It cannot fail on strings and integers.
+	if body.format() >= cluster.Format2 {
+		return wrapBytes(newestVersion, inner)
+	}
 	return wrapBytes(formatVersion, inner)
 }
 
@@ -31,8 +39,8 @@ func unwrap(encoded []byte) (e envelope, err error) {
 	switch err := json.Unmarshal(encoded, &e); {
 	case err != nil:
 		return e, err
-	case e.Version < 1 || e.Version > formatVersion:
-		return e, fmt.Errorf("it has format version %d, and this program reads up to version %d", e.Version, formatVersion)
+	case e.Version < 1 || e.Version > newestVersion:
+		return e, fmt.Errorf("it has format version %d, and this program reads up to version %d", e.Version, newestVersion)
 	case e.Checksum != xxhash.Sum64(e.Body):
 		return e, errors.New("it fails its checksum")
 	}

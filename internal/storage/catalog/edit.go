@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // Kind says what an Edit does, and which of its fields count.
@@ -68,8 +70,9 @@ type Edit struct {
 	Swept uint64 `json:"swept,omitempty"`
 
 	// An Editor sets these.
-	Writer    uint64 `json:"writer,string"`
-	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
+	Writer    uint64         `json:"writer,string"`
+	Format    cluster.Format `json:"format,omitempty"`
+	RebuiltAt int64          `json:"rebuilt_at,omitempty"`
 }
 
 // ErrOvertaken voids an edit that was decided on an earlier catalog. It is no failure.
@@ -78,7 +81,7 @@ var ErrOvertaken = errors.New("the catalog has changed meanwhile")
 // after returns the catalog after an edit, or why the edit is void. The group accepts no point below floor.
 func (c *Catalog) after(e *Edit, floor int64) (*Catalog, error) {
 	next := *c
-	next.Revision++
+	next.Revision, next.Format = c.Revision+1, max(c.Format, e.Format)
 	if e.Writer != c.Stamp().Writer {
 		next.Intents = nil
 	}

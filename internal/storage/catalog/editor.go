@@ -3,6 +3,8 @@ package catalog
 import (
 	"encoding/json"
 	"fmt"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // Log is one replica's end of its group's log. Anything that it returns may be stale.
@@ -11,6 +13,8 @@ type Log interface {
 	Leading() bool
 	// RebuiltAt is when an operator last had the group made again, from a survivor or from nothing, or 0.
 	RebuiltAt() int64
+	// Format is the cluster's.
+	Format() cluster.Format
 	// Catalog is the applied catalog.
 	Catalog() *Catalog
 	// Commit proposes an edit for Catalog.Apply, waits until this replica has applied it, and returns the answer.
@@ -32,6 +36,9 @@ func NewEditor(log Log, random uint64) *Editor { return &Editor{log, random | 1}
 // or the log.
 func (ed *Editor) Propose(e Edit) (revision uint64, err error) {
 	e.Writer, e.RebuiltAt = ed.Writer, ed.RebuiltAt()
+	if format := ed.Format(); format >= cluster.Format2 {
+		e.Format = format
+	}
 	answer, err := ed.Commit(wrap(&e))
 	var result outcome
 	if err == nil {

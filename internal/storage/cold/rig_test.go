@@ -110,6 +110,7 @@ func (r *rig) newLeader() (*leader, *Keeper) {
 func (l *leader) ID() (string, string)        { return clusterID, clusterID + "/1" }
 func (l *leader) AwaitedFrom() int64          { return l.awaitedFrom }
 func (l *leader) RebuiltAt() int64            { return l.rebuiltAt }
+func (l *leader) Format() cluster.Format      { return cluster.NewestFormat }
 func (l *leader) Bucket() cluster.BucketState { return l.state }
 func (l *leader) Settings() *cluster.Settings { return &l.settings }
 func (l *leader) Aged() int64                 { return l.now }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
@@ -51,6 +52,8 @@ func (g *trio) join(b *onDisk) {
 
 func (m *member) Leading() bool    { return m.trio.leader == m }
 func (m *member) RebuiltAt() int64 { return 0 }
+
+func (m *member) Format() cluster.Format { return cluster.NewestFormat }
 
 func (m *member) Commit(edit []byte) ([]byte, error) {
 	return m.trio.commit(func(m *member) []byte {

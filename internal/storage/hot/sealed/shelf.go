@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -44,9 +45,10 @@ type Config struct {
 
 // Group is what a Shelf needs of its replica group. No answer changes what a scan finds.
 type Group interface {
-	// These three are as in catalog.Log. Commit has the edit given to each replica's Shelf.
+	// These four are as in catalog.Log. Commit has the edit given to each replica's Shelf.
 	Leading() bool
 	RebuiltAt() int64
+	Format() cluster.Format
 	Commit(edit []byte) (answer []byte, err error)
 	// Obtain copies a sealed file from any peer into Dir, and reports whether it could.
 	Obtain(name string) bool
@@ -189,6 +191,7 @@ type alone struct{ shelf *Shelf }
 
 func (alone) Leading() bool                        { return true }
 func (alone) RebuiltAt() int64                     { return 0 }
+func (alone) Format() cluster.Format               { return cluster.NewestFormat }
 func (alone) Obtain(string) bool                   { return false }
 func (alone) HeldByMajority([]string) bool         { return true }
 func (a alone) Commit(edit []byte) ([]byte, error) { return a.shelf.Edit(edit) }
