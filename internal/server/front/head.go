@@ -20,7 +20,7 @@ const (
 	maxHead = 4 << 10
 	// maxLengthDigits is enough for intake.MaxBody.
 	maxLengthDigits = 8
-	// chunked stands for the length of a body that comes in chunks.
+	// chunked stands for the length of a body that comes in chunks, as it does in net/http.
 	chunked = -1
 
 	lengthName = "content-length"
@@ -66,10 +66,8 @@ func learn(text []byte, recognise func(*http.Request) *Plain) head {
 		return head{}
 	}
 	r.Body = http.NoBody
-	h, lower := head{before: text}, bytes.ToLower(text)
+	h, lower := head{before: text}, lowerASCII(text)
 	switch mentions := bytes.Count(lower, []byte(lengthName)); {
-	case len(lower) != len(text):
-		return head{}
 	case mentions == 0 && len(r.TransferEncoding) > 0:
 	case mentions == 1 && len(r.TransferEncoding) == 0:
 		_, rest, found := bytes.Cut(lower, []byte("\r\n"+lengthName+": "))
@@ -82,7 +80,21 @@ func learn(text []byte, recognise func(*http.Request) *Plain) head {
 		return head{}
 	}
 	h.plain = recognise(r)
+	if length, start, ok := h.match(text); !ok || int64(length) != r.ContentLength || start != len(text) {
+		return head{}
+	}
 	return h
+}
+
+// lowerASCII leaves every byte in its place, which Unicode's lower case does not.
+func lowerASCII(text []byte) []byte {
+	lower := bytes.Clone(text)
+	for i, c := range lower {
+		if 'A' <= c && c <= 'Z' {
+			lower[i] += 'a' - 'A'
+		}
+	}
+	return lower
 }
 
 // ordinary reports whether net/http's server would hand the request to a handler with no step of its own, and keep the
