@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"bytes"
 	"container/heap"
 	"math"
 	"runtime"
@@ -20,6 +21,10 @@ const (
 	maxQueued = 256 << 20
 	// requestCost is what a request costs beside its text, in bytes of text that take as long.
 	requestCost = 4 << 10
+	// lineCost is the least that a line costs, in the same unit.
+	lineCost = 16
+	// A write whose text costs misjudged times its guess, and more than workerShare, gets a new turn before it is parsed.
+	misjudged = 4
 	// usageHalfLife is how quickly the queue forgets what a sender has used.
 	usageHalfLife = time.Second
 	// A sender that uses less than a modestShare of what is typical needs no credit: it is not what the stores are short
@@ -73,6 +78,8 @@ type Write struct {
 	Done func(Outcome)
 
 	arrived time.Duration
+	sent    int  // bytes, before decompression
+	weighed bool // the body is its text, and the cost no guess
 	cost    int64
 	turn    int64 // the lowest goes first
 }
@@ -121,15 +128,11 @@ func (q *Queue) Offer(writes ...*Write) {
 	q.mu.Lock()
 	for _, w := range writes {
 		q.pace.arrive(len(w.Bytes))
-		w.arrived, w.cost = now, int64(len(w.Bytes))
+		w.arrived, w.sent, w.weighed, w.cost = now, len(w.Bytes), false, int64(len(w.Bytes))
 		if w.Encoding != Identity {
 			w.cost *= usualRatio
 		}
-		if w.cost > usualBody {
-			q.pushLocked(large, w)
-		} else {
-			q.pushLocked(usual, w)
-		}
+		q.pushLocked(w)
 	}
 	shed := q.shedLocked(now)
 	q.staffLocked()
@@ -137,8 +140,11 @@ func (q *Queue) Offer(writes ...*Write) {
 	q.refuse(shed)
 }
 
-func (q *Queue) pushLocked(which int, w *Write) {
-	l := &q.lines[which]
+func (q *Queue) pushLocked(w *Write) {
+	l := &q.lines[usual]
+	if w.cost > usualBody {
+		l = &q.lines[large]
+	}
 	// Its own cost counts only in part, or a sender of large bodies would get nothing while small ones overload the router.
 	w.turn = w.Sender.charge(w.cost+requestCost, w.arrived) - w.cost*3/4
 	q.typicalTurn += (w.turn - q.typicalTurn) * min(w.cost, typicalOver) / typicalOver
@@ -186,13 +192,13 @@ func (q *Queue) shedLocked(now time.Duration) (shed []*Write) {
 
 func (q *Queue) refuse(shed []*Write) {
 	for _, w := range shed {
-		w.finish(Outcome{Result: q.router.Shed(point.Overloaded, routerBehind)}, len(w.Bytes))
+		w.finish(Outcome{Result: q.router.Shed(point.Overloaded, routerBehind)})
 	}
 }
 
-func (w *Write) finish(outcome Outcome, bytes int) {
+func (w *Write) finish(outcome Outcome) {
 	w.Release()
-	outcome.arrived, outcome.bytes = w.arrived, bytes
+	outcome.arrived, outcome.bytes = w.arrived, w.sent
 	w.Done(outcome)
 }
 
@@ -251,55 +257,70 @@ func (q *Queue) lookLaterLocked() {
 	})
 }
 
-// serve decompresses a write and submits it. One that turns out large goes to the other line.
+// serve submits a write, unless it turns out to be faulty or to have come before its turn.
 func (q *Queue) serve(which int, w *Write) {
-	bytes := len(w.Bytes)
+	if !w.weighed && !q.weigh(which, w) {
+		return
+	}
+	if refusal, claimed := q.router.Claim(w.Bytes, w.Unit); !claimed {
+		w.finish(Outcome{Result: refusal})
+		return
+	}
+	// Done may run before Submit returns, and its caller may then use the Write again.
+	body, arrived, sent, done := w.Body, w.arrived, w.sent, w.Done
+	w.Body = Body{}
+	q.router.Submit(router.Submission{
+		Body: body.Bytes, Unit: w.Unit, Timeout: router.AnswerWithin - (elapsed() - arrived), Sender: w.Sender.ID,
+		Done: func(result router.Result) { done(Outcome{Result: result, arrived: arrived, bytes: sent}) },
+	})
+	body.Release()
+}
+
+// weigh decompresses a write, makes its sender pay what it really costs, and reports whether to submit it now. A sender
+// that opens a new connection for each write never pays, so one that costs far more than its guess is queued again.
+func (q *Queue) weigh(which int, w *Write) bool {
 	var fault *Fault
-	if w.Encoding == Identity || bytes == 0 {
+	var cost int64
+	if w.Encoding == Identity || w.sent == 0 {
 		fault = undeclared(w.Bytes)
 	} else {
 		limit := [...]int{usual: usualBody, large: MaxBody}[which]
 		var text Body
 		text, fault = decompress(w.Bytes, w.Encoding, limit)
-		if fault == nil {
-			limit = len(text.Bytes)
-		}
-		if q.charge(w, int64(limit), fault == TooLarge && which == usual) {
-			return
+		if fault == TooLarge && which == usual {
+			q.charge(w, usualBody+1, true)
+			return false
+		} else if fault != nil {
+			cost = int64(limit)
 		}
 		w.Release()
 		w.Body = text
 	}
+	cost = max(cost, int64(len(w.Bytes)), lineCost*int64(bytes.Count(w.Bytes, []byte{'\n'})))
+	again := fault == nil && cost > max(misjudged*w.cost, workerShare)
+	w.weighed = true
+	q.charge(w, cost, again)
 	if fault != nil {
-		w.finish(Outcome{Fault: fault}, bytes)
-		return
+		w.finish(Outcome{Fault: fault})
 	}
-	if refusal, claimed := q.router.Claim(w.Bytes, w.Unit); !claimed {
-		w.finish(Outcome{Result: refusal}, bytes)
-		return
-	}
-	// Done may run before Submit returns, and its caller may then use the Write again.
-	body, arrived, done := w.Body, w.arrived, w.Done
-	w.Body = Body{}
-	q.router.Submit(router.Submission{
-		Body: body.Bytes, Unit: w.Unit, Timeout: router.AnswerWithin - (elapsed() - arrived), Sender: w.Sender.ID,
-		Done: func(result router.Result) { done(Outcome{Result: result, arrived: arrived, bytes: bytes}) },
-	})
-	body.Release()
+	return fault == nil && !again
 }
 
-// charge makes a sender pay for what its compressed body really cost. If the body has outgrown the usual line, it
-// queues it again and reports true.
-func (q *Queue) charge(w *Write, cost int64, outgrown bool) bool {
+// charge puts a write's cost in the place of what was guessed, and may queue it again.
+func (q *Queue) charge(w *Write, cost int64, again bool) {
+	if cost == w.cost && !again {
+		return
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	w.Sender.charge(cost-w.cost, w.arrived)
-	if outgrown {
-		w.cost = cost
-		q.pushLocked(large, w)
-		q.staffLocked()
+	if !again {
+		w.Sender.charge(cost-w.cost, w.arrived)
+		return
 	}
-	return outgrown
+	w.Sender.charge(-w.cost-requestCost, w.arrived)
+	w.cost = cost
+	q.pushLocked(w)
+	q.staffLocked()
 }
 
 // NextSending is the router's.

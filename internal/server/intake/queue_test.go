@@ -167,3 +167,27 @@ func TestAskersAreInvitedOldestFirstAndNoFasterThanBodiesArriveOrLapse(t *testin
 		time.Sleep(lookEvery)
 	})
 }
+
+func TestJunkThatUnpacksOnNewConnectionsCostsAModestSenderNoWrite(t *testing.T) {
+	var junk bytes.Buffer
+	z := gzip.NewWriter(&junk)
+	_, _ = z.Write(bytes.Repeat([]byte("x\n"), 250_000))
+	z.Close()
+	synctest.Test(t, func(t *testing.T) {
+		q, end := NewQueue(new(slowRouter), 1), time.Now().Add(5*time.Second)
+		var flood sync.WaitGroup
+		for range 12 {
+			flood.Go(func() {
+				for time.Now().Before(end) {
+					send(q, new(Sender), Gzip, junk.Bytes())
+				}
+			})
+		}
+		for sender := new(Sender); time.Now().Before(end); time.Sleep(time.Second) {
+			if stored, took := send(q, sender, Identity, make([]byte, 200_000)); !stored {
+				t.Errorf("a modest write was refused after %v", took)
+			}
+		}
+		flood.Wait()
+	})
+}

@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"container/list"
 	"sync"
 	"time"
@@ -9,12 +10,16 @@ import (
 const (
 	// SmallBytes is the size of a small buffer, which any upload may ask for.
 	SmallBytes = 64 << 10
-	// Larger buffers are granted up to maxGranted in all, and small ones up to maxGrantedSmall.
-	maxGranted, maxGrantedSmall = 256 << 20, 384 << 20
+	// Small buffers are granted up to maxGrantedSmall in all, those of over usualBody up to maxGrantedLarge, and the rest
+	// up to maxGranted. So larger uploads always leave room for smaller ones.
+	maxGrantedLarge, maxGranted, maxGrantedSmall = 192 << 20, 256 << 20, 384 << 20
 	// An upload may hold trustFactor times what it has sent. It has stalled if it has not filled that share of its
 	// buffer within stallAfter, and then loses its memory to any upload that needs it.
 	trustFactor = 16
 	stallAfter  = 500 * time.Millisecond
+	// An upload of usual size that waits for memory has not stalled. The excuse ends after maxMemoryWait, since all
+	// that hold some may be waiting for more.
+	maxMemoryWait = 4 * time.Second
 )
 
 // Memory grants room to uploads. The zero Memory is ready for use.
@@ -32,13 +37,9 @@ type grant struct {
 }
 
 // resize reports whether there is room for the grant's new size. To make room it revokes grants that have stalled.
-func (m *Memory) resize(g *grant, bytes int) bool {
+func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	limit := maxGranted
-	if bytes <= SmallBytes {
-		limit = maxGrantedSmall
-	}
 	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
 		first := m.grants.Front()
 		if first == g.place {
@@ -79,10 +80,10 @@ func (m *Memory) moved(g *grant) {
 // It returns nil if there is no room now.
 func (m *Memory) Reserve(bytes int, revoke func()) (release func()) {
 	g := &grant{revoke: revoke}
-	if !m.resize(g, min(bytes, maxGranted)) {
+	if !m.resize(g, min(bytes, maxGranted), maxGranted) {
 		return nil
 	}
-	return func() { m.resize(g, 0) }
+	return func() { m.resize(g, 0, 0) }
 }
 
 // Granted returns the bytes that are counted now.
@@ -102,7 +103,8 @@ type Upload struct {
 	grant   *grant // nil until it has to wait for more bytes, or needs more than a small buffer
 	granted bool
 	excused time.Duration
-	mark    int // the length at its last progress
+	waiting time.Duration // since when it has been denied memory, or 0
+	mark    int           // the length at its last progress
 }
 
 // Begin starts an upload of at most limit bytes. If it stalls and loses its memory, revoke is called on a goroutine of
@@ -135,11 +137,23 @@ func (u *Upload) Space() []byte {
 
 func (u *Upload) reserve(size int) bool {
 	if u.grant == nil {
-		u.grant = &grant{revoke: u.revoke}
+		u.grant, u.excused = &grant{revoke: u.revoke}, elapsed()
 	}
-	if !u.memory.resize(u.grant, bufferSize(size)) {
+	limit := maxGranted
+	if size <= SmallBytes {
+		limit = maxGrantedSmall
+	} else if size > usualBody {
+		limit = maxGrantedLarge
+	}
+	if !u.memory.resize(u.grant, bufferSize(size), limit) {
+		now := elapsed()
+		u.waiting = cmp.Or(u.waiting, now)
+		if size <= usualBody && now-u.waiting < maxMemoryWait {
+			u.Excuse(now)
+		}
 		return false
 	}
+	u.waiting = 0
 	if size > cap(u.Bytes) {
 		u.grow(size)
 	}
@@ -167,7 +181,7 @@ func (u *Upload) Excuse(now time.Duration) {
 // End gives up the grant, and returns the body for the caller to queue or release.
 func (u *Upload) End() Body {
 	if u.grant != nil {
-		u.memory.resize(u.grant, 0)
+		u.memory.resize(u.grant, 0, 0)
 	}
 	body := u.Body
 	*u = Upload{}

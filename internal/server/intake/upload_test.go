@@ -1,0 +1,61 @@
+package intake
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// receive takes in a body that arrives at a rate in bytes a millisecond, and reports whether it kept its memory.
+func receive(m *Memory, size, rate int) bool {
+	var revoked atomic.Bool
+	u := m.Begin(size, func() { revoked.Store(true) })
+	defer u.End()
+	for ; len(u.Bytes) < size && !revoked.Load(); time.Sleep(time.Millisecond) {
+		u.Filled(min(len(u.Space()), rate))
+	}
+	return !revoked.Load()
+}
+
+func TestLargeUploadsLeaveRoomForACollectorsBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, end := new(Memory), time.Now().Add(6*time.Second)
+		var senders sync.WaitGroup
+		for range 16 {
+			senders.Go(func() {
+				for time.Now().Before(end) {
+					receive(m, 31<<20, 6<<10)
+				}
+			})
+		}
+		for ; time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			start := time.Now()
+			if kept := receive(m, 400<<10, 1<<20); !kept || time.Since(start) > stallAfter/2 {
+				t.Errorf("kept is %t after %v", kept, time.Since(start))
+			}
+		}
+		senders.Wait()
+	})
+}
+
+func TestAnUploadThatWaitsForMemoryDoesNotCountAsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Memory
+		var senders sync.WaitGroup
+		var lost atomic.Int64
+		// Each takes a second, and only half of them fit at once.
+		for range 2 * maxGranted >> 20 {
+			senders.Go(func() {
+				if !receive(&m, 1<<20, 1<<10) {
+					lost.Add(1)
+				}
+			})
+		}
+		senders.Wait()
+		if lost.Load() > 0 {
+			t.Errorf("%d steady uploads lost their memory", lost.Load())
+		}
+	})
+}
