@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/front"
 )
 
 // latencyBuckets are in seconds. One edge is the 250 ms within which writes should be acknowledged.
@@ -62,6 +63,9 @@ func guarded(guard *auth.Guard, route Route) http.HandlerFunc {
 			}
 			route.Handler(w, r)
 			return
+		}
+		if route.Scope == auth.Write && r.Header.Get("Expect") == "" {
+			front.Discard(r)
 		}
 		if refusal.Status == http.StatusUnauthorized {
 			w.Header().Set("WWW-Authenticate", "Bearer")

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"errors"
-	"math"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -53,8 +52,7 @@ func write(w http.ResponseWriter, r *http.Request, path string) {
 
 // PlainWrites returns what tells the front's loop which requests it may serve in the handler's place. The guard must
 // not block. It may refuse a token that the handler's own guard would take, since the handler then gets the request.
-// Its verdicts stand for as long as the revision does.
-func (h *Handler) PlainWrites(guard *auth.Guard, revision func() uint64) func(*http.Request) *front.Plain {
+func (h *Handler) PlainWrites(guard *auth.Guard) func(*http.Request) *front.Plain {
 	counts := map[string]func(int, time.Duration){}
 	for path := range writePaths {
 		labels := prometheus.Labels{"route": "POST " + path}
@@ -78,14 +76,7 @@ func (h *Handler) PlainWrites(guard *auth.Guard, revision func() uint64) func(*h
 		if fault != nil {
 			return nil
 		}
-		checked := uint64(math.MaxUint64)
-		return &front.Plain{Format: format, Count: count, Allowed: func() bool {
-			now := revision()
-			if now != checked && guard.Check(r, auth.Write) == nil {
-				checked = now
-			}
-			return now == checked
-		}}
+		return &front.Plain{Format: format, Count: count, Allowed: func() bool { return guard.Check(r, auth.Write) == nil }}
 	}
 }
 

@@ -257,14 +257,15 @@ func TestStalledLongHeadsGiveUpTheirMemory(t *testing.T) {
 	r := newWriteRig(t, portKind{loop: true})
 	const stalled = 60
 	long := "GET /ping?" + strings.Repeat("meter=m&", 20_000)
+	longer := long + " HTTP/1.1\r\n" + strings.Repeat("X: y\r\n", 60_000)
 	for range stalled {
 		w := r.dial()
 		defer w.Close()
-		go io.WriteString(w, long) //nolint:errcheck // the server may end the connection
+		go io.WriteString(w, longer) //nolint:errcheck // the server may end the connection
 	}
 	r.await("some to be closed", func() bool {
 		all, _ := r.server.Connections()
-		return r.server.Memory.Granted() > 250<<20 && all < stalled-20
+		return r.server.Heads.Granted() > 200<<20 && all < stalled-20
 	})
 	w := r.dial()
 	w.send(long + " HTTP/1.1\r\nHost: localhost\r\n\r\n")

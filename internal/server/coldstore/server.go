@@ -40,27 +40,24 @@ type Config struct {
 	// Delay is added to each request, to stand in for a distant service.
 	Delay time.Duration
 	Log   *slog.Logger
+	// Admitted, if set, hears of each request that the Key lets in.
+	Admitted func(*http.Request)
 }
 
 // Server is an http.Handler for paths of the form /BUCKET and /BUCKET/KEY.
 type Server struct {
 	config       Config
 	dir          *directory
-	places       chan struct{} // holds one value for each connection
 	stallTimeout time.Duration // the constant, which tests lower
 }
 
 // Open prepares to serve the directory.
 func Open(config Config) (*Server, error) {
-	connections, err := connectionLimit()
-	if err != nil {
-		return nil, err
-	}
 	dir, err := openDirectory(config.Dir)
 	if err != nil {
 		return nil, err
 	}
-	return &Server{config: config, dir: dir, places: make(chan struct{}, connections), stallTimeout: stallTimeout}, nil
+	return &Server{config: config, dir: dir, stallTimeout: stallTimeout}, nil
 }
 
 // Close releases the directory.
@@ -70,8 +67,6 @@ func (s *Server) Close() error {
 
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	time.Sleep(s.config.Delay)
-	s.shareConnections(w)
-	s.allowTime(w, min(r.ContentLength, maxObjectBytes))
 	err := s.serve(w, r)
 	if err == nil {
 		return
@@ -90,6 +85,10 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	if s.config.Admitted != nil {
+		s.config.Admitted(r)
+	}
+	s.allowTime(w, min(r.ContentLength, maxObjectBytes))
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	if s3utils.CheckValidBucketNameStrict(bucket) != nil {
 		return errBucketName

@@ -20,6 +20,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/server/front"
 )
 
 func openServer(t *testing.T, dir string, key Key) *Server {
@@ -141,19 +142,28 @@ func TestOnlyRequestsSignedWithTheKeyAreServed(t *testing.T) {
 }
 
 func TestAClientThatStallsLosesItsPlace(t *testing.T) {
-	server := openServer(t, t.TempDir(), Key{})
-	server.places, server.stallTimeout = make(chan struct{}, 1), 50*time.Millisecond
-	front := httptest.NewUnstartedServer(api.NewHandler([]api.Route{{Pattern: "/", Scope: auth.Public, Handler: server.ServeHTTP}}, &auth.Guard{}, prometheus.NewRegistry()))
-	front.Listener = server.Admit(front.Listener)
-	front.Start()
-	defer front.Close()
-	stalled, err := net.Dial("tcp", front.Listener.Addr().String())
+	server, admitted := openServer(t, t.TempDir(), Key{}), make(chan struct{}, 2)
+	server.stallTimeout = 50 * time.Millisecond
+	server.config.Admitted = func(r *http.Request) {
+		front.Trust(r)
+		admitted <- struct{}{}
+	}
+	handler := api.NewHandler([]api.Route{{Pattern: "/", Scope: auth.Public, Handler: server.ServeHTTP}}, &auth.Guard{}, prometheus.NewRegistry())
+	port, portErr := front.New(front.Config{HTTP: &http.Server{Handler: handler}, Places: 1, Stop: t.Context()})
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil || portErr != nil {
+		t.Fatal(err, portErr)
+	}
+	go port.Serve(listener) //nolint:errcheck // it ends with the test
+	defer port.Close()
+	stalled, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer stalled.Close()
 	fmt.Fprintf(stalled, "PUT /cold/a HTTP/1.1\r\nHost: cold\r\nContent-Length: 2\r\nContent-MD5: %s\r\n\r\nx", digestOf("xy"))
-	answer, err := (&http.Client{Timeout: 30 * time.Second}).Get(front.URL + "/cold/a")
+	<-admitted
+	answer, err := (&http.Client{Timeout: 30 * time.Second}).Get("http://" + listener.Addr().String() + "/cold/a")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,15 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
 )
 
 const (
-	// tokenTimeout is how long a request with an unknown token waits for the newest list.
-	tokenTimeout = time.Second
 	// reviewPause is how long a revoked host or token may keep what it has open, once this node has heard.
 	reviewPause = 250 * time.Millisecond
 	reloadPause = 2 * time.Second
@@ -96,40 +92,12 @@ func (p *process) checkOrder(req *rpc.Request, token string) error {
 	return rpc.Errorf(rpc.Denied, "node %s refuses the request: %s", p.agent.Identity.Name, refusal.Message)
 }
 
-// stillValid reports whether a token that was admitted has not been revoked since.
+// stillValid reports whether a token that was admitted has not ended since.
 func (p *process) stillValid(caller auth.Caller) bool {
 	if p.guard.Credentials == nil {
 		return true
 	}
-	known := p.knownTokens()
+	known := p.knownTokens(unended)
 	_, refusal := known.CheckToken(caller.Token, auth.Public)
 	return refusal == nil
-}
-
-// knownTokens returns a guard that never waits for control, and so refuses a token that this node has not heard of.
-func (p *process) knownTokens() auth.Guard {
-	known := p.guard
-	known.Tokens = func(hash auth.Hash) (auth.Grant, bool) { return grantOf(p.agent.View(), hash), false }
-	return known
-}
-
-// tokensOf asks control before it calls a token unknown, so that a new token works on every node at
-// once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
-func tokensOf(agent *member.Agent) auth.Tokens {
-	return func(hash auth.Hash) (auth.Grant, bool) {
-		if grant := grantOf(agent.View(), hash); grant.Scope != "" {
-			return grant, true
-		}
-		view, err := agent.Fresh(tokenTimeout)
-		return grantOf(view, hash), err == nil
-	}
-}
-
-func grantOf(view *cluster.View, hash auth.Hash) auth.Grant {
-	for i := range view.Tokens {
-		if token := &view.Tokens[i]; token.Hash == hash {
-			return auth.Grant{Name: token.Name, Scope: auth.Scope(token.Scope)}
-		}
-	}
-	return auth.Grant{}
 }

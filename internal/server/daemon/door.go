@@ -68,8 +68,8 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 	port := front.Config{HTTP: p.httpServer(handler), TLS: p.serverTLS(), Places: places, Stop: d.stop}
 	if d.queue != nil {
 		// The loop cannot wait for control, so it leaves a token that this node does not know to the handler.
-		known := p.knownTokens()
-		port.Recognise = handler.PlainWrites(&known, func() uint64 { return n.Agent.View().Revision })
+		known := p.knownTokens(undoubted)
+		port.Recognise = handler.PlainWrites(&known)
 		port.Queue, port.Cores, port.Explain = d.queue, cores, api.ExplainWrite
 	}
 	server, err := front.New(port)

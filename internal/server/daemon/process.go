@@ -118,15 +118,8 @@ func (p *process) httpServer(handler http.Handler) *http.Server {
 	}
 }
 
-// A portServer is an http.Server, or a front.Server around one.
-type portServer interface {
-	Serve(net.Listener) error
-	Shutdown(context.Context) error
-	Close() error
-}
-
 // serve serves until the context ends, and then lets the requests under way finish.
-func (p *process) serve(ctx context.Context, server portServer, listener net.Listener) error {
+func (p *process) serve(ctx context.Context, server *front.Server, listener net.Listener) error {
 	p.Log.Info("serving", "http", listener.Addr().String(), "tls", p.guard.Credentials != nil, "dir", p.Dir, "version", p.Version,
 		"cores", cores, "memory", humanize.IBytes(uint64(memoryLimit())))
 	failed := make(chan error, 1)

@@ -95,7 +95,7 @@ func (s *Server) explain(c *conn, outcome intake.Outcome) (status, length int, b
 	}
 	release = func() {}
 	if 4*lines > intake.SmallBytes {
-		release = c.reserve(4 * lines)
+		release = c.reserve(&s.Memory, 4*lines)
 	}
 	status, body = s.Explain(s.Queue.Conclude(outcome))
 	var size counter
@@ -187,9 +187,9 @@ func (c *conn) readBody(w http.ResponseWriter, r *http.Request) (intake.Body, in
 
 // reserve waits for memory that the connection will keep in use for as long as its peer likes. If none comes in time,
 // or others need it later, the connection is closed.
-func (c *conn) reserve(bytes int) (release func()) {
+func (c *conn) reserve(memory *intake.Memory, bytes int) (release func()) {
 	for deadline := elapsed() + reservePatience; elapsed() < deadline; time.Sleep(retryEvery) {
-		release = c.server.Memory.Reserve(bytes, c.abort)
+		release = memory.Reserve(bytes, c.abort)
 		if release != nil {
 			return release
 		}

@@ -1,55 +1,73 @@
 package front
 
 import (
+	"bytes"
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/server/intake"
 )
 
-// headBlowUp is how much more memory than its bytes a head can take, if its lines are very short.
-const headBlowUp = 8
+// What net/http takes in memory for each byte and each line of a head, at most.
+const headByteCost, headLineCost = 4, 128
 
-// A longHead gets a grant for the head that net/http is reading, once that is no longer small. A read that lists
-// thousands of meters has such a head, and so may thousands of connections that stall.
+// A longHead holds a grant for the head of the request that net/http has, once that is no longer small. A read that
+// lists thousands of meters has such a head, and so may thousands of connections that stall. net/http keeps the head
+// until it has skipped the body and sent the answer, which the peer can put off, so the grant lasts as long.
 type longHead struct {
-	mu      sync.Mutex
-	handled bool // a handler has the request, so what is read is its body
-	bytes   int
-	release func()
+	mu            sync.Mutex
+	whole         bool // the head has been read, so what follows is a body
+	cost, granted int
+	release       func()
 }
 
 // count takes note of bytes that were read, and may wait for memory.
-func (h *longHead) count(c *conn, bytes int) {
+func (h *longHead) count(c *conn, text []byte) {
 	h.mu.Lock()
-	before := h.bytes
-	if !h.handled {
-		h.bytes += bytes
+	if !h.whole {
+		h.cost += headByteCost*len(text) + headLineCost*bytes.Count(text, []byte{'\n'})
 	}
-	long := before <= intake.SmallBytes && h.bytes > intake.SmallBytes
+	cost, covered := h.cost, max(h.granted, intake.SmallBytes)
 	h.mu.Unlock()
-	if !long {
+	if cost <= covered {
 		return
 	}
-	release := c.reserve(headBlowUp * c.server.HTTP.MaxHeaderBytes)
+	// A grant grows in large steps, so that a trickle of bytes does not pass for progress.
+	granted := cost + cost/2
+	release := c.reserve(&c.server.Heads, granted)
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.release = release
-	if h.bytes == 0 { // the connection has ended meanwhile
-		h.endLocked()
+	if h.cost == 0 { // the connection has ended meanwhile
+		release()
+		return
 	}
+	h.releaseLocked()
+	h.granted, h.release = granted, release
 }
 
-// end gives the grant back, because a handler begins or ends, or the connection does.
-func (h *longHead) end(handled bool) {
+// finish says that a handler has the request.
+func (h *longHead) finish() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.handled = handled
-	h.endLocked()
+	h.whole = true
 }
 
-func (h *longHead) endLocked() {
+func (h *longHead) finished() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.whole
+}
+
+// end gives the grant back, because net/http is done with the request or with the connection.
+func (h *longHead) end() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.releaseLocked()
+	h.whole, h.cost = false, 0
+}
+
+func (h *longHead) releaseLocked() {
 	if h.release != nil {
 		h.release()
 	}
-	h.bytes, h.release = 0, nil
+	h.granted, h.release = 0, nil
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A connection cannot lose its place within grace of its opening, or of its last request or answer.
-	grace = 200 * time.Millisecond
+	// usualGrace is the default of Config.Grace.
+	usualGrace = 200 * time.Millisecond
 	// candidates is how many connections are compared to find one to close.
 	candidates = 32
 )
@@ -19,6 +19,7 @@ const (
 // served and has long been quiet, for its standing.
 type places struct {
 	limit int
+	grace time.Duration
 
 	mu    sync.Mutex
 	conns []*conn
@@ -34,6 +35,17 @@ type place struct {
 	standing atomic.Int64
 	working  atomic.Bool // it waits for this process
 	writing  atomic.Bool // this process waits for it to read
+	trusted  atomic.Bool // it cannot be displaced
+}
+
+func (p *place) beginWriting() {
+	p.since.Store(int64(elapsed()))
+	p.writing.Store(true)
+}
+
+// unread reports whether the peer has left an answer unread for too long.
+func (p *place) unread(now time.Duration) bool {
+	return p.writing.Load() && now-time.Duration(p.since.Load()) > IdleTimeout
 }
 
 func (p *place) wrote() {
@@ -42,7 +54,7 @@ func (p *place) wrote() {
 }
 
 func (p *place) quiet(now time.Duration) time.Duration {
-	if p.working.Load() && !p.writing.Load() {
+	if p.trusted.Load() || p.working.Load() && !p.writing.Load() {
 		return 0
 	}
 	return now - time.Duration(p.since.Load())
@@ -78,11 +90,11 @@ func (p *places) idlest() (idlest *conn) {
 	for range candidates {
 		c := p.conns[rand.IntN(len(p.conns))]
 		quiet := c.quiet(now)
-		if idleness := (quiet + grace) / time.Duration(c.standing.Load()); quiet > 0 && idleness > most {
+		if idleness := (quiet + p.grace) / time.Duration(c.standing.Load()); quiet > 0 && idleness > most {
 			idlest, most = c, idleness
 		}
 	}
-	if idlest == nil || idlest.quiet(now) < grace {
+	if idlest == nil || idlest.quiet(now) < p.grace {
 		return nil
 	}
 	return idlest

@@ -1,4 +1,4 @@
-// Package front is a node's HTTP port. It bounds the connections, and says when each ends.
+// Package front is the HTTP port of a node or a cold store. It bounds the connections, and says when each ends.
 //
 // net/http serves every new connection. One that sends plain writes then moves to a loop, which reads all that are
 // ready in rounds and has no goroutine for any of them. Whenever the loop meets anything else, it lends the connection
@@ -7,6 +7,7 @@ package front
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -51,11 +52,13 @@ type Plain struct {
 
 // Config is what a Server is given.
 type Config struct {
-	// HTTP serves all but the plain writes. The Server takes it over, and wraps its Handler and ConnContext.
+	// HTTP serves all but the plain writes. The Server takes it over, wraps its Handler and ConnContext, and sets its ConnState.
 	HTTP *http.Server
 	TLS  *tls.Config // or nil
 	// Places bounds the connections.
 	Places int
+	// Grace is how long after its opening, its last request or its last answer a connection is sure of its place.
+	Grace time.Duration
 	// Stop ends when the process is told to stop.
 	Stop context.Context
 
@@ -72,7 +75,8 @@ type Config struct {
 // Server serves one port.
 type Server struct {
 	Config
-	Memory intake.Memory
+	// Memory is for bodies and answers. Heads have their own, since anyone can send one.
+	Memory, Heads intake.Memory
 
 	places  places
 	loop    loop
@@ -89,6 +93,9 @@ type connKey struct{}
 
 func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
 
+// Trust keeps others from displacing the request's connection. The handler must then bound what it holds.
+func Trust(r *http.Request) { connOf(r).trusted.Store(true) }
+
 // New returns a Server that is ready for Serve.
 func New(config Config) (*Server, error) {
 	poller, err := newPoller()
@@ -97,6 +104,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{Config: config, returns: make(chan net.Conn), closed: make(chan struct{})}
 	s.places.limit, s.close = config.Places, sync.OnceFunc(func() { close(s.closed) })
+	s.places.grace = cmp.Or(config.Grace, usualGrace)
 	s.loop.server, s.loop.poller, s.loop.conns = s, poller, map[int32]*conn{}
 	handler, connContext := s.HTTP.Handler, s.HTTP.ConnContext
 	s.HTTP.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveLent(handler, w, r) })
@@ -104,16 +112,16 @@ func New(config Config) (*Server, error) {
 		if connContext != nil {
 			ctx = connContext(ctx, stream)
 		}
-		return context.WithValue(ctx, connKey{}, ownerOf(stream))
+		return context.WithValue(ctx, connKey{}, stream.(*loan).owner)
 	}
+	s.HTTP.ConnState = func(stream net.Conn, state http.ConnState) {
+		if state == http.StateIdle || state == http.StateHijacked {
+			stream.(*loan).owner.longHead.end()
+		}
+	}
+	// Every request goes to the handler, which is what marks the end of its head.
+	s.HTTP.DisableGeneralOptionsHandler = true
 	return s, nil
-}
-
-func ownerOf(stream net.Conn) *conn {
-	if s, ok := stream.(*socket); ok {
-		return s.owner
-	}
-	return ownerOf(stream.(interface{ NetConn() net.Conn }).NetConn())
 }
 
 // Serve takes connections from a TCP listener until Shutdown or Close.
@@ -141,6 +149,9 @@ func (s *Server) sweep(ended <-chan struct{}) {
 			if deadline := time.Duration(c.deadline.Load()); deadline != 0 && now >= deadline {
 				c.expire(now)
 			}
+			if c.unread(now) {
+				c.abort()
+			}
 		}
 	}
 }
@@ -149,8 +160,7 @@ func (s *Server) sweep(ended <-chan struct{}) {
 func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.Request) {
 	c, now := connOf(r), elapsed()
 	c.since.Store(int64(now))
-	c.longHead.end(true)
-	defer c.longHead.end(false)
+	c.longHead.finish()
 	c.working.Store(r.ContentLength == 0)
 	defer c.working.Store(false)
 	if r.ContentLength != 0 {
@@ -179,10 +189,7 @@ func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.
 	}
 	if stream, buffered, err := controller.Hijack(); err == nil {
 		unread, _ := buffered.Peek(buffered.Reader.Buffered())
-		if replayed, ok := stream.(*replay); ok {
-			unread = append(unread[:len(unread):len(unread)], replayed.seen...)
-		}
-		c.keep(unread)
+		c.keep(append(unread[:len(unread):len(unread)], stream.(*loan).seen...))
 	}
 }
 
@@ -260,7 +267,7 @@ func (a accepting) Accept() (net.Conn, error) {
 			return nil, net.ErrClosed
 		}
 	}
-	return c.stream, nil
+	return &loan{Conn: c.stream, owner: c}, nil
 }
 
 func (a accepting) Close() error {

@@ -72,9 +72,7 @@ func (s *socket) Read(p []byte) (int, error) {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
-		n, err := s.polled.Read(p)
-		s.owner.longHead.count(s.owner, n)
-		return n, err
+		return s.polled.Read(p)
 	}
 	if !s.readable {
 		return 0, errDrained
@@ -95,7 +93,7 @@ func (s *socket) Write(p []byte) (int, error) {
 		if err := s.flush(); err != nil {
 			return 0, err
 		}
-		s.owner.writing.Store(true)
+		s.owner.beginWriting()
 		defer s.owner.wrote()
 		return s.polled.Write(p)
 	}
@@ -131,7 +129,7 @@ func (s *socket) Close() error {
 		} else if s.fd >= 0 {
 			unix.Close(s.fd)
 		}
-		s.owner.longHead.end(false)
+		s.owner.longHead.end()
 		s.owner.server.places.leave(s.owner)
 	})
 	return nil
@@ -163,22 +161,3 @@ func (s *socket) SetWriteDeadline(t time.Time) error {
 	}
 	return s.polled.SetWriteDeadline(t)
 }
-
-// A replay is a connection as net/http gets it from the loop: first the bytes that the loop has read, then the rest.
-type replay struct {
-	net.Conn
-	seen []byte
-}
-
-func (r *replay) Read(p []byte) (int, error) {
-	if len(r.seen) == 0 {
-		r.seen = nil
-		return r.Conn.Read(p)
-	}
-	n := copy(p, r.seen)
-	r.seen = r.seen[n:]
-	return n, nil
-}
-
-func (r *replay) NetConn() net.Conn { return r.Conn }
-func (r *replay) CloseWrite() error { return r.Conn.(interface{ CloseWrite() error }).CloseWrite() }

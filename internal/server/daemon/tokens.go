@@ -1,0 +1,74 @@
+package daemon
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+// tokenTimeout is how long a request with an unknown token waits for the newest list.
+const tokenTimeout = time.Second
+
+// A standing says how sure a node is that a token has expired. Control removes a token by cluster time, which lags
+// after a stop, and a node that is cut off never hears of it. But collectors drop a batch on a 401, so no single
+// clock may end a token.
+type standing int
+
+const (
+	undoubted standing = iota // this node's clock is before the expiry
+	unended                   // it is past that, and control's clocks are not known to be
+	ending                    // they are too, but may have only just jumped
+	ended                     // they have stayed so, or the token is unknown
+)
+
+func grantOf(view *cluster.View, hash auth.Hash) (auth.Grant, standing) {
+	for i := range view.Tokens {
+		if token := &view.Tokens[i]; token.Hash == hash {
+			return auth.Grant{Name: token.Name, Scope: auth.Scope(token.Scope)}, standingOf(token.Expires, view.Clock)
+		}
+	}
+	return auth.Grant{}, ended
+}
+
+func standingOf(expires int64, clock cluster.Clock) standing {
+	switch {
+	case expires == 0 || time.Now().UnixNano() < expires:
+		return undoubted
+	case clock.Now() >= expires:
+		return ended
+	case clock.Time+int64(clock.Jump) >= expires:
+		return ending
+	}
+	return unended
+}
+
+// knownTokens returns a guard that never waits for control. It refuses a token that this node has not heard of, or
+// whose standing is worse than the given one.
+func (p *process) knownTokens(worst standing) auth.Guard {
+	known := p.guard
+	known.Tokens = func(hash auth.Hash) (auth.Grant, bool) {
+		if grant, standing := grantOf(p.agent.View(), hash); standing <= worst {
+			return grant, false
+		}
+		return auth.Grant{}, false
+	}
+	return known
+}
+
+// tokensOf asks control before it calls a token unknown or expired, so that a new token works on every node at
+// once. The agent batches those calls, so a flood of wrong tokens costs control one call at a time.
+func tokensOf(agent *member.Agent) auth.Tokens {
+	return func(hash auth.Hash) (auth.Grant, bool) {
+		if grant, standing := grantOf(agent.View(), hash); standing == undoubted {
+			return grant, true
+		}
+		view, err := agent.Fresh(tokenTimeout)
+		grant, standing := grantOf(view, hash)
+		if standing == undoubted || standing == unended && err == nil {
+			return grant, true
+		}
+		return auth.Grant{}, err == nil && standing == ended
+	}
+}

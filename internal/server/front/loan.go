@@ -1,0 +1,53 @@
+package front
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+)
+
+// A loan is a connection as net/http gets it: first the bytes that the loop has read, then the rest of its stream.
+type loan struct {
+	net.Conn
+	owner *conn
+	seen  []byte
+}
+
+func (l *loan) Read(p []byte) (n int, err error) {
+	if len(l.seen) > 0 {
+		n = copy(p, l.seen)
+		l.seen = l.seen[n:]
+	} else {
+		l.seen = nil
+		n, err = l.Conn.Read(p)
+	}
+	if n > 0 {
+		l.owner.longHead.count(l.owner, p[:n])
+		// An error that came with the bytes comes again with the next read.
+		return n, nil
+	}
+	if err != nil && !l.owner.longHead.finished() {
+		// net/http would take what it has of a line for all of it, and answer 400, on which clients drop their batch.
+		l.explainHandshake(err)
+		l.Close()
+	}
+	return 0, err
+}
+
+// explainHandshake does for a failed handshake what net/http does when it sees the TLS itself.
+func (l *loan) explainHandshake(err error) {
+	secure, ok := l.Conn.(*tls.Conn)
+	if !ok || secure.ConnectionState().HandshakeComplete {
+		return
+	}
+	if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port takes only HTTPS.\n")
+	}
+	if log := l.owner.server.HTTP.ErrorLog; log != nil {
+		log.Printf("http: TLS handshake error from %s: %v", l.RemoteAddr(), err)
+	}
+}
+
+func (l *loan) NetConn() net.Conn { return l.Conn }
+func (l *loan) CloseWrite() error { return l.Conn.(interface{ CloseWrite() error }).CloseWrite() }
