@@ -15,8 +15,12 @@ import (
 // other nodes' views show it. So control that has just started issues nothing until it has heard from the stores, and
 // control that meets a newer view issues nothing until that is in its log.
 
-// fewStoresPatience is how long control that has just started waits for most stores, once it has heard from one.
-const fewStoresPatience = 10 * time.Second
+const (
+	// fewStoresPatience is how long control that has just started waits for most stores, once it has heard from one.
+	fewStoresPatience = 10 * time.Second
+	// ownStoresPatience is how long it waits if most stores are silent, and the rest are on its members' own disks.
+	ownStoresPatience = time.Minute
+)
 
 // assurance is how far a leader knows that its log is the cluster's newest history.
 type assurance int
@@ -112,23 +116,31 @@ func (l *leader) mayIssue() error {
 	return nil
 }
 
-// heardEnough reports whether the nodes that would hold a newer view have had their say.
+// heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A store
+// on a member's own disk is no witness, since it would have been put back too. But it has groups that need the horizon.
 func (l *leader) heardEnough() bool {
-	reports, listened := l.fresh(downAfter), l.listened()
-	silent, stores, heard := 0, 0, 0
-	for _, n := range l.view().Nodes {
-		witness, reported := n.Has(cluster.Store) && !n.Has(cluster.Control), reports[n.Name] != nil
-		switch {
-		case reported && witness:
-			stores, heard = stores+1, heard+1
-		case !reported && !n.Down:
-			silent++
-			if witness {
-				stores++
+	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
+	var heard, silent struct{ nodes, stores, witnesses int }
+	for _, n := range view.Nodes {
+		count := &heard
+		if reports[n.Name] == nil {
+			if n.Down || n.Retiring && !view.HoldsReplica(n.Name) {
+				continue
 			}
+			count = &silent
+		}
+		count.nodes++
+		if n.Has(cluster.Store) {
+			count.stores++
+		}
+		if n.Has(cluster.Store) && !n.Has(cluster.Control) {
+			count.witnesses++
 		}
 	}
-	return silent == 0 || listened >= currentFor && (stores == 0 || 2*heard > stores) || listened >= fewStoresPatience && heard > 0
+	return silent.nodes == 0 ||
+		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
+		listened >= fewStoresPatience && (heard.witnesses > 0 || heard.stores > silent.stores) ||
+		listened >= ownStoresPatience && heard.stores > 0
 }
 
 // pulse renews the horizon, once the log is known to hold the newest view.

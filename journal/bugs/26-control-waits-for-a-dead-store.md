@@ -1,0 +1,16 @@
+# After a power cut, control waited for good for a dead store
+
+**Found by** the tester of control and clocks, a model.
+
+**How it showed.** Four stores, three of them control members, lost power, and the fourth stayed dead. Control never issued a horizon again, so most points and all recent reads got a 503.
+A planned restart without a retired store did the same.
+
+**Cause.** Control that has just started waits for the stores, in case its disks are old. Only stores without the control role counted, and every way out of the wait needed one of those.
+
+**Fix.** Control does not wait for a retired node. After 10 s it also goes on if most of all stores have answered, and after a minute if any has.
+Where control has nodes of its own, the rule is as it was. With no store at all it still waits, and no group could serve then anyway.
+
+**What it costs.** If the disks of all control members are put back together with the stores on them, and every other store stays away for that wait, control goes on from the old state.
+The promises already leave out that case: a disk that is rolled back while all who saw it get further are away. From inside, it looks the same as this power cut, so no rule can serve the one and wait in the other.
+
+**Test.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores` in the simulator, with four and six stores. It fails without the fix, and also checks that control does wait at first.
