@@ -27,6 +27,13 @@ type Pledge struct {
 	Fences   []Fence `json:",omitempty"`
 }
 
+// PledgeAnswer is a store's answer to a node that asks for its pledge.
+type PledgeAnswer struct {
+	Pledge
+	// Horizon is control's, in the store's view. It shows an asker that has lost touch with control who has not.
+	Horizon int64 `json:",omitempty"`
+}
+
 // FenceRequest asks the store on a disk for a fence. The reply is its Pledge, which lists the fence if it
 // was given.
 type FenceRequest struct {

@@ -201,6 +201,7 @@ func (a *Agent) followLoop() {
 		if deputy := a.viewDeputy(); deputy != "" {
 			if a.poll(deputy, wait, wait+pollSlack) != nil {
 				a.trust(deputy, false)
+				a.borrowFrom("")
 			}
 			continue
 		}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -43,6 +44,7 @@ type deputies struct {
 	mu      sync.Mutex
 	section section
 	failed  string // a deputy that has not done its job since
+	lender  string // a peer that passes the view on in the deputy's place, while the node's reports reach no leader
 	bundle  []*rpc.Request
 }
 
@@ -68,19 +70,26 @@ func (a *Agent) trust(deputy string, works bool) {
 	}
 }
 
-// viewDeputy returns the deputy to poll for views, or "" if the node should poll control. Routers always do, so that no
-// other node can keep a scheme from them.
+// borrowFrom sets the lender, or with "" ends the loan.
+func (a *Agent) borrowFrom(peer string) {
+	a.deputies.mu.Lock()
+	defer a.deputies.mu.Unlock()
+	a.deputies.lender = peer
+}
+
+// viewDeputy returns the lender or deputy to poll for views, or "" if the node should poll control. Routers heed no
+// deputy, so that no other node can keep a scheme from them.
 func (a *Agent) viewDeputy() string {
 	deputy := a.section().deputy
-	if deputy == a.Endpoint.Addr() || a.Identity.Has(cluster.Router) || a.View().Formed() && a.overdue() {
+	if a.View().Formed() && a.overdue() {
 		return ""
 	}
 	a.deputies.mu.Lock()
 	defer a.deputies.mu.Unlock()
-	if deputy == a.deputies.failed {
-		return ""
+	if deputy == a.Endpoint.Addr() || a.Identity.Has(cluster.Router) || deputy == a.deputies.failed {
+		deputy = ""
 	}
-	return deputy
+	return cmp.Or(a.deputies.lender, deputy)
 }
 
 // servePassReport adds a report to the next bundle.

@@ -97,9 +97,13 @@ func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duratio
 // if it knows more.
 func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) cluster.Pledge {
 	deadline := sched.After(a.Runtime, timeout)
-	pledge, _ := rpc.CallJSON[cluster.Pledge](a.Endpoint, addr, rpc.KindPledge, timeout, wanted)
-	a.catchUp(addr, pledge.Revision, deadline)
-	return pledge
+	answer, _ := rpc.CallJSON[cluster.PledgeAnswer](a.Endpoint, addr, rpc.KindPledge, timeout, wanted)
+	// A store's own pledge rises only when others ask for it, and they do not while they hear control.
+	if a.Identity.Has(cluster.Store) && answer.Horizon > a.View().Clock.Horizon && a.overdue() && a.Pull(addr, deadline.Left()) == nil {
+		a.borrowFrom(addr)
+	}
+	a.catchUp(addr, answer.Revision, deadline)
+	return answer.Pledge
 }
 
 // catchUp pulls a peer's view if its pledges need a newer one. Until that has come, they count for nothing.

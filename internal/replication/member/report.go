@@ -38,6 +38,9 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			report.Position, report.Hash, report.Horizon, report.Reckoned = view.Position(), view.Timeline.Hash(), view.Clock.Horizon, a.Reckon()
 			report.Slow, report.Silent = a.waits.takeSlow()
 			err := a.report(section.deputy, report.Encode())
+			if err == nil {
+				a.borrowFrom("")
+			}
 			a.stopIfOutcast(err)
 			if rpc.CodeOf(err) == rpc.Conflict && err.Error() != complaint {
 				complaint = err.Error()

@@ -120,6 +120,8 @@ func (r *roster) spreadLeaders() {
 			t.lead(best, "the group needs a leader")
 		} else if excused := cmp.Or(r.standIn(t), t.leader); excused.maintained && best.canLead() {
 			t.lead(t.successor(excused, best), fmt.Sprintf("store %s is in maintenance", excused.Name))
+		} else if heir := t.successor(t.leader, best); r.ledUnheard(t, heir) {
+			t.lead(heir, fmt.Sprintf("store %s leads, but control does not hear from it", t.leader.Name))
 		}
 	}
 	if r.planner.weather.refusing() {
@@ -136,6 +138,16 @@ func (r *roster) spreadLeaders() {
 			most--
 		}
 	}
+}
+
+// ledUnheard reports whether t's leader is down and yet still leads, so that control is blind to the group's load: no
+// other member says that it leads, and heir has a leader all the same.
+func (r *roster) ledUnheard(t *team, heir *host) bool {
+	if t.record == nil || !t.leader.Down || !t.leader.state.away.lasted(leaderSilence) {
+		return false
+	}
+	state := r.planner.groups[t.record.ID]
+	return r.planner.now-state.led > leaderSilence && heir.canLead() && state.copies[heir.Name].caughtUp
 }
 
 // successor returns the member that stands by for h, or other if that one cannot lead.

@@ -32,7 +32,10 @@ func startWitness(agent *member.Agent, host *consensus.Host) (*witness, error) {
 	if err := host.LoadNote(pledgeNote, w.saved.Load()); err != nil {
 		return nil, err
 	}
-	rpc.HandleJSON(agent.Endpoint, rpc.KindPledge, w.servePledge)
+	rpc.HandleJSON(agent.Endpoint, rpc.KindPledge, func(from string, wanted int64) (cluster.PledgeAnswer, error) {
+		pledge, err := w.servePledge(from, wanted)
+		return cluster.PledgeAnswer{Pledge: pledge, Horizon: agent.View().Clock.Horizon}, err
+	})
 	rpc.HandleJSON(agent.Endpoint, rpc.KindFence, w.serveFence)
 	agent.Runtime.Go(w.followLoop)
 	return w, nil
