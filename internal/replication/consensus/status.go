@@ -88,3 +88,10 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	}
 	return report
 }
+
+// Voters returns the replicas that vote, as far as this one knows.
+func (r *Replica) Voters() []uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.conf().Voters
+}

@@ -44,7 +44,9 @@ func (c clocks) present() int64 {
 	return c.readings[needed-1]
 }
 
+// memberClocks leaves out a silent member that does not vote yet, so a control that can commit can also tell the time.
 func (l *leader) memberClocks(view *cluster.View) clocks {
+	voters := l.replica.Voters()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	members := view.Groups[cluster.ControlGroup].Staying()
@@ -54,6 +56,8 @@ func (l *leader) memberClocks(view *cluster.View) clocks {
 			c.readings = append(c.readings, l.rt.Now())
 		} else if h, ok := l.reports[m.Node]; ok && now-h.at < downAfter {
 			c.readings = append(c.readings, h.Clock+int64(now-h.at))
+		} else if !slices.Contains(voters, m.Replica) {
+			c.members--
 		}
 	}
 	slices.Sort(c.readings)

@@ -80,6 +80,7 @@ func (l *leader) leads() bool {
 // run renews the horizon until the term ends.
 func (l *leader) run() {
 	l.rt.Go(l.choreLoop)
+	l.rt.Go(l.seekLoop)
 	for l.leads() {
 		view := l.view()
 		next := sched.After(l.rt, view.Settings.Pulse())

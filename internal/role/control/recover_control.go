@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -17,8 +18,31 @@ const (
 	revisionLeap = 1 << 20
 )
 
-// recoverControl starts a new control group, of the members that answer, from the newest view that any node has.
-func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
+// recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
+// this member is merely cut off from the rest.
+func (s *Service) recoverControl(apply bool) (cluster.Loss, error) {
+	return s.restartControl(func(missing []string) (bool, error) {
+		before := s.agent.View()
+		answered := func(n cluster.Node) bool {
+			return n.Has(cluster.Store) && !n.Retiring && !slices.Contains(missing, n.Name)
+		}
+		if !slices.ContainsFunc(before.Nodes, answered) {
+			return false, rpc.Errorf(rpc.Conflict, "%s reaches no store, so it may be cut off from a control that still works; "+
+				"start the stores, on empty disks if theirs are lost, or ask at a node that reaches them", s.host.Name)
+		}
+		sched.Sleep(s.rt, 2*before.Settings.Pulse()+chorePause)
+		s.gatherViews()
+		if s.agent.View().Clock.Horizon > before.Clock.Horizon {
+			return false, rpc.Errorf(rpc.Conflict, "control still renews the horizon, so it needs no recovery; %s cannot reach its leader, "+
+				"so mend that link, or ask at another node", s.host.Name)
+		}
+		return apply, nil
+	})
+}
+
+// restartControl starts a new control group, of the members that answer, from the newest view that any node has. It does
+// so only if decide agrees, which is given the nodes that did not answer.
+func (s *Service) restartControl(decide func(missing []string) (bool, error)) (loss cluster.Loss, err error) {
 	s.founding.Acquire(1, sched.Forever)
 	defer s.founding.Release(1)
 	founders, _ := s.founders()
@@ -27,37 +51,56 @@ func (s *Service) recoverControl(apply bool) (loss cluster.Loss, err error) {
 	}
 	s.gatherViews() // the first round may bring word of more nodes
 	loss = cluster.Loss{Missing: s.gatherViews(), Survivor: s.host.Name}
-	view := s.agent.View()
-	if !view.Formed() {
+	if !s.agent.View().Formed() {
 		return loss, rpc.Errorf(rpc.Conflict, "no node that can be reached has a timeline to recover from")
 	}
+	if loss.Recovered, err = decide(loss.Missing); err != nil {
+		return loss, err
+	}
+	view := s.agent.View()
 	loss.Effect = fmt.Sprintf("Control starts again from scheme %d, with %d members. No point is deleted. ", view.Timeline.Version(), len(founders))
 	if len(loss.Missing) == 0 {
 		loss.Effect += "Every node was asked, so no scheme that is in use is missing."
 	} else {
-		loss.Effect += "A later scheme known only to the missing nodes is lost, with the points written under it; such a node stops when it meets the new control, and must come back on an empty disk."
+		loss.Effect += "Make sure that the missing nodes have stopped: beyond a cut they may still serve, and each side's reads then lack the other's points. " +
+			"A later scheme known only to the missing nodes is lost, with the points written under it; such a node stops when it meets the new control, and must come back on an empty disk."
 	}
 	if folded := view.Timeline.Past().Version; folded > 0 {
 		loss.Effect += fmt.Sprintf(" Schemes up to %d are no longer listed; their points can still be read.", folded)
 	}
-	loss.Recovered = apply
-	if !apply {
+	if !loss.Recovered {
 		return loss, nil
 	}
+	s.log.Warn("rebuilding the control group", "version", view.Timeline.Version(), "missing", loss.Missing)
+	return loss, s.agent.Adopt(s.nextIncarnation(view, founders, loss.Missing))
+}
+
+// nextIncarnation returns the update that gives a view a new control group.
+func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missing []string) *cluster.Update {
 	leap := *view
 	leap.Revision += revisionLeap
 	d := &draft{view.Since(view.Position()), &leap}
 	d.Incarnation = view.Incarnation.Next(s.rt.Rand())
 	group := planner.GroupChange{New: true, Leader: s.host.Name}
 	for _, f := range founders {
-		d.setNode(cluster.Node{Identity: f.Identity})
+		d.setNode(recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name), view))
 		group.Add = append(group.Add, f.Name)
 	}
 	d.setGroup(s.changed(&cluster.View{Nodes: d.Nodes, Revision: leap.Revision}, cluster.Group{}, group))
+	for _, n := range view.Nodes {
+		// The new leader must neither wait for these, nor take them for members.
+		if slices.Contains(missing, n.Name) && !slices.Contains(group.Add, n.Name) {
+			n.Down = true
+			d.setNode(n)
+		}
+	}
+	// A group may have followed a later record of the old control's, and heeds only one that is newer still.
+	for _, g := range view.Groups[1:] {
+		d.setGroup(g)
+	}
 	// The old group may have published a horizon that none of these nodes saw.
 	d.Clock.Horizon = max(d.Clock.Horizon, floorMilli(s.agent.NextHorizon()))
-	s.log.Warn("rebuilding the control group", "version", view.Timeline.Version(), "missing", loss.Missing)
-	return loss, s.agent.Adopt(d.Update)
+	return d.Update
 }
 
 // gatherViews brings this node's view up to every other's, and returns the nodes that did not answer.

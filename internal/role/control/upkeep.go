@@ -120,10 +120,13 @@ func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
 			controlsUp++
 		}
 	}
+	// One that stayed away, or that a recovery gave up, has left control already.
+	member := leaver.Has(cluster.Control) && (!leaver.Down ||
+		slices.ContainsFunc(view.Groups[cluster.ControlGroup].Staying(), func(m cluster.Member) bool { return m.Node == leaver.Name }))
 	switch {
-	case leaver.Has(cluster.Control) && (controls == 0 || controls+1 == planner.SafeControl):
+	case member && (controls == 0 || controls+1 == planner.SafeControl):
 		return rpc.Errorf(rpc.Conflict, "without %s, control would go from %d members to %d; first start another node with the control role", leaver.Name, controls+1, controls)
-	case leaver.Has(cluster.Control) && !leaver.Down && controlsUp < min(controls, planner.SafeControl):
+	case member && !leaver.Down && controlsUp < min(controls, planner.SafeControl):
 		return rpc.Errorf(rpc.Conflict, "without %s, only %d of control's members would be up; first start the others, or another node with the control role", leaver.Name, controlsUp)
 	case leaver.Has(cluster.Store) && stores < view.Settings.Replicas && view.HoldsReplica(leaver.Name):
 		return rpc.Errorf(rpc.Conflict, "without %s, %d stores would be left for %d replicas; first add a store", leaver.Name, stores, view.Settings.Replicas)

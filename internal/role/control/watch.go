@@ -52,11 +52,19 @@ func stranded(g cluster.Group, founders []founder) bool {
 
 // rebuildControl does an operator's recovery, unless a node that could hold a newer scheme does not answer.
 func (s *Service) rebuildControl() {
-	loss, err := s.recoverControl(false)
-	if err == nil && len(loss.Missing) == 0 {
-		_, err = s.recoverControl(true)
-	}
-	if err != nil {
+	if _, err := s.restartControl(func(missing []string) (bool, error) { return len(missing) == 0, nil }); err != nil {
 		s.log.Error("cannot rebuild the control group", "error", err)
+	}
+}
+
+// seekLoop asks the control nodes that are down for their views, since a recovery may have made another control of them
+// beyond a cut. Of two that meet, the earlier incarnation ends, and its nodes go over to the later or stop.
+func (l *leader) seekLoop() {
+	for turn := 0; l.leads(); turn++ {
+		down := slices.DeleteFunc(slices.Clone(l.view().Nodes), func(n cluster.Node) bool { return !n.Down || !n.Has(cluster.Control) })
+		if len(down) > 0 {
+			_ = l.agent.Pull(down[turn%len(down)].Addr, gatherTimeout) // most are dead
+		}
+		sched.Sleep(l.rt, chorePause)
 	}
 }

@@ -71,15 +71,15 @@ func TestOneFaultDelaysWritesOnlyBriefly(test *testing.T) {
 }
 
 // plainTrial forms a cluster of three control members, four stores and a router, with the default settings.
-func plainTrial(w *sim.World, log io.Writer) *trial {
+func plainTrial(w *sim.World, log io.Writer) *trial { return shapedTrial(w, log, controlApart(4)) }
+
+func shapedTrial(w *sim.World, log io.Writer, layout shape) *trial {
 	t := &trial{site: newSite(w, log), counts: map[string]int{}, settings: cluster.DefaultSettings()}
-	for range 3 {
-		t.control = append(t.control, t.addHost("", cluster.Control).Name)
+	for _, roles := range layout {
+		if h := t.addHost("", roles...); h.Has(cluster.Control) {
+			t.control = append(t.control, h.Name)
+		}
 	}
-	for range 4 {
-		t.addHost("", cluster.Store)
-	}
-	t.addHost("", cluster.Router)
 	for i := range 12 {
 		t.meters = append(t.meters, fmt.Sprintf("m%02d", i))
 	}

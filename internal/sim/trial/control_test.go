@@ -1,0 +1,194 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// shape gives the roles of each node of a cluster.
+type shape [][]cluster.Role
+
+func nodes(count int, roles ...cluster.Role) shape { return slices.Repeat(shape{roles}, count) }
+
+func controlApart(stores int) shape {
+	return slices.Concat(nodes(3, cluster.Control), nodes(stores, cluster.Store), nodes(1, cluster.Router))
+}
+
+func controlOnStores(stores, routers int) shape {
+	return slices.Concat(nodes(3, cluster.Control, cluster.Store), nodes(stores-3, cluster.Store), nodes(routers, cluster.Router))
+}
+
+// play runs a script on a cluster of the given shape with the default settings, which has taken a write.
+func play(test *testing.T, layout shape, script func(t *trial)) {
+	test.Helper()
+	var log io.Writer
+	if testing.Verbose() {
+		log = os.Stdout
+	}
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := shapedTrial(w, log, layout)
+		t.await("a first write", formLimit, t.writeEverywhere)
+		script(t)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+// sever cuts some hosts off from others, both ways.
+func (t *trial) sever(some, others []*host) (mend func()) {
+	return t.cutWhere(func(from, to *host) bool {
+		return from != to && (slices.Contains(some, from) && slices.Contains(others, to) || slices.Contains(some, to) && slices.Contains(others, from))
+	})
+}
+
+func (t *trial) lose(hosts ...*host) {
+	for _, h := range hosts {
+		t.takeDown(h, true)
+		h.gone = true
+	}
+}
+
+func (t *trial) askRecovery(via *host, groups ...timeline.GroupID) error {
+	t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
+	err, done := errors.New("no answer"), t.NewSignal()
+	via.spawn(func() {
+		_, err = via.node.Agent.Recover(cluster.RecoverRequest{Groups: groups})
+		done.Notify()
+	})
+	done.Wait(time.Minute)
+	return err
+}
+
+// move asks through a host for a move of the partition that holds a meter.
+func (t *trial) move(via *host, meter string) error {
+	return t.ask(via, func() error {
+		current := via.node.Agent.View().Timeline.Place([]byte(meter), timeline.Open-1)
+		_, err := via.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: current.ID}}})
+		return err
+	})
+}
+
+// requireNoRefusal writes live points for a while.
+func (t *trial) requireNoRefusal(length time.Duration) {
+	for end := t.Elapsed() + length; t.Elapsed() < end; t.Sleep(250 * time.Millisecond) {
+		t.check("a router", t.writeEverywhere())
+	}
+}
+
+func TestRecoveredControlWorksWhileItsLostMembersStayAway(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		lost, router := t.hosts[:2], t.with(cluster.Router)[0]
+		t.lose(lost...)
+		t.Sleep(5 * time.Second)
+		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.Sleep(20 * time.Second)
+		t.requireRightTime(2 * time.Second)
+		if members := t.routersView().Groups[cluster.ControlGroup].Members; len(members) != 1 {
+			t.Fail(fmt.Errorf("control has the members %v", members))
+		}
+		t.check(router.Name, t.move(router, t.meters[0]))
+		for _, h := range lost {
+			t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(h.Name) }))
+		}
+		t.lose(t.with(cluster.Store)[0])
+		t.requireNoRefusal(15 * time.Second)
+	})
+}
+
+func TestAControlNodeThatDiesWhileJoiningStopsNoClock(test *testing.T) {
+	play(test, slices.Concat(nodes(1, cluster.Control), nodes(3, cluster.Store), nodes(1, cluster.Router)), func(t *trial) {
+		joiner := t.addHost("", cluster.Control)
+		for t.routersView().Node(joiner.Name) == nil {
+			t.Sleep(time.Millisecond)
+		}
+		t.lose(joiner)
+		t.Sleep(20 * time.Second)
+		t.requireRightTime(2 * time.Second)
+	})
+}
+
+func TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores(test *testing.T) {
+	for stores, limit := range map[int]time.Duration{4: 25 * time.Second, 6: 80 * time.Second} {
+		play(test, controlOnStores(stores, 1), func(t *trial) {
+			t.lose(t.hosts[3:stores]...)
+			t.restart(t.where(func(*host) bool { return true }), time.Second)
+			t.Sleep(8 * time.Second)
+			if t.routersView().Horizon() > t.Now() {
+				t.Fail(errors.New("control did not wait for the stores that could show its disks to be old"))
+			}
+			t.await("a current horizon", limit, func() error {
+				if behind := time.Duration(t.Now() - t.routersView().Clock.Horizon); behind > 0 {
+					return fmt.Errorf("it is %v behind", behind)
+				}
+				return nil
+			})
+			if stores == 4 {
+				t.requireNoRefusal(time.Second)
+			}
+		})
+	}
+}
+
+func TestAStoreThatIsCutOffFromControlRefusesNoWriteAndGivesUpWhatItLeads(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		store := t.with(cluster.Store)[0]
+		t.sever([]*host{store}, t.with(cluster.Control))
+		t.requireNoRefusal(30 * time.Second)
+		for _, r := range store.node.Host.Replicas() {
+			if r.Leads() != 0 {
+				t.Fail(fmt.Errorf("it still leads group %d", r.Group))
+			}
+		}
+	})
+}
+
+func TestAMemberThatIsOnlyCutOffRefusesToRecoverControl(test *testing.T) {
+	for _, reached := range []int{0, 4} {
+		play(test, controlApart(3), func(t *trial) {
+			member := t.hosts[2]
+			t.sever([]*host{member}, t.hosts[:len(t.hosts)-reached])
+			t.Sleep(5 * time.Second)
+			if err := t.askRecovery(member, cluster.ControlGroup); rpc.CodeOf(err) != rpc.Conflict || member.node.Agent.View().Incarnation != 0 {
+				t.Fail(fmt.Errorf("reaching %d nodes, the member answered %w", reached, err))
+			}
+		})
+	}
+}
+
+func TestTwoControlsBecomeOneWhenTheCutHeals(test *testing.T) {
+	// In the longer cut the far side replaces the store that it has lost.
+	for _, length := range []time.Duration{5 * time.Second, 90 * time.Second} {
+		for survivor := range 3 {
+			play(test, controlOnStores(4, 2), func(t *trial) {
+				near := []*host{t.hosts[survivor], t.hosts[4]}
+				t.takeDown(near[0], false) // so that no node is left waiting for its answer
+				t.Sleep(5 * time.Second)
+				mend := t.sever(near, t.where(func(h *host) bool { return !slices.Contains(near, h) }))
+				near[0].keptDown--
+				t.Sleep(8 * time.Second)
+				t.check(near[1].Name, t.askRecovery(near[1], cluster.ControlGroup))
+				t.Sleep(length)
+				mend()
+				t.Sleep(10 * time.Second)
+				for _, h := range t.hosts {
+					if !h.up() || h.node.Agent.View().Incarnation == 0 {
+						t.Fail(fmt.Errorf("%s does not follow the new control", h.Name))
+					}
+				}
+				t.await("becoming whole", recoveryLimit, t.whole)
+				t.requireNoRefusal(time.Second)
+			})
+		}
+	}
+}
