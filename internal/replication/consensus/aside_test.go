@@ -106,6 +106,29 @@ func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
 	})
 }
 
+func TestALogThatWasCutShortDoesNotCountAsSound(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		g.write(5 * time.Second)
+		// The log goes back to a state with no visible damage, and only the list of files shows that it went further.
+		earlier := g.machines[1].Disk.Copy()
+		g.write(70 * time.Second)
+		list := g.replica(1).note.note().Value
+		g.processes[0].Kill()
+		g.processes[2].Kill()
+		g.restart(1, func(d *sim.Disk) {
+			d.Restore(earlier)
+			p := g.machines[1].Boot()
+			if _, err := (&Host{Config: Config{FS: p.FS()}}).writeSealed(groupDir(1), listLabel, list); err != nil {
+				t.Error(err)
+			}
+			p.Kill()
+		})
+		if copies := g.hosts[1].Aside(); len(copies) != 1 || copies[0].Sound || copies[0].Whole {
+			t.Errorf("these are set aside: %+v", copies)
+		}
+	})
+}
+
 func TestNoFileIsDiscardedWhileTheCheckpointLacksOne(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.write(70 * time.Second)

@@ -28,20 +28,32 @@ type fragment struct {
 	cut     bool // the log has damage after the last of them
 }
 
-// siftLog returns the fragments of a log by stream, and its notes.
-func (h *Host) siftLog(dir string) (map[uint64]*fragment, *notes, error) {
+// remains is what can be read of a log.
+type remains struct {
+	streams map[uint64]*fragment
+	notes   *notes
+	marred  bool // its bytes show damage
+}
+
+// cutAll notes that any stream may have had more entries than those read so far.
+func (r *remains) cutAll() {
+	r.marred = true
+	for _, f := range r.streams {
+		f.cut = true
+	}
+}
+
+func (h *Host) siftLog(dir string) (*remains, error) {
 	streams := map[uint64]*fragment{}
+	r := &remains{streams: streams}
 	values, err := wal.Sift(h.FS, dir, func(e wal.Entry, pos wal.Position) {
 		f := cmp.Or(streams[e.Stream], &fragment{})
 		kept, _ := slices.BinarySearch(f.indexes, e.Index)
 		f.indexes, f.slots, f.cut = append(f.indexes[:kept], e.Index), append(f.slots[:kept], storedSlot(e, pos)), false
 		streams[e.Stream] = f
-	}, func() {
-		for _, f := range streams {
-			f.cut = true
-		}
-	})
-	return streams, &notes{values: values}, err
+	}, r.cutAll)
+	r.notes = &notes{values: values}
+	return r, err
 }
 
 // record describes what the fragment adds to a replica's checkpoint. A nil fragment adds nothing.
@@ -76,9 +88,14 @@ func (f *fragment) record(note replicaNote, hard hardState, reason string) copyR
 
 // setAsideLog keeps all that a damaged log still holds, and then removes it.
 func (h *Host) setAsideLog(damage error) error {
-	streams, n, err := h.siftLog(logDir)
+	log, err := h.siftLog(logDir)
 	if err != nil {
 		return err
+	}
+	streams, n := log.streams, log.notes
+	// A log that was cut short looks sound. Only what it lacks gives it away, and then no stream's end is known.
+	if !log.marred || h.outlived(streams) {
+		log.cutAll()
 	}
 	var self identity
 	n.read(selfKey, &self)
@@ -106,6 +123,16 @@ func (h *Host) setAsideLog(damage error) error {
 		return err
 	}
 	return errors.Join(h.FS.RemoveAll(discarded), h.FS.MakeDir(logDir))
+}
+
+// outlived reports whether a checkpoint covers entries beyond the apparent end of its stream.
+func (h *Host) outlived(streams map[uint64]*fragment) bool {
+	groups, _ := h.folders() // keepOrphans reports the error
+	return slices.ContainsFunc(groups, func(group timeline.GroupID) bool {
+		note, listed := h.readList(group)
+		f := streams[note.Stream]
+		return listed && f != nil && !f.cut && f.indexes[len(f.indexes)-1] < note.Checkpoint.Index
+	})
 }
 
 // keepOrphans sets aside the folders of replicas that neither the log nor a copy accounts for. A folder with no
@@ -150,8 +177,8 @@ func (h *Host) readList(group timeline.GroupID) (note replicaNote, ok bool) {
 // entry's Data is valid only during the call.
 func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
 	dir := path.Join(c.dir, logDir)
-	streams, _, err := c.host.siftLog(dir)
-	f := streams[c.Replica.Stream]
+	log, err := c.host.siftLog(dir)
+	f := log.streams[c.Replica.Stream]
 	if err != nil || f == nil {
 		return err
 	}
