@@ -40,8 +40,6 @@ func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T)
 	})
 	r.awaitProblem("reclaiming", true)
 	r.awaitStates("up")
-	// A read also brings the router's echo, which would declare the loss again after it was accepted.
-	r.awaitSurvey(func(missing int, _ []lostSpan) bool { return missing == len(r.acked) })
 	answer()
 	r.awaitSurvey(func(missing int, lost []lostSpan) bool { return missing == 0 && len(lost) > 0 })
 	r.command("recover", "--accept-loss")

@@ -49,7 +49,7 @@ func ReadEcho(data []byte) Echo {
 	return Echo{ReadStamp(data), int64(binary.LittleEndian.Uint64(data[StampBytes:]))}
 }
 
-// ReckonedAt returns when a gap was last declared in a group, or 0.
+// ReckonedAt returns when a gap was last declared or given up on in a group, or 0.
 func (v *View) ReckonedAt(group timeline.GroupID) int64 {
 	if int(group) >= len(v.Groups) {
 		return 0
@@ -68,6 +68,12 @@ func (v *View) AcceptedAt(group timeline.GroupID) int64 {
 // HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had its gap.
 func (g *Group) HasSettled(s Stamp) bool {
 	return slices.ContainsFunc(g.Settled, func(last Stamp) bool { return last.Reign == s.Reign && last.Index >= s.Index })
+}
+
+// Excuses reports whether an echo needs no gap even if the log lacks its entry: that has been settled, or the router has
+// yet to hear that an operator accepted a loss, and will then forget it.
+func (g *Group) Excuses(e Echo) bool {
+	return g.HasSettled(e.Stamp) || e.ReckonedAt < min(g.AcceptedAt, g.ReckonedAt)
 }
 
 // AsideFolder returns where, within its folder, a node keeps a copy that it has set aside.

@@ -65,14 +65,16 @@ type Group struct {
 
 	// RebuiltAt is when the group was last made again, from one copy or from none, or 0.
 	RebuiltAt int64 `json:",omitempty"`
-	Gaps      []Gap `json:",omitempty"`
+	// RebuiltFrom is a time below which no rebuilding has cost a point, but for losses that were accepted before the last.
+	RebuiltFrom int64 `json:",omitempty"`
+	Gaps        []Gap `json:",omitempty"`
 	// Closed holds the ids of the last gaps that were filled or given up on. Settled holds the last entries of other
 	// histories that need no new gap, each standing for all up to it in its leadership.
 	Closed  []uint64 `json:",omitempty"`
 	Settled []Stamp  `json:",omitempty"`
 	// Salvage stores points below the floor. It has stored none below Mended.From, and none since the time Mended.To.
 	Mended point.Span `json:",omitzero"`
-	// ReckonedAt is when a gap was last declared, and AcceptedAt when an operator last gave up on one.
+	// AcceptedAt is when an operator last gave up on a gap, and ReckonedAt when one was last declared or given up on.
 	ReckonedAt int64 `json:",omitempty"`
 	AcceptedAt int64 `json:",omitempty"`
 }

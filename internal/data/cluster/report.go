@@ -44,8 +44,6 @@ type AsideReport struct {
 	Floor        int64 // it holds every point that its group accepted below this
 	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
 	Surplus Gap
-	// Longer is set if salvage could not add all of that, and the copy has far more since the parting than its group.
-	Longer bool
 	// Closes holds the ids of the gaps that salvage has filled from the copy.
 	Closes []uint64
 }
@@ -91,7 +89,7 @@ type ReplicaReport struct {
 	// Lacks is the gap that a router has shown, by an acknowledgment that the log does not hold. Its ID is 0 if
 	// there is none.
 	Lacks Gap
-	// Disproves is the id of a gap whose entries the leader holds after all, since the group went back to their history; or 0.
+	// Disproves is the id of a gap whose entries the leader holds after all, since the group was rebuilt from their history; or 0.
 	Disproves uint64
 }
 

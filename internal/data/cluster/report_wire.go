@@ -90,7 +90,7 @@ func (a *AsideReport) code(c *coder) {
 	texts(c, &a.Reason)
 	c.flag(&a.Sound)
 	c.flag(&a.Whole)
-	c.flag(&a.Longer)
+	c.flag(new(bool)) // unused
 	a.Surplus.code(c)
 	list(c, &a.Closes, func(id *uint64) { numbers(c, id) })
 }

@@ -219,6 +219,6 @@ func (c *Copy) report() *cluster.AsideReport {
 	return &cluster.AsideReport{
 		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
 		LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,
-		Reign: c.Lineage.stamp(c.Reach).Reign, HoleEnd: c.HoleEnd, End: c.End, Surplus: c.surplus, Longer: c.longer, Closes: c.closes,
+		Reign: c.Lineage.stamp(c.Reach).Reign, HoleEnd: c.HoleEnd, End: c.End, Surplus: c.surplus, Closes: c.closes,
 	}
 }

@@ -34,10 +34,10 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	if !r.leading || group == nil {
 		return r.notLeader()
 	}
-	if r.doubted.Index != 0 && !group.HasSettled(r.doubted.Stamp) || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
+	if r.doubted.Index != 0 && !group.Excuses(r.doubted) || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	if echo.Index == 0 || r.holds(echo.Stamp) || group.HasSettled(echo.Stamp) {
+	if echo.Index == 0 || r.holds(echo.Stamp) || group.Excuses(echo) {
 		return nil
 	}
 	r.doubted, r.lacks = echo, cluster.Gap{}
@@ -50,6 +50,7 @@ func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() &
 // judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.
 func (r *Replica) judge(echo cluster.Echo) {
 	_, err := r.Read(accountTimeout)
+	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
@@ -57,19 +58,20 @@ func (r *Replica) judge(echo cluster.Echo) {
 	case err != nil || r.holds(echo.Stamp):
 		r.doubted = cluster.Echo{}
 	default:
-		// The histories part where the echo's reign ends here. If it is unknown here, the newest guess must do.
-		parting := r.lineage.upTo(echo.Index).newest()
-		if i := r.lineage.index(echo.Reign); i >= 0 && i+1 < len(r.lineage) {
-			parting = r.lineage[i+1]
+		// The histories part where the echo's reign ends here. If it is unknown here, they may have parted at any
+		// time before it began.
+		from := group.RebuiltFrom
+		if i := r.lineage.index(echo.Reign); i >= 0 {
+			from = r.lineage[min(i+1, len(r.lineage)-1)].Floor
 		}
-		r.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: parting.Floor, Shown: echo.Stamp}
+		r.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: from, Shown: echo.Stamp}
 		r.logger.Error("a router was told of entries that the log does not hold", "index", echo.Index)
 	}
 }
 
 // undeclared returns the gap that an echo has shown, until control has reckoned with it.
 func (r *Replica) undeclared() cluster.Gap {
-	if group := r.host.group(r.Group); group != nil && !group.HasSettled(r.doubted.Stamp) {
+	if group := r.host.group(r.Group); group != nil && !group.Excuses(r.doubted) {
 		return r.lacks
 	}
 	return cluster.Gap{}

@@ -20,14 +20,11 @@ import (
 const (
 	reviewPause    = 500 * time.Millisecond
 	accountTimeout = time.Second
-	// A group goes back to a copy that has longerBy times as many entries since their histories parted.
-	longerBy = 2
 )
 
 // verdict is what the last review of a copy found.
 type verdict struct {
 	surplus cluster.Gap
-	longer  bool
 	closes  []uint64
 }
 
@@ -144,7 +141,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 		c.closes = c.closable(group, true)
 	case accepted:
 	case s.state == salvaged && s.leftover.Until != 0:
-		c.verdict = c.leftoverVerdict(group, a, claim)
+		c.verdict = c.leftoverVerdict(group, claim)
 	default:
 		c.surplus = cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: claim}
 	}
@@ -153,12 +150,9 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 
 // leftoverVerdict is for a copy that salvage could not add whole. Once its own gap stands for just the leftover, the
 // copy counts as heard from, for the gap of a rebuilding.
-func (c *Copy) leftoverVerdict(group *cluster.Group, a account, claim cluster.Stamp) verdict {
-	left, parting := c.salvaging.leftover, c.parting(a)
-	v := verdict{
-		surplus: cluster.Gap{ID: c.ID, From: left.From, Until: left.Until, Shown: claim},
-		longer:  c.Whole && c.End-parting > longerBy*(a.Commit-parting),
-	}
+func (c *Copy) leftoverVerdict(group *cluster.Group, claim cluster.Stamp) verdict {
+	left := c.salvaging.leftover
+	v := verdict{surplus: cluster.Gap{ID: c.ID, From: left.From, Until: left.Until, Shown: claim}}
 	if slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID && (Leftover{gap.From, gap.Until}) == left }) {
 		v.closes = c.closable(group, false)
 	}

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -46,7 +45,7 @@ func (l *leader) recordCopies(d *draft) error {
 		}
 		g := old
 		g.Members, g.Gaps = slices.Clone(g.Members), slices.Clone(g.Gaps)
-		l.openGaps(&g, shown[g.ID], l.routerIsSilent(d.view))
+		l.openGaps(&g, shown[g.ID], d.view)
 		for _, c := range copies[g.ID] {
 			unbind(&g, c, d.view)
 			closeGaps(&g, c)
@@ -64,7 +63,7 @@ func (l *leader) recordCopies(d *draft) error {
 	if d.Revision > d.view.Revision {
 		return nil
 	}
-	return errors.Join(l.rebuildStranded(d, reports), l.goBack(d, copies, reports))
+	return l.rebuildStranded(d, reports)
 }
 
 // bounded gives a gap that a copy or an echo shows the end of the rebuilding's gap, if it is part of the same loss.
@@ -99,9 +98,15 @@ func unbind(g *cluster.Group, c relic, view *cluster.View) {
 	}
 }
 
+// pointsBelow returns a time above every point that a group can have taken so far. The published horizon is the later one
+// after the lead or --max-future has been lowered.
+func (l *leader) pointsBelow(view *cluster.View) int64 {
+	return max(floorMilli(l.agent.NextHorizon()), view.Clock.Horizon)
+}
+
 // openGaps declares the gaps that are news, and ends those that can no longer grow.
-func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, routerIsSilent bool) {
-	horizon := floorMilli(l.agent.NextHorizon())
+func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.View) {
+	horizon, routerIsSilent := l.pointsBelow(view), l.routerIsSilent(view)
 	for i := range g.Gaps {
 		if g.Gaps[i].Until == timeline.Open && !routerIsSilent {
 			g.Gaps[i].Until = horizon
@@ -206,7 +211,8 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 			for _, gap := range gaps {
 				noteClosed(&g, gap.ID)
 			}
-			g.Gaps, g.AcceptedAt = nil, max(l.agent.NextHorizon(), g.AcceptedAt+1)
+			g.Gaps, g.AcceptedAt = nil, max(l.agent.NextHorizon(), g.AcceptedAt+1, g.ReckonedAt+1)
+			g.ReckonedAt = g.AcceptedAt
 			l.noteMended(&g, gaps, d.view)
 			d.setGroup(g)
 		}

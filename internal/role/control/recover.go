@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/planner"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A group that has lost its majority is rebuilt from its best copy. While a member is missing, that takes an
@@ -19,11 +20,16 @@ import (
 // electionPatience is how long a group may be without a leader before its majority counts as lost.
 const electionPatience = 3 * time.Second
 
+const reportPoll = 50 * time.Millisecond
+
 func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan cluster.Recovery, err error) {
 	if _, err := s.agent.Fresh(electionPatience); err != nil {
 		loss, err := s.recoverControl(slices.Contains(req.Groups, cluster.ControlGroup))
 		if err == nil && req.AcceptLoss && !loss.Recovered {
 			err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
+		}
+		if err == nil && slices.ContainsFunc(req.Groups, func(id timeline.GroupID) bool { return id != cluster.ControlGroup }) {
+			err = errControlFirst(loss.Recovered)
 		}
 		return cluster.Recovery{Losses: []cluster.Loss{loss}}, err
 	}
@@ -33,6 +39,9 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 	}
 	if l.listened() < downAfter {
 		return plan, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
+	}
+	if len(req.Groups) > 0 {
+		l.awaitReports()
 	}
 	err = l.amend(func(d *draft) (err error) {
 		plan.Losses, err = l.recoverGroups(d, req.Groups)
@@ -48,6 +57,22 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 	return plan, err
 }
 
+func errControlFirst(recovered bool) error {
+	if recovered {
+		return rpc.Errorf(rpc.Conflict, "control is recovered, but no group is; repeat the command without --control")
+	}
+	return rpc.Errorf(rpc.Conflict, "control has no majority, so no group was recovered; see `wattshed recover --dry-run`")
+}
+
+// awaitReports returns once every node has reported again or counts as down, so that a store which has just died is
+// not taken for a survivor.
+func (l *leader) awaitReports() {
+	began := l.rt.Elapsed()
+	for len(l.fresh(l.rt.Elapsed()-began)) < len(l.fresh(downAfter)) {
+		sched.Sleep(l.rt, reportPoll)
+	}
+}
+
 // recoverGroups describes every data group that has lost its majority, and drafts the recovery of the chosen.
 func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cluster.Loss, err error) {
 	reports := l.fresh(downAfter)
@@ -55,7 +80,7 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cl
 	for _, g := range d.view.Groups[1:] {
 		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
 		switch {
-		case cannotElect(w.live) && !leaders[g.ID].Leads:
+		case cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting():
 			losses = append(losses, w.describe(d.view, wanted))
 			if wanted {
 				err = cmp.Or(err, l.rebuild(d, w))
@@ -102,26 +127,6 @@ func (l *leader) rebuildStranded(d *draft, reports map[string]*cluster.Report) (
 	return err
 }
 
-// goBack drafts the return of each group to a copy that it has parted from, if that holds far more than the group has
-// taken since. Salvage can add only recent points, so it is the shorter history that has to be salvaged.
-func (l *leader) goBack(d *draft, copies map[timeline.GroupID][]relic, reports map[string]*cluster.Report) (err error) {
-	leaders := leadersOf(reports)
-	for _, g := range d.view.Groups[1:] {
-		leader := leaders[g.ID]
-		heir := best(slices.DeleteFunc(copies[g.ID], func(c relic) bool {
-			return !c.Longer || c.LastIndex <= leader.Commit || slices.Contains(g.Closed, c.ID)
-		}))
-		if heir.node == "" || !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Replica == leader.Replica }) {
-			continue
-		}
-		w := assess(d.view, g, reports)
-		heir.Floor = min(heir.Floor, heir.Surplus.From)
-		w.heir, w.aside = heir, append(w.aside, heir)
-		err = cmp.Or(err, l.rebuild(d, w))
-	}
-	return err
-}
-
 // cannotElect reports whether the replicas that run are no majority of the voters, as the most up-to-date of them knows
 // those. The view does not say which members vote.
 func cannotElect(running []cluster.ReplicaReport) bool {
@@ -149,14 +154,23 @@ type relic struct {
 	node string
 }
 
-// outranks reports whether r is the better copy to go on from. Raft's own rule decides, unless the histories have
-// parted and one has committed beyond the other's end.
+// outranks reports whether r is the better copy to go on from. Raft's own rule decides, unless one has committed beyond
+// the other's end. Of two histories the later goes on, since the group may have made its points cold, out of salvage's reach.
 func (r relic) outranks(other relic) bool {
+	if r.Floor != other.Floor && (r.partsFrom(other) || other.partsFrom(r)) {
+		return r.Floor > other.Floor
+	}
 	if ahead, behind := r.Commit > other.LastIndex, other.Commit > r.LastIndex; ahead || behind {
 		return ahead
 	}
 	order := cmp.Or(cmp.Compare(r.LastTerm, other.LastTerm), cmp.Compare(r.LastIndex, other.LastIndex))
 	return order > 0 || order == 0 && r.Whole && !other.Whole
+}
+
+// partsFrom reports whether r's log cannot be of the history that other has committed beyond r's end.
+func (r relic) partsFrom(other relic) bool {
+	rival := r.LastTerm == other.LastTerm && r.Reign != other.Reign && r.Reign != 0 && other.Reign != 0
+	return r.LastIndex <= other.Commit && (r.LastTerm > other.LastTerm || rival)
 }
 
 // wreck is what is left of a group.
@@ -203,6 +217,15 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 		w.heir.Whole = false
 	}
 	return w
+}
+
+// starting reports whether the group has been rebuilt on a store that is up, and has yet to show the new replica.
+func (w wreck) starting() bool {
+	if w.group.RebuiltAt == 0 || len(w.group.Members) != 1 || len(w.running)+len(w.aside) > 0 {
+		return false
+	}
+	m := w.group.Members[0]
+	return w.reports[m.Node] != nil && w.reports[m.Node].Disk == m.Disk
 }
 
 // copiesOf returns what a report, which may be nil, has set aside of a group.
@@ -258,16 +281,15 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 		return rpc.Errorf(rpc.Conflict, "no store is up to take group %d, so nothing was recovered; start one on an empty disk", w.group.ID)
 	}
 	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
-	old, horizon := w.group, floorMilli(l.agent.NextHorizon())
-	g := cluster.Group{ID: old.ID, Live: old.Live, RebuiltAt: max(horizon, old.RebuiltAt+1), Gaps: old.Gaps, ReckonedAt: old.ReckonedAt, Mended: old.Mended}
-	g.Settled, g.AcceptedAt = old.Settled, old.AcceptedAt
+	horizon, bound := floorMilli(l.agent.NextHorizon()), l.pointsBelow(d.view)
+	g := w.successor(horizon, d.view.Format)
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].WitnessFrom = w.heir.ID, horizon
 	if gap := w.gap(); gap.Needed > 0 {
-		gap.ID, gap.Until = l.rt.Rand()|1, horizon
+		gap.ID, gap.Until = l.rt.Rand()|1, bound
 		switch {
-		case len(w.absent) == 0:
+		case len(w.absent) == 0 && bound == horizon:
 			// It took no point beyond the horizon of the moment when it was last led.
 			gap.Until = floorMilli(horizon - int64(l.unledFor(g.ID)))
 		case w.mostAreSilent() && l.routerIsSilent(d.view): // they may be cut off together, and go on
@@ -277,6 +299,25 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	}
 	d.setGroup(g)
 	return nil
+}
+
+// successor returns the record of the group once it is rebuilt, as yet with no member.
+func (w wreck) successor(horizon int64, format cluster.Format) cluster.Group {
+	old, g := w.group, w.group
+	g.Members, g.Founders, g.RebuiltAt, g.RebuiltFrom = nil, nil, max(horizon, old.RebuiltAt+1), 0
+	if w.heir.node == "" {
+		g.Origin = nil // its source may be long gone, and all of its past is declared
+	}
+	if old.AcceptedAt < old.ReckonedAt {
+		g.Closed = nil // the heir may lack what salvage had added, so those copies count again
+	}
+	if format >= cluster.Format2 {
+		g.RebuiltFrom = w.heir.Floor
+	}
+	if old.RebuiltAt > old.AcceptedAt {
+		g.RebuiltFrom = min(g.RebuiltFrom, old.RebuiltFrom)
+	}
+	return g
 }
 
 func (w wreck) mostAreSilent() bool {

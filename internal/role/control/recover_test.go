@@ -1,9 +1,11 @@
 package control
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
@@ -24,6 +26,42 @@ func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
 	} {
 		if got := cannotElect(c.running); got != c.lost {
 			t.Errorf("%s: lost is %v", name, got)
+		}
+	}
+}
+
+func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
+	old := cluster.Group{
+		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true,
+		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
+		Settled: []cluster.Stamp{{Reign: 8}}, Mended: point.Span{To: 9}, ReckonedAt: 10, AcceptedAt: 10,
+	}
+	for field, value := range reflect.ValueOf(old).Fields() {
+		if value.IsZero() {
+			t.Errorf("decide whether a rebuilding keeps %s, and set it here", field.Name)
+		}
+	}
+	want := old
+	want.Members, want.Founders, want.RebuiltAt, want.RebuiltFrom = nil, nil, 20, 15
+	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 15}, "s1"}}
+	if got := w.successor(20, cluster.NewestFormat); !reflect.DeepEqual(got, want) {
+		t.Errorf("the record is %+v, want %+v", got, want)
+	}
+}
+
+func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
+	long := relic{AsideReport: cluster.AsideReport{LastTerm: 3, Reign: 7, LastIndex: 900, Commit: 899, Floor: 100}}
+	for name, c := range map[string]struct {
+		short cluster.AsideReport
+		wins  bool
+	}{
+		"a follower with a later checkpoint": {cluster.AsideReport{LastTerm: 3, Reign: 7, LastIndex: 800, Floor: 110}, false},
+		"a later history":                    {cluster.AsideReport{LastTerm: 4, Reign: 8, LastIndex: 300, Floor: 500}, true},
+		"the same, in a term that recurs":    {cluster.AsideReport{LastTerm: 3, Reign: 8, LastIndex: 300, Floor: 500}, true},
+		"an earlier history":                 {cluster.AsideReport{LastTerm: 4, Reign: 8, LastIndex: 300, Floor: 50}, false},
+	} {
+		if short := (relic{AsideReport: c.short}); short.outranks(long) != c.wins || long.outranks(short) == c.wins {
+			t.Errorf("%s: it should go on: %v", name, c.wins)
 		}
 	}
 }

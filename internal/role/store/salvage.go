@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -25,9 +26,6 @@ const (
 	salvageTimeout     = 10 * time.Second
 	// salvageDue is how long salvage makes do with the time that live writes leave.
 	salvageDue = 30 * time.Second
-	// maxAddedPoints is how many points of closed time a group may lack for salvage to add them. With more it is
-	// quicker to go back to the copy.
-	maxAddedPoints = 1 << 26
 	// Points that the group cannot take yet are offered again after a salvageRetries part of the late window.
 	salvageRetries = 10
 )
@@ -47,11 +45,11 @@ type salvager struct {
 	*Store
 	job      *sched.Job
 	engine   *hot.Engine
+	catalog  *catalog.Catalog // the copy's, as far as its log has been replayed
 	fields   int
 	waiting  map[timeline.GroupID]*batch.Points
 	leftover consensus.Leftover
 	group    timeline.GroupID // the copy's
-	missing  int              // how many points the groups lacked
 	deferred bool             // some have to be offered again
 }
 
@@ -74,6 +72,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 		return v.leftover, err
 	}
 	defer v.engine.Close()
+	v.catalog = v.engine.Catalog()
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
@@ -84,6 +83,9 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	}
 	if err == nil {
 		err = v.sendAll()
+	}
+	if err == nil {
+		err = v.compareCold()
 	}
 	if err == nil && v.deferred {
 		err = consensus.NotYet(settings.LateWindow / salvageRetries)
@@ -103,33 +105,49 @@ func (v *salvager) offerCheckpoint(from, floor int64) error {
 		}
 	}
 	until := max(from, floor)
-	err := v.scan(snap.Scan(point.Selector{From: until, To: math.MaxInt64}), func() bool { return false })
+	err := v.scan(snap.Scan(point.Selector{From: until, To: math.MaxInt64}))
 	starts := []int64{from}
 	for _, b := range snap.Catalog().BlocksIn(from, until) {
 		if !b.Late && b.From > from {
 			starts = append(starts, b.From)
 		}
 	}
-	v.missing = 0
-	tooMany := func() bool { return v.missing > maxAddedPoints }
 	for _, start := range slices.Backward(starts) {
 		if err == nil {
-			err = v.scan(snap.Scan(point.Selector{From: start, To: until}), tooMany)
+			err = v.scan(snap.Scan(point.Selector{From: start, To: until}))
 		}
 		until = start
-	}
-	if oldest, _ := snap.Oldest(); tooMany() {
-		v.leftover.Cover(max(from, oldest), floor)
-		v.deferred = false
 	}
 	return err
 }
 
-// scan offers a cursor's points, and sends them, until it has seen enough.
-func (v *salvager) scan(cursor point.Cursor[point.Series], enough func() bool) error {
+// compareCold takes out of the leftover the time that the copy's own history made cold, as far as its group has that too.
+func (v *salvager) compareCold() error {
+	if v.leftover.Until == 0 || v.leftover.From >= v.catalog.Below {
+		return nil
+	}
+	encoded, err := v.agent.CallGroup(v.group, rpc.KindCatalog, salvageTimeout)
+	if err != nil {
+		return err
+	}
+	theirs, err := catalog.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	if theirs.SurvivedAt(v.agent.View().Groups[v.group].RebuiltAt) != nil {
+		v.deferred = true // the group may yet find it in the bucket
+	}
+	if v.leftover.From = max(v.leftover.From, theirs.Shares(v.catalog)); v.leftover.From >= v.leftover.Until {
+		v.leftover = consensus.Leftover{}
+	}
+	return nil
+}
+
+// scan offers a cursor's points, and sends them.
+func (v *salvager) scan(cursor point.Cursor[point.Series]) error {
 	defer cursor.Close()
 	values := make([]point.Value, v.fields)
-	for !enough() {
+	for {
 		series, err := cursor.Next()
 		if err != nil {
 			return err
@@ -159,8 +177,8 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 		if entry[0] == entryFloor && len(entry) == 9 {
 			v.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(entry[1:])))
 		}
-		if entry[0] == entryEdit && wanted {
-			return v.offerAdded(entry[1:])
+		if entry[0] == entryEdit {
+			return v.replayEdit(entry[1:], wanted)
 		}
 		if entry[0] != entryPoints {
 			return nil
@@ -179,8 +197,14 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 	})
 }
 
-// offerAdded offers the points that an earlier salvage had given the copy.
-func (v *salvager) offerAdded(edit []byte) error {
+// replayEdit follows the copy's catalog, and offers the points that an earlier salvage had given the copy.
+func (v *salvager) replayEdit(edit []byte, wanted bool) error {
+	if next, _, malformed := v.catalog.Apply(edit, v.engine.Floor()); malformed == nil {
+		v.catalog = next
+	}
+	if !wanted {
+		return nil
+	}
 	points, err := v.engine.AddedBy(edit)
 	for i := 0; err == nil && i < points.Len(); i++ {
 		err = v.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
@@ -237,11 +261,8 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 	})
 	for i, outcome := range outcomes {
 		switch point.Outcome(outcome) {
-		case point.Repeat:
-		case point.Stored:
-			v.missing++
+		case point.Repeat, point.Stored:
 		case point.Unavailable:
-			v.missing++
 			v.deferred = true
 		default:
 			v.leftover.Cover(points.Times[i], points.Times[i]+1)

@@ -59,7 +59,7 @@ var replicationBugs = []bug{
 	}},
 	{"salvage forgets the points that were too old", late, []edit{
 		{"role/store/salvage.go", "			v.deferred = true\n", ""},
-		{"role/store/salvage.go", "case point.Repeat:", "case point.Repeat, point.TooOld:"},
+		{"role/store/salvage.go", "case point.Repeat, point.Stored:", "case point.Repeat, point.Stored, point.TooOld:"},
 	}},
 	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{
 		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},

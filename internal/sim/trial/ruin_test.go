@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ const (
 // ruin is one ruinous trial.
 type ruin struct {
 	*trial
-	stores []*host
+	stores, spares []*host
 	// writer is the router that takes the points. The other is only a way to reach control.
 	writer, console *host
 	// keptBefore is the time before which every acknowledged point is still in some copy. If that is all of them and
@@ -43,8 +44,11 @@ type ruin struct {
 	heals      bool
 	// blind is set while no one who could be asked can know of the loss.
 	blind bool
-	// staysHot keeps a trial with a short late window from having a cold store.
-	staysHot bool
+	// owed is how many points had been sent when a loss was first declared, or else when the ruin was over, or 0 until then.
+	// No loss excuses a later one.
+	owed int
+	// A trial with a short late window may have a cold store, unless staysHot or goesCold decides.
+	staysHot, goesCold bool
 }
 
 type ruinKind struct {
@@ -64,13 +68,13 @@ func TestNoLastCopyIsDestroyed(t *testing.T) {
 	requirePromises(t, firstRuinousSeed-1+*firstSeed, ruinousSeeds**seedCount/fullSeeds)
 }
 
-// In the last of these seeds, a group goes back to the history that a router's echo had shown to be lost.
+// In these seeds, a group may be rebuilt from the history that a router's echo had shown to be lost.
 func TestAGapEndsWhenItsHistoryReturns(t *testing.T) {
 	t.Parallel()
 	program{path: os.Args[0], faults: []string{"forked history"}}.requirePromises(t, firstRuinousSeed+6, 3)
 }
 
-// Salvage cannot add a point that has gone cold, so the group has to go back to the copies that hold those.
+// Salvage cannot add a point that has gone cold, so the group has to take those from the bucket, and its copies to see that.
 func TestAGroupThatWasGivenUpGetsItsWholePastBack(test *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
 		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never}
@@ -112,6 +116,7 @@ func (t *trial) runRuin(seed uint64) {
 	t.Sleep(t.Between(time.Second, pick(t.World, 10*time.Second, checkpointLimit)))
 	t.log.Warn("RUIN", "kind", kind.name)
 	kind.strike(r)
+	r.owed = cmp.Or(r.owed, len(r.ledger.all))
 	if t.Chance(0.5) {
 		r.cutPowerAtEvents()
 	}
@@ -139,7 +144,7 @@ func (r *ruin) form(wide bool, lateWindow time.Duration) {
 	r.onEvent, r.Preemption = func(*host) { clear(r.elected) }, pick(r.World, 0, 0.01, 0.2)
 	r.settings = cluster.DefaultSettings()
 	r.settings.Autopilot, r.settings.LateWindow = false, lateWindow
-	if s := &r.settings; s.LateWindow < salvageWindow && r.Chance(0.7) && !r.staysHot {
+	if s := &r.settings; s.LateWindow < salvageWindow && (r.Chance(0.7) || r.goesCold) && !r.staysHot {
 		s.ColdURL, s.HotRetention, s.ColdBucket = "simulated", 2*s.LateWindow, time.Second
 	}
 	r.meters, r.ledger = []string{"a", "b", "k", "m", "x", "z"}, newLedger(time.Second)
@@ -182,7 +187,7 @@ func (r *ruin) survey() (missing []*entry, lost []cluster.LostSpan, err error) {
 	defer answer.Close()
 	err = r.readRows(r.writer, answer, tally, false)
 	if declared, ok := errors.AsType[*query.LostError](err); ok {
-		lost = declared.Spans
+		lost, r.owed = declared.Spans, cmp.Or(r.owed, len(r.ledger.all))
 	} else if err != nil {
 		return nil, nil, err
 	}
@@ -365,7 +370,10 @@ func (r *ruin) settle() {
 			var lost []cluster.LostSpan
 			missing, lost, err = r.survey()
 			kept := slices.IndexFunc(missing, func(e *entry) bool { return e.stored < r.keptBefore })
+			later := slices.IndexFunc(missing, func(e *entry) bool { return slices.Index(r.ledger.all, e) >= r.owed })
 			switch {
+			case later >= 0:
+				return fmt.Errorf("%v was acknowledged after the loss, and is not served", missing[later].identity)
 			case kept >= 0 && (salvageable || r.keptBefore != never):
 				return fmt.Errorf("%v is in a copy, and is not served", missing[kept].identity)
 			case len(lost) > 0 && salvageable && r.heals:

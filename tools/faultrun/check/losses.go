@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -21,6 +22,7 @@ func (c *checker) checkLosses() {
 		}
 	}
 	spans := slices.Collect(maps.Keys(declared))
+	ruins := slices.DeleteFunc(slices.Clone(c.Faults), func(f record.Fault) bool { return !f.Ruinous })
 	for _, points := range c.ledger.points {
 		for _, p := range points {
 			for _, loss := range c.Losses {
@@ -29,7 +31,20 @@ func (c *checker) checkLosses() {
 					c.Seen["points in spans that were given up"]++
 				}
 			}
-			p.doubted = p.givenUp != 0 || p.within(spans)
+			p.doubted, p.ruins = p.givenUp != 0 || p.within(spans), ruins
 		}
 	}
+}
+
+// owed reports whether a line with the field was acknowledged before the read, and after every disaster that could have cost it.
+func (p *point) owed(field int, read *record.Read) bool {
+	var harmed int64
+	for _, f := range p.ruins {
+		if f.Start < read.End {
+			harmed = max(harmed, cmp.Or(f.Harmed, f.End))
+		}
+	}
+	return harmed != 0 && slices.ContainsFunc(p.attempts, func(a attempt) bool {
+		return a.outcome == record.Acknowledged && a.values[field] != 0 && a.Start > harmed && a.End < read.Start
+	})
 }

@@ -28,6 +28,7 @@ func (b *breaker) disasters() (kinds []kind) {
 	ruin := func(harm func() string) func() string {
 		return func() string {
 			b.fault.Ruinous = true
+			defer func() { b.fault.Harmed = time.Now().UnixNano() }()
 			return harm()
 		}
 	}

@@ -1,0 +1,216 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// stage plays a script on three stores, with control apart. Three more stores wait for a rebuilding.
+func stage(test *testing.T, lateWindow time.Duration, cold bool, script func(*ruin)) {
+	test.Helper()
+	err := sim.Run(1, func(w *sim.World) {
+		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never, staysHot: !cold, goesCold: cold}
+		r.form(true, lateWindow)
+		r.spares = r.with(cluster.Store)[len(r.stores):]
+		for _, h := range r.spares {
+			h.keptDown++
+		}
+		script(r)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+// writeFor stores a live point of every meter, again and again.
+func (r *ruin) writeFor(length, pause time.Duration) {
+	for end := r.Elapsed() + length; r.Elapsed() < end; r.Sleep(pause) {
+		r.writeOnce()
+	}
+}
+
+func (r *ruin) writeOnce() {
+	r.await("taking writes", recoveryLimit, func() error {
+		return r.ask(r.writer, func() error { return r.write(r.writer, r.liveLines()) })
+	})
+}
+
+// rebuild has an operator recover the groups whose stores have just gone.
+func (r *ruin) rebuild() {
+	for _, h := range r.spares {
+		h.keptDown = 0
+	}
+	r.Sleep(witnessTime)
+	r.await("recovering", recoveryLimit, r.recoverAll)
+}
+
+// requireServed fails unless a read has every point from some place in the ledger on, and declares any other that it lacks.
+func (r *ruin) requireServed(first int) {
+	var missing []*entry
+	r.await("reading", recoveryLimit, func() error {
+		return r.ask(r.writer, func() (err error) {
+			missing, _, err = r.survey()
+			return err
+		})
+	})
+	for _, e := range missing {
+		if slices.Index(r.ledger.all, e) >= first {
+			r.Fail(fmt.Errorf("lost: %v is not served", e.identity))
+		}
+	}
+}
+
+func TestAStoreThatReturnsCostsNoPointThatItsGroupsHaveTakenSince(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		old, whole := r.stores[0], r.stores[1]
+		r.takeDown(old, true)
+		r.writeFor(30*time.Second, 25*time.Millisecond)
+		r.takeDown(whole, true)
+		r.takeDown(r.stores[2], true)
+		old.keptDown--
+		r.forgetEchoes()
+		r.rebuild()
+		since := len(r.ledger.all)
+		r.writeFor(5*shortWindow, 5*time.Second)
+		whole.keptDown--
+		r.Sleep(2 * witnessTime)
+		r.blind = false
+		for range 20 {
+			r.requireServed(since)
+			r.Sleep(time.Second)
+		}
+	})
+}
+
+func TestRepeatingARecoveryAtOnceChangesNothing(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeFor(time.Second, 100*time.Millisecond)
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		r.Sleep(witnessTime)
+		// The survivor is slow to start its new replicas.
+		r.stores[2].machine.Disk.MaxSync = 800 * time.Millisecond
+		request := cluster.RecoverRequest{Groups: []timeline.GroupID{r.routersView().Timeline.Place([]byte("a"), r.Now()).Group}}
+		_, err := r.recover(request)
+		rebuiltAt := r.console.node.Agent.View().Groups[request.Groups[0]].RebuiltAt
+		plan, again := r.recover(request)
+		r.check("control", errors.Join(err, again))
+		if g := r.console.node.Agent.View().Groups[request.Groups[0]]; g.RebuiltAt != rebuiltAt || len(g.Gaps) > 0 {
+			test.Errorf("the group was rebuilt again: %+v", plan.Losses)
+		}
+	})
+}
+
+func TestARecoveryJustAfterASecondLossIsNotTakenForARepeat(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		r.rebuild()
+		r.Sleep(30 * time.Second)
+		g := r.console.node.Agent.View().Groups[1]
+		for _, h := range r.hosts {
+			if slices.ContainsFunc(g.Members[1:], func(m cluster.Member) bool { return m.Node == h.Name }) {
+				r.takeDown(h, true)
+			}
+		}
+		_, err := r.recover(cluster.RecoverRequest{Groups: []timeline.GroupID{1}})
+		if now := r.console.node.Agent.View().Groups[1]; g.RebuiltAt == 0 || err == nil && now.RebuiltAt == g.RebuiltAt {
+			test.Error("the command succeeded, and rebuilt nothing")
+		}
+	})
+}
+
+func TestRecoveringGroupsFailsWhileControlHasNoMajority(test *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		t := plainTrial(w, nil)
+		controls := t.with(cluster.Control)
+		for _, h := range controls[1:] {
+			t.takeDown(h, true)
+		}
+		w.Sleep(2 * witnessTime)
+		var refusal error
+		t.check("control", t.ask(controls[0], func() error {
+			_, refusal = controls[0].node.Agent.Recover(cluster.RecoverRequest{Groups: []timeline.GroupID{1}})
+			return nil
+		}))
+		if refusal == nil {
+			test.Error("the command succeeded, and rebuilt nothing")
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestALateEchoDeclaresTheTimeOfThePointsThatAreLost(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeFor(3*shortWindow, time.Second)
+		// The survivor misses an election, so it never hears of the leadership that the router echoes.
+		r.takeDown(r.stores[2], true)
+		r.alter(r.stores[0], func(*sim.Disk) {})
+		r.alter(r.stores[1], func(*sim.Disk) {})
+		r.writeOnce()
+		r.writeFor(4*time.Second, 30*time.Millisecond)
+		mend := r.isolate([]*host{r.writer})
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		r.stores[2].keptDown--
+		r.rebuild()
+		r.Sleep(2 * shortWindow)
+		for _, h := range r.spares {
+			r.alter(h, func(*sim.Disk) {})
+			r.Sleep(time.Second)
+		}
+		r.Sleep(witnessTime)
+		mend()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+	})
+}
+
+func TestALossCoversThePointsAheadAfterTheLimitOnThoseIsLowered(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.setMaxFuture(time.Hour)
+		ahead := r.newPoint("a", r.Now()+int64(10*time.Minute))
+		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: ahead}}) }))
+		r.setMaxFuture(3 * time.Second)
+		r.whileOff(func(_ int, d *sim.Disk) { d.Wipe() })
+		r.rebuild()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing == 1 })
+	})
+}
+
+func TestALossThatWasAcceptedIsNotDeclaredAgainByARouterThatWasAway(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		mend := r.isolate([]*host{r.writer})
+		r.whileOff(func(_ int, d *sim.Disk) { d.Wipe() })
+		r.Sleep(witnessTime)
+		r.rebuild()
+		r.Sleep(2 * witnessTime)
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		r.Sleep(time.Second)
+		// The router calls the stores before it has heard of that.
+		mend()
+		_ = r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: r.ledger.all[0]}}) })
+		r.Sleep(witnessTime)
+		if plan, err := r.recover(cluster.RecoverRequest{}); err != nil || len(plan.Lost) > 0 {
+			test.Errorf("these are declared again: %+v (%v)", plan.Lost, err)
+		}
+	})
+}
+
+func (r *ruin) setMaxFuture(limit time.Duration) {
+	from := r.settings
+	r.settings.MaxFuture = limit
+	r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Configure(from, r.settings) }))
+	r.Sleep(2 * witnessTime)
+}

@@ -1,0 +1,18 @@
+package catalog
+
+import "slices"
+
+// Shares returns a time below which this catalog's cold tier is known to hold all that another's does. That is all of it
+// if this history made the other's last change to the bucket, and otherwise as far as it names the same segments.
+func (c *Catalog) Shares(other *Catalog) int64 {
+	below := min(c.Below, other.Below)
+	if era := other.eraOf(other.Edition); era != nil && c.Committed(Stamp{other.Edition, era.Writer}) {
+		return below
+	}
+	for _, s := range other.Segments {
+		if s.To > c.RetainedFrom && !slices.ContainsFunc(c.Segments, func(own Segment) bool { return own.Name == s.Name }) {
+			return min(below, s.From)
+		}
+	}
+	return below
+}
