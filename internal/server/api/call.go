@@ -28,11 +28,16 @@ var statusOfCode = map[rpc.Code]int{
 // answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,
 // and one with no final code asks for a retry.
 func answerJSON(success int, call func(*http.Request) (any, error)) http.HandlerFunc {
+	return answerLargeJSON(success, maxJSONBytes, call)
+}
+
+// answerLargeJSON is answerJSON for a request with a limit of its own.
+func answerLargeJSON(success int, limit int64, call func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		// Setting a deadline fails only on a connection that is already closed.
 		connection, deadline := http.NewResponseController(w), time.Now().Add(jsonTimeout)
 		_, _ = connection.SetReadDeadline(deadline), connection.SetWriteDeadline(deadline)
-		r.Body = http.MaxBytesReader(w, r.Body, maxJSONBytes)
+		r.Body = http.MaxBytesReader(w, r.Body, limit)
 		answer, err := call(r)
 		if err != nil {
 			writeError(w, cmp.Or(statusOfCode[rpc.CodeOf(err)], http.StatusServiceUnavailable), err.Error())
@@ -60,8 +65,11 @@ func readJSON(r *http.Request, into any) error {
 			err = errors.New("more follows the first value")
 		}
 	}
+	if large, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return rpc.Errorf(rpc.Invalid, "the body must be one JSON object of at most %d MB", large.Limit>>20)
+	}
 	if err != nil {
-		return rpc.Errorf(rpc.Invalid, "the body must be one JSON object of at most %d MB: %.200v", maxJSONBytes>>20, err)
+		return rpc.Errorf(rpc.Invalid, "the body must be one JSON object: %.200v", err)
 	}
 	return nil
 }
