@@ -35,6 +35,7 @@ type agingWorld struct {
 
 // agingGroup is a cold.Group and a sealed.Group.
 type agingGroup struct {
+	cold.Group // for what only a rebuilt group does
 	*agingWorld
 	id     timeline.GroupID
 	engine *hot.Engine
@@ -152,8 +153,9 @@ type bothTiers struct {
 	*agingGroup
 }
 
-func (b bothTiers) ColdBelow() int64    { return b.Catalog().Below }
-func (b bothTiers) RetainedFrom() int64 { return b.Catalog().RetainedFrom }
+func (b bothTiers) Whole(point.Selector) error { return nil }
+func (b bothTiers) ColdBelow() int64           { return b.Catalog().Below }
+func (b bothTiers) RetainedFrom() int64        { return b.Catalog().RetainedFrom }
 
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 

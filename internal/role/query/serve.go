@@ -72,6 +72,9 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	if fields == 0 {
 		return nil, errMalformed
 	}
+	if err := src.Whole(req.sel); err != nil {
+		return nil, err
+	}
 	req.sel.Stopped = c.stopped
 	if req.large && !c.takeTurn() {
 		return nil, errFull

@@ -26,6 +26,8 @@ type barren struct {
 	ended    chan error
 }
 
+func (*barren) Whole(point.Selector) error { return nil }
+
 func (b *barren) Settings() *cluster.Settings { return b.settings }
 func (*barren) ColdBelow() int64              { return 0 }
 func (*barren) RetainedFrom() int64           { return 0 }

@@ -14,6 +14,8 @@ type Source interface {
 	ColdBelow() int64
 	// RetainedFrom is a multiple of the bucket. Earlier points may have been dropped.
 	RetainedFrom() int64
+	// Whole fails if selected points may be missing, and the answer would not say so.
+	Whole(point.Selector) error
 	Hot(point.Selector) point.Cursor[point.Series]
 	// Blocks and SumOpen give the same points as Hot, for a range of ids and in no order: the sealed files with what of the
 	// selector may be read in them, and one of so many shares of the rest, none of which lies before OpenFrom.

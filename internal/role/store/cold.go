@@ -70,30 +70,25 @@ func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
 func (m *machine) Portrait() *cluster.Portrait { return m.store.agent.View().Portrait() }
 
 func (m *machine) SealedSnapshot() (cold.Snapshot, error) {
-	return unlessClosed(m.engine.SealedSnapshot())
+	return ifComplete(m.engine.SealedSnapshot())
 }
 
-func (m *machine) wholeSnapshot() (cold.Snapshot, error) { return unlessClosed(m.engine.Snapshot()) }
+func (m *machine) wholeSnapshot() (cold.Snapshot, error) { return ifComplete(m.engine.Snapshot()) }
 
-func unlessClosed(s *hot.Snapshot) (cold.Snapshot, error) {
+// ifComplete refuses the snapshot of a replica that is closed, or lacks points of its group's.
+func ifComplete(s *hot.Snapshot) (cold.Snapshot, error) {
 	if s.Catalog() == nil {
 		return nil, errClosed
+	}
+	if s.Lacks(math.MinInt64, math.MaxInt64) {
+		s.Release()
+		return nil, catalog.ErrOvertaken
 	}
 	return s, nil
 }
 
 func (m *machine) Commit(edit []byte) (answer []byte, err error) {
 	return m.replica.Commit(append([]byte{entryEdit}, edit...), commitTimeout)
-}
-
-// Obtain turns to the bucket for a stranded block.
-func (m *machine) Obtain(name string) bool {
-	if m.replica.Obtain(name) {
-		return true
-	}
-	stranded := m.Catalog().Stranded
-	i := slices.IndexFunc(stranded, func(c catalog.Copy) bool { return c.Name == name })
-	return i >= 0 && m.store.tier.Source("").Download(stranded[i], m.store.host.FS, m.dir, m.store.host.Scheduler, m.stopped) == nil
 }
 
 func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }
@@ -137,9 +132,9 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	case err != nil:
 		problems = append(problems, cluster.Problemf("cold_store_failing", "Nothing can go cold: %v", err))
 	}
-	c := m.Catalog()
-	if len(c.Stranded) > 0 || m.Settings().ColdURL != "" && c.SurvivedAt(m.RebuiltAt()) != nil {
-		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Reads lack that until this ends."))
+	m.describeGap(replica)
+	if c := m.Catalog(); len(c.Stranded) > 0 || m.searching(c) {
+		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Until this ends, reads of that time fail or say what they lack."))
 	}
 	if usage.Damaged > 0 {
 		problems = append(problems, cluster.Problemf("cold_damaged",

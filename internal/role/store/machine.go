@@ -70,6 +70,7 @@ type machine struct {
 	atFlush       bool // the last entry was an entryFlush, and has had no checkpoint
 	unsaved       bool // the state came from a bucket, and has had no checkpoint
 	flushProposed atomic.Bool
+	undeclared    atomic.Pointer[cluster.Gap] // what a stranded copy has left
 }
 
 // OpenMachine opens a data replica's state, and starts its background tasks.

@@ -98,7 +98,7 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	source := &pageSource{snapshot: snap, coldPages: s.coldPages}
+	source := &pageSource{machine: m, snapshot: snap, coldPages: s.coldPages}
 	page, err := call.Serve(source)
 	source.release()
 	damaged := r.Damage(err)

@@ -46,9 +46,12 @@ func (c *coldPlaces) take() error {
 // pageSource is the query.Source of one page. It takes one of the cold places when it first reads that tier.
 type pageSource struct {
 	*snapshot
+	machine   *machine
 	coldPages *coldPlaces
 	admitted  bool
 }
+
+func (p *pageSource) Whole(sel point.Selector) error { return p.machine.whole(p.snapshot, sel) }
 
 func (p *pageSource) admit() (err error) {
 	if p.tier.Hangs() {

@@ -42,7 +42,7 @@ type Catalog struct {
 	// The bucket has Copies of all the blocks' points below Mirrored. Later ones may lack late points. They are in order of From.
 	Mirrored int64  `json:"mirrored,omitempty"`
 	Copies   []Copy `json:"copies,omitempty"`
-	// Stranded are the copies that a lost history made, of time in which the group has no block. They are in order of From.
+	// Stranded are the copies that a lost history made, with points that the group may lack. They are in order of From.
 	Stranded []Copy `json:"stranded,omitempty"`
 
 	// Lineage says who made the revisions above Unsigned, in order.
@@ -68,6 +68,9 @@ type Block struct {
 	// Late marks a layer. Mixed marks an early block that may have late points too, and so takes no layer.
 	Late  bool `json:"late,omitempty"`
 	Mixed bool `json:"mixed,omitempty"`
+	// Reclaimed marks a block with points that came from the bucket and were never in the log. A replica that lacks it has no
+	// other copy of those.
+	Reclaimed bool `json:"reclaimed,omitempty"`
 }
 
 // Segment is all of a group's cold data for one range of time and one range of ids. The segments of one range of

@@ -47,8 +47,10 @@ const (
 	Announce Kind = "announce"
 	// Resume ends the search for lost history, and takes the cold tier of Lost if there is one.
 	Resume Kind = "resume"
-	// Reclaim makes Blocks, a stack of stranded copies, live. Its intent is of Merging.
+	// Reclaim makes Blocks, which are stranded copies, live. Its intent is of Merging.
 	Reclaim Kind = "reclaim"
+	// Absorb lets go of the stranded copy Inputs. Each of its points is in the blocks, or declared as lost.
+	Absorb Kind = "absorb"
 )
 
 // Edit is one change to a Catalog. It names what it was made from, and takes effect only while all of that is live.
@@ -142,7 +144,11 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Damaged, Sound:
 		c.mark(e.Inputs, e.Kind == Damaged)
 		c.unmirror(e.Inputs)
-		c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool { return slices.Contains(e.Inputs, s.Object) })
+		if c.Format < cluster.Format2 {
+			c.unstrand(e.Inputs)
+		}
+	case Absorb:
+		c.unstrand(e.Inputs)
 	case Reclaim:
 		return c.reclaim(e)
 	case Announce:
@@ -195,6 +201,7 @@ func (c *Catalog) merge(e *Edit) error {
 		return fmt.Errorf("block %s is out of place: a merge takes all the blocks of some closed time", merged.Name)
 	}
 	merged.Uncounted = least != most
+	merged.Reclaimed = slices.ContainsFunc(c.Blocks[first:end], func(b Block) bool { return b.Reclaimed })
 	c.Blocks = slices.Concat(c.Blocks[:first], []Block{merged}, c.Blocks[end:])
 	return nil
 }

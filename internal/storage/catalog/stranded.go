@@ -3,10 +3,13 @@ package catalog
 import (
 	"math"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// A group that is made again may lack blocks that its lost history had mirrored. Those copies are stranded. The group
-// reclaims each stack of them once it has sealed that time, unless it has points of its own there.
+// A group that is made again may lack blocks that its lost history had mirrored. Those copies are stranded. Once the group
+// has sealed a copy's time, it reclaims the copy as a block if it has none there. Otherwise it absorbs the copy: it adds the
+// points that it lacks, as salvage does.
 
 // strand takes over the copies of a lost history.
 func (c *Catalog) strand(lost *Catalog) {
@@ -14,36 +17,67 @@ func (c *Catalog) strand(lost *Catalog) {
 	slices.SortStableFunc(c.Stranded, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
 }
 
-// settleStranded gives up the copies whose time is cold, or has blocks.
+// settleStranded lets go of the copies whose time is cold, and those of live blocks. Format 1 gives up any that overlaps a block.
 func (c *Catalog) settleStranded() {
 	if len(c.Stranded) > 0 {
-		c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool { return s.To <= c.Below || len(c.BlocksIn(s.From, s.To)) > 0 })
+		c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool {
+			return s.To <= c.Below || c.live(s.Name) >= 0 || c.Format < cluster.Format2 && c.Entangles(s)
+		})
 	}
 }
 
-// Reclaimable returns the stacks of stranded blocks whose time is sealed, oldest first.
-func (c *Catalog) Reclaimable() (stacks [][]Block) {
+func (c *Catalog) unstrand(objects []string) {
+	c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool { return slices.Contains(objects, s.Object) })
+}
+
+// Entangles reports whether the group has a block in the time of a stranded copy, and so may have some of its points.
+func (c *Catalog) Entangles(s Copy) bool {
+	return slices.ContainsFunc(c.Blocks, func(b Block) bool { return b.overlaps(s.From, s.To) })
+}
+
+// StrandedIn reports whether a stranded copy has some of the time in [from, to).
+func (c *Catalog) StrandedIn(from, to int64) bool {
+	return slices.ContainsFunc(c.Stranded, func(s Copy) bool { return s.overlaps(from, to) })
+}
+
+// StrandedFrom returns where the time of the stranded copies begins; math.MaxInt64 if there are none.
+func (c *Catalog) StrandedFrom() int64 {
+	if len(c.Stranded) == 0 {
+		return math.MaxInt64
+	}
+	return c.Stranded[0].From
+}
+
+// Reclaimable returns the sets of stranded blocks that one edit can make live, oldest first. Stranded copies that overlap may
+// have the same points, so only the largest comes back as a block. Under format 1 they never do, and a whole stack comes back.
+func (c *Catalog) Reclaimable() (sets [][]Block) {
 	end := int64(math.MinInt64)
 	for _, s := range c.Stranded {
-		if s.From >= end {
-			stacks = append(stacks, nil)
+		if c.Format >= cluster.Format2 {
+			if !c.Entangles(s) && !slices.ContainsFunc(c.Stranded, func(other Copy) bool { return other.overlaps(s.From, s.To) && other.Bytes > s.Bytes }) {
+				sets = append(sets, []Block{s.Block})
+			}
+			continue
 		}
-		stacks[len(stacks)-1], end = append(stacks[len(stacks)-1], s.Block), max(end, s.To)
+		if s.From >= end {
+			sets = append(sets, nil)
+		}
+		sets[len(sets)-1], end = append(sets[len(sets)-1], s.Block), max(end, s.To)
 	}
-	return slices.DeleteFunc(stacks, func(stack []Block) bool {
-		return slices.ContainsFunc(stack, func(b Block) bool { return b.To > c.Sealed })
+	return slices.DeleteFunc(sets, func(set []Block) bool {
+		return slices.ContainsFunc(set, func(b Block) bool { return b.To > c.Sealed })
 	})
 }
 
-// reclaim makes a stack of stranded copies blocks again. They are the copies of those from then on.
+// reclaim makes stranded copies blocks again. They are the copies of those from then on.
 func (c *Catalog) reclaim(e *Edit) error {
-	if !c.fulfil(Merging, e) || !slices.ContainsFunc(c.Reclaimable(), func(stack []Block) bool { return slices.Equal(stack, e.Blocks) }) {
+	if !c.fulfil(Merging, e) || !slices.ContainsFunc(c.Reclaimable(), func(set []Block) bool { return slices.Equal(set, e.Blocks) }) {
 		return ErrOvertaken
 	}
 	c.Blocks, c.Copies = slices.Clone(c.Blocks), slices.Clone(c.Copies)
 	for _, s := range c.Stranded {
-		if slices.Contains(e.Blocks, s.Block) {
-			s.Uncounted = s.Uncounted || s.From < c.Below
+		if slices.Contains(e.Blocks, s.Block) && c.live(s.Name) < 0 {
+			s.Uncounted, s.Reclaimed = s.Uncounted || s.From < c.Below, c.Format >= cluster.Format2
 			c.Blocks, c.Copies = append(c.Blocks, s.Block), append(c.Copies, s)
 		}
 	}

@@ -31,7 +31,13 @@ func TestAGroupThatIsMadeAgainReclaimsTheMirroredTimeThatItLacks(t *testing.T) {
 	if first != nil || second != nil || !errors.Is(again, ErrOvertaken) || !errors.Is(clashing, ErrOvertaken) {
 		t.Fatalf("the edits gave %v, %v, %v and %v", first, second, again, clashing)
 	}
-	if c := log.catalog; !slices.Equal(Names(c.Blocks), []string{"20-30", "30-40", "42-44"}) || len(c.Stranded) > 0 || *c.NextToMirror() != own {
+	if c := log.catalog; !slices.Equal(Names(c.Blocks), []string{"20-30", "30-40", "42-44"}) || *c.NextToMirror() != own {
 		t.Fatalf("the catalog is %+v", c)
+	}
+	if !log.catalog.InBucket("copy of 40-50") {
+		t.Fatalf("a block of one point has displaced a copy of ten in %+v", log.catalog)
+	}
+	if _, err := ed.Propose(Edit{Kind: Absorb, Inputs: []string{"copy of 40-50"}}); err != nil || len(log.catalog.Stranded) > 0 {
+		t.Fatalf("absorbing it gave %v, in %+v", err, log.catalog)
 	}
 }

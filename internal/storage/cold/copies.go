@@ -38,6 +38,14 @@ func (r copyReader) ReadAt(p []byte, offset int64) (int, error) {
 
 // Download puts a copy into a folder, under its block's name. It asks stopped after each object.
 func (s Source) Download(copied catalog.Copy, fsys disk.FS, dir string, scheduler *sched.Scheduler, stopped func() error) error {
+	err := s.download(copied, fsys, dir, scheduler, stopped)
+	if errors.Is(err, ErrDamaged) {
+		s.tier.suspect(copied.Object)
+	}
+	return err
+}
+
+func (s Source) download(copied catalog.Copy, fsys disk.FS, dir string, scheduler *sched.Scheduler, stopped func() error) error {
 	w, err := disk.CreateSealed(fsys, dir, disk.LabelOf(copied.Name))
 	if err != nil {
 		return err

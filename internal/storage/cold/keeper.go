@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -27,6 +28,10 @@ type Group interface {
 	Portrait() *cluster.Portrait
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
 	SealedSnapshot() (Snapshot, error)
+	// AddClosed stores those points of sealed time that the group lacks. One that it cannot take yet is Unavailable.
+	AddClosed(*batch.Points) ([]point.Outcome, error)
+	// Declare asks control to record a gap, and reports whether it has.
+	Declare(cluster.Gap) bool
 }
 
 // Snapshot is a group's state at one position in its log.
@@ -64,6 +69,7 @@ type Keeper struct {
 	recheckDue time.Duration
 	sweeper    sweeper
 	scrub      scrubPosition
+	absorbed   absorbed
 
 	copiesScrubbed uint64
 	copyScrubDue   time.Duration

@@ -11,11 +11,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// NewMirror returns a Keeper whose one chore is to copy the group's blocks to the bucket. It needs a task of its
+// NewMirror returns a Keeper that copies the group's blocks to the bucket, and absorbs stranded copies. It needs a task of its
 // own, since a handover or a merge of the other Keeper's may take hours.
 func (t *Tier) NewMirror(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Mirroring)
-	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror})
+	k.chores = append(k.chores, chore{name: "mirror", run: k.mirror}, chore{name: "stranded copy", run: k.absorb})
 	return k
 }
 

@@ -98,6 +98,10 @@ type leader struct {
 	stale  *catalog.Catalog // if set, the replica has applied nothing newer
 	before func(call string) error
 	full   bool // the bucket takes nothing more
+
+	added, clashAt int64       // see AddClosed
+	asked          cluster.Gap // the last that was to be declared
+	declares       bool
 }
 
 func (r *rig) newLeader() (*leader, *Keeper) {

@@ -161,7 +161,7 @@ func (k *Keeper) noteMissing(held *inventory) error {
 		return s.Damaged || held.lacks(s) == nil
 	})
 	names := catalog.Names(missing)
-	for _, copied := range slices.Concat(k.catalog.Copies, k.catalog.Stranded) {
+	for _, copied := range k.catalog.Copies {
 		if held.lacksCopy(copied) != nil {
 			names = append(names, copied.Object)
 		}

@@ -49,10 +49,11 @@ type Tier struct {
 	Open   func(url string) (bucket.Bucket, error)
 	others *block.LRU[string, bucket.Bucket]
 
-	probe   probe
-	started time.Duration
-	mu      sync.Mutex
-	writers map[uint64]bool // those of its Keepers that have proposed an op
+	probe     probe
+	started   time.Duration
+	mu        sync.Mutex
+	writers   map[uint64]bool // those of its Keepers that have proposed an op
+	suspected map[string]bool // the copies whose download has found damage
 
 	minMergeRows int64 // the constant, which tests lower
 }
@@ -63,6 +64,7 @@ func NewTier(rt sched.Runtime, b bucket.Bucket, cacheBytes int64) *Tier {
 		rt: rt, bucket: &meteredBucket{Bucket: b}, uploads: sched.NewSemaphore(rt, uploadsAtOnce), wide: sched.NewSemaphore(rt, wideScans),
 		pages: block.NewCache(cacheBytes / 2), readers: block.NewLRU[string, any](cacheBytes / 2), minMergeRows: minMergeRows,
 		others: block.NewLRU[string, bucket.Bucket](otherBuckets), started: rt.Elapsed(), writers: map[uint64]bool{},
+		suspected: map[string]bool{},
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // handOver makes the oldest sealed and aged width of hot time cold.
 func (k *Keeper) handOver() (bool, error) {
-	if _, due := k.nextHandover(); !due || k.reclaiming() {
+	if _, due := k.nextHandover(); !due {
 		return false, nil
 	}
 	return k.withUploadTurn(func() (bool, error) {
@@ -43,6 +43,7 @@ func (k *Keeper) handOver() (bool, error) {
 func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	c, width := k.catalog, k.ages.widths[0]
 	edit = catalog.Edit{Kind: catalog.HandOver, From: c.Below, To: k.ripe(k.settings.HotRetention, min(c.Sealed, k.group.AwaitedFrom()))}
+	edit.To = min(edit.To, point.AlignDown(c.StrandedFrom(), width))
 	if edit.To <= c.Below {
 		return edit, false
 	}
@@ -161,9 +162,3 @@ func upload[T block.Piece](k *Keeper, l *labour, s segment, write func(io.Writer
 
 // errNoRows keeps a file without rows out of the bucket.
 var errNoRows = errors.New("the file has no rows")
-
-// reclaiming reports whether stranded blocks are on their way back. Their time would go cold without them. One that
-// never comes holds the handovers up for a hot retention at most, or an hour if that is longer.
-func (k *Keeper) reclaiming() bool {
-	return len(k.catalog.Stranded) > 0 && time.Duration(k.group.Aged()-k.editor.RebuiltAt()) < max(k.settings.HotRetention, time.Hour)
-}

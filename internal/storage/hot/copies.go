@@ -24,6 +24,9 @@ func (e *Engine) SealedSnapshot() *Snapshot {
 	return s
 }
 
+// Lacks reports whether the group has points in [from, to) that this replica has yet to fetch. Scans then miss those.
+func (s *Snapshot) Lacks(from, to int64) bool { return s.version != nil && s.version.Lacks(from, to) }
+
 // CopyBlock writes the bytes of one of the catalog's blocks, and then checks them against its name. It returns
 // catalog.ErrOvertaken if the replica does not have that block yet.
 func (s *Snapshot) CopyBlock(w io.Writer, name string) error {

@@ -23,6 +23,9 @@ type trio struct {
 	log     []func(*member) []byte
 	model   *model
 	second  int
+
+	rebuiltAt int64
+	bucket    map[string][]byte // the stranded blocks
 }
 
 // member is a sealed.Group.
@@ -51,7 +54,7 @@ func (g *trio) join(b *onDisk) {
 }
 
 func (m *member) Leading() bool    { return m.trio.leader == m }
-func (m *member) RebuiltAt() int64 { return 0 }
+func (m *member) RebuiltAt() int64 { return m.trio.rebuiltAt }
 
 func (m *member) Format() cluster.Format { return cluster.NewestFormat }
 
@@ -64,6 +67,10 @@ func (m *member) Commit(edit []byte) ([]byte, error) {
 }
 
 func (m *member) Obtain(name string) bool {
+	if content := m.trio.bucket[name]; content != nil && !m.cutOff {
+		check(os.WriteFile(filepath.Join(m.dir, name), content, 0o600))
+		return true
+	}
 	for _, peer := range m.trio.members {
 		if content, err := os.ReadFile(filepath.Join(peer.dir, name)); err == nil && !m.cutOff && !peer.cutOff {
 			check(os.WriteFile(filepath.Join(m.dir, name), content, 0o600))

@@ -155,6 +155,8 @@ func (g *group) Hot(sel point.Selector) point.Cursor[point.Series] {
 	return g.scan(sel, sel.From >= g.ColdBelow())
 }
 
+func (g *group) Whole(point.Selector) error { return nil }
+
 // The points after the middle of a group's time count as its open window.
 func (g *group) OpenFrom() int64 { return g.points.Info().From/2 + g.points.Info().To/2 }
 

@@ -34,7 +34,6 @@ func (s *Shelf) Seal() (worked bool, err error) { return s.lanes.sealing.step(s.
 
 // Merge is like Seal, for the blocks that replace others.
 func (s *Shelf) Merge() (worked bool, err error) {
-	// A merge could span the time that is to be reclaimed, so it waits unless that fails.
 	var failure error
 	if len(s.Catalog().Stranded) > 0 {
 		worked, failure = s.lanes.reclaiming.step(s.planReclaim)

@@ -140,7 +140,8 @@ func (s *Shelf) planMerge(v *Version) *build {
 			for within < len(rest) && rest[within].To <= from+span {
 				within++
 			}
-			if within > 1 && from >= hotFrom && from+span <= due && wholeStacks(c, rest[:within]) {
+			// A block that spanned a stranded copy would keep it from coming back whole.
+			if within > 1 && from >= hotFrom && from+span <= due && wholeStacks(c, rest[:within]) && !c.StrandedIn(from, from+span) {
 				return s.mergeOf(v, from, from+span, rest[:within])
 			}
 			rest = rest[max(within, 1):]
@@ -163,15 +164,22 @@ func (s *Shelf) mergeOf(v *Version, from, to int64, inputs []catalog.Block) *bui
 	for _, source := range sources {
 		bytes += source.Size
 	}
-	if len(sources) < len(inputs) || !s.fits(bytes) {
+	if len(sources) < len(inputs) || !s.fits(bytes) || slices.ContainsFunc(inputs, s.onlyCopy) {
 		return nil
 	}
 	b.compact(sources)
 	return b
 }
 
+// onlyCopy reports whether a restart would drop a reclaimed block. A merge of it could then not be made again.
+func (s *Shelf) onlyCopy(b catalog.Block) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return b.Reclaimed && !slices.Contains(s.durable, b.Name)
+}
+
 // planAgain returns the build of a committed block that no peer gives, or nil if the replica no longer has what an early
-// one was made from. It always has the points of a closed one, but cannot tell which of them a layer had.
+// one was made from. It has the points of a closed one unless they were reclaimed, but cannot tell which of them a layer had.
 func (s *Shelf) planAgain(v *Version, lost catalog.Block) *build {
 	c := v.Catalog
 	b := &build{from: max(lost.From, c.Sealed), to: lost.To, name: lost.Name, within: time.Duration(s.cfg.Limits.Spans[0])}
@@ -190,9 +198,12 @@ func (s *Shelf) planAgain(v *Version, lost catalog.Block) *build {
 	}
 	sources := v.blocksIn(b.from, b.to)
 	within := !slices.ContainsFunc(sources, func(own *Block) bool { return own.Info().From < b.from || own.Info().To > b.to })
-	if len(sources) > 0 && within && b.from >= c.Below && b.to <= v.Sealed {
+	switch {
+	case len(sources) > 0 && within && b.from >= c.Below && b.to <= v.Sealed:
 		b.compact(sources)
-	} else {
+	case v.Lacks(b.from, b.to):
+		return nil // No count would show what it missed.
+	default:
 		b.scan(s.cfg.Scan)
 	}
 	return b

@@ -95,6 +95,13 @@ type holding struct {
 
 func (h holding) closed(b *Block) bool { return b.Info().To <= h.Sealed || catalog.IsAdded(b.Name) }
 
+// Lacks reports whether the replica has yet to get a reclaimed block with some of the time in [from, to).
+func (v *Version) Lacks(from, to int64) bool {
+	return slices.ContainsFunc(v.Catalog.Blocks, func(b catalog.Block) bool {
+		return b.Reclaimed && b.From < to && b.To > from && !slices.ContainsFunc(v.Blocks, func(own *Block) bool { return own.Name == b.Name })
+	})
+}
+
 // newVersion returns a Version with one holder.
 func newVersion(c *catalog.Catalog, h holding) *Version {
 	v := &Version{Catalog: c, holding: h, Closed: held.Keep(h.Blocks, h.closed)}
@@ -135,6 +142,7 @@ type Shelf struct {
 	claimed    map[string]bool   // the labels of the files that some task is making, offering or removing
 	surplus    error             // why some blocks here cannot give way to the catalog's
 	changed    bool              // files have come or gone since the last Freeze
+	durable    []string          // the blocks of the last checkpoint
 	unwritten  map[string][]byte // the added layers that no checkpoint has
 	mergeAfter time.Duration     // when none has been added for a while
 	unsealed   int64
@@ -144,7 +152,7 @@ type Shelf struct {
 // Open reads only the indexes of the saved blocks.
 func Open(cfg Config, saved State, c *catalog.Catalog) (*Shelf, error) {
 	s := &Shelf{cfg: cfg, staged: map[string]*Block{}, owned: map[string]bool{}, claimed: map[string]bool{}, unsealed: saved.UnsealedPoints}
-	s.unwritten = map[string][]byte{}
+	s.unwritten, s.durable = map[string][]byte{}, saved.Blocks
 	if cfg.Group == nil {
 		s.cfg.Group = alone{s}
 	}
@@ -264,6 +272,7 @@ func (s *Shelf) Sweep(durable State) {
 	// An early block may have waited for this flush.
 	s.update(func() {
 		s.forgetAdded(durable)
+		s.durable = durable.Blocks
 		names = slices.Sorted(maps.Keys(s.owned))
 	})
 	for _, name := range names {

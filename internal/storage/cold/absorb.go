@@ -1,0 +1,125 @@
+package cold
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// A stranded copy that cannot come back as a block is absorbed: the group adds those of its points that it lacks. The copy is
+// let go only once the group has them all, or control has declared the time of the others as lost.
+
+const absorbBatchPoints = 1 << 15
+
+// absorbed is a copy that has been read to its end, with the gap that it leaves. That has no id if there is none.
+type absorbed struct {
+	object string
+	gap    cluster.Gap
+}
+
+// absorb works on one copy.
+func (k *Keeper) absorb() (bool, error) {
+	c := k.catalog
+	if !slices.ContainsFunc(c.Stranded, func(s catalog.Copy) bool { return s.Object == k.absorbed.object }) {
+		i := slices.IndexFunc(c.Stranded, func(s catalog.Copy) bool { return s.To <= c.Sealed && (c.Entangles(s) || k.tier.suspects(s.Object)) })
+		if i < 0 || c.Format < cluster.Format2 {
+			return false, nil
+		}
+		gap, err := k.absorbCopy(c.Stranded[i])
+		if err != nil {
+			return false, err
+		}
+		k.absorbed = absorbed{c.Stranded[i].Object, gap}
+	}
+	if k.absorbed.gap.ID != 0 && !k.group.Declare(k.absorbed.gap) {
+		return false, nil
+	}
+	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}})
+}
+
+// absorbCopy returns the gap of the points that clash with stored ones, or that cannot be read.
+func (k *Keeper) absorbCopy(copied catalog.Copy) (gap cluster.Gap, err error) {
+	leave := func(from, until int64) {
+		if gap.ID == 0 {
+			gap = cluster.Gap{ID: xxhash.Sum64String(copied.Object) | 1, From: from}
+		}
+		gap.From, gap.Until = min(gap.From, from), max(gap.Until, until)
+	}
+	// A garbled read is no damage, and another bucket's lack of the object is none either.
+	for range 2 {
+		err = k.labour(k.ages.sweep, func(l *labour) error { return k.offerCopy(l, copied, leave) })
+		if !errors.Is(err, ErrDamaged) {
+			return gap, err
+		}
+		if err := k.claim(); err != nil {
+			return gap, err
+		}
+	}
+	leave(copied.From, copied.To)
+	return gap, nil
+}
+
+func (k *Keeper) offerCopy(l *labour, copied catalog.Copy, leave func(from, until int64)) error {
+	fields := len(k.settings.Fields)
+	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
+	offer := func() error { return l.aside(func() error { return k.offer(points, leave) }) }
+	err := l.scanCopy(copied, func(series *point.Series) error {
+		for i, stamp := range series.Times {
+			for field := range values {
+				values[field] = series.Values[field][i]
+			}
+			points.Add(series.Partition, series.Meter, stamp, values)
+		}
+		if points.Len() < absorbBatchPoints {
+			return nil
+		}
+		return offer()
+	})
+	if err == nil || errors.Is(err, ErrDamaged) {
+		if failure := offer(); failure != nil {
+			return failure
+		}
+	}
+	return err
+}
+
+// offer waits until the group has taken or refused each of the points, and then empties them.
+func (k *Keeper) offer(points *batch.Points, leave func(from, until int64)) error {
+	for ; k.editor.Leading(); sched.Sleep(k.tier.rt, k.Pause()) {
+		outcomes, err := k.group.AddClosed(points)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(outcomes, point.Unavailable) {
+			continue
+		}
+		for i, outcome := range outcomes {
+			if outcome == point.Conflict {
+				leave(points.Times[i], points.Times[i]+1)
+			}
+		}
+		points.Reset(points.Fields)
+		return nil
+	}
+	return catalog.ErrOvertaken
+}
+
+// suspect notes that the download of a copy has found it damaged.
+func (t *Tier) suspect(object string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.suspected[object] = true
+}
+
+func (t *Tier) suspects(object string) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.suspected[object]
+}
