@@ -233,3 +233,16 @@ func TestACutReadIsRepeatedAndAProxys404IsNoMissingObject(t *testing.T) {
 		t.Errorf("a proxy's 404 gave %v", err)
 	}
 }
+
+func TestAnErrorUnderStatus200IsNoEmptyListing(t *testing.T) {
+	b := coldStoreBehind(t, func(store http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("list-type") {
+			_, _ = io.WriteString(w, "<Error><Code>InternalError</Code></Error>")
+			return
+		}
+		store.ServeHTTP(w, r)
+	})
+	if err := b.List("", func(string, int64) error { return nil }); err == nil {
+		t.Error("the listing passed for empty")
+	}
+}

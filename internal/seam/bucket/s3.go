@@ -34,6 +34,9 @@ const (
 	slowestRate = 1 << 20 // bytes a second
 )
 
+// CodeUnreadable is the error code of a cold-store for bytes of an object that its disk does not give.
+const CodeUnreadable = "ObjectUnreadable"
+
 var (
 	errShort = fmt.Errorf("the object ends too soon: %w", io.ErrUnexpectedEOF)
 	errCut   = errors.New("the connection broke off")
@@ -77,7 +80,7 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  newTransport(roots),
+		Transport:  checkedListings{newTransport(roots)},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
@@ -252,6 +255,8 @@ func (s *S3) describe(action, name string, err error) error {
 		err = errors.New("something other than the service answered 404, such as a proxy")
 	case answer.Code == minio.NoSuchKey:
 		err = ErrNotFound
+	case answer.Code == CodeUnreadable:
+		err = fmt.Errorf("the service cannot read it from its disk (%s): %w", answer.Message, io.ErrUnexpectedEOF)
 	case errors.Is(err, errShort):
 	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
 		// The HTTP client reports a broken connection so, and callers would take it for a damaged object.

@@ -145,9 +145,7 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error 
 	}
 	defer file.Close()
 	s.allowTime(w, info.Size())
-	w.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeContent(w, r, "", info.ModTime(), file)
-	return nil
+	return serveFile(w, r, info.ModTime(), file)
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error {
