@@ -55,6 +55,9 @@ func (a *Agent) findSite(view *cluster.View) {
 	}
 }
 
+// Site is 0 where the cluster was formed, and another number wherever it has been moved or copied to.
+func (a *Agent) Site() uint64 { return a.site() }
+
 func (a *Agent) site() uint64 {
 	a.sites.mu.Lock()
 	defer a.sites.mu.Unlock()

@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/test/breadth"
@@ -129,6 +130,7 @@ func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration,
 
 func (g *agingGroup) ID() (string, string)         { return "aging", fmt.Sprint("aging/", g.id) }
 func (g *agingGroup) Bucket() cluster.BucketState  { return cluster.BucketUnused }
+func (g *agingGroup) Receipt() catalog.Receipt     { return catalog.Receipt{} }
 func (g *agingGroup) Format() cluster.Format       { return cluster.NewestFormat }
 func (g *agingGroup) RebuiltAt() int64             { return 0 }
 func (g *agingGroup) AwaitedFrom() int64           { return math.MaxInt64 }

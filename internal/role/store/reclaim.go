@@ -61,6 +61,14 @@ func (m *machine) AddClosed(points *batch.Points) ([]point.Outcome, error) {
 	return outcomes, closed.Add(!m.store.agent.View().HasRoom(m.group()))
 }
 
+// Receipt implements cold.Group.
+func (m *machine) Receipt() catalog.Receipt {
+	return catalog.Receipt{Site: m.store.agent.Site(), Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt}}
+}
+
+// Heed implements cold.Group.
+func (m *machine) Heed(echo cluster.Echo) bool { return m.replica.Admit(echo, false) == nil }
+
 // Declare implements cold.Group. The node's reports take the gap to control.
 func (m *machine) Declare(gap cluster.Gap) bool {
 	m.undeclared.Store(&gap)

@@ -53,7 +53,15 @@ type Catalog struct {
 	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
 	Survived  *Stamp `json:"survived,omitempty"`
 	// Written is the cluster time of the last manifest.
-	Written int64 `json:"written,omitempty"`
+	Written int64   `json:"written,omitempty"`
+	Receipt Receipt `json:"receipt,omitzero"`
+}
+
+// Receipt says where the last manifest was written, and what the group had stored by then.
+type Receipt struct {
+	Site      uint64       `json:"site,omitempty,string"`
+	Echo      cluster.Echo `json:"echo"`
+	Announced Stamp        `json:"announced,omitzero"` // the manifest's revision
 }
 
 // Block is a file on every replica with the group's points of a range of time, less those that other blocks have.

@@ -43,7 +43,7 @@ const (
 	// Damaged and Sound mark the segments Inputs. A damaged copy of a block is forgotten.
 	Damaged Kind = "damaged"
 	Sound   Kind = "sound"
-	// Announce makes a revision for a manifest that is written at the cluster time To.
+	// Announce makes a revision for a manifest that is written at the cluster time To, with Receipt.
 	Announce Kind = "announce"
 	// Resume ends the search for lost history, and takes the cold tier of Lost if there is one.
 	Resume Kind = "resume"
@@ -68,6 +68,7 @@ type Edit struct {
 	Segment *Segment `json:"segment,omitempty"`
 	Copy    *Copy    `json:"copy,omitempty"`
 	Lost    *Catalog `json:"lost,omitempty"`
+	Receipt Receipt  `json:"receipt,omitzero"`
 	// Swept says that the bucket holds nothing that is dead at this revision.
 	Swept uint64 `json:"swept,omitempty"`
 
@@ -152,13 +153,23 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Reclaim:
 		return c.reclaim(e)
 	case Announce:
-		c.Written = e.To
+		c.announce(e)
 	case Resume:
 		return c.resume(e.Lost, floor)
 	default:
 		return fmt.Errorf("the catalog knows no edit of kind %q", e.Kind)
 	}
 	return nil
+}
+
+// announce keeps the last entry that stored points, which a leader that has stored none does not know.
+func (c *Catalog) announce(e *Edit) {
+	c.Written = e.To
+	if c.Format >= cluster.Format2 {
+		stored := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp)
+		c.Receipt = e.Receipt
+		c.Receipt.Echo.Stamp, c.Receipt.Announced = stored, Stamp{c.Revision, e.Writer}
+	}
 }
 
 func (c *Catalog) end(task Task) {
@@ -316,13 +327,14 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 		return ErrOvertaken
 	case lost == nil:
 		return nil
-	case !lost.Continues(*survived) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
+	case !lost.Continues(*survived) && (c.Format < cluster.Format2 || !lost.Forgot(*survived)) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
 		return errors.New("the manifest does not continue the survivor's catalog")
 	case floor < lost.Below:
 		return ErrOvertaken // Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
 	}
 	c.Revision = max(c.Revision, lost.Revision+1)
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
+	c.Receipt.Announced = lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom = lost.Segments, lost.Merging, lost.RetainedFrom
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored = nil, 0

@@ -60,6 +60,11 @@ func (c *Catalog) Committed(s Stamp) bool {
 // Continues reports whether the catalog is a later state of the history that made a revision.
 func (c *Catalog) Continues(s Stamp) bool { return c.Revision > s.Revision && c.Committed(s) }
 
+// Forgot reports whether the catalog is past a revision, and no longer knows who made it.
+func (c *Catalog) Forgot(s Stamp) bool {
+	return c.Revision > s.Revision && s.Revision > c.Unsigned && c.eraOf(s.Revision) == nil
+}
+
 // SurvivedAt returns the revision from which a group that was rebuilt at a time must still look for lost
 // history, or nil.
 func (c *Catalog) SurvivedAt(rebuiltAt int64) *Stamp {

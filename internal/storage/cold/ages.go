@@ -14,6 +14,8 @@ const (
 	minFanIn = 4
 	// A cluster that has written no manifest for quietBeats of its beats is not running.
 	quietBeats = 8
+	// One that runs undisturbed writes another within silentBeats.
+	silentBeats = 3
 )
 
 // ages are the cold tier's widths and pauses, which all follow from the cluster's settings.

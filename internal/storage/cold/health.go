@@ -37,7 +37,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
 	if h.Rival != "" {
-		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has lately written to the same bucket. All is served, "+
+		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has just written to the same bucket. All is served, "+
 			"but nothing there is deleted until a day after that has stopped. `wattshed check-cold` lists its manifests.")
 	}
 	if h.purging != nil {

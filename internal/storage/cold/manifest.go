@@ -2,7 +2,6 @@ package cold
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,7 +12,8 @@ import (
 // A manifest is a copy of a committed catalog in the bucket. It lets the bucket be checked on its own, outlives
 // the loss of any disks, and shows a copy of the cluster that this one is running.
 
-const maxManifestBytes = 64 << 20
+// maxManifestBytes leaves room for the longest timeline.
+const maxManifestBytes = 2 << 30
 
 // publication is a Keeper's last manifest.
 type publication struct {
@@ -38,7 +38,7 @@ func (k *Keeper) publish() (bool, error) {
 		k.published = publication{revision: state.Revision}
 		return false, nil
 	}
-	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged()}); err != nil {
+	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged(), Receipt: k.group.Receipt()}); err != nil {
 		return false, err
 	}
 	state = k.catalog
@@ -66,50 +66,10 @@ func (k *Keeper) lookAround() ([]object, error) {
 	if k.published.name != "" && !slices.ContainsFunc(manifests, func(o object) bool { return o.name == k.published.name }) {
 		k.sweeper.doubt = true // The bucket may have gone back in time.
 	}
-	return manifests, k.noteRivals(manifests)
-}
-
-// resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
-// survivor, the log that was lost may have committed merges and handovers that the survivor missed. Nothing else
-// changes the cold tier until it has looked for them.
-func (k *Keeper) resume() error {
-	survived := k.catalog.SurvivedAt(k.editor.RebuiltAt())
-	if survived == nil {
-		return nil
+	if err := k.noteRivals(manifests); err != nil {
+		return nil, err
 	}
-	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
-		return err
-	}
-	heir, err := k.lostHistory(*survived)
-	if err != nil {
-		return err
-	}
-	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: heir})
-}
-
-// lostHistory returns the newest manifest that continues a revision. It returns nil if there is none, or if two
-// continue it in different ways, since one of those is a copy's.
-func (k *Keeper) lostHistory(survived catalog.Stamp) (heir *catalog.Catalog, err error) {
-	manifests, err := k.tier.listManifests(k.folder)
-	for _, o := range slices.Backward(manifests) {
-		if err != nil || o.Revision <= survived.Revision {
-			break
-		}
-		if heir != nil && heir.Committed(o.Stamp) {
-			continue
-		}
-		later, err := k.tier.readManifest(o)
-		switch {
-		case err != nil:
-			return nil, err
-		case !later.Continues(survived):
-		case heir != nil:
-			return nil, nil
-		default:
-			heir = &later.Catalog
-		}
-	}
-	return heir, err
+	return manifests, k.reckon()
 }
 
 func (t *Tier) readManifest(o object) (*catalog.Manifest, error) {

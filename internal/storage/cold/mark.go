@@ -172,6 +172,11 @@ func (k *Keeper) watch() (bool, error) {
 		k.rivals.blindAt(now, k.ages)
 		return false, err
 	}
+	if !k.rivals.looked || k.rivals.forgotten.Index != 0 {
+		if _, err := k.lookAround(); err != nil {
+			return false, err
+		}
+	}
 	k.watchDue = now + k.ages.watch
 	return false, nil
 }

@@ -28,19 +28,21 @@ const (
 // rig is a group on a simulated clock. Its meters report once an interval, from origin until quietFrom.
 type rig struct {
 	sched.Real
-	t           *testing.T
-	rng         *rand.Rand
-	settings    cluster.Settings
-	bucket      *membucket.Bucket
-	catalog     *catalog.Catalog
-	now         int64
-	interval    int64
-	quietFrom   int64
-	meters      int
-	commits     int
-	state       cluster.BucketState
-	rebuiltAt   int64
-	awaitedFrom int64
+	t              *testing.T
+	rng            *rand.Rand
+	settings       cluster.Settings
+	bucket         *membucket.Bucket
+	catalog        *catalog.Catalog
+	now            int64
+	interval       int64
+	quietFrom      int64
+	meters         int
+	commits        int
+	state          cluster.BucketState
+	rebuiltAt      int64
+	awaitedFrom    int64
+	site           uint64
+	stored, lacked cluster.Stamp // the last entry with points, and the last that the log was found to lack
 }
 
 func newRig(t *testing.T, unit time.Duration) *rig {
@@ -131,6 +133,18 @@ func (l *leader) Catalog() *catalog.Catalog {
 type snapshot struct {
 	*rig
 	of *catalog.Catalog
+}
+
+func (l *leader) Receipt() catalog.Receipt {
+	return catalog.Receipt{Site: l.site, Echo: cluster.Echo{Stamp: l.stored}}
+}
+
+// Heed has the loss declared at once.
+func (l *leader) Heed(echo cluster.Echo) bool {
+	if echo.Index > l.stored.Index {
+		l.lacked = echo.Stamp
+	}
+	return true
 }
 
 func (l *leader) Portrait() *cluster.Portrait { return nil }

@@ -16,6 +16,7 @@ type rivals struct {
 	latest map[uint64]sighting // by writer
 	// blindUntil gives a rival time to show itself after the bucket has been away.
 	blindUntil time.Duration
+	forgotten  forgotten
 }
 
 type sighting struct {
@@ -46,7 +47,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 		r.latest[writer] = s
 	}
 	r.looked = true
-	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < k.ages.wait })
+	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < quietBeats*k.ages.beat })
 	k.health.update(func(h *Health) { h.Rival = rival })
 	return nil
 }
@@ -56,6 +57,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	s := sighting{o, now, now}
 	if k.rivals.looked {
+		k.rivals.forgotten = forgotten{} // That history goes on.
 		return s, nil
 	}
 	theirs, err := k.tier.readManifest(o)
@@ -64,6 +66,7 @@ func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 		return s, nil
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
+		k.recall(&theirs.Catalog, now)
 	}
 	return s, err
 }

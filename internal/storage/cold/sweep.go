@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -54,6 +55,8 @@ type verdict struct {
 	// folder holds any data.
 	lastManifest       uint64
 	contested, settled bool
+	// restorable is the bucket's newest manifest, if that is from before the catalog's last change.
+	restorable *catalog.Manifest
 }
 
 // dead reports whether a catalog, and every later one, will never need an object.
@@ -66,8 +69,13 @@ func (o object) dead(c *catalog.Catalog) bool {
 
 // deletes reports whether an object may go now.
 func (v *verdict) deletes(o object) bool {
-	replaced := o.Revision > v.unsoundFrom || o.until <= v.by.RetainedFrom
-	return o.dead(v.by) && replaced && !v.waits(o) && (!o.manifest || o.Revision != v.lastManifest)
+	return o.dead(v.by) && !v.spares(o) && !v.waits(o) && (!o.manifest || o.Revision != v.lastManifest)
+}
+
+// spares reports whether the bucket still needs a dead object, as a last copy or for a restore.
+func (v *verdict) spares(o object) bool {
+	replaced := o.Revision > v.unsoundFrom
+	return (!replaced || v.restorable != nil && v.restorable.InBucket(o.owner)) && o.until > v.by.RetainedFrom
 }
 
 // waits reports whether a copy of the cluster may still need an object.
@@ -76,7 +84,7 @@ func (v *verdict) waits(o object) bool {
 }
 
 // sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
-// nothing is left that only has to wait.
+// none of that is left.
 func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if _, err := k.recognize(); err != nil {
 		return false, err
@@ -105,7 +113,8 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	finished = !slices.ContainsFunc(dead, v.waits)
+	// The catalog may forget who made an object only once that is gone.
+	finished = !slices.ContainsFunc(dead, func(o object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
 	// Segments are listed before manifests.
 	for _, o := range dead {
 		if remaining == 0 && !holdsData(earlier) {
@@ -147,12 +156,23 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 		// or of those that a stale survivor missed.
 		v.unsoundFrom = math.MaxUint64
 	}
+	var newest object
 	for _, o := range held.manifests {
 		if earlier.Committed(o.Stamp) {
 			v.lastManifest = o.Revision
 		}
+		if k.catalog.Committed(o.Stamp) {
+			newest = o
+		}
 	}
-	return v, nil
+	if newest.name == "" || newest.Revision >= earlier.Edition {
+		return v, nil
+	}
+	var err error
+	if v.restorable, err = k.tier.readManifest(newest); errors.Is(err, ErrDamaged) {
+		v.unsoundFrom, err = math.MaxUint64, nil // A restore would turn to an earlier one.
+	}
+	return v, err
 }
 
 // noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.

@@ -1,0 +1,93 @@
+package cold
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
+// survivor, the log that was lost may have committed merges and handovers that the survivor missed. Nothing else
+// changes the cold tier until it has looked for them.
+func (k *Keeper) resume() error {
+	survived := k.catalog.SurvivedAt(k.editor.RebuiltAt())
+	if survived == nil {
+		return nil
+	}
+	if _, err := k.recognize(); err != nil && !errors.Is(err, errUnmarked) {
+		return err
+	}
+	heads, err := k.laterHistories(*survived)
+	if err != nil {
+		return err
+	}
+	heir, err := k.heirAmong(heads)
+	if err != nil {
+		return err
+	}
+	if heir != nil && !k.group.Heed(heir.Receipt.Echo) {
+		return catalog.ErrOvertaken
+	}
+	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: heir})
+}
+
+// laterHistories returns the newest manifest of each history that goes on from a revision.
+func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalog, _ error) {
+	manifests, err := k.tier.listManifests(k.folder)
+	if err != nil {
+		return nil, err
+	}
+	var read []catalog.Stamp
+	for _, o := range slices.Backward(manifests) {
+		if o.Revision <= survived.Revision {
+			break
+		}
+		if slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Committed(o.Stamp) }) ||
+			o.Writer != 0 && slices.ContainsFunc(read, func(s catalog.Stamp) bool { return s.Writer == o.Writer }) {
+			continue
+		}
+		later, err := k.tier.readManifest(o)
+		if err != nil {
+			return nil, err
+		}
+		read = append(read, o.Stamp)
+		if k.goesOnFrom(&later.Catalog, survived) {
+			heads = append(heads, &later.Catalog)
+		}
+	}
+	return heads, nil
+}
+
+// goesOnFrom reports whether a manifest is a later state of the history that made one of this catalog's revisions. If it has
+// forgotten who made that, it must be from this site, and no older than the catalog.
+func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
+	c := k.catalog
+	return later.Continues(s) || later.Forgot(s) && k.editor.Format() >= cluster.Format2 && later.Receipt.Site == k.group.Receipt().Site &&
+		later.Written >= c.Written && later.Below >= c.Below && later.RetainedFrom >= c.RetainedFrom
+}
+
+// heirAmong returns the history that the group lost, or nil if it cannot be told from a copy's. That one is from this site, fell
+// silent with the loss, and outlasted the others: past drills, and histories that disks have forgotten.
+func (k *Keeper) heirAmong(heads []*catalog.Catalog) (*catalog.Catalog, error) {
+	site, quiet := k.group.Receipt().Site, int64(quietBeats*k.ages.beat)
+	if slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site }) {
+		heads = slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site != site })
+	}
+	if len(heads) == 1 {
+		return heads[0], nil
+	}
+	heads = slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Written > k.editor.RebuiltAt() })
+	slices.SortStableFunc(heads, func(a, b *catalog.Catalog) int { return cmp.Compare(b.Written, a.Written) })
+	switch {
+	case len(heads) == 0:
+		return nil, nil
+	case k.group.Aged() < k.editor.RebuiltAt()+int64(silentBeats*k.ages.beat):
+		return nil, catalog.ErrOvertaken // A copy that still runs has yet to show itself.
+	case len(heads) > 1 && heads[0].Written-heads[1].Written < quiet:
+		return nil, nil
+	}
+	return heads[0], nil
+}

@@ -1,0 +1,154 @@
+package cold
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// changeLeaders gives the group more leaders than its lineage has to remember, each for a second, and returns the last.
+func (r *rig) changeLeaders() (k *Keeper) {
+	_, first := r.newLeader()
+	for range 3 * catalog.KeptEras {
+		l, _ := r.newLeader()
+		k = first.tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
+		r.mustRun(k, time.Second, time.Second)
+	}
+	return k
+}
+
+// requireResumed rebuilds the group from a catalog, and requires it to take up the one that it has now.
+func (r *rig) requireResumed(survived *catalog.Catalog) {
+	r.t.Helper()
+	lost := r.catalog
+	r.catalog, r.rebuiltAt = survived, r.now
+	_, k := r.newLeader()
+	for r.catalog.SurvivedAt(r.rebuiltAt) != nil {
+		r.mustRun(k, time.Second, time.Second)
+	}
+	if !r.catalog.Committed(lost.Receipt.Announced) {
+		r.t.Fatalf("the group goes on from revision %d, and not from %d", r.catalog.Revision, lost.Revision)
+	}
+	r.audit(r.catalog)
+}
+
+// steadyRig has leaders that last long enough to sweep.
+func steadyRig(t *testing.T) *rig {
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 40*time.Second, time.Second)
+	return r
+}
+
+func (r *rig) outlastEras() {
+	k := r.changeLeaders()
+	r.mustRun(k, 300*time.Second, time.Second)
+}
+
+func TestASurvivorWhoseEraIsForgottenTakesUpItsHistory(t *testing.T) {
+	t.Parallel()
+	r := steadyRig(t)
+	survived := r.catalog
+	if r.outlastEras(); r.catalog.Committed(survived.Stamp()) {
+		t.Fatal("the era is still remembered")
+	}
+	r.requireResumed(survived)
+}
+
+func TestTheLineageKeepsTheWritersOfManifestsThatASweepSpares(t *testing.T) {
+	t.Parallel()
+	r := steadyRig(t)
+	r.settings.ColdRetention, r.awaitedFrom = 640*time.Second, r.now
+	r.outlastEras()
+	for _, name := range r.objects() {
+		if o, _ := parseName(name); !r.catalog.Committed(o.Stamp) {
+			t.Fatalf("%s passes for a rival's", name)
+		}
+	}
+	r.requireResumed(&catalog.Catalog{})
+}
+
+func TestADrillDoesNotKeepAGroupFromItsOwnHistory(t *testing.T) {
+	t.Parallel()
+	for _, elsewhere := range []bool{false, true} {
+		r := steadyRig(t)
+		drill := r.clone()
+		if elsewhere {
+			drill.site = 1
+		}
+		_, k := r.newLeader()
+		_, kd := drill.newLeader()
+		runBoth(r, k, drill, kd, 10)
+		if !elsewhere {
+			r.mustRun(k, 20*time.Second, time.Second)
+		}
+		r.requireResumed(&catalog.Catalog{})
+	}
+}
+
+func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
+	t.Parallel()
+	for _, lasted := range []time.Duration{3 * time.Second, 30 * time.Second} {
+		r := steadyRig(t)
+		old, later := r.catalog, cluster.Stamp{Reign: 1, Index: 9}
+		_, k := r.newLeader()
+		r.stored = later
+		r.mustRun(k, lasted, time.Second)
+		r.stored = cluster.Stamp{} // as in a leader that has stored nothing itself
+		r.mustRun(k, 2*time.Second, time.Second)
+		r.catalog = old
+		_, k = r.newLeader()
+		if _ = r.run(k, 20*time.Second, time.Second); r.lacked != later || k.Health().Rival != "" {
+			t.Errorf("after %v were forgotten the group lacks %v, and reports %+v", lasted, r.lacked, k.Health())
+		}
+	}
+}
+
+func TestADrillsPointsAreNoLossOfTheOriginals(t *testing.T) {
+	t.Parallel()
+	for site, headStart := range []time.Duration{3 * time.Second, 30 * time.Second} {
+		r := steadyRig(t)
+		drill := r.clone()
+		drill.site, drill.stored = uint64(site), cluster.Stamp{Reign: 1, Index: 9}
+		_, kd := drill.newLeader()
+		drill.mustRun(kd, headStart, time.Second)
+		r.now = drill.now
+		for range 2 {
+			_, k := r.newLeader()
+			runBoth(r, k, drill, kd, 10)
+		}
+		if r.lacked.Index != 0 {
+			t.Errorf("a drill at site %d has cost the original %v", site, r.lacked)
+		}
+	}
+}
+
+func TestAFullBucketKeepsWhatItsLastManifestNames(t *testing.T) {
+	t.Parallel()
+	for fullAfter := range 60 {
+		r := steadyRig(t)
+		l, k := r.newLeader()
+		r.mustRun(k, k.ages.wait+time.Minute, time.Second)
+		puts := 0
+		l.before = func(call string) error {
+			if call == "put" {
+				l.full, puts = puts == fullAfter, puts+1
+			}
+			return nil
+		}
+		_ = r.run(k, 60*time.Second, time.Second) // Uploads fail.
+		manifests, _ := k.tier.listManifests(k.folder)
+		last, err := k.tier.readManifest(manifests[len(manifests)-1])
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range last.Segments {
+			if s.To > r.catalog.RetainedFrom && !slices.Contains(r.objects(), s.Name+".sum.000000") {
+				t.Fatalf("%s is gone, and %s names it", s.Name, manifests[len(manifests)-1].name)
+			}
+		}
+	}
+}
