@@ -30,10 +30,6 @@ const (
 	// electionTicks puts an election 0.6 to 1.2 s after a leader falls silent.
 	electionTicks = 6
 	ticksPerChore = 10
-	// stallAfter is how long a sync may take before the node's leaders step aside.
-	stallAfter = time.Second
-	// stuckAfter is how long a sync may take before the node drops the messages that would queue behind it.
-	stuckAfter = 5 * time.Second
 
 	logDir    = "wal"
 	groupsDir = "groups"
@@ -181,8 +177,7 @@ func (h *Host) Problems() []cluster.Problem {
 	if !h.stuck.Load() {
 		return nil
 	}
-	_, waiting := h.wal.Backlog()
-	message := fmt.Sprintf("The log of %s has taken no write for %v: its disk is full, read-only or stalled.", h.Name, waiting.Round(time.Second))
+	message := fmt.Sprintf("The log of %s has taken no write for %v: its disk is full, read-only or stalled.", h.Name, h.wal.Stalled().Round(time.Second))
 	return []cluster.Problem{{Kind: "log_stuck", Message: message}}
 }
 
@@ -203,12 +198,12 @@ func (h *Host) Drain(timeout time.Duration) {
 
 func (h *Host) tickLoop() {
 	sleep := h.Runtime.NewSignal()
+	var e examiner
 	for n := 1; ; n++ {
 		sleep.Wait(tickInterval)
-		_, waiting := h.wal.Backlog()
-		h.stuck.Store(waiting > stuckAfter)
+		now := e.examine(h)
 		for _, r := range h.Replicas() {
-			r.tick(h.draining.Load() || waiting > stallAfter)
+			r.tick(now)
 		}
 		h.flush()
 		if n%ticksPerChore == 0 {

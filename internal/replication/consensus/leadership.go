@@ -25,15 +25,18 @@ type leadership struct {
 	readyTicks     int           // likewise, preferred or not
 	leaderCommit   uint64        // the highest commit index in a leader's append
 	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
+	ledAt          uint64        // the tick in which it last came to lead
 	confProposed   uint64        // the index of the last change of membership proposed here
 }
 
-// tick advances the replica's clock. An unfit node is draining, or its disk has stalled.
-func (r *Replica) tick(hostUnfit bool) {
+// tick advances the replica's clock.
+func (r *Replica) tick(host condition) {
 	r.drive(func() {
-		r.ticks, r.hostUnfit = r.ticks+1, hostUnfit
+		r.ticks, r.condition = r.ticks+1, host
 		r.commits[r.ticks%uint64(len(r.commits))] = r.groupCommit()
-		r.node.Tick()
+		if r.clockRuns() {
+			r.node.Tick()
+		}
 		r.processReady(false)
 		r.retryReads()
 		r.ageProposals()
@@ -57,9 +60,7 @@ func (r *Replica) tick(hostUnfit bool) {
 // offers, because only the follower knows how far its machine has come.
 func (r *Replica) claim(group *cluster.Group) {
 	preferred := group != nil && group.Leader == r.host.Name
-	if voters := r.conf().Voters; r.leader == 0 && (len(voters) == 1 || preferred && r.hard.Term == 1) {
-		_ = r.node.Campaign() // a new or lone group need not wait for a timeout
-	}
+	r.standAtOnce(preferred)
 	r.fitTicks, r.readyTicks = r.fitTicks+1, r.readyTicks+1
 	if !r.readyToLead() {
 		r.fitTicks, r.readyTicks = 0, 0
@@ -102,10 +103,24 @@ func (r *Replica) replaying() bool {
 	return r.applied+caughtUpEntries < r.termStart || r.duty != applying
 }
 
+// holdsUp reports whether the leader's disk has stalled, and the group could commit without it.
+func (r *Replica) holdsUp() bool {
+	if r.condition != stalled {
+		return false
+	}
+	others, voters := 0, r.conf().Voters
+	for _, id := range voters {
+		if id != r.ID && !r.silent(id) {
+			others++
+		}
+	}
+	return 2*others > len(voters)
+}
+
 // handOver reports whether the leader should give way, and has a member to give way to.
 func (r *Replica) handOver(group *cluster.Group) bool {
 	leaving := r.standing() == unfit || r.knows(group) && !staying(group, r.ID)
-	if !leaving && !r.replaying() {
+	if !leaving && !r.replaying() && !r.holdsUp() {
 		return false
 	}
 	heir := r.heir(group)
@@ -168,9 +183,7 @@ func (r *Replica) reconcile(group *cluster.Group) {
 	}
 }
 
-// nextConfChange adds a member as a learner, promotes it once it keeps up, and only then removes a voter.
-// A dead voter goes just before the promotion instead: counting it in a larger majority would leave the group
-// stuck for good if the newcomer were lost too.
+// nextConfChange adds a member as a learner, promotes it once it keeps up, and only then removes a voter that lives.
 func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, id uint64, ok bool) {
 	conf, allVote := r.conf(), true
 	for _, m := range group.Members {
@@ -187,10 +200,7 @@ func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, 
 	for id, p := range r.followers() {
 		switch wanted := staying(group, id); {
 		case wanted && p.IsLearner && r.keepsUp(p):
-			if dead := r.deadVoter(group); dead != 0 {
-				return pb.ConfChangeRemoveNode, dead, true
-			}
-			return pb.ConfChangeAddNode, id, true
+			return r.promotion(group, id)
 		case !wanted && (p.IsLearner || allVote):
 			return pb.ConfChangeRemoveNode, id, true
 		}
@@ -199,15 +209,22 @@ func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, 
 	return pb.ConfChangeUpdateNode, r.ID, conf.Revision < group.Revision
 }
 
-// deadVoter returns a leaving voter whose disk is lost, or 0. One that is merely down may yet be needed.
-func (r *Replica) deadVoter(group *cluster.Group) uint64 {
+// promotion returns the next step toward a vote for a learner that keeps up. A leaving voter that cannot do its part goes
+// first. Counting it in a larger majority would leave the group stuck for good if the newcomer were lost too.
+func (r *Replica) promotion(group *cluster.Group, learner uint64) (kind pb.ConfChangeType, id uint64, ok bool) {
 	view := r.host.view.Load()
+	newcomer := group.Members[slices.IndexFunc(group.Members, func(m cluster.Member) bool { return m.Replica == learner })]
 	for _, m := range group.Members {
-		if m.Leaving && m.Replica != r.ID && slices.Contains(r.conf().Voters, m.Replica) && !view.Intact(m) {
-			return m.Replica
+		switch {
+		case !m.Leaving || m.Replica == r.ID || !r.isVoter(m.Replica):
+		case !view.Intact(m) || m.Node == newcomer.Node || view.Node(m.Node).Stuck:
+			return pb.ConfChangeRemoveNode, m.Replica, true
+		case r.silent(m.Replica):
+			// A new leader may not have had its answer yet.
+			return pb.ConfChangeRemoveNode, m.Replica, r.ticks-r.ledAt > electionTicks
 		}
 	}
-	return 0
+	return pb.ConfChangeAddNode, learner, true
 }
 
 func (r *Replica) changeConf(e *pb.Entry) {

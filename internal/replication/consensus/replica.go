@@ -60,13 +60,14 @@ type Replica struct {
 	stopped    bool
 	ticks      uint64
 	commits    [lagTicks + 1]uint64 // groupCommit at each of the last ticks
-	hostUnfit  bool                 // the node is draining, or its disk has stalled
+	condition  condition            // the node's
 	heard      map[uint64]heard     // by member
 
 	proposals
 	reads
 	applier
 	rester
+	election
 	leadership
 	succession
 	echoes
@@ -121,11 +122,8 @@ func (r *Replica) drive(act func()) {
 
 // step takes a message from a peer.
 func (r *Replica) step(m *pb.Message, a remark, from string) {
-	if kind := m.GetType(); r.host.stuck.Load() && (kind == pb.MsgApp || kind == pb.MsgVote || kind == pb.MsgPreVote) {
-		return
-	}
 	r.drive(func() {
-		if !r.vet(m, a) {
+		if r.deaf(m.GetType()) || !r.vet(m, a) {
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
@@ -135,6 +133,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		}
 		r.hear(m.GetFrom(), a)
 		r.reviewLoss(m)
+		r.reviewVote(m)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
@@ -190,30 +189,9 @@ func (r *Replica) processReady(afterAck bool) {
 	}
 }
 
-// canvass asks for votes once the candidate's own term is durable. The library would ask at once, and could win
-// on the others' votes alone. After a crash it could then win the same term again, and give one index two entries.
-func (r *Replica) canvass(requests []*pb.Message) {
-	r.host.write(nil, nil, func() { r.deliver(requests) })
-}
-
-func (r *Replica) changeRole(ready raft.Ready) {
-	was := r.leading
-	r.leader, r.leading = ready.Lead, ready.RaftState == raft.StateLeader
-	if r.leading && !was {
-		r.logger.Info("leading", "term", r.hard.Term)
-		r.termStart = 0
-		r.beginReign(ready)
-	}
-	if was && !r.leading {
-		r.logger.Info("no longer leading")
-		r.failProposals(r.hard.Commit)
-	}
-	r.changed.Changed()
-}
-
 // persist queues a write, and delivers its responses once it is durable.
 func (r *Replica) persist(m *pb.Message) {
-	before := r.hard
+	before, responses := r.hard, r.answerPreVotes(m.Responses)
 	if m.Term != nil {
 		r.hard = hardState{m.GetTerm(), m.GetVote(), m.GetCommit()}
 	}
@@ -225,15 +203,14 @@ func (r *Replica) persist(m *pb.Message) {
 	// keep the log from holding two changes of membership that both look uncommitted.
 	if len(notes)+len(m.Entries) > 0 || r.hard.Term != before.Term || r.hard.Vote != before.Vote {
 		notes = append(notes, r.hard.note(r.hardKey))
-	} else if len(m.Responses) == 0 {
+	} else if len(responses) == 0 {
 		return
 	}
 	entries := make([]wal.Entry, len(m.Entries))
 	for i, e := range m.Entries {
 		entries[i] = wal.Entry{Stream: r.note.Stream, Index: e.GetIndex(), Term: e.GetTerm(), Type: uint8(e.GetType()), Data: e.Data}
 	}
-	responses := m.Responses
-	for i, pos := range r.host.write(entries, notes, func() { r.deliver(responses) }) {
+	for i, pos := range r.host.write(entries, notes, r.whenDurable(responses)) {
 		e := entries[i]
 		s := slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos, data: e.Data}
 		r.log.put(e.Index, s)
@@ -249,15 +226,19 @@ func (r *Replica) deliver(responses []*pb.Message) {
 	r.drive(func() {
 		onlyAcks := true
 		for _, m := range responses {
-			if m.GetTo() != r.ID {
-				r.send(m)
-				continue
-			}
-			onlyAcks = onlyAcks && (m.GetType() == pb.MsgAppResp || m.GetType() == pb.MsgStorageAppendResp)
-			_ = r.node.Step(m)
+			onlyAcks = onlyAcks && (m.GetTo() != r.ID || m.GetType() == pb.MsgAppResp || m.GetType() == pb.MsgStorageAppendResp)
+			r.respond(m)
 		}
 		r.processReady(onlyAcks)
 	})
+}
+
+func (r *Replica) respond(m *pb.Message) {
+	if m.GetTo() == r.ID {
+		_ = r.node.Step(m)
+	} else {
+		r.send(m)
+	}
 }
 
 // commit makes changes of membership take effect at once, and leaves the other entries to the applying task.

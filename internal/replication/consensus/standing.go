@@ -16,8 +16,8 @@ const (
 type standing uint64
 
 const (
-	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining or stalled
-	behind                  // it applies entries, and has many to go
+	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining or stuck
+	behind                  // it applies entries, but has many to go or a slow disk
 	current                 // it could serve at once
 )
 
@@ -43,9 +43,9 @@ type heard struct {
 
 func (r *Replica) standing() standing {
 	switch {
-	case r.hostUnfit || r.resting() || r.machine == nil || len(r.damaged) > 0:
+	case r.condition == unable || r.resting() || r.machine == nil || len(r.damaged) > 0:
 		return unfit
-	case r.lags(r.applied):
+	case r.lags(r.applied) || r.condition != able:
 		return behind
 	}
 	return current

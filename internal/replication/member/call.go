@@ -36,6 +36,8 @@ type leaders struct {
 	mu     sync.Mutex
 	addrs  map[timeline.GroupID]string
 	echoes map[timeline.GroupID]acknowledged
+
+	patience patience
 }
 
 // acknowledged is a write's stamp, and when a loss had last been accepted in its group.
@@ -96,7 +98,7 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
 	doubt := false
-	err := a.callLeader(group, timeout, func(addr string, timeout time.Duration) (err error) {
+	attempt := func(addr string, timeout time.Duration) (err error) {
 		head := binary.LittleEndian.AppendUint32(append(request[0][:0], groupCallVersion), uint32(group))
 		request[0] = a.leaders.echo(group, a.View()).Append(head)
 		sent := a.Runtime.Elapsed()
@@ -104,7 +106,11 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 		a.waits.note(addr, kind, a.Runtime.Elapsed()-sent, err)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
-	})
+	}
+	if kind == rpc.KindWrite {
+		attempt = a.patiently(group, timeout, attempt)
+	}
+	err := a.callLeader(group, timeout, attempt)
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
 		a.leaders.remember(group, cluster.ReadStamp(reply[end:]), a.View())
 		reply = reply[:end]
@@ -145,7 +151,7 @@ func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, requ
 
 // callLeader tries the group's members, and follows their redirects, until one gives an answer that another
 // could not better.
-func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attempt func(addr string, timeout time.Duration) error) error {
+func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attempt attemptFunc) error {
 	deadline, attemptTime := sched.After(a.Runtime, timeout), max(minAttempt, timeout/3)
 	addr, silent, shunned := a.leaders.get(group), "", deadline
 	failure := errNoLeader

@@ -87,7 +87,8 @@ func (l *leader) run() {
 		if err := l.pulse(); err != nil || l.view().Clock == view.Clock {
 			next = sched.After(l.rt, hurryPause)
 		}
-		sched.Sleep(l.rt, next.Left())
+		// On slow disks a renewal takes the whole pulse, and the chores need the turn too.
+		sched.Sleep(l.rt, max(next.Left(), hurryPause))
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	// A group that is taken for dead is probed with empty calls of probeTimeout. The router forgets that it is
 	// dead once no request has come for probeFor.
 	probeTimeout, probeFor = 500 * time.Millisecond, 10 * time.Second
+	// A group on slow disks answers no such probe. So one in each probesPerWait gets about as long as a write.
+	probesPerWait, slowProbeTimeout = 4, 3300 * time.Millisecond
 )
 
 var badReply = &failure{point.Unavailable, "the replicas' answer does not count the points that were sent; the point may or may not be stored"}
@@ -194,9 +196,12 @@ func (c *call) settle(outcomes []byte, failed *failure) {
 // probe returns once the group has answered, or has been of no interest for a while.
 func (l *lane) probe() {
 	r := l.router
-	for l.down.Load() != nil && r.rt.Elapsed()-time.Duration(r.askedAt.Load()) < probeFor {
-		round := r.rt.Elapsed() + probeTimeout
-		if _, err := l.send(probeTimeout, nil); rpc.CodeOf(err) != rpc.Unavailable {
+	for n := 0; l.down.Load() != nil && r.rt.Elapsed()-time.Duration(r.askedAt.Load()) < probeFor; n++ {
+		round, timeout := r.rt.Elapsed()+probeTimeout, probeTimeout
+		if n%probesPerWait == 1 {
+			timeout = slowProbeTimeout
+		}
+		if _, err := l.send(timeout, nil); rpc.CodeOf(err) != rpc.Unavailable {
 			break
 		}
 		sched.Sleep(r.rt, round-r.rt.Elapsed())

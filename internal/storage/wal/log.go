@@ -89,6 +89,8 @@ type Log struct {
 	firstWrite time.Duration
 	dirty      bool
 	writes     uint64
+	// progressed is when the writer last got a sync done.
+	progressed time.Duration
 	// Segments below released may go, but not those from durable on: it has the newest synced copy of the notes.
 	released, durable uint64
 	closed            bool
@@ -224,6 +226,16 @@ func (l *Log) Backlog() (bytes int64, oldest time.Duration) {
 		oldest = max(0, l.cfg.Runtime.Elapsed()-l.queue[0].due)
 	}
 	return bytes, oldest
+}
+
+// Stalled returns for how long a write has been due while no sync has ended.
+func (l *Log) Stalled() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue) == 0 {
+		return 0
+	}
+	return max(0, l.cfg.Runtime.Elapsed()-max(l.queue[0].due, l.progressed))
 }
 
 // Bytes returns the space that the log takes on disk.

@@ -132,7 +132,11 @@ func (w *writer) create(s *segment) bool {
 	w.mu.Lock()
 	s.file, s.bytes = file, old.bytes
 	w.mu.Unlock()
-	return w.survive(fs.SyncDir(w.cfg.Dir))
+	synced := w.survive(fs.SyncDir(w.cfg.Dir))
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.progressed = w.cfg.Runtime.Elapsed()
+	return synced
 }
 
 // retry repeats an operation until it succeeds, and reports false if the log is closed first. A direct write
@@ -164,7 +168,7 @@ func (l *Log) survive(syncErr error) bool {
 
 func (w *writer) complete(b *batch) {
 	w.mu.Lock()
-	w.queue = slices.Delete(w.queue, 0, 1)
+	w.queue, w.progressed = slices.Delete(w.queue, 0, 1), w.cfg.Runtime.Elapsed()
 	if s := b.segment; s != nil {
 		s.bytes = max(s.bytes, int64(b.offset+disk.WholeBlocks(batchHeader+b.size)))
 		w.durable = s.number

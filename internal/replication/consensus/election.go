@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// An election takes a sync by the candidate and then one by each voter, which on slow disks outlasts the timeout. So a
+// replica's clock stands still while its own vote is on the way to its disk. A candidate has just had its pre-votes, so it
+// takes silence for slow disks, and its clock runs slowly until it is refused. One that is cut off is never a candidate.
+
+// stretches lengthen the timeout of a replica's first, second and later candidacies. The last outlasts two syncs that are
+// not stuck. A replica whose own disk is slow expects as much of the others', and starts further on.
+var stretches = [...]uint64{4, 8, 16}
+
+type election struct {
+	ballots     int  // writes under way that hold the replica's vote
+	hopeful     bool // it is a candidate, and no one has refused it
+	candidacies int  // since it last knew a leader
+}
+
+// clockRuns reports whether the library should count this tick.
+func (r *Replica) clockRuns() bool {
+	if r.leader == 0 && r.ballots > 0 {
+		return false
+	}
+	return !r.hopeful || r.ticks%stretches[min(r.candidacies+int(r.condition), len(stretches))-1] == 0
+}
+
+// reviewVote comes before each message.
+func (r *Replica) reviewVote(m *pb.Message) {
+	if m.GetType() == pb.MsgVoteResp && m.GetReject() && m.GetTerm() == r.hard.Term {
+		r.hopeful = false
+	}
+}
+
+// answerPreVotes gives the answers to pre-votes at once, and returns the other responses. Those answers promise nothing.
+// If they waited for the disk, two replicas would often both become candidates.
+func (r *Replica) answerPreVotes(responses []*pb.Message) []*pb.Message {
+	return slices.DeleteFunc(responses, func(m *pb.Message) bool {
+		if m.GetType() == pb.MsgPreVoteResp {
+			r.respond(m)
+		}
+		return m.GetType() == pb.MsgPreVoteResp
+	})
+}
+
+// deaf reports whether the replica drops a message. One whose log is stuck takes none that would queue behind it, and one
+// that is writing its vote backs no further election.
+func (r *Replica) deaf(kind pb.MessageType) bool {
+	stuck := r.host.stuck.Load()
+	return stuck && (kind == pb.MsgApp || kind == pb.MsgVote) || (stuck || r.ballots > 0) && kind == pb.MsgPreVote
+}
+
+// whenDurable returns what to do once the write that some responses wait for is synced.
+func (r *Replica) whenDurable(responses []*pb.Message) func() {
+	if !slices.ContainsFunc(responses, func(m *pb.Message) bool { return m.GetType() == pb.MsgVoteResp && !m.GetReject() }) {
+		return func() { r.deliver(responses) }
+	}
+	r.ballots++
+	return func() {
+		r.locked(func() { r.ballots-- })
+		r.deliver(responses)
+	}
+}
+
+// standAtOnce has the first leader of a new group, or a lone voter, skip the timeout.
+func (r *Replica) standAtOnce(preferred bool) {
+	if r.leader == 0 && r.ballots == 0 && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
+		_ = r.node.Campaign()
+	}
+}
+
+// canvass asks for votes once the candidate's own term is durable. The library would ask at once, and could win
+// on the others' votes alone. After a crash it could then win the same term again, and give one index two entries.
+func (r *Replica) canvass(requests []*pb.Message) {
+	r.host.write(nil, nil, func() { r.deliver(requests) })
+}
+
+func (r *Replica) changeRole(ready raft.Ready) {
+	was := r.leading
+	r.leader, r.leading, r.hopeful = ready.Lead, ready.RaftState == raft.StateLeader, ready.RaftState == raft.StateCandidate
+	if r.hopeful {
+		r.candidacies++
+	} else if r.leader != 0 {
+		r.candidacies = 0
+	}
+	if r.leading && !was {
+		r.logger.Info("leading", "term", r.hard.Term)
+		r.termStart, r.ledAt = 0, r.ticks
+		r.beginReign(ready)
+	}
+	if was && !r.leading {
+		r.logger.Info("no longer leading")
+		r.failProposals(r.hard.Commit)
+	}
+	r.changed.Changed()
+}

@@ -1,0 +1,59 @@
+package member
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// An attempt is cut short so that a call can outlive a leader that falls silent. On slow disks no write is stored in that
+// time, however often it is sent. So a member that a write comes back to, and that is silent again, gets all the time of later ones.
+
+// patience has, for each group, the member that gets such time.
+type patience struct {
+	mu   sync.Mutex
+	slow map[timeline.GroupID]string
+}
+
+func (p *patience) get(group timeline.GroupID) string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.slow[group]
+}
+
+func (p *patience) set(group timeline.GroupID, addr string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.slow == nil {
+		p.slow = map[timeline.GroupID]string{}
+	}
+	p.slow[group] = addr
+}
+
+// patiently wraps the attempts of one write, which has a timeout. A quick answer ends the patience.
+func (a *Agent) patiently(group timeline.GroupID, timeout time.Duration, attempt attemptFunc) attemptFunc {
+	deadline, silent := sched.After(a.Runtime, timeout), ""
+	return func(addr string, allowed time.Duration) error {
+		slow, began := a.leaders.patience.get(group), a.Runtime.Elapsed()
+		if addr == slow {
+			allowed = deadline.Left()
+		}
+		err := attempt(addr, allowed)
+		switch took := a.Runtime.Elapsed() - began; {
+		case err == nil && slow != "" && took < minAttempt/2:
+			a.leaders.patience.set(group, "")
+		case rpc.CodeOf(err) != rpc.Unavailable || took < allowed:
+		case addr == silent:
+			a.leaders.patience.set(group, addr)
+		default:
+			silent = addr
+		}
+		return err
+	}
+}
+
+// attemptFunc tries a call at one member.
+type attemptFunc func(addr string, timeout time.Duration) error
