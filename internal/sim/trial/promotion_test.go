@@ -1,0 +1,90 @@
+package trial
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// tripwire is a log that acts once, when a line with some words is written after it was armed.
+type tripwire struct {
+	words string
+	act   func()
+}
+
+func (w *tripwire) Write(line []byte) (int, error) {
+	if act := w.act; act != nil && bytes.Contains(line, []byte(w.words)) {
+		w.act = nil
+		act()
+	}
+	return len(line), nil
+}
+
+// promoted is in the line of a replica whose group has just made its learner a voter.
+const promoted = "learners=0"
+
+// killAt takes a host down for good once the wire is tripped, and returns then.
+func (t *trial) killAt(wire *tripwire, h *host) {
+	wire.act = func() { t.Go(func() { t.takeDown(h, true) }) }
+	t.await("changing the members", 3*time.Minute, func() error {
+		if wire.act != nil {
+			return errors.New("no group has")
+		}
+		return nil
+	})
+}
+
+func (t *trial) awaitService() {
+	t.Sleep(5 * time.Second)
+	h := t.with(cluster.Router)[0]
+	t.await("serving", 10*time.Second, func() error {
+		return errors.Join(t.writeEverywhere(), t.ask(h, func() error { return t.read(h, everything(), false) }))
+	})
+}
+
+func TestANewcomerThatDiesAtItsPromotionStopsNoGroup(test *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+outageSeeds; seed++ {
+		err := sim.Run(seed, func(w *sim.World) {
+			wire := &tripwire{words: promoted}
+			t := shapedTrial(w, wire, controlApart(3))
+			t.check("a router", t.writeEverywhere())
+			stores := t.with(cluster.Store)
+			t.takeDown(stores[2], true)
+			w.Sleep(5 * time.Second)
+			t.killAt(wire, t.addHost("", cluster.Store))
+			t.awaitService()
+		})
+		if err != nil {
+			test.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestAStoreNeverHasTwoVotesInAGroup(test *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+outageSeeds; seed++ {
+		err := sim.Run(seed, func(w *sim.World) {
+			wire := &tripwire{words: "voters=4", act: func() { test.Errorf("seed %d: three stores have four votes", seed) }}
+			t := shapedTrial(w, wire, controlApart(3))
+			t.check("a router", t.writeEverywhere())
+			stores := t.with(cluster.Store)
+			h := stores[2]
+			// The store starts once on an empty folder, too briefly for a copy, and then on its own disk again.
+			t.takeDown(h, true)
+			own := h.machine.Disk.Copy()
+			h.machine.Disk.Wipe()
+			mend := t.cutWhere(func(from, to *host) bool { return from.Has(cluster.Store) && to == h })
+			h.keptDown--
+			w.Sleep(10 * time.Second)
+			t.alter(h, func(d *sim.Disk) { d.Restore(own) })
+			mend()
+			t.await("becoming whole", recoveryLimit, t.whole)
+		})
+		if err != nil {
+			test.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
