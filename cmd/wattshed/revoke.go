@@ -54,9 +54,9 @@ func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.
 	}
 	for _, name := range done.Nodes {
 		if slices.Contains(done.Retiring, name) {
-			fmt.Fprintf(out, "Node %s is cut off, and retiring. It can return with a new certificate and an empty folder.\n", name)
+			fmt.Fprintf(out, "Node %s is cut off, and retiring. Keep its folder until `wattshed status` shows it retired; it can then return with a new certificate and an empty one.\n", name)
 		} else {
-			fmt.Fprintf(out, "Node %s is cut off. Give it a new certificate, or replace it and retire it.\n", name)
+			fmt.Fprintf(out, "Node %s is cut off. Keep its folder, which may hold a last copy. Give it a new certificate, or replace it and retire it.\n", name)
 		}
 	}
 	if len(request.Hosts) > 0 && len(done.Nodes) == 0 {

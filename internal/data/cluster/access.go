@@ -1,6 +1,9 @@
 package cluster
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Token is a client's credential. Only the hash of its secret is kept.
 type Token struct {
@@ -35,6 +38,17 @@ type Revoked struct {
 	// Nodes are those of the hosts. Retiring are those of them whose replicas are now rebuilt elsewhere.
 	Nodes    []string `json:"nodes"`
 	Retiring []string `json:"retiring"`
+}
+
+// Outlives reports whether a group has a majority that is up, and on none of the hosts.
+func (v *View) Outlives(g *Group, hosts []string) bool {
+	members, left := g.Staying(), 0
+	for _, m := range members {
+		if n := v.Node(m.Node); !n.Down && !slices.Contains(hosts, n.Host) {
+			left++
+		}
+	}
+	return 2*left > len(members)
 }
 
 // BucketRequest asks a store to make a bucket ready for the cluster's cold tier, or for its backups.

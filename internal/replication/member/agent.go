@@ -63,6 +63,7 @@ type Agent struct {
 	leaders  leaders
 	hearsay  hearsay
 	waits    waits
+	shutOut  shutOut
 	fresh    rounds
 	present  atomic.Int64 // from the last round
 }

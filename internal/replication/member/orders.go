@@ -19,13 +19,18 @@ const (
 type Admin struct {
 	agent *Agent
 	token string // empty in a cluster with no tokens
+	// avoided are the hosts that must not see the token.
+	avoided []string
 }
 
 // As returns an Admin whose orders bear the token.
-func (a *Agent) As(token string) Admin { return Admin{a, token} }
+func (a *Agent) As(token string) Admin { return Admin{agent: a, token: token} }
 
 func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
 	err = a.agent.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+		if a.avoids(addr) {
+			return &rpc.Error{Code: rpc.NotLeader}
+		}
 		reply, err = rpc.OrderJSON[Reply](a.agent.Endpoint, addr, kind, timeout, request, a.token)
 		return err
 	})
@@ -73,11 +78,6 @@ func (a Admin) Configure(from, to cluster.Settings) error {
 
 // Token adds or revokes a client's token.
 func (a Admin) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
-
-// Revoke shuts out hosts and tokens.
-func (a Admin) Revoke(req cluster.RevokeRequest) (cluster.Revoked, error) {
-	return command[cluster.Revoked](a, rpc.KindRevoke, req)
-}
 
 // Recover describes the groups that have lost their majority and the known losses, and does what the request says.
 func (a Admin) Recover(req cluster.RecoverRequest) (cluster.Recovery, error) {

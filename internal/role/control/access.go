@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -30,7 +31,7 @@ func (l *leader) token(req cluster.TokenRequest) (none, error) {
 		case token.Expires != 0 && token.Expires <= now:
 			return rpc.Errorf(rpc.Invalid, "the token would have expired already")
 		default:
-			token.Created = l.rt.Now()
+			token.Created = max(l.rt.Now(), now) // one that seemed older would escape a revocation by age
 			tokens = append(slices.Clip(tokens), token)
 		}
 		d.revise()
@@ -62,6 +63,24 @@ func (l *leader) expireTokens(d *draft) error {
 	return nil
 }
 
+// serveRevoke has a member stop following a leader on one of the hosts, since the order never goes to that.
+func (s *Service) serveRevoke(_ string, req cluster.RevokeRequest) (done cluster.Revoked, err error) {
+	l, err := s.leading()
+	if err == nil {
+		return l.revoke(req)
+	}
+	view := s.agent.View()
+	if !slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return n.Addr == rpc.LeaderOf(err) && slices.Contains(req.Hosts, n.Host) }) {
+		return done, err
+	}
+	if err := member.CheckRemainder(view, req.Hosts); err != nil {
+		return done, err
+	}
+	s.log.Warn("control's leader is on a host that an admin revokes, so this member shuts it out", "hosts", req.Hosts)
+	s.agent.ShutOut(req)
+	return done, &rpc.Error{Code: rpc.NotLeader}
+}
+
 func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err error) {
 	if l.listened() < currentFor {
 		return done, errUnheard
@@ -83,13 +102,13 @@ func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err er
 		if len(d.Revoked) > maxRevocations {
 			return rpc.Errorf(rpc.Conflict, "at most %d hosts can be revoked", maxRevocations)
 		}
-		return checkRemainder(l.asHeard(d.view), done.Nodes)
+		return member.CheckRemainder(l.asHeard(d.view), req.Hosts)
 	})
 	return done, err
 }
 
-// dismiss drafts the retirement of the hosts' nodes whose replicas have somewhere to go. The others are merely down.
-// It marks them in after, a copy of the view, so that each is judged without those before it.
+// dismiss drafts the retirement of the hosts' nodes whose replicas have somewhere to go, and a majority to be copied
+// from. The others are merely down. It marks them in after, a copy of the view, so that each is judged without those before it.
 func (d *draft) dismiss(hosts []string, after *cluster.View) (nodes, retiring []string) {
 	nodes, retiring = []string{}, []string{}
 	for i := range after.Nodes {
@@ -98,7 +117,8 @@ func (d *draft) dismiss(hosts []string, after *cluster.View) (nodes, retiring []
 			continue
 		}
 		nodes = append(nodes, n.Name)
-		if after.HoldsReplica(n.Name) && (n.Retiring || checkRetirement(after, n) == nil) {
+		needed := slices.ContainsFunc(after.Groups, func(g cluster.Group) bool { return g.On(n.Disk) != nil && !after.Outlives(&g, hosts) })
+		if after.HoldsReplica(n.Name) && (n.Retiring || !needed && checkRetirement(after, n) == nil) {
 			n.Retiring, retiring = true, append(retiring, n.Name)
 			record := *d.view.Node(n.Name)
 			record.Retiring = true
@@ -106,14 +126,4 @@ func (d *draft) dismiss(hosts []string, after *cluster.View) (nodes, retiring []
 		}
 	}
 	return nodes, retiring
-}
-
-// checkRemainder refuses to shut out so much of control that the rest could commit nothing more.
-func checkRemainder(view *cluster.View, shut []string) error {
-	members := view.Groups[cluster.ControlGroup].Staying()
-	left := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return slices.Contains(shut, m.Node) || view.Node(m.Node).Down })
-	if 2*len(left) <= len(members) {
-		return rpc.Errorf(rpc.Conflict, "control would lose its majority; first start its other members or add some, or revoke one host at a time")
-	}
-	return nil
 }

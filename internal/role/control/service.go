@@ -47,6 +47,7 @@ func (s *Service) Start() {
 	rpc.HandleJSON(endpoint, rpc.KindInit, s.serveInit)
 	rpc.HandleJSON(endpoint, rpc.KindFreshView, s.serveFreshView)
 	rpc.HandleJSON(endpoint, rpc.KindRecover, s.serveRecover)
+	rpc.HandleJSON(endpoint, rpc.KindRevoke, s.serveRevoke)
 	endpoint.HandleBlocking(rpc.KindReport, s.serveReport)
 	endpoint.HandleBlocking(rpc.KindReports, s.serveReports)
 	handle(s, rpc.KindStatus, (*leader).status)
@@ -60,7 +61,6 @@ func (s *Service) Start() {
 	handle(s, rpc.KindHistory, (*leader).history)
 	handle(s, rpc.KindLearn, (*leader).learn)
 	handle(s, rpc.KindToken, (*leader).token)
-	handle(s, rpc.KindRevoke, (*leader).revoke)
 	s.rt.Go(s.standby)
 	s.rt.Go(s.watchControl)
 }

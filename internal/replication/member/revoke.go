@@ -1,0 +1,65 @@
+package member
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A host that is being revoked may lead control. It must neither see the admin's token, nor have a say. So the order goes
+// only to the other members, which shut the host out for a while by themselves, and elect a leader that commits it.
+
+// shutOutFor outlasts that election.
+const shutOutFor = 30 * time.Second
+
+// shutOut is the last revocation that this node has acted on before it was committed.
+type shutOut struct {
+	mu      sync.Mutex
+	request cluster.RevokeRequest
+	until   time.Duration
+}
+
+// Revoke shuts out hosts and tokens.
+func (a Admin) Revoke(req cluster.RevokeRequest) (cluster.Revoked, error) {
+	if err := CheckRemainder(a.agent.View(), req.Hosts); err != nil {
+		return cluster.Revoked{}, err
+	}
+	a.avoided = req.Hosts
+	return command[cluster.Revoked](a, rpc.KindRevoke, req)
+}
+
+// avoids reports whether an order must not go to addr. An address that the view does not know may be another name of
+// an avoided host.
+func (a Admin) avoids(addr string) bool {
+	return len(a.avoided) > 0 && addr != a.agent.Endpoint.Addr() &&
+		!slices.ContainsFunc(a.agent.View().Nodes, func(n cluster.Node) bool { return n.Addr == addr && !slices.Contains(a.avoided, n.Host) })
+}
+
+// CheckRemainder refuses to shut out so much of control that the rest could commit nothing more.
+func CheckRemainder(view *cluster.View, hosts []string) error {
+	if len(hosts) > 0 && len(view.Groups) > 0 && !view.Outlives(&view.Groups[cluster.ControlGroup], hosts) {
+		return rpc.Errorf(rpc.Conflict, "control would lose its majority; first start its other members or add some, or revoke one host at a time")
+	}
+	return nil
+}
+
+// ShutOut has RevokedBefore heed a request for a while.
+func (a *Agent) ShutOut(req cluster.RevokeRequest) {
+	a.shutOut.mu.Lock()
+	defer a.shutOut.mu.Unlock()
+	a.shutOut.request, a.shutOut.until = req, a.Runtime.Elapsed()+shutOutFor
+}
+
+// RevokedBefore returns the time before which a host's certificates must not have been issued.
+func (a *Agent) RevokedBefore(host string) int64 {
+	s, before := &a.shutOut, a.View().Revoked[host]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if a.Runtime.Elapsed() < s.until && slices.Contains(s.request.Hosts, host) {
+		return max(before, s.request.IssuedBefore.UnixNano())
+	}
+	return before
+}

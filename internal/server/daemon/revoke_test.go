@@ -1,0 +1,63 @@
+package daemon
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
+)
+
+func TestAHostThatLeadsControlIsRevokedWithoutSeeingTheNewToken(t *testing.T) {
+	t.Parallel()
+	s := secured{t, localtest.Start(t, local.Config{Controls: 3, Stores: 1, Routers: 1, Secure: true})}
+	s.run("token", "create", "stolen", "--scope", "admin")
+	var leaked string
+	localtest.Eventually(t, func() error {
+		status, err := localtest.Client(t, s.Cluster).Status(t.Context())
+		if err != nil || slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return n.State != "up" }) {
+			return errors.Join(err, errors.New("not all nodes are up"))
+		}
+		leaked = status.Nodes[slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.ControlLeader })].Name
+		return nil
+	})
+
+	must(t, os.Remove(filepath.Join(s.CredentialsDir(), auth.AdminTokenFile)))
+	honest := slices.DeleteFunc(s.Processes(), func(p *local.Process) bool { return p.Name == leaked })
+	for _, p := range honest {
+		s.run("credentials", "--out", s.CredentialsDir(), p.Name+",127.0.0.1")
+	}
+	for _, p := range honest {
+		s.awaitLog(p.Name, "took up new credentials")
+	}
+	token, err := auth.ReadSecret(s.CredentialsDir(), auth.AdminTokenFile)
+	must(t, err)
+
+	must(t, localtest.Contains(s.run("revoke", leaked, "--tokens-since", "3d", "--token", token), leaked+" is cut off"))
+	if listed := s.run("token", "list", "--token", token); strings.Contains(listed, "stolen") {
+		t.Errorf("the tokens are %s", listed)
+	}
+	if log, err := os.ReadFile(s.Process(leaked).LogFile()); err != nil || strings.Contains(string(log), "refused an order") {
+		t.Errorf("the leaked host was sent the new token (%v):\n%s", err, log)
+	}
+}
+
+func TestRevokingRetiresNoStoreWhoseGroupHasNoMajorityLeft(t *testing.T) {
+	t.Parallel()
+	s := secured{t, localtest.Start(t, local.Config{Controls: 1, Stores: 6, Routers: 1, Secure: true})}
+	api := localtest.Client(t, s.Cluster)
+	var partitions struct{ Partitions []struct{ Replicas []string } }
+	must(t, api.Call(t.Context(), "GET", "/v1/partitions", nil, &partitions))
+	hosts := partitions.Partitions[0].Replicas
+	said := s.run(append([]string{"revoke"}, hosts...)...)
+	for _, host := range hosts {
+		must(t, localtest.Contains(said, fmt.Sprintf("Node %s is cut off. Keep its folder", host)))
+	}
+}
