@@ -31,11 +31,14 @@ func TestAReplacedAdminTokenStopsWritingOnAKeptConnection(t *testing.T) {
 		_, _ = io.Copy(io.Discard, answer.Body)
 		return answer.StatusCode
 	}
-	for range 5 {
+	// The connection moves to the loop, and the new cluster's view comes to rest.
+	for range 50 {
 		write()
+		time.Sleep(100 * time.Millisecond)
 	}
 	must(t, os.WriteFile(filepath.Join(router.CredentialsDir(), "tokens.json"), []byte("{}"), 0o600))
 	localtest.Eventually(t, func() error {
+		write()
 		return localtest.Contains(send(t, c, "POST", router.URL()+"/write?p="+old, "").body, "revoked")
 	})
 	if status := write(); status != http.StatusUnauthorized && status != http.StatusServiceUnavailable {
