@@ -171,6 +171,7 @@ func (u *upload) send(path string) error {
 		}
 		in = file
 	}
+	u.csv.options.Stream = isStream(in)
 	if term.IsTerminal(int(os.Stderr.Fd())) && !u.dryRun {
 		bar := progressbar.DefaultBytes(size, inputName(path))
 		defer bar.Exit() //nolint:errcheck // The bar is only decoration.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f.set.StringVar((*string)(&o.Dash), "dash", "", "CSV: period or offset, if no time in the file shows which 04:00-05:00 is")
 	f.set.StringVar(&f.decimal, "decimal", "", "CSV: the decimal `mark`, . or , if no number in the file shows which")
 	f.set.StringArrayVar(&o.Missing, "missing", nil, "CSV: one more `mark` of a missing value, such as -9999")
-	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), and send each row when its time comes")
+	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), or RECORDED=TIME as it prints, and send each row when its time comes")
 	f.set.Float64Var(&f.replay.Speed, "speed", 1, "CSV: with --shift-to, divide the time between rows by this")
 	cmd.Flags().AddFlagSet(f.set)
 	cmd.Flags().StringSliceVar(&o.Fields, "fields", cluster.DefaultSettings().Fields, "the cluster's --fields, which are looked for among a CSV file's columns")
@@ -74,13 +75,34 @@ func (f *csvFlags) check() (err error) {
 		f.options.Zone = zone
 	}
 	f.options.Relative = f.shiftTo != ""
-	if f.options.Relative {
-		f.replay.Start, err = parseWhen(f.shiftTo, time.Now().Truncate(time.Second), zone)
-		if err != nil {
-			return fmt.Errorf("--shift-to: %w", err)
-		}
+	if !f.options.Relative {
+		return nil
+	}
+	if err := f.parseShift(zone); err != nil {
+		return fmt.Errorf("--shift-to: %w", err)
 	}
 	return nil
+}
+
+// parseShift reads TIME, or RECORDED=TIME.
+func (f *csvFlags) parseShift(zone *time.Location) (err error) {
+	start := f.shiftTo
+	if recorded, rest, both := strings.Cut(start, "="); both {
+		start = rest
+		if f.replay.First, err = time.Parse(time.RFC3339, recorded); err != nil {
+			return fmt.Errorf("%q is not a time such as 2027-01-05T12:00:00Z", recorded)
+		}
+	}
+	f.replay.Start, err = parseWhen(start, time.Now().Truncate(time.Second), zone)
+	return err
+}
+
+// anchorShift fixes the shift once a file has shown a time, and tells how to ask for it again. That form names a
+// recorded time too, so it holds for any part of the files, and after rows have been mended or removed.
+func (u *upload) anchorShift(name string, first time.Time) {
+	replay := &u.csv.replay
+	replay.First = cmp.Or(replay.First, first)
+	u.cmd.PrintErrf("%s: shifting as --shift-to %s=%s does\n", name, replay.First.UTC().Format(time.RFC3339Nano), replay.Start.UTC().Format(time.RFC3339Nano))
 }
 
 func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out sink) (taken int, _ error) {
@@ -91,12 +113,13 @@ func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out s
 	if unused := rows.Unused(); len(unused) > 0 {
 		u.cmd.PrintErrf("%s: leaving out the columns %q\n", name, unused)
 	}
-	if u.csv.shiftTo != "" {
-		u.cmd.PrintErrf("%s: shifting as --shift-to %s does\n", name, u.csv.replay.Start.UTC().Format(time.RFC3339Nano))
-	}
-	defer func() { u.summary.Blank += rows.Blank }()
-	for {
+	defer func() { u.summary.Blank, u.summary.Titles = u.summary.Blank+rows.Blank, u.summary.Titles+rows.Titles }()
+	for anchored := u.csv.shiftTo == ""; ; {
 		p, line, err := rows.Next()
+		if !anchored && !rows.First.IsZero() {
+			anchored = true
+			u.anchorShift(name, rows.First)
+		}
 		if bad, ok := errors.AsType[*csvimport.RowError](err); ok {
 			u.summary.add(name, invalidLine(line, bad.Err))
 			taken = line

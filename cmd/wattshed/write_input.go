@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"io"
+	"os"
 )
 
 // stoppableReader ends a read that is waiting, such as on a quiet pipe, when its context does. It reads only on demand,
@@ -29,4 +30,14 @@ func (r *stoppableReader) Read(p []byte) (int, error) {
 	case <-r.ctx.Done():
 		return 0, context.Cause(r.ctx)
 	}
+}
+
+// isStream reports whether the input is a pipe, a socket or a terminal, whose end may be only its writer's death.
+func isStream(in io.Reader) bool {
+	file, ok := in.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err != nil || !info.Mode().IsRegular()
 }

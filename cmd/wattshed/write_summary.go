@@ -37,7 +37,9 @@ var refusalAdvice = map[client.Reason]string{
 type writeSummary struct {
 	Stored int `json:"stored"`
 	// Blank counts CSV rows in which every value was missing.
-	Blank   int                             `json:"blank"`
+	Blank int `json:"blank"`
+	// Titles counts CSV lines that were passed over as titles or repeated headers.
+	Titles  int                             `json:"titles"`
 	Refused map[client.Reason]*refusedLines `json:"refused"`
 
 	mu   sync.Mutex
@@ -154,6 +156,9 @@ func (s *writeSummary) describe(out io.Writer) {
 func (s *writeSummary) describeRefusals(out io.Writer) {
 	if s.Blank > 0 {
 		fmt.Fprintf(out, "%s skipped: every value in the row is missing\n", humanize.Comma(int64(s.Blank)))
+	}
+	if s.Titles > 0 {
+		fmt.Fprintf(out, "%s skipped: the line is a title or a repeated header\n", humanize.Comma(int64(s.Titles)))
 	}
 	for _, reason := range slices.Sorted(maps.Keys(s.Refused)) {
 		fmt.Fprintf(out, "%s %s: %s\n", humanize.Comma(int64(s.Refused[reason].Count)), reason, refusalAdvice[reason])

@@ -2,10 +2,7 @@ package csvimport
 
 import (
 	"errors"
-	"slices"
 	"strings"
-
-	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
 
 // encoding/csv does not serve here: after a quote that is never closed it takes all the following rows for one cell.
@@ -14,29 +11,6 @@ import (
 const maxRowLines = 100
 
 var errOpenQuote = errors.New("a quote opens a cell and is not closed")
-
-// line is one line of the text, or the error in its place.
-type line struct {
-	number int
-	text   string
-	err    error
-}
-
-// source yields lines, and can look ahead.
-type source struct {
-	lines *lines.Reader
-	ahead []line
-}
-
-func (s *source) peek(i int) line {
-	for len(s.ahead) <= i {
-		text, err := s.lines.Next()
-		s.ahead = append(s.ahead, line{s.lines.Number, string(text), err})
-	}
-	return s.ahead[i]
-}
-
-func (s *source) skip(n int) { s.ahead = slices.Delete(s.ahead, 0, n) }
 
 // record is a row as the file has it.
 type record struct {
@@ -49,10 +23,10 @@ type record struct {
 	pass pass
 }
 
-// peekRecord cuts the next row into cells, which it appends to the given ones, and returns how many lines it takes.
-// A quoted cell may go on in the next line, unless isRow takes that for a row of its own.
-func (s *source) peekRecord(cells []string, delimiter byte, isRow func([]string) bool) (record, int) {
-	first := s.peek(0)
+// peekRecord cuts the row that is so many lines ahead into cells, which it appends to the given ones, and returns how
+// many lines it takes. A quoted cell may go on in the next line, unless isRow takes that for a row of its own.
+func (s *source) peekRecord(at int, cells []string, delimiter byte, isRow func([]string) bool) (record, int) {
+	first := s.peek(at)
 	if first.err != nil {
 		return record{line: first.number, err: first.err}, 1
 	}
@@ -63,7 +37,7 @@ func (s *source) peekRecord(cells []string, delimiter byte, isRow func([]string)
 		if closed && (n == 1 || row.garbled == nil) {
 			return row, n
 		}
-		next := s.peek(n)
+		next := s.peek(at + n)
 		if alone, _ := split(next.text, delimiter, nil); closed || next.err != nil || n == maxRowLines || isRow(alone.cells) {
 			return record{line: first.number, err: errOpenQuote}, 1
 		}

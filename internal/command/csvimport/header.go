@@ -2,24 +2,13 @@ package csvimport
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
-
-	"github.com/veltra-grid/wattshed/internal/command/lines"
-)
-
-// The header must come within maxTitleLines.
-const (
-	maxTitleLines = 100
-	delimiters    = ",;\t|"
-	notUTF8       = "is not UTF-8; give the file's --encoding, such as windows-1252"
 )
 
 // usualNames are tried for a column that the options do not name.
@@ -37,8 +26,11 @@ type fieldColumn struct {
 // header says where each part of a point is. An index is -1 if there is no such column.
 type header struct {
 	delimiter byte
-	// names are the columns' positions if the file has no header.
-	names []string
+	// names are the columns' positions if the header is absent.
+	names  []string
+	absent bool
+	// byName is set unless every column was chosen by its position.
+	byName bool
 
 	meter, time, date int
 	fields            []fieldColumn
@@ -47,85 +39,6 @@ type header struct {
 	// problem is what is wrong with a line that has a time and a value.
 	problem error
 }
-
-// findHeader takes the first line that has a time and a value, with whichever delimiter makes it do so. Where columns
-// are given by position that may be the first row, which it leaves to be read.
-func findHeader(text *source, options Options) (header, error) {
-	for role := range options.Columns {
-		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
-			return header{}, fmt.Errorf("--column %s is not meter, time, date or one of the --fields %s", role, strings.Join(options.Fields, ","))
-		}
-	}
-	var widest []string
-	for range maxTitleLines {
-		first := text.peek(0)
-		if errors.Is(first.err, io.EOF) {
-			break
-		}
-		if errors.Is(first.err, lines.ErrTooLong) || strings.ContainsAny(strings.TrimRight(first.text, "\r"), "\r\x00") {
-			return header{}, fmt.Errorf("line %d is not text with LF or CRLF line ends; save the file as CSV in UTF-8, or give its --encoding", first.number)
-		} else if first.err != nil {
-			return header{}, first.err
-		}
-		var found *header
-		var length int
-		for _, delimiter := range []byte(delimiters) {
-			row, n := text.peekRecord(nil, delimiter, looksLikeData)
-			h := matchHeader(row.cells, delimiter, options)
-			// A delimiter that leaves others inside the cells is a poorer match.
-			if h.hasTimeAndValue() && (found == nil || strings.ContainsAny(found.timeText(found.names), delimiters[1:])) {
-				found, length = &h, n
-			}
-			if filled(row.cells) > max(1, filled(widest)) && (widest == nil || !looksLikeData(row.cells)) {
-				widest = row.cells
-			}
-		}
-		if found != nil {
-			return found.take(text, length, options)
-		}
-		text.skip(1)
-	}
-	return header{}, noHeader(widest, options)
-}
-
-// take passes over the header's lines, or finds that they are a row.
-func (h header) take(text *source, length int, options Options) (header, error) {
-	first := text.peek(0)
-	isValue := func(c fieldColumn) bool { return looksLikeNumber(h.names[c.index]) }
-	isRow := looksLikeTime(h.timeText(h.names)) || options.timeByPosition() && slices.ContainsFunc(h.fields, isValue)
-	switch {
-	case isRow && !options.timeByPosition():
-		return h, noHeader(h.names, options)
-	case h.problem != nil && !utf8.ValidString(first.text):
-		return h, fmt.Errorf("line %d %s", first.number, notUTF8)
-	case h.problem != nil:
-		return h, fmt.Errorf("line %d: %w", first.number, h.problem)
-	case !isRow:
-		text.skip(length)
-		return h, nil
-	}
-	h.names = h.names[:max(filled(h.names), slices.Max(h.used())+1)]
-	for i := range h.names {
-		h.names[i] = strconv.Itoa(i + 1)
-	}
-	return h, nil
-}
-
-func noHeader(cells []string, options Options) error {
-	switch shown := cells[:min(len(cells), 20)]; {
-	case cells == nil:
-		return errors.New("it is empty, or has no header of columns separated by commas, semicolons, tabs or bars")
-	case looksLikeData(cells):
-		return fmt.Errorf("it seems to have no header, but rows such as %.40q; give the columns' positions, as in --column time=1,meter=2,%s=3", shown, options.Fields[0])
-	case !utf8.ValidString(strings.Join(cells, ",")):
-		return fmt.Errorf("the header %.40q %s", shown, notUTF8)
-	default:
-		return fmt.Errorf("no header names both a time and one of the fields %s; the columns seem to be %.40q, so name them with --column time=NAME,%s=NAME",
-			strings.Join(options.Fields, ", "), shown, options.Fields[0])
-	}
-}
-
-func looksLikeData(cells []string) bool { return slices.ContainsFunc(cells, looksLikeTime) }
 
 // sameName ignores case, and what is put between words.
 func sameName(a, b string) bool {
@@ -182,6 +95,11 @@ func (h *header) note(format string, args ...any) {
 
 func (h *header) hasTimeAndValue() bool { return max(h.time, h.date) >= 0 && len(h.fields) > 0 }
 
+// holdsValue reports whether any field's cell is a number.
+func (h *header) holdsValue(cells []string) bool {
+	return slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return looksLikeNumber(cells[c.index]) })
+}
+
 // named lists the columns that a --column value means. A number is a position, unless a header has it as a name.
 func (h *header) named(given string, options Options) (columns []int) {
 	at := position(given)
@@ -223,6 +141,7 @@ func (h *header) find(role string, options Options) int {
 		a, b := columns[0], columns[1]
 		h.note("both %q and %q could be the %s; choose by position, with --column %[3]s=%d or --column %[3]s=%[5]d", h.names[a], h.names[b], role, a+1, b+1)
 	}
+	h.byName = h.byName || position(given) != columns[0]+1
 	return columns[0]
 }
 

@@ -38,9 +38,12 @@ type numberReader struct {
 func newNumberReader(o Options) numberReader {
 	r := numberReader{mark: o.Decimal, stated: o.Decimal != 0, missing: o.Missing}
 	for _, text := range o.Missing {
-		own := numberReader{mark: o.Decimal, stated: r.stated}
-		if value, present, _ := own.read(strings.TrimSpace(text), ','); present {
-			r.missingValues = append(r.missingValues, value)
+		for _, mark := range []byte{o.Decimal, '.', ','} {
+			own := numberReader{mark: mark, stated: true}
+			if value, err := own.parse(strings.Replace(strings.TrimSpace(text), "−", "-", 1)); err == nil {
+				r.missingValues = append(r.missingValues, value)
+				break
+			}
 		}
 	}
 	return r
@@ -50,7 +53,7 @@ func isMissingMark(cell string) bool {
 	return len(cell) <= len("null") && slices.ContainsFunc(missingMarks, func(mark string) bool { return strings.EqualFold(mark, cell) })
 }
 
-var anyNumber = regexp.MustCompile(`^[-+]?[\d.,]*\d$`)
+var anyNumber = regexp.MustCompile(`^[-+−]?[\d.,` + groupMarks + `]*\d(?:[eE][-+]?\d+)?$`)
 
 func looksLikeNumber(cell string) bool { return anyNumber.MatchString(cell) }
 

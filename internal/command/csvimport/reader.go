@@ -15,8 +15,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
 
-// maxLookAhead bounds the rows that are held while a later one may yet show how to read them.
-const maxLookAhead = 200_000
+// These bound the rows that are held while a later one may yet show how to read them, and the wait for a stream's.
+const maxLookAhead, maxWait = 200_000, 30 * time.Second
 
 // Options say what a file does not. Only Fields is required.
 type Options struct {
@@ -37,6 +37,8 @@ type Options struct {
 	Relative bool
 	// Missing adds to the usual marks of a missing value, such as ? and NA.
 	Missing []string
+	// Stream means that the text comes as another program writes it, which may pause, or die within a line.
+	Stream bool
 }
 
 // RowError is a row that cannot be read. The rows after it still can.
@@ -59,6 +61,10 @@ type undecided struct {
 type Reader struct {
 	// Blank counts the rows so far in which every value was missing.
 	Blank int
+	// Titles counts the lines so far that were passed over as titles or repeated headers.
+	Titles int
+	// First is the time of the first row that has one, even if that row was blank or refused.
+	First time.Time
 
 	options  Options
 	text     source
@@ -66,7 +72,9 @@ type Reader struct {
 	lastUsed int // the last column that is imported
 	shape    shape
 	// ahead begins with the row that is being read.
-	ahead   []record
+	ahead []record
+	// gaveUp is set if the last look ahead ended because a stream kept it waiting.
+	gaveUp  bool
 	cells   []string
 	goodID  string // the last that was checked
 	times   timeReader
@@ -78,15 +86,24 @@ type Reader struct {
 }
 
 // NewReader finds the header in UTF-8 text.
-func NewReader(text io.Reader, options Options) (r *Reader, err error) {
-	r = &Reader{options: options, text: source{lines: lines.NewReader(text)}, courses: map[string]course{}}
-	r.header, err = findHeader(&r.text, options)
+func NewReader(text io.Reader, options Options) (*Reader, error) {
+	for role := range options.Columns {
+		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
+			return nil, fmt.Errorf("--column %s is not meter, time, date or one of the --fields %s", role, strings.Join(options.Fields, ","))
+		}
+	}
+	r := &Reader{
+		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream}, courses: map[string]course{},
+		times: newTimeReader(options), numbers: newNumberReader(options),
+	}
+	start, err := r.findStart()
+	if err == nil {
+		err = r.begin(start)
+	}
 	if err != nil {
 		return nil, err
 	}
-	r.lastUsed = slices.Max(r.header.used())
-	r.times = newTimeReader(options, r.header.timeText(r.header.names))
-	r.numbers = newNumberReader(options)
+	r.times.column = r.header.timeText(r.header.names)
 	return r, nil
 }
 
@@ -103,7 +120,9 @@ func (r *Reader) Unused() (names []string) {
 func (r *Reader) Next() (client.Point, int, error) {
 	for {
 		line := r.peek(0).line
-		if r.peek(0).final() {
+		if errors.Is(r.peek(0).err, errOtherHeader) {
+			return client.Point{}, line, fmt.Errorf("line %d: %w", line, errOtherHeader)
+		} else if r.peek(0).final() {
 			return client.Point{}, line, r.peek(0).err
 		}
 		if !r.shape.surveyed {
@@ -135,39 +154,65 @@ func (r *Reader) Next() (client.Point, int, error) {
 	}
 }
 
+var rowErrors = []error{errOpenQuote, errUnended, errBeforeHeader, lines.ErrTooLong}
+
 // final reports whether the record stands for the end of the text, or a failure to read it.
 func (row *record) final() bool {
-	return row.err != nil && !errors.Is(row.err, errOpenQuote) && !errors.Is(row.err, lines.ErrTooLong)
+	return row.err != nil && !slices.Contains(rowErrors, row.err)
 }
 
 // peek returns the row that is being read, or one after it. It is valid until the next call.
 func (r *Reader) peek(i int) *record {
 	for len(r.ahead) <= i {
-		row, length := r.text.peekRecord(r.cells, r.header.delimiter, r.isRow)
-		r.text.skip(length)
-		if row.err != nil || filled(row.cells) > 0 && !slices.Equal(row.cells, r.header.names) {
-			r.ahead, r.cells = append(r.ahead, row), nil
-		}
+		r.readRecord()
 	}
 	return &r.ahead[i]
 }
 
-// isRow reports whether a line could stand alone.
-func (r *Reader) isRow(cells []string) bool {
-	if len(cells) <= r.shape.rowNames+r.lastUsed {
-		return false
+// await reports whether there is a row to peek at, before the end and within the patience.
+func (r *Reader) await(i int, patience *time.Duration) bool {
+	for r.gaveUp = false; len(r.ahead) <= i; r.readRecord() {
+		if r.gaveUp = !r.text.await(patience); r.gaveUp {
+			return false
+		}
 	}
-	text := r.header.timeText(cells[r.shape.rowNames:])
-	return looksLikeTime(text) || looksLikeNumber(text)
+	return !r.ahead[i].final()
 }
 
-// following yields the current row and those after it that fit the header, up to a limit on all rows.
-func (r *Reader) following(limit int) func(yield func(int, []string) bool) {
-	return func(yield func(int, []string) bool) {
-		for i := 0; i < limit && !r.peek(i).final(); i++ {
-			if cells, err := r.fit(r.peek(i)); err == nil && !yield(i, cells) {
-				return
-			}
+// readRecord adds the next record to those ahead, unless it is empty or repeats the header.
+func (r *Reader) readRecord() {
+	row, length := r.text.peekRecord(0, r.cells, r.header.delimiter, r.standsAlone)
+	text := r.text.peek(0).text
+	r.text.skip(length)
+	switch {
+	case row.err != nil, len(row.cells) <= r.shape.rowNames+len(r.header.names)+r.shape.padding && r.hasTime(row.cells):
+	case filled(row.cells) == 0:
+		return
+	case r.repeatsHeader(row.cells):
+		r.Titles++
+		return
+	case r.isOtherHeader(text, row.cells):
+		row.err = errOtherHeader
+	}
+	r.ahead, r.cells = append(r.ahead, row), nil
+}
+
+func (r *Reader) hasTime(cells []string) bool {
+	return len(cells) > r.shape.rowNames+r.lastUsed && r.times.recognises(r.header.timeText(cells[r.shape.rowNames:]))
+}
+
+// standsAlone reports whether a line could be a row or a header, and so is no part of a cell above it.
+func (r *Reader) standsAlone(cells []string) bool {
+	return r.hasTime(cells) || len(cells) > r.lastUsed && r.countNames(cells) >= 2 && !slices.ContainsFunc(cells, looksLikeNumber) ||
+		len(cells) >= r.shape.rowNames+max(filled(r.header.names), r.lastUsed+1) && r.header.holdsValue(cells[r.shape.rowNames:]) && !strings.HasSuffix(cells[0], `"`)
+}
+
+// following yields the current row and those after it that fit the header, as far as it may look ahead.
+func (r *Reader) following(yield func(int, []string) bool) {
+	patience := maxWait
+	for i := 0; i < maxLookAhead && r.await(i, &patience); i++ {
+		if cells, err := r.fit(r.peek(i)); err == nil && !yield(i, cells) {
+			return
 		}
 	}
 }
@@ -177,7 +222,7 @@ func (r *Reader) settle(question undecided) bool {
 	if question.settled == nil {
 		return false
 	}
-	for _, cells := range r.following(maxLookAhead) {
+	for _, cells := range r.following {
 		// Reading a time that has only one meaning settles how others are read.
 		_, _ = r.times.read(r.header.timeText(cells))
 		for _, column := range r.header.fields {
@@ -212,6 +257,9 @@ func (r *Reader) point() (p client.Point, err error) {
 	p.Time, err = r.instant(p.Meter, cells)
 	if err != nil {
 		return p, err
+	}
+	if r.First.IsZero() {
+		r.First = p.Time
 	}
 	if r.header.meter >= 0 {
 		if slices.Contains(r.peek(0).garbled, r.shape.rowNames+r.header.meter) {

@@ -7,20 +7,18 @@ import (
 
 // Replay moves a recording to another time, and plays it as that time comes.
 type Replay struct {
-	// Start is the new time of the first point.
-	Start time.Time
+	// Start is the new time of what was recorded at First. Without a First, that is the first point.
+	First, Start time.Time
 	// Speed divides the time between points.
 	Speed float64
-
-	first time.Time
 }
 
 // Shift returns a recorded time's new one.
 func (r *Replay) Shift(recorded time.Time) time.Time {
-	if r.first.IsZero() {
-		r.first = recorded
+	if r.First.IsZero() {
+		r.First = recorded
 	}
-	gap := recorded.Sub(r.first)
+	gap := recorded.Sub(r.First)
 	if r.Speed != 1 {
 		gap = time.Duration(float64(gap) / r.Speed)
 	}

@@ -67,17 +67,20 @@ func (r *Reader) instant(meter string, cells []string) (time.Time, error) {
 		text, r.times.zone, s.at.In(r.times.zone).Format("-07:00"))
 }
 
+// clockNames are those of a column that counts a day's parts.
+var clockNames = []string{"hour", "hour_ending", "minute"}
+
 // checkBareDates looks for signs that a column which is left out holds the time of day.
 func (r *Reader) checkBareDates() error {
 	seen, unused := map[[2]string][]string{}, r.header.unused()
-	for i, cells := range r.following(surveyRows) {
+	for i, cells := range r.following {
 		text := r.header.timeText(cells)
 		if strings.Contains(text, ":") {
 			// A spreadsheet leaves out the time of midnight alone.
 			return nil
 		}
 		for _, column := range unused {
-			if clockAlone.MatchString(cells[column]) {
+			if isTimeOfDay(cells[column]) && clockAlone.MatchString(cells[column]) || i == 0 && isNamed(r.header.names[column], clockNames) {
 				return fmt.Errorf("the column %q has %s", r.header.names[column], cells[column])
 			}
 		}
@@ -86,6 +89,9 @@ func (r *Reader) checkBareDates() error {
 			return fmt.Errorf("line %d has the same meter and date as a row before it", r.peek(i).line)
 		}
 		seen[key] = cells
+	}
+	if r.gaveUp && len(unused) > 0 {
+		return fmt.Errorf("the column %q may have one", r.header.names[unused[0]])
 	}
 	return nil
 }
@@ -107,7 +113,7 @@ func (r *Reader) judgeRepeatedHour() {
 		}
 		return r.courses[meter]
 	}
-	for i, cells := range r.following(maxLookAhead) {
+	for i, cells := range r.following {
 		s, err := r.times.read(r.header.timeText(cells))
 		meter := r.meterOf(cells)
 		switch current := open[meter]; {
@@ -131,7 +137,7 @@ func (r *Reader) judgeRepeatedHour() {
 		}
 	}
 	for _, unfinished := range open {
-		if last+1 >= maxLookAhead {
+		if last+1 >= maxLookAhead || r.gaveUp {
 			unfinished.course = course{}
 		}
 		r.judge(unfinished)

@@ -21,15 +21,6 @@ const (
 	YearFirst  DateOrder = "ymd"
 )
 
-// Dash says how to read a time such as 04:00-05:00.
-type Dash string
-
-// The meanings of what follows the dash.
-const (
-	PeriodEnd Dash = "period"
-	UTCOffset Dash = "offset"
-)
-
 const nanosecondDigits = 9
 
 // The parts of a time that is spelt for people. They treat all digits alike.
@@ -65,7 +56,19 @@ var (
 func isTimeOfDay(text string) bool { return strings.Contains(text[:min(len(text), 3)], ":") }
 
 func looksLikeTime(text string) bool {
-	return epochTime.MatchString(text) || civilTime.MatchString(text) || basicTime.MatchString(text)
+	return epochTime.MatchString(text) || civilTime.MatchString(text) || basicTime.MatchString(text) || dashedTime.MatchString(text)
+}
+
+// recognises reports whether a text has the form of one of the file's times. It learns nothing from it.
+func (r *timeReader) recognises(text string) bool {
+	if text != "" && sameShape(text, r.recognised) {
+		return true
+	}
+	known := looksLikeTime(text) || countTime.MatchString(text) || r.stated && r.format.layout != nil && r.format.layout.MatchString(text)
+	if known {
+		r.recognised = text
+	}
+	return known
 }
 
 // kind is what a file's times have shown themselves to be, where no format is in force.
@@ -89,10 +92,13 @@ type timeReader struct {
 	order               DateOrder
 	stated, orderStated bool
 	dash                Dash
+	dashStated          bool
 	// firstDash is the first time whose dash could mean either thing, as two spans of the day.
 	firstDash *[2]time.Duration
 
-	epoch, count, civil, formatted matcher
+	epoch, count, civil, formatted, dashed, dashes matcher
+	// recognised is the last text that recognises took.
+	recognised string
 	// known holds recent texts with their meanings, by hash, since each meter of a file has the same times.
 	known []knownTime
 }
@@ -104,9 +110,9 @@ type knownTime struct {
 
 const knownTimes = 4096
 
-func newTimeReader(o Options, column string) timeReader {
+func newTimeReader(o Options) timeReader {
 	return timeReader{
-		zone: o.Zone, column: column, relative: o.Relative, dash: o.Dash, known: make([]knownTime, knownTimes),
+		zone: o.Zone, relative: o.Relative, dash: o.Dash, dashStated: o.Dash != "", known: make([]knownTime, knownTimes),
 		format: o.TimeFormat, stated: o.TimeFormat.name != "", order: o.DateOrder, orderStated: o.DateOrder != "",
 	}
 }
@@ -179,6 +185,10 @@ func (r *timeReader) parseCivil(text string) (s stamp, err error) {
 	if len(text) > 11 && text[8] == 'T' && text[11] != ':' {
 		text = basicTime.ReplaceAllString(text, "$1:$2:$3")
 	}
+	text, err = r.readDash(text)
+	if err != nil {
+		return s, err
+	}
 	m := r.civil.match(civilTime, text)
 	if len(m) == 0 {
 		return s, errors.New("is not a date with a time of day, such as 2027-01-05 12:00:15, nor a Unix time; --time-format reads other forms")
@@ -193,12 +203,6 @@ func (r *timeReader) parseCivil(text string) (s stamp, err error) {
 	if m[endHalfGroup] != "" && c.half == "" || m[endZoneGroup] != "" && c.zone == "" || c.bareDate && m[endHourGroup] != "" {
 		return s, errors.New("is a period whose start is not spelt in full")
 	}
-	if m[secondGroup] == "" && len(c.zone) == len("-05:00") && strings.HasSuffix(text, c.zone) && (c.zone[0] == '-' || c.zone[0] == '+') {
-		c.zone, err = r.readDash(c, text)
-		if err != nil {
-			return s, err
-		}
-	}
 	if parts := m[compactDateGroup:]; parts[0] != "" {
 		c.year, c.month, c.day = number(parts[0]), number(parts[1]), number(parts[2])
 		return r.place(c)
@@ -209,42 +213,6 @@ func (r *timeReader) parseCivil(text string) (s stamp, err error) {
 	}
 	return r.place(c)
 }
-
-// readDash returns the offset of a time such as 04:00-05:00, or nothing if that is a period.
-func (r *timeReader) readDash(c clock, text string) (string, error) {
-	behind, used := offset(c.zone)
-	this := [2]time.Duration{time.Duration(c.hour)*time.Hour + time.Duration(c.minute)*time.Minute, -behind}
-	switch first := r.firstDash; {
-	case r.dash != "":
-	case c.zone[0] == '+':
-		r.dash = UTCOffset
-	case !used:
-		r.dash = PeriodEnd
-	case first == nil:
-		r.firstDash = &this
-	case this[0] != first[0] && this[1] == first[1]:
-		r.dash = UTCOffset
-	case this[0] != first[0] && (this[1]-this[0]-first[1]+first[0])%(24*time.Hour) == 0:
-		r.dash = PeriodEnd
-	}
-	if r.dash == "" {
-		question := undecided{
-			error:   fmt.Errorf("could be a period, or end in the offset %s; give --dash period or --dash offset", c.zone),
-			settled: func() bool { return r.dash != "" },
-		}
-		if isoTime.MatchString(text) {
-			question.otherwise = func() { r.dash = UTCOffset }
-		}
-		return "", question
-	}
-	if r.dash == PeriodEnd && c.zone[0] == '-' {
-		return "", nil
-	}
-	return c.zone, nil
-}
-
-// isoTime is the standard's spelling, in which the dash can only begin an offset.
-var isoTime = regexp.MustCompile(`^\d{4}-\d\d-\d\dT`)
 
 // number reads the digits that a text starts with. None give zero.
 func number(text string) (n int) {

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 )
 
 // A row with more cells than the header has had a cell cut in two, which shifts the values after it. That is so even
 // if the last cell is empty. The exceptions are habits of the whole file, which its first rows show.
 
-// surveyRows is how many rows show a file's habits.
-const surveyRows = 1000
+// surveyRows is how many rows show a file's habits, or as many as a stream gives within surveyWait.
+const surveyRows, surveyWait = 1000, 500 * time.Millisecond
 
 // shape is how a file's rows differ from its header.
 type shape struct {
@@ -38,7 +39,8 @@ func (r *Reader) survey() error {
 		r.shape.rowNames = 1
 	}
 	padding, allCut := len(first.cells), h.delimiter == ',' && !r.numbers.stated
-	for i := 0; i < surveyRows && padding > 0 && !r.peek(i).final(); i++ {
+	patience := surveyWait
+	for i := 0; i < surveyRows && padding > 0 && r.await(i, &patience); i++ {
 		if cells := r.peek(i).cells; len(cells) >= r.shape.rowNames+filled(h.names) && filled(cells) >= 2 {
 			cells = cells[r.shape.rowNames:]
 			padding, allCut = min(padding, len(cells)-len(h.names)), allCut && h.mayBeCut(cells)

@@ -19,7 +19,9 @@ type Reader struct {
 	text *bufio.Reader
 	// Number is that of the last line, whether it was returned or skipped.
 	Number int
-	err    error
+	// Unended is set once a line has been returned that the text ends within.
+	Unended bool
+	err     error
 }
 
 // NewReader returns a Reader at the first line.
@@ -42,8 +44,15 @@ func (r *Reader) Next() ([]byte, error) {
 		return nil, err
 	}
 	r.Number++
+	r.Unended = err != nil
 	if tooLong {
 		return nil, ErrTooLong
 	}
 	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'}), nil
+}
+
+// Ready reports whether Next has a line that it need not wait for.
+func (r *Reader) Ready() bool {
+	held, _ := r.text.Peek(r.text.Buffered())
+	return bytes.IndexByte(held, '\n') >= 0
 }

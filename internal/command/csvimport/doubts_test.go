@@ -1,0 +1,114 @@
+package csvimport
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAnOffsetAfterAZonesNameOrSecondsIsNeverLost(t *testing.T) {
+	var samples []sample
+	for _, offset := range []string{" GMT-05:00", " (UTC-05:00)", " GMT-5", " UTC-0500", "GMT-5:00", " -05:00"} {
+		samples = append(samples, sample{"time;load / 2027-01-06 23:30:00" + offset + ";1", Options{Zone: time.UTC}, "2027-01-07T04:30:00Z"})
+	}
+	utc, periods := Options{Zone: time.UTC}, Options{Zone: time.UTC, Dash: PeriodEnd}
+	check(t, append(samples, []sample{
+		{"time;load / 2027-01-06 23:30:00 GMT+01:00;1", utc, "T22:30:00Z"},
+		{"time;load / 2027-01-06 23:30:00 -5:00;1", utc, "--dash"},
+		{"time;load / 2027-01-06 23:30:00 UTC - 05:00;1", utc, "--dash"},
+		{"time;load / 2027-01-06 23:30:00 -5:00;1", Options{Dash: UTCOffset}, "07T04:30:00Z"},
+		{"time;load / 2027-01-06 08:00 - 05:00;1", Options{Dash: UTCOffset}, "T13:00:00Z"},
+		{"time;load / 2027-01-06 08:00-09:00-05:00;1", utc, "refused"},
+		{"time;load / 2027-01-06 04:00:00-05:00;1 / 2027-01-06 05:00:00-06:00;1", periods, "T04:00:00Z / T05:00:00Z"},
+		{"time;load / 2027-01-06 04:00 GMT-05:00;1", periods, "T04:00:00Z"},
+		{"time;load / 2027-01-06 04:00:00-05:00;1 / 2027-01-06 05:00:00-06:00;1", utc, "--dash"},
+		{"time;load / 2027-01-06 04:00:00-05:00;1 / 2027-01-06 05:00:00-05:00;1", utc, "T09:00:00Z / T10:00:00Z"},
+	}...))
+}
+
+func TestAMissingMarkMatchesUnderEitherDecimalMark(t *testing.T) {
+	const text = "time;load / 1801483200;-999,9 / 1801483201;21,5"
+	check(t, []sample{
+		{text, Options{Decimal: ',', Missing: []string{"-999.9"}}, "{load 21.5}"},
+		{strings.ReplaceAll(text, ",", "."), Options{Decimal: '.', Missing: []string{"-999,9"}}, "{load 21.5}"},
+	})
+}
+
+func TestDatesAloneAreDoubtedInALargeFleetToo(t *testing.T) {
+	var text strings.Builder
+	for i := range 2 * 1200 {
+		fmt.Fprintf(&text, " / m%d,2027-01-05,%d,1.5", i%1200, 7+i/1200)
+	}
+	check(t, []sample{
+		{"meter,date,slot,load" + text.String(), Options{Zone: time.UTC}, "stop: line 2: the date"},
+		{"meter,date,Hour,load / a,2027-01-05,7,1.5", Options{Zone: time.UTC}, "stop: line 2: the date"},
+	})
+}
+
+func TestAnotherHeaderStopsTheImport(t *testing.T) {
+	const first, row = "time,voltage,load / 1801483200,230,1", " / 1801483201,230,2"
+	check(t, []sample{
+		{first + " / time,load,voltage" + row, Options{}, "{load 1} / stop: line 3"},
+		{first + " / time;voltage;load" + row, Options{}, "{load 1} / stop: line 3"},
+		{first + " / time,kW,V" + row, Options{}, "{load 1} / stop: line 3"},
+		{first + "time,load,voltage" + row, Options{}, "stop: line 2"},
+		{first + "time,voltage,load" + row, Options{}, "refused: line 2 / {load 2}"},
+		{first + " / Timestamp,Voltage,LOAD" + row, Options{}, "{load 1} / {load 2}"},
+		{first + " / s,V,kW" + row, Options{}, "{load 1} / refused: line 3 / {load 2}"},
+	})
+}
+
+func TestNoRowPassesForATitleOrAHeader(t *testing.T) {
+	by := func(load string, o Options) Options {
+		o.Columns, o.Zone = map[string]string{"time": "1", "load": load}, time.UTC
+		return o
+	}
+	const cut = "2027-01-07 04:30:00,500;230;1,25"
+	check(t, []sample{
+		{"From,2027-01-05 / 1801483200,1 / time,load / 1801483201,2", Options{}, "refused: line 2 / {load 2}"},
+		{"20270107043000,2.301E+02 / 20270107043015,1", by("2", Options{}), "{load 230.1} / {load 1}"},
+		{"0,1 / 1,2 / 2,2", by("2", Options{Relative: true}), "{load 1} / {load 2} / {load 2}"},
+		{cut, by("3", Options{Decimal: ','}), "00.5Z [{load 1.25}]"},
+		{cut, by("3", Options{}), "stop: line 1 can be cut at ',' or at ';'; give --decimal"},
+		{"Site,7,2027 / " + cut, by("3", Options{Decimal: ','}), "{load 1.25}"},
+	})
+}
+
+func TestTheUnendedLastLineOfAStreamIsRefused(t *testing.T) {
+	const text = "time,load / 1801483200,230.5 / 1801483201,23"
+	check(t, []sample{
+		{text, Options{Stream: true}, "{load 230.5} / refused: line 3: the input ends within this line"},
+		{text + " / ", Options{Stream: true}, "{load 230.5} / {load 23}"},
+		{text, Options{}, "{load 230.5} / {load 23}"},
+	})
+}
+
+func TestAQuietStreamHoldsNoRowForLong(t *testing.T) {
+	for text, want := range map[string]struct {
+		within time.Duration
+		err    string
+	}{
+		"time;load\n1801483200;230,1;\n\n":         {time.Second, "<nil>"},
+		"time,load\n2027-01-05 04:00:00-05:00,1\n": {time.Minute, "<nil>"},
+		"time,load\n01/02/2027 10:00,1\n":          {time.Minute, "--date-order"},
+		"date,slot,load\n2027-01-05,1,1\n":         {time.Minute, "--time-format"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			out, in := io.Pipe()
+			go io.WriteString(in, text) //nolint:errcheck // the pipe is open
+			defer in.Close()
+			defer time.AfterFunc(time.Hour, func() { in.Close() }).Stop()
+			start := time.Now()
+			r, err := NewReader(out, Options{Fields: []string{"load"}, Meter: "m", Zone: time.UTC, Stream: true})
+			if err == nil {
+				_, _, err = r.Next()
+			}
+			if took := time.Since(start); took > want.within || !strings.Contains(fmt.Sprint(err), want.err) {
+				t.Errorf("%q gave %v after %v", text, err, took)
+			}
+		})
+	}
+}

@@ -1,0 +1,82 @@
+package csvimport
+
+import (
+	"errors"
+	"slices"
+	"strings"
+)
+
+// Files that are joined end to end have a header each. This file tells those from rows.
+
+var errOtherHeader = errors.New("this is another header, whose columns differ from those above; import the rest as a file of its own")
+
+// namesFor lists what a header may call a role's column.
+func (r *Reader) namesFor(role string, column int) []string {
+	names := append([]string{role}, usualNames[role]...)
+	if column >= 0 && !r.header.absent && r.header.names[column] != "" && !looksLikeNumber(r.header.names[column]) {
+		names = append(names, r.header.names[column])
+	}
+	return names
+}
+
+// roles yields the meter, the time, the date and each field, with its column or -1.
+func (r *Reader) roles(yield func(string, int) bool) {
+	h := &r.header
+	more := yield("meter", h.meter) && yield("time", h.time) && yield("date", h.date)
+	for _, field := range r.options.Fields {
+		column := -1
+		if i := slices.IndexFunc(h.fields, func(c fieldColumn) bool { return c.field == field }); i >= 0 {
+			column = h.fields[i].index
+		}
+		more = more && yield(field, column)
+	}
+}
+
+func isNamed(cell string, names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return sameName(cell, name) })
+}
+
+// countNames counts the roles that some cell names.
+func (r *Reader) countNames(cells []string) (n int) {
+	for role, column := range r.roles {
+		names := r.namesFor(role, column)
+		if slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, names) }) {
+			n++
+		}
+	}
+	return n
+}
+
+// repeatsHeader reports whether the cells name the columns as they are being read.
+func (r *Reader) repeatsHeader(cells []string) bool {
+	h := &r.header
+	if !h.absent && slices.Equal(cells, h.names) {
+		return true
+	}
+	if len(cells) <= r.lastUsed || !h.absent && filled(cells) != filled(h.names) {
+		return false
+	}
+	for role, column := range r.roles {
+		if column >= 0 && !isNamed(cells[column], r.namesFor(role, column)) {
+			return false
+		}
+	}
+	return h.absent || !slices.ContainsFunc(h.unused(), func(i int) bool { return !sameName(cells[i], h.names[i]) })
+}
+
+// isOtherHeader reports whether a line that is no row names columns. The rows after it cannot be trusted to follow
+// the first header.
+func (r *Reader) isOtherHeader(text string, cells []string) bool {
+	names := r.header.names
+	// A file that has no line end at its end runs into the next one's header.
+	if extra := len(cells) - len(names); extra > 0 && strings.HasSuffix(cells[extra], names[0]) && slices.Equal(cells[extra+1:], names[1:]) && !r.header.absent {
+		return false
+	}
+	if len(cells) > r.lastUsed && r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber) && !r.holdsTime(cells) {
+		return true
+	}
+	return slices.ContainsFunc([]byte(delimiters), func(delimiter byte) bool {
+		row, _ := split(text, delimiter, nil)
+		return r.countNames(row.cells) >= 2
+	})
+}
