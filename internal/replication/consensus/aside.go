@@ -43,6 +43,8 @@ type copyRecord struct {
 	Reach, ReachTerm, End uint64
 	Whole                 bool   // it is sound, and voted
 	HoleEnd               uint64 // as in cluster.AsideReport
+	// Tail is set if the copy is only these last entries of a replica that went on. It then has no files.
+	Tail []wal.Entry `json:",omitempty"`
 }
 
 // Copy is what remains of a replica that was set aside.
@@ -54,7 +56,6 @@ type Copy struct {
 	mu sync.Mutex
 	verdict
 	salvaging salvaging
-	awaited   bool // a gap has named it among copies that fill each other's holes
 }
 
 func (h *Host) copies() []*Copy { return *h.aside.Load() }
@@ -113,8 +114,10 @@ func (r *Replica) record(why doubt) copyRecord {
 func (h *Host) keep(record copyRecord) error {
 	record.ID = h.Runtime.Rand() | 1
 	c := &Copy{copyRecord: record, host: h, dir: cluster.AsideFolder(record.Replica.Group, record.ID)}
-	err := errors.Join(h.FS.RemoveAll(unfinishedDir),
-		h.linkFiles(groupDir(record.Replica.Group), unfinishedDir), h.linkFiles(logDir, path.Join(unfinishedDir, logDir)))
+	err := errors.Join(h.FS.RemoveAll(unfinishedDir), h.FS.MakeDir(unfinishedDir))
+	if err == nil && record.Tail == nil {
+		err = errors.Join(h.linkFiles(groupDir(record.Replica.Group), unfinishedDir), h.linkFiles(logDir, path.Join(unfinishedDir, logDir)))
+	}
 	if err == nil {
 		_, err = h.writeSealed(unfinishedDir, recordLabel, jsonNote("", record).Value)
 	}
@@ -127,7 +130,11 @@ func (h *Host) keep(record copyRecord) error {
 	if err != nil {
 		return err
 	}
-	h.Log.Warn("set a replica aside", "group", record.Replica.Group, "reason", record.Reason, "folder", c.dir)
+	if record.Tail == nil {
+		h.Log.Warn("set a replica aside", "group", record.Replica.Group, "reason", record.Reason, "folder", c.dir)
+	} else {
+		h.Log.Info("kept the entries that a new leader replaces", "group", record.Replica.Group, "folder", c.dir)
+	}
 	h.aside.Store(new(slices.Concat(h.copies(), []*Copy{c})))
 	h.copyKept.Notify()
 	return nil
@@ -205,17 +212,22 @@ func readLabelled[T any](h *Host, dir, label string) (values []T, err error) {
 	return values, err
 }
 
-// Aside describes the copies that the node has set aside.
+// Aside describes the copies that the node has set aside, but for tails that have no bearing on a gap.
 func (h *Host) Aside() (reports []cluster.AsideReport) {
 	for _, c := range h.copies() {
 		c.mu.Lock()
-		reports = append(reports, *c.report())
+		if c.Tail == nil || c.surplus.ID != 0 || len(c.closes) > 0 {
+			reports = append(reports, *c.report())
+		}
 		c.mu.Unlock()
 	}
 	return reports
 }
 
 func (c *Copy) report() *cluster.AsideReport {
+	if c.Tail != nil { // control must take it neither for a member nor for a copy to go on from
+		return &cluster.AsideReport{ID: c.ID, Group: c.Replica.Group, Disk: c.Disk, Reason: c.Reason, Surplus: c.surplus, Closes: c.closes}
+	}
 	return &cluster.AsideReport{
 		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
 		LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -157,6 +158,28 @@ func TestALogThatTakesNoWriteIsReportedUntilItDoes(t *testing.T) {
 	})
 }
 
+func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		h, last := g.hosts[1], cluster.Stamp{Reign: 77, Index: 50}
+		h.Salvage = func(s Surplus) (Leftover, error) {
+			return Leftover{}, s.Replay(func([]byte, bool) error { return nil })
+		}
+		holed := copyRecord{Replica: replicaNote{Group: 1, ID: 9}, Lineage: lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
+		holed.Hard.Commit, holed.Replica.Checkpoint.Index = last.Index, holed.Reach
+		if err := h.keep(holed); err != nil {
+			t.Fatal(err)
+		}
+		const rebuilding, other = 101, 103
+		own := h.copies()[0].ID
+		g.follow(1, func(group *cluster.Group) {
+			group.Gaps = []cluster.Gap{{ID: rebuilding, Needed: 2, Awaits: []uint64{own, other}}, {ID: own, Shown: last}, {ID: other, Shown: last}}
+		})
+		if report := h.Aside()[0]; !slices.Equal(report.Closes, []uint64{rebuilding}) || report.Surplus.ID != own {
+			t.Errorf("it closes %v, and shows %+v", report.Closes, report.Surplus)
+		}
+	})
+}
+
 func TestLineagesShowWhereHistoriesPart(t *testing.T) {
 	own := lineage{{ID: 10, Term: 2, First: 2}, {ID: 11, Term: 3, First: 50, Floor: 7}}
 	for name, c := range map[string]struct {
@@ -164,22 +187,36 @@ func TestLineagesShowWhereHistoriesPart(t *testing.T) {
 		common  uint64
 		clashes bool
 	}{
-		"the same":              {own, 100, false},
-		"it goes on":            {append(slices.Clone(own), reign{ID: 12, Term: 4, First: 80}), 79, false},
-		"it missed an election": {own[:1], 49, false},
-		"a term recurs":         {lineage{own[0], {ID: 13, Term: 3, First: 30}}, 29, true},
-		"it was made again":     {lineage{{ID: 14, Term: 2, First: 2}}, 1, true},
-		"it no longer knows":    {lineage{{ID: forgotten}, {ID: 15, Term: 90, First: 900}}, 100, false},
+		"the same":               {own, 100, false},
+		"it goes on":             {append(slices.Clone(own), reign{ID: 12, Term: 4, First: 80}), 79, false},
+		"it missed an election":  {own[:1], 49, false},
+		"a term recurs":          {lineage{own[0], {ID: 13, Term: 3, First: 30}}, 29, true},
+		"it was made again":      {lineage{{ID: 14, Term: 2, First: 2}}, 1, true},
+		"it no longer knows":     {lineage{{ID: forgotten}, {ID: 15, Term: 90, First: 900}}, 1, false},
+		"it knows only the last": {lineage{{ID: forgotten}, own[1], {ID: 12, Term: 4, First: 80}}, 79, false},
 	} {
 		if common, clashes := own.common(c.other, 100), own.clashes(c.other); common != c.common || clashes != c.clashes {
 			t.Errorf("%s: they agree up to %d, and clash: %v", name, common, clashes)
 		}
 	}
+}
+
+func TestAReignThatIsForgottenProvesNothing(t *testing.T) {
 	var long lineage
-	for i := range uint64(3 * reignsKept) {
-		long = long.put(2+i, slot{term: 2 + i, kind: entryReign, data: []byte{byte(2 + i), 1, 0, 0, 0, 0, 0, 0}})
+	for i := range uint64(2 * reignsKept) {
+		long = long.put(2+i, slot{term: 2 + i, kind: entryReign, data: binary.LittleEndian.AppendUint64(nil, 2+i)})
 	}
-	if len(long) != reignsKept || !long.allows(cluster.Stamp{Reign: 5, Index: 3}) || long.allows(cluster.Stamp{Reign: 5, Index: 3 * reignsKept}) {
-		t.Errorf("a long lineage keeps %d reigns: %v", len(long), long)
+	for _, c := range []struct {
+		cluster.Stamp
+		allowed, denied bool
+	}{
+		{cluster.Stamp{Reign: 3, Index: 3}, false, false},
+		{cluster.Stamp{Reign: forgotten, Index: 3}, false, false},
+		{cluster.Stamp{Reign: 2 * reignsKept, Index: 2 * reignsKept}, true, false},
+		{cluster.Stamp{Reign: 5, Index: 2 * reignsKept}, false, true},
+	} {
+		if len(long) != reignsKept || long.allows(c.Stamp) != c.allowed || long.denies(c.Stamp) != c.denied {
+			t.Errorf("a lineage of %d reigns should judge so: %+v", len(long), c)
+		}
 	}
 }

@@ -45,7 +45,9 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	return &rpc.Error{Code: rpc.NotLeader}
 }
 
-func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && r.lineage.allows(s) }
+// holds gives an echo from before the lineage's oldest reign the benefit of the doubt. Nothing is deleted on its word, and any
+// router that has been idle for long has one.
+func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && !r.lineage.denies(s) }
 
 // judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.
 func (r *Replica) judge(echo cluster.Echo) {
@@ -85,7 +87,7 @@ func (r *Replica) disproved() uint64 {
 	}
 	for _, gap := range group.Gaps {
 		shown, ofRebuilding := gap.Shown, len(gap.GivenUp)+len(gap.Awaits) > 0
-		if !ofRebuilding && shown.Reign != forgotten && shown.Index != 0 && shown.Index <= r.hard.Commit && r.lineage.stamp(shown.Index) == shown {
+		if !ofRebuilding && shown.Index != 0 && shown.Index <= r.hard.Commit && r.lineage.allows(shown) {
 			return gap.ID
 		}
 	}

@@ -109,6 +109,7 @@ func Open(cfg Config) (*Host, error) {
 	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)
+	rpc.HandleJSON(h.Endpoint, rpc.KindHole, h.serveHole)
 	return h, nil
 }
 

@@ -18,7 +18,8 @@ const (
 	// entryReign is the type of a leadership's first entry, whose data is its id. The library has no type 3, and
 	// treats it as an ordinary entry.
 	entryReign = 3
-	reignsKept = 64
+	// A lineage lists reignsKept reigns. Before cluster format 2, a node passes on only firstReignsKept of them.
+	reignsKept, firstReignsKept = 1024, 64
 	// forgotten is the id of a first reign that stands for all those that a lineage no longer lists.
 	forgotten = 1
 	// silentTicks is how long a follower may say nothing before heartbeats carry the lineage again.
@@ -60,10 +61,31 @@ func (l lineage) stamp(index uint64) cluster.Stamp {
 	return cluster.Stamp{Reign: l.upTo(index).newest().ID, Index: index}
 }
 
-// allows reports whether a log of this lineage holds the entry, provided that it is long enough.
+// allows reports whether a log of this lineage is known to hold the entry, provided that it is long enough. Every log
+// starts with the same index 1.
 func (l lineage) allows(s cluster.Stamp) bool {
-	own := l.stamp(s.Index).Reign
-	return own == s.Reign || own == forgotten || s.Reign == forgotten
+	return s.Index <= 1 || s.Reign != forgotten && l.stamp(s.Index) == s
+}
+
+// denies reports whether a log of this lineage is known to lack the entry.
+func (l lineage) denies(s cluster.Stamp) bool {
+	return !l.allows(s) && l.stamp(s.Index).Reign != forgotten
+}
+
+// shortened returns the lineage with at most so many reigns.
+func (l lineage) shortened(reigns int) lineage {
+	if len(l) <= reigns {
+		return l
+	}
+	return slices.Concat(lineage{{ID: forgotten}}, l[len(l)-reigns+1:])
+}
+
+// shareable returns as much of a lineage as every node's program can take.
+func (h *Host) shareable(l lineage) lineage {
+	if h.view.Load().Format < cluster.Format2 {
+		return l.shortened(firstReignsKept)
+	}
+	return l
 }
 
 // put returns the lineage of the log once it has the slot at an index, and nothing after it.
@@ -72,12 +94,7 @@ func (l lineage) put(index uint64, s slot) lineage {
 	if s.kind != entryReign || len(s.data) != 8 {
 		return l
 	}
-	l = slices.Concat(l, lineage{{ID: binary.LittleEndian.Uint64(s.data), Term: s.term, First: index}})
-	if len(l) > reignsKept {
-		l = l[1:]
-		l[0] = reign{ID: forgotten}
-	}
-	return l
+	return slices.Concat(l, lineage{{ID: binary.LittleEndian.Uint64(s.data), Term: s.term, First: index}}).shortened(reignsKept)
 }
 
 // withFloors returns l with the floors that the same reigns have in other.
@@ -104,14 +121,14 @@ func (l lineage) clashes(other lineage) bool {
 	})
 }
 
-// common returns the index, at most limit, up to which two logs agree.
-func (l lineage) common(other lineage, limit uint64) uint64 {
-	for _, r := range slices.Concat(l, other) {
-		if !l.allows(other.stamp(r.First)) {
-			limit = min(limit, r.First-1)
+// common returns the index, at most limit, up to which two logs are known to agree. That is the limit, or just before a reign.
+func (l lineage) common(other lineage, limit uint64) (index uint64) {
+	for _, r := range slices.Concat(lineage{{First: limit + 1}}, l, other) {
+		if end := r.First - 1; end > index && end <= limit && l.allows(other.stamp(end)) {
+			index = end
 		}
 	}
-	return limit
+	return index
 }
 
 // floorAfter returns a time below which no entry after an index has stored a point.
@@ -141,13 +158,13 @@ func fromLeader(m *pb.Message) bool {
 func (r *Replica) lineageFor(m *pb.Message) lineage {
 	peer := r.heard[m.GetTo()]
 	if fromLeader(m) && (peer.following != r.following || m.GetType() == pb.MsgHeartbeat && r.ticks-peer.at > silentTicks) {
-		return r.lineage
+		return r.host.shareable(r.lineage)
 	}
 	return nil
 }
 
 // vet reports whether a message may be taken. A replica follows a leader only once it has seen that the leader's
-// log continues its own, and stands aside if it does not.
+// log continues its own, and stands aside if it does not, or if that can no longer be told.
 func (r *Replica) vet(m *pb.Message, leader remark) bool {
 	switch {
 	case !fromLeader(m) || m.GetTerm() < r.hard.Term || leader.following == r.following:
@@ -158,6 +175,8 @@ func (r *Replica) vet(m *pb.Message, leader remark) bool {
 	case r.lineage.clashes(leader.lineage) || !leader.lineage.allows(r.lineage.stamp(r.hard.Commit)):
 		r.stopLocked()
 		r.standAside(doubt{Reason: "its history and its leader's have parted", Sound: true})
+		return false
+	case r.mustKeepTail(m, leader.lineage):
 		return false
 	}
 	r.following = leader.following

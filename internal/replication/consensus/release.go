@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"path"
 	"slices"
@@ -39,6 +40,8 @@ type account struct {
 	Commit  uint64
 	Floor   int64
 	Voters  int // those that keep up
+	// Revision is that of the group's record, as far as the leader has heard.
+	Revision uint64
 }
 
 func (a account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.allows(s) }
@@ -52,10 +55,10 @@ func (h *Host) serveAccount(_ string, req accountRequest) (a account, err error)
 	if err != nil {
 		return a, err
 	}
-	floor := floorOf(machine)
+	floor, group := floorOf(machine), cmp.Or(h.group(req.Group), &cluster.Group{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	a = account{r.lineage, r.hard.Commit, floor, 1}
+	a = account{r.lineage, r.hard.Commit, floor, 1, group.Revision}
 	for _, p := range r.followers() {
 		if !p.IsLearner && r.keepsUp(p) {
 			a.Voters++
@@ -72,16 +75,19 @@ func (h *Host) askAccount(view *cluster.View, group *cluster.Group) (a account, 
 			a, err = rpc.CallJSON[account](h.Endpoint, node.Addr, rpc.KindLineage, accountTimeout, accountRequest{group.ID, m.Replica})
 		}
 	}
+	if err == nil && a.Revision > group.Revision {
+		err = errors.New("this node may not have heard of a gap yet")
+	}
 	return a, err
 }
 
-// claim returns the last entry of a copy that its group has to hold. An entry that the copy does not know to be
-// committed may have been replaced in the ordinary way, unless the group has lost some.
-func (c *copyRecord) claim(group *cluster.Group) cluster.Stamp {
-	if group.RebuiltAt != c.Replica.RebuiltAt || len(group.Gaps) > 0 {
-		return c.Lineage.stamp(c.End)
-	}
-	return c.Lineage.stamp(min(c.Hard.Commit, c.Reach))
+// last returns the copy's last entry.
+func (c *copyRecord) last() cluster.Stamp { return c.Lineage.stamp(c.End) }
+
+// unremarkable reports whether nothing shows that the group has lost an entry of the copy. It holds all that the copy
+// knows to be committed, and may have replaced the rest in the ordinary way.
+func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
+	return group.RebuiltAt == c.Replica.RebuiltAt && len(group.Gaps) == 0 && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
 }
 
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
@@ -92,7 +98,7 @@ func (h *Host) superfluous(r *Replica, view *cluster.View) bool {
 		return false
 	}
 	a, err := h.askAccount(view, group)
-	return err == nil && a.holds(record.claim(group))
+	return err == nil && record.unremarkable(group, a) && (r.Group == cluster.ControlGroup || a.Lineage.allows(record.last()))
 }
 
 func (h *Host) reviewLoop() {
@@ -116,44 +122,50 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	if err != nil {
 		return false
 	}
-	claim, control := c.claim(group), group.ID == cluster.ControlGroup
+	quiet, control := c.unremarkable(group, a), group.ID == cluster.ControlGroup
 	// Every node has the view, so of control's copy only an archive of schemes can be missed.
-	held := a.holds(claim) || control && len(c.Replica.Checkpoint.Files) <= 1
+	held := a.holds(c.last()) || control && (quiet || len(c.Replica.Checkpoint.Files) <= 1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s, accepted := &c.salvaging, slices.Contains(group.Closed, c.ID)
-	if s.into != group.RebuiltAt && s.state != beingSalvaged {
+	if (s.into != group.RebuiltAt || s.quiet && !quiet) && s.state != beingSalvaged {
 		*s = salvaging{into: group.RebuiltAt}
 	}
 	// Even a surplus that is salvaged at once has to be declared, or a router's echo of it would pass for a new loss.
 	declared := accepted || slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID })
-	held = held || s.state == salvaged && s.leftover.Until == 0 && declared
+	held = held || s.state == salvaged && (quiet || declared && s.leftover.Until == 0 && s.reach >= c.End)
 	// Another copy may have closed this one's gap, while that of a rebuilding still needs both.
 	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0)
 	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || again) {
-		s.state = beingSalvaged
-		c.host.Runtime.Go(func() { c.salvage(a) })
+		s.state, s.quiet = beingSalvaged, quiet
+		c.host.Runtime.Go(func() { c.salvage(a, quiet) })
 	}
 	c.verdict = verdict{}
-	c.awaited = c.awaited || slices.ContainsFunc(group.Gaps, c.awaitedBy)
 	switch {
-	case held:
-		c.closes = c.closable(group, true)
-	case accepted:
-	case s.state == salvaged && s.leftover.Until != 0:
-		c.verdict = c.leftoverVerdict(group, claim)
+	case held || accepted && s.state == salvaged:
+		c.closes = c.closable(group, held)
+	case accepted || quiet:
 	default:
-		c.surplus = cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: claim}
+		c.verdict = c.surplusVerdict(group, a)
 	}
 	return (held || accepted) && s.state != beingSalvaged && c.needless(view, group, a)
 }
 
-// leftoverVerdict is for a copy that salvage could not add whole. Once its own gap stands for just the leftover, the
+// surplusVerdict is for a copy that its group does not hold. Once its own gap stands for all that salvage could not add, the
 // copy counts as heard from, for the gap of a rebuilding.
-func (c *Copy) leftoverVerdict(group *cluster.Group, claim cluster.Stamp) verdict {
-	left := c.salvaging.leftover
-	v := verdict{surplus: cluster.Gap{ID: c.ID, From: left.From, Until: left.Until, Shown: claim}}
-	if slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID && (Leftover{gap.From, gap.Until}) == left }) {
+func (c *Copy) surplusVerdict(group *cluster.Group, a account) verdict {
+	s, own := c.salvaging, cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: c.last()}
+	switch {
+	case s.state != salvaged || s.leftover.Until == 0:
+	case s.reach >= c.End:
+		own.From, own.Until = s.leftover.From, s.leftover.Until
+	default: // the entries of a hole may have had points of any time that was open
+		own.From = min(own.From, s.leftover.From)
+	}
+	v := verdict{surplus: own}
+	if s.state == salvaged && slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool {
+		return gap.ID == c.ID && (own.Until == 0 || gap.From == own.From && gap.Until == own.Until)
+	}) {
 		v.closes = c.closable(group, false)
 	}
 	return v
@@ -173,14 +185,10 @@ func (c *Copy) partingFloor(a account) int64 {
 }
 
 // closable returns the gaps that the copy fills, or brings nearer to that. A gap that an entry shows needs the group
-// to hold all of the copy, since two copies with a leftover would otherwise close each other's.
+// to hold all of the copy's history, with no hole, since two copies with a leftover would otherwise close each other's.
 func (c *Copy) closable(group *cluster.Group, held bool) (ids []uint64) {
-	reach := c.Reach
-	if c.awaited {
-		reach = c.End
-	}
 	for _, gap := range group.Gaps {
-		shown := gap.Shown.Index != 0 && gap.Shown.Index <= reach && c.Lineage.allows(gap.Shown)
+		shown := gap.Shown.Index != 0 && gap.Shown.Index <= c.End && c.Lineage.allows(gap.Shown)
 		if held && (gap.ID == c.ID || shown) || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) || c.awaitedBy(gap) {
 			ids = append(ids, gap.ID)
 		}
@@ -194,7 +202,7 @@ func (c *Copy) awaitedBy(gap cluster.Gap) bool { return gap.Awaited(c.report()) 
 // until it is back at full strength, unless the copy stands in the way of that.
 func (c *Copy) needless(view *cluster.View, group *cluster.Group, a account) bool {
 	strong := a.Voters >= len(group.Members) && (group.ID == cluster.ControlGroup || a.Voters >= view.Settings.Replicas)
-	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || c.host.full() && a.Voters > 1)
+	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || c.Tail != nil || c.host.full() && a.Voters > 1)
 }
 
 // release removes a copy. Its folder is renamed first, so that a crash leaves no part of one.

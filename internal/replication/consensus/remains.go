@@ -144,7 +144,7 @@ func (h *Host) keepOrphans(streams map[uint64]*fragment, logLost bool, reason st
 		names, _ := h.FS.List(groupDir(group))
 		running := slices.ContainsFunc(h.stored, func(r *Replica) bool { return r.Group == group })
 		kept := slices.ContainsFunc(h.copies(), func(c *Copy) bool {
-			return c.Replica.Group == group && (!listed || c.Replica.ID == note.ID && c.End >= note.Checkpoint.Index)
+			return c.Replica.Group == group && c.Tail == nil && (!listed || c.Replica.ID == note.ID && c.End >= note.Checkpoint.Index)
 		})
 		if note.Group = group; !running && !kept && (listed || logLost && len(names) > 0) {
 			err = errors.Join(err, h.keep(streams[note.Stream].record(note, hardState{}, reason)))
@@ -176,6 +176,9 @@ func (h *Host) readList(group timeline.GroupID) (note replicaNote, ok bool) {
 // entries passes on the readable entries of the copy's log above an index, in order, until visit fails. An
 // entry's Data is valid only during the call.
 func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
+	if c.Tail != nil {
+		return c.tailEntries(above, visit)
+	}
 	dir := path.Join(c.dir, logDir)
 	log, err := c.host.siftLog(dir)
 	f := log.streams[c.Replica.Stream]
@@ -217,7 +220,7 @@ func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
 	h.restoring.Store(h.wal.Segment())
 	defer h.restoring.Store(0)
 	w.term = note.Checkpoint.Term
-	if err := c.entries(note.Checkpoint.Index, w.add); err != nil {
+	if err := c.filledEntries(w.add); err != nil {
 		return err
 	}
 	hard := hardState{Term: max(c.Hard.Term, w.term), Commit: min(c.Hard.Commit, w.log.last())}
@@ -231,7 +234,7 @@ func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
 	return nil
 }
 
-// logWriter writes a copy's entries to the running log. It puts empty entries in the place of lost ones. From the
+// logWriter writes a copy's entries to the running log. It puts empty entries in the place of those that no copy has. From the
 // first of those on the history is a new one, so that a copy which does hold them is seen to hold more.
 type logWriter struct {
 	host          *Host

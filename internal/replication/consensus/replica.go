@@ -44,24 +44,25 @@ type Replica struct {
 
 	failedReads unreadable
 
-	mu         sync.Mutex
-	node       *raft.RawNode
-	log        *raftLog
-	lineage    lineage // of the log
-	following  uint64  // the id of the last reign that the replica led or vetted
-	hard       hardState
-	note       replicaNote
-	confs      []confAt // the membership at the checkpoint, and each change since
-	leader     uint64
-	leading    bool
-	termStart  uint64 // while leading, the index of this term's first entry
-	collecting bool   // the library is collecting committed entries
-	committed  uint64 // committed, and durable here
-	stopped    bool
-	ticks      uint64
-	commits    [lagTicks + 1]uint64 // groupCommit at each of the last ticks
-	condition  condition            // the node's
-	heard      map[uint64]heard     // by member
+	mu          sync.Mutex
+	node        *raft.RawNode
+	log         *raftLog
+	lineage     lineage // of the log
+	following   uint64  // the id of the last reign that the replica led or vetted
+	keepingTail bool    // it follows no new leader until that is done
+	hard        hardState
+	note        replicaNote
+	confs       []confAt // the membership at the checkpoint, and each change since
+	leader      uint64
+	leading     bool
+	termStart   uint64 // while leading, the index of this term's first entry
+	collecting  bool   // the library is collecting committed entries
+	committed   uint64 // committed, and durable here
+	stopped     bool
+	ticks       uint64
+	commits     [lagTicks + 1]uint64 // groupCommit at each of the last ticks
+	condition   condition            // the node's
+	heard       map[uint64]heard     // by member
 
 	proposals
 	reads

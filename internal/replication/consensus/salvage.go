@@ -24,7 +24,7 @@ type Surplus struct {
 	// Dir and State are those of the copy's checkpoint, as for OpenMachine.
 	Dir   string
 	State []byte
-	// InCheckpoint is set if the checkpoint itself holds some of it, all of which is stamped at or after From.
+	// InCheckpoint is set if the checkpoint itself holds some of it. All of it is stamped at or after From.
 	InCheckpoint bool
 	From         int64
 	Floor        int64 // the group's, below which its log takes no point
@@ -54,7 +54,9 @@ func (NotYet) Error() string {
 type salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
+	quiet    bool  // it offers only a tail, of which nothing shows that it was committed
 	leftover Leftover
+	reach    uint64 // the group has been offered every entry of the copy's history up to here
 }
 
 type salvageState int
@@ -67,10 +69,10 @@ const (
 )
 
 // salvage offers the copy's surplus to its group. Copies take turns, since each may need as much memory as a replica.
-func (c *Copy) salvage(a account) {
+func (c *Copy) salvage(a account, quiet bool) {
 	h := c.host
 	h.salvageTurn.Acquire(1, sched.Forever)
-	leftover, err := c.offer(a)
+	leftover, reach, err := c.offer(a, quiet)
 	h.removeGently(workDir)
 	h.salvageTurn.Release(1)
 	state := salvaged
@@ -80,35 +82,49 @@ func (c *Copy) salvage(a account) {
 		sched.Sleep(h.Runtime, max(salvagePause, time.Duration(wait)))
 		state = salvageFailed
 	} else {
-		h.Log.Info("salvaged a copy", "folder", c.dir, "whole", leftover.Until == 0)
+		h.Log.Info("salvaged a copy", "folder", c.dir, "whole", leftover.Until == 0 && reach >= c.End)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.salvaging.state, c.salvaging.leftover = state, leftover
+	c.salvaging.state, c.salvaging.leftover, c.salvaging.reach = state, leftover, reach
 }
 
-func (c *Copy) offer(a account) (Leftover, error) {
+// offer returns what the group could not take, and how far the surplus reached with no hole. A tail needs no state of the
+// copy, since the group has all that came before it.
+func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, err error) {
 	h, cp, parting := c.host, c.Replica.Checkpoint, c.parting(a)
-	var state bytes.Buffer
-	err := h.FS.RemoveAll(workDir)
-	if err == nil {
-		err = h.linkFiles(c.dir, workDir)
-	}
-	if err == nil && cp.State != "" {
-		err = disk.ReadSealed(h.FS, path.Join(workDir, cp.State), &state)
+	surplus := Surplus{Group: c.Replica.Group, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor}
+	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
+	reach, err = parting, errors.Join(h.FS.RemoveAll(workDir), h.FS.MakeDir(workDir))
+	if err == nil && !quiet && c.Tail == nil {
+		entries, reach, surplus.InCheckpoint = c.filledEntries, max(parting, cp.Index), parting < cp.Index
+		surplus.State, err = c.stage()
 	}
 	if err != nil {
-		return Leftover{}, err
+		return leftover, 0, err
 	}
-	return h.Salvage(Surplus{
-		Group: c.Replica.Group, Dir: workDir, State: state.Bytes(), InCheckpoint: parting < cp.Index, From: c.partingFloor(a), Floor: a.Floor,
-		Replay: func(apply func([]byte, bool) error) error {
-			return c.entries(cp.Index, func(e wal.Entry) error {
-				if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 {
-					return nil
-				}
-				return apply(e.Data, e.Index > parting)
-			})
-		},
-	})
+	surplus.Replay = func(apply func([]byte, bool) error) error {
+		return entries(func(e wal.Entry) error {
+			if e.Index == reach+1 {
+				reach++
+			}
+			// Past a hole the outcomes are not certain, which is a price to pay only for a known loss.
+			if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 || quiet && e.Index > reach {
+				return nil
+			}
+			return apply(e.Data, e.Index > parting)
+		})
+	}
+	leftover, err = h.Salvage(surplus)
+	return leftover, reach, err
+}
+
+// stage links the copy's files into workDir, and returns the state of its checkpoint.
+func (c *Copy) stage() ([]byte, error) {
+	var state bytes.Buffer
+	err := c.host.linkFiles(c.dir, workDir)
+	if name := c.Replica.Checkpoint.State; err == nil && name != "" {
+		err = disk.ReadSealed(c.host.FS, path.Join(workDir, name), &state)
+	}
+	return state.Bytes(), err
 }

@@ -174,6 +174,9 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 	var outcomes []point.Outcome
 	return surplus.Replay(func(entry []byte, wanted bool) error {
 		v.job.Yield()
+		if wanted {
+			v.engine.RaiseFloor(surplus.From) // the entries that had raised it may not be among these
+		}
 		if entry[0] == entryFloor && len(entry) == 9 {
 			v.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(entry[1:])))
 		}

@@ -54,13 +54,14 @@ const (
 	KindRevoke      // shut out these hosts and tokens
 	KindQueries     // what queries do you run? Stop this one
 	KindSite        // which copy of which cluster are you part of?
+	KindHole        // which of these entries do your copies have?
 	kindsEnd
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
 // their own, so that writes and heartbeats never queue behind them.
 func (k Kind) Bulk() bool {
-	return k == KindFile || k == KindQuery || k == KindHistory || k == KindTimeline || k == KindLoad
+	return k == KindFile || k == KindQuery || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole
 }
 
 // Code sorts the ways in which a call fails.

@@ -37,7 +37,7 @@ var replicationBugs = []bug{
 		{"replication/consensus/release.go", " && a.Lineage.allows(s) }", " }"},
 	}},
 	{"release a copy before salvage", ruinous, []edit{
-		{"replication/consensus/release.go", "held := a.holds(claim) ||", "held := true ||"},
+		{"replication/consensus/release.go", "held := a.holds(c.last()) ||", "held := true ||"},
 	}},
 	{"delete a replica that the view no longer names", ruinous, []edit{
 		{"replication/consensus/roster.go", "needed[i] = !h.superfluous(replicas[i], view)", "needed[i] = false"},

@@ -1,0 +1,121 @@
+package consensus
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// An entry's outcome depends on all those before it: without one, a line that was refused as a conflict would be stored. So
+// before a copy's log is applied, its holes are filled from the other copies of its history.
+
+const (
+	// fillPatience is how long a store that is up may take to read its copies through.
+	fillPatience = 30 * time.Second
+	fillBytes    = 32 << 20
+	fillWidth    = 256
+)
+
+// holeRequest asks for the entries that follow one, up to an index.
+type holeRequest struct {
+	Group timeline.GroupID
+	After cluster.Stamp
+	Last  uint64
+}
+
+var errEnough = errors.New("no more entries are needed")
+
+// serveHole answers with a run of such entries from each copy that has the first.
+func (h *Host) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error) {
+	size := 0
+	for _, c := range h.copies() {
+		if c.Replica.Group != req.Group || c.End <= req.After.Index || !c.Lineage.allows(req.After) {
+			continue
+		}
+		var run []wal.Entry
+		// A copy that cannot be read to the end still gives what it can.
+		_ = c.entries(req.After.Index, func(e wal.Entry) error {
+			if e.Index != req.After.Index+1+uint64(len(run)) || e.Index > req.Last || size > fillBytes {
+				return errEnough
+			}
+			e.Data, size = bytes.Clone(e.Data), size+len(e.Data)
+			run = append(run, e)
+			return nil
+		})
+		runs = append(runs, run)
+	}
+	return runs, nil
+}
+
+// askHole returns the runs that the stores have. No view says which of them keep a copy.
+func (h *Host) askHole(req holeRequest) [][]wal.Entry {
+	view := h.view.Load()
+	answers := make([][][]wal.Entry, len(view.Nodes))
+	_ = sched.Parallel(h.Runtime, len(view.Nodes), fillWidth, func(i int) error {
+		node, deadline := &view.Nodes[i], sched.After(h.Runtime, fillPatience)
+		if node.Down {
+			deadline = sched.After(h.Runtime, accountTimeout) // it may just have started
+		}
+		for node.Has(cluster.Store) && view.Format >= cluster.Format2 && deadline.Left() > 0 {
+			runs, err := rpc.CallJSON[[][]wal.Entry](h.Endpoint, node.Addr, rpc.KindHole, deadline.Left(), req)
+			if answers[i] = runs; err == nil || h.view.Load().Node(node.Name).Down {
+				break
+			}
+			sched.Sleep(h.Runtime, retryPause)
+		}
+		return nil
+	})
+	return slices.Concat(answers...)
+}
+
+// between returns the longest run of entries that is known to follow one of some term in the log that has next. Within a
+// term no entry is replaced. Across terms it takes a run that ends in next itself.
+func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Entry) {
+	for _, run := range runs {
+		n := slices.IndexFunc(run, func(e wal.Entry) bool {
+			return e.Index == next.Index && e.Term == next.Term && e.Type == next.Type && bytes.Equal(e.Data, next.Data)
+		})
+		if n >= 0 {
+			return run[:n]
+		}
+		n = 0
+		for term == next.Term && n < len(run) && run[n].Index < next.Index && run[n].Term == term && run[n].Type != entryReign {
+			n++
+		}
+		if n > len(longest) {
+			longest = run[:n]
+		}
+	}
+	return longest
+}
+
+// filledEntries is entries for all that follow the checkpoint, with those of the holes that other copies have.
+func (c *Copy) filledEntries(visit func(wal.Entry) error) error {
+	cp := c.Replica.Checkpoint
+	index, term, reigns := cp.Index, cp.Term, cp.Lineage
+	take := func(e wal.Entry) error {
+		index, term, reigns = e.Index, e.Term, reigns.put(e.Index, slot{term: e.Term, kind: e.Type, data: e.Data})
+		return visit(e)
+	}
+	return c.entries(cp.Index, func(next wal.Entry) error {
+		for index+1 < next.Index {
+			found := between(term, next, c.host.askHole(holeRequest{c.Replica.Group, reigns.stamp(index), next.Index}))
+			if len(found) == 0 {
+				break
+			}
+			for _, e := range found {
+				if err := take(e); err != nil {
+					return err
+				}
+			}
+		}
+		return take(next)
+	})
+}

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// A replica learns that an entry is committed only after its write has been acknowledged. So the tail of its log, which a new
+// leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. That cannot
+// be told from a tail that never had a majority. Every tail is therefore kept as a small copy, and salvaged. Its writes were
+// answered as stored or as unknown, so either may be stored.
+
+// mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
+func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
+	h, last := r.host, r.lineage.stamp(r.log.last())
+	if r.Group == cluster.ControlGroup || h.view.Load().Format < cluster.Format2 || leader.allows(last) {
+		return false
+	}
+	parting := max(r.lineage.common(leader, last.Index), r.hard.Commit)
+	tail := r.log.slots[parting-r.log.base:]
+	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) ||
+		slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Tail != nil && c.last() == last }) {
+		return false
+	}
+	if r.keepingTail {
+		return true
+	}
+	// A former leader must stop adding to it.
+	_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
+	record := copyRecord{
+		doubt: doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
+		Replica: replicaNote{Group: r.Group, RebuiltAt: r.note.RebuiltAt}, Hard: hardState{Commit: parting}, Reach: last.Index, End: last.Index,
+	}
+	r.keepingTail, tail = true, slices.Clone(tail)
+	h.Runtime.Go(func() {
+		r.keepTail(record, tail)
+		r.locked(func() { r.keepingTail = false })
+	})
+	return true
+}
+
+// keepTail leaves it to the leader's next message to bring another attempt.
+func (r *Replica) keepTail(record copyRecord, tail []slot) {
+	for i, s := range tail {
+		data, ok := r.load(s)
+		if !ok {
+			return
+		}
+		record.Tail = append(record.Tail, wal.Entry{Index: record.Hard.Commit + 1 + uint64(i), Term: s.term, Type: s.kind, Data: data})
+	}
+	h := r.host
+	h.roster.Acquire(1, sched.Forever)
+	err := h.keep(record)
+	h.roster.Release(1)
+	if err != nil {
+		r.logger.Warn("cannot keep the entries that a new leader replaces yet", "error", err)
+		sched.Sleep(h.Runtime, salvagePause)
+	}
+}
+
+func (c *Copy) tailEntries(above uint64, visit func(wal.Entry) error) error {
+	for _, e := range c.Tail {
+		if e.Index <= above {
+			continue
+		}
+		if err := visit(e); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package trial
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+func nothingLost(missing, lost int) bool { return missing+lost == 0 }
+
+// changeLeaders kills the leader of the first meter's group, so many times.
+func (r *ruin) changeLeaders(times int) {
+	group := r.routersView().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
+	for ; times > 0; r.Sleep(200 * time.Millisecond) {
+		for _, h := range r.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
+			if replica := h.node.Host.Replica(group); replica != nil && replica.Leads() != 0 {
+				h.process.Kill()
+				times--
+			}
+		}
+	}
+}
+
+func TestALastCopyIsSalvagedAfterManyChangesOfLeader(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.takeDown(r.stores[2], true)
+		r.writeFor(2*time.Second, 100*time.Millisecond)
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		r.stores[2].keptDown--
+		r.rebuild()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+		r.Sleep(witnessTime)
+		r.changeLeaders(70)
+		r.stores[0].keptDown--
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
+func TestAMemberThatMissesManyChangesOfLeaderKeepsItsReplicas(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		away := r.stores[2]
+		r.takeDown(away, true)
+		r.changeLeaders(70)
+		away.keptDown--
+		for range 100 {
+			r.Sleep(100 * time.Millisecond)
+			if away.up() && len(away.node.Host.Aside()) > 0 {
+				test.Errorf("it has set aside %+v", away.node.Host.Aside())
+				return
+			}
+		}
+	})
+}
+
+// The store that returns has not noted the last write as committed, and no witness has seen the other get that far.
+func TestTheOnlyCopyOfALastWriteIsNotOverwritten(test *testing.T) {
+	for name, c := range map[string]struct {
+		echoes bool
+		away   time.Duration
+	}{"declared": {true, 0}, "unseen": {false, 0}, "unseen, until its time is sealed": {false, 4 * shortWindow}} {
+		test.Run(name, func(test *testing.T) {
+			stage(test, shortWindow+2*witnessTime, false, func(r *ruin) {
+				whole, old, away := r.stores[0], r.stores[1], r.stores[2]
+				r.takeDown(away, true)
+				r.writeFor(3*time.Second, time.Second)
+				mend := r.isolate(r.with(cluster.Control))
+				image := old.machine.Disk.Copy()
+				r.writeOnce()
+				r.takeDown(whole, true)
+				r.takeDown(old, true)
+				if !c.echoes {
+					r.forgetEchoes()
+				}
+				old.machine.Disk.Restore(image)
+				old.keptDown--
+				away.keptDown--
+				mend()
+				r.Sleep(witnessTime + c.away)
+				r.awaitSurvey("going on without the write", func(missing, _ int) bool { return missing > 0 })
+				whole.keptDown--
+				r.awaitSurvey("serving everything", nothingLost)
+				r.await("letting the copies go", recoveryLimit, r.nothingAside)
+			})
+		})
+	}
+}
+
+func TestALineThatWasRefusedStaysSoWhenEveryLogHasAHole(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		type place struct {
+			file     string
+			from, to int
+		}
+		var holes []place
+		var lines []line
+		for _, h := range r.stores {
+			r.Sleep(300 * time.Millisecond)
+			before := logFiles(h.machine.Disk)
+			file := slices.Max(slices.Collect(maps.Keys(before)))
+			lines = r.liveLines()
+			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+			r.Sleep(100 * time.Millisecond)
+			holes = append(holes, place{file, before[file], logFiles(h.machine.Disk)[file]})
+		}
+		for i := range lines {
+			lines[i].voltage = 1
+		}
+		if r.ask(r.writer, func() error { return r.write(r.writer, lines) }) == nil {
+			test.Error("other values were accepted")
+		}
+		r.writeFor(time.Second, 100*time.Millisecond)
+		r.whileOff(func(i int, d *sim.Disk) { garble(d, holes[i].file, holes[i].from, holes[i].to) })
+		r.awaitSurvey("serving everything", nothingLost)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+	})
+}

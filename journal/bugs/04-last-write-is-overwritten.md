@@ -1,0 +1,18 @@
+# A returning store let Raft overwrite the only copy of the last write
+
+**Found by** the tester of replication and disks, and the review of the last changes (models).
+
+**How it showed.** Two stores acknowledged a write, and were killed. One came back on an older disk, and went on with the third. The other then returned whole, followed their leader, and the write was gone for good.
+
+**Cause.** A replica saves a commit index only with its next entry, and compared histories only up to that index. The write looked like a tail that never had a majority.
+
+**Fix.** The two cannot be told apart, so every tail is kept. Before a follower lets a leader replace entries, it saves them as a small copy (`tail.go`), and salvage offers their points. That is sound for a tail that was never
+committed too, since its writes were answered `unavailable`. The tail of a copy that is set aside, or of a replica that is dismissed, is treated alike. A tail is declared only if the group has a gap or was rebuilt.
+
+Syncing the commit index before the answer was rejected: it slows every write, and does not help a follower. So was standing aside for every tail, which would cost a vote after each crash of a leader.
+
+**Test.** `TestTheOnlyCopyOfALastWriteIsNotOverwritten`, with the loss declared, unseen, and unseen until its time is sealed.
+
+**Cost.** A former leader follows about one heartbeat later. A line that was answered `unavailable` can be stored when that store returns, however late. It needs cluster format 2.
+
+**What is left.** With no other sign of a loss, a point of a tail that is cold by then, or that clashes with a stored one, is taken for one that was never acknowledged. Declaring it would turn ordinary crashes into losses.
