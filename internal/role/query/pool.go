@@ -34,6 +34,25 @@ func newPool(rt sched.Runtime, bytes int) *pool {
 	return &pool{rt: rt, room: sched.NewSemaphore(rt, int64(bytes)), unclaimed: bytes, claims: map[string]int{}}
 }
 
+// Turns bounds how many of something run at once, and shares them among owners as a pool does.
+type Turns struct{ pool *pool }
+
+// NewTurns returns n Turns.
+func (r *Reader) NewTurns(n int) Turns { return Turns{newPool(r.rt, n)} }
+
+// Take waits for a turn until the context ends. Give must follow, unless it fails.
+func (t Turns) Take(ctx context.Context) error {
+	for ctx.Err() == nil {
+		if t.pool.take(ctx, 1, time.Second) {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// Give ends a turn that was taken with the context.
+func (t Turns) Give(ctx context.Context) { t.pool.give(ctx, 1) }
+
 // take reports whether the memory came within the time.
 func (p *pool) take(ctx context.Context, bytes int, wait time.Duration) bool {
 	owner, owned := ctx.Value(ownerKey{}).(string)

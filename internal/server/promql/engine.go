@@ -5,6 +5,7 @@ package promql
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -32,16 +33,25 @@ const (
 
 // Engine evaluates PromQL. Its errors carry rpc.Invalid if the query itself is at fault.
 type Engine struct {
-	reader  *query.Reader
-	engine  *prom.Engine
-	parser  parser.Parser
-	running chan struct{}
+	reader *query.Reader
+	engine *prom.Engine
+	parser parser.Parser
+	turns  query.Turns
+	// ofPoints takes each mean from the points themselves, for values whose sum could overflow.
+	ofPoints *Engine
 }
 
 // NewEngine returns an Engine that reads through the reader.
 func NewEngine(reader *query.Reader) *Engine {
-	syntax := summaryParser{parser.NewParser(parser.Options{})}
-	return &Engine{reader: reader, parser: syntax, running: make(chan struct{}, maxRunning), engine: prom.NewEngine(prom.EngineOpts{
+	turns := reader.NewTurns(maxRunning)
+	e := newEngine(reader, turns, rewrites)
+	e.ofPoints = newEngine(reader, turns, rewritesButMean())
+	return e
+}
+
+func newEngine(reader *query.Reader, turns query.Turns, rewrites map[string]string) *Engine {
+	syntax := summaryParser{parser.NewParser(parser.Options{}), rewrites}
+	return &Engine{reader: reader, parser: syntax, turns: turns, engine: prom.NewEngine(prom.EngineOpts{
 		Logger: slog.Default(), MaxSamples: maxSamples, Timeout: Timeout, Parser: syntax,
 		EnableAtModifier: true, EnableNegativeOffset: true,
 		NoStepSubqueryIntervalFn: func(int64) int64 { return subqueryStep.Milliseconds() },
@@ -59,28 +69,25 @@ type Request struct {
 // ExecutionError is a fault of the query that showed only when it ran.
 type ExecutionError struct{ error }
 
-// takeTurn waits until fewer than maxRunning queries run. The turn ends with a call of endTurn.
-func (e *Engine) takeTurn(ctx context.Context) error {
-	select {
-	case e.running <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (e *Engine) endTurn() { <-e.running }
-
 // Evaluate runs the request and passes its result to use, during which alone the result is valid.
 func (e *Engine) Evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	ctx, cancel := context.WithTimeout(ctx, Timeout)
 	defer cancel()
-	if err := e.takeTurn(ctx); err != nil {
+	if err := e.turns.Take(ctx); err != nil {
 		return err
 	}
-	defer e.endTurn()
+	defer e.turns.Give(ctx)
+	err := e.evaluate(ctx, r, use)
+	if errors.Is(err, errHuge) {
+		return e.ofPoints.evaluate(ctx, r, use)
+	}
+	return err
+}
+
+func (e *Engine) evaluate(ctx context.Context, r Request, use func(parser.Value, Notes)) error {
 	source := &querier{
-		Querier: storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
+		sumsMeans: e.ofPoints != nil,
+		Querier:   storage.NoopQuerier(), reader: e.reader, counts: map[string][]prom.Series{},
 		lookback: cmp.Or(r.Lookback, max(lookback, e.reader.View().Settings.ColdBucket)),
 	}
 	q, err := e.prepare(ctx, r, source, source.lookback)

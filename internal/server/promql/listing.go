@@ -15,7 +15,7 @@ import (
 // maxListedSelectors bounds a listing's alternatives, each of which may find as many series as its limit.
 const maxListedSelectors = 32
 
-// Listing asks which series there are. A meter with any point in [From, To) counts as having every field.
+// Listing asks which series have a point in [From, To).
 type Listing struct {
 	// Selectors are alternatives. With none, every series is chosen.
 	Selectors []string
@@ -58,10 +58,10 @@ func sortedSet(names []string, limit int) []string {
 
 // Fields returns the names of the chosen metrics, in order. It reads no data.
 func (e *Engine) Fields(ctx context.Context, l Listing) ([]string, error) {
-	if err := e.takeTurn(ctx); err != nil {
+	if err := e.turns.Take(ctx); err != nil {
 		return nil, err
 	}
-	defer e.endTurn()
+	defer e.turns.Give(ctx)
 	choices, err := e.choices(l.Selectors)
 	names := []string{}
 	for _, c := range choices {
@@ -102,10 +102,10 @@ func firstSeries(series []Series, n int) []Series {
 // eachMeter visits the first meters of each selector, up to one more than the limit. It goes on after a
 // *query.LostError, and returns that at the end.
 func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter string, fields []int)) error {
-	if err := e.takeTurn(ctx); err != nil {
+	if err := e.turns.Take(ctx); err != nil {
 		return err
 	}
-	defer e.endTurn()
+	defer e.turns.Give(ctx)
 	choices, err := e.choices(l.Selectors)
 	var lost error
 	for _, c := range choices {
@@ -113,11 +113,9 @@ func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter stri
 		for i := 0; i < len(c.places) && wanted > 0 && err == nil; i++ {
 			q := query.Query{Selector: c.places[i], Timeout: Timeout, Wanted: wanted}
 			q.From, q.To = l.From, l.To
-			err = e.scanMeters(ctx, q, func(meter string) bool {
-				if matchesAll(c.filters, meter) {
-					visit(meter, c.fields)
-					wanted--
-				}
+			err = e.scanMeters(ctx, q, c, func(meter string, fields []int) bool {
+				visit(meter, fields)
+				wanted--
 				return wanted > 0
 			})
 			if _, ok := errors.AsType[*query.LostError](err); ok {
@@ -126,17 +124,4 @@ func (e *Engine) eachMeter(ctx context.Context, l Listing, visit func(meter stri
 		}
 	}
 	return cmp.Or(err, lost)
-}
-
-func (e *Engine) scanMeters(ctx context.Context, q query.Query, more func(meter string) bool) error {
-	answer, err := e.reader.Meters(ctx, q)
-	if err != nil {
-		return err
-	}
-	defer answer.Close()
-	for {
-		if row, err := answer.Next(); row == nil || !more(string(row.Meter)) {
-			return err
-		}
-	}
 }

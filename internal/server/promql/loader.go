@@ -25,7 +25,11 @@ const (
 	// maxPooledCells keeps a sum over all meters within a query's memory.
 	maxPooledCells = 100_000
 	never          = math.MaxInt64
+	// No number of values below hugeSum can overflow when they are added.
+	hugeSum = 0x1p960
 )
+
+var errHuge = errors.New("a sum could overflow")
 
 // loader turns one selector's rows into series. Its times are in milliseconds.
 type loader struct {
@@ -234,6 +238,9 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 		t, value, count := l.sample(rows, field, i)
 		if count == 0 {
 			continue
+		}
+		if l.statistic == query.Sum && l.sumsMeans && !(math.Abs(value) < hugeSum) {
+			return errHuge
 		}
 		var err error
 		if coldRows {

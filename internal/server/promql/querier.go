@@ -55,8 +55,10 @@ type querier struct {
 	// counts holds the counts that were loaded together with sums. A mean must take both from one read,
 	// since points may arrive between two.
 	counts map[string][]prom.Series
-	budget budget
-	err    error
+	// sumsMeans is set if a mean may be taken from a sum.
+	sumsMeans bool
+	budget    budget
+	err       error
 
 	notes         Notes
 	warnedOfMeans bool

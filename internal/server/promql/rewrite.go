@@ -1,7 +1,9 @@
 package promql
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,8 +26,17 @@ var rewrites = map[string]string{
 	"avg_over_time":   "clamp_min(sum_over_time(%[3]s) / sum_over_time(%[4]s), -Inf)",
 }
 
+func rewritesButMean() map[string]string {
+	rest := maps.Clone(rewrites)
+	delete(rest, "avg_over_time")
+	return rest
+}
+
 // summaryParser parses PromQL, and rewrites it to stay right where one sample stands for many points.
-type summaryParser struct{ parser.Parser }
+type summaryParser struct {
+	parser.Parser
+	rewrites map[string]string
+}
 
 // ParseExpr implements parser.Parser.
 func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
@@ -38,14 +49,21 @@ func (p summaryParser) ParseExpr(input string) (parser.Expr, error) {
 	}
 	var calls []*parser.Call
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if call, ok := node.(*parser.Call); ok && rewrites[call.Func.Name] != "" {
+		if call, ok := node.(*parser.Call); ok && p.rewrites[call.Func.Name] != "" {
 			calls = append(calls, call)
+		}
+		// These look beyond their windows, at samples that are not loaded.
+		if selector, ok := node.(*parser.VectorSelector); ok && (selector.Anchored || selector.Smoothed) {
+			err = errors.New("anchored and smoothed selectors are not supported")
 		}
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	for _, call := range calls {
 		if window, ok := unwrapped(call.Args[0]).(*parser.MatrixSelector); ok {
-			rewritten, err := p.Parser.ParseExpr(fmt.Sprintf(rewrites[call.Func.Name],
+			rewritten, err := p.Parser.ParseExpr(fmt.Sprintf(p.rewrites[call.Func.Name],
 				reading(window, "min"), reading(window, "max"), reading(window, "sum"), reading(window, "count")))
 			if err != nil {
 				return nil, err

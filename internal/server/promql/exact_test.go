@@ -1,0 +1,52 @@
+package promql
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+func TestAMeanWhoseSumOverflowsIsPrometheusOwn(t *testing.T) {
+	points := []querytest.Point{
+		{Meter: "007", Time: 100e9, Values: querytest.Values(1.7e308, 1, 1)}, {Meter: "007", Time: 110e9, Values: querytest.Values(1.5e308, 2, 1)},
+	}
+	compare(t, points, querytest.Tiers{}, []Request{every(0, 0, 120), every(time.Second, 100, 130)}, `avg_over_time(voltage[5m])`, `avg_over_time(voltage[30s]) / avg_over_time(load[1m])`)
+}
+
+func TestSelectorsThatLookBeyondTheirWindowsAreRefused(t *testing.T) {
+	engine, _ := halfCold()
+	for _, expr := range []string{`voltage smoothed`, `sum(load smoothed)`, `changes(voltage[1m] anchored)`, `rate(load[1m] smoothed)`} {
+		if got := outcome(t, engine, every(0, 0, 3500), expr); !strings.Contains(got, "not supported") {
+			t.Errorf("%s: %s", expr, got)
+		}
+	}
+}
+
+func TestOnlySeriesWithAPointAreListed(t *testing.T) {
+	one := point.FromFloat(1)
+	points := []querytest.Point{
+		{Meter: "007", Time: 100e9, Values: []point.Value{point.Missing, one, point.Missing}},
+		{Meter: "007", Time: 200e9, Values: []point.Value{one, point.Missing, point.Missing}},
+		{Meter: "a.b", Time: 100e9, Values: []point.Value{one, point.Missing, point.Missing}},
+		{Meter: "é", Time: 100e9, Values: []point.Value{one, one, one}},
+	}
+	for _, tiers := range []querytest.Tiers{{}, {ColdBelow: hour}} {
+		cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), points)
+		cluster.SetTiers(tiers)
+		engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+		series, err := engine.Series(t.Context(), Listing{Selectors: []string{`{meter!="é"}`, `temperature`}, To: 2 * hour, Limit: 10})
+		if want := []Series{{"load", "007"}, {"voltage", "007"}, {"voltage", "a.b"}, {"temperature", "é"}}; err != nil || !slices.Equal(series, want) {
+			t.Errorf("the series are %v (%v)", series, err)
+		}
+		if ids, err := engine.Meters(t.Context(), Listing{Selectors: []string{`load`}, To: 2 * hour, Limit: 1}); err != nil || !slices.Equal(ids, []string{"007", "é"}) {
+			t.Errorf("the meters with a load are %v (%v)", ids, err)
+		}
+	}
+}
