@@ -1,6 +1,9 @@
 package point
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // KeyRange is the meter ids from Start up to End. An empty End is the top of the key space.
 type KeyRange struct {
@@ -42,7 +45,13 @@ type Selector struct {
 	// Stopped, if set, fails once the rows are no longer wanted. A cursor that can work for long between two pieces
 	// calls it now and then, from any task, and ends with its error.
 	Stopped func() error
+	// Milestones lets a cursor that has read much without a row say how far it has come. It then yields a piece whose only time is
+	// Milestone and whose columns are empty. No row of an earlier meter follows that.
+	Milestones bool
 }
+
+// Milestone is the time of a piece that has no row.
+const Milestone = math.MinInt64
 
 // Span is the times from From up to To.
 type Span struct{ From, To int64 }

@@ -27,6 +27,8 @@ type Answer struct {
 	Extent
 	// Widened is set if the Extent is more than was asked for.
 	Widened bool
+	// SilentSince is the time by which KeepSilent judges, if that is not the one it was given.
+	SilentSince int64
 	// Fields names the columns of the rows.
 	Fields []string
 	// More is set once Limit has held rows back.
@@ -56,6 +58,7 @@ type Answer struct {
 	partitions []*timeline.Partition
 	cost       cost
 	began      *cluster.View
+	coldBelow  int64 // some group may hold only summaries below this
 }
 
 var rowCodecs = sync.Pool{New: func() any { return new(rowCodec) }}

@@ -23,6 +23,8 @@ type calls struct {
 	*Reader
 	// large is set once the answer is large.
 	large atomic.Bool
+	// cold is set if the answer may need the cold tier.
+	cold bool
 
 	mu    sync.Mutex
 	open  []openCall
@@ -49,9 +51,9 @@ func (c *calls) page(group timeline.GroupID, request []byte, query sched.Deadlin
 			return nil, errAbandoned
 		}
 		sent, timeout := c.rt.Elapsed(), min(pageTimeout, patience.Left())
-		c.silences.called(group, sent)
+		c.silences.called(askee{group, c.cold}, sent)
 		reply, err := c.agent.CallGroup(group, rpc.KindQuery, timeout, appendEnvelope(nil, call.id, timeout), request)
-		c.silences.returned(group, rpc.CodeOf(err) != rpc.Unavailable)
+		c.silences.returned(askee{group, c.cold}, rpc.CodeOf(err) != rpc.Unavailable)
 		c.end(call)
 		if rpc.CodeOf(err) != rpc.Overloaded {
 			c.gaps.served(l)

@@ -14,8 +14,8 @@ import (
 const (
 	// smallMemory and largeMemory are shared by all the queries of a router, and so bound how many run at once.
 	smallMemory, largeMemory = 192 << 20, 320 << 20
-	// queryMemory is the most that one query may take.
-	queryMemory = 128 << 20
+	// queryMemory is the most that one query may take, and streamMemory the most of that for its streams.
+	queryMemory, streamMemory = 240 << 20, 64 << 20
 	// admissionTimeout is how long a query waits for memory before it is refused.
 	admissionTimeout = 2 * time.Second
 	// spareBytes is what a small query has for Reserve.
@@ -46,7 +46,7 @@ func (a *Answer) patience() time.Duration { return min(admissionTimeout, a.deadl
 // streamBytes is the memory for a request, so many bytes of pages and one decoded run, in each of n streams. Hundreds of
 // streams are never all at their largest.
 func (a *Answer) streamBytes(n, pageBytes int) int {
-	return min(queryMemory/2, n*(boundBytes*len(a.steps.bounds)+pageBytes+column.MaxRows*8*(2+4*len(a.Fields))))
+	return min(streamMemory, n*(boundBytes*len(a.steps.bounds)+pageBytes+column.MaxRows*8*(2+4*len(a.Fields))))
 }
 
 // beginSmall takes the memory for the first pages of n streams.
@@ -73,7 +73,7 @@ func (a *Answer) becomeLarge(n, pageBytes int, wait time.Duration) bool {
 
 // addStream takes the memory for a further stream of a large answer.
 func (a *Answer) addStream(pageBytes int) error {
-	bytes := min(queryMemory/2-a.held.streams, a.streamBytes(1, 2*pageBytes))
+	bytes := min(streamMemory-a.held.streams, a.streamBytes(1, 2*pageBytes))
 	a.held.streams += bytes
 	return a.Reserve(bytes)
 }

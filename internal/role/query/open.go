@@ -82,9 +82,14 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		}
 		a.Widened = a.From != q.From || a.To != q.To
 		a.begin()
+		a.calls.cold = a.From < known.cold
 		a.steps.width = int64(view.Settings.ColdBucket)
 		streams, err := a.start(request{op: op, sel: q.Selector, large: large}, g, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
+			a.coldBelow = known.cold
+			for _, s := range streams {
+				a.coldBelow = max(a.coldBelow, s.page.coldBelow)
+			}
 			if err = a.combine(op, streams); err == nil {
 				return a, nil
 			}

@@ -10,8 +10,12 @@ import (
 // The methods in this file narrow an answer whose rows the stores have already reduced to one for each meter
 // or step. They cannot run on a store, because another group may hold more of the same row.
 
-// KeepSilent narrows an answer of Latest to the meters whose last row ends before since.
+// KeepSilent narrows an answer of Latest to the meters whose last row ends before since. A cold bucket does not tell when in it
+// a meter was heard, so a since that may be cold moves back to the start of its bucket, and SilentSince says so.
 func (a *Answer) KeepSilent(since int64) {
+	if start := roundDown(since, a.grain); start < since && since < a.coldBelow {
+		since, a.SilentSince = start, start
+	}
 	a.rows = filter(a.rows, func(r *Rows, i int) bool {
 		if r.Raw() {
 			return r.Times[i] < since
@@ -68,6 +72,17 @@ func (s Statistic) Of(f *point.FieldSummaries, i int) float64 {
 		return f.Sum[i].Float()
 	case Count:
 		return float64(f.Counts[i])
+	}
+	return mean(f, i)
+}
+
+// mean divides a decimal sum with one rounding, so that equal means are the same number.
+func mean(f *point.FieldSummaries, i int) float64 {
+	if mantissa, scale, ok := f.Sum[i].Decimal(); ok {
+		return float64(mantissa) / (float64(f.Counts[i]) * float64(point.Pow10[scale]))
+	}
+	if f.Min[i] == f.Max[i] {
+		return f.Min[i].Float()
 	}
 	return f.Sum[i].Float() / float64(f.Counts[i])
 }

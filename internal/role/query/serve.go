@@ -18,7 +18,7 @@ const (
 	maxPageWork  = 1 << 19 // rows scanned
 	// smallWork ends a page of hot rows early if its answer is small, or if it is the first, so that the router can soon fork.
 	smallWork = 1 << 16
-	// maxPageTime counts from the first row. A few cold rows of each meter can cost any amount of reading, and
+	// maxPageTime counts from the first row or milestone. A few cold rows of each meter can cost any amount of reading, and
 	// a page that outlasts its call would be asked for again and again.
 	maxPageTime = 500 * time.Millisecond
 	// After each pauseWork a page looks at the clock, lets other work run, and stops if it is no longer wanted.
@@ -251,7 +251,14 @@ func (p *pager) count(r *Rows) {
 func (p *pager) nextTier() (*lookahead, error) {
 	for p.next.meter == "" {
 		if len(p.tiers.closers) > 0 {
-			if tier, err := p.tiers.first(); tier != nil || err != nil {
+			tier, err := p.tiers.first()
+			if err == nil && tier != nil && tier.time() == point.Milestone {
+				if err := p.pass(tier); err != nil {
+					return nil, err
+				}
+				continue
+			}
+			if tier != nil || err != nil {
 				return tier, err
 			}
 			p.tiers.close()
@@ -259,12 +266,25 @@ func (p *pager) nextTier() (*lookahead, error) {
 		if len(p.pending) == 0 {
 			break
 		}
-		if err := p.tiers.open(p.src, p.req, p.pending[0], p.awaitCold); err != nil {
+		sel := p.pending[0]
+		sel.Milestones = true
+		if err := p.tiers.open(p.src, p.req, sel, p.awaitCold); err != nil {
 			return nil, err
 		}
 		p.pending = p.pending[1:]
 	}
 	return nil, nil
+}
+
+// pass takes a tier's milestone, and ends the page there if that is full. Otherwise a long stretch of meters with no row would
+// outlast every call.
+func (p *pager) pass(tier *lookahead) error {
+	tier.at++
+	err := p.pause()
+	if meter := string(tier.rows.Meter); p.full() && meter > max(p.req.resume.meter, p.req.sel.Keys.Start, string(p.meter)) {
+		p.next = position{meter, p.req.sel.From}
+	}
+	return err
 }
 
 // cleanBreak returns the earliest time of the next row's meter at which the page may end. That is between

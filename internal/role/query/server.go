@@ -17,6 +17,9 @@ const (
 	turnWait   = 500 * time.Millisecond
 	// A page may hold ownStepMemory of sums. All pages share stepMemory for what they need beyond that.
 	ownStepMemory, stepMemory = 512 << 10, 256 << 20
+	// A router gives up an attempt after a second or more, and pauses before it repeats the call. So a page that has taken
+	// slowPage is kept for keepFor.
+	slowPage, keepFor = 900 * time.Millisecond, 600 * time.Millisecond
 )
 
 var (
@@ -57,6 +60,7 @@ type Call struct {
 	abandoned    atomic.Bool
 	held, shared atomic.Int64          // bytes of sums, and how many of them came from the Server's memory
 	replies      []func([]byte, error) // guarded by the Server's mutex
+	page         []byte                // likewise; set while a finished one is kept
 }
 
 // Admit takes a message without blocking. If it returns a Call, that must be served and finished. Otherwise the message
@@ -76,6 +80,9 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 			call.abandoned.Store(true)
 		}
 		reply(nil, nil)
+	case call != nil && call.page != nil:
+		s.mu.Unlock()
+		reply(call.page, nil)
 	case call != nil:
 		call.replies = append(call.replies, reply)
 		s.mu.Unlock()
@@ -94,12 +101,26 @@ func (s *Server) Admit(message []byte, reply func([]byte, error)) *Call {
 // Finish answers the call, and frees its place.
 func (c *Call) Finish(page []byte, err error) {
 	c.dropHeld()
-	c.mu.Lock()
-	delete(c.calls, c.envelope.id)
-	c.mu.Unlock()
+	if err == nil && c.envelope.within-c.deadline.Left() >= slowPage {
+		c.mu.Lock()
+		c.page = page
+		c.mu.Unlock()
+		c.rt.Go(func() {
+			sched.Sleep(c.rt, keepFor)
+			c.forget()
+		})
+	} else {
+		c.forget()
+	}
 	for _, reply := range c.replies {
 		reply(page, err)
 	}
+}
+
+func (c *Call) forget() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.calls, c.envelope.id)
 }
 
 // takeTurn waits a moment for a large answer's turn, and reports whether it came. Few wait at once, so places stay free.

@@ -17,22 +17,28 @@ const (
 	stalledMemory = smallMemory / 2
 )
 
+// askee is a group, with whether a query reaches into its cold time. Only those fall silent when the cold store hangs.
+type askee struct {
+	id   timeline.GroupID
+	cold bool
+}
+
 // silences keeps the queries that wait for a dead group from taking the memory that queries of other groups need.
 type silences struct {
 	mu sync.Mutex
 	// since has, for each group that was called after its last answer, the time of the first such call.
-	since map[timeline.GroupID]time.Duration
+	since map[askee]time.Duration
 	// open counts each group's calls. Only an answer ends a silence, so a group with no call open may always be called.
-	open map[timeline.GroupID]int
+	open map[askee]int
 	// held is the memory of the queries that wait for their first pages.
 	held int
 }
 
 func newSilences() *silences {
-	return &silences{since: map[timeline.GroupID]time.Duration{}, open: map[timeline.GroupID]int{}}
+	return &silences{since: map[askee]time.Duration{}, open: map[askee]int{}}
 }
 
-func (s *silences) called(group timeline.GroupID, now time.Duration) {
+func (s *silences) called(group askee, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open[group]++
@@ -41,7 +47,7 @@ func (s *silences) called(group timeline.GroupID, now time.Duration) {
 	}
 }
 
-func (s *silences) returned(group timeline.GroupID, answered bool) {
+func (s *silences) returned(group askee, answered bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open[group]--
@@ -57,13 +63,14 @@ func (s *silences) hold(bytes int) {
 }
 
 // blocking returns the index of a group for which no further query may wait with memory in hand, or -1.
-func (s *silences) blocking(groups []timeline.GroupID, now time.Duration) int {
+func (s *silences) blocking(groups []timeline.GroupID, cold bool, now time.Duration) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held < stalledMemory {
 		return -1
 	}
-	return slices.IndexFunc(groups, func(group timeline.GroupID) bool {
+	return slices.IndexFunc(groups, func(id timeline.GroupID) bool {
+		group := askee{id, cold}
 		since, unanswered := s.since[group]
 		return unanswered && s.open[group] > 0 && now-since > silentAfter
 	})
@@ -73,7 +80,7 @@ func (s *silences) blocking(groups []timeline.GroupID, now time.Duration) int {
 func (a *Answer) awaitGroups(groups []timeline.GroupID) error {
 	rt := a.reader.rt
 	for patience := sched.After(rt, admissionTimeout); ; sched.Sleep(rt, pollInterval) {
-		i := a.reader.silences.blocking(groups, rt.Elapsed())
+		i := a.reader.silences.blocking(groups, a.calls.cold, rt.Elapsed())
 		if i < 0 {
 			return nil
 		}

@@ -86,14 +86,22 @@ func (g formGate) parse(w http.ResponseWriter, r *http.Request) (held int64, err
 	}
 	allowBody(w, size)
 	if err = r.ParseForm(); err == nil {
-		// A body that is no form is still unread.
-		_, err = io.Copy(io.Discard, r.Body)
+		err = refuseUnread(r.Body)
 	}
 	if err == nil {
 		// The deadline would otherwise end the answer too.
 		_ = http.NewResponseController(w).SetReadDeadline(time.Time{})
 	}
 	return held, formError(err)
+}
+
+// refuseUnread fails for a body that is no form, whose parameters would be ignored.
+func refuseUnread(body io.Reader) error {
+	unread, err := io.Copy(io.Discard, body)
+	if err == nil && unread > 0 {
+		err = errors.New("give them in the URL, or POST them as application/x-www-form-urlencoded")
+	}
+	return err
 }
 
 func allowBody(w http.ResponseWriter, size int64) {

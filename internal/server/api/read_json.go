@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -139,6 +140,10 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 
 // warningsOf says in words how the range of an answer differs from the one that was asked for.
 func warningsOf(a *query.Answer) (warnings []string) {
+	if a.SilentSince != 0 {
+		warnings = append(warnings, "since lies in a cold bucket, so these are the meters that have been silent since its start, "+
+			time.Unix(0, a.SilentSince).UTC().Format(time.RFC3339Nano))
+	}
 	if a.Widened {
 		warnings = append(warnings, "the range was widened to whole cold buckets; from and to are those of the answer")
 	}

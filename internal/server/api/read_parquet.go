@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"math"
 	"net/http"
 	"reflect"
 	"strings"
@@ -162,10 +163,17 @@ func (p *parquetFormat) setRow(r *query.Rows, i int) {
 		if field.Counts[i] == 0 {
 			continue
 		}
-		p.set(firstMeanColumn+f, parquet.DoubleValue(query.Mean.Of(field, i)))
+		p.setFigure(firstMeanColumn+f, query.Mean.Of(field, i))
 		for n, v := range [...]point.Value{field.Min[i], field.Max[i], field.Sum[i]} {
-			p.set(figures+1+n, parquet.DoubleValue(v.Float()))
+			p.setFigure(figures+1+n, v.Float())
 		}
+	}
+}
+
+// setFigure leaves one that has overflowed null.
+func (p *parquetFormat) setFigure(column int, figure float64) {
+	if !math.IsInf(figure, 0) && !math.IsNaN(figure) {
+		p.set(column, parquet.DoubleValue(figure))
 	}
 }
 

@@ -16,10 +16,13 @@ type chunkScan struct {
 	// limit is the next listed meter, or the start of the range. Once the scan is inside the range, it is its end.
 	limit  limit
 	inside bool
+	// barren counts the rounds of reads since the last row.
+	barren int
 }
 
 func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
 	s.file, s.sel, s.done, s.inside = f, sel, !sel.Overlaps(f.info.From, f.info.To), false
+	s.barren = 0
 	s.parser.reset(nil)
 	s.pages.start(sel, ahead)
 	s.limit.set(sel.Keys.Start)
@@ -28,7 +31,8 @@ func (s *chunkScan) start(f *file, sel point.Selector, ahead ReadAhead) {
 	}
 }
 
-// next returns the next chunk, which is valid until the next call, or nil at the end.
+// next returns the next chunk, which is valid until the next call, or nil at the end. One that comes while it is idle may
+// not be selected.
 func (s *chunkScan) next() (*record, error) {
 	for !s.done {
 		switch {
@@ -39,12 +43,15 @@ func (s *chunkScan) next() (*record, error) {
 		case !s.parser.advance():
 			return nil, s.damaged(errMalformed)
 		case !s.inside && s.limit.above(&s.parser):
-		case s.wants() && s.parser.key.time < s.sel.To && !s.superseded():
+		case s.wants() && (s.parser.key.time < s.sel.To && !s.superseded() || s.idle()):
 			return &s.parser.record, nil
 		}
 	}
 	return nil, nil
 }
+
+// idle reports whether a whole round of reads has given no row, and the selector asks to be told.
+func (s *chunkScan) idle() bool { return s.sel.Milestones && s.barren > 1 }
 
 // damaged blames the page in hand.
 func (s *chunkScan) damaged(reason error) error { return s.file.damaged(s.page.offset, reason) }
@@ -93,6 +100,9 @@ func (s *chunkScan) superseded() bool {
 }
 
 func (s *chunkScan) turnPage() (err error) {
+	if s.pages.visited == len(s.pages.pages) {
+		s.barren++
+	}
 	var page []byte
 	page, s.page, err = s.pages.next(s.file)
 	s.done = page == nil

@@ -43,12 +43,30 @@ func (s *scan[T]) Next() (*T, error) {
 			break
 		}
 		var piece *T
-		piece, s.err = s.decode(chunk)
+		if chunk.key.time < s.chunks.sel.To {
+			piece, s.err = s.decode(chunk)
+		}
 		if piece != nil {
+			s.chunks.barren = 0
 			return piece, nil
+		}
+		if s.err == nil && s.chunks.idle() {
+			s.chunks.barren = 1
+			return s.milestone(chunk), nil
 		}
 	}
 	return nil, s.err
+}
+
+func (s *scan[T]) milestone(chunk *record) *T {
+	s.shape.reset(&s.decoded, chunk.key.meter, chunk.partition, s.chunks.file.info.Fields)
+	switch piece := any(&s.decoded).(type) {
+	case *point.Series:
+		piece.Times = append(piece.Times, point.Milestone)
+	case *point.Summaries:
+		piece.Times = append(piece.Times, point.Milestone)
+	}
+	return &s.decoded
 }
 
 // decode returns the chunk's rows that lie in the selected time, or nil if it has none.

@@ -81,7 +81,7 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 		return &heldCursor{}
 	}
 	v := s.version
-	sel.From = max(sel.From, v.Catalog.Below)
+	sel.From, sel.Milestones = max(sel.From, v.Catalog.Below), sel.Milestones && !sel.Newest
 	var cursors []point.Cursor[point.Series]
 	old := 0
 	for _, b := range v.Closed {
@@ -92,7 +92,7 @@ func (s *Snapshot) Scan(sel point.Selector) point.Cursor[point.Series] {
 			}
 		}
 	}
-	if sel.To > v.Sealed {
+	if sel.Milestones = false; sel.To > v.Sealed {
 		cursors = append(cursors, s.open.Scan(sel))
 	}
 	v.Retain()

@@ -182,6 +182,6 @@ func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 
 func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
 	bucket := int64(g.settings.ColdBucket)
-	sel.Newest = false
+	sel.Newest, sel.Milestones = false, false
 	return block.Summarize(g.scan(sel, sel.To <= g.ColdBelow() && sel.From%bucket == 0 && sel.To%bucket == 0), bucket)
 }
