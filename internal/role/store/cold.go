@@ -96,8 +96,8 @@ func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByM
 // startKeepers starts the tasks that write to the bucket.
 func (m *machine) startKeepers() {
 	tier, editor, scheduler := m.store.tier, m.engine.Editor(), m.store.host.Scheduler
-	m.keeper = tier.NewKeeper(m, editor, scheduler)
-	for _, keeper := range []*cold.Keeper{m.keeper, tier.NewMirror(m, editor, scheduler)} {
+	m.keeper, m.mirror = tier.NewKeeper(m, editor, scheduler), tier.NewMirror(m, editor, scheduler)
+	for _, keeper := range []*cold.Keeper{m.keeper, m.mirror} {
 		step := func() (more bool, err error) {
 			if view := m.store.agent.View(); !m.Leading() || view.Settings.ColdURL == "" || !view.Formed() {
 				return false, nil
@@ -113,7 +113,9 @@ func (m *machine) coldHealth() cold.Health {
 	if !m.Leading() {
 		return cold.Health{}
 	}
-	return m.keeper.Health()
+	health := m.keeper.Health()
+	health.Refused = health.Refused || m.mirror.Health().Refused
+	return health
 }
 
 // describeCold adds what a leader knows of the bucket to its node's report.

@@ -43,16 +43,16 @@ type state struct {
 
 // machine is the state machine of one data replica. What it holds depends on the log alone.
 type machine struct {
-	store    *Store
-	replica  *consensus.Replica
-	fields   int
-	dir      string
-	borrower *borrower
-	engine   *hot.Engine
-	keeper   *cold.Keeper
-	load     loadMeter
-	gatherer gatherer
-	backups  backups
+	store          *Store
+	replica        *consensus.Replica
+	fields         int
+	dir            string
+	borrower       *borrower
+	engine         *hot.Engine
+	keeper, mirror *cold.Keeper
+	load           loadMeter
+	gatherer       gatherer
+	backups        backups
 	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.
 	downloading *sched.Semaphore
 	downloaded  atomic.Bool

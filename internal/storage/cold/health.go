@@ -14,6 +14,8 @@ type Health struct {
 	Marked bool
 	// Rival names a recent manifest of a copy of the cluster.
 	Rival string
+	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
+	Refused bool
 	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.
 	reaching, writing, purging error
 }
@@ -33,7 +35,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 	case h.WrongBucket():
 		add("wrong_bucket", "Nothing goes cold and cold reads fail, since %v. Put the right bucket back. If it is lost for good, "+
 			"create that object to go on with this one.", h.reaching)
-	case h.writing != nil && h.reaching == nil:
+	case (h.writing != nil || h.Refused) && h.reaching == nil:
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
 	if h.Rival != "" {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -74,6 +75,8 @@ type Keeper struct {
 	sweeper    sweeper
 	scrub      scrubPosition
 	absorbed   absorbed
+	remake     remake
+	remakeDue  time.Duration
 
 	copiesScrubbed uint64
 	copyScrubDue   time.Duration
@@ -83,6 +86,7 @@ type chore struct {
 	name      string
 	run       func() (worked bool, err error)
 	notBefore time.Duration
+	refused   bool // the bucket did not take its last upload
 }
 
 // NewKeeper returns a Keeper for a group of a cluster that has a bucket.
@@ -95,6 +99,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 		chore{name: "expiry", run: k.expire},
 		chore{name: "manifest", run: k.publish},
 		chore{name: "restore", run: k.bringHome},
+		chore{name: "search for sources", run: k.findRemake},
 		chore{name: "merge", run: k.merge},
 		chore{name: "sweep", run: k.sweep},
 		chore{name: "scrub", run: k.scrubSome},
@@ -130,8 +135,9 @@ func (k *Keeper) Step() (worked bool, err error) {
 			c.notBefore = k.tier.rt.Elapsed() + k.ages.retry
 			err = errors.Join(err, fmt.Errorf("cold %s: %w", c.name, failure))
 		}
-		worked = worked || did && failure == nil
+		worked, c.refused = worked || did && failure == nil, errors.Is(failure, errNotPut)
 	}
+	k.health.update(func(h *Health) { h.Refused = slices.ContainsFunc(k.chores, func(c chore) bool { return c.refused }) })
 	return worked, err
 }
 

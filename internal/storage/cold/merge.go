@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"errors"
 	"io"
 	"math"
 	"slices"
@@ -17,6 +18,10 @@ const minMergeRows = 1 << 26
 // it joins, so a failure or a new leader loses no more work than that, and handovers go on in between.
 func (k *Keeper) merge() (bool, error) {
 	merged, sources := k.nextMerge()
+	replaced := sources
+	if k.remake.stands(k.catalog) {
+		merged, sources, replaced = k.remake.next(k.catalog), k.remake.sources, k.remake.window
+	}
 	var inputs []segment
 	for _, s := range sources {
 		if s.Keys().Contains([]byte(merged.Start)) {
@@ -31,7 +36,7 @@ func (k *Keeper) merge() (bool, error) {
 	}
 	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
-		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(sources), Segment: &merged}
+		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
 		err := k.addSegment(edit, func(l *labour, s *segment) (err error) {
 			if err = k.uploadMerged(l, s, inputs, rows); err == nil {
 				// The catalog holds the count against that of the sources.
@@ -39,6 +44,9 @@ func (k *Keeper) merge() (bool, error) {
 			}
 			return err
 		})
+		if errors.Is(err, ErrDamaged) && k.remake.stands(k.catalog) {
+			k.remake, k.remakeDue = remake{}, k.tier.rt.Elapsed()+k.ages.sweep
+		}
 		return true, k.blame(err, inputs...)
 	})
 }

@@ -24,6 +24,8 @@ const copySuffix = ".block"
 // *disk.CorruptError, since no replica's own files are at fault.
 var ErrDamaged = errors.New("the cold tier is damaged")
 
+var errNotPut = errors.New("the bucket did not take an object")
+
 func blameBucket(err error) error {
 	_, corrupt := errors.AsType[*disk.CorruptError](err)
 	if corrupt || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF) {
@@ -127,7 +129,10 @@ func (w *stripeWriter) flush() error {
 		if err := w.proceed(); err != nil {
 			return err
 		}
-		return w.labour.bucket.Put(w.file.stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending)))
+		if err := w.labour.bucket.Put(w.file.stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending))); err != nil {
+			return fmt.Errorf("%w: %w", errNotPut, err)
+		}
+		return nil
 	})
 	w.stripes, w.pending = w.stripes+1, w.pending[:0]
 	return err
