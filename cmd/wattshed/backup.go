@@ -5,14 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/client"
-	"github.com/veltra-grid/wattshed/internal/server/api"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 const (
@@ -37,22 +41,51 @@ func newBackupCommand() *cobra.Command {
 	cmd.Flags().Var(&keep, "keep", "keep an earlier backup for this long after the next one began; 0 keeps all")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		var b api.Backup
+		var b cold.Run
 		b.URL, b.Keep = *to, time.Duration(keep)
 		if err := backUp(cmd.Context(), c, &b, *patience, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "The backup is whole. It holds all that was acknowledged before %s.\n", instant(b.Began))
+		describeBackup(cmd.OutOrStdout(), &b)
 		return nil
 	})
 }
 
+func describeBackup(out io.Writer, b *cold.Run) {
+	lacks := map[timeline.GroupID][]point.Span{}
+	for group, part := range b.Parts {
+		if len(part.Lacks) > 0 {
+			lacks[group] = part.Lacks
+		}
+	}
+	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s", instant(b.Began), butFor(lacks))
+}
+
+// butFor ends a sentence on what is held.
+func butFor(lacks map[timeline.GroupID][]point.Span) string {
+	if len(lacks) == 0 {
+		return ".\n"
+	}
+	text := ", but for what is known to be lost:\n"
+	for _, group := range slices.Sorted(maps.Keys(lacks)) {
+		for _, span := range lacks[group] {
+			text += fmt.Sprintf("  points of group %d stamped from %s", group, instant(span.From))
+			if span.To == timeline.Open {
+				text += " on\n"
+			} else {
+				text += " to " + instant(span.To+int64(time.Second)-1) + "\n"
+			}
+		}
+	}
+	return text
+}
+
 func instant(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339) }
 
-func backUp(ctx context.Context, c *client.Client, b *api.Backup, patience time.Duration, progress io.Writer) error {
+func backUp(ctx context.Context, c *client.Client, b *cold.Run, patience time.Duration, progress io.Writer) error {
 	shown, untroubled := time.Now(), time.Now()
 	for most := int64(0); !b.Whole; time.Sleep(backupPause) {
-		var next api.Backup
+		var next cold.Run
 		err := c.Call(ctx, http.MethodPost, "/v1/backup", b, &next)
 		refusal, answered := errors.AsType[*client.Error](err)
 		switch {
@@ -65,6 +98,9 @@ func backUp(ctx context.Context, c *client.Client, b *api.Backup, patience time.
 		}
 		if b.Trouble == "" || b.DoneBytes > most {
 			untroubled, most = time.Now(), max(most, b.DoneBytes)
+		}
+		if time.Since(untroubled) > patience && b.Recorded {
+			return nil // Only the pruning is left, and the next backup does that.
 		}
 		if time.Since(untroubled) > patience {
 			return fmt.Errorf("the backup is not whole, and the same command resumes it: %s", b.Trouble)

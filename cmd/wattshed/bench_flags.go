@@ -124,7 +124,7 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	if f.cpus != "" && err == nil {
 		f.local.CPUs, err = testbed.ParseCPUs(f.cpus)
 	}
-	f.local.Settings = f.cluster.arguments()
+	f.local.Settings = f.cluster.arguments(false)
 	f.run.Fleet, f.run.Progress = *c, cmd.ErrOrStderr()
 	f.run.Cores = cmp.Or(f.run.Cores, float64(len(f.local.CPUs)))
 	return cmp.Or(err, f.run.Check())

@@ -39,7 +39,9 @@ func newCheckColdCommand() *cobra.Command {
 	show := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		run := check.againstCluster
-		if check.url != "" && !cmd.Flags().Changed("url") {
+		// The environment or a settings file may name the cluster for every command.
+		router, bucket := cmd.Flag("url"), cmd.Flag("cold-url")
+		if check.url != "" && (!router.Changed || onCommandLine(bucket) && !onCommandLine(router)) {
 			run = check.againstManifests
 			fmt.Fprintln(cmd.ErrOrStderr(), "Going by the bucket's own manifests. Only a check with --url finds a lost folder or an old copy.")
 		}
@@ -116,6 +118,10 @@ func describeCold(out io.Writer, reports []cold.GroupReport) {
 	if len(reports) == 0 {
 		fmt.Fprintln(out, "The bucket holds no cold data.")
 		return
+	}
+	if r := reports[0]; r.Began != 0 {
+		fmt.Fprintf(out, "The newest whole backup began at %s.\n", instant(r.Began))
+		describeUnfinished(out, r.Unfinished)
 	}
 	fmt.Fprintln(out, "CLUSTER/GROUP\tSEGMENTS\tPOINTS\tSUMMARIES\tSIZE\tHOT COPIES\tUNLISTED\tPROBLEMS")
 	for _, r := range reports {

@@ -61,15 +61,16 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	return f
 }
 
-// arguments returns the settings that were given, as flags for another command.
-func (f *clusterFlags) arguments() []string {
+// arguments returns the settings that were given, as flags for another command. A restored cluster has those of its source,
+// and only the command line overrides them.
+func (f *clusterFlags) arguments(restoring bool) []string {
 	var args []string
 	f.set.VisitAll(func(flag *pflag.Flag) {
 		value := flag.Value.String()
 		if list, ok := flag.Value.(pflag.SliceValue); ok {
 			value = strings.Join(list.GetSlice(), ",")
 		}
-		if flag.Changed {
+		if onCommandLine(flag) || flag.Changed && (!restoring || flag.Name == "cold-url") {
 			args = append(args, "--"+flag.Name+"="+value)
 		}
 	})

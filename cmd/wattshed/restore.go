@@ -1,8 +1,10 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"strings"
 	"time"
@@ -10,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -61,17 +65,57 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		f.dropFilledRetentions(cmd)
 		request, err := f.request(plan, cmd.OutOrStdout())
 		if err != nil {
+			return err
+		}
+		if err := awaitSilence(cmd, source, plan); err != nil {
 			return err
 		}
 		if err := formCluster(cmd, conn, request, *timeout); err != nil {
 			return err
 		}
+		if err := source.CheckStill(plan); errors.Is(err, cold.ErrSourceRuns) {
+			return fmt.Errorf("the new cluster has formed, but %w", err)
+		}
 		describeRestored(cmd.OutOrStdout(), plan)
 		return nil
 	}
 	return cmd
+}
+
+// dropFilledRetentions leaves it to the command line to override a retention. A settings file has those with which the source
+// was formed, and they may have been made longer since.
+func (f *restoreFlags) dropFilledRetentions(cmd *cobra.Command) {
+	drop := func(name string, value *time.Duration) {
+		if flag := cmd.Flag(name); flag.Changed && !onCommandLine(flag) {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The source's %s holds, since only the command line can override it.\n", strings.ReplaceAll(name, "-", " "))
+			*value = 0
+		}
+	}
+	drop("hot-retention", &f.hot)
+	drop("cold-retention", &f.cold)
+}
+
+// awaitSilence makes sure that the source is not the bucket of a cluster that still runs.
+func awaitSilence(cmd *cobra.Command, source *cold.Tier, plan *cold.Plan) error {
+	const lookEvery = 2 * time.Second
+	wait := plan.Silence(time.Now().UnixNano())
+	if wait > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The source was written a moment ago. Waiting %v to see that its cluster has stopped.\n", wait.Round(time.Second))
+	}
+	for end := time.Now().Add(wait); ; {
+		select {
+		case <-cmd.Context().Done():
+			return cmd.Context().Err()
+		case <-time.After(min(lookEvery, time.Until(end))):
+		}
+		last := !time.Now().Before(end)
+		if err := source.CheckStill(plan); err != nil || last {
+			return err
+		}
+	}
 }
 
 // request takes the source's settings, and says where it departs from them unasked.
@@ -89,11 +133,18 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 		fmt.Fprintf(out, "The source kept %d replicas, and %d stores can keep only %[2]d.\n", s.Replicas, f.stores)
 		s.Replicas = f.stores
 	}
+	now := time.Now()
 	if f.hot != 0 {
+		if edge := now.Add(-f.hot).UnixNano(); s.ColdURL != "" && !s.KeepRaw && plan.OldestHot < edge {
+			fmt.Fprintf(out, "Under that hot retention, the points from %s to %s lose their full resolution now.\n", instant(plan.OldestHot), instant(edge))
+		}
 		s.HotRetention = f.hot
 	}
-	switch age := time.Since(time.Unix(0, plan.Oldest)); {
+	switch age := now.Sub(time.Unix(0, plan.Oldest)); {
 	case f.cold != 0:
+		if edge := now.Add(-f.cold).UnixNano(); s.ColdURL != "" && plan.Oldest < edge {
+			fmt.Fprintf(out, "Under that cold retention, the history from %s to %s expires now.\n", instant(plan.Oldest), instant(edge))
+		}
 		s.ColdRetention = f.cold
 	case s.ColdURL != "" && plan.Oldest != math.MaxInt64 && age > s.ColdRetention+cold.Overstay(s):
 		// Whole days, so that a repeated command asks for the same.
@@ -102,6 +153,7 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 			(*duration)(&s.ColdRetention), (*duration)(&longer))
 		s.ColdRetention = longer
 	}
+	describeUnfinished(out, plan.Unfinished)
 	for _, lack := range plan.Lacks {
 		fmt.Fprintln(out, "Not all can be restored:", lack)
 	}
@@ -111,18 +163,34 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 	return request, nil
 }
 
+func describeUnfinished(out io.Writer, began int64) {
+	if began != 0 {
+		fmt.Fprintf(out, "A later backup, which began at %s, is not finished, and is passed over.\n", instant(began))
+	}
+}
+
 func describeRestored(out io.Writer, plan *cold.Plan) {
 	which := "stamped"
 	if plan.FromBackup {
 		which = "that were acknowledged"
 	}
-	fmt.Fprintf(out, "The cluster is restored. It holds all points %s before %s.\n", which, instant(plan.Until))
+	lost := map[timeline.GroupID][]point.Span{}
+	maps.Copy(lost, plan.Unreadable)
+	for group, gaps := range plan.Portrait.Gaps {
+		for _, gap := range gaps {
+			lost[group] = append(lost[group], point.Span{From: gap.From, To: gap.Until})
+		}
+	}
+	fmt.Fprintf(out, "The cluster is restored. It holds all points %s before %s%s", which, instant(plan.Until), butFor(lost))
 	if plan.OnTimeUntil > plan.Until {
 		grace := duration(catalog.Grace(plan.Portrait.Settings.LateWindow))
 		fmt.Fprintf(out, "Up to %s it holds those that came within %s of their stamps.\n", instant(plan.OnTimeUntil), &grace)
 	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
+	}
+	for _, url := range plan.Borrows {
+		fmt.Fprintf(out, "The source had not finished its own restore, so %s is a source too. It may have hot points that this one lacks.\n", url)
 	}
 	fmt.Fprintln(out, "Keep the source until `wattshed status` no longer says that the cluster reads from it, and its health is ok.")
 }

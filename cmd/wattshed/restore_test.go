@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -23,8 +26,37 @@ func TestARestoreKeepsWhatTheSourcesRetentionWouldExpire(t *testing.T) {
 		var said strings.Builder
 		request, err := (&restoreFlags{stores: 3, coldURL: "http://new/cold", cold: c.given}).request(plan, &said)
 		unasked := c.given == 0 && c.want != source.ColdRetention
-		if err != nil || request.Settings.ColdRetention != c.want || strings.Contains(said.String(), "would expire") != unasked {
+		if err != nil || request.Settings.ColdRetention != c.want || strings.Contains(said.String(), "would expire") != unasked ||
+			strings.Contains(said.String(), "expires now") != (c.given != 0) {
 			t.Errorf("%+v gave %v and %v, and said %q", c, request.Settings.ColdRetention, err, &said)
 		}
 	}
+}
+
+func TestSettingsForOtherCommandsMisleadNeitherACheckNorARestore(t *testing.T) {
+	dir := t.TempDir()
+	source := localtest.Start(t, local.Config{Dir: dir, Stores: 1, Settings: []string{"--hot-retention=2d", "--cold-retention=100d"}})
+	reading := client.Point{Meter: "a", Time: time.Now(), Values: []client.Value{{Field: "load", Value: 1.5}}}
+	_, err := localtest.Client(t, source).Write(t.Context(), []client.Point{reading})
+	localtest.Must(t, err)
+	router, backup := source.RouterURLs()[0], source.Process(local.ColdStore).URL()+"/backups"
+	t.Setenv("WATTSHED_URL", router)
+	expect(t, "backup --to "+backup, "", 0, "The backup is whole")
+	expect(t, "check-cold --deep --cold-url "+backup, "", 0, "The newest whole backup")
+	expect(t, "check-cold --cold-url "+backup+" --url "+router, "", 1, "holds a backup")
+
+	// A repeated restore succeeds only if it asks for the settings that the cluster has.
+	heir := localtest.Start(t, local.Config{Stores: 1, RestoreFrom: backup})
+	file := tempFile(t, "hot-retention: 1d\ncold-retention: 30d\n")
+	again := "restore --stores 1 --from " + backup + " --url " + heir.RouterURLs()[0] + " --cold-url " + heir.Process(local.ColdStore).URL() + "/wattshed"
+	expect(t, again+" --config "+file, "", 0, "The source's cold retention holds", "The cluster is restored")
+	expect(t, again+" --cold-retention 30d", "", 1, "other settings")
+
+	source.Close()
+	used, err := local.Start(t.Context(), local.Config{Dir: dir, Binary: localtest.Binary(t), RestoreFrom: backup})
+	if err == nil {
+		used.Close()
+		t.Fatal("a folder with a cluster was resumed in the place of a restore")
+	}
+	localtest.Must(t, localtest.Contains(err.Error(), "nothing can be restored there"))
 }

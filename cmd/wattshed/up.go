@@ -38,7 +38,7 @@ func newUpCommand() *cobra.Command {
 		if err := checkAddress("http", config.RouterAddress); err != nil {
 			return err
 		}
-		config.Settings, config.Check = settings.arguments(), settings.checkLocal
+		config.Settings, config.Check = settings.arguments(config.RestoreFrom != ""), settings.checkLocal
 		if config.RestoreFrom != "" {
 			config.Check, config.Said = nil, cmd.OutOrStdout()
 		}

@@ -136,9 +136,12 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 	} else if c.config.Secure && !c.plan.Secure {
 		return fmt.Errorf("the cluster in %s has no credentials; a secure one needs another --dir", c.config.Dir)
 	}
-	if !c.plan.Formed {
-		c.plan.Settings = c.config.Settings
-	} else if len(c.config.Settings) > 0 && !slices.Equal(c.config.Settings, c.plan.Settings) {
+	switch {
+	case !c.plan.Formed:
+		c.plan.Settings, c.plan.RestoredFrom = c.config.Settings, c.config.RestoreFrom
+	case c.config.RestoreFrom != "" && c.config.RestoreFrom != c.plan.RestoredFrom:
+		return fmt.Errorf("%s holds a cluster already, so nothing can be restored there; give another --dir, or leave out --restore-from to resume it", c.config.Dir)
+	case len(c.config.Settings) > 0 && !slices.Equal(c.config.Settings, c.plan.Settings):
 		return fmt.Errorf("the cluster in %s was formed with %s; leave the settings out to resume it, change it with `wattshed settings`, or give another --dir",
 			c.config.Dir, cmp.Or(strings.Join(c.plan.Settings, " "), "the default settings"))
 	}

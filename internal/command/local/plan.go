@@ -42,11 +42,12 @@ func (s *Spec) Has(role cluster.Role) bool { return slices.Contains(s.Roles, rol
 
 // plan is what a cluster's folder remembers, so that the cluster can resume.
 type plan struct {
-	Version   int
-	Formed    bool
-	Secure    bool
-	Settings  []string
-	Processes []Spec
+	Version      int
+	Formed       bool
+	Secure       bool
+	Settings     []string
+	RestoredFrom string `json:",omitempty"`
+	Processes    []Spec
 }
 
 // loadPlan returns an empty plan for a folder that holds no cluster.

@@ -1,7 +1,8 @@
 package cluster
 
 import (
-	"time"
+	"maps"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
@@ -15,11 +16,19 @@ type Portrait struct {
 	// Groups counts the groups, control's among them.
 	Groups int                        `json:"groups"`
 	Gaps   map[timeline.GroupID][]Gap `json:"gaps,omitempty"`
+	// A portrait of cluster format 1 lacks the rest. Time is the view's Clock.Now. No scheme of a restored cluster may take
+	// effect below Horizon.
+	Time    int64       `json:"time,omitempty"`
+	Horizon int64       `json:"horizon,omitempty"`
+	Revoked Revocations `json:"revoked,omitempty"`
 }
 
 // Portrait returns that of a formed cluster.
 func (v *View) Portrait() *Portrait {
-	p := &Portrait{Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups)}
+	p := &Portrait{
+		Revision: v.Revision, Settings: v.Settings, Schemes: v.Timeline.Schemes(), Groups: len(v.Groups),
+		Time: v.Clock.Now(), Horizon: v.Clock.Horizon, Revoked: v.Revoked,
+	}
 	if past := v.Timeline.Past(); past.Version > 0 {
 		p.Past = past
 	}
@@ -32,6 +41,22 @@ func (v *View) Portrait() *Portrait {
 	return p
 }
 
+// AddGaps adds those that the portrait lacks, and widens those that it has.
+func (p *Portrait) AddGaps(group timeline.GroupID, gaps ...Gap) {
+	for _, gap := range gaps {
+		if p.Gaps == nil {
+			p.Gaps = map[timeline.GroupID][]Gap{}
+		}
+		known := slices.Clone(p.Gaps[group])
+		if i := slices.IndexFunc(known, func(other Gap) bool { return other.ID == gap.ID }); i >= 0 {
+			known[i].From, known[i].Until = min(known[i].From, gap.From), max(known[i].Until, gap.Until)
+		} else {
+			known = append(known, gap)
+		}
+		p.Gaps[group] = known
+	}
+}
+
 // Timeline returns the one that was portrayed.
 func (p *Portrait) Timeline() (*timeline.Timeline, error) {
 	line := &timeline.Timeline{}
@@ -41,13 +66,26 @@ func (p *Portrait) Timeline() (*timeline.Timeline, error) {
 	return line.Append(p.Schemes...)
 }
 
+// With returns all that either has revoked.
+func (r Revocations) With(other Revocations) Revocations {
+	all := Revocations{}
+	maps.Copy(all, r)
+	for host, before := range other {
+		all[host] = max(all[host], before)
+	}
+	return all
+}
+
 // Origin is where the replicas of a restored group take their first state from.
 type Origin struct {
 	URL      string `json:"url"`
 	Manifest string `json:"manifest"`
-	// Sealed is the time below which the manifest's blocks have all the points. The group takes them up to Early, if that is later.
+	// Sealed is the time below which the manifest's blocks are closed. The group takes them up to Early, if that is later.
 	Sealed int64 `json:"sealed"`
 	Early  int64 `json:"early,omitempty"`
+	// The group takes the manifest's stranded copies too if Reclaims is set, and in any case none of the objects Without.
+	Reclaims bool     `json:"reclaims,omitempty"`
+	Without  []string `json:"without,omitempty"`
 }
 
 // Restore makes an InitRequest form the cluster from a bucket, with the timeline and the groups of another.
@@ -55,25 +93,4 @@ type Restore struct {
 	Portrait *Portrait `json:"portrait"`
 	// Origins lacks the groups that begin empty.
 	Origins map[timeline.GroupID]*Origin `json:"origins"`
-}
-
-// BackupRequest starts or continues a group's part of a backup. Its work ends soon after the last request.
-type BackupRequest struct {
-	URL string `json:"to"`
-	// ID is drawn at random for each backup. Times would not tell two apart, since they repeat and may fall.
-	ID string `json:"id"`
-	// Began is the cluster's time at the first request, and Groups are all that it had then.
-	Began  int64              `json:"began"`
-	Groups []timeline.GroupID `json:"groups"`
-	// Keep is how long a backup stays once a later one has replaced it. 0 is for ever.
-	Keep time.Duration `json:"keep,omitempty"`
-}
-
-// BackupProgress is how far a part of a backup has come. Bytes that an earlier backup copied count as done.
-type BackupProgress struct {
-	DoneBytes  int64 `json:"done_bytes"`
-	TotalBytes int64 `json:"total_bytes"`
-	Whole      bool  `json:"whole"`
-	// Trouble is why the last attempt failed. The next follows by itself.
-	Trouble string `json:"trouble,omitempty"`
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -24,6 +25,9 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 		if restore.Portrait == nil || restore.Portrait.Groups < 2 || restore.Portrait.Groups > maxRestoredGroups {
 			return rpc.Errorf(rpc.Invalid, "the request to restore lacks the groups of its source")
 		}
+		if view.CommonFormat() < cluster.Format2 {
+			return rpc.Errorf(rpc.Conflict, "some of these nodes run an earlier release, which would not restore all; upgrade them")
+		}
 		origins, groups = restore.Origins, restore.Portrait.Groups
 	}
 	if len(view.Groups) == 1 || restore == nil && view.Formed() {
@@ -35,14 +39,16 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 			made[g.ID] = g.Origin
 		}
 	}
-	if len(view.Groups) < groups || !maps.EqualFunc(made, origins, func(a, b *cluster.Origin) bool { return b != nil && *a == *b }) {
+	if len(view.Groups) < groups || !maps.EqualFunc(made, origins, func(a, b *cluster.Origin) bool { return reflect.DeepEqual(a, b) }) {
 		return rpc.Errorf(rpc.Conflict, "these nodes have begun to form a cluster from other data; a restore needs empty ones")
 	}
 	return nil
 }
 
-// foundGroups drafts the source's groups, under their own numbers. It is called with l.mu held.
+// foundGroups drafts the source's groups, under their own numbers, and its revocations. It is called with l.mu held.
 func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
+	d.revise()
+	d.Revoked = d.Revoked.With(restore.Portrait.Revoked)
 	for i, change := range l.planner.Found(d.view, restore.Portrait.Groups-1, l.rt.Elapsed()) {
 		id := timeline.GroupID(i + 1)
 		change.Leader = change.Add[0]
@@ -66,7 +72,7 @@ func (l *leader) waitingForSource() error {
 	return waitingFor("the stores to load the newest points")
 }
 
-// takeTimeline drafts the source's timeline as the cluster's own, with the spans that were known to lack points.
+// takeTimeline drafts the source's timeline as the cluster's own, with its horizon and the spans that were known to lack points.
 func (d *draft) takeTimeline(source *cluster.Portrait) error {
 	line, err := source.Timeline()
 	if err != nil || line.Version() == 0 {
@@ -74,7 +80,7 @@ func (d *draft) takeTimeline(source *cluster.Portrait) error {
 	}
 	d.revise()
 	d.Past, d.Folded, d.Schemes = source.Past, line.Past().Version, source.Schemes
-	d.Clock.Version, d.Clock.Hash = line.Version(), line.Hash()
+	d.Clock.Version, d.Clock.Hash, d.Clock.Horizon = line.Version(), line.Hash(), max(d.Clock.Horizon, source.Horizon)
 	for _, id := range slices.Sorted(maps.Keys(source.Gaps)) {
 		if int(id) < len(d.view.Groups) {
 			g := d.view.Groups[id]

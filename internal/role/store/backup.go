@@ -9,7 +9,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -34,6 +33,8 @@ type backups struct {
 // backup's own fields are guarded by the mutex of its backups.
 type backup struct {
 	cold.Backup
+	// copied is the work that made the group's part, if this work closes the same backup.
+	copied   *backup
 	lease    sched.Deadline
 	running  bool
 	whole    bool
@@ -57,11 +58,14 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 	if b == nil {
 		return json.Marshal(cluster.BackupProgress{Trouble: "another backup is under way"})
 	}
-	var progress cluster.BackupProgress
+	var progress cluster.BackupAnswer
 	m.backups.ended.Await(s.rt, backupWait, func() bool {
 		m.backups.mu.Lock()
 		defer m.backups.mu.Unlock()
-		progress = cluster.BackupProgress{DoneBytes: b.DoneBytes.Load(), TotalBytes: b.TotalBytes.Load(), Whole: b.whole}
+		progress.BackupProgress = cluster.BackupProgress{DoneBytes: b.DoneBytes.Load(), TotalBytes: b.TotalBytes.Load(), Whole: b.whole}
+		if b.whole && request.Parts == nil {
+			progress.Part = &b.Part
+		}
 		if b.troubled != nil {
 			progress.Trouble = b.troubled.Error()
 		}
@@ -77,13 +81,22 @@ func (m *machine) backUp(request cluster.BackupRequest) *backup {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	b := all.current
+	var copied *backup
+	if b != nil && b.Request.ID == request.ID {
+		copied = b.copied
+		if b.whole && b.Request.Parts == nil {
+			copied = b
+		}
+	}
 	switch {
-	case b != nil && b.Request.ID == request.ID && (b.running || b.whole):
+	case copied != nil && request.Parts == nil:
+		return copied
+	case b != nil && b.Request.ID == request.ID && (b.Request.Parts == nil) == (request.Parts == nil) && (b.running || b.whole):
 	case b != nil && b.running && b.lease.Left() > backupLease-backupYields:
 		return nil
 	default:
-		b = &backup{running: true}
-		b.Request, b.Group, b.Editor, b.Scheduler = request, m, m.engine.Editor(), m.store.host.Scheduler
+		b = &backup{running: true, copied: copied}
+		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Snapshot, b.Portrait, b.Stopped = m.wholeSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
 		all.current = b
 		rt.Go(func() { m.runBackup(b) })
@@ -104,15 +117,11 @@ func (m *machine) backupStopped(b *backup) error {
 
 func (m *machine) runBackup(b *backup) {
 	for running := true; running; {
-		err := m.store.tier.BackUp(&b.Backup)
-		m.replica.Damage(err)
-		if err == nil {
-			m.prune(b)
-		}
+		err := m.attemptBackup(b)
 		running = err != nil && b.Stopped() == nil
 		m.backups.mu.Lock()
 		b.running, b.whole, b.troubled = running, err == nil, nil
-		if running && !errors.Is(err, catalog.ErrOvertaken) {
+		if running {
 			b.troubled = err
 		}
 		m.backups.mu.Unlock()
@@ -123,11 +132,24 @@ func (m *machine) runBackup(b *backup) {
 	}
 }
 
-// prune does not fail the backup, which is whole. The next one tries again.
-func (m *machine) prune(b *backup) {
-	if err := b.Prune(); err != nil {
+func (m *machine) attemptBackup(b *backup) error {
+	if b.Request.Parts == nil {
+		err := m.store.tier.BackUp(&b.Backup)
+		m.replica.Damage(err)
+		return err
+	}
+	if err := m.store.tier.Record(&b.Backup); err != nil {
+		return err
+	}
+	var copied *cold.Backup
+	if b.copied != nil {
+		copied = &b.copied.Backup
+	}
+	// A failure to prune does not fail the backup, which is whole. The next one tries again.
+	if err := b.Prune(copied); err != nil {
 		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}
+	return nil
 }
 
 func (m *machine) freshPortrait() (*cluster.Portrait, error) {

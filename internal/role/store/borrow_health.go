@@ -52,7 +52,7 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 		}
 	}
 	m := s.machine(group)
-	if m != nil && (m.borrower.owes() || m.Leading() && m.Catalog().Usage().BorrowedBytes > 0) {
+	if m != nil && m.Borrows() {
 		add(cluster.Problemf("restoring", "The cluster still reads from the bucket that it was restored from. Keep that until this ends."))
 	}
 	s.sourceTroubles.mu.Lock()

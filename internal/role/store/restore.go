@@ -16,7 +16,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
@@ -39,16 +38,15 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 	}
 	saved.Version = stateVersion
 	saved.Borrowed.URL = origin.URL
-	for _, copied := range image.Copies {
-		switch {
-		case !slices.Contains(catalog.Names(image.First.Blocks), copied.Name):
-		case copied.To <= image.First.Sealed:
+	for _, copied := range image.Taken(origin) {
+		if copied.To <= image.First.Sealed {
 			saved.Borrowed.Copies = append(saved.Borrowed.Copies, copied)
-		default: // Apply reads it, and must not wait for a bucket.
-			err = s.download(r, func() error {
-				return s.tier.Source(origin.URL).Download(copied, s.host.FS, dir, nil, func() error { return nil })
-			})
+			continue
 		}
+		// Apply reads it, and must not wait for a bucket.
+		err = s.download(r, func() error {
+			return s.tier.Source(origin.URL).Download(copied, s.host.FS, dir, nil, func() error { return nil })
+		})
 		if err != nil {
 			return saved, err
 		}

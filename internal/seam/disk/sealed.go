@@ -96,6 +96,9 @@ func sealedName(stem string, hash *xxhash.Digest) string {
 	return fmt.Sprintf("%s.%016x", stem, hash.Sum64())
 }
 
+// Matches reports whether a hash is that of the bytes of a sealed file.
+func Matches(file string, hash *xxhash.Digest) bool { return sealedName(LabelOf(file), hash) == file }
+
 // NameOf returns the name that a sealed file with a label and some bytes has.
 func NameOf(label string, body []byte) string {
 	hash := xxhash.New()
@@ -132,7 +135,7 @@ func CopySealed(w io.Writer, f io.ReaderAt, size int64, file string) error {
 	if _, err := io.CopyBuffer(io.MultiWriter(hash, w), io.NewSectionReader(f, 0, size), buffer); err != nil {
 		return err
 	}
-	if sealedName(LabelOf(file), hash) != file {
+	if !Matches(file, hash) {
 		return &CorruptError{Path: file, Reason: "its bytes do not match the hash in its name"}
 	}
 	return nil

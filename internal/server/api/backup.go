@@ -1,9 +1,7 @@
 package api
 
 import (
-	"cmp"
 	"crypto/rand"
-	"encoding/json"
 	"net/http"
 	"slices"
 
@@ -12,20 +10,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
-// groupsAtOnce bounds the calls of one round of a backup.
+// groupsAtOnce bounds the calls of a request that goes to every group.
 const groupsAtOnce = 256
-
-// Backup is both the request and the answer. A caller begins with only the URL, and sends each answer back until
-// that is Whole.
-type Backup struct {
-	cluster.BackupRequest
-	cluster.BackupProgress
-	// Pending are the groups that have not finished, and FinishedBytes the size of the others.
-	Pending       []timeline.GroupID `json:"pending"`
-	FinishedBytes int64              `json:"finished_bytes"`
-}
 
 type backups struct {
 	groups  Groups
@@ -38,7 +27,7 @@ func BackupRoutes(groups Groups, control Control) []Route {
 }
 
 func (s backups) advance(r *http.Request) (any, error) {
-	var b Backup
+	var b cold.Run
 	if err := readJSON(r, &b); err != nil {
 		return nil, err
 	}
@@ -54,36 +43,11 @@ func (s backups) advance(r *http.Request) (any, error) {
 		}
 		b.ID, b.Began, b.Groups = rand.Text(), view.Clock.Now(), liveGroups(view)
 		b.Pending = slices.Clone(b.Groups)
-	case slices.ContainsFunc(b.Pending, func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
+	case len(b.Groups) == 0 || slices.ContainsFunc(slices.Concat(b.Groups, b.Pending), func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")
 	}
-	s.poll(&b, callerOf(r).Token)
-	return b, nil
-}
-
-// poll asks each pending group how far it is. One that cannot say is asked again in the next round.
-func (s backups) poll(b *Backup, token string) {
-	request, _ := json.Marshal(b.BackupRequest) // It cannot fail on strings and integers.
-	parts := make([]cluster.BackupProgress, len(b.Pending))
-	_ = sched.Parallel(sched.Real{}, len(parts), groupsAtOnce, func(i int) error {
-		answer, err := s.groups.CallGroup(b.Pending[i], rpc.KindBackup, catalogTimeout, request, rpc.Signature(token))
-		if err == nil {
-			err = json.Unmarshal(answer, &parts[i])
-		}
-		if err != nil {
-			parts[i].Trouble = err.Error()
-		}
-		return nil
+	b.Advance(sched.Real{}, view.Format, func(group timeline.GroupID, request []byte) ([]byte, error) {
+		return s.groups.CallGroup(group, rpc.KindBackup, catalogTimeout, request, rpc.Signature(callerOf(r).Token))
 	})
-	asked := b.Pending
-	b.Pending, b.BackupProgress = []timeline.GroupID{}, cluster.BackupProgress{DoneBytes: b.FinishedBytes, TotalBytes: b.FinishedBytes}
-	for i, part := range parts {
-		b.DoneBytes, b.TotalBytes, b.Trouble = b.DoneBytes+part.DoneBytes, b.TotalBytes+part.TotalBytes, cmp.Or(b.Trouble, part.Trouble)
-		if part.Whole {
-			b.FinishedBytes += part.TotalBytes
-		} else {
-			b.Pending = append(b.Pending, asked[i])
-		}
-	}
-	b.Whole = len(b.Pending) == 0
+	return b, nil
 }

@@ -568,6 +568,8 @@ components:
         began: {type: integer, description: The nanosecond before which all that was acknowledged is copied}
         groups: {type: array, nullable: true, items: {type: integer}}
         pending: {type: array, nullable: true, items: {type: integer}}
+        parts: {type: object, description: "By group, what each that has finished has put there. A part's `lacks` are the times of which points were lost"}
+        recorded: {type: boolean}
         finished_bytes: {type: integer}
         done_bytes: {type: integer}
         total_bytes: {type: integer}

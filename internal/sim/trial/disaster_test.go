@@ -1,15 +1,16 @@
 package trial
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -64,44 +65,53 @@ func (t *trial) foreseeDisaster() {
 	})
 }
 
-// backUp does what `wattshed backup` does, for as long as its patience lasts.
 func (t *trial) backUp(patience time.Duration) error {
-	began, deadline := t.Elapsed(), sched.After(t, patience)
-	request := cluster.BackupRequest{URL: backupURL, ID: fmt.Sprint(t.Rand()), Began: t.Now(), Keep: pick(t.World, 0, time.Nanosecond, 10*time.Second)}
-	h := pick(t.World, t.with(cluster.Router)...)
-	err := t.ask(h, func() error {
-		view, err := h.node.Agent.Fresh(time.Second)
-		for i := 1; err == nil && i < len(view.Groups); i++ {
-			if view.Groups[i].Live {
-				request.Groups = append(request.Groups, view.Groups[i].ID)
-			}
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	body, _ := json.Marshal(request)
-	err = sched.Parallel(t, len(request.Groups), len(request.Groups), func(i int) error {
-		for progress := new(cluster.BackupProgress); !progress.Whole; t.Sleep(100 * time.Millisecond) {
-			// A backup that began in the storm can outlast the cluster.
-			routers := t.with(cluster.Router)
-			if deadline.Left() <= 0 || len(routers) == 0 {
-				return errors.New("the backup is not whole: " + progress.Trouble)
-			}
-			h := pick(t.World, routers...)
-			_ = t.ask(h, func() error { // The next round asks again.
-				answer, err := h.node.Agent.CallGroup(request.Groups[i], rpc.KindBackup, time.Second, body)
-				return errors.Join(err, json.Unmarshal(answer, progress))
-			})
-		}
-		return nil
-	})
+	began := t.Elapsed()
+	_, err := t.runBackup(pick(t.World, 0, time.Nanosecond, 10*time.Second), patience)
 	if err == nil {
 		t.disaster.backedUp = max(t.disaster.backedUp, began)
 		t.counts["backups made"]++
 	}
 	return err
+}
+
+// runBackup does what `wattshed backup` does, for as long as its patience lasts.
+func (s *site) runBackup(keep, patience time.Duration) (*cold.Run, error) {
+	run := &cold.Run{}
+	for deadline := sched.After(s, patience); !run.Whole; s.Sleep(100 * time.Millisecond) {
+		// A backup that began in the storm can outlast the cluster.
+		routers := s.with(cluster.Router)
+		if deadline.Left() <= 0 || len(routers) == 0 {
+			return run, errors.New("the backup is not whole: " + run.Trouble)
+		}
+		h, next := pick(s.World, routers...), *run
+		next.Parts = maps.Clone(run.Parts)
+		if s.ask(h, func() error { return s.advanceBackup(h, &next, keep) }) == nil {
+			run = &next
+		}
+	}
+	return run, nil
+}
+
+// advanceBackup does what a router does with one request.
+func (s *site) advanceBackup(h *host, run *cold.Run, keep time.Duration) error {
+	view, err := h.node.Agent.Fresh(time.Second)
+	if err != nil || !view.Formed() {
+		return errors.Join(err, errors.New("the cluster cannot be backed up"))
+	}
+	if run.ID == "" {
+		run.BackupRequest = cluster.BackupRequest{URL: backupURL, ID: fmt.Sprint(s.Rand()), Began: view.Clock.Now(), Keep: keep}
+		for _, g := range view.Groups[1:] {
+			if g.Live {
+				run.Groups = append(run.Groups, g.ID)
+			}
+		}
+		run.Pending = run.Groups
+	}
+	run.Advance(h.process, view.Format, func(group timeline.GroupID, request []byte) ([]byte, error) {
+		return h.node.Agent.CallGroup(group, rpc.KindBackup, time.Second, request)
+	})
+	return nil
 }
 
 func (t *trial) loseEverything() {
@@ -196,10 +206,15 @@ func (t *trial) restoreFrom(plan *cold.Plan, source *sim.Bucket) *site {
 		t.Sleep(t.Between(0, 2*time.Second))
 		heir.hosts[1].machine.CutPower()
 	})
-	request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(heir.hosts) - 1, Restore: &plan.Restore}
-	request.Settings.Replicas = 3
-	t.await("restoring", recoveryLimit, func() error {
-		return t.ask(heir.hosts[0], func() error { return heir.hosts[0].node.Agent.Init(request) })
-	})
+	heir.formBy(plan)
 	return heir
+}
+
+// formBy restores a cluster through its first host.
+func (s *site) formBy(plan *cold.Plan) {
+	request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(s.with(cluster.Store)), Restore: &plan.Restore}
+	request.Settings.Replicas = 3
+	s.await("restoring", recoveryLimit, func() error {
+		return s.ask(s.hosts[0], func() error { return s.hosts[0].node.Agent.Init(request) })
+	})
 }

@@ -3,6 +3,7 @@ package trial
 import (
 	"archive/tar"
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -280,6 +281,10 @@ func checkSaved(t *testing.T, h *host) error {
 	if h.node.Store.Stats().PointsApplied == 0 {
 		t.Error("no point came from the log")
 	}
+	return checkSavedPoints(h)
+}
+
+func checkSavedPoints(h *host) error {
 	points, buckets := map[cell][]float64{}, map[cell][]float64{}
 	for i := range savedMeters * savedSeconds {
 		id, at, values := savedPoint(i%savedMeters, i/savedMeters)
@@ -294,14 +299,14 @@ func checkSaved(t *testing.T, h *host) error {
 		}
 	}
 	all := query.Query{Selector: point.Selector{From: savedFrom.UnixNano(), To: savedFrom.Add(savedSeconds * time.Second).UnixNano()}}
-	readings, err := h.reader.Readings(t.Context(), all)
+	readings, err := h.reader.Readings(context.Background(), all)
 	if err == nil {
 		err = compareCells(readings, points)
 	}
 	if err != nil {
 		return err
 	}
-	summaries, err := h.reader.Aggregate(t.Context(), all, query.Grouping{Step: savedBucket, ByMeter: true})
+	summaries, err := h.reader.Aggregate(context.Background(), all, query.Grouping{Step: savedBucket, ByMeter: true})
 	if err != nil {
 		return err
 	}

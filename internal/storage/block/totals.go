@@ -164,6 +164,18 @@ func (f *file) payload(at span) ([]byte, error) {
 
 func (f *file) hasTotals() bool { return f.totals.size > 0 }
 
+// CheckTotals reads the pages that no scan does.
+func (f *file) CheckTotals() error {
+	if !f.hasTotals() {
+		return nil
+	}
+	partitions, err := f.partitions()
+	for i := 0; i < len(partitions) && err == nil; i++ {
+		err = f.addCells(&partitions[i], 0, 0, nil)
+	}
+	return err
+}
+
 // partitions lists the file's totals in order of id.
 func (f *file) partitions() (list []partition, _ error) {
 	payload, err := f.payload(f.totals)

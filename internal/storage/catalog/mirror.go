@@ -1,13 +1,8 @@
 package catalog
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
-
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 // The bucket also keeps copies of the blocks, so that a group can be made again from it alone. They follow the blocks
@@ -110,6 +105,27 @@ func (c *Catalog) MirroredOnTime() int64 {
 	return until
 }
 
+// Unmirrored returns the blocks below Mirrored with points that no copy has, since those were added to sealed time.
+func (c *Catalog) Unmirrored() (blocks []Block) {
+	for _, b := range c.BlocksBelow(c.Mirrored) {
+		if !c.uncopied(b) {
+			continue
+		}
+		var copied int64
+		for _, old := range c.Copies {
+			if c.live(old.Name) < 0 && old.overlaps(b.From, b.To) {
+				copied += old.Points
+			}
+		}
+		// The counts of a block that is partly cold cannot be compared.
+		doubted := (b.Uncounted || b.From < c.Below) && c.AddedUnder > c.Below && b.To > c.AddedFrom
+		if IsAdded(b.Name) || copied < b.Points || doubted {
+			blocks = append(blocks, b)
+		}
+	}
+	return blocks
+}
+
 // bringHome puts a segment of the group's own in the place of the borrowed one that it was copied from.
 func (c *Catalog) bringHome(e *Edit) error {
 	i := slices.IndexFunc(c.Segments, func(s Segment) bool { return slices.Equal(e.Inputs, []string{s.Name}) })
@@ -119,63 +135,4 @@ func (c *Catalog) bringHome(e *Edit) error {
 	c.Segments = slices.Clone(c.Segments)
 	c.Segments[i].Name, c.Segments[i].Source, c.Segments[i].Damaged = e.Segment.Name, "", false
 	return nil
-}
-
-// Manifest is a catalog as a bucket keeps it.
-type Manifest struct {
-	Catalog
-	// Cluster is nil in a manifest of the first release.
-	Cluster *cluster.Portrait `json:"cluster,omitempty"`
-	Backup  *Backup           `json:"backup,omitempty"`
-}
-
-// Backup is what the manifest of a backup has beyond that of a cluster's own bucket.
-type Backup struct {
-	// It holds all that was acknowledged before Began. The backup is whole if each of Groups has a manifest as new.
-	Began  int64              `json:"began"`
-	Groups []timeline.GroupID `json:"groups"`
-	// Tail holds the points of the open window, if it had any.
-	Tail *Copy `json:"tail,omitempty"`
-}
-
-// Encode returns the bytes that DecodeManifest reads.
-func (m *Manifest) Encode() []byte { return wrap(m) }
-
-// DecodeManifest returns the manifest that was encoded.
-func DecodeManifest(encoded []byte) (*Manifest, error) {
-	c, err := Decode(encoded)
-	if err != nil {
-		return nil, err
-	}
-	var whole struct{ Body Manifest }
-	if err := json.Unmarshal(encoded, &whole); err != nil {
-		return nil, fmt.Errorf("manifest: %w", err)
-	}
-	whole.Body.Catalog = *c
-	return &whole.Body, nil
-}
-
-// AllCopies returns the copies of the blocks, and the tail of a backup.
-func (m *Manifest) AllCopies() []Copy {
-	if m.Backup == nil || m.Backup.Tail == nil {
-		return m.Copies
-	}
-	return append(slices.Clip(m.Copies), *m.Backup.Tail)
-}
-
-// Restored returns the first catalog of a group that is made from a manifest. It has the copied blocks as
-// its own, those from origin.Sealed up to origin.Early as early ones, and borrows the segments where they are.
-func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
-	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Early: origin.Early, Mirrored: m.Below}
-	for _, s := range m.Segments {
-		s.Source = origin.URL
-		c.Segments = append(c.Segments, s)
-	}
-	for _, copied := range m.Copies {
-		if max(copied.From, c.Below) < c.Covered() {
-			copied.Uncounted, copied.Mixed = copied.From < c.Below, false
-			c.Blocks = append(c.Blocks, copied.Block)
-		}
-	}
-	return c, c.check()
 }

@@ -5,21 +5,24 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // Backup copies one group to another bucket, in the layout of its own. Objects have names that follow from their
-// content, so it copies only what is missing. The manifest comes last.
+// content, so it copies only what is missing. The manifest comes last. The backup is whole once all groups have one.
 type Backup struct {
 	Request   cluster.BackupRequest
+	GroupID   timeline.GroupID
 	Group     Group
 	Editor    *catalog.Editor
 	Scheduler *sched.Scheduler
@@ -30,29 +33,37 @@ type Backup struct {
 	Stopped func() error
 
 	DoneBytes, TotalBytes atomic.Int64
+	// Part is whole once BackUp has succeeded.
+	Part cluster.BackupPart
 
-	from, to *Tier
-	folder   string
-	held     inventory
-	sound    map[string]bool // the segments in the target that have been read back
+	from, to          *Tier
+	clusterID, folder string
+	held              inventory
+	sound             map[string]bool // the segments in the target that have been read back
+	lost              map[string]bool // those that neither bucket has whole
+	deleted           map[string]bool // by pruning
 }
+
+var errReclaiming = errors.New("a group that was rebuilt is still taking its data back from the cold store")
 
 // BackUp makes one attempt at a backup. After an error it may be called again.
 func (t *Tier) BackUp(b *Backup) error {
-	target, err := t.other(b.Request.URL)
-	if err != nil {
+	if err := b.reach(t); err != nil {
 		return err
 	}
-	_, b.folder = b.Group.ID()
-	b.from, b.to = t, NewTier(t.rt, target, 0)
 	if err := b.survey(); err != nil {
 		return err
 	}
 	// The first pass has the bulk, so that the second holds the open window only briefly.
-	err = b.withSnapshot(b.Group.SealedSnapshot, func(hot Snapshot) error {
+	err := b.withSnapshot(b.Group.SealedSnapshot, func(hot Snapshot) error {
 		_, err := b.copyFiles(hot)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// A gap that closes after this may have had its points back only after the snapshot.
+	earlier, err := b.Portrait()
 	if err != nil {
 		return err
 	}
@@ -60,7 +71,17 @@ func (t *Tier) BackUp(b *Backup) error {
 	if _, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Announce, To: b.Group.Aged()}); err != nil {
 		return err
 	}
-	return b.withSnapshot(b.Snapshot, b.finish)
+	return b.withSnapshot(b.Snapshot, func(hot Snapshot) error { return b.finish(hot, earlier) })
+}
+
+func (b *Backup) reach(from *Tier) error {
+	target, err := from.other(b.Request.URL)
+	if err != nil {
+		return err
+	}
+	b.clusterID, b.folder = b.Group.ID()
+	b.from, b.to = from, NewTier(from.rt, target, 0)
+	return nil
 }
 
 func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) error) error {
@@ -69,12 +90,22 @@ func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) 
 		return err
 	}
 	defer hot.Release()
+	if c := hot.Catalog(); len(c.Stranded) > 0 || b.Group.Settings().ColdURL != "" && c.SurvivedAt(b.Editor.RebuiltAt()) != nil {
+		return errReclaiming
+	}
 	return use(hot)
 }
 
 // survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
-func (b *Backup) survey() (err error) {
-	b.sound = map[string]bool{}
+func (b *Backup) survey() error {
+	b.sound, b.lost, b.Part = map[string]bool{}, map[string]bool{}, cluster.BackupPart{}
+	records, err := b.to.listRecords(b.clusterID)
+	if err != nil {
+		return err
+	}
+	for _, o := range records {
+		b.Part.Number = max(b.Part.Number, o.number+1)
+	}
 	b.held, err = b.to.inventoryOf(b.folder)
 	if err != nil || len(b.held.manifests) == 0 {
 		return err
@@ -87,7 +118,7 @@ func (b *Backup) survey() (err error) {
 		return err
 	}
 	for _, s := range last.Segments {
-		b.sound[s.Name] = true
+		b.sound[s.Name] = !s.Damaged
 	}
 	return nil
 }
@@ -97,7 +128,7 @@ func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
-	m.Blocks, m.Early, m.Stranded = c.Closed(), 0, nil // the tail has the points of the early blocks
+	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
 	total := c.Usage().SummaryBytes + c.Usage().RawBytes
 	for _, hotBlock := range m.Blocks {
 		total += hotBlock.Bytes
@@ -117,6 +148,7 @@ func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
 		if err := b.copySegment(s, copied); err != nil {
 			return nil, err
 		}
+		copied.Damaged = b.lost[copied.Name]
 		m.Segments = append(m.Segments, copied)
 	}
 	return m, nil
@@ -149,7 +181,7 @@ func (b *Backup) copyBlock(hot Snapshot, copied catalog.Copy) (err error) {
 
 func (b *Backup) copySegment(s, copied segment) (err error) {
 	there := b.held.lacks(copied) == nil
-	if !there || !b.sound[copied.Name] {
+	if (!there || !b.sound[copied.Name]) && !b.lost[copied.Name] {
 		err = b.labour(func(l *labour) error {
 			if there && l.verify(copied) == nil {
 				return nil
@@ -157,14 +189,31 @@ func (b *Backup) copySegment(s, copied segment) (err error) {
 			return l.copySegment(b.from, s, copied, b.Stopped)
 		})
 	}
-	if err == nil {
-		b.held.bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
-		b.DoneBytes.Add(s.SummaryBytes + s.RawBytes)
+	if errors.Is(err, ErrDamaged) && b.isLost(s) {
+		b.lost[copied.Name], err = true, nil
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if !b.lost[copied.Name] {
+		b.held.bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
+	}
+	b.DoneBytes.Add(s.SummaryBytes + s.RawBytes)
+	return nil
 }
 
-func (b *Backup) finish(hot Snapshot) error {
+// isLost reports whether the cluster itself cannot read a segment that it needs, and has the catalog say so. One that was
+// merged away meanwhile is not lost, and neither is one that another bucket lacks in the place of the cluster's.
+func (b *Backup) isLost(s segment) bool {
+	outcome := b.from.labour(b.Scheduler, day, func(l *labour) error { return l.verify(s) })
+	if marked, _ := isMarked(b.from.bucket, b.clusterID); !marked || !errors.Is(outcome, ErrDamaged) {
+		return false
+	}
+	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
+	return err == nil && b.Editor.Catalog().InBucket(s.Name)
+}
+
+func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 	// A view from after the snapshot has every scheme that its points were placed by.
 	portrait, err := b.Portrait()
 	if err != nil {
@@ -174,13 +223,28 @@ func (b *Backup) finish(hot Snapshot) error {
 	if err != nil {
 		return err
 	}
-	m.Cluster, m.Backup = portrait, &catalog.Backup{Began: b.Request.Began, Groups: b.Request.Groups}
+	portrait.AddGaps(b.GroupID, earlier.Gaps[b.GroupID]...)
+	m.Cluster, m.Backup = portrait, &catalog.Backup{ID: b.Request.ID, Number: b.Part.Number, Began: b.Request.Began, Groups: b.Request.Groups}
 	m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields))
 	if err != nil {
 		return err
 	}
+	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = manifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)
 	data := m.Encode()
-	return b.to.bucket.Put(manifestName(b.folder, m.Stamp(), m.Below), bytes.NewReader(data), int64(len(data)))
+	return b.to.bucket.Put(b.Part.Manifest, bytes.NewReader(data), int64(len(data)))
+}
+
+// lacksOf returns the times of a group's gaps and lost segments.
+func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []point.Span) {
+	for _, gap := range m.Cluster.Gaps[group] {
+		lacks = append(lacks, point.Span{From: gap.From, To: gap.Until})
+	}
+	for _, s := range m.Segments {
+		if s.Damaged {
+			lacks = append(lacks, point.Span{From: s.From, To: s.To})
+		}
+	}
+	return slices.Compact(lacks)
 }
 
 // copyWindow writes the open window as one block, and reads that back. It returns nil if the window is empty.

@@ -5,9 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path"
+	"math"
 	"slices"
-	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -15,8 +14,11 @@ import (
 // GroupReport is what a check found in one group's folder.
 type GroupReport struct {
 	Folder string `json:"folder"`
-	// Manifest is the newest one, or empty if the group has none.
-	Manifest string `json:"manifest"`
+	// Manifest is the newest one, or empty if the group has none. In a backup's bucket it is that of the newest whole backup,
+	// which Began then. Unfinished is when a later one began.
+	Manifest   string `json:"manifest"`
+	Began      int64  `json:"backup_began,omitempty"`
+	Unfinished int64  `json:"unfinished_backup_began,omitempty"`
 	catalog.Usage
 	// HotBytes are those of the copies of hot blocks.
 	HotBytes int64 `json:"hot_bytes"`
@@ -30,37 +32,87 @@ type GroupReport struct {
 // ErrNoCluster is the outcome of checking a bucket that holds nothing of a cluster, or of the one asked for.
 var ErrNoCluster = errors.New("the bucket holds no cluster")
 
+var errNotCold = errors.New("that bucket holds a backup, which cannot be held against the running cluster; leave out --url")
+
 // checkAttempts bounds how often a folder is checked again because it changed meanwhile.
 const checkAttempts = 3
 
-// Check holds each group's objects against its newest manifest, while the cluster runs or not. It compares
+// Check holds each group's objects against the manifest that a restore would take, while the cluster runs or not. It compares
 // sizes and, if deep, reads everything back. Damage goes into the reports; an error means that the bucket
-// could not be read, or is empty.
+// could not be read, is empty, or has no whole backup.
 func (t *Tier) Check(deep bool) ([]GroupReport, error) {
-	folders := map[string]bool{}
-	err := t.list("", func(o object) error {
-		// Deeper folders are under the prefix of another cluster.
-		if strings.Count(o.name, "/") == 2 {
-			folders[path.Dir(o.name)] = true
-		}
-		return nil
-	})
-	if err == nil && len(folders) == 0 {
-		var occupant string
-		if occupant, err = Occupant(t.bucket, ""); err == nil && occupant == "" {
-			err = ErrNoCluster
-		}
+	all, err := t.listHoldings("")
+	if err == nil && len(all) == 0 {
+		err = t.checkEmpty()
 	}
+	reports := []GroupReport{}
+	for i := 0; i < len(all) && err == nil; i++ {
+		var more []GroupReport
+		more, err = t.checkHoldings(all[i], deep)
+		reports = append(reports, more...)
+	}
+	return reports, err
+}
+
+// checkEmpty passes only the bucket of a cluster that has no cold data yet.
+func (t *Tier) checkEmpty() error {
+	occupant, err := Occupant(t.bucket, "")
+	if err == nil && occupant == "" {
+		return ErrNoCluster
+	}
+	return cmp.Or(err, refuse(t.bucket, backupPrefix+occupant, errUnfinished))
+}
+
+func (t *Tier) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
+	backup, err := t.isBackup(h)
 	if err != nil {
 		return nil, err
 	}
-	return t.checkFolders(slices.Sorted(maps.Keys(folders)), nil, deep)
+	if backup {
+		return t.checkBackup(h, deep)
+	}
+	var folders []string
+	for _, group := range h.groups() {
+		folders = append(folders, Folder(h.clusterID, group))
+	}
+	return t.checkFolders(folders, nil, deep)
+}
+
+func (t *Tier) checkBackup(h *holdings, deep bool) (reports []GroupReport, err error) {
+	chosen, err := t.chooseBackup(h, math.MaxInt64)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
+		name := chosen.Parts[group].Manifest
+		m, err := t.namedManifest(h.folder(group), name)
+		s := survey{inventory: *h.folder(group)}
+		if errors.Is(err, ErrDamaged) {
+			s.problems = []string{err.Error()}
+		} else if err != nil {
+			return nil, err
+		}
+		s.goBy(m)
+		report, err := t.checkFolder(Folder(h.clusterID, group), &s, deep)
+		if err != nil {
+			return nil, err
+		}
+		report.Manifest, report.Rival, report.Began, report.Unfinished = name, "", chosen.Began, chosen.unfinished
+		reports = append(reports, report)
+	}
+	if len(chosen.damaged) > 0 {
+		reports = append(reports, GroupReport{Folder: h.clusterID, Problems: chosen.damaged})
+	}
+	return reports, nil
 }
 
 // CheckAgainst is like Check, but holds the bucket against what a running cluster knows that it holds. It calls
 // catalogOf for the current catalog of each folder.
 func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
 	marked, err := isMarked(t.bucket, clusterID)
+	if err == nil && !marked {
+		err = refuse(t.bucket, backupPrefix+clusterID, errNotCold)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -92,7 +144,13 @@ type survey struct {
 	// The folder must hold the segments of before, and every manifest of the cluster's is committed in after.
 	before, after *catalog.Catalog
 	copies        []catalog.Copy
-	problem       error
+	problems      []string
+}
+
+// goBy takes the catalogs from a manifest, which may be nil.
+func (s *survey) goBy(m *catalog.Manifest) {
+	m = cmp.Or(m, new(catalog.Manifest))
+	s.before, s.after, s.copies = &m.Catalog, &m.Catalog, slices.Concat(m.AllCopies(), m.Stranded)
 }
 
 func (t *Tier) survey(folder string, catalogOf func(string) (*catalog.Catalog, error)) (s survey, err error) {
@@ -105,20 +163,13 @@ func (t *Tier) survey(folder string, catalogOf func(string) (*catalog.Catalog, e
 	switch {
 	case err != nil:
 	case catalogOf != nil:
-		s.copies = s.before.Copies
+		s.copies = slices.Concat(s.before.Copies, s.before.Stranded)
 		s.after, err = catalogOf(folder)
 	default:
-		m := new(catalog.Manifest)
-		if len(s.manifests) > 0 {
-			m, err = t.readManifest(s.manifests[len(s.manifests)-1])
-		}
-		if err != nil {
-			m, s.problem = new(catalog.Manifest), err
-		}
-		if errors.Is(err, ErrDamaged) {
-			err = nil
-		}
-		s.before, s.after, s.copies = &m.Catalog, &m.Catalog, m.AllCopies()
+		var last head
+		last, err = t.headOf(s.manifests)
+		s.problems = last.damaged
+		s.goBy(last.Manifest)
 	}
 	return s, err
 }
@@ -145,7 +196,7 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	for _, o := range s.manifests {
 		if s.after.Committed(o.Stamp) {
 			report.Manifest = o.name
-		} else if s.problem == nil {
+		} else if len(s.problems) == 0 {
 			report.Rival = o.name
 		}
 	}
@@ -155,8 +206,8 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 		}
 	}
 	switch {
-	case s.problem != nil:
-		report.Problems = append(report.Problems, s.problem.Error())
+	case len(s.problems) > 0:
+		report.Problems = s.problems
 	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
 	}

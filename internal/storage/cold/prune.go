@@ -1,78 +1,164 @@
 package cold
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// Prune follows a backup that has become whole. It deletes the group's backups that a later one replaced over
-// Request.Keep ago, and then the objects that no backup names.
+// Prune follows Record. It deletes the backups that a whole one replaced over Request.Keep ago, as far as they are in the
+// group's folder, and then the objects there that no manifest names.
 //
-// It deletes only objects that it knew of before it took its snapshot. Those that the snapshot lacks have left the
-// group for good, so no later backup can count on them, however stale this one has become.
-func (b *Backup) Prune() error {
+// It deletes only objects that copied, the work that made the group's part, knew of before it took its snapshot. Those that the
+// snapshot lacks have left the group for good, so no later backup can count on them, however stale this one has become. If
+// another leader did that work, copied is nil, and the objects wait for the next backup.
+func (b *Backup) Prune(copied *Backup) error {
 	if b.Request.Keep <= 0 {
 		return nil
 	}
-	needed, err := b.pruneManifests()
-	if err != nil {
-		return err
-	}
-	var unneeded []string
-	err = b.to.list(b.folder+"/", func(o object) error {
-		if _, known := b.held.bytes[o.owner]; known && !needed[o.owner] {
-			unneeded = append(unneeded, o.name)
-		}
-		return nil
-	})
-	for i := 0; i < len(unneeded) && err == nil; i++ {
-		if err = b.Stopped(); err == nil {
-			err = b.to.bucket.Delete(unneeded[i])
+	b.deleted = map[string]bool{}
+	err := b.prune(copied)
+	if versioned, ok := b.to.bucket.Bucket.(bucket.Versioned); ok && len(b.deleted) > 0 {
+		for _, prefix := range []string{b.clusterID + recordPrefix, b.folder + "/"} {
+			err = errors.Join(err, versioned.Purge(prefix, func(name string) bool { return b.deleted[name] }))
 		}
 	}
 	return err
 }
 
+func (b *Backup) prune(copied *Backup) error {
+	kept, err := b.pruneRecords()
+	if err != nil {
+		return err
+	}
+	needed, err := b.pruneManifests(kept)
+	if err != nil || copied == nil {
+		return err
+	}
+	var unneeded []string
+	err = b.to.list(b.folder+"/", func(o object) error {
+		if _, known := copied.held.bytes[o.owner]; known && !needed[o.owner] {
+			unneeded = append(unneeded, o.name)
+		}
+		return nil
+	})
+	for i := 0; i < len(unneeded) && err == nil; i++ {
+		err = b.delete(unneeded[i])
+	}
+	return err
+}
+
+func (b *Backup) delete(name string) error {
+	if err := b.Stopped(); err != nil {
+		return err
+	}
+	b.deleted[name] = true
+	return b.to.bucket.Delete(name)
+}
+
+// retention says which backups stay.
+type retention struct {
+	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
+	oldest    *rank
+	manifests []string // the group's, of the records that stay
+	// unrecorded keeps the backups of format 1, since a loss is older than all the records.
+	unrecorded bool
+}
+
+func (r *retention) expires(backup rank) bool {
+	return r.oldest != nil && backup.compare(*r.oldest) < 0
+}
+
+// pruneRecords comes first, so that no record names what is gone.
+func (b *Backup) pruneRecords() (kept retention, err error) {
+	own := b.record()
+	listed, err := b.to.listRecords(b.clusterID)
+	if err != nil {
+		return kept, err
+	}
+	at := slices.IndexFunc(listed, func(o listedRecord) bool { return o.name == recordName(b.clusterID, own) })
+	if at < 0 {
+		return kept, errors.New("the bucket does not list the backup's record")
+	}
+	for _, o := range listed[:at] {
+		if time.Duration(own.Began-o.began) >= b.Request.Keep {
+			kept.oldest = &o.rank
+		}
+	}
+	next := own
+	for _, o := range slices.Backward(listed) {
+		r, err := b.to.readRecord(o)
+		switch {
+		case errors.Is(err, ErrDamaged) && kept.expires(o.rank):
+			err = b.delete(o.name)
+		case errors.Is(err, ErrDamaged): // Its manifests stay by their own rank.
+			err = nil
+		case err != nil:
+		case kept.expires(o.rank) && !lastWith(r, next, own):
+			err = b.delete(o.name)
+		default:
+			next = r
+			if part, ok := r.Parts[b.GroupID]; ok {
+				kept.manifests = append(kept.manifests, part.Manifest)
+			}
+		}
+		if err != nil {
+			return kept, err
+		}
+	}
+	kept.unrecorded = lastWith(new(catalog.Record), next, own)
+	return kept, nil
+}
+
+// lastWith reports whether a backup is the last from before a loss that the newest still has. It may have the last copy.
+func lastWith(r, next, newest *catalog.Record) bool {
+	for group, part := range newest.Parts {
+		for _, lack := range part.Lacks {
+			if !slices.Contains(r.Parts[group].Lacks, lack) && slices.Contains(next.Parts[group].Lacks, lack) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // pruneManifests returns the names of the segments and copies that the remaining ones need.
-func (b *Backup) pruneManifests() (needed map[string]bool, err error) {
+func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err error) {
 	listed, err := b.to.listManifests(b.folder)
 	if err != nil {
 		return nil, err
 	}
-	// The newest backup that is Keep old stays, and all after it.
-	began, names, oldest := make([]int64, len(listed)), make([][]string, len(listed)), int64(0)
-	for i, o := range listed {
+	for _, name := range kept.manifests {
+		if !slices.ContainsFunc(listed, func(o object) bool { return o.name == name }) {
+			return nil, fmt.Errorf("%w: %s is not listed", ErrDamaged, name)
+		}
+	}
+	needed = map[string]bool{}
+	for _, o := range listed {
+		named := slices.Contains(kept.manifests, o.name)
 		m, err := b.to.readManifest(o)
-		if err == nil && m.Backup == nil {
+		switch {
+		case errors.Is(err, ErrDamaged) && !named && kept.oldest != nil && o.name < slices.Min(kept.manifests):
+			err = b.delete(o.name) // Its revision is below those of all the backups that stay.
+		case err != nil:
+		case m.Backup == nil:
 			err = fmt.Errorf("%s is not of a backup", o.name)
+		case !named && (m.Backup.ID != "" || !kept.unrecorded) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
+			err = b.delete(o.name)
+		default:
+			for _, name := range catalog.Names(m.Segments) {
+				needed[name] = true
+			}
+			for _, copied := range m.AllCopies() {
+				needed[copied.Object] = true
+			}
 		}
 		if err != nil {
 			return nil, err
-		}
-		began[i], names[i] = m.Backup.Began, catalog.Names(m.Segments)
-		for _, copied := range m.AllCopies() {
-			names[i] = append(names[i], copied.Object)
-		}
-		if time.Duration(b.Request.Began-began[i]) >= b.Request.Keep {
-			oldest = max(oldest, began[i])
-		}
-	}
-	if !slices.Contains(began, b.Request.Began) {
-		return nil, fmt.Errorf("%w: %s does not list the manifest that was just written", ErrDamaged, b.folder)
-	}
-	needed = map[string]bool{}
-	for i, o := range listed {
-		if began[i] < oldest {
-			if err := b.to.bucket.Delete(o.name); err != nil {
-				return nil, err
-			}
-			continue
-		}
-		for _, name := range names[i] {
-			needed[name] = true
 		}
 	}
 	return needed, nil

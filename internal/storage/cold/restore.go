@@ -1,15 +1,16 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
-	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -21,7 +22,7 @@ import (
 type Plan struct {
 	cluster.Restore
 	// Until is the time before which it holds every point: by when each was acknowledged if FromBackup, and
-	// otherwise by its stamp.
+	// otherwise by its stamp. That leaves out what is Unreadable, and the gaps in its Portrait.
 	Until      int64
 	FromBackup bool
 	// OnTimeUntil is the same for the points that were acknowledged within catalog.Grace of their stamps. It is never earlier.
@@ -29,158 +30,221 @@ type Plan struct {
 	// Unknown are the groups that Until does not cover. They had partitions, and nothing in the bucket, so they may
 	// have had points that were not sealed yet.
 	Unknown []timeline.GroupID
-	// Oldest is where its history begins.
-	Oldest int64
-	// Lacks says what the manifests name and the bucket does not have.
+	// Oldest is where its history begins, and OldestHot where its hot points do.
+	Oldest, OldestHot int64
+	// Lacks says what the source had and the bucket cannot give.
 	Lacks []string
+	// Unreadable are the times of the cold segments among those.
+	Unreadable map[timeline.GroupID][]point.Span
+	// Unfinished is when a later backup began that is not whole, or 0.
+	Unfinished int64
+	// Borrows are the buckets from which the source was itself restored, and still read some cold segments.
+	Borrows []string
 
-	backup  *catalog.Backup    // the oldest that any group is restored from
-	holders []timeline.GroupID // those with data in the bucket
-	// passedOver is set if some group has only later backups than the one asked for.
-	passedOver bool
+	tier     *Tier
+	url      string
+	held     *holdings
+	gathered cluster.Portrait   // the gaps, the revocations and the times of all the manifests
+	holders  []timeline.GroupID // those with data in the bucket
 }
 
-var errUnfinished = errors.New("the backup was never finished; run it again")
-
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
-// holds several clusters. It passes over the backups that began after a time, and over one that some group never finished.
+// holds several clusters. Of backups it takes the newest whole one that began by a time.
 func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
-	folders, err := t.foldersOf(clusterID)
-	if err != nil {
+	all, err := t.listHoldings(clusterID)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(all) == 0:
+		return nil, errNoData
+	case len(all) > 1:
+		var ids []string
+		for _, h := range all {
+			ids = append(ids, h.clusterID)
+		}
+		return nil, fmt.Errorf("the bucket holds the clusters %s; choose one with --cluster", strings.Join(ids, " and "))
+	}
+	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, tier: t, url: url, held: all[0]}
+	p.Origins, p.Unreadable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}
+	if p.FromBackup, err = t.isBackup(p.held); err != nil {
 		return nil, err
 	}
-	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64}
-	p.Origins = map[timeline.GroupID]*cluster.Origin{}
-	for _, folder := range slices.Sorted(maps.Keys(folders)) {
-		group, err := strconv.ParseUint(path.Base(folder), 10, 32)
-		if err != nil {
-			continue
-		}
-		name, m, err := t.lastManifest(folders[folder].manifests, asOf)
-		if err == nil && len(folders[folder].manifests) == 0 && folders[folder].segments {
-			err = fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder)
-		}
-		p.passedOver = p.passedOver || m == nil && len(folders[folder].manifests) > 0
-		if err == nil && m != nil {
-			err = p.add(timeline.GroupID(group), &cluster.Origin{URL: url, Manifest: name}, m, folders[folder])
-		}
-		if err != nil {
-			return nil, err
-		}
+	if p.FromBackup {
+		err = t.planBackup(p, asOf)
+	} else {
+		err = t.planBucket(p)
 	}
-	err = p.check()
-	if errors.Is(err, errUnfinished) {
-		earlier, failed := t.PlanRestore(url, clusterID, p.backup.Began-1)
-		if failed == nil {
-			return earlier, nil
-		}
-	}
-	if p.FromBackup || len(p.holders) == 0 {
-		p.OnTimeUntil = p.Until
+	if err == nil {
+		err = p.finish()
 	}
 	return p, err
 }
 
-// foldersOf lists the groups' folders of one cluster.
-func (t *Tier) foldersOf(clusterID string) (map[string]*inventory, error) {
-	folders, clusters := map[string]*inventory{}, map[string]bool{}
-	err := t.list(clusterID, func(o object) error {
-		if folder := path.Dir(o.name); strings.Count(folder, "/") == 1 {
-			if folders[folder] == nil {
-				folders[folder], clusters[path.Dir(folder)] = new(newInventory()), true
+var errNoData = errors.New("the bucket holds no data to restore")
+
+func (t *Tier) planBackup(p *Plan, asOf int64) error {
+	chosen, err := t.chooseBackup(p.held, asOf)
+	if err != nil {
+		return err
+	}
+	p.Unfinished, p.Lacks = chosen.unfinished, chosen.damaged
+	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
+		name := chosen.Parts[group].Manifest
+		m, err := t.namedManifest(p.held.folder(group), name)
+		switch {
+		case errors.Is(err, ErrDamaged):
+			p.lack(group, name, 0, timeline.Open, err)
+		case err != nil:
+			return err
+		default:
+			if m.Survived != nil && m.Cluster != nil && m.Cluster.Settings.ColdURL != "" { // Format 1 did not wait for that.
+				p.lack(group, name, 0, m.RebuiltAt, fmt.Errorf("group %d was backed up before it had taken its data back from the cold store", group))
 			}
-			folders[folder].add(o)
+			p.add(group, name, m)
 		}
-		return nil
-	})
-	if err == nil && len(clusters) > 1 {
-		err = fmt.Errorf("the bucket holds the clusters %s; choose one with --cluster", strings.Join(slices.Sorted(maps.Keys(clusters)), " and "))
 	}
-	return folders, err
+	p.Until = chosen.Began
+	return nil
 }
 
-// lastManifest returns the last of the history that was written last, or nil. It fails if a rival ran until then too.
-func (t *Tier) lastManifest(manifests []object, asOf int64) (name string, last *catalog.Manifest, err error) {
-	heads := map[string]*catalog.Manifest{}
-	for _, o := range slices.Backward(manifests) {
-		if slices.ContainsFunc(slices.Collect(maps.Values(heads)), func(m *catalog.Manifest) bool { return m.Committed(o.Stamp) }) {
-			continue
-		}
-		m, err := t.readManifest(o)
-		if err != nil {
-			return "", nil, err
-		}
-		if m.Backup != nil && m.Backup.Began > asOf {
-			continue
-		}
-		heads[o.name] = m
-		if last == nil || m.Written > last.Written {
-			name, last = o.name, m
+func (t *Tier) planBucket(p *Plan) error {
+	for _, group := range p.held.groups() {
+		held, folder := p.held.folders[group], Folder(p.held.clusterID, group)
+		last, err := t.headOf(held.manifests)
+		p.Lacks = append(p.Lacks, last.damaged...)
+		switch {
+		case err != nil:
+			return err
+		case last.rival != "":
+			return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
+				"remove the manifests of the one that is not wanted", last.name, last.rival)
+		case last.Manifest != nil:
+			p.add(group, last.name, last.Manifest)
+		case held.segments || len(last.damaged) > 0:
+			p.lack(group, folder, 0, timeline.Open, fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder))
 		}
 	}
-	for _, other := range slices.Sorted(maps.Keys(heads)) {
-		if other != name && last.Cluster != nil && last.Backup == nil &&
-			time.Duration(last.Written-heads[other].Written) < quietBeats*agesOf(&last.Cluster.Settings).beat {
-			return "", nil, fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
-				"remove the manifests of the one that is not wanted", name, other)
-		}
-	}
-	return name, last, nil
+	return nil
 }
 
-func (p *Plan) add(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest, held *inventory) error {
-	if m.Cluster != nil && (p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision) {
-		p.Portrait = m.Cluster
+// lack declares a gap for the points of some object.
+func (p *Plan) lack(group timeline.GroupID, name string, from, until int64, reason error) {
+	p.Lacks = append(p.Lacks, reason.Error())
+	p.gathered.Groups = max(p.gathered.Groups, int(group)+1)
+	// The id follows from the name, so that a repeated command asks for the same.
+	p.gathered.AddGaps(group, cluster.Gap{ID: xxhash.Sum64String(name) | 1, From: from, Until: until, Needed: 1})
+}
+
+func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
+	all := &p.gathered
+	all.Groups, all.Time = max(all.Groups, int(group)+1), max(all.Time, writtenAt(m))
+	if m.Cluster != nil {
+		if p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision {
+			p.Portrait = m.Cluster
+		}
+		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)
+		// Another group's manifest may be from after the points came back.
+		all.AddGaps(group, m.Cluster.Gaps[group]...)
 	}
+	p.addSegments(group, m)
+	origin := &cluster.Origin{URL: p.url, Manifest: name, Sealed: max(m.Mirrored, m.Below), Early: m.MirroredOnTime()}
+	until, onTimeUntil := origin.Sealed, origin.Early
+	short := p.addCopies(group, origin, m)
+	// A manifest of format 1 has no horizon, and pledges let points pass one.
+	all.Horizon = max(all.Horizon, origin.Sealed, origin.Early)
+	for _, copied := range slices.Concat(m.AllCopies(), m.Stranded) {
+		all.Horizon, p.OldestHot = max(all.Horizon, copied.To), min(p.OldestHot, max(copied.From, m.Below))
+	}
+	if holdsData(&m.Catalog) || len(m.Stranded) > 0 {
+		p.Until, p.OnTimeUntil, p.holders = min(p.Until, until, short), min(p.OnTimeUntil, onTimeUntil, short), append(p.holders, group)
+	}
+	p.Origins[group] = origin
+}
+
+// addSegments declares no gap for one that is missing. Its reads fail, until an operator puts it back.
+func (p *Plan) addSegments(group timeline.GroupID, m *catalog.Manifest) {
 	for _, s := range m.Segments {
-		if s.Source != "" {
-			return fmt.Errorf("the cluster had not finished its own restore; restore from %s instead", s.Source)
+		err := p.held.folders[group].lacks(s)
+		switch {
+		case err != nil || !s.Damaged:
+		case s.Source != "":
+			err = fmt.Errorf("%w: the source could not read %s in %s", ErrDamaged, s.Name, s.Source)
+		default: // It may have been put back since.
+			err = (&labour{Tier: p.tier}).verify(s)
 		}
-		if err := held.lacks(s); err != nil {
-			p.Lacks = append(p.Lacks, err.Error())
+		if err != nil {
+			p.Lacks, p.Unreadable[group] = append(p.Lacks, err.Error()), append(p.Unreadable[group], point.Span{From: s.From, To: s.To})
+		}
+		if s.Source != "" && !slices.Contains(p.Borrows, s.Source) {
+			p.Borrows = append(p.Borrows, s.Source)
 		}
 		p.Oldest = min(p.Oldest, max(s.From, m.RetainedFrom))
 	}
-	origin.Sealed, origin.Early = max(m.Mirrored, m.Below), m.MirroredOnTime()
-	for _, copied := range m.AllCopies() {
-		p.Oldest = min(p.Oldest, max(copied.From, m.Below))
-		if err := held.lacksCopy(copied); err != nil && m.Backup != nil {
-			return err
-		} else if err != nil && copied.From < origin.Early {
-			p.Lacks, origin.Early = append(p.Lacks, err.Error()), max(m.StackFrom(copied), m.Below)
-			origin.Sealed = min(origin.Sealed, origin.Early)
-		}
-	}
-	switch {
-	case m.Backup != nil && (p.backup == nil || m.Backup.Began < p.backup.Began):
-		p.backup, p.FromBackup, p.Until = m.Backup, true, m.Backup.Began
-	case m.Backup == nil && holdsData(&m.Catalog):
-		p.Until, p.holders = min(p.Until, origin.Sealed), append(p.holders, group)
-		p.OnTimeUntil = min(p.OnTimeUntil, origin.Early)
-	}
-	p.Origins[group] = origin
-	return nil
 }
 
-func (p *Plan) check() error {
+// addCopies has a group do without the copies that it cannot take. It returns the first time of which it then lacks hot points.
+func (p *Plan) addCopies(group timeline.GroupID, origin *cluster.Origin, m *catalog.Manifest) (short int64) {
+	short = math.MaxInt64
+	lack := func(b catalog.Block, reason error) {
+		short = min(short, max(b.From, m.Below))
+		p.lack(group, origin.Manifest+b.Name, max(b.From, m.Below), b.To, reason)
+	}
+	for _, b := range m.Unmirrored() {
+		lack(b, fmt.Errorf("the bucket had no copy yet of some points that group %d had got back in %s", group, b.Name))
+	}
+	// Of copies that may have the same points, the largest is taken.
+	copies := slices.Concat(m.AllCopies(), m.Stranded)
+	slices.SortStableFunc(copies, func(a, b catalog.Copy) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	var taken []catalog.Copy
+	for _, copied := range copies {
+		err := p.held.folders[group].lacksCopy(copied)
+		switch {
+		case slices.ContainsFunc(taken, func(other catalog.Copy) bool { return other.Name == copied.Name }):
+		case err != nil:
+			lack(copied.Block, err)
+		case slices.ContainsFunc(taken, func(other catalog.Copy) bool { return m.MayShare(copied, other) }):
+			lack(copied.Block, fmt.Errorf("group %d had not finished taking back %s, which overlaps another block", group, copied.Object))
+		default:
+			taken = append(taken, copied)
+			continue
+		}
+		origin.Without = append(origin.Without, copied.Object)
+	}
+	// The time of a stranded copy is closed, with that of any block which it would cut.
+	slices.SortStableFunc(taken, func(a, b catalog.Copy) int { return cmp.Compare(a.From, b.From) })
+	for _, copied := range taken {
+		if slices.Contains(m.Stranded, copied) {
+			origin.Reclaims, origin.Sealed = true, max(origin.Sealed, copied.To)
+		} else if origin.Reclaims && copied.From < origin.Sealed {
+			origin.Sealed = max(origin.Sealed, copied.To)
+		}
+	}
+	return short
+}
+
+func (p *Plan) finish() error {
 	switch {
-	case len(p.Origins) == 0 && p.passedOver:
-		return errors.New("no backup that the bucket still has began by that time; give a later one")
+	case len(p.Origins) == 0 && len(p.Lacks) > 0:
+		return errors.New(p.Lacks[0])
 	case len(p.Origins) == 0:
-		return errors.New("the bucket holds no data to restore")
+		return errNoData
 	case p.Portrait == nil:
 		return errors.New("the first release wrote these manifests, and they lack the timeline")
 	}
-	for group := range p.Origins {
-		p.Portrait.Groups = max(p.Portrait.Groups, int(group)+1)
+	all, source := &p.gathered, p.Portrait
+	source.Groups, source.Time, source.Horizon, source.Revoked = max(source.Groups, all.Groups), all.Time, all.Horizon, all.Revoked
+	for group, gaps := range all.Gaps {
+		source.AddGaps(group, gaps...)
 	}
-	if p.backup == nil {
-		return p.findUnknown()
+	p.Oldest = min(p.Oldest, p.OldestHot)
+	var err error
+	if !p.FromBackup {
+		err = p.findUnknown()
 	}
-	if slices.ContainsFunc(p.backup.Groups, func(group timeline.GroupID) bool { return p.Origins[group] == nil }) {
-		return errUnfinished
+	if p.FromBackup || len(p.holders) == 0 {
+		p.OnTimeUntil = p.Until
 	}
-	return nil
+	return err
 }
 
 func (p *Plan) findUnknown() error {
@@ -207,40 +271,32 @@ func (p *Plan) findUnknown() error {
 	return nil
 }
 
-// Image is what one replica of a restored group begins with.
-type Image struct {
-	*catalog.Manifest
-	// First is the group's first catalog.
-	First  *catalog.Catalog
-	source *Tier
+// Silence returns how long after a time the source's cluster would have written another manifest, if it were running.
+func (p *Plan) Silence(now int64) time.Duration {
+	if p.FromBackup {
+		return 0
+	}
+	const slack = 2 * time.Second
+	due := agesOf(&p.Portrait.Settings).beat*5/4 + slack
+	return max(0, due-max(0, time.Duration(now-p.Portrait.Time)))
 }
 
-// OpenImage reads the manifest of a restored group.
-func (t *Tier) OpenImage(origin *cluster.Origin) (*Image, error) {
-	source, err := t.other(origin.URL)
-	if err != nil {
-		return nil, err
-	}
-	image := &Image{source: NewTier(t.rt, source, 0)}
-	err = image.source.list(origin.Manifest, func(o object) (err error) {
-		if o.name == origin.Manifest {
-			image.Manifest, err = image.source.readManifest(o)
-		}
-		return err
-	})
-	if err == nil && image.Manifest == nil {
-		err = fmt.Errorf("%w: %s is gone", ErrDamaged, origin.Manifest)
-	}
-	if err == nil {
-		image.First, err = image.Restored(origin)
-	}
-	return image, err
-}
+// ErrSourceRuns refuses a restore from the bucket of a cluster that would delete what the restored one has yet to copy.
+var ErrSourceRuns = errors.New("a cluster is still running on that bucket, and would delete what the restore needs; stop it, or restore a backup")
 
-// ScanTail visits the points that a backup took from the open window, in order of meter.
-func (i *Image) ScanTail(visit func(*point.Series) error) error {
-	if i.Backup == nil || i.Backup.Tail == nil {
+// CheckStill returns ErrSourceRuns if a cluster's own bucket has got a manifest since the plan was made.
+func (t *Tier) CheckStill(p *Plan) error {
+	if p.FromBackup {
 		return nil
 	}
-	return (&labour{Tier: i.source}).scanCopy(*i.Backup.Tail, visit)
+	for _, group := range p.held.groups() {
+		manifests, err := t.listManifests(Folder(p.held.clusterID, group))
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(manifests, func(o object) bool { return !slices.Contains(p.held.folders[group].manifests, o) }) {
+			return ErrSourceRuns
+		}
+	}
+	return nil
 }

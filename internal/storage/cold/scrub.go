@@ -8,7 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -26,6 +29,9 @@ const (
 // points it stops at a new meter, and returns its id.
 func readBack[T block.Piece](l *labour, s segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
 	r, err := openFile[T](l.readerOf(s), s, block.NewCache(readBackCacheBytes))
+	if err == nil && keys.Start == "" {
+		err = blameBucket(r.CheckTotals())
+	}
 	if err != nil {
 		return 0, "", err
 	}
@@ -80,14 +86,28 @@ func (l *labour) verify(s segment) error {
 	return cmp.Or(err, samePoints(s, points, s.Points))
 }
 
-// verifyCopy decodes every point of a block in the bucket.
+// verifyCopy decodes every point of a block in the bucket, and holds its bytes against the hash in its name, as a download does.
 func (l *labour) verifyCopy(copied catalog.Copy) error {
-	return l.scanCopy(copied, func(*point.Series) error { return nil })
+	err := l.scanCopy(copied, func(*point.Series) error { return nil })
+	if err != nil || copied.Name == "" { // The tail of a backup has no name.
+		return err
+	}
+	hash := xxhash.New()
+	if err := fileOfCopy(copied).copyTo(hash, labourReader{l.bucket, l}); err != nil {
+		return err
+	}
+	if !disk.Matches(copied.Name, hash) {
+		return fmt.Errorf("%w: %s does not match the hash in its name", ErrDamaged, copied.Object)
+	}
+	return nil
 }
 
 func (l *labour) scanCopy(copied catalog.Copy, visit func(*point.Series) error) error {
 	f := fileOfCopy(copied)
 	r, err := block.Open[point.Series](stripeReader{labourReader{l.bucket, l}, f}, f.size, f.name, block.NewCache(readBackCacheBytes))
+	if err == nil {
+		err = r.CheckTotals()
+	}
 	if err != nil {
 		return blameBucket(err)
 	}

@@ -1,0 +1,48 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// BackupRequest starts or continues a group's work for a backup. That work ends soon after the last request.
+type BackupRequest struct {
+	URL string `json:"to"`
+	// ID is drawn at random for each backup. Times would not tell two apart, since they repeat and may fall.
+	ID string `json:"id"`
+	// Began is the cluster's time at the first request, and Groups are all that it had then.
+	Began  int64              `json:"began"`
+	Groups []timeline.GroupID `json:"groups"`
+	// Keep is how long a backup stays once a later one has replaced it. 0 is for ever.
+	Keep time.Duration `json:"keep,omitempty"`
+	// A group that is sent no Parts copies its own. One that is sent them all closes the backup: it writes the record
+	// if there is none, and then prunes its folder.
+	Parts map[timeline.GroupID]BackupPart `json:"parts,omitempty"`
+}
+
+// BackupPart is what one group has put into a backup.
+type BackupPart struct {
+	Manifest string `json:"manifest"`
+	// Number is above that of every backup that was whole when the group began.
+	Number uint64 `json:"number"`
+	Bytes  int64  `json:"bytes"`
+	// Lacks are the times of which the group had lost points.
+	Lacks []point.Span `json:"lacks,omitempty"`
+}
+
+// BackupProgress is how far some work for a backup has come. Bytes that an earlier backup copied count as done.
+type BackupProgress struct {
+	DoneBytes  int64 `json:"done_bytes"`
+	TotalBytes int64 `json:"total_bytes"`
+	Whole      bool  `json:"whole"`
+	// Trouble is why the last attempt failed. The next follows by itself.
+	Trouble string `json:"trouble,omitempty"`
+}
+
+// BackupAnswer is a group's answer to a BackupRequest. It has a Part once that is whole, unless the program is of format 1.
+type BackupAnswer struct {
+	BackupProgress
+	Part *BackupPart `json:"part,omitempty"`
+}

@@ -1,0 +1,166 @@
+package trial
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+func TestBackupsThatFailDeleteNothingOfTheLastWholeOne(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(5)
+		whole := s.backUp(time.Nanosecond)
+		saved, owed := named(s.vault, "/"), s.acked
+		s.vault.refuses = func(name string) bool { return strings.Contains(name, "/2/manifest-") }
+		for range 3 {
+			s.writeFor(10)
+			_, err := s.runBackup(time.Nanosecond, 2*time.Second)
+			s.require(err != nil, "a backup without one of its groups was called whole")
+		}
+		left := named(s.vault, "/")
+		s.require(!slices.ContainsFunc(saved, func(name string) bool { return !slices.Contains(left, name) }), "of %v, there are %v", saved, left)
+		s.acked = owed
+		heir, plan := s.restored(s.buckets[backupURL])
+		s.require(plan.Until == whole.Began && plan.Unfinished > whole.Began, "the plan is %+v", plan)
+		heir.holdsAll(0)
+	})
+}
+
+// A cluster may be lost after any write or deletion of a backup or of its pruning.
+func TestTheLastWholeBackupIsSoundAtEveryStepOfTheNext(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(3)
+		last, steps := s.backUp(time.Nanosecond), 0
+		first := named(s.vault, "manifest-")
+		s.vault.changed = func() {
+			plan, problems := s.plan(s.buckets[backupURL]), problemsIn(s.vault)
+			s.require(plan.Until >= last.Began && len(plan.Lacks)+len(problems) == 0, "the plan is %+v, and the check finds %v", plan, problems)
+			steps++
+		}
+		for round := range 3 {
+			s.writeFor(12)
+			if round == 0 { // Groups that the first backup lacks get data.
+				s.addHost("", cluster.Store)
+				s.Sleep(10 * time.Second)
+				s.run("moving", func(h *host) error {
+					_, err := h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: 1, To: s.hosts[3].Name}}})
+					return err
+				})
+				s.writeFor(20)
+			}
+			last = s.backUp(time.Nanosecond)
+		}
+		left := named(s.vault, "manifest-")
+		s.require(steps > 50 && len(left) == 2*len(last.Groups) && !slices.Contains(left, first[0]), "%d steps have left %v", steps, left)
+		heir, _ := s.restored(s.buckets[backupURL])
+		heir.holdsAll(0)
+	})
+}
+
+func TestABackupThatNeverFinishedFailsItsCheck(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(1)
+		s.vault.refuses = func(name string) bool { return strings.Contains(name, "/2/") }
+		_, failure := s.runBackup(0, 2*time.Second)
+		_, refusal := tierOf(s.vault).PlanRestore("", "", math.MaxInt64)
+		s.require(failure != nil && refusal != nil && slices.Equal(problemsIn(s.vault), []string{refusal.Error()}),
+			"a restore says %v, and the check %v", refusal, problemsIn(s.vault))
+	})
+}
+
+func TestTheLastBackupIsRestoredAndCheckedThoughTimeAndRevisionsWentBack(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(2)
+		images, owed := map[*host]sim.Image{}, s.acked
+		for _, h := range s.hosts {
+			images[h] = h.machine.Disk.Copy()
+			h.machine.ClockError = 5 * time.Minute
+		}
+		s.Sleep(40 * time.Second)
+		abandoned := s.backUp(0)
+		for _, h := range s.hosts {
+			h.machine.CutPower()
+			h.machine.Disk.Restore(images[h])
+			h.machine.ClockError = 0
+		}
+		s.await("starting again", time.Minute, s.whole)
+		s.acked = owed
+		s.writeFor(2)
+		before := named(s.vault, ".block")
+		last := s.backUp(0)
+		s.require(last.Began < abandoned.Began, "time did not go back")
+		heir, plan := s.restored(s.buckets[backupURL])
+		s.require(plan.Until == last.Began, "the backup of %d was restored, and the last began at %d", plan.Until, last.Began)
+		stamps, _ := heir.read("a", 0)
+		s.require(slices.Equal(stamps, s.acked), "%d of %d points were restored", len(stamps), len(s.acked))
+
+		s.require(len(problemsIn(s.vault)) == 0, "the check finds %v", problemsIn(s.vault))
+		s.must(s.vault.Delete(slices.DeleteFunc(named(s.vault, ".block"), func(name string) bool { return slices.Contains(before, name) })[0]))
+		s.require(len(problemsIn(s.vault)) == 1, "the last backup has lost an object, and the check finds %v", problemsIn(s.vault))
+	})
+}
+
+func TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(2)
+		earlier := s.backUp(time.Nanosecond)
+		s.Sleep(25 * time.Second)
+		for _, name := range named(s.cold.Objects, ".sum.") {
+			s.must(s.cold.Objects.Delete(name))
+		}
+		since := s.Now()
+		for range 3 {
+			s.writeFor(1)
+			parts := slices.Collect(maps.Values(s.backUp(time.Nanosecond).Parts))
+			s.require(slices.ContainsFunc(parts, func(p cluster.BackupPart) bool { return len(p.Lacks) > 0 }), "the backup names no loss: %+v", parts)
+		}
+		plan, err := tierOf(s.vault).PlanRestore("", "", earlier.Began)
+		s.require(err == nil && len(plan.Lacks) == 0, "the backup from before the loss gives %+v and %v", plan, err)
+		s.require(len(named(s.vault, "/backup-")) == 3, "the records are %v", named(s.vault, "/backup-"))
+		heir, plan := s.restored(s.buckets[backupURL])
+		s.require(len(plan.Unreadable) > 0, "the restore names no loss")
+		heir.holdsAll(since - since%int64(time.Second))
+	})
+}
+
+func TestABackupTakesNoOtherBucketForOneThatHasLostAll(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(2)
+		s.Sleep(25 * time.Second)
+		s.cold.Objects = s.NewBucket().Objects
+		_, err := s.runBackup(0, 5*time.Second)
+		s.require(err != nil, "the backup was called whole")
+	})
+}
+
+// The saved backup is of cluster format 1. Three later ones failed in one group, and the other groups then deleted their parts of it.
+func TestASavedBackupRestores(t *testing.T) {
+	files, err := unpack("testdata/backups/1.tar.zst")
+	if err != nil {
+		t.Fatal(err)
+	}
+	inSavedSite(t, func(lost *site) error {
+		objects := contents{}
+		for name, file := range files {
+			objects[name] = file.Data
+		}
+		objects.putInto(lost.cold.Objects)
+		// The new clocks are behind its newest points.
+		end := savedFrom.Add(savedSeconds * time.Second).UnixNano()
+		lost.Sleep(time.Duration(end-lost.Now()) - 30*time.Second)
+		s := &saver{site: lost}
+		heir, plan := s.restored(lost.cold)
+		problems, horizon := problemsIn(lost.cold.Objects), heir.hosts[0].node.Agent.View().Clock.Horizon
+		s.require(len(plan.Lacks)+len(problems) == 0 && plan.Until > end-int64(2*time.Second), "the plan is %+v, and the check finds %v", plan, problems)
+		_, newest, _ := savedPoint(savedMeters-1, savedSeconds-1)
+		s.require(s.Now() < newest && horizon > newest, "at %d the horizon is %d, and the newest point is of %d", s.Now(), horizon, newest)
+		s.Sleep(time.Minute)
+		return heir.ask(heir.hosts[0], func() error { return checkSavedPoints(heir.hosts[0]) })
+	})
+}

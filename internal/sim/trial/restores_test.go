@@ -1,0 +1,128 @@
+package trial
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+)
+
+func TestARestoredClusterKeepsItsSourcesHorizonAndRevocations(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(30)
+		s.run("revoking", func(h *host) error {
+			_, err := h.node.Agent.As("").Revoke(cluster.RevokeRequest{Hosts: []string{"intruder"}, IssuedBefore: time.Unix(0, 7)})
+			return err
+		})
+		horizon := s.hosts[0].node.Agent.View().Clock.Horizon
+		s.backUp(0)
+		heir, _ := s.restored(s.buckets[backupURL], func(heir *saver) {
+			for _, h := range heir.hosts {
+				h.machine.ClockError = -time.Minute
+			}
+		})
+		heir.run("moving", func(h *host) error {
+			moved, err := h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: 1}}})
+			s.require(err != nil || moved.Effective >= horizon, "a scheme takes effect %v below the source's horizon", time.Duration(horizon-moved.Effective))
+			return err
+		})
+		revoked := heir.hosts[0].node.Agent.View().Revoked
+		s.require(revoked["intruder"] == 7, "the restored cluster has revoked %v", revoked)
+	})
+}
+
+func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
+	for _, url := range []string{backupURL, ""} {
+		inSaver(t, 80*time.Second, func(s *saver) {
+			s.writeFor(20)
+			s.Sleep(15 * time.Second)
+			s.backUp(0)
+			source := s.buckets[url]
+			if source == nil {
+				source = s.cold
+			}
+			s.lose()
+			// The last part of a name is the end of the object's time.
+			ends := func(name string) string { return name[strings.LastIndex(name, "-"):] }
+			blocks := named(source.Objects, "/1/")
+			blocks = slices.DeleteFunc(blocks, func(name string) bool { return !strings.Contains(name, ".block") })
+			first := slices.MinFunc(blocks, func(a, b string) int { return strings.Compare(ends(a), ends(b)) })
+			for _, name := range blocks {
+				if ends(name) == ends(first) {
+					s.must(source.Objects.Delete(name))
+				}
+			}
+			heir, plan := s.restored(source)
+			a, lostOfA := heir.read("a", 0)
+			z, lostOfZ := heir.read("z", 0)
+			stamps, lost := slices.MinFunc([][]int64{a, z}, func(a, b []int64) int { return len(a) - len(b) }), slices.Concat(lostOfA, lostOfZ)
+			s.require(len(lost) == 1 && len(plan.Lacks) == 1, "reads call %v lost, and the plan lacks %v", lost, plan.Lacks)
+			want := slices.DeleteFunc(slices.Clone(s.acked), func(at int64) bool { return lost[0].From <= at && at < lost[0].Until })
+			s.require(len(want) > 10 && slices.Equal(stamps, want), "%d points are outside the lost span, and %d were restored", len(want), len(stamps))
+			s.require(plan.FromBackup || plan.Until <= lost[0].From, "the stated time is after the missing points")
+		})
+	}
+}
+
+func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(5)
+		s.Sleep(25 * time.Second)
+		second, _ := s.restored(s.cold, func(heir *saver) {
+			guard(heir.cold).refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
+		})
+		second.writeFor(5)
+		second.Sleep(15 * time.Second)
+		third, plan := second.restored(second.cold)
+		s.require(len(plan.Borrows) == 1, "the plan borrows from %v", plan.Borrows)
+		third.holdsAll(0)
+	})
+}
+
+func TestARestoreIsNotCalledDoneWhileAGroupHasNoLeader(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(5)
+		s.Sleep(25 * time.Second)
+		var own *guarded
+		heir, _ := s.restored(s.cold, func(heir *saver) {
+			own = guard(heir.cold)
+			own.refuses = func(name string) bool { return strings.Contains(name, "/1/") && strings.Contains(name, ".sum.") }
+		})
+		s.Sleep(20 * time.Second)
+		for _, h := range slices.Backward(heir.hosts[1:]) {
+			h.process.Kill()
+			for range 200 {
+				s.require(heir.hasProblem("restoring"), "status lets the source go")
+				s.Sleep(50 * time.Millisecond)
+			}
+		}
+		own.refuses = func(string) bool { return false }
+		heir.await("copying the source", time.Minute, heir.independent)
+		s.cold.Failure = 1
+		heir.holdsAll(0)
+	})
+}
+
+func TestTheBucketOfARunningClusterIsToldFromThatOfALostOne(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(10)
+		s.Sleep(20 * time.Second)
+		watch := func(source *sim.Bucket) error {
+			plan := s.plan(source)
+			s.Sleep(plan.Silence(s.Now()))
+			return tierOf(source.Objects).CheckStill(plan)
+		}
+		for range 10 {
+			s.require(errors.Is(watch(s.cold), cold.ErrSourceRuns), "an idle cluster was taken for a lost one")
+			s.Sleep(s.Between(0, 2*time.Second))
+		}
+		s.lose()
+		s.Sleep(time.Second)
+		s.must(watch(s.cold))
+	})
+}

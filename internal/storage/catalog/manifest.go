@@ -1,0 +1,125 @@
+package catalog
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// Manifest is a catalog as a bucket keeps it.
+type Manifest struct {
+	Catalog
+	// Cluster is nil in a manifest of the first release.
+	Cluster *cluster.Portrait `json:"cluster,omitempty"`
+	Backup  *Backup           `json:"backup,omitempty"`
+}
+
+// Backup is what the manifest of a backup has beyond that of a cluster's own bucket.
+type Backup struct {
+	// ID and Number are as in the backup's request and the group's part. A program of cluster format 1 wrote neither.
+	ID     string `json:"id,omitempty"`
+	Number uint64 `json:"number,omitempty"`
+	// It holds all that was acknowledged before Began, when the cluster had Groups.
+	Began  int64              `json:"began"`
+	Groups []timeline.GroupID `json:"groups"`
+	// Tail holds the points of the open window, if it had any.
+	Tail *Copy `json:"tail,omitempty"`
+}
+
+// Encode returns the bytes that DecodeManifest reads.
+func (m *Manifest) Encode() []byte { return wrap(m) }
+
+// DecodeManifest returns the manifest that was encoded.
+func DecodeManifest(encoded []byte) (*Manifest, error) {
+	c, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	var whole struct{ Body Manifest }
+	if err := json.Unmarshal(encoded, &whole); err != nil {
+		return nil, fmt.Errorf("manifest: %w", err)
+	}
+	whole.Body.Catalog = *c
+	return &whole.Body, nil
+}
+
+// AllCopies returns the copies of the blocks, and the tail of a backup.
+func (m *Manifest) AllCopies() []Copy {
+	if m.Backup == nil || m.Backup.Tail == nil {
+		return m.Copies
+	}
+	return append(slices.Clip(m.Copies), *m.Backup.Tail)
+}
+
+// MayShare reports whether two of the copies may have the same point. Those of one history never do. Stranded ones may be
+// of several, and then some overlap that are not layers.
+func (m *Manifest) MayShare(a, b Copy) bool {
+	if !a.overlaps(b.From, b.To) {
+		return false
+	}
+	if first, second := slices.Contains(m.Stranded, a), slices.Contains(m.Stranded, b); !first || !second {
+		return first || second
+	}
+	bases := slices.DeleteFunc(slices.Clone(m.Stranded), func(s Copy) bool { return s.Late })
+	for i := 1; i < len(bases); i++ {
+		if bases[i].From < bases[i-1].To {
+			return true
+		}
+	}
+	return false
+}
+
+// Taken returns the copies that become the blocks of a group that is made from the manifest, in order.
+func (m *Manifest) Taken(origin *cluster.Origin) []Copy {
+	copies := slices.Clone(m.Copies)
+	if origin.Reclaims {
+		copies = append(copies, m.Stranded...)
+		slices.SortStableFunc(copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+	}
+	return slices.DeleteFunc(copies, func(c Copy) bool {
+		return max(c.From, m.Below) >= max(origin.Sealed, origin.Early) || slices.Contains(origin.Without, c.Object)
+	})
+}
+
+// Restored returns the first catalog of a group that is made from a manifest. It has the taken blocks as
+// its own, those from origin.Sealed up to origin.Early as early ones, and borrows the segments where they are.
+func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
+	c := &Catalog{RetainedFrom: m.RetainedFrom, Below: m.Below, Sealed: origin.Sealed, Early: origin.Early, Mirrored: m.Below}
+	for _, s := range m.Segments {
+		s.Source = cmp.Or(s.Source, origin.URL)
+		c.Segments = append(c.Segments, s)
+	}
+	for _, copied := range m.Taken(origin) {
+		copied.Uncounted, copied.Mixed = copied.From < c.Below, false
+		c.Blocks = append(c.Blocks, copied.Block)
+	}
+	return c, c.check()
+}
+
+// Record is written last of a backup, and says that it is whole.
+type Record struct {
+	ID string `json:"id"`
+	// Number is the lowest of its parts'. Backups are in order of Number, and then of Began, since clocks may go back.
+	Number uint64                                  `json:"number"`
+	Began  int64                                   `json:"began"`
+	Parts  map[timeline.GroupID]cluster.BackupPart `json:"parts"`
+}
+
+func (*Record) format() cluster.Format { return cluster.Format2 }
+
+// Encode returns the bytes that DecodeRecord reads.
+func (r *Record) Encode() []byte { return wrap(r) }
+
+// DecodeRecord returns the record that was encoded.
+func DecodeRecord(encoded []byte) (*Record, error) {
+	r := new(Record)
+	e, err := unwrap(encoded)
+	if err == nil {
+		err = json.Unmarshal(e.Body, r)
+	}
+	return r, err
+}

@@ -1,0 +1,52 @@
+package cold
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// Image is what one replica of a restored group begins with.
+type Image struct {
+	*catalog.Manifest
+	// First is the group's first catalog.
+	First  *catalog.Catalog
+	source *Tier
+}
+
+// OpenImage reads the manifest of a restored group.
+func (t *Tier) OpenImage(origin *cluster.Origin) (*Image, error) {
+	source, err := t.other(origin.URL)
+	if err != nil {
+		return nil, err
+	}
+	image := &Image{source: NewTier(t.rt, source, 0)}
+	err = image.source.list(origin.Manifest, func(o object) (err error) {
+		if o.name == origin.Manifest {
+			image.Manifest, err = image.source.readManifest(o)
+		}
+		return err
+	})
+	if err == nil && image.Manifest == nil {
+		err = fmt.Errorf("%w: %s is gone", ErrDamaged, origin.Manifest)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if backup := image.Backup; backup != nil && backup.Tail != nil && slices.Contains(origin.Without, backup.Tail.Object) {
+		backup.Tail = nil
+	}
+	image.First, err = image.Restored(origin)
+	return image, err
+}
+
+// ScanTail visits the points that a backup took from the open window, in order of meter.
+func (i *Image) ScanTail(visit func(*point.Series) error) error {
+	if i.Backup == nil || i.Backup.Tail == nil {
+		return nil
+	}
+	return (&labour{Tier: i.source}).scanCopy(*i.Backup.Tail, visit)
+}

@@ -1,0 +1,234 @@
+package cold
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// A backup is whole once each of its groups has a manifest of it. Its record, which is written then, names those. Pruning goes
+// only by records. A restore and a check also count a backup that has all its manifests and no record, as under cluster format 1.
+
+const (
+	recordPrefix = "/backup-"
+	recordStem   = "%012d-%d-%016x"
+	// manifestsAtOnce bounds the reads of manifests that no record names.
+	manifestsAtOnce = 4
+)
+
+// rank is a backup's place among those of its bucket.
+type rank struct {
+	number uint64
+	began  int64
+}
+
+func (r rank) compare(other rank) int {
+	return cmp.Or(cmp.Compare(r.number, other.number), cmp.Compare(r.began, other.began))
+}
+
+func rankOf(r *catalog.Record) rank { return rank{r.Number, r.Began} }
+
+// listedRecord is a record's object, with what its name says.
+type listedRecord struct {
+	name string
+	size int64
+	rank
+}
+
+func recordName(clusterID string, r *catalog.Record) string {
+	return clusterID + recordPrefix + fmt.Sprintf(recordStem, r.Number, r.Began, xxhash.Sum64String(r.ID))
+}
+
+// listRecords returns those of a cluster, oldest first.
+func (t *Tier) listRecords(clusterID string) (records []listedRecord, err error) {
+	err = t.bucket.List(clusterID+recordPrefix, func(name string, size int64) error {
+		o := listedRecord{name: name, size: size}
+		if _, err := fmt.Sscanf(name[len(clusterID+recordPrefix):], "%d-%d-", &o.number, &o.began); err == nil {
+			records = append(records, o)
+		}
+		return nil
+	})
+	slices.SortStableFunc(records, func(a, b listedRecord) int { return a.compare(b.rank) })
+	return records, err
+}
+
+func (t *Tier) readRecord(o listedRecord) (*catalog.Record, error) {
+	data := make([]byte, min(o.size, maxManifestBytes))
+	if err := t.bucket.ReadAt(o.name, data, 0); err != nil {
+		return nil, blameBucket(err)
+	}
+	r, err := catalog.DecodeRecord(data)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, o.name, err)
+	}
+	return r, nil
+}
+
+// Record writes the record of a backup whose request has all its parts, unless that is there. It may be repeated.
+func (t *Tier) Record(b *Backup) error {
+	if err := b.reach(t); err != nil {
+		return err
+	}
+	r := b.record()
+	name := recordName(b.clusterID, r)
+	if there, err := has(b.to.bucket, name); there || err != nil {
+		return err
+	}
+	err := sched.Parallel(t.rt, len(b.Request.Groups), readsAtOnce, func(i int) error {
+		group := b.Request.Groups[i]
+		there, err := has(b.to.bucket, r.Parts[group].Manifest)
+		if err == nil && !there {
+			err = fmt.Errorf("the bucket has lost the part of group %d", group)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	data := r.Encode()
+	return b.to.bucket.Put(name, bytes.NewReader(data), int64(len(data)))
+}
+
+func (b *Backup) record() *catalog.Record {
+	r := &catalog.Record{ID: b.Request.ID, Number: math.MaxUint64, Began: b.Request.Began, Parts: b.Request.Parts}
+	for _, part := range r.Parts {
+		r.Number = min(r.Number, part.Number)
+	}
+	return r
+}
+
+// choice is the backup to restore or to check.
+type choice struct {
+	*catalog.Record
+	// unfinished is when the last of the later backups began, which are not whole, or 0.
+	unfinished int64
+	// damaged are the records and manifests that could not be read on the way, and may be of a later one.
+	damaged []string
+}
+
+var (
+	errUnfinished = errors.New("the backup was never finished; run it again")
+	errTooLate    = errors.New("no backup that the bucket still has began by that time; give a later one")
+)
+
+// chooseBackup returns the newest whole backup that began by a time.
+func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
+	listed, err := t.listRecords(h.clusterID)
+	if err != nil {
+		return c, err
+	}
+	var records []*catalog.Record
+	for _, o := range listed {
+		r, err := t.readRecord(o)
+		switch {
+		case errors.Is(err, ErrDamaged):
+			c.damaged = append(c.damaged, err.Error())
+		case err != nil:
+			return c, err
+		default:
+			records = append(records, r)
+		}
+	}
+	loose, err := t.looseParts(h, records, &c.damaged)
+	if err != nil {
+		return c, err
+	}
+	whole, unfinished := assemble(loose)
+	all := slices.Concat(whole, records)
+	late := func(r *catalog.Record) bool { return r.Began > asOf }
+	some := len(all) > 0
+	if all = slices.DeleteFunc(all, late); len(all) == 0 && some {
+		return c, errTooLate
+	}
+	if len(all) == 0 {
+		return c, errUnfinished
+	}
+	slices.SortStableFunc(all, func(a, b *catalog.Record) int { return rankOf(a).compare(rankOf(b)) })
+	c.Record = all[len(all)-1]
+	for _, r := range unfinished {
+		if !late(r) && rankOf(r).compare(rankOf(c.Record)) > 0 {
+			c.unfinished = r.Began
+		}
+	}
+	return c, nil
+}
+
+// loosePart is a manifest of a backup with no record.
+type loosePart struct {
+	group    timeline.GroupID
+	manifest string
+	*catalog.Backup
+}
+
+// looseParts returns each group's in order of revision.
+func (t *Tier) looseParts(h *holdings, records []*catalog.Record, damaged *[]string) (parts []loosePart, err error) {
+	var objects []object
+	for _, group := range h.groups() {
+		for _, o := range h.folders[group].manifests {
+			if !slices.ContainsFunc(records, func(r *catalog.Record) bool { return r.Parts[group].Manifest == o.name }) {
+				parts, objects = append(parts, loosePart{group: group, manifest: o.name}), append(objects, o)
+			}
+		}
+	}
+	failures := make([]error, len(parts))
+	_ = sched.Parallel(t.rt, len(parts), manifestsAtOnce, func(i int) error {
+		var m *catalog.Manifest
+		if m, failures[i] = t.readManifest(objects[i]); m != nil {
+			parts[i].Backup = m.Backup
+		}
+		return nil
+	})
+	for _, failure := range failures {
+		if errors.Is(failure, ErrDamaged) {
+			*damaged = append(*damaged, failure.Error())
+		} else if failure != nil {
+			return nil, failure
+		}
+	}
+	// A group makes its part again under a new leader.
+	return slices.DeleteFunc(parts, func(p loosePart) bool {
+		return p.Backup == nil || slices.ContainsFunc(records, func(r *catalog.Record) bool { return r.ID == p.ID })
+	}), nil
+}
+
+// assemble makes records for the backups that have none, in order of time.
+func assemble(loose []loosePart) (whole, unfinished []*catalog.Record) {
+	byTime := map[int64]*catalog.Record{}
+	needs := map[int64][]timeline.GroupID{}
+	for _, p := range loose {
+		r := cmp.Or(byTime[p.Began], &catalog.Record{Number: p.Number, Began: p.Began, Parts: map[timeline.GroupID]cluster.BackupPart{}})
+		r.Number, r.Parts[p.group] = min(r.Number, p.Number), cluster.BackupPart{Manifest: p.manifest}
+		byTime[p.Began], needs[p.Began] = r, p.Groups
+	}
+	slices.SortStableFunc(loose, func(a, b loosePart) int { return cmp.Compare(a.Began, b.Began) })
+	for _, began := range slices.Sorted(maps.Keys(byTime)) {
+		r, lacking := byTime[began], false
+		for _, group := range needs[began] {
+			if r.Parts[group].Manifest != "" {
+				continue
+			}
+			// A store of format 1 deleted its manifest once it had a later one, whether or not that backup became whole.
+			i := slices.IndexFunc(loose, func(p loosePart) bool { return p.group == group && p.ID == "" && p.Began > began })
+			if lacking = lacking || i < 0; i >= 0 {
+				r.Parts[group] = cluster.BackupPart{Manifest: loose[i].manifest}
+			}
+		}
+		if lacking {
+			unfinished = append(unfinished, r)
+		} else {
+			whole = append(whole, r)
+		}
+	}
+	return whole, unfinished
+}

@@ -1,0 +1,106 @@
+package cold
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// groupsAtOnce bounds the calls of one round of a backup.
+const groupsAtOnce = 256
+
+// Run is all the state of a backup of the whole cluster. Its caller keeps it, so any router can take it a round further.
+// First each group copies its part, then one writes the record, and then each prunes its folder.
+type Run struct {
+	cluster.BackupRequest
+	cluster.BackupProgress
+	// Pending are the groups that have not finished the present step, and FinishedBytes is the size of the finished parts.
+	Pending       []timeline.GroupID `json:"pending"`
+	FinishedBytes int64              `json:"finished_bytes"`
+	Recorded      bool               `json:"recorded,omitempty"`
+}
+
+// A GroupCall takes a request for a backup to a group's leader.
+type GroupCall func(group timeline.GroupID, request []byte) (answer []byte, err error)
+
+// Advance makes one round of calls. It is repeated until the Run is Whole. Below cluster format 2 a store may not name its
+// manifest, so the backup gets no record, and nothing is pruned.
+func (r *Run) Advance(rt sched.Runtime, format cluster.Format, call GroupCall) {
+	r.BackupProgress = cluster.BackupProgress{}
+	recording := format >= cluster.Format2
+	if !r.Recorded {
+		r.copyParts(rt, recording, call)
+		if len(r.Pending) > 0 || !recording {
+			r.Whole = len(r.Pending) == 0
+			return
+		}
+	}
+	r.DoneBytes, r.TotalBytes = r.FinishedBytes, r.FinishedBytes
+	if !r.Recorded {
+		// One group is enough. It stays the same until it is in trouble, since its work may take some rounds.
+		answer := ask(rt, r.Groups[:1], r.BackupRequest, call)[0]
+		if r.Trouble = answer.Trouble; r.Trouble != "" {
+			r.Groups = slices.Concat(r.Groups[1:], r.Groups[:1])
+		}
+		if !answer.Whole {
+			return
+		}
+		r.Recorded, r.Pending = true, r.Groups
+	}
+	asked := r.Pending
+	r.Pending = []timeline.GroupID{}
+	for i, answer := range ask(rt, asked, r.BackupRequest, call) {
+		// A group that is in trouble prunes after the next backup.
+		if !answer.Whole && answer.Trouble == "" {
+			r.Pending = append(r.Pending, asked[i])
+		}
+	}
+	r.Whole = len(r.Pending) == 0
+}
+
+func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
+	asked, request := r.Pending, r.BackupRequest
+	request.Parts, request.Keep = nil, 0 // A store of format 1 would prune at once.
+	if recording {
+		asked, r.FinishedBytes = slices.DeleteFunc(slices.Clone(r.Groups), func(g timeline.GroupID) bool { return r.Parts[g].Manifest != "" }), 0
+		for _, part := range r.Parts {
+			r.FinishedBytes += part.Bytes
+		}
+		if r.Parts == nil {
+			r.Parts = map[timeline.GroupID]cluster.BackupPart{}
+		}
+	}
+	r.Pending, r.DoneBytes, r.TotalBytes = []timeline.GroupID{}, r.FinishedBytes, r.FinishedBytes
+	for i, answer := range ask(rt, asked, request, call) {
+		r.DoneBytes, r.TotalBytes, r.Trouble = r.DoneBytes+answer.DoneBytes, r.TotalBytes+answer.TotalBytes, cmp.Or(r.Trouble, answer.Trouble)
+		if !answer.Whole || recording && answer.Part == nil {
+			r.Pending = append(r.Pending, asked[i])
+			continue
+		}
+		r.FinishedBytes += answer.TotalBytes
+		if recording {
+			r.Parts[asked[i]] = *answer.Part
+		}
+	}
+}
+
+// ask returns each group's answer. That of one which cannot be reached has the reason as its Trouble.
+func ask(rt sched.Runtime, groups []timeline.GroupID, request cluster.BackupRequest, call GroupCall) []cluster.BackupAnswer {
+	encoded, _ := json.Marshal(request) // It cannot fail on strings and integers.
+	answers := make([]cluster.BackupAnswer, len(groups))
+	_ = sched.Parallel(rt, len(groups), groupsAtOnce, func(i int) error {
+		answer, err := call(groups[i], encoded)
+		if err == nil {
+			err = json.Unmarshal(answer, &answers[i])
+		}
+		if err != nil {
+			answers[i].Trouble = err.Error()
+		}
+		return nil
+	})
+	return answers
+}
