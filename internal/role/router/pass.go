@@ -111,8 +111,9 @@ func (p *pass) placeOther(i int, to target) (_ target, placed bool) {
 	return to, false
 }
 
-// oldest returns the bound below which a point is too old. No partition starts before the epoch.
-func (p *pass) oldest() int64 { return max(p.view.Oldest(), 0) }
+// oldest returns the bound below which a point is too old. No partition starts before the epoch. Folded time has
+// outlived the hot retention once, whatever a slow clock has made of ages since.
+func (p *pass) oldest() int64 { return max(p.view.Oldest(), p.view.Timeline.Past().Effective, 0) }
 
 // rewind returns the target of a point, given that of its meter's newest points.
 func (p *pass) rewind(current target, meter []byte, time int64) target {

@@ -24,6 +24,7 @@ const (
 
 var (
 	unsureView = &failure{point.SchemeUnsure, "this router is not yet sure of the scheme at that timestamp"}
+	adrift     = &failure{point.SchemeUnsure, unsureView.text + ": all nodes have stopped, and control's clocks have come back behind cluster time"}
 	tooUnsure  = &failure{point.Overloaded, "this router holds as many points as it may while it waits to learn their scheme"}
 )
 
@@ -57,6 +58,9 @@ func (q *request) resolveUnsure() {
 
 // whyUnsure gives cluster time if a jump of the clocks that the horizon has yet to follow is the likely cause.
 func whyUnsure(view *cluster.View) *failure {
+	if view.Clock.Adrift {
+		return adrift
+	}
 	if view.Clock.Jump-view.Clock.Followed <= cluster.SmallJump {
 		return unsureView
 	}
@@ -102,11 +106,19 @@ func (q *request) renewView() *cluster.View {
 func (q *request) retry(fresh *cluster.View) *cluster.View {
 	held, p := q.unsure, q.newPass()
 	view := p.view
+	// Without control's word, a point may be as far ahead as the horizon or this node's own count of the time allows.
+	settings := &view.Settings
+	allowed := max(view.Horizon()-p.doubt, q.router.agent.NextHorizon()+int64(settings.Pulse()+settings.FutureLimit()-settings.Reach()))
 	q.unsure, p.doubt = heldPoints{}, 0
 	for i, time := range held.Times {
-		if fresh != nil && time > fresh.Newest() {
+		switch {
+		case fresh != nil && time > fresh.Newest():
 			q.refuseTime(point.Future, held.lines[i], time, fresh)
-		} else {
+		case fresh == nil && time > allowed+int64(max(0, q.viewTime())):
+			q.refuse(whyUnsure(view), held.lines[i:i+1])
+		case fresh == nil && time > allowed:
+			q.unsure.add(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
+		default:
 			p.put(held.lines[i], held.Meter(i), time, held.ValuesOf(i))
 		}
 	}

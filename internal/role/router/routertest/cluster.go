@@ -113,6 +113,18 @@ func (c *Cluster) Pledge(groups ...timeline.GroupID) {
 	c.known.Store(view.WithPledges(pledges))
 }
 
+// NextHorizon implements router.Agent.
+func (c *Cluster) NextHorizon() int64 { return c.rt.Now() + int64(c.View().Settings.Reach()) }
+
+// Fold folds the oldest schemes.
+func (c *Cluster) Fold() (err error) {
+	view := *c.truth.Load()
+	view.Timeline, _, err = view.Timeline.Fold()
+	c.truth.Store(&view)
+	c.Pulse()
+	return err
+}
+
 // Beat implements router.Agent.
 func (c *Cluster) Beat() *rpc.Beat { return c.beat }
 
