@@ -27,8 +27,18 @@ for url in "$@"; do
     sleep $((balanced_at > SECONDS ? balanced_at - SECONDS : 0))
   fi
   wattshed status --url "$url" --wait "${patience}s" >/dev/null
-  # With every node up, this is refused only where no restart could keep a majority, as with one control member.
-  wattshed maintenance --self --url "$url" --for "${patience}s" >/dev/null || echo "$url is restarted all the same" >&2
+  deadline=$((SECONDS + patience))
+  until refusal=$(wattshed maintenance --self --url "$url" --for "${patience}s" 2>&1); do
+    # Where no restart could keep a majority, as with one control member, no other node is lacking.
+    if [[ $refusal == *"would lose its majority"* && $refusal != *"since it lacks"* ]]; then
+      echo "$refusal; $url is restarted all the same" >&2
+      break
+    elif ((SECONDS >= deadline)); then
+      echo "$refusal; neither $url nor any node after it was restarted" >&2
+      exit 1
+    fi
+    sleep 1
+  done
   echo "Restarting $url"
   ssh "${host//[][]/}" sudo systemctl restart wattshed
   # Control can lag a quick restart by a second, so the node itself must say that it is ready.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -44,26 +45,38 @@ func (l *leader) checkMajorities(view *cluster.View, excused []string) error {
 		return errUnheard
 	}
 	reports := l.fresh(downAfter)
+	var tooSmall error // waiting cures the other refusals, so they come first
 	for _, g := range view.Groups {
-		var asked, absent []string
-		members := g.Staying()
-		for _, m := range members {
-			switch node := view.Node(m.Node); {
-			case slices.Contains(excused, m.Node):
-				asked = append(asked, m.Node)
-			case !node.Serves() || view.InMaintenance(node) || !replicaOf(reports[m.Node], m).CaughtUp:
-				absent = append(absent, m.Node)
+		// A member that is leaving votes until its successor does, and the group needs a majority before and after.
+		voting := slices.DeleteFunc(slices.Clone(g.Members), func(m cluster.Member) bool {
+			r := replicaOf(reports[m.Node], m)
+			return !r.Votes && (r.Replica != 0 || !m.Leaving && reports[m.Node] != nil)
+		})
+		for _, members := range [][]cluster.Member{g.Staying(), voting} {
+			asked, absent := absentees(view, members, excused, reports)
+			switch {
+			case len(asked) == 0 || 2*(len(asked)+len(absent)) < len(members):
+			case len(absent) > 0:
+				return rpc.Errorf(rpc.Conflict, "%s would lose its majority without %s, since it lacks %s already", g.Name(), list(asked), list(absent))
+			default:
+				tooSmall = cmp.Or(tooSmall, rpc.Errorf(rpc.Conflict, "%s would lose its majority without %s", g.Name(), list(asked)))
 			}
 		}
-		if len(asked) == 0 || 2*(len(asked)+len(absent)) < len(members) {
-			continue
-		}
-		if len(absent) > 0 {
-			return rpc.Errorf(rpc.Conflict, "%s would lose its majority without %s, since it lacks %s already", g.Name(), list(asked), list(absent))
-		}
-		return rpc.Errorf(rpc.Conflict, "%s would lose its majority without %s", g.Name(), list(asked))
 	}
-	return nil
+	return tooSmall
+}
+
+// absentees returns the members that are to be excused, and the others that cannot be counted on.
+func absentees(view *cluster.View, members []cluster.Member, excused []string, reports map[string]*cluster.Report) (asked, absent []string) {
+	for _, m := range members {
+		switch node := view.Node(m.Node); {
+		case slices.Contains(excused, m.Node):
+			asked = append(asked, m.Node)
+		case !node.Serves() || view.InMaintenance(node) || !replicaOf(reports[m.Node], m).CaughtUp:
+			absent = append(absent, m.Node)
+		}
+	}
+	return asked, absent
 }
 
 func list(names []string) string { return strings.Join(names, " and ") }
