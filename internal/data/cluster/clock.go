@@ -41,6 +41,9 @@ type Clock struct {
 	JumpFor time.Duration `json:",omitempty"`
 	// Followed is how far ahead of Time the horizon takes the present to be.
 	Followed time.Duration `json:",omitempty"`
+	// Adrift is set from a stop of all nodes for as long as the clocks are behind Time. Nothing then shows how long the
+	// stop was, so no point can be called one from the future.
+	Adrift bool `json:",omitempty"`
 }
 
 // Now returns the time that live points are taken to bear. Nothing is deleted or refused as too old by it.
@@ -74,6 +77,10 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		}
 		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they stay so for %v more.",
 			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
+	}
+	if c.Jump >= -SmallJump && c.Followed-c.Jump > SmallJump {
+		problems = append(problems, Problemf("clock", "Live points are taken to bear %s, and most control members' clocks have gone back %v from that. If they are right, run `wattshed accept-clocks`.",
+			stamp(c.Now()), (c.Followed-c.Jump).Round(time.Second)))
 	}
 	if time.Duration(c.Horizon-c.Now()) > v.Settings.Reach()+SmallJump {
 		problems = append(problems, Problemf("clock", "Cluster time is %s, and no scheme change can take effect before %s, because the clocks were ahead or the lead was longer.",

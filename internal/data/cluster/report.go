@@ -14,7 +14,7 @@ type Report struct {
 	Horizon       int64  // control's, in its view
 	Mark          Mark
 	Clock         int64 // its wall clock
-	Reckoned      int64 // cluster time, counted on from the last that it heard
+	Reckoned      int64 // cluster time, counted on from the last that it heard; 0 until it has seen control at work
 	Usage         Usage
 	Ready         bool   // it can do the job of each of its roles
 	Pledge        Pledge // a store's standing pledge, without its fences

@@ -239,7 +239,9 @@ func (a *Agent) followLoop() {
 	}
 }
 
-// controlAddrs returns the addresses of the control members, both given and learned.
+// ControlAddrs returns the addresses of the control members, both given and learned.
+func (a *Agent) ControlAddrs() []string { return a.controlAddrs(a.View()) }
+
 func (a *Agent) controlAddrs(view *cluster.View) []string {
 	addrs := slices.Concat(a.Control, controlAddrsOf(view))
 	slices.Sort(addrs)

@@ -52,7 +52,7 @@ func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self 
 	runsOut := wanted - int64(view.Settings.Reach()-lastPulses*view.Settings.Pulse())
 	for i, name := range stores {
 		own, addr := i%len(routers) == self, view.Node(name).Addr
-		if own || a.sureOf(name) < runsOut && !view.Node(name).Down {
+		if own || a.sureOf(name) < runsOut { // even one that is down, since without control no view says that it is back
 			h.ask(a.Runtime, addr, own, func() map[string]cluster.Pledge {
 				return map[string]cluster.Pledge{name: a.askPledge(addr, wanted, pledgeTimeout(view))}
 			})

@@ -35,7 +35,11 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 		next := sched.After(a.Runtime, pause)
 		if report != nil {
 			view := a.View()
-			report.Position, report.Hash, report.Horizon, report.Reckoned = view.Position(), view.Timeline.Hash(), view.Clock.Horizon, a.Reckon()
+			report.Position, report.Hash, report.Horizon = view.Position(), view.Timeline.Hash(), view.Clock.Horizon
+			if a.Following() {
+				report.Reckoned = a.Reckon()
+			}
+			a.waits.keepOnly(view)
 			report.Slow, report.Silent = a.waits.takeSlow()
 			err := a.report(section.deputy, report.Encode())
 			if err == nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -62,6 +63,21 @@ func (w *waits) note(addr string, kind rpc.Kind, waited time.Duration, err error
 	}
 	sum := w.period[addr]
 	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1, sum.answered + answered}
+}
+
+// keepOnly forgets the addresses at which no node is up. Their last waits would pass for what is usual.
+func (w *waits) keepOnly(view *cluster.View) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.means) == 0 {
+		return
+	}
+	up := make(map[string]bool, len(view.Nodes))
+	for _, n := range view.Nodes {
+		up[n.Addr] = up[n.Addr] || !n.Down
+	}
+	maps.DeleteFunc(w.means, func(addr string, _ time.Duration) bool { return !up[addr] })
+	maps.DeleteFunc(w.long, func(addr string, _ int) bool { return !up[addr] })
 }
 
 // takeSlow returns the addresses of the stores that have been slow since the last call, in order, and those of them that gave no answer.

@@ -22,8 +22,18 @@ const (
 type clocks struct {
 	readings []int64 // the wall clocks of control's members, in order
 	members  int
-	// reckoned is the latest cluster time by any node's monotonic clock.
+	// reckoned is the latest cluster time by any node's monotonic clock, and carried is set if a node has counted it
+	// on from a control that was at work.
 	reckoned int64
+	carried  bool
+	// crowd has the wall clocks of all nodes, in order.
+	crowd []int64
+}
+
+// nearest returns the time closest to t that the middle of the clocks may show.
+func (c clocks) nearest(t int64) int64 {
+	agreed, _ := c.majority()
+	return min(max(t, agreed), c.present())
 }
 
 // majority returns the highest time that a majority of all members have reached.
@@ -61,10 +71,10 @@ func (l *leader) memberClocks(view *cluster.View) clocks {
 		}
 	}
 	slices.Sort(c.readings)
-	if now-l.clock.began < reckoningFor {
-		c.reckoned = l.agent.Reckon()
+	if l.clock.reckons(now) {
+		c.reckoned, c.carried = l.agent.Reckon(), l.agent.Following()
 		for _, h := range l.reports {
-			c.reckoned = max(c.reckoned, h.Reckoned+int64(now-h.at))
+			c.reckoned, c.carried = max(c.reckoned, h.Reckoned+int64(now-h.at)), c.carried || h.Reckoned != 0
 		}
 	}
 	return c
@@ -78,7 +88,23 @@ func (l *leader) advanceClock(d *draft) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	d.Clock = l.clock.advance(d.Clock, settings, members, l.rt.Elapsed())
+	now := l.rt.Elapsed()
+	for _, h := range l.reports {
+		if now-h.at < downAfter {
+			members.crowd = append(members.crowd, h.Clock+int64(now-h.at))
+		}
+	}
+	slices.Sort(members.crowd)
+	d.Clock = l.clock.advance(d.Clock, settings, members, now)
+	d.Clock.Adrift = d.Clock.Adrift && d.view.Format >= cluster.Format2
+}
+
+// nextHorizon returns where the horizon would be now if it had followed the clocks at once. No one clock can move it.
+func (l *leader) nextHorizon() int64 {
+	view := l.view()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return floorMilli(l.clock.timeAt(l.rt.Elapsed()) + int64(max(view.Clock.Followed, view.Clock.Jump)+view.Settings.Reach()))
 }
 
 // present returns a time that live points have not passed. The members' clocks alone could put it too early: they
@@ -92,8 +118,9 @@ func (l *leader) present(view *cluster.View) int64 {
 
 // timekeeper keeps cluster time for one term. Its moments are read from the leader's monotonic clock.
 type timekeeper struct {
-	origin    int64 // cluster time at moment 0
-	began, at time.Duration
+	origin    int64         // cluster time at moment 0
+	began, at time.Duration // its first reading of the clocks, and its last
+	running   bool          // it has had one
 	// live is the time that live points bore at moment 0. It follows the clocks back only once they have been
 	// behind it for long, as they have for behindFor.
 	live      int64
@@ -101,12 +128,20 @@ type timekeeper struct {
 }
 
 func newTimekeeper(c cluster.Clock, now time.Duration) timekeeper {
-	return timekeeper{origin: c.Time - int64(now), began: now, at: now, live: c.Now() - int64(now)}
+	return timekeeper{origin: c.Time - int64(now), at: now, live: c.Now() - int64(now)}
+}
+
+// reckons reports whether the nodes' word on the time still counts. A leader may wait long before it hears any.
+func (k *timekeeper) reckons(now time.Duration) bool {
+	return !k.running || now-k.began < reckoningFor
 }
 
 func (k *timekeeper) timeAt(now time.Duration) int64 { return k.origin + int64(now) }
 
 func (k *timekeeper) present(c cluster.Clock, members clocks, now time.Duration) int64 {
+	if c.Adrift {
+		return math.MaxInt64 / 2
+	}
 	return max(members.present(), max(k.timeAt(now), members.reckoned)+int64(c.Followed), k.live+int64(now))
 }
 
@@ -133,16 +168,26 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	} else {
 		k.origin = max(k.origin, members.reckoned-int64(now))
 	}
-	// While a member is missing, any time between the two may be the majority's.
-	steady := k.timeAt(now)
-	jump := time.Duration(min(max(steady, agreed), present) - steady)
+	// While a member is missing, any time between two readings may be the majority's. The other nodes' clocks then
+	// decide, and otherwise what has held so far.
+	steady, crowd := k.timeAt(now), clocks{readings: members.crowd, members: len(members.crowd)}
+	jump := time.Duration(members.nearest(max(steady, crowd.nearest(steady+int64(c.Followed)))) - steady)
+	if !k.running {
+		k.running, k.began, c.Adrift = true, now, c.Adrift || !members.carried
+	}
+	c.Adrift = c.Adrift && jump < -jumpNoise
 	// Time in which no clock was read does not show that a jump has lasted.
 	watched := min(now-k.at, 2*settings.Pulse())
 	k.at = now
 	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor+watched, jump)
 
-	if c.JumpFor >= cluster.HorizonPatience || (jump-c.Followed).Abs() <= cluster.SmallJump {
+	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
+	followable := jump > c.Followed || jump.Abs() <= jumpNoise
+	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump {
 		c.Followed = max(jump, 0)
+	}
+	if c.Adrift && c.JumpFor >= cluster.HorizonPatience { // the members' clocks are known to be wrong
+		c.Followed = max(c.Followed, time.Duration(crowd.nearest(steady)-steady))
 	}
 	if c.JumpFor >= settings.AgePatience() {
 		k.origin += int64(c.Jump)

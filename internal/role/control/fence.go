@@ -24,19 +24,24 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 		group := view.Timeline.Partition(id).Group
 		byGroup[group] = append(byGroup[group], id)
 	}
-	group, needed := l.gatherFences(view, byGroup, earliest)
+	lacking, needed := l.gatherFences(view, byGroup, earliest)
 	if needed == earliest {
 		return earliest, nil
 	}
 	// Pledges are in use, and may rise once more meanwhile. A distant threshold would hold up all later ones.
-	later := floorMilli(min(needed, math.MaxInt64/2) + int64(2*view.Settings.Pulse()))
-	if later <= earliest+int64(2*view.Settings.Reach()) {
-		group, needed = l.gatherFences(view, byGroup, later)
+	latest := earliest + int64(2*view.Settings.Reach())
+	if later := floorMilli(min(needed, math.MaxInt64/2) + int64(2*view.Settings.Pulse())); later <= latest {
+		lacking, needed = l.gatherFences(view, byGroup, later)
 		if needed == later {
 			return later, nil
 		}
 	}
-	return 0, rpc.Errorf(rpc.Failed, "partition %d cannot end now: none of its replicas can be reached and consent", byGroup[group][0])
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, id := range lacking {
+		l.planner.NoteUnfenced(id, l.rt.Elapsed())
+	}
+	return 0, rpc.Errorf(rpc.Failed, "partition %d cannot end now: none of its replicas can be reached and consent", byGroup[lacking[0]][0])
 }
 
 // fencing collects the witnesses' answers for one threshold.
@@ -47,16 +52,19 @@ type fencing struct {
 	answered sched.Watch
 }
 
-// worst returns the group that needs the highest threshold.
-func (f *fencing) worst() (group timeline.GroupID, needed int64, final bool) {
+// worst returns the highest threshold that a group needs, and the groups that need it.
+func (f *fencing) worst() (groups []timeline.GroupID, needed int64, final bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(f.lowest)) {
 		if f.lowest[id] > needed {
-			group, needed = id, f.lowest[id]
+			groups, needed = nil, f.lowest[id]
+		}
+		if f.lowest[id] == needed {
+			groups = append(groups, id)
 		}
 	}
-	return group, needed, f.waiting == 0
+	return groups, needed, f.waiting == 0
 }
 
 func (f *fencing) note(group timeline.GroupID, accepts int64) {
@@ -68,7 +76,7 @@ func (f *fencing) note(group timeline.GroupID, accepts int64) {
 }
 
 // gatherFences asks all the witnesses at once. needed is the threshold itself if every group is fenced.
-func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][]timeline.PartitionID, threshold int64) (group timeline.GroupID, needed int64) {
+func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][]timeline.PartitionID, threshold int64) (worst []timeline.GroupID, needed int64) {
 	f := &fencing{lowest: map[timeline.GroupID]int64{}}
 	groups := slices.Sorted(maps.Keys(byGroup))
 	for _, id := range groups {
@@ -81,16 +89,19 @@ func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][
 		}
 	}
 	f.answered.Await(l.rt, sched.Forever, func() (final bool) {
-		group, needed, final = f.worst()
+		worst, needed, final = f.worst()
 		return final || needed == threshold
 	})
-	return group, needed
+	return worst, needed
 }
 
 // askFence returns the fence's threshold if the member gave it, and otherwise a higher one that it might give.
 func (l *leader) askFence(view *cluster.View, m cluster.Member, fence cluster.Fence) int64 {
 	if m.WitnessFrom > fence.Threshold {
 		return m.WitnessFrom
+	}
+	if view.Node(m.Node).Down && !l.hears(m.Node) {
+		return math.MaxInt64 // every other change would wait out the call
 	}
 	request := cluster.FenceRequest{Disk: m.Disk, Fence: fence}
 	pledge, err := rpc.CallJSON[cluster.Pledge](l.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindFence, fenceTimeout, request)

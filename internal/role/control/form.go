@@ -26,6 +26,8 @@ type founder struct {
 	// Running is its replica of control, and Aside those that it has set aside.
 	Running cluster.ReplicaReport
 	Aside   []uint64
+	// Callers are the addresses of the nodes that keep bringing their reports to it, though it does not lead.
+	Callers []string `json:",omitempty"`
 }
 
 func waitingFor(format string, args ...any) error {
@@ -33,7 +35,7 @@ func waitingFor(format string, args ...any) error {
 }
 
 func (s *Service) serveFounder(string, none) (founder, error) {
-	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster}
+	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Callers: s.callers.lasting(s.rt.Elapsed())}
 	if r := s.host.Replica(cluster.ControlGroup); r != nil {
 		f.Running = r.Report()
 	}
@@ -70,13 +72,20 @@ func (s *Service) serveInit(from string, req cluster.InitRequest) (none, error) 
 	return none{}, err
 }
 
-// founders returns the control members that answer, in order of name, and the addresses of the rest.
+// founders returns the control members that answer, in order of name, and the addresses of the rest. A member
+// that was added later is in the view, and need not be in --control.
 func (s *Service) founders() (founders []founder, silent []string) {
-	for _, addr := range s.agent.Control {
-		if f, err := rpc.CallJSON[founder](s.agent.Endpoint, addr, rpc.KindFound, founderTimeout, none{}); err == nil && f.Disk != 0 {
+	addrs := s.agent.ControlAddrs()
+	answers := make([]founder, len(addrs))
+	_ = sched.Parallel(s.rt, len(addrs), len(addrs), func(i int) error {
+		answers[i], _ = rpc.CallJSON[founder](s.agent.Endpoint, addrs[i], rpc.KindFound, founderTimeout, none{})
+		return nil
+	})
+	for i, f := range answers {
+		if f.Disk == 0 {
+			silent = append(silent, addrs[i])
+		} else if !slices.ContainsFunc(founders, func(other founder) bool { return other.Disk == f.Disk }) {
 			founders = append(founders, f)
-		} else {
-			silent = append(silent, addr)
 		}
 	}
 	slices.SortFunc(founders, func(a, b founder) int { return strings.Compare(a.Name, b.Name) })
@@ -94,6 +103,9 @@ func (s *Service) found(settings cluster.Settings) error {
 	founders, silent := s.founders()
 	if len(silent) > 0 {
 		return waitingFor("the control member at %s", silent[0])
+	}
+	if len(founders) < len(s.agent.ControlAddrs()) {
+		return rpc.Errorf(rpc.Invalid, "two addresses in --control lead to the same node")
 	}
 	var nodes []cluster.Node
 	for _, f := range founders {

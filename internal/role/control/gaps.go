@@ -101,7 +101,7 @@ func unbind(g *cluster.Group, c relic, view *cluster.View) {
 // pointsBelow returns a time above every point that a group can have taken so far. The published horizon is the later one
 // after the lead or --max-future has been lowered.
 func (l *leader) pointsBelow(view *cluster.View) int64 {
-	return max(floorMilli(l.agent.NextHorizon()), view.Clock.Horizon)
+	return max(l.nextHorizon(), view.Clock.Horizon)
 }
 
 // openGaps declares the gaps that are news, and ends those that can no longer grow.
@@ -137,7 +137,7 @@ func (l *leader) noteMended(g *cluster.Group, before []cluster.Gap, view *cluste
 		}) {
 			continue
 		}
-		now := l.agent.NextHorizon()
+		now := l.nextHorizon()
 		if g.Mended.To < now-int64(view.Settings.HotRetention) {
 			g.Mended.From = old.From
 		}
@@ -153,7 +153,7 @@ func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
 	}
 	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, gap.From).UTC())
 	g.Gaps = slices.Concat(g.Gaps, []cluster.Gap{gap})
-	g.ReckonedAt = max(l.agent.NextHorizon(), g.ReckonedAt+1)
+	g.ReckonedAt = max(l.nextHorizon(), g.ReckonedAt+1)
 }
 
 // closeGaps counts a copy, all of which the group now holds, toward the gaps that it names.
@@ -211,7 +211,7 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 			for _, gap := range gaps {
 				noteClosed(&g, gap.ID)
 			}
-			g.Gaps, g.AcceptedAt = nil, max(l.agent.NextHorizon(), g.AcceptedAt+1, g.ReckonedAt+1)
+			g.Gaps, g.AcceptedAt = nil, max(l.nextHorizon(), g.AcceptedAt+1, g.ReckonedAt+1)
 			g.ReckonedAt = g.AcceptedAt
 			l.noteMended(&g, gaps, d.view)
 			d.setGroup(g)

@@ -81,6 +81,7 @@ func (l *leader) leads() bool {
 func (l *leader) run() {
 	l.rt.Go(l.choreLoop)
 	l.rt.Go(l.seekLoop)
+	l.rt.Go(l.yieldLoop)
 	for l.leads() {
 		view := l.view()
 		next := sched.After(l.rt, view.Settings.Pulse())
@@ -160,6 +161,10 @@ func (l *leader) editUnchecked(fill func(*draft) error) error {
 		return errBusy
 	}
 	defer l.turn.Release(1)
+	return l.editInTurn(fill)
+}
+
+func (l *leader) editInTurn(fill func(*draft) error) error {
 	view := l.view()
 	d := &draft{view.Since(view.Position()), view}
 	if err := fill(d); err != nil {

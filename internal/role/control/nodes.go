@@ -51,8 +51,9 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" })
 	if old != nil {
 		n.MaintenanceUntil = old.MaintenanceUntil
-		// A new disk under a retired node's name is a new node.
-		n.Retiring = old.Retiring && (old.Disk == n.Disk || view.HoldsReplica(n.Name))
+		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one that returns is.
+		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down)
+		n.Retiring = old.Retiring && (same || view.HoldsReplica(n.Name))
 	}
 	return n
 }

@@ -281,7 +281,8 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 		return rpc.Errorf(rpc.Conflict, "no store is up to take group %d, so nothing was recovered; start one on an empty disk", w.group.ID)
 	}
 	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
-	horizon, bound := floorMilli(l.agent.NextHorizon()), l.pointsBelow(d.view)
+	horizon := l.nextHorizon()
+	bound := max(horizon, d.view.Clock.Horizon)
 	g := w.successor(horizon, d.view.Format)
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet

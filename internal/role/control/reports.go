@@ -25,6 +25,7 @@ type heard struct {
 func (s *Service) serveReport(req *rpc.Request) ([]byte, error) {
 	l, err := s.leading()
 	if err != nil {
+		s.callers.note(req.From, s.rt.Elapsed())
 		return nil, err
 	}
 	if err := member.CheckReport(req, l.view()); err != nil {
@@ -104,6 +105,14 @@ func (l *leader) listened() time.Duration {
 		return now - l.listeningSince
 	}
 	return 0
+}
+
+// hears reports whether a node has reported lately.
+func (l *leader) hears(name string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	last, known := l.reports[name]
+	return known && l.rt.Elapsed()-last.at < downAfter
 }
 
 // fresh returns the reports that are younger than age, by node.

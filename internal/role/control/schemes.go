@@ -139,7 +139,8 @@ func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
 	}
 	scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view))
 	if err != nil {
-		return err
+		// The horizon has waited for the attempt, and more of them may be queued ahead of the next pulse.
+		return cmp.Or(l.editInTurn(func(*draft) error { return nil }), err)
 	}
 	l.log.Info("changing the scheme", "version", d.view.Timeline.Version()+1, "ends", len(scheme.Ends), "begins", len(scheme.Begins), "reason", scheme.Reason)
 	return d.addScheme(scheme)

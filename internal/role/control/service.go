@@ -29,6 +29,9 @@ type Service struct {
 	identity func() cluster.Identity
 	founding *sched.Semaphore
 	leader   atomic.Pointer[leader] // nil unless this member leads
+	callers  callers
+	// yieldedAt is when this member last gave up the lead for want of a link, or 0. It is guarded by the leader's turn.
+	yieldedAt time.Duration
 }
 
 // New returns the service. It answers requests from Start on.

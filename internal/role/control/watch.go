@@ -7,7 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// watchControl looks for the other members at the addresses in --control, whenever control stays without a leader.
+// watchControl looks for the other members at all their addresses, whenever control stays without a leader.
 // They may have moved, or most of them may have set their replicas aside.
 func (s *Service) watchControl() {
 	for patience := sched.After(s.rt, electionPatience); ; sched.Sleep(s.rt, chorePause) {

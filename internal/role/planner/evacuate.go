@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
 const (
@@ -13,7 +14,16 @@ const (
 	lostFor = 3 * time.Second
 	// repairGrace is how long repair has to start, once it is due, before the ranges leave instead.
 	repairGrace = 10 * time.Second
+	// unfencedFor is how long a group that gave no fence is left out, so that the ranges of others can leave.
+	unfencedFor = 3 * time.Second
 )
+
+// NoteUnfenced takes word that no member of a group consented to the end of its partitions.
+func (p *Planner) NoteUnfenced(id timeline.GroupID, now time.Duration) {
+	entry(p.groups, id).unfencedUntil = now + unfencedFor
+}
+
+func (p *Planner) unfenced(id timeline.GroupID) bool { return p.now < peek(p.groups, id).unfencedUntil }
 
 // evacuate moves every range off the groups that cannot take writes, and off those that will not for long if there
 // is a sound home for them. Like the other steps, it returns its reason, or "" if the draft is not to be used.
@@ -21,10 +31,13 @@ func (l *layout) evacuate() string {
 	var reasons []string
 	for _, record := range dataGroups(l.view) {
 		g := l.groups[record.ID]
-		if len(g.pieces) == 0 || !witnessed(l.view, &record) {
+		if len(g.pieces) == 0 || !witnessed(l.view, &record) || l.planner.unfenced(record.ID) {
 			continue
 		}
 		reason, homes := l.eviction(g, &record)
+		for i, suits := range homes {
+			homes[i] = func(home *group) bool { return home != g && suits(home) }
+		}
 		if reason == "" || l.roomiest(homes...) == nil {
 			continue
 		}

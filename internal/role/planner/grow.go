@@ -37,7 +37,11 @@ func (r *roster) grow() {
 	if !r.planner.newcomer.on || len(r.teams) > 0 && !r.planner.newcomer.lasted(gatherFor) || r.reuse(lacking, want) {
 		return
 	}
-	for len(r.teams) < r.mostGroups() {
+	free := 0
+	for _, h := range r.ready {
+		free += oneIf(!h.maintained)
+	}
+	for free >= replicas && len(r.teams) < r.mostGroups() {
 		t := &team{}
 		founder := r.recruit(t, nil)
 		if !lacking(founder) {

@@ -55,7 +55,7 @@ func (p *Planner) usable(view *cluster.View, g *cluster.Group) bool {
 
 // overdue reports whether a node has been away for so long, and no maintenance excuses it.
 func (p *Planner) overdue(view *cluster.View, node *cluster.Node, patience time.Duration) bool {
-	return peek(p.nodes, node.Name).away.lasted(patience) && !view.InMaintenance(node)
+	return !node.Serves() && peek(p.nodes, node.Name).away.lasted(patience) && !view.InMaintenance(node)
 }
 
 func mostAlive(view *cluster.View, g *cluster.Group) bool {

@@ -51,6 +51,8 @@ type groupState struct {
 	leader  string               // the node that last reported so
 	conf    []uint64             // its voters and learners
 	copies  map[string]copyState // by node
+
+	unfencedUntil time.Duration
 }
 
 // copyState is what a node last said of its replica of a group.

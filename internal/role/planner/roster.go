@@ -84,7 +84,7 @@ type team struct {
 func (p *Planner) newRoster(view *cluster.View) *roster {
 	r := &roster{planner: p, view: view, hosts: make(map[string]*host, len(view.Nodes))}
 	for i := range view.Nodes {
-		h := &host{Node: &view.Nodes[i], state: p.nodes[view.Nodes[i].Name], maintained: view.InMaintenance(&view.Nodes[i])}
+		h := &host{Node: &view.Nodes[i], state: p.nodes[view.Nodes[i].Name], maintained: view.Formed() && view.InMaintenance(&view.Nodes[i])}
 		if r.hosts[h.Name] = h; h.wanted() && h.Serves() {
 			r.ready, r.zones = append(r.ready, h), append(r.zones, h.Zone)
 		}
@@ -181,7 +181,7 @@ func (r *roster) recruit(t *team, leaver *host) *host {
 	for i := range r.ready {
 		at := (r.cursor + i) % len(r.ready)
 		h := r.ready[at]
-		if !t.admits(h) || !h.fits(t) || t.record != nil && h.maintained {
+		if !t.admits(h) || !h.fits(t) || h.maintained {
 			continue
 		}
 		crowd := t.inZone(h.Zone, leaver)

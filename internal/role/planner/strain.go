@@ -35,6 +35,8 @@ const (
 	lagStrikes, blameFor = 3, 3500 * time.Millisecond
 	// It is unreachable once they have had no answer in silentStrikes of those, though control has heard from it within heardWithin.
 	silentStrikes, heardWithin = 2, 1500 * time.Millisecond
+	// While the cluster is shaken, that takes shakenStrikes.
+	shakenStrikes = 6
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
 	// A store takes a leadership back after it has been at ease for firstReturn. Nothing shows whether a disk or a link has recovered,
@@ -164,16 +166,22 @@ func (b *blame) note(now time.Duration, silent bool) {
 }
 
 // watchLag follows which stores the routers call slow. Just after a store has left or returned, a wait is more likely
-// a backlog's.
+// a backlog's, so only a long silence of a store with CPU to spare counts.
 func (p *Planner) watchLag(view *cluster.View) {
+	shaken := p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
 	for i := range view.Nodes {
 		node := &view.Nodes[i]
-		if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down || p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime {
+		if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down {
 			delete(p.blamed, node.Addr)
 		}
 		s, blamed := p.nodes[node.Name], peek(p.blamed, node.Addr)
+		if shaken {
+			blamed.strikes = blamed.silences
+		}
 		switch {
 		case p.now-s.pressed.last > heardWithin: // it may have stopped, and then its groups choose for themselves
+			s.lag = notLagging
+		case shaken && (blamed.silences < shakenStrikes || s.choked.on):
 			s.lag = notLagging
 		case blamed.silences >= silentStrikes && !s.choked.on || blamed.silences >= lagStrikes:
 			s.lag = unreachable

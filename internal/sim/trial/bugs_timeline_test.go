@@ -32,10 +32,10 @@ var timelineBugs = []bug{
 		{"role/control/clock.go", "c.JumpFor >= settings.AgePatience()", "c.JumpFor >= cluster.HorizonPatience"},
 	}},
 	{"the horizon follows a jump at once", clockJumps, []edit{
-		{"role/control/clock.go", "c.JumpFor >= cluster.HorizonPatience", "true"},
+		{"role/control/clock.go", "c.JumpFor >= cluster.HorizonPatience && followable", "followable"},
 	}},
 	{"a new leader forgets the time away", clockJumps, []edit{
-		{"role/control/clock.go", "now-l.clock.began < reckoningFor", "false"},
+		{"role/control/clock.go", "l.clock.reckons(now)", "false"},
 	}},
 	{"the future follows a jump back", clockJumps, []edit{
 		{"data/cluster/view.go", "max(v.Present, v.Clock.Now())", "max(v.Present, v.Clock.Aged) - max(0, v.Clock.Time-v.Clock.Aged)"},

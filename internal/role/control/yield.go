@@ -1,0 +1,105 @@
+package control
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Raft keeps a leader that reaches the other members, though it may reach nobody else. A node that cannot bring its
+// report to the leader tries another member, which so learns that it would lead better.
+
+const (
+	// A node that only looks for the leader calls a member for less than callersFor.
+	callersFor = 2 * time.Second
+	// No member may reach every node. So each gives up the lead at most once in yieldGap, or in urgentYieldGap if it
+	// misses half of the stores or routers.
+	yieldGap, urgentYieldGap = 10 * time.Minute, 20 * time.Second
+)
+
+// callers has, by address, when nodes have brought their reports to this member while it did not lead.
+type callers struct {
+	mu    sync.Mutex
+	calls map[string]calling
+}
+
+type calling struct{ first, last time.Duration }
+
+func (c *callers) note(addr string, now time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.calls == nil {
+		c.calls = map[string]calling{}
+	}
+	call, known := c.calls[addr]
+	if !known || now-call.last >= downAfter {
+		call.first = now
+	}
+	c.calls[addr] = calling{call.first, now}
+}
+
+// lasting returns those that keep calling, in order.
+func (c *callers) lasting(now time.Duration) []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.calls, func(_ string, call calling) bool { return now-call.last >= downAfter })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.calls)), func(addr string) bool { return c.calls[addr].last-c.calls[addr].first < callersFor })
+}
+
+// yieldLoop has another member lead if that hears nodes which this one does not.
+func (l *leader) yieldLoop() {
+	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
+		if !slices.ContainsFunc(l.view().Nodes, func(n cluster.Node) bool { return n.Down && !n.Retiring }) {
+			continue
+		}
+		founders, _ := l.founders()
+		_ = l.amend(func(d *draft) error { // the next round tries again
+			l.yield(d, founders)
+			return nil
+		})
+	}
+}
+
+func (l *leader) yield(d *draft, founders []founder) {
+	view, g := l.asHeard(d.view), d.view.Groups[cluster.ControlGroup]
+	for _, f := range founders {
+		record := view.Node(f.Name)
+		if record == nil || f.Name == l.host.Name || !f.Running.CaughtUp || record.Retiring || view.InMaintenance(record) || l.listened() < downAfter {
+			continue
+		}
+		gap, missed := yieldGapFor(view, f.Callers)
+		if len(missed) == 0 || l.yieldedAt != 0 && l.rt.Elapsed()-l.yieldedAt < gap {
+			continue
+		}
+		l.log.Warn("another member is to lead control, since it hears nodes that this one does not", "member", f.Name, "nodes", missed)
+		l.yieldedAt, g.Leader = l.rt.Elapsed(), f.Name
+		d.setGroup(g)
+		return
+	}
+}
+
+// yieldGapFor returns the gap that applies, and those of another member's callers that are down in the view.
+func yieldGapFor(view *cluster.View, callers []string) (gap time.Duration, missed []string) {
+	balance := map[cluster.Role]int{} // the nodes that are missed, less those that are heard
+	for _, n := range view.Nodes {
+		_, calls := slices.BinarySearch(callers, n.Addr)
+		if n.Down && calls {
+			missed = append(missed, n.Name)
+		}
+		for _, role := range n.Roles {
+			if !n.Down {
+				balance[role]--
+			} else if calls {
+				balance[role]++
+			}
+		}
+	}
+	if balance[cluster.Store] >= 0 || balance[cluster.Router] >= 0 {
+		return urgentYieldGap, missed
+	}
+	return yieldGap, missed
+}

@@ -1,0 +1,162 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// keepProbing sends live points in the background, whatever becomes of them.
+func (t *trial) keepProbing() { t.Go(func() { t.probe(new(time.Duration), new(int)) }) }
+
+func (t *trial) groupOf(meter string) *cluster.Group {
+	view := t.routersView()
+	return &view.Groups[view.Timeline.Place([]byte(meter), timeline.Open-1).Group]
+}
+
+func (t *trial) membersOf(g *cluster.Group) []*host {
+	return t.where(func(h *host) bool {
+		return slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == h.Name })
+	})
+}
+
+// shared counts the hosts that are members of a group.
+func (t *trial) shared(g *cluster.Group, hosts []*host) int {
+	return len(slices.DeleteFunc(t.membersOf(g), func(h *host) bool { return !slices.Contains(hosts, h) }))
+}
+
+func (t *trial) leaderOf(meter string) *host {
+	return t.where(func(h *host) bool { return h.Name == t.groupOf(meter).Leader })[0]
+}
+
+func TestAControlLeaderThatIsCutOffFromStoresOrRoutersGivesWay(test *testing.T) {
+	for _, c := range []struct {
+		layout shape
+		role   cluster.Role
+		count  int
+	}{{controlApart(4), cluster.Store, 4}, {controlOnStores(3, 2), cluster.Router, 2}, {controlOnStores(3, 3), cluster.Router, 1}} {
+		play(test, c.layout, func(t *trial) {
+			t.keepProbing()
+			t.Sleep(15 * time.Second)
+			leader, router := t.controlLeader(), t.with(cluster.Router)[0]
+			t.sever([]*host{leader}, t.with(c.role)[:c.count])
+			t.Sleep(15 * time.Second)
+			t.requireNoRefusal(5 * time.Second)
+			t.check(router.Name, t.move(router, t.meters[0]))
+			if slices.ContainsFunc(t.routersView().Nodes, func(n cluster.Node) bool { return n.Down }) {
+				t.Fail(fmt.Errorf("with %s cut off from %d of the %ss, some count as down", leader.Name, c.count, c.role))
+			}
+		})
+	}
+}
+
+func TestAStoreThatKeepsRestartingBlocksNoHandover(test *testing.T) {
+	play(test, controlApart(8), func(t *trial) {
+		victim := t.leaderOf(t.meters[0])
+		other := t.where(func(h *host) bool {
+			return h.Has(cluster.Store) && !slices.ContainsFunc(t.routersView().Groups, func(g cluster.Group) bool { return t.shared(&g, []*host{h, victim}) == 2 }) && h != victim
+		})[:1]
+		t.keepProbing()
+		t.Go(func() {
+			for {
+				t.restart(other, 5*time.Second)
+				t.Sleep(5 * time.Second)
+			}
+		})
+		t.Sleep(10 * time.Second)
+		t.sever([]*host{victim}, t.with(cluster.Router))
+		t.Sleep(15 * time.Second)
+		t.requireNoRefusal(10 * time.Second)
+	})
+}
+
+func TestStoresThatAreGoneDoNotSetWhatARouterTakesForAUsualWait(test *testing.T) {
+	play(test, controlApart(4), func(t *trial) {
+		t.keepProbing()
+		for _, h := range t.with(cluster.Store) {
+			for range 2 {
+				t.Sleep(15 * time.Second)
+				t.takeDown(h, true)
+				t.Sleep(5 * time.Second)
+				h.gone = true
+				moved := h.Identity
+				moved.Addr += "'"
+				image := h.machine.Disk.Copy()
+				h = t.addMachine(moved)
+				h.machine.Disk.Restore(image)
+			}
+		}
+		t.Sleep(30 * time.Second)
+		t.sever([]*host{t.leaderOf(t.meters[0])}, t.with(cluster.Router))
+		t.Sleep(15 * time.Second)
+		t.requireNoRefusal(5 * time.Second)
+	})
+}
+
+func TestMovesOffAGroupThatCannotBeFencedDoNotHoldUpTheHorizon(test *testing.T) {
+	// With over 16 nodes, stores that control cannot call are still up through their deputies.
+	play(test, controlApart(20), func(t *trial) {
+		meter := t.meterAwayFromDeputies(nil)
+		t.sever(t.membersOf(t.groupOf(meter)), t.with(cluster.Control))
+		for range 12 {
+			t.Go(func() {
+				for t.move(t.with(cluster.Router)[0], meter) != nil {
+					t.Sleep(time.Second)
+				}
+				t.Fail(errors.New("a partition ended with no fence"))
+			})
+		}
+		for range 100 {
+			t.Sleep(250 * time.Millisecond)
+			if ahead := time.Duration(t.routersView().Clock.Horizon - t.Now()); ahead < t.settings.Lead/2 {
+				t.Fail(fmt.Errorf("the horizon is only %v ahead", ahead))
+			}
+		}
+	})
+}
+
+// meterAwayFromDeputies returns one whose group has no deputy, and no store that shares a group with the given hosts.
+func (t *trial) meterAwayFromDeputies(others []*host) string {
+	view := t.routersView()
+	return t.meters[slices.IndexFunc(t.meters, func(meter string) bool {
+		members := t.membersOf(t.groupOf(meter))
+		return !slices.ContainsFunc(members, func(h *host) bool {
+			deputy, _ := view.Deputy(h.Name)
+			return deputy.Name == h.Name
+		}) && !slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return t.shared(&g, members) > 0 && t.shared(&g, others) > 0 })
+	})]
+}
+
+func TestAGroupThatCannotBeFencedHoldsUpNoOtherEvacuation(test *testing.T) {
+	play(test, controlApart(20), func(t *trial) {
+		stuck := t.membersOf(t.groupOf(t.meterAwayFromDeputies(nil)))
+		meter := t.meterAwayFromDeputies(stuck)
+		lost := t.groupOf(meter)
+		t.sever(stuck[:1], t.with(cluster.Control))
+		t.Sleep(5 * time.Second)
+		t.lose(slices.Concat(stuck[1:], t.membersOf(lost)[1:])...)
+		t.Sleep(15 * time.Second)
+		if t.groupOf(meter).ID == lost.ID {
+			t.Fail(fmt.Errorf("%s is still on group %d", meter, lost.ID))
+		}
+	})
+}
+
+func TestWithoutControlAStoreThatWasDownIsAskedForItsPledgeByEveryRouter(test *testing.T) {
+	play(test, slices.Concat(controlApart(64), nodes(1, cluster.Router)), func(t *trial) {
+		away := t.membersOf(t.groupOf(t.meters[0]))[:2] // one for each router's share
+		t.takeDown(away[0], false)
+		t.takeDown(away[1], false)
+		t.Sleep(4500 * time.Millisecond)
+		t.lose(t.with(cluster.Control)...)
+		away[0].keptDown, away[1].keptDown = 0, 0
+		t.await("writing without control", recoveryLimit, t.writeEverywhere)
+		t.lose(t.with(cluster.Router)[1])
+		t.requireNoRefusal(10 * time.Second)
+	})
+}

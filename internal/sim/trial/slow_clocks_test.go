@@ -1,0 +1,108 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+func TestControlThatStartsBeforeItsNetworkLearnsHowLongItWasAway(test *testing.T) {
+	for _, wrongBy := range []time.Duration{0, -time.Hour} {
+		play(test, controlApart(3), func(t *trial) {
+			members := t.with(cluster.Control)
+			t.Sleep(3 * time.Second)
+			mend := t.sever(members, t.hosts[len(members):])
+			setClocks(members, wrongBy)
+			t.restart(members, 20*time.Second)
+			t.Sleep(8 * time.Second)
+			mend()
+			t.requireNoRefusal(25 * time.Second)
+			if behind := time.Duration(t.Now() - t.routersView().Clock.Time); behind > time.Second {
+				t.Fail(fmt.Errorf("cluster time is %v behind", behind))
+			}
+		})
+	}
+}
+
+func TestSlowClocksInTheHourAfterAStopOfAllNodesRefuseNoLivePoint(test *testing.T) {
+	for name, strike := range map[string]func(t *trial, members []*host){
+		"one is slow, and another dies": func(t *trial, members []*host) {
+			setClocks(members[:1], -time.Minute)
+			t.lose(members[1])
+		},
+		"most go back behind cluster time": func(_ *trial, members []*host) { setClocks(members[:2], -time.Hour) },
+		"most go back part of the stop":    func(_ *trial, members []*host) { setClocks(members[:2], -time.Minute/2) },
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				t.restart(t.hosts, 50*time.Second)
+				t.await("writing again", recoveryLimit, t.writeEverywhere)
+				strike(t, t.with(cluster.Control))
+				t.requireNoRefusal(40 * time.Second)
+			})
+		})
+	}
+}
+
+// The trial fails any write whose live point is refused for good.
+func TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood(test *testing.T) {
+	for name, c := range map[string]struct {
+		slow, dead int // of the first hosts, and of those after them
+		serves     bool
+	}{
+		"one member, beside a dead one": {slow: 1, dead: 1, serves: true},
+		"all of control":                {slow: 3, serves: true},
+		"every node":                    {slow: 7},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				t.lose(t.hosts[c.slow:][:c.dead]...)
+				setClocks(t.hosts[:c.slow], -time.Hour)
+				t.restart(t.where(func(*host) bool { return true }), 20*time.Second)
+				t.keepProbing()
+				t.Sleep(20 * time.Second)
+				t.restart(t.with(cluster.Control), time.Second) // the doubt outlasts a leader
+				t.Sleep(20 * time.Second)
+				if !c.serves {
+					setClocks(t.hosts, 0)
+					t.Sleep(10 * time.Second)
+				}
+				t.requireNoRefusal(5 * time.Second)
+			})
+		})
+	}
+}
+
+func TestAFastPointIsRefusedForGoodWhileControlsClocksAreBehindWithNoStop(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.Sleep(3 * time.Second)
+		setClocks(t.with(cluster.Control), -time.Hour)
+		t.restart(t.with(cluster.Control), 5*time.Second)
+		t.Sleep(15 * time.Second)
+		router := t.with(cluster.Router)[0]
+		_ = t.ask(router, func() error {
+			return t.write(router, []line{{entry: t.newPoint(t.meters[0], t.Now()+int64(time.Minute))}})
+		})
+		if t.counts["points future"] != 1 {
+			t.Fail(fmt.Errorf("the outcomes are %v", t.counts))
+		}
+	})
+}
+
+func TestAGroupThatIsRebuiltUnderOneFastClockCanBeLeft(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.controlLeader().machine.ClockError = 24 * time.Hour
+		t.lose(t.with(cluster.Store)[1:]...)
+		t.Sleep(8 * time.Second)
+		t.check(router.Name, t.askRecovery(router, []timeline.GroupID{1, 2, 3, 4, 5, 6}...))
+		t.await("moving a partition", 20*time.Second, func() error { return t.move(router, t.meters[0]) })
+		if time.Duration(t.groupOf(t.meters[0]).RebuiltAt-t.Now()) > t.settings.Lead {
+			t.Fail(errors.New("the rebuilding is dated by the fast clock"))
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+func (t *trial) retire(h *host) {
+	via := t.with(cluster.Store)[0]
+	t.await("retiring "+h.Name, formLimit, func() error { return t.ask(via, func() error { return via.node.Agent.Retire(h.Name) }) })
+}
+
+func TestMaintenanceIsRefusedToARetiringStoreWhoseVoteIsNeeded(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		members, router := t.membersOf(t.groupOf(t.meters[0])), t.with(cluster.Router)[0]
+		others := slices.DeleteFunc(t.with(cluster.Store), func(h *host) bool { return slices.Contains(members, h) })
+		t.sever(members, others) // so no successor gets its copy
+		t.retire(members[0])
+		t.Sleep(8 * time.Second)
+		t.lose(members[1])
+		t.Sleep(5 * time.Second)
+		err := t.ask(router, func() error {
+			_, err := router.node.Agent.Maintain(cluster.MaintenanceRequest{Nodes: []string{members[0].Name}, For: time.Minute})
+			return err
+		})
+		if rpc.CodeOf(err) != rpc.Conflict {
+			t.Fail(fmt.Errorf("the answer is %w", err))
+		}
+	})
+}
+
+func TestControlIsRecoveredOnAMemberThatIsInNoNodesList(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.addHost("", cluster.Control)
+		t.Sleep(5 * time.Second)
+		t.retire(t.hosts[0])
+		t.Sleep(5 * time.Second)
+		t.lose(t.hosts[:3]...)
+		t.Sleep(5 * time.Second)
+		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.await("moving a partition", 20*time.Second, func() error { return t.move(router, t.meters[0]) })
+	})
+}
+
+func TestARetiredRouterThatIsBroughtBackCountsAgain(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.retire(router)
+		t.takeDown(router, true)
+		router.machine.Disk.Wipe()
+		t.Sleep(5 * time.Second)
+		router.keptDown--
+		t.Sleep(5 * time.Second)
+		if len(t.routersView().Routers()) != 1 {
+			t.Fail(errors.New("it is still retired"))
+		}
+	})
+}

@@ -1,0 +1,18 @@
+# Live points were refused after control restarted with slow clocks
+
+**Found by** the tester of control and clocks and the review of the last changes, both models.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Control came back before its network, and all live points were `future` | A new leader took the nodes' count of the time only in its first 4 s, but could wait longer than that to hear any | The 4 s begin at its first reading of the clocks |
+| After a stop of all nodes, one slow member and one dead one made all points `scheme_unsure` | Between two readings, control took the time nearest to cluster time, and so forgot the stop | The middle of all nodes' clocks decides between the two readings, and otherwise what has held so far |
+| After such a stop, a jump back of two members made all points `future` | The horizon's lead on cluster time followed any step back after 8 s | It follows a large step back only to cluster time itself, which is how a mended jump ahead looks |
+| All nodes came back from a stop with slow clocks, and all points were `future` | Cluster time resumed from the log, and nothing knew the length of the stop | The clock is marked adrift while no node has carried the time and control's clocks are behind it. No point is then `future`, and the horizon follows the clocks of most nodes |
+
+**Not taken.** Calling nothing `future` whenever the clocks are behind needs no mark. But a plain jump back would then turn one fast meter into an hour of 503s for its whole batch.
+
+**What is left.** If every clock is slow after a stop, live points get a retryable refusal until the clocks are mended. Clocks that come back slow by no more than the stop look like a shorter stop, and nothing can tell those apart.
+
+**Tests.** `TestControlThatStartsBeforeItsNetworkLearnsHowLongItWasAway`, `TestSlowClocksInTheHourAfterAStopOfAllNodesRefuseNoLivePoint` and `TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood`, in the simulator. All fail without the fix.
+
+**Cost.** A jump ahead that is mended within the hour after a stop keeps the horizon ahead for an hour, or until `accept-clocks`. The clock has a new field from cluster format 2.

@@ -1,0 +1,11 @@
+# Control could not be recovered on an added member, and a retired router stayed retired
+
+**Found by** the tester of the operator's tools, a model.
+
+**The member.** A recovery looked for members only at the addresses in `--control`, and the manual adds a node with the same list. It now also asks those in the view.
+`TestControlIsRecoveredOnAMemberThatIsInNoNodesList` shows it.
+
+**The router.** A retirement ended when the node came back on a new disk, and a router has no disk's identity. So its later death went unreported. A retired router that was down and reports again now counts as new.
+One that restarts within the 3 s that it takes to be missed is not noticed. `TestARetiredRouterThatIsBroughtBackCountsAgain` shows it.
+
+Both tests run in the simulator, and fail without their fix.
