@@ -122,7 +122,7 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 }
 
 // Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
-// stored the points, so no refusal may say that it did not. A conflict stands, since values never change.
+// stored the points, so no refusal may say that it did not. Even one that conflicts here may be in a log that a rollback brings back.
 func Doubted(reply []byte, err error) ([]byte, error) {
 	if code := rpc.CodeOf(err); code == rpc.Overloaded || code == rpc.Unsure {
 		return nil, rpc.Errorf(rpc.Failed, "one attempt went unanswered, and the next was refused: %v", err)
@@ -130,7 +130,7 @@ func Doubted(reply []byte, err error) ([]byte, error) {
 	reply = slices.Clone(reply)
 	answer, _ := batch.ReadAnswer(reply)
 	for i, outcome := range answer.Outcomes {
-		if o := point.Outcome(outcome); o == point.Invalid || o == point.TooOld || o == point.SchemeUnsure || o == point.Overloaded {
+		if o := point.Outcome(outcome); !o.Accepted() {
 			answer.Outcomes[i] = byte(point.Unavailable)
 		}
 	}
