@@ -53,7 +53,7 @@ func groupProblems(view *cluster.View, reports map[string]*cluster.Report) (prob
 			}
 		}
 		switch {
-		case current == 0 && 2*len(away) >= len(g.Members) || len(g.Members)-len(away) <= view.Settings.Replicas/2:
+		case current == 0 && len(away) > 0 && (2*len(away) >= len(g.Members) || len(g.Members)-len(away) <= view.Settings.Replicas/2):
 			down, missing = append(down, g.ID), append(missing, away...)
 		case current < view.Settings.Replicas:
 			short = append(short, g.ID)

@@ -177,10 +177,10 @@ func TestALateEchoDeclaresTheTimeOfThePointsThatAreLost(test *testing.T) {
 
 func TestALossCoversThePointsAheadAfterTheLimitOnThoseIsLowered(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
-		r.setMaxFuture(time.Hour)
+		r.changeSettings(func(s *cluster.Settings) { s.MaxFuture = time.Hour })
 		ahead := r.newPoint("a", r.Now()+int64(10*time.Minute))
 		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: ahead}}) }))
-		r.setMaxFuture(3 * time.Second)
+		r.changeSettings(func(s *cluster.Settings) { s.MaxFuture = 3 * time.Second })
 		r.whileOff(func(_ int, d *sim.Disk) { d.Wipe() })
 		r.rebuild()
 		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing == 1 })
@@ -208,9 +208,26 @@ func TestALossThatWasAcceptedIsNotDeclaredAgainByARouterThatWasAway(test *testin
 	})
 }
 
-func (r *ruin) setMaxFuture(limit time.Duration) {
+func (r *ruin) changeSettings(change func(*cluster.Settings)) {
 	from := r.settings
-	r.settings.MaxFuture = limit
+	change(&r.settings)
 	r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Configure(from, r.settings) }))
 	r.Sleep(2 * witnessTime)
+}
+
+func TestAGroupThatServesFromOneStoreIsNotCalledDown(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.spares = nil
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		r.rebuild()
+		r.writeFor(2*witnessTime, time.Second)
+		r.check("control", r.ask(r.console, func() error {
+			status, err := r.console.node.Agent.Status()
+			if err == nil && cluster.HealthOf(status.Problems) != cluster.Degraded {
+				test.Errorf("the problems are %+v", status.Problems)
+			}
+			return err
+		}))
+	})
 }
