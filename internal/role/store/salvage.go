@@ -46,6 +46,7 @@ type salvager struct {
 	job      *sched.Job
 	engine   *hot.Engine
 	catalog  *catalog.Catalog // the copy's, as far as its log has been replayed
+	folded   foldedPartitions
 	fields   int
 	waiting  map[timeline.GroupID]*batch.Points
 	leftover consensus.Leftover
@@ -219,12 +220,18 @@ func (v *salvager) replayEdit(edit []byte, wanted bool) error {
 func (v *salvager) offer(meter []byte, stamp int64, values []point.Value) error {
 	view := v.agent.View()
 	p := view.Timeline.Place(meter, stamp)
+	if p != nil && stamp >= view.Sure(p) {
+		return errUnsure
+	}
+	if p == nil {
+		var err error
+		if p, err = v.folded.place(v.agent, view.Timeline, meter, stamp); err != nil {
+			return err
+		}
+	}
 	if p == nil {
 		v.leftover.Cover(stamp, stamp+1)
 		return nil
-	}
-	if stamp >= view.Sure(p) {
-		return errUnsure
 	}
 	if v.waiting[p.Group] == nil {
 		v.waiting[p.Group] = &batch.Points{Fields: v.fields}

@@ -55,7 +55,7 @@ var storageBugs = []bug{
 		{"storage/catalog/mirror.go", " && c.live(old.Name) < 0", ""},
 	}},
 	{"salvage adds a point that the blocks have", late, []edit{
-		{"storage/hot/closed.go", "outcomes[i] = outcomeOf(pts.ValuesOf(i), series, row)", "_ = row"},
+		{"storage/hot/closed.go", "c.found(i, series, row)", "_ = row"},
 	}},
 	{"a checkpoint does not write an added layer", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
 		{"storage/hot/sealed/added.go", "s.unwritten[b.Name] = bodies[i]", ""},

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -27,12 +28,7 @@ func (r *ruin) changeLeaders(times int) {
 
 func TestALastCopyIsSalvagedAfterManyChangesOfLeader(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
-		r.takeDown(r.stores[2], true)
-		r.writeFor(2*time.Second, 100*time.Millisecond)
-		r.takeDown(r.stores[0], true)
-		r.takeDown(r.stores[1], true)
-		r.stores[2].keptDown--
-		r.rebuild()
+		r.loseFrom(func() { r.writeFor(2*time.Second, 100*time.Millisecond) })
 		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
 		r.Sleep(witnessTime)
 		r.changeLeaders(70)
@@ -119,5 +115,53 @@ func TestALineThatWasRefusedStaysSoWhenEveryLogHasAHole(test *testing.T) {
 		r.whileOff(func(i int, d *sim.Disk) { garble(d, holes[i].file, holes[i].from, holes[i].to) })
 		r.awaitSurvey("serving everything", nothingLost)
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+	})
+}
+
+// loseFrom leaves the first store as the only one with what a function writes, and has the groups go on without it.
+func (r *ruin) loseFrom(write func()) {
+	r.takeDown(r.stores[2], true)
+	write()
+	r.takeDown(r.stores[0], true)
+	r.takeDown(r.stores[1], true)
+	r.stores[2].keptDown--
+	r.rebuild()
+}
+
+func TestSalvageGivesASealedPointTheFieldThatItLacks(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeOnce()
+		var lines []line
+		for _, e := range r.ledger.all {
+			lines = append(lines, line{entry: e, warm: true})
+		}
+		r.Sleep(time.Second)
+		r.loseFrom(func() {
+			r.await("adding a field", shortWindow, func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) })
+		})
+		r.Sleep(4 * shortWindow)
+		r.stores[0].keptDown--
+		r.Sleep(30 * time.Second)
+		r.awaitSurvey("serving everything", nothingLost)
+		r.whileOff(func(int, *sim.Disk) {})
+		r.awaitSurvey("serving it after a power cut", nothingLost)
+	})
+}
+
+func TestSalvagePlacesPointsWhoseSchemeHasBeenFolded(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
+		r.loseFrom(r.writeOnce)
+		r.writeOnce()
+		agent := r.console.node.Agent
+		for agent.View().Timeline.Past().Version == 0 {
+			_ = r.ask(r.console, func() error {
+				moved := agent.View().Timeline.Place([]byte(r.meters[0]), timeline.Open-1).ID
+				_, err := agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: moved}}})
+				return err
+			})
+		}
+		r.stores[0].keptDown--
+		r.awaitSurvey("serving everything", nothingLost)
 	})
 }

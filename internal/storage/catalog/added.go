@@ -23,11 +23,15 @@ func (c *Catalog) addBlocks(e *Edit, floor int64) error {
 	if len(e.Bodies) != len(e.Blocks) || slices.ContainsFunc(e.Blocks, func(b Block) bool { return !IsAdded(b.Name) }) {
 		return errors.New("an added block comes with its bytes")
 	}
-	if c.AddedUnder <= c.Below {
-		c.AddedFrom = e.From
-	}
-	c.AddedFrom, c.AddedUnder = min(c.AddedFrom, e.From), floor
+	c.noteAdded(e.From, floor)
 	return c.place(e, nil)
+}
+
+func (c *Catalog) noteAdded(from, floor int64) {
+	if c.AddedUnder <= c.Below {
+		c.AddedFrom = from
+	}
+	c.AddedFrom, c.AddedUnder = min(c.AddedFrom, from), floor
 }
 
 // ChangedFrom returns a time below which no point has been stored since the group's floor was the given one.

@@ -131,7 +131,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Add:
 		return c.addBlocks(e, floor)
 	case Merge:
-		return c.merge(e)
+		return c.merge(e, floor)
 	case HandOver:
 		return c.handOver(e)
 	case Join:
@@ -184,7 +184,7 @@ func (c *Catalog) fulfil(task Task, e *Edit) bool {
 	return stood || len(e.Blocks) == 0 && e.Segment == nil && e.Copy == nil
 }
 
-func (c *Catalog) merge(e *Edit) error {
+func (c *Catalog) merge(e *Edit, floor int64) error {
 	first := slices.IndexFunc(c.Blocks, func(b Block) bool { return slices.Contains(e.Inputs, b.Name) })
 	end := first + len(e.Inputs)
 	if !c.fulfil(e.Task, e) || first < 0 || end > len(c.Blocks) || !slices.Equal(Names(c.Blocks[first:end]), e.Inputs) {
@@ -212,7 +212,10 @@ func (c *Catalog) merge(e *Edit) error {
 		return fmt.Errorf("block %s is out of place: a merge takes all the blocks of some closed time", merged.Name)
 	}
 	merged.Uncounted = least != most
-	merged.Reclaimed = slices.ContainsFunc(c.Blocks[first:end], func(b Block) bool { return b.Reclaimed })
+	if merged.Reclaimed {
+		c.noteAdded(merged.From, floor)
+	}
+	merged.Reclaimed = merged.Reclaimed || slices.ContainsFunc(c.Blocks[first:end], func(b Block) bool { return b.Reclaimed })
 	c.Blocks = slices.Concat(c.Blocks[:first], []Block{merged}, c.Blocks[end:])
 	return nil
 }

@@ -21,10 +21,12 @@ type Closed struct {
 	points   *batch.Points
 	outcomes []point.Outcome
 	places   []int // of those that are neither cold nor found, in order of meter and time
+	// Of those that were found, amends have a field more. awaited are those, and any that a restart could still take a field from.
+	amends, awaited []int
 }
 
 // Compare looks for the points whose outcome is TooOld. One becomes a Repeat if the hot tier has all its values, and a
-// Conflict if it has the point otherwise, since a sealed point gains no field. The snapshot must outlive the result.
+// Conflict if it has another in some field. The snapshot must outlive the result.
 func (s *Snapshot) Compare(pts *batch.Points, outcomes []point.Outcome, job *sched.Job) (*Closed, error) {
 	c, sel := &Closed{snapshot: s, points: pts, outcomes: outcomes}, point.Selector{From: math.MaxInt64}
 	byMeter := map[string][]int{}
@@ -44,13 +46,16 @@ func (s *Snapshot) Compare(pts *batch.Points, outcomes []point.Outcome, job *sch
 	err := block.Each(s.Scan(sel), func(series *point.Series) error {
 		for _, i := range byMeter[string(series.Meter)] {
 			if row, found := slices.BinarySearch(series.Times, pts.Times[i]); found {
-				outcomes[i] = outcomeOf(pts.ValuesOf(i), series, row)
+				c.found(i, series, row)
 			}
 		}
 		job.Yield()
 		return nil
 	})
 	c.places = slices.DeleteFunc(c.places, func(i int) bool { return outcomes[i] != point.TooOld })
+	for _, i := range c.awaited {
+		outcomes[i] = point.TooOld
+	}
 	slices.SortStableFunc(c.places, c.order)
 	return c, err
 }
@@ -59,20 +64,35 @@ func (c *Closed) order(i, j int) int {
 	return cmp.Or(bytes.Compare(c.points.Meter(i), c.points.Meter(j)), cmp.Compare(c.points.Times[i], c.points.Times[j]))
 }
 
-func outcomeOf(values []point.Value, stored *point.Series, row int) point.Outcome {
-	for field, value := range values {
-		if value != point.Missing && value != stored.Values[field][row] {
-			return point.Conflict
+// found compares a point with its row.
+func (c *Closed) found(i int, stored *point.Series, row int) {
+	partial := false
+	for field, value := range c.points.ValuesOf(i) {
+		had := stored.Values[field][row]
+		if value != point.Missing && had != point.Missing && value != had {
+			c.outcomes[i] = point.Conflict
+			return
 		}
+		partial = partial || value != point.Missing && had == point.Missing
 	}
-	return point.Repeat
+	c.outcomes[i] = point.Repeat
+	if partial {
+		c.amends = append(c.amends, i)
+	}
+	if partial || c.snapshot.engine.shelf.Unsaved(c.snapshot.version, c.points.Times[i]) {
+		c.awaited = append(c.awaited, i)
+	}
 }
 
 // Add has the group commit the points that Compare did not find, which are then Stored. Those that it cannot take yet are
 // Unavailable: all if they are held back, and any whose time is not sealed or whose blocks are changing.
-// Only a leader can add.
+// So are those with a field more, until their block has been made again. Only a leader can add.
 func (c *Closed) Add(heldBack bool) error {
 	e, v := c.snapshot.engine, c.snapshot.version
+	for _, i := range c.awaited {
+		c.outcomes[i] = point.Unavailable
+	}
+	e.shelf.Amend(c.points, c.amends)
 	var rows []point.Series
 	var taken []int
 	for _, i := range c.places {

@@ -19,6 +19,7 @@ type build struct {
 	name     string        // of the block, if it has been made before
 	suffix   string        // of its label
 	mixed    bool          // see catalog.Block
+	amended  bool          // it has values that were never in the log
 	within   time.Duration // when it is overdue
 
 	feed    func(*block.Writer[point.Series]) feed // nil if there is no block to make
@@ -93,7 +94,7 @@ func (s *Shelf) write(b *build) (made []catalog.Block, err error) {
 		return nil, err
 	}
 	entry, err := s.stage(name)
-	entry.Mixed = b.mixed
+	entry.Mixed, entry.Reclaimed = b.mixed, b.amended
 	return []catalog.Block{entry}, err
 }
 

@@ -128,6 +128,9 @@ func (s *Shelf) planMerge(v *Version) *build {
 	if s.mergesWait(c) {
 		return nil
 	}
+	if b := s.planAmend(v, hotFrom); b != nil {
+		return b
+	}
 	if stack := stackToFold(c, hotFrom); stack != nil {
 		from, to := catalog.StackOf(stack[0], stack)
 		return s.mergeOf(v, from, to, stack)

@@ -145,6 +145,7 @@ type Shelf struct {
 	durable    []string          // the blocks of the last checkpoint
 	unwritten  map[string][]byte // the added layers that no checkpoint has
 	mergeAfter time.Duration     // when none has been added for a while
+	amendments map[amendment][]point.Value
 	unsealed   int64
 	written    int64
 }
