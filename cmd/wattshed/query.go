@@ -146,7 +146,7 @@ func (q question) read(cmd *cobra.Command, format string) (r queryRequest, err e
 // parseWhen reads "now", an age, a date in the zone, or RFC 3339.
 func parseWhen(text string, now time.Time, zone *time.Location) (time.Time, error) {
 	var age duration
-	if text == "now" || age.Set(strings.TrimPrefix(text, "-")) == nil {
+	if text == "now" || !strings.Contains(text, "+") && age.Set(strings.TrimPrefix(text, "-")) == nil {
 		return now.Add(-time.Duration(age)), nil
 	}
 	t, err := time.Parse(time.RFC3339, text)

@@ -38,7 +38,12 @@ func (r *queryRequest) stepsNeedZone() bool {
 		_, offset := t.In(r.zone).Zone()
 		return time.Duration(offset)*time.Second%time.Duration(step) != 0
 	}
-	return shifts(r.times["from"]) || shifts(r.times["to"])
+	for t := r.times["from"]; !t.IsZero() && t.Before(r.times["to"]); _, t = t.In(r.zone).ZoneBounds() {
+		if shifts(t) {
+			return true
+		}
+	}
+	return shifts(r.times["to"])
 }
 
 // answer writes the answer, and says on standard error how it differs from what was asked.

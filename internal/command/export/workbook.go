@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -139,10 +140,22 @@ func (b *book) beginCell(style string) []byte {
 	return append(append(tag, '"'), style...)
 }
 
+var spelledCharacter = regexp.MustCompile(`^_x[0-9A-Fa-f]{4}_`)
+
+// guardSpellings keeps a spreadsheet from reading _x0041_ as the letter A, by spelling the first character that way. It changes
+// nothing else, since some readers undo no spelling.
+func guardSpellings(text string) (guarded []byte) {
+	for i := range len(text) {
+		if guarded = append(guarded, text[i]); text[i] == '_' && spelledCharacter.MatchString(text[i:]) {
+			guarded = append(guarded, "x005F_"...)
+		}
+	}
+	return guarded
+}
+
 func (b *book) textCell(text string) {
 	_, _ = b.text.Write(append(b.beginCell(textStyle), ` t="inlineStr"><is><t xml:space="preserve">`...))
-	// A spreadsheet reads _x0041_ as the letter A, unless the first character is itself spelt that way.
-	_ = xml.EscapeText(b.text, []byte(strings.ReplaceAll(text, "_x", "_x005F_x")))
+	_ = xml.EscapeText(b.text, guardSpellings(text))
 	b.write(`</t></is></c>`)
 }
 
