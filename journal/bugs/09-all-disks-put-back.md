@@ -1,0 +1,19 @@
+# After all disks were put back, short answers said complete
+
+**Found by** the review of the last changes (a model).
+
+**How it showed.** Reads gave 2,900 of 5,700 points, complete, while the stores read the later history's manifests and called them a rival's. `bucket_rival` then lasted a day (the second half of bug 15).
+
+**Cause.** A manifest that the log had not made stopped deletion, and nothing else.
+
+**Fix.** From cluster format 2 a manifest names the last entry that stored points, and its site. One of the group's own forgotten history acts as a router's echo, so the loss is declared. `bucket_rival` ends after 8 beats of silence, and deletion waits as before.
+
+**Wrong guess.** The site alone seemed enough to tell a drill. But the simulator's drill has the original's addresses, on a network of its own, as a copy of virtual machines would. So the manifest must also be there at the leader's first look, and go on
+from the group's last manifest. If that history was short, it must then stay silent for 3 beats.
+
+**Tests.** `TestAManifestOfAForgottenHistoryHasItsLossDeclared` and `TestADrillsPointsAreNoLossOfTheOriginals`.
+
+**Cost.** One listing when a replica first leads.
+
+**What is left.** Nothing can tell a rollback with no bucket, or of points that no manifest followed: the disks, the bucket and the routers are then the same as if those points had never been sent. Reads before the first look cannot know either.
+A drill at the original's addresses that takes writes while the original is down gets a loss declared in the original.
