@@ -90,10 +90,28 @@ func TestARollingUpgradeAndAStepBackRefuseNoWrite(t *testing.T) {
 	breadth.FullOnly(t, "builds the program a second time")
 	t.Parallel()
 	present, next := localtest.Binary(t), nextRelease(t)
-	r := startAs(t, present, "--late-window=20s")
+	startAs(t, present, "--late-window=20s").upgrade(present, next, cluster.NewestFormat+1)
+}
+
+func TestTheSecondReleaseUpgradesByRollingRestartAndReadsBackWhole(t *testing.T) {
+	release := os.Getenv("WATTSHED_SECOND_RELEASE")
+	if release == "" {
+		t.Skip("needs the second release's program in WATTSHED_SECOND_RELEASE")
+	}
+	t.Parallel()
+	r := startAs(t, release, "--late-window=20s")
+	r.loadUntilSealed()
+	r.upgrade(release, localtest.Binary(t), cluster.NewestFormat)
+	r.loadUntilSealed()
+	r.audit()
+}
+
+// upgrade goes from one program to the next under load, with a step back on the way, and tries another once the format has risen.
+func (r *rig) upgrade(present, next string, format cluster.Format) {
+	t := r.T
 	stop := r.load(r.api)
 	raised := func() error {
-		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", cluster.NewestFormat+1))
+		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", format))
 	}
 
 	r.restartAs(next, "s1", "r1", "s2")
