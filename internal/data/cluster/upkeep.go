@@ -10,15 +10,23 @@ func (v *View) InMaintenance(n *Node) bool { return n.MaintenanceUntil > v.Clock
 
 // HasRoom reports whether a group can take points without a majority that has to use a disk's reserve.
 func (v *View) HasRoom(g *Group) bool {
+	return g.HasRoom(func(m Member) (full, serves bool) {
+		node := v.Node(m.Node)
+		return node.Full, node.Serves()
+	})
+}
+
+// HasRoom is View.HasRoom for a caller that knows more of the members than the view does.
+func (g *Group) HasRoom(state func(Member) (full, serves bool)) bool {
 	var members, roomy, full int
 	for _, m := range g.Members {
 		if m.Leaving {
 			continue
 		}
 		members++
-		if node := v.Node(m.Node); node.Full {
+		if isFull, serves := state(m); isFull {
 			full++
-		} else if node.Serves() {
+		} else if serves {
 			roomy++
 		}
 	}
@@ -30,6 +38,15 @@ func (v *View) HasRoom(g *Group) bool {
 func (u Usage) Reserve() int64 {
 	const least, most = 64 << 20, 2 << 30
 	return min(max(u.DiskTotal/20, least), most, u.DiskTotal/4)
+}
+
+// Full reports whether a disk is down to its reserve. One that was stays so until it has half as much again.
+func (u Usage) Full(was bool) bool {
+	reserve := u.Reserve()
+	if was {
+		reserve += reserve / 2
+	}
+	return u.DiskFree < reserve
 }
 
 // Lines counts what a router has been sent since it started.

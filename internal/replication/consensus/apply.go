@@ -186,6 +186,7 @@ func (r *Replica) apply(entry slot) (err error) {
 			if r.await(retryPause, r.troubled) {
 				return errors.New("the log cannot be read back")
 			}
+			r.locked(func() { entry = *r.log.at(r.applied + 1) }) // it may have been carried forward
 		}
 		result, count, err = r.machine.Apply(data)
 		if err != nil {

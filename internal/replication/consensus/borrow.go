@@ -28,7 +28,7 @@ type stateRequest struct {
 // Fetch copies one of the leader's sealed files into the replica's folder, and reports whether it could.
 func (r *Replica) Fetch(name string) bool {
 	addr := rpc.LeaderOf(r.Redirect())
-	return addr != "" && r.copyFile(addr, name, nil, func() bool { return r.machine == nil }) == nil
+	return addr != "" && r.copyFile(addr, name, nil, copyTerms{needless: r.isClosed}) == nil
 }
 
 // LeadersState is for Frozen.Write. It returns the state of the leader's checkpoint, if that added just the

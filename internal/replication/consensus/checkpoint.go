@@ -143,8 +143,11 @@ func (r *Replica) compactLog() (segment uint64) {
 	defer r.mu.Unlock()
 	upTo := r.note.Checkpoint.Index
 	if r.leading && len(r.earlier) > 0 {
-		for _, p := range r.followers() {
-			upTo = min(upTo, max(p.Match, r.earlier[0]))
+		for id, p := range r.followers() {
+			// One that brims has to copy a checkpoint, which lets it drop its outdated files.
+			if !r.brims(id) && (!r.host.full() || !r.silent(id)) {
+				upTo = min(upTo, max(p.Match, r.earlier[0]))
+			}
 		}
 	}
 	if r.log.compact(upTo); len(r.log.slots) == 0 {

@@ -56,7 +56,7 @@ func (r *Replica) takeOffer(m *pb.Message, addr string) bool {
 // followOffer copies the leader's checkpoint, and restarts the log from it.
 func (r *Replica) followOffer(o *offer) error {
 	r.host.mending.Add(1)
-	cp, err := r.copyCheckpoint(o.addr, imageRequest{r.peerRequest(), o.message.GetIndex(), true}, r.isStopped)
+	cp, err := r.copyOffered(o)
 	r.host.mending.Add(-1)
 	r.drive(func() {
 		// The leader repeats its offer for as long as it stands.
@@ -74,6 +74,25 @@ func (r *Replica) followOffer(o *offer) error {
 		r.await(2*offerTicks*tickInterval, r.isStopped)
 	}
 	return err
+}
+
+// copyOffered copies the checkpoint of an offer. The replica's own files stay meanwhile, unless the disk needs their room.
+// The leader's history continues this replica's, so its files or the cold store have all that those hold.
+func (r *Replica) copyOffered(o *offer) (checkpoint, error) {
+	cp, err := r.image(o.addr, imageRequest{r.peerRequest(), o.message.GetIndex(), true})
+	if err == nil {
+		err = r.copyFiles(o.addr, cp, copyTerms{needless: r.isStopped, keepFree: wholeReserve})
+	}
+	if !errors.Is(err, errNoRoom) {
+		return cp, err
+	}
+	names, err := r.host.FS.List(r.dir)
+	for _, name := range names {
+		if name != r.list && !slices.Contains(cp.Files, name) {
+			err = cmp.Or(err, disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, name)))
+		}
+	}
+	return cp, cmp.Or(err, r.copyFiles(o.addr, cp, until(r.isStopped)))
 }
 
 // resetLog makes the installed copy the checkpoint of an empty log, and returns the note that records it.
@@ -98,7 +117,7 @@ func (r *Replica) mend(cp checkpoint, attempt int) error {
 	r.host.mending.Add(1)
 	defer r.host.mending.Add(-1)
 	for _, addr := range peers {
-		if r.copyFiles(addr, cp, r.isStopped) == nil {
+		if r.copyFiles(addr, cp, until(r.isStopped)) == nil {
 			r.logger.Info("mended files from a peer", "files", len(lacking))
 			return nil
 		}
@@ -135,6 +154,8 @@ func (r *Replica) awaitLogged(cp checkpoint) (logged bool) {
 }
 
 func (r *Replica) isStopped() bool { return r.stopped }
+
+func (r *Replica) isClosed() bool { return r.machine == nil }
 
 func (r *Replica) peers() (addrs []string) {
 	r.mu.Lock()
@@ -175,18 +196,34 @@ func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
 
 // copyCheckpoint copies the files of a peer's checkpoint at or above an index.
 func (r *Replica) copyCheckpoint(addr string, image imageRequest, needless func() bool) (checkpoint, error) {
-	cp, err := rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, image)
+	cp, err := r.image(addr, image)
 	if err != nil {
 		return cp, err
 	}
-	return cp, r.copyFiles(addr, cp, needless)
+	return cp, r.copyFiles(addr, cp, until(needless))
 }
 
+func (r *Replica) image(addr string, request imageRequest) (checkpoint, error) {
+	return rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, request)
+}
+
+// copyTerms say when a copy is given up.
+type copyTerms struct {
+	needless func() bool // is called with the lock held
+	keepFree float64     // the share of the disk's reserve that has to stay free
+}
+
+// A copy of a checkpoint leaves the log at least leastReserve, or nothing could be written that frees space.
+const wholeReserve, leastReserve = 1, 0.25
+
+// until returns the usual terms for the files of a checkpoint.
+func until(needless func() bool) copyTerms { return copyTerms{needless, leastReserve} }
+
 // copyFiles copies what is lacking of cp, and goes on past a file that the peer no longer has.
-func (r *Replica) copyFiles(addr string, cp checkpoint, needless func() bool) error {
+func (r *Replica) copyFiles(addr string, cp checkpoint, terms copyTerms) error {
 	lacking, failure := r.lacking(cp)
 	for _, name := range lacking {
-		err := r.copyFile(addr, name, r.host.Scheduler, needless)
+		err := r.copyFile(addr, name, r.host.Scheduler, terms)
 		if err == nil {
 			r.verified = append(r.verified, name)
 		}
@@ -201,9 +238,8 @@ func (r *Replica) copyFiles(addr string, cp checkpoint, needless func() bool) er
 	return failure
 }
 
-// copyFile fetches one file, unless needless, which is called with the lock held, says to give up. A caller
-// whose own job covers the work passes no scheduler.
-func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, needless func() bool) error {
+// copyFile fetches one file. A caller whose own job covers the work passes no scheduler.
+func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, terms copyTerms) error {
 	w, err := disk.CreateSealed(r.host.FS, r.dir, disk.LabelOf(name))
 	if err != nil {
 		return err
@@ -212,8 +248,10 @@ func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, needle
 	for offset := int64(0); ; offset += chunkBytes {
 		started := r.host.Runtime.Elapsed()
 		chunk, err := r.fetchChunk(addr, name, offset)
-		if err == nil && r.await(0, needless) {
+		if err == nil && r.await(0, terms.needless) {
 			err = errors.New("the file is no longer needed")
+		} else if err == nil && !r.host.fits(len(chunk), terms.keepFree) {
+			err = errNoRoom
 		}
 		took := r.host.Runtime.Elapsed() - started
 		if err == nil {

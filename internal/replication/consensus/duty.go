@@ -80,7 +80,7 @@ func restartedRester() rester { return rester{duty: replaying, unproven: true, m
 // next returns the state after a tick.
 func (s rester) next(in situation) rester {
 	s = s.observe(in)
-	mustCopy := s.skipTo != 0 || in.now-s.targetAt > checkpointTicks
+	mustCopy := !in.full && (s.skipTo != 0 || in.now-s.targetAt > checkpointTicks)
 	switch {
 	case s.duty == logOnly && in.committed > in.applied && in.now-in.savedAt > overdueTicks:
 		s.awakeTicks = min(max(2*s.awakeTicks, overdueTicks), maxAwakeTicks)

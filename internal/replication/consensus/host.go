@@ -8,7 +8,6 @@
 package consensus
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -69,7 +68,10 @@ type Host struct {
 	restoring atomic.Uint64 // while a copy is restored, the first segment of its new entries
 	draining  atomic.Bool
 	stuck     atomic.Bool
-	replays   atomic.Int64 // replicas that apply a backlog
+	carrying  atomic.Bool
+	free      atomic.Int64  // bytes of the disk
+	left      atomic.Uint64 // the disk's room
+	replays   atomic.Int64  // replicas that apply a backlog
 	mending   atomic.Int64
 	tally     atomic.Int64
 
@@ -153,6 +155,7 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	}
 	h.launch(h.stored...)
 	h.stored = nil
+	h.Runtime.Go(h.spaceLoop)
 	h.Runtime.Go(h.tickLoop)
 	h.Runtime.Go(h.scrubLoop)
 	h.Runtime.Go(h.reviewLoop)
@@ -215,22 +218,6 @@ func (h *Host) tickLoop() {
 			h.wal.EndSegment()
 		}
 	}
-}
-
-// full reports whether the node's disk is down to its reserve.
-func (h *Host) full() bool {
-	node := h.view.Load().Node(h.Name)
-	return node != nil && node.Full
-}
-
-// releaseLog lets go of the segments that no replica needs.
-func (h *Host) releaseLog() {
-	needed := h.wal.Segment()
-	needed = cmp.Or(h.restoring.Load(), needed)
-	for _, r := range h.Replicas() {
-		needed = min(needed, r.compactLog())
-	}
-	h.wal.Release(needed)
 }
 
 // write appends to the log, and calls done once the write is durable and covered by the node's mark.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -26,6 +27,8 @@ type leadership struct {
 	leaderCommit   uint64        // the highest commit index in a leader's append
 	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
 	ledAt          uint64        // the tick in which it last came to lead
+	sparing        bool          // a majority lives without the members that brim
+	cramped        atomic.Bool   // the group has no room for points
 	confProposed   uint64        // the index of the last change of membership proposed here
 }
 
@@ -46,6 +49,7 @@ func (r *Replica) tick(host condition) {
 		}
 		group := r.host.group(r.Group)
 		r.reviewDuty(group)
+		r.reviewRoom(group)
 		if r.leading {
 			r.fitTicks, r.readyTicks = 0, 0
 			r.lead(group)
@@ -217,7 +221,7 @@ func (r *Replica) promotion(group *cluster.Group, learner uint64) (kind pb.ConfC
 	for _, m := range group.Members {
 		switch {
 		case !m.Leaving || m.Replica == r.ID || !r.isVoter(m.Replica):
-		case !view.Intact(m) || m.Node == newcomer.Node || view.Node(m.Node).Stuck:
+		case !view.Intact(m) || m.Node == newcomer.Node || view.Node(m.Node).Stuck || r.brims(m.Replica):
 			return pb.ConfChangeRemoveNode, m.Replica, true
 		case r.silent(m.Replica):
 			// A new leader may not have had its answer yet.

@@ -179,7 +179,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
-			case r.needless(m), r.spared(m):
+			case r.needless(m), r.spared(m), r.withheld(m):
 			default:
 				r.send(m)
 			}

@@ -76,7 +76,7 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 		}
 		if wanted != nil {
 			// The next copy of a checkpoint discards these unless it names them. It then still has their inputs.
-			_ = r.copyFiles(addr, checkpoint{Files: wanted}, over) // the leader asks again
+			_ = r.copyFiles(addr, checkpoint{Files: wanted}, until(over)) // the leader asks again
 			r.host.noteObtained()
 			// The leader has to find them here before such a copy.
 			r.await(2*holdingWait, over)

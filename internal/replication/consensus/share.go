@@ -27,7 +27,7 @@ func (r *Replica) Obtain(name string) bool {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
 	for _, addr := range peers {
-		if r.Machine() != nil && r.copyFile(addr, name, r.host.Scheduler, func() bool { return r.machine == nil }) == nil {
+		if r.Machine() != nil && r.copyFile(addr, name, r.host.Scheduler, copyTerms{needless: r.isClosed}) == nil {
 			r.host.noteObtained()
 			return true
 		}

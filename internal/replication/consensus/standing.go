@@ -16,7 +16,7 @@ const (
 type standing uint64
 
 const (
-	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining or stuck
+	unfit   standing = iota // its machine is closed, damaged or resting, or its node is draining, stuck or brimming
 	behind                  // it applies entries, but has many to go or a slow disk
 	current                 // it could serve at once
 )
@@ -28,6 +28,7 @@ type remark struct {
 	cover standing
 	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
 	bereaved bool
+	room     room   // from a follower, its disk's
 	saved    uint64 // the index of the sender's checkpoint
 	tally    uint64 // the sender's, which a resting replica takes as its own
 	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
@@ -43,7 +44,7 @@ type heard struct {
 
 func (r *Replica) standing() standing {
 	switch {
-	case r.condition == unable || r.resting() || r.machine == nil || len(r.damaged) > 0:
+	case r.condition == unable || r.brims(r.ID) || r.resting() || r.machine == nil || len(r.damaged) > 0:
 		return unfit
 	case r.lags(r.applied) || r.condition != able:
 		return behind
@@ -68,7 +69,7 @@ func (r *Replica) commitAgo(ticks uint64) uint64 {
 // caughtUp reports whether the replica is all that its group needs of it.
 func (r *Replica) caughtUp() bool {
 	switch {
-	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load():
+	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load() || r.brims(r.ID):
 		return false
 	case r.duty != applying && r.excused(r.heard[r.leader].remark):
 		return !r.lags(r.committed)
@@ -98,6 +99,7 @@ func (r *Replica) silent(id uint64) bool {
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	if !r.leading {
+		a.room = r.host.room()
 		return a
 	}
 	voters, count, silent := r.conf().Voters, [current + 1]int{}, 0

@@ -76,10 +76,18 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 		f.bytes(e.Data)
 	}
 	f.bytes(m.Context)
-	f.numbers(uint64(a.standing), uint64(a.cover), flag(a.bereaved), a.saved, a.tally, a.following, uint64(len(a.lineage)))
+	f.numbers(uint64(a.standing), uint64(a.cover), a.word(), a.saved, a.tally, a.following, uint64(len(a.lineage)))
 	for _, r := range a.lineage {
 		f.numbers(r.ID, r.Term, r.First)
 	}
+}
+
+// word returns the number that says, from a leader, that it is bereaved, and from a follower, that its disk is short of room.
+func (a remark) word() uint64 {
+	if a.room != roomy {
+		return 1 + uint64(a.room)
+	}
+	return flag(a.bereaved)
 }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
@@ -103,7 +111,10 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 		})
 	}
 	m.Context = r.Bytes()
-	a := remark{standing(r.Uint()), standing(r.Uint()), r.Uint() == 1, r.Uint(), r.Uint(), r.Uint(), nil}
+	a := remark{standing: standing(r.Uint()), cover: standing(r.Uint())}
+	word := r.Uint()
+	a.bereaved, a.room = word == 1, room(max(word, 1)-1)
+	a.saved, a.tally, a.following = r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(reignsKept + 1) {
 		a.lineage = append(a.lineage, reign{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
 	}

@@ -47,7 +47,7 @@ func (l *leader) recordNodes(d *draft) error {
 
 // recordOf returns the record that follows from a node's report and its old record, which may be nil.
 func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) cluster.Node {
-	n := cluster.Node{Identity: report.Identity, Full: isFull(report.Usage, old != nil && old.Full)}
+	n := cluster.Node{Identity: report.Identity, Full: report.Usage.Full(old != nil && old.Full)}
 	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" })
 	if old != nil {
 		n.MaintenanceUntil = old.MaintenanceUntil
@@ -56,15 +56,6 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 		n.Retiring = old.Retiring && (same || view.HoldsReplica(n.Name))
 	}
 	return n
-}
-
-// isFull reports whether a disk is down to its reserve. One that was stays so until it has half as much again.
-func isFull(usage cluster.Usage, was bool) bool {
-	reserve := usage.Reserve()
-	if was {
-		reserve += reserve / 2
-	}
-	return usage.DiskFree < reserve
 }
 
 // raiseFormat lets the cluster use the newest format that every node supports.

@@ -14,7 +14,7 @@ const stuckAfter = 5 * time.Minute
 // serveProbe answers as a write to the group would be answered before it is proposed.
 func (s *Store) serveProbe(req *rpc.Request) {
 	r, _, err := s.leaderFor(req)
-	if view := s.agent.View(); err == nil && !view.HasRoom(&view.Groups[r.Group]) {
+	if err == nil && !r.HasRoom() {
 		err = errNoRoom
 	}
 	req.Reply(nil, err)

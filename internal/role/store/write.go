@@ -79,7 +79,7 @@ func (s *Store) conclude(w *write, err error) {
 	switch {
 	case err != nil:
 		w.request.Reply(nil, err)
-	case !view.HasRoom(&view.Groups[w.replica.Group]):
+	case !w.replica.HasRoom():
 		w.request.Reply(nil, errNoRoom)
 	default:
 		s.offer(w, view)

@@ -251,6 +251,18 @@ func (l *Log) Bytes() (total int64) {
 	return total
 }
 
+// Span returns the space that the segments from one number and below another take on disk.
+func (l *Log) Span(from, until uint64) (total int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.segments {
+		if s.number >= from && s.number < until {
+			total += s.bytes
+		}
+	}
+	return total
+}
+
 // Close syncs what was written, unless the disk is full, and ends the log's tasks. Later writes never complete.
 func (l *Log) Close() {
 	l.mu.Lock()

@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// The shared log is released from its start, so one old entry keeps every later segment. No checkpoint ends that for an entry
+// that is not known to be committed, or that an idle leader keeps for an absent follower. Such entries are carried forward:
+// written again, in one write, at the log's end. A start replays them as it does any that replace others.
+
+const (
+	// Entries are carried once they lie carrySegments behind, and that frees carryGain times what it writes. So a group keeps
+	// at most about that multiple of its own entries. A full disk takes any gain.
+	carrySegments = 2
+	carryGain     = 16
+	maxCarryBytes = 64 << 20
+)
+
+// hold is a replica's claim on the shared log.
+type hold struct {
+	replica *Replica
+	segment uint64 // the first that it needs
+}
+
+// releaseLog lets go of the segments that no replica needs, and has those freed that little is needed of.
+func (h *Host) releaseLog() {
+	needed := h.wal.Segment()
+	needed = cmp.Or(h.restoring.Load(), needed)
+	var holds []hold
+	for _, r := range h.Replicas() {
+		holds = append(holds, hold{r, min(needed, r.compactLog())})
+	}
+	slices.SortStableFunc(holds, func(a, b hold) int { return cmp.Compare(a.segment, b.segment) })
+	holds = append(holds, hold{segment: needed})
+	h.wal.Release(holds[0].segment)
+	if cheap := h.worthCarrying(holds); len(cheap) > 0 && !h.carrying.Swap(true) {
+		h.Runtime.Go(func() {
+			defer h.carrying.Store(false)
+			for _, held := range cheap {
+				held.replica.carry()
+			}
+			h.writeAndWait()
+		})
+	}
+}
+
+// worthCarrying returns the first of some holds, which are in order and end with the log's own.
+func (h *Host) worthCarrying(holds []hold) (cheap []hold) {
+	gain, bytes, end := int64(carryGain), int64(0), holds[len(holds)-1].segment
+	if h.full() {
+		gain = 2
+	}
+	for i := 0; holds[i].segment+carrySegments <= end; i++ {
+		if bytes += holds[i].replica.logBytes(); bytes > min(maxCarryBytes, h.free.Load()/2) {
+			break
+		}
+		if h.wal.Span(holds[0].segment, holds[i+1].segment) > gain*bytes {
+			cheap = holds[:i+1]
+		}
+	}
+	return cheap
+}
+
+func (r *Replica) logBytes() (bytes int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.log.slots {
+		bytes += int64(s.size) + slotBytes
+	}
+	return bytes
+}
+
+// carry writes all of the replica's entries again. It gives up if it cannot read one, and the next chore tries anew.
+func (r *Replica) carry() {
+	var slots []slot
+	r.locked(func() { slots = slices.Clone(r.log.slots) })
+	loaded := map[wal.Position][]byte{}
+	for _, s := range slots {
+		data, ok := r.load(s)
+		if !ok {
+			return
+		}
+		loaded[s.pos] = data
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	log, first, slots := r.log, r.log.base+1, slices.Clone(r.log.slots)
+	entries := make([]wal.Entry, len(slots))
+	for i, s := range slots {
+		if s.data == nil {
+			s.data = loaded[s.pos]
+		}
+		if r.stopped || len(s.data) != int(s.size) {
+			return
+		}
+		entries[i] = wal.Entry{Stream: r.note.Stream, Index: first + uint64(i), Term: s.term, Type: s.kind, Data: s.data}
+	}
+	// Until the new places can be read, the old ones serve and stay.
+	var places []wal.Position
+	places = r.host.write(entries, nil, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for i, e := range entries {
+			if e.Index > log.base && e.Index <= log.last() && log.at(e.Index).pos == slots[i].pos {
+				log.at(e.Index).pos = places[i]
+			}
+		}
+	})
+}

@@ -1,0 +1,101 @@
+package consensus
+
+import (
+	"errors"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Freeing space takes some, so a disk must never lose its last byte. Each node watches its own, and tells its leaders, so
+// that none of this needs control. A group refuses points once most of its members are full. If it goes on without a
+// full member, that one gets no more entries once half of its reserve is gone, and later copies a checkpoint that fits.
+
+// room is how much of its reserve a disk has left.
+type room uint64
+
+const (
+	roomy    room = iota
+	full          // only the reserve
+	brimming      // under half of it
+)
+
+var errNoRoom = errors.New("the disk has no room for the copy")
+
+// space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
+func (h *Host) space() cluster.Usage {
+	free, total, err := h.FS.Space()
+	if err != nil {
+		return cluster.Usage{}
+	}
+	return cluster.Usage{DiskFree: free, DiskTotal: total}
+}
+
+// spaceLoop has a task of its own, since a disk that hangs may not answer.
+func (h *Host) spaceLoop() {
+	for ; ; sched.Sleep(h.Runtime, tickInterval) {
+		usage, left := h.space(), roomy
+		if usage.DiskFree < usage.Reserve()/2 {
+			left = brimming
+		} else if usage.Full(h.full()) {
+			left = full
+		}
+		h.free.Store(usage.DiskFree)
+		h.left.Store(uint64(left))
+	}
+}
+
+// fits reports whether the disk can take some bytes, and still have a share of its reserve.
+func (h *Host) fits(bytes int, keepFree float64) bool {
+	usage := h.space()
+	return usage.DiskTotal == 0 || float64(usage.DiskFree-int64(bytes)) >= keepFree*float64(usage.Reserve())
+}
+
+func (h *Host) room() room { return room(h.left.Load()) }
+
+// full reports whether the node's disk is down to its reserve.
+func (h *Host) full() bool { return h.room() >= full }
+
+// roomOf returns a member's room, as of its last message.
+func (r *Replica) roomOf(id uint64) room {
+	if id == r.ID {
+		return r.host.room()
+	}
+	return r.heard[id].room
+}
+
+// brims reports whether a member of a data group may be left out. Control's entries take next to no room.
+func (r *Replica) brims(id uint64) bool {
+	return r.Group != cluster.ControlGroup && r.roomOf(id) == brimming
+}
+
+// HasRoom reports whether the group that the replica leads can take points.
+func (r *Replica) HasRoom() bool { return !r.cramped.Load() }
+
+// reviewRoom decides, at each tick, whether a leader takes points and whether it leaves out the members that brim.
+func (r *Replica) reviewRoom(group *cluster.Group) {
+	if !r.leading || group == nil {
+		return
+	}
+	view, voters := r.host.view.Load(), r.conf().Voters
+	brim, others := 0, 0
+	for _, id := range voters {
+		if r.brims(id) {
+			brim++
+		} else if !r.silent(id) {
+			others++
+		}
+	}
+	r.sparing = 2*others > len(voters)
+	r.cramped.Store(brim > 0 && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
+		node := view.Node(m.Node)
+		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && !r.silent(m.Replica)
+	}))
+}
+
+// withheld reports whether a message has entries for a member that the group does without.
+func (r *Replica) withheld(m *pb.Message) bool {
+	return r.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && r.brims(m.GetTo())
+}

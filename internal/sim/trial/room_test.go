@@ -1,0 +1,130 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// smallDisks forms a cluster whose first host is a router and whose second is control. It has a store for each capacity,
+// and hot data that goes cold after a retention. The meters of writeNoise are spread over as many partitions as there are cuts, and one.
+func smallDisks(w *sim.World, retention time.Duration, cuts []string, capacities ...int) (*trial, []*host) {
+	t := &trial{site: newSite(w, nil), counts: map[string]int{}, settings: cluster.DefaultSettings()}
+	t.addHost("", cluster.Router)
+	t.control = []string{t.addHost("", cluster.Control).Name}
+	for _, capacity := range capacities {
+		t.addHost("", cluster.Store).machine.Disk.Capacity = capacity
+	}
+	s := &t.settings
+	s.LateWindow, s.HotRetention, s.ColdBucket, s.ColdURL, s.Autopilot = 6*time.Second, retention, 5*time.Second, "simulated", false
+	t.ledger = newLedger(s.ColdBucket)
+	t.form(t.settings, cuts, formLimit)
+	t.await("becoming whole", formLimit, t.whole)
+	return t, t.with(cluster.Store)
+}
+
+var sixPartitions = []string{"m18", "m25", "m33", "m4", "m48"}
+
+// makeNoise writes four times a second for a while, and returns the last refusal.
+func (t *trial) makeNoise(length time.Duration) (refused error) {
+	for end := t.Elapsed() + length; t.Elapsed() < end; t.Sleep(250 * time.Millisecond) {
+		if err := t.writeNoise(); err != nil {
+			refused = fmt.Errorf("at %v: %w", t.Elapsed(), err)
+		}
+	}
+	return refused
+}
+
+func TestOneGroupCannotFillTheSharedLog(test *testing.T) {
+	const capacity = 16 << 20
+	for name, c := range map[string]struct {
+		cuts   []string
+		strike func(t *trial, stores []*host)
+	}{
+		"a store is down beside idle groups": {[]string{"m2", "m3", "m4"}, func(t *trial, stores []*host) {
+			// It leads an idle group, whose next leader keeps its first entry for it.
+			t.takeDown(stores[2], false)
+		}},
+		"one link is cut": {sixPartitions, func(t *trial, stores []*host) {
+			t.Cut(stores[0].Addr, stores[1].Addr)
+			t.Cut(stores[1].Addr, stores[0].Addr)
+		}},
+	} {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			t, stores := smallDisks(w, 12*time.Second, c.cuts, capacity, capacity, capacity)
+			t.makeNoise(5 * time.Second)
+			// The followers have yet to learn that this write is committed.
+			t.check("a router", t.writeNoise())
+			c.strike(t, stores)
+			t.makeNoise(5 * time.Second)
+			t.check("a router", t.makeNoise(90*time.Second))
+			// What was carried forward is there after a power cut.
+			t.crash(true, stores[:2]...)
+			t.await("taking writes", recoveryLimit, t.writeNoise)
+			for _, h := range stores {
+				if h.up() && len(h.node.Host.Aside()) > 0 {
+					w.Fail(fmt.Errorf("%s has set aside %+v", h.Name, h.node.Host.Aside()))
+				}
+			}
+		})
+		if err != nil {
+			test.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestDisksThatFillWhileControlIsAwayDrainWhenItReturns(test *testing.T) {
+	for name, capacities := range map[string][]int{"all": {6 << 20, 6 << 20, 6 << 20}, "only the followers": {0, 6 << 20, 6 << 20}} {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			t, stores := smallDisks(w, 12*time.Second, nil, capacities...)
+			t.check("a router", t.makeNoise(time.Second))
+			t.takeDown(t.hosts[1], false)
+			if t.makeNoise(150*time.Second) == nil {
+				w.Fail(errors.New("the disks have not filled"))
+			}
+			for _, h := range stores {
+				if problems := h.node.Host.Problems(); len(problems) > 0 {
+					w.Fail(fmt.Errorf("%v", problems))
+				}
+			}
+			t.hosts[1].keptDown--
+			t.await("taking writes", 2*recoveryLimit, t.writeNoise)
+		})
+		if err != nil {
+			test.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAStoreThatFillsAloneCatchesUpOnceItsDataFits(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, _ := smallDisks(w, 2*time.Minute, sixPartitions, 0, 0, 3<<20)
+		t.check("a router", t.makeNoise(2*time.Minute))
+		w.Sleep(2 * time.Minute)
+		t.await("becoming whole", 2*recoveryLimit, t.whole)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestAReturningStoreMakesRoomForItsCopies(test *testing.T) {
+	const retention, capacity = 2 * time.Minute, 10 << 20
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, stores := smallDisks(w, retention, nil, 0, 0, capacity)
+		t.check("a router", t.makeNoise(retention))
+		t.check("a router", t.whole())
+		t.takeDown(stores[2], false)
+		t.makeNoise(retention)
+		stores[2].keptDown--
+		t.check("a router", t.makeNoise(20*time.Second))
+		t.await("becoming whole", 10*time.Second, t.whole)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
