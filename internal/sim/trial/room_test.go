@@ -56,11 +56,11 @@ func TestOneGroupCannotFillTheSharedLog(test *testing.T) {
 	} {
 		err := sim.Run(*firstSeed, func(w *sim.World) {
 			t, stores := smallDisks(w, 12*time.Second, c.cuts, capacity, capacity, capacity)
-			t.makeNoise(5 * time.Second)
+			_ = t.makeNoise(5 * time.Second)
 			// The followers have yet to learn that this write is committed.
 			t.check("a router", t.writeNoise())
 			c.strike(t, stores)
-			t.makeNoise(5 * time.Second)
+			_ = t.makeNoise(5 * time.Second)
 			t.check("a router", t.makeNoise(90*time.Second))
 			// What was carried forward is there after a power cut.
 			t.crash(true, stores[:2]...)
@@ -119,7 +119,7 @@ func TestAReturningStoreMakesRoomForItsCopies(test *testing.T) {
 		t.check("a router", t.makeNoise(retention))
 		t.check("a router", t.whole())
 		t.takeDown(stores[2], false)
-		t.makeNoise(retention)
+		_ = t.makeNoise(retention)
 		stores[2].keptDown--
 		t.check("a router", t.makeNoise(20*time.Second))
 		t.await("becoming whole", 10*time.Second, t.whole)
