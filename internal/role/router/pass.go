@@ -21,6 +21,8 @@ type pass struct {
 	// A point this close below the bound of certainty may be further ahead than the cluster allows, and is held
 	// for control to judge. It is 0 unless max-future is shorter than the lead.
 	doubt int64
+	// outdated is set if the view would have parsed the request's lines otherwise.
+	outdated bool
 
 	parser lineproto.Parser
 	sorter sorter
@@ -36,6 +38,7 @@ func (q *request) newPass() *pass {
 	p.request = q
 	p.view, p.layout = q.router.current()
 	p.doubt = max(0, p.view.Clock.Horizon-p.view.Newest())
+	p.outdated = q.readBy != nil && !p.view.Settings.SameRules(q.readBy)
 	p.stage.Reset(len(p.view.Settings.Fields))
 	return p
 }
@@ -48,6 +51,10 @@ func (p *pass) add(line uint32, meter []byte, time int64, values []point.Value) 
 
 // put takes one point.
 func (p *pass) put(line uint32, meter []byte, time int64, values []point.Value) {
+	if p.outdated {
+		p.request.refuse(outdatedRules, []uint32{line})
+		return
+	}
 	p.lines[p.stage.Len()] = line
 	p.stage.Add(0, meter, time, values)
 	if p.stage.Len() == stageSize {

@@ -13,8 +13,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
-// The settings for tags and measurements can change, so a router needs control for three things: to claim the first
-// measurement, to confirm a refusal that a newer view might not make, and to list what an upgraded cluster drops.
+// The settings for tags and measurements can change, so a router needs control for four things: to catch up after a pause,
+// to claim the first measurement, to confirm a refusal that a newer view might not make, and to list what an upgraded
+// cluster drops.
 
 const (
 	// claimPatience outlasts an election of the control leader.
@@ -24,13 +25,20 @@ const (
 	// confirmedFor is how long control's confirmation of the settings makes refusals final.
 	confirmedFor = 250 * time.Millisecond
 
+	// A router that has taken no write for restBeforeAsking may have been paused, and missed a change.
+	restBeforeAsking = time.Second
+
 	unclaimed   = "the cluster has stored no measurement yet, and this router cannot reach the control group to name the first"
 	unconfirmed = "this router is not sure that it has the current settings for tags and measurements"
 )
 
+var outdatedRules = &failure{point.SchemeUnsure, unconfirmed}
+
 // seriesState is a Router's part in those settings.
 type seriesState struct {
 	confirmedUntil atomic.Int64 // in elapsed time
+	awakeUntil     atomic.Int64 // likewise; until then it has not been paused for long
+	askedInVain    atomic.Int64 // the horizon at which control last failed to answer catchUp
 	reporting      atomic.Bool
 	invalid        [lineproto.Faults]atomic.Int64
 }
@@ -40,9 +48,33 @@ func (r *Router) claimed() bool {
 	return !view.Settings.Unclaimed() || !view.Formed()
 }
 
-// Claim offers control the measurement of the body's first valid line, if the cluster has none. It may wait for
-// control. If it returns false the body must not be started, and the Result is its answer.
+// catchUp asks control for its view after a rest. A process that wakes from a pause meets the writes that have
+// queued up before it meets a newer view. If control does not answer, or pledges show that it is away, writes go on by
+// the view that there is.
+func (r *Router) catchUp() {
+	now, view := r.rt.Elapsed(), r.agent.View()
+	until := time.Duration(r.series.awakeUntil.Load())
+	pledged := func(g cluster.Group) bool { return view.Pledged(g.ID) > view.Clock.Horizon }
+	if now >= until && view.Formed() && !slices.ContainsFunc(view.Groups, pledged) {
+		patience := confirmPatience
+		if r.series.askedInVain.Load() == view.Clock.Horizon {
+			patience = silentPatience
+		}
+		if _, err := r.agent.Fresh(patience); err != nil {
+			r.series.askedInVain.Store(view.Clock.Horizon)
+		}
+	}
+	// Renewing it seldom keeps processors from contending for it.
+	if until-now < restBeforeAsking*9/10 {
+		r.series.awakeUntil.Store(int64(now + restBeforeAsking))
+	}
+}
+
+// Claim makes sure of the settings by which a body will be read. It offers control the measurement of the body's
+// first valid line, if the cluster has none. It may wait for control. If it returns false the body must not be
+// started, and the Result is its answer.
 func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
+	r.catchUp()
 	if r.claimed() || firstMeasurement(body, unit, r.agent.View(), false) == "" {
 		return Result{}, true
 	}

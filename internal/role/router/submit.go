@@ -29,6 +29,7 @@ func (r *Router) Submit(s Submission) {
 	q.meetSender()
 	p := q.newPass()
 	lines, settings := &p.parser, &p.view.Settings
+	q.readBy = &settings.Series
 	for lines.Reset(s.Body, s.Unit, settings); lines.Next(); q.points++ {
 		if lines.Fault != 0 {
 			q.refuseInvalid(lines, settings)
