@@ -2,18 +2,13 @@ package clients
 
 import (
 	"encoding/json"
-	"net"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	influx2 "github.com/influxdata/influxdb-client-go/v2"
 	influx1 "github.com/influxdata/influxdb1-client/v2"
-
-	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
 // Each writer starts a client, which sends the rounds to the router at url until the test ends. Only the
@@ -109,25 +104,9 @@ func startJavaScript(t *testing.T, url string, rounds <-chan []reading) {
 // telegrafWith runs Telegraf on the example configuration, in which each old text is replaced by the new one after it.
 func telegrafWith(oldNew ...string) func(*testing.T, string, <-chan []reading) {
 	return func(t *testing.T, url string, rounds <-chan []reading) {
-		if _, err := exec.LookPath("telegraf"); err != nil {
-			t.Skip("telegraf is not installed")
-		}
-		example, err := os.ReadFile("../../deploy/telegraf.conf")
-		localtest.Must(t, err)
-		config, socket := filepath.Join(t.TempDir(), "telegraf.conf"), filepath.Join(t.TempDir(), "in")
-		localtest.Must(t, os.WriteFile(config, []byte(strings.NewReplacer(append(oldNew, "tcp://", "unix://")...).Replace(string(example))), 0o600))
-		telegraf := exec.CommandContext(t.Context(), "telegraf", "--config", config)
-		telegraf.Env, telegraf.Stderr = []string{"WATTSHED_URL=" + url, "READINGS_ADDRESS=" + socket, "TELEGRAF_STATE=" + t.TempDir()}, t.Output()
-		localtest.Must(t, telegraf.Start())
-		t.Cleanup(func() { _ = telegraf.Wait() })
-		var input net.Conn
-		localtest.Eventually(t, func() (err error) { input, err = net.Dial("unix", socket); return err })
-		t.Cleanup(func() { input.Close() })
-		consume(t, rounds, func(round []reading) {
-			for _, r := range round {
-				// If the program has ended, the audit says so.
-				_ = json.NewEncoder(input).Encode(map[string]any{"meter": r.Meter, "time": r.Millis, "voltage": r.Voltage, "load": r.Load})
-			}
-		})
+		g := newTelegraf(t, oldNew...)
+		g.start(url, "none")
+		// If the program has ended, the audit says so.
+		consume(t, rounds, func(round []reading) { _ = g.post(inJSON(round)) })
 	}
 }

@@ -1,0 +1,29 @@
+# The supplied Telegraf file merged meters and dropped readings
+
+**Found by** the tester of stock clients, a model.
+
+## How it showed
+
+Twenty meters with 18-digit numeric ids were stored under one rounded id. A clean restart of Telegraf dropped most of a burst of 10,000. A new token or URL stranded all that it had buffered.
+
+## Cause
+
+Telegraf's JSON parser makes a float64 of every number. Its socket input acknowledges nothing, so a burst waited unread in the socket. Release 1.37 names its buffer after the output's settings, with the variables filled in.
+
+## Fix
+
+- A `json_query` puts the id in quotes before the parser sees it. Ids that Telegraf's line protocol would change, by a control character or a final backslash, go to a file.
+- The input is HTTP, and a sender repeats a request that gets no 204.
+- The file asks for Telegraf 1.38.4, which names the buffer after the section's text.
+
+## Tests
+
+`TestTelegrafPassesOnAnIdExactlyOrNotAtAll` and `TestWhatTelegrafHasTakenSurvivesARestartWithANewTokenAndURL` in `test/clients` run the real program. The first fails without the query, and the second on 1.37.2.
+
+## Cost
+
+Senders must POST an object or an array, in place of lines over TCP. Telegraf answers 204 before the last hundred or so readings are on disk, so a SIGKILL or a power cut of Telegraf can still lose those. A numeric id with a fraction is respelt: `1.50` becomes `1.5`.
+
+## Tried or considered first
+
+The first query took one object a line. When a query finds nothing, Telegraf answers 204 and keeps nothing, so a malformed body vanished. The final one turns such a body into a reading with no time, which gets a 400.

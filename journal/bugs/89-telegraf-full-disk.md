@@ -1,0 +1,23 @@
+# Telegraf fails at every start once its buffer's disk has filled
+
+**Found by** the tester of stock clients, a model. **Not fixed.**
+
+## How it showed
+
+An outage filled the disk of Telegraf's buffer. After room was made, Telegraf panicked at every start, and stored nothing more.
+
+## Cause
+
+It is in Telegraf. A write that finds no room leaves half an entry in its log, later entries follow it, and `models/buffer_disk.go` panics on an entry that it cannot decode.
+
+## What was tried
+
+- Release 1.38.4 panics likewise. In the source of 1.41.0, the newest that could be fetched, that code and its log library are unchanged in this respect. It needs a newer Go, so it was not run.
+- The disk buffer has no setting for its size, and no input stops taking readings when it is large.
+- The buffer in memory has a limit and cannot be damaged, but loses all that it holds at any restart, which is the more common event.
+
+The supplied file says to give the folder ample room, and how to recover.
+
+## Tests
+
+`TestTelegrafOutlivesAFullDisk` in `test/clients` shows the panic with a limit on the size of files. It is expected to fail, and skips with that cause when it does.
