@@ -27,8 +27,9 @@ const (
 
 // doubt is why a replica is set aside.
 type doubt struct {
-	Reason string
-	Sound  bool // it has neither lost nor forgotten an entry that it acknowledged
+	Reason   string
+	Sound    bool // it has neither lost nor forgotten an entry that it acknowledged
+	Unusable bool `json:",omitempty"` // its state cannot be opened
 }
 
 // copyRecord describes a copy that is set aside.
@@ -225,12 +226,14 @@ func (h *Host) Aside() (reports []cluster.AsideReport) {
 }
 
 func (c *Copy) report() *cluster.AsideReport {
-	if c.Tail != nil { // control must take it neither for a member nor for a copy to go on from
-		return &cluster.AsideReport{ID: c.ID, Group: c.Replica.Group, Disk: c.Disk, Reason: c.Reason, Surplus: c.surplus, Closes: c.closes}
-	}
-	return &cluster.AsideReport{
+	report := &cluster.AsideReport{
 		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
-		LastTerm: c.ReachTerm, LastIndex: c.Reach, Commit: min(c.Hard.Commit, c.Reach), Floor: c.Replica.Checkpoint.Floor,
-		Reign: c.Lineage.stamp(c.Reach).Reign, HoleEnd: c.HoleEnd, End: c.End, Surplus: c.surplus, Closes: c.closes,
+		Surplus: c.surplus, Closes: c.closes,
 	}
+	// A group goes on only from a copy that shows a log.
+	if c.Tail == nil && !c.Unusable {
+		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
+		report.Reign, report.HoleEnd, report.End = c.Lineage.stamp(c.Reach).Reign, c.HoleEnd, c.End
+	}
+	return report
 }

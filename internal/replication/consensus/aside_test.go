@@ -84,6 +84,24 @@ func TestAReplicaThatIsNoLongerNamedGoesOnlyOnItsLeadersWord(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatHasJustStartedTellsOfItsPresentVoters(t *testing.T) {
+	runTrio(t, 1, func(g *trio) {
+		for i := range g.hosts {
+			g.follow(i, func(group *cluster.Group) { group.Members, group.Revision = group.Members[:2], 2 })
+		}
+		view := g.hosts[1].view.Load()
+		g.processes[1].Kill()
+		g.processes[1] = g.machines[1].Boot()
+		g.processes[1].Go(func() {
+			g.start(1, "b", view)
+			if voters := g.replica(1).Report().Voters; !slices.Equal(voters, []uint64{1, 2}) {
+				t.Errorf("it tells of the voters %v", voters)
+			}
+		})
+		g.w.Sleep(2 * clearTimeout)
+	})
+}
+
 func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.write(70 * time.Second)

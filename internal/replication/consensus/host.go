@@ -111,6 +111,7 @@ func Open(cfg Config) (*Host, error) {
 	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)
+	rpc.HandleJSON(h.Endpoint, rpc.KindInventory, h.serveInventory)
 	rpc.HandleJSON(h.Endpoint, rpc.KindHole, h.serveHole)
 	return h, nil
 }
@@ -159,6 +160,7 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.Runtime.Go(h.tickLoop)
 	h.Runtime.Go(h.scrubLoop)
 	h.Runtime.Go(h.reviewLoop)
+	h.Runtime.Go(h.impasseLoop)
 }
 
 // Replicas returns the running replicas in order of group.

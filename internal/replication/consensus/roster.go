@@ -127,6 +127,10 @@ func (h *Host) inherit(old *Replica, group *cluster.Group, m *cluster.Member) {
 
 // launch runs replicas, each in place of any other of its group.
 func (h *Host) launch(replicas ...*Replica) {
+	// Until a replica has taken in its committed changes of membership, it would tell of voters that are long gone.
+	for _, r := range replicas {
+		r.drive(func() {})
+	}
 	all := slices.Concat(replicas, h.Replicas())
 	slices.SortStableFunc(all, func(a, b *Replica) int { return cmp.Compare(a.Group, b.Group) })
 	all = slices.CompactFunc(all, func(a, b *Replica) bool { return a.Group == b.Group })

@@ -100,6 +100,10 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 		entries, reach, surplus.InCheckpoint = c.filledEntries, max(parting, cp.Index), parting < cp.Index
 		surplus.State, err = c.stage()
 	}
+	if isDamage(err) { // the log is all that can be had
+		h.Log.Warn("cannot read the checkpoint of a copy", "folder", c.dir, "error", err)
+		surplus.State, surplus.InCheckpoint, reach, err = nil, false, parting, nil
+	}
 	if err != nil {
 		return leftover, 0, err
 	}

@@ -116,6 +116,8 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.V
 		i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
 		switch {
 		case gap.ID == 0 || g.ID == cluster.ControlGroup || slices.Contains(g.Closed, gap.ID):
+		case len(gap.GivenUp) > 0:
+			raiseRebuildingGap(g, gap, shown)
 		case i < 0:
 			gap.Until = cmp.Or(gap.Until, horizon)
 			l.declare(g, gap)
@@ -126,6 +128,24 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.V
 		case gap.Until != 0: // it is known more closely
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
 		}
+	}
+}
+
+// raiseRebuildingGap has the gap of a rebuilding begin where its group's leader says, after the cold history that has come back.
+// The gaps that echoes have shown of the same loss follow it. With an earlier loss beside it, nothing is proved.
+func raiseRebuildingGap(g *cluster.Group, raised cluster.Gap, shown []cluster.Gap) {
+	if len(g.Gaps) == 0 || g.Gaps[0].ID != raised.ID || g.Gaps[0].From >= raised.From {
+		return
+	}
+	from := g.Gaps[0].From
+	for i, gap := range g.Gaps {
+		ofCopy := slices.ContainsFunc(shown, func(other cluster.Gap) bool { return other.ID == gap.ID })
+		if i == 0 || gap.From == from && gap.Shown.Index != 0 && !ofCopy {
+			g.Gaps[i].From = min(raised.From, gap.Until-1)
+		}
+	}
+	if g.RebuiltFrom == from {
+		g.RebuiltFrom = raised.From
 	}
 }
 

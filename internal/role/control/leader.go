@@ -32,7 +32,7 @@ type leader struct {
 	// turn is held from reading the view until the update drafted against it is applied.
 	turn *sched.Semaphore
 	// leaderless has since when each data group has had no leader. It is guarded by turn.
-	leaderless map[timeline.GroupID]time.Duration
+	leaderless map[timeline.GroupID]vacancy
 
 	statusTurns, steerTurns sched.Pacer
 	loads                   loadLog

@@ -97,21 +97,27 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cl
 	return losses, err
 }
 
+// vacancy is when a group was first seen with no leader, and a time that all its points were then below.
+type vacancy struct {
+	since   time.Duration
+	horizon int64
+}
+
 // noteLeaderless keeps l.leaderless up to date.
 func (l *leader) noteLeaderless(view *cluster.View, reports map[string]*cluster.Report) {
-	leaders, since := leadersOf(reports), map[timeline.GroupID]time.Duration{}
+	leaders, vacant, now := leadersOf(reports), map[timeline.GroupID]vacancy{}, vacancy{l.rt.Elapsed(), l.pointsBelow(view)}
 	for _, g := range view.Groups[1:] {
 		if !leaders[g.ID].Leads {
-			since[g.ID] = cmp.Or(l.leaderless[g.ID], l.rt.Elapsed())
+			vacant[g.ID] = cmp.Or(l.leaderless[g.ID], now)
 		}
 	}
-	l.leaderless = since
+	l.leaderless = vacant
 }
 
 // unledFor returns for how long a group has had no leader, at the least.
 func (l *leader) unledFor(group timeline.GroupID) time.Duration {
 	now := l.rt.Elapsed()
-	return now - cmp.Or(l.leaderless[group], now)
+	return now - cmp.Or(l.leaderless[group].since, now)
 }
 
 // rebuildStranded drafts the recovery of the groups whose members are all there, with most of them set aside.
@@ -207,8 +213,9 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 		}
 	}
 	w.heir = best(slices.Concat(w.running, w.aside))
-	if w.heir.node == "" {
-		// Only the copy of a former member is left, if any. It cannot know what came after it.
+	if w.heir.node == "" && len(w.aside) == 0 {
+		// Only the copy of a former member is left, if any. It cannot know what came after it. Where a member's own copy is
+		// unusable, this may be the very one that it was made from.
 		var former []relic
 		for _, n := range view.Nodes {
 			former = append(former, copiesOf(reports[n.Name], g.ID)...)
@@ -219,13 +226,16 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 	return w
 }
 
-// starting reports whether the group has been rebuilt on a store that is up, and has yet to show the new replica.
+// starting reports whether the group has just been founded or rebuilt, on stores that are up and have yet to show all of it.
 func (w wreck) starting() bool {
-	if w.group.RebuiltAt == 0 || len(w.group.Members) != 1 || len(w.running)+len(w.aside) > 0 {
-		return false
+	g, ready := w.group, 0
+	for _, m := range g.Members {
+		if w.reports[m.Node] != nil && w.reports[m.Node].Disk == m.Disk {
+			ready++
+		}
 	}
-	m := w.group.Members[0]
-	return w.reports[m.Node] != nil && w.reports[m.Node].Disk == m.Disk
+	fresh := !g.Live || g.RebuiltAt != 0 && len(g.Members) == 1
+	return fresh && len(w.aside) == 0 && len(w.absent) > 0 && 2*ready > len(g.Members)
 }
 
 // copiesOf returns what a report, which may be nil, has set aside of a group.
@@ -290,9 +300,9 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	if gap := w.gap(); gap.Needed > 0 {
 		gap.ID, gap.Until = l.rt.Rand()|1, bound
 		switch {
-		case len(w.absent) == 0 && bound == horizon:
+		case len(w.absent) == 0:
 			// It took no point beyond the horizon of the moment when it was last led.
-			gap.Until = floorMilli(horizon - int64(l.unledFor(g.ID)))
+			gap.Until = cmp.Or(l.leaderless[g.ID].horizon, bound)
 		case w.mostAreSilent() && l.routerIsSilent(d.view): // they may be cut off together, and go on
 			gap.Until = timeline.Open
 		}

@@ -65,3 +65,18 @@ func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupThatIsBeingFoundedHasNotLostItsMajority(t *testing.T) {
+	group, reports := cluster.Group{ID: 1}, map[string]*cluster.Report{}
+	for i, node := range []string{"s1", "s2", "s3"} {
+		group.Members = append(group.Members, cluster.Member{Node: node, Replica: uint64(i + 1), Disk: 7})
+		reports[node] = &cluster.Report{Identity: cluster.Identity{Name: node, Disk: 7}}
+	}
+	if !assess(&cluster.View{}, group, reports).starting() {
+		t.Error("its stores are up, and it counts as lost")
+	}
+	reports["s1"], reports["s2"].Disk = nil, 8
+	if assess(&cluster.View{}, group, reports).starting() {
+		t.Error("two of its disks are gone, and it counts as starting")
+	}
+}

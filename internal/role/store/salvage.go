@@ -3,7 +3,9 @@ package store
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"math"
+	"path"
 	"slices"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -56,6 +59,17 @@ type salvager struct {
 
 // Salvage adds the surplus of a copy to the groups that own its points, and returns the times of those that it cannot.
 func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
+	for damaged := []string(nil); ; {
+		leftover, err := s.salvageWithout(damaged, surplus)
+		corrupt, found := errors.AsType[*disk.CorruptError](err)
+		if !found || path.Dir(corrupt.Path) != surplus.Dir || slices.Contains(damaged, path.Base(corrupt.Path)) {
+			return leftover, err
+		}
+		damaged = append(damaged, path.Base(corrupt.Path))
+	}
+}
+
+func (s *Store) salvageWithout(damaged []string, surplus consensus.Surplus) (consensus.Leftover, error) {
 	settings := &s.agent.View().Settings
 	v := &salvager{Store: s, group: surplus.Group, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
 	var saved state
@@ -67,7 +81,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	var err error
 	v.engine, err = hot.Open(hot.Config{
 		Runtime: s.rt, FS: s.newBorrower(saved.Borrowed), Dir: surplus.Dir, Fields: v.fields, Shared: hot.NewShared(),
-		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold,
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold, Without: damaged,
 	}, saved.Hot)
 	if err != nil {
 		return v.leftover, err
@@ -77,6 +91,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
+		v.leaveOver(damaged)
 		err = v.offerCheckpoint(surplus.From, surplus.Floor)
 	}
 	if err == nil {
@@ -92,6 +107,14 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 		err = consensus.NotYet(settings.LateWindow / salvageRetries)
 	}
 	return v.leftover, err
+}
+
+// leaveOver adds to the leftover the time of some files of the checkpoint.
+func (v *salvager) leaveOver(files []string) {
+	for _, name := range files {
+		from, until := v.engine.SpanOf(name)
+		v.leftover.Cover(from, min(until, v.agent.View().Clock.Horizon))
+	}
 }
 
 // offerCheckpoint offers the checkpoint's points from a time on, and leaves its cold time over. Open time goes first, before

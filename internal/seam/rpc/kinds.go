@@ -55,6 +55,7 @@ const (
 	KindQueries     // what queries do you run? Stop this one
 	KindSite        // which copy of which cluster are you part of?
 	KindHole        // which of these entries do your copies have?
+	KindInventory   // which of your replica's files are sound?
 	kindsEnd
 )
 

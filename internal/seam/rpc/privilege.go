@@ -49,17 +49,18 @@ type rule struct {
 
 // rules has every kind. One that it lacks is refused.
 var rules = [1 << 8]rule{
-	KindRaft:    {callers: replicas, answerers: replicas},
-	KindMark:    {callers: replicas, answerers: replicas},
-	KindImage:   {callers: replicas, answerers: replicas},
-	KindFile:    {callers: replicas, answerers: replicas},
-	KindState:   {callers: replicas, answerers: replicas},
-	KindLineage: {callers: replicas, answerers: replicas},
-	KindHolding: {callers: Store, answerers: Store},
-	KindHole:    {callers: Store, answerers: Store},
-	KindSalvage: {callers: Store, answerers: Store},
-	KindFound:   {callers: Control, answerers: Control},
-	KindFence:   {callers: Control, answerers: Store},
+	KindRaft:      {callers: replicas, answerers: replicas},
+	KindMark:      {callers: replicas, answerers: replicas},
+	KindImage:     {callers: replicas, answerers: replicas},
+	KindFile:      {callers: replicas, answerers: replicas},
+	KindState:     {callers: replicas, answerers: replicas},
+	KindLineage:   {callers: replicas, answerers: replicas},
+	KindHolding:   {callers: Store, answerers: Store},
+	KindHole:      {callers: Store, answerers: Store},
+	KindInventory: {callers: Store, answerers: Store},
+	KindSalvage:   {callers: Store, answerers: Store},
+	KindFound:     {callers: Control, answerers: Control},
+	KindFence:     {callers: Control, answerers: Store},
 
 	// A view holds the tokens, the settings and the voters, so none is taken from a router.
 	KindView:       {callers: anyNode, answerers: replicas},

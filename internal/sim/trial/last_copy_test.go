@@ -3,11 +3,13 @@ package trial
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -164,4 +166,25 @@ func TestSalvagePlacesPointsWhoseSchemeHasBeenFolded(test *testing.T) {
 		r.stores[0].keptDown--
 		r.awaitSurvey("serving everything", nothingLost)
 	})
+}
+
+func TestAFileThatIsDamagedOnEveryStoreCostsOnlyItsOwnTime(test *testing.T) {
+	for _, logsToo := range []bool{false, true} {
+		stage(test, shortWindow, false, func(r *ruin) {
+			r.writeFor(4*shortWindow, 200*time.Millisecond)
+			r.Sleep(2 * shortWindow)
+			r.whileOff(func(_ int, d *sim.Disk) {
+				files := d.Files()
+				names := slices.Sorted(maps.Keys(files))
+				block := names[slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, "groups/1/block-") })]
+				garble(d, block, 0, files[block])
+				if log := names[len(names)-1]; logsToo {
+					garble(d, log, 0, disk.BlockBytes)
+				}
+			})
+			r.Sleep(4 * witnessTime)
+			r.writeOnce()
+			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 && missing < len(r.ledger.all)/10 })
+		})
+	}
 }

@@ -231,3 +231,20 @@ func TestAGroupThatServesFromOneStoreIsNotCalledDown(test *testing.T) {
 		}))
 	})
 }
+
+func TestColdHistoryThatHasComeBackWholeIsNotCalledLost(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.writeFor(5*shortWindow, 200*time.Millisecond)
+		r.whileOff(func(_ int, d *sim.Disk) { d.Wipe() })
+		r.rebuild()
+		r.await("narrowing the loss", recoveryLimit, func() error {
+			return r.ask(r.writer, func() error {
+				_, lost, err := r.survey()
+				if err == nil && (len(lost) == 0 || slices.ContainsFunc(lost, func(s cluster.LostSpan) bool { return s.From <= r.ledger.all[0].time })) {
+					err = fmt.Errorf("these spans are declared: %v", lost)
+				}
+				return err
+			})
+		})
+	})
+}

@@ -11,6 +11,7 @@ package hot
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -55,6 +56,8 @@ type Config struct {
 	Log          sealed.Group // likewise
 	// ColdCatalog is the catalog of a state that the first release saved, which kept it apart.
 	ColdCatalog []byte
+	// Without names files of the state to leave out. Such an engine lacks their points, and is only for salvage.
+	Without []string
 	// Turn sets the moments at which flushes and seals are due. Engines with neighbouring turns work well apart.
 	Turn uint64
 }
@@ -92,6 +95,9 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	saved, err := decodeManifest(state, cfg.Dir)
 	if err != nil {
 		return nil, err
+	}
+	for _, name := range cfg.Without {
+		saved.leaveOut(name)
 	}
 	if cfg.Group == nil {
 		cfg.Group = alone{}
@@ -201,6 +207,16 @@ func (e *Engine) Edit(encoded []byte) (answer []byte, err error) {
 
 // Catalog returns the applied catalog.
 func (e *Engine) Catalog() *catalog.Catalog { return e.shelf.Catalog() }
+
+// SpanOf returns the times within which a file of the state has its points. It need not be readable.
+func (e *Engine) SpanOf(name string) (from, until int64) {
+	v := e.shelf.Hold(func() {})
+	defer v.Release()
+	if _, notBlock := fmt.Sscanf(name, "block-%d-%d", &from, &until); notBlock != nil {
+		return v.Sealed, math.MaxInt64
+	}
+	return from, until
+}
 
 // Editor proposes this replica's edits of the catalog.
 func (e *Engine) Editor() *catalog.Editor { return e.shelf.Editor() }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/sealed"
@@ -30,6 +31,19 @@ func (m manifest) encode() ([]byte, error) {
 	m.Version = manifestVersion
 	text, err := json.Marshal(m)
 	return binary.LittleEndian.AppendUint32(text, crc32.ChecksumIEEE(text)), err
+}
+
+// leaveOut drops a file, with the runs that need it. The table of meters only spares look-ups, and always goes.
+func (m *manifest) leaveOut(name string) {
+	m.Blocks, m.Meters = slices.DeleteFunc(m.Blocks, func(block string) bool { return block == name }), window.Meters{}
+	for i := len(m.Runs) - 1; i >= 0; i-- {
+		if !slices.Contains(m.Runs[i][:], name) {
+			continue
+		}
+		if m.Runs = slices.Delete(m.Runs, i, i+1); i < len(m.LateBelow) {
+			m.LateBelow = slices.Delete(m.LateBelow, i, i+1)
+		}
+	}
 }
 
 func decodeManifest(state []byte, dir string) (m manifest, err error) {

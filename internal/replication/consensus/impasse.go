@@ -1,0 +1,80 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Replicas mend each other's files. When each has a damaged one that no other can give, they would wait for good. They stand
+// aside instead, as copies that no group can go on from. The group starts again, and salvage gives it all that can be read.
+
+const (
+	impassePause = time.Second
+	// impasseChecks in a row must agree, since a file may yet read back.
+	impasseChecks = 3
+)
+
+// inventory is the files of a replica's checkpoint.
+type inventory struct {
+	Sound, Damaged []string
+	Gone           bool // it has been set aside, or its disk is lost
+}
+
+func (h *Host) serveInventory(_ string, req accountRequest) (inventory, error) {
+	r := h.Replica(req.Group)
+	if r == nil || r.ID != req.Replica {
+		group := h.group(req.Group)
+		setAside := slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Replica.ID == req.Replica })
+		return inventory{Gone: setAside || group != nil && h.Disk() != 0 && group.On(h.Disk()) == nil}, nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	sound := slices.DeleteFunc(slices.Clone(r.note.Checkpoint.Files), func(name string) bool { return slices.Contains(r.damaged, name) })
+	return inventory{Sound: sound, Damaged: slices.Clone(r.damaged)}, nil
+}
+
+func (h *Host) impasseLoop() {
+	for agreed := map[*Replica]int{}; ; sched.Sleep(h.Runtime, impassePause) {
+		next := map[*Replica]int{}
+		for _, r := range h.Replicas() {
+			if r.atImpasse() {
+				next[r] = agreed[r] + 1
+			}
+			if next[r] == impasseChecks {
+				r.standAside(doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
+			}
+		}
+		agreed = next
+	}
+}
+
+// atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.
+func (r *Replica) atImpasse() bool {
+	var members conf
+	var closed bool
+	r.locked(func() { members, closed = r.conf(), r.machine == nil && len(r.damaged) > 0 })
+	h, group := r.host, r.host.group(r.Group)
+	view := h.view.Load()
+	if !closed || r.Group == cluster.ControlGroup || group == nil || view.Format < cluster.Format2 {
+		return false
+	}
+	var sound []string
+	var voters []inventory
+	for _, m := range group.Members {
+		node := view.Node(m.Node)
+		held, err := rpc.CallJSON[inventory](h.Endpoint, node.Addr, rpc.KindInventory, accountTimeout, accountRequest{r.Group, m.Replica})
+		if err != nil && !node.Down {
+			return false
+		}
+		if sound = append(sound, held.Sound...); err == nil && slices.Contains(members.Voters, m.Replica) {
+			voters = append(voters, held)
+		}
+	}
+	unmendable := func(name string) bool { return !slices.Contains(sound, name) }
+	able := func(held inventory) bool { return !held.Gone && !slices.ContainsFunc(held.Damaged, unmendable) }
+	return 2*len(voters) > len(members.Voters) && !slices.ContainsFunc(voters, able)
+}
