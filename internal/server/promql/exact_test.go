@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -48,5 +50,17 @@ func TestOnlySeriesWithAPointAreListed(t *testing.T) {
 		if ids, err := engine.Meters(t.Context(), Listing{Selectors: []string{`load`}, To: 2 * hour, Limit: 1}); err != nil || !slices.Equal(ids, []string{"007", "é"}) {
 			t.Errorf("the meters with a load are %v (%v)", ids, err)
 		}
+	}
+}
+
+func TestAPatternIsNotExpandedIntoIdsThatAreTooLong(t *testing.T) {
+	matcher := labels.MustNewMatcher(labels.MatchRegexp, MeterLabel, "[a-z][a-z]"+strings.Repeat("x", 5000)+"|007")
+	for _, s := range stemsOfMatcher(matcher) {
+		if len(s.text) > point.MaxMeterLen+1 {
+			t.Fatalf("a stem has %d bytes", len(s.text))
+		}
+	}
+	if places := choose([]string{"load"}, []*labels.Matcher{matcher}).places; len(places) != 1 || !slices.Equal(places[0].Meters, []string{"007"}) {
+		t.Errorf("it reads %.200v", places)
 	}
 }

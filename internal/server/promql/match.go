@@ -110,6 +110,9 @@ type stem struct {
 	open bool
 }
 
+// grows reports whether what follows in the pattern can narrow the stem. One that is too long for an id matches none already.
+func (s stem) grows() bool { return !s.open && len(s.text) <= point.MaxMeterLen }
+
 var anything = []stem{{open: true}}
 
 // breadth is smaller for stems that are likely to cover fewer meters.
@@ -158,8 +161,8 @@ func stemsOf(re *syntax.Regexp) (stems []stem) {
 		}
 	case syntax.OpConcat:
 		stems = []stem{{}}
-		for _, sub := range re.Sub {
-			stems = extend(stems, stemsOf(sub))
+		for i := 0; i < len(re.Sub) && slices.ContainsFunc(stems, stem.grows); i++ {
+			stems = extend(stems, stemsOf(re.Sub[i]))
 		}
 	}
 	if len(stems) == 0 || len(stems) > maxStems {
@@ -179,7 +182,9 @@ func stemsOfLiteral(re *syntax.Regexp) []stem {
 		for other := unicode.SimpleFold(r); other != r; other = unicode.SimpleFold(other) {
 			cases = append(cases, stem{text: string(other)})
 		}
-		stems = extend(stems, cases)
+		if stems = extend(stems, cases); !slices.ContainsFunc(stems, stem.grows) {
+			break
+		}
 	}
 	return stems
 }
@@ -190,12 +195,12 @@ func extend(heads, tails []stem) (stems []stem) {
 		tails = anything
 	}
 	for _, head := range heads {
-		if head.open {
+		if !head.grows() {
 			stems = append(stems, head)
 			continue
 		}
 		for _, tail := range tails {
-			stems = append(stems, stem{head.text + tail.text, tail.open})
+			stems = append(stems, stem{head.text + tail.text[:min(len(tail.text), point.MaxMeterLen+1-len(head.text))], tail.open})
 		}
 	}
 	return stems
