@@ -11,6 +11,8 @@
 **Wrong guess.** The site alone seemed enough to tell a drill. But the simulator's drill has the original's addresses, on a network of its own, as a copy of virtual machines would. So the manifest must also be there at the leader's first look, and go on
 from the group's last manifest. If that history was short, it must then stay silent for 3 beats.
 
+The drill scenario then failed: `wattshed up` on a copied folder kept the original's addresses while the original was down, which is just what a rollback looks like. It now gives a copy's nodes new ones.
+
 **Tests.** `TestAManifestOfAForgottenHistoryHasItsLossDeclared` and `TestADrillsPointsAreNoLossOfTheOriginals`.
 
 **Cost.** One listing when a replica first leads.

@@ -145,7 +145,7 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 		return fmt.Errorf("the cluster in %s was formed with %s; leave the settings out to resume it, change it with `wattshed settings`, or give another --dir",
 			c.config.Dir, cmp.Or(strings.Join(c.plan.Settings, " "), "the default settings"))
 	}
-	if err := c.plan.extend(c.config); err != nil {
+	if err := errors.Join(c.plan.settle(c.config.Dir), c.plan.extend(c.config)); err != nil {
 		return err
 	}
 	var control []string

@@ -47,6 +47,7 @@ type plan struct {
 	Secure       bool
 	Settings     []string
 	RestoredFrom string `json:",omitempty"`
+	Folder       string `json:",omitempty"` // in which it last ran
 	Processes    []Spec
 }
 
@@ -115,6 +116,21 @@ func (p *plan) drawAddress(into *string) error {
 		}
 	}
 	return fmt.Errorf("found no free port on %s", loopback)
+}
+
+// settle gives the nodes new addresses if the folder has moved or is a copy. They are then on a site of their own, so neither
+// cluster takes what the other has put in their bucket for a history that it has lost. The HTTP ports stay.
+func (p *plan) settle(dir string) (err error) {
+	former := p.Folder
+	if p.Folder, err = filepath.Abs(dir); err != nil || former == "" || former == p.Folder {
+		return err
+	}
+	for i := range p.Processes {
+		if spec := &p.Processes[i]; spec.Listen != "" {
+			err = errors.Join(err, p.drawAddress(&spec.Listen))
+		}
+	}
+	return err
 }
 
 // reserved keeps the reservations from being collected.

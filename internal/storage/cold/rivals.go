@@ -22,6 +22,8 @@ type rivals struct {
 type sighting struct {
 	object
 	writtenAt, seenAt time.Duration // in elapsed time
+	// local is set if it was there at the first look, and is from this site. It may then be the cluster's own, from before a rollback.
+	local bool
 }
 
 func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + quietBeats*a.beat }
@@ -47,7 +49,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 		r.latest[writer] = s
 	}
 	r.looked = true
-	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < quietBeats*k.ages.beat })
+	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < quietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait })
 	k.health.update(func(h *Health) { h.Rival = rival })
 	return nil
 }
@@ -55,7 +57,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 // sight dates a manifest that the Keeper has not seen before. One that was there at the first look may be of a
 // drill long past, and is the only kind whose own date is believed.
 func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
-	s := sighting{o, now, now}
+	s := sighting{object: o, writtenAt: now, seenAt: now}
 	if k.rivals.looked {
 		k.rivals.forgotten = forgotten{} // That history goes on.
 		return s, nil
@@ -66,6 +68,7 @@ func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 		return s, nil
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
+		s.local = theirs.Receipt.Site == k.group.Receipt().Site
 		k.recall(&theirs.Catalog, now)
 	}
 	return s, err
