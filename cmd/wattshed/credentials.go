@@ -25,7 +25,7 @@ func newCredentialsCommand() *cobra.Command {
 			"  wattshed credentials --out secrets --roles router in1.example.net,balancer.example.net",
 	}
 	dir := cmd.Flags().String("out", "wattshed-credentials", "the operator's `folder`, which stays off the cluster's hosts")
-	roles := cmd.Flags().StringSlice("roles", nil, "what the hosts may be: any of "+strings.Join(auth.Roles, ", ")+" (default: as before, or all for a new host)")
+	roles := cmd.Flags().StringSlice("roles", nil, "what the hosts may be: any of "+strings.Join(auth.Roles, ", ")+" (default: as before; a new host needs them)")
 	cmd.RunE = func(cmd *cobra.Command, hosts []string) error {
 		for _, host := range hosts {
 			hostDir, err := auth.Issue(*dir, strings.Split(host, ","), *roles...)
@@ -33,9 +33,6 @@ func newCredentialsCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), hostDir)
-		}
-		if len(*roles) == 0 {
-			fmt.Fprintln(cmd.ErrOrStderr(), "With no --roles, a new host may take any role, so its key opens the whole cluster.")
 		}
 		fmt.Fprintf(cmd.ErrOrStderr(), "Copy each of those folders to its host, and keep the rest of %s private. To manage the cluster:\n"+
 			"  export WATTSHED_CA=%s WATTSHED_TOKEN=$(cat %s)\n", *dir, filepath.Join(*dir, auth.AuthorityFile), filepath.Join(*dir, auth.AdminTokenFile))

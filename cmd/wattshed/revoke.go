@@ -59,7 +59,7 @@ func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.
 			fmt.Fprintf(out, "Node %s is cut off. Keep its folder, which may hold a last copy. Give it a new certificate, or replace it and retire it.\n", name)
 		}
 	}
-	if len(request.Hosts) > 0 && len(done.Nodes) == 0 {
-		fmt.Fprintln(out, "The certificates are revoked, but no node has joined with one. A host's name is that of its folder in hosts/.")
+	for _, host := range done.Unmatched {
+		fmt.Fprintf(out, "The certificates of %s are revoked, but no node has joined with one. A host's name is that of its folder in hosts/.\n", host)
 	}
 }

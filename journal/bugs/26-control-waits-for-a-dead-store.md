@@ -13,4 +13,6 @@ Where control has nodes of its own, the rule is as it was. With no store at all 
 **What it costs.** If the disks of all control members are put back together with the stores on them, and every other store stays away for that wait, control goes on from the old state.
 The promises already leave out that case: a disk that is rolled back while all who saw it get further are away. From inside, it looks the same as this power cut, so no rule can serve the one and wait in the other.
 
+**Seed 101617** of the simulator failed on the release for the same reason: its only store without the control role was lost while control restarted. With this change alone on the release, it passes.
+
 **Test.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores` in the simulator, with four and six stores. It fails without the fix, and also checks that control does wait at first.

@@ -81,7 +81,7 @@ func TestListeningBeyondLoopbackNeedsCredentialsOrInsecure(t *testing.T) {
 
 func TestANodeRefusesAnotherHostsCertificate(t *testing.T) {
 	s := newSite(t)
-	localtest.Must(t, s.command("credentials --out secrets db1.example").Run())
+	localtest.Must(t, s.command("credentials --out secrets --roles control db1.example").Run())
 	own := s.address()
 	const start = "node --name a --roles control --dir a --listen %s --control %s --http %s --credentials secrets/hosts/db1.example"
 	output, err := s.command(start, own, own, s.address()).CombinedOutput()

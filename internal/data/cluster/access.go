@@ -38,6 +38,8 @@ type Revoked struct {
 	// Nodes are those of the hosts. Retiring are those of them whose replicas are now rebuilt elsewhere.
 	Nodes    []string `json:"nodes"`
 	Retiring []string `json:"retiring"`
+	// Unmatched are the hosts under whose names no node has joined.
+	Unmatched []string `json:"unmatched,omitempty"`
 }
 
 // Outlives reports whether a group has a majority that is up, and on none of the hosts.

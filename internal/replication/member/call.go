@@ -224,13 +224,19 @@ func (a *Agent) candidateAfter(group timeline.GroupID, addr string) string {
 	return addrs[(slices.Index(addrs, addr)+1)%len(addrs)]
 }
 
-// candidates returns the addresses of a group's members, starting with the preferred leader.
+// candidates returns the addresses of a group's members, starting with the preferred leader. It leaves out those that are down
+// if they are a minority: each may cost a whole attempt, and any majority has another member, which knows the leader.
 func (a *Agent) candidates(group timeline.GroupID) (addrs []string) {
 	view := a.View()
 	if group == cluster.ControlGroup {
 		return a.controlAddrs(view)
 	}
-	for _, m := range view.Groups[group].Members {
+	members := view.Groups[group].Members
+	up := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return view.Node(m.Node).Down })
+	if 2*(len(members)-len(up)) < view.Settings.Replicas && len(up) > 0 {
+		members = up
+	}
+	for _, m := range members {
 		if node := view.Node(m.Node); m.Node == view.Groups[group].Leader && !node.Down {
 			addrs = slices.Insert(addrs, 0, node.Addr)
 		} else if !slices.Contains(addrs, node.Addr) {

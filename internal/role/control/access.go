@@ -90,6 +90,9 @@ func (l *leader) revoke(req cluster.RevokeRequest) (done cluster.Revoked, err er
 			return !req.TokensSince.IsZero() && !time.Unix(0, t.Created).Before(req.TokensSince)
 		})
 		done.Nodes, done.Retiring = d.dismiss(req.Hosts, l.asHeard(d.view))
+		done.Unmatched = slices.DeleteFunc(slices.Clone(req.Hosts), func(host string) bool {
+			return slices.ContainsFunc(d.view.Nodes, func(n cluster.Node) bool { return n.Host == host })
+		})
 		if len(req.Hosts) == 0 {
 			return nil
 		}

@@ -34,7 +34,10 @@ func (m manager) form(r *http.Request) (any, error) {
 	}
 	admin, url := adminOf(m.control, r), request.Settings.ColdURL
 	if url != "" && m.control.View().Cluster == "" {
-		if err := admin.Begin(request); err != nil {
+		// Every node keeps the first settings, and a URL that is then refused may hold a key.
+		first := request
+		first.Settings.ColdURL, first.Settings.KeepRaw = "", false
+		if err := admin.Begin(first); err != nil {
 			return nil, err
 		}
 	}

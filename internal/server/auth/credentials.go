@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 )
 
@@ -55,8 +56,8 @@ func Load(dir string) (*Credentials, error) {
 	return c, nil
 }
 
-// Reload takes the certificate and the built-in tokens that the folder holds now, if fits accepts the certificate.
-// It reports whether they differ from the old ones, which stay after an error.
+// Reload takes the certificate and the built-in tokens that the folder holds now, and reports whether they differ from
+// the old ones, which stay after an error. If only fits refuses the certificate, the tokens are taken, since the old ones may have leaked.
 func (c *Credentials) Reload(fits func(Holder) error) (changed bool, err error) {
 	certificate, err := tls.LoadX509KeyPair(filepath.Join(c.dir, certificateFile), filepath.Join(c.dir, keyFile))
 	if err != nil {
@@ -71,11 +72,16 @@ func (c *Credentials) Reload(fits func(Holder) error) (changed bool, err error) 
 	}
 	var builtIn map[Hash]Scope
 	hashes, err := os.ReadFile(filepath.Join(c.dir, tokenHashesFile))
-	if err := cmp.Or(err, json.Unmarshal(hashes, &builtIn), fits(holder)); err != nil {
+	if err := cmp.Or(err, json.Unmarshal(hashes, &builtIn)); err != nil {
 		return false, err
 	}
+	err = fits(holder)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err != nil {
+		c.builtIn = builtIn
+		return false, err
+	}
 	changed = c.certificate == nil || !c.certificate.Leaf.Equal(certificate.Leaf) || !maps.Equal(c.builtIn, builtIn)
 	c.certificate, c.builtIn = &certificate, builtIn
 	return changed, nil
@@ -85,6 +91,12 @@ func (c *Credentials) current() *tls.Certificate {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.certificate
+}
+
+// Vouches reports whether the cluster's authority has issued a certificate.
+func (c *Credentials) Vouches(certificate *x509.Certificate) bool {
+	_, err := certificate.Verify(x509.VerifyOptions{Roots: c.authority, CurrentTime: certificate.NotBefore.Add(backdating)})
+	return err == nil
 }
 
 // Holder returns this host's present certificate.
@@ -122,6 +134,14 @@ func (h Holder) Host() string { return h.Subject.CommonName }
 
 // Roles are the jobs that the host may do.
 func (h Holder) Roles() []string { return h.Subject.OrganizationalUnit }
+
+// Allows returns an error unless the host has the role.
+func (h Holder) Allows(role string) error {
+	if !slices.Contains(h.Roles(), role) {
+		return fmt.Errorf("the certificate of %s lacks the role %s; issue it with `wattshed credentials --roles`", h.Host(), role)
+	}
+	return nil
+}
 
 // Issued is in nanoseconds, by the operator's clock.
 func (h Holder) Issued() int64 { return h.SerialNumber.Int64() }

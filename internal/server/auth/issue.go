@@ -43,11 +43,14 @@ var hostPattern = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9_.-]*[A-Za-z0-9])?$
 // its path. It first creates whichever of the cluster's secrets are missing from the operator's
 // folder, so the same call starts a cluster, adds a host and renews a certificate.
 //
-// With no roles, a host keeps those that it has, and a new one gets all.
+// With no roles, a host keeps those that it has.
 func Issue(dir string, names []string, roles ...string) (string, error) {
 	hostDir := filepath.Join(dir, HostsDir, names[0])
 	if len(roles) == 0 {
 		roles = rolesIn(hostDir)
+	}
+	if len(roles) == 0 {
+		return "", fmt.Errorf("%s has no roles yet; give it those that it needs with --roles, of %s", names[0], strings.Join(Roles, ", "))
 	}
 	template, err := hostTemplate(names, roles)
 	if err != nil {
@@ -76,10 +79,10 @@ func Issue(dir string, names []string, roles ...string) (string, error) {
 
 func rolesIn(hostDir string) []string {
 	old, err := tls.LoadX509KeyPair(filepath.Join(hostDir, certificateFile), filepath.Join(hostDir, keyFile))
-	if err == nil && len(Holder{old.Leaf}.Roles()) > 0 {
-		return Holder{old.Leaf}.Roles()
+	if err != nil {
+		return nil
 	}
-	return Roles
+	return Holder{old.Leaf}.Roles()
 }
 
 // IsHost reports whether a certificate can be issued for a name.

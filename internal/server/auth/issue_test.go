@@ -13,7 +13,7 @@ import (
 
 func issueAndLoad(t *testing.T, dir string, names ...string) *Credentials {
 	t.Helper()
-	hostDir, err := Issue(dir, names)
+	hostDir, err := Issue(dir, names, Roles...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,15 +66,18 @@ func TestAHostsFolderIsPrivateAndHoldsNoOperatorSecret(t *testing.T) {
 func TestMistakesAreRefused(t *testing.T) {
 	dir := t.TempDir()
 	for _, name := range []string{"", "..", "../db1", "db1:7086", "https://db1"} {
-		if _, err := Issue(dir, []string{name}); err == nil {
+		if _, err := Issue(dir, []string{name}, "store"); err == nil {
 			t.Errorf("issued a certificate for %q", name)
 		}
+	}
+	if _, err := Issue(dir, []string{"db1"}); err == nil {
+		t.Error("a new host got a certificate with no roles named")
 	}
 	issueAndLoad(t, dir, "db1")
 	if _, err := Load(dir); err == nil {
 		t.Error("the operator's folder was taken for a host's")
 	}
-	if _, err := Issue(filepath.Join(dir, HostsDir, "db1"), []string{"db2"}); err == nil {
+	if _, err := Issue(filepath.Join(dir, HostsDir, "db1"), []string{"db2"}, "store"); err == nil {
 		t.Error("a second authority was made in a host's folder")
 	}
 }
@@ -89,4 +92,21 @@ func TestAnExpiredCertificateIsRefused(t *testing.T) {
 		}
 		issueAndLoad(t, dir, "db1")
 	})
+}
+
+func TestALeakedTokenEndsThoughTheNewCertificateDoesNotFit(t *testing.T) {
+	dir := t.TempDir()
+	running := issueAndLoad(t, dir, "in1.example", "192.0.2.1")
+	leaked, _ := ReadSecret(dir, AdminTokenFile)
+	if err := os.Remove(filepath.Join(dir, AdminTokenFile)); err != nil {
+		t.Fatal(err)
+	}
+	issueAndLoad(t, dir, "in1.example")
+	fits := func(h Holder) error { return h.VerifyHostname("192.0.2.1") }
+	if _, err := running.Reload(fits); err == nil || fits(running.Holder()) != nil {
+		t.Errorf("the certificate without the alias was taken: %v", err)
+	}
+	if running.builtInGrant(HashToken(leaked)).Scope != "" {
+		t.Error("the leaked token still works")
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -28,8 +27,8 @@ func every(ctx context.Context, pause time.Duration, do func()) {
 // fits returns why a certificate is not one for this node, or nil.
 func (c *NodeConfig) fits(holder auth.Holder) error {
 	for _, role := range c.Roles {
-		if !slices.Contains(holder.Roles(), string(role)) {
-			return fmt.Errorf("the certificate of %s lacks the role %s; issue it with `wattshed credentials --roles`", holder.Host(), role)
+		if err := holder.Allows(string(role)); err != nil {
+			return err
 		}
 	}
 	if err := holder.VerifyHostname(hostOf(c.Advertise)); err != nil {
@@ -53,7 +52,7 @@ func (p *process) followCredentials(ctx context.Context, fits func(auth.Holder) 
 		case changed:
 			p.Log.Info("took up new credentials", "expires", credentials.Holder().NotAfter)
 		case err != nil && err.Error() != complaint:
-			p.Log.Warn("the credentials folder is unusable, so the old ones stay", "error", err)
+			p.Log.Warn("the credentials folder is unusable, so the old certificate stays", "error", err)
 		}
 		complaint = fmt.Sprint(err)
 	})

@@ -39,7 +39,11 @@ func RunColdStore(ctx context.Context, config ColdStoreConfig) error {
 	}
 	defer p.lock.Close()
 	if p.guard.Credentials != nil {
-		go p.followCredentials(ctx, func(auth.Holder) error { return nil })
+		fits := func(holder auth.Holder) error { return holder.Allows(auth.ColdStoreRole) }
+		if err := fits(p.guard.Credentials.Holder()); err != nil {
+			return err
+		}
+		go p.followCredentials(ctx, fits)
 	}
 	store, err := coldstore.Open(coldstore.Config{Dir: config.Dir, Key: key, Delay: config.Delay, Log: config.Log, Admitted: front.Trust})
 	if err != nil {

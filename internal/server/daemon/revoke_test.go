@@ -3,6 +3,7 @@ package daemon
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,8 +57,27 @@ func TestRevokingRetiresNoStoreWhoseGroupHasNoMajorityLeft(t *testing.T) {
 	var partitions struct{ Partitions []struct{ Replicas []string } }
 	must(t, api.Call(t.Context(), "GET", "/v1/partitions", nil, &partitions))
 	hosts := partitions.Partitions[0].Replicas
-	said := s.run(append([]string{"revoke"}, hosts...)...)
+	said := s.run(append([]string{"revoke", "mistyped"}, hosts...)...)
+	must(t, localtest.Contains(said, "The certificates of mistyped are revoked, but no node has joined with one"))
 	for _, host := range hosts {
 		must(t, localtest.Contains(said, fmt.Sprintf("Node %s is cut off. Keep its folder", host)))
 	}
+}
+
+func TestARefusedColdURLIsKeptOnNoNode(t *testing.T) {
+	t.Parallel()
+	const key = "notforthenodes"
+	config := local.Config{Binary: localtest.Binary(t), Dir: t.TempDir(), Stores: 1, Settings: []string{"--cold-url", "http://id:" + key + "@127.0.0.1:1/cold"}}
+	c, err := local.Start(t.Context(), config)
+	if err == nil {
+		c.Close()
+	}
+	must(t, localtest.Contains(fmt.Sprint(err), "must hold no credentials"))
+	folder := os.DirFS(filepath.Join(config.Dir, "s1"))
+	must(t, fs.WalkDir(folder, ".", func(name string, _ fs.DirEntry, err error) error {
+		if text, _ := fs.ReadFile(folder, name); strings.Contains(string(text), key) {
+			t.Errorf("the key is in %s", name)
+		}
+		return err
+	}))
 }

@@ -109,7 +109,7 @@ func checkRevocation(t *testing.T, c *local.Cluster) {
 }
 
 func checkPeersNeedCertificates(t *testing.T, c *local.Cluster) {
-	dir, err := auth.Issue(t.TempDir(), []string{"127.0.0.1"})
+	dir, err := auth.Issue(t.TempDir(), []string{"127.0.0.1"}, auth.Roles...)
 	must(t, err)
 	stranger, err := auth.Load(dir)
 	must(t, err)
@@ -149,7 +149,7 @@ func TestALoopbackClusterRefusesWebPages(t *testing.T) {
 
 // No address here is listened on: openProcess only judges them.
 func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {
-	credentials, err := auth.Issue(t.TempDir(), []string{"db1.example"})
+	credentials, err := auth.Issue(t.TempDir(), []string{"db1.example"}, auth.Roles...)
 	must(t, err)
 	for address, loopback := range map[string]bool{
 		"127.0.0.1:1": true, "127.8.0.1:1": true, "[::1]:1": true, "localhost:1": true,

@@ -28,15 +28,15 @@ func controlOnStores(stores, routers int) shape {
 	return slices.Concat(nodes(3, cluster.Control, cluster.Store), nodes(stores-3, cluster.Store), nodes(routers, cluster.Router))
 }
 
-// play runs a script on a cluster of the given shape with the default settings, which has taken a write.
-func play(test *testing.T, layout shape, script func(t *trial)) {
+// play runs a script on a cluster of the given shape with the default settings and any changes, which has taken a write.
+func play(test *testing.T, layout shape, script func(t *trial), changes ...func(*cluster.Settings)) {
 	test.Helper()
 	var log io.Writer
 	if testing.Verbose() {
 		log = os.Stdout
 	}
 	err := sim.Run(*firstSeed, func(w *sim.World) {
-		t := shapedTrial(w, log, layout)
+		t := shapedTrial(w, log, layout, changes...)
 		t.await("a first write", formLimit, t.writeEverywhere)
 		script(t)
 	})

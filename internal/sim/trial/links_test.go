@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // keepProbing sends live points in the background, whatever becomes of them.
@@ -159,4 +160,23 @@ func TestWithoutControlAStoreThatWasDownIsAskedForItsPledgeByEveryRouter(test *t
 		t.lose(t.with(cluster.Router)[1])
 		t.requireNoRefusal(10 * time.Second)
 	})
+}
+
+func TestACallWastesNoAttemptOnAMemberThatIsKnownToBeDown(test *testing.T) {
+	for place := range 4 {
+		play(test, controlApart(5), func(t *trial) {
+			router, g, leader := t.with(cluster.Router)[0], t.groupOf(t.meters[0]), t.leaderOf(t.meters[0])
+			slices.DeleteFunc(t.membersOf(g), func(h *host) bool { return h == leader })[place].process.Pause()
+			t.Sleep(8 * time.Second)
+			leader.process.Pause()
+			began := t.Elapsed()
+			t.check(router.Name, t.ask(router, func() error {
+				_, err := router.node.Agent.CallGroup(g.ID, rpc.KindProbe, 9*time.Second)
+				return err
+			}))
+			if took := t.Elapsed() - began; took > 4*time.Second {
+				t.Fail(fmt.Errorf("the call took %v, and one attempt is 3s", took))
+			}
+		}, func(s *cluster.Settings) { s.Replicas = 5 })
+	}
 }

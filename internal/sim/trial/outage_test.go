@@ -73,8 +73,11 @@ func TestOneFaultDelaysWritesOnlyBriefly(test *testing.T) {
 // plainTrial forms a cluster of three control members, four stores and a router, with the default settings.
 func plainTrial(w *sim.World, log io.Writer) *trial { return shapedTrial(w, log, controlApart(4)) }
 
-func shapedTrial(w *sim.World, log io.Writer, layout shape) *trial {
+func shapedTrial(w *sim.World, log io.Writer, layout shape, changes ...func(*cluster.Settings)) *trial {
 	t := &trial{site: newSite(w, log), counts: map[string]int{}, settings: cluster.DefaultSettings()}
+	for _, change := range changes {
+		change(&t.settings)
+	}
 	for _, roles := range layout {
 		if h := t.addHost("", roles...); h.Has(cluster.Control) {
 			t.control = append(t.control, h.Name)

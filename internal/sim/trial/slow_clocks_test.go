@@ -106,3 +106,19 @@ func TestAGroupThatIsRebuiltUnderOneFastClockCanBeLeft(test *testing.T) {
 		}
 	})
 }
+
+func TestATokenMadeUnderASlowClockIsRevokedByItsAge(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.controlLeader().machine.ClockError = -2 * time.Hour
+		t.Sleep(3 * time.Second)
+		t.check(router.Name, t.ask(router, func() error {
+			made := router.node.Agent.Token(cluster.TokenRequest{Token: cluster.Token{Name: "new", Scope: "admin"}})
+			done, err := router.node.Agent.Revoke(cluster.RevokeRequest{TokensSince: time.Unix(0, t.Now()).Add(-time.Hour)})
+			if len(done.Tokens) != 1 {
+				return errors.Join(errors.New("no token was revoked"), made, err)
+			}
+			return nil
+		}))
+	})
+}
