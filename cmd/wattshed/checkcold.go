@@ -73,7 +73,9 @@ func openTier(url, flag string, conn *connection) (*cold.Tier, error) {
 	if err != nil {
 		return nil, usagef("%s: %w", flag, err)
 	}
-	return cold.NewTier(sched.Real{}, objects, 0), nil
+	tier := cold.NewTier(sched.Real{}, objects, 0)
+	tier.Open = func(url string) (bucket.Bucket, error) { return bucket.OpenS3(url, roots) }
+	return tier, nil
 }
 
 func (c *coldCheck) againstManifests(context.Context) ([]cold.GroupReport, error) {

@@ -73,7 +73,7 @@ func newRestoreCommand() *cobra.Command {
 		if err := awaitSilence(cmd, source, plan); err != nil {
 			return err
 		}
-		if err := formCluster(cmd, conn, request, *timeout); err != nil {
+		if err := formInSteps(cmd, conn, request, source, plan, *timeout); err != nil {
 			return err
 		}
 		if err := source.CheckStill(plan); errors.Is(err, cold.ErrSourceRuns) {
@@ -118,9 +118,26 @@ func awaitSilence(cmd *cobra.Command, source *cold.Tier, plan *cold.Plan) error 
 	}
 }
 
+func formInSteps(cmd *cobra.Command, conn *connection, request cluster.InitRequest, source *cold.Tier, plan *cold.Plan, timeout time.Duration) error {
+	end := time.Now().Add(timeout)
+	folded, err := source.FoldedSchemes(plan)
+	if err != nil {
+		return err
+	}
+	if past := plan.Portrait.Past; past != nil && len(folded) == 0 {
+		fmt.Fprintf(cmd.OutOrStdout(), "The source lacks the first %d schemes in full, so listings of their time are partial. No point depends on that.\n", past.Version)
+	}
+	steps, err := plan.Steps(folded)
+	for i := 0; i < len(steps) && err == nil; i++ {
+		request.Restore = steps[i]
+		err = formCluster(cmd, conn, request, time.Until(end))
+	}
+	return err
+}
+
 // request takes the source's settings, and says where it departs from them unasked.
 func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.InitRequest, err error) {
-	request = cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: f.stores, Restore: &plan.Restore}
+	request = cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: f.stores}
 	s := &request.Settings
 	if s.ColdURL != "" && f.coldURL == "" {
 		return request, usagef("the source had a cold store, so the new cluster needs a --cold-url of its own, such as %s/restored", strings.TrimSuffix(f.from, "/"))

@@ -140,3 +140,21 @@ func TestAllDisksAreLostAndAClusterIsRestoredFromItsBackupOrItsBucket(t *testing
 		t.Errorf("restoring from an empty bucket gave %v: %s", err, out)
 	}
 }
+
+func TestATimelineLargerThanARequestIsRestored(t *testing.T) {
+	r := start(t, local.Config{Stores: 1})
+	r.write(spread(time.Now()))
+	// The first scheme after that is over 4 MiB by itself, and the timeline takes several pieces.
+	whole, err := r.splitAndMerge(1, 16000)
+	r.must(err)
+	_, err = r.splitAndMerge(whole, 4000)
+	r.must(err)
+	backup := r.Process(local.ColdStore).URL() + "/backups"
+	r.command("backup", "--to", backup)
+	heir, _ := r.restored(backup)
+	heir.acked = r.acked
+	heir.checkReadings()
+	if line, err := heir.api.Schemes(t.Context(), time.Time{}, time.Time{}); err != nil || len(line.Schemes) < 5 {
+		t.Errorf("the restored cluster has %d of the 5 schemes: %v", len(line.Schemes), err)
+	}
+}

@@ -50,6 +50,8 @@ type HistoryRequest struct {
 type HistoryPage struct {
 	Volume *timeline.Volume
 	Next   int
+	// Partial says that control lacks a volume which may touch the range.
+	Partial bool `json:",omitempty"`
 }
 
 // Status is the control leader's picture of the cluster's health.

@@ -93,4 +93,48 @@ type Restore struct {
 	Portrait *Portrait `json:"portrait"`
 	// Origins lacks the groups that begin empty.
 	Origins map[timeline.GroupID]*Origin `json:"origins"`
+	// A timeline may be far larger than a request, so the Portrait goes without. Each request but the last has a Piece of
+	// it. All name its end, by Version and Hash.
+	Piece   *Piece           `json:"piece,omitempty"`
+	Version timeline.Version `json:"version"`
+	Hash    uint64           `json:"hash,string"`
+}
+
+// Piece continues a timeline.
+type Piece struct {
+	// Past takes the place of the folded schemes, if those are not known in full.
+	Past    *timeline.Past    `json:"past,omitempty"`
+	Schemes []timeline.Scheme `json:"schemes,omitempty"`
+	// Folded is the last scheme that is to be folded.
+	Folded timeline.Version `json:"folded,omitempty"`
+}
+
+// pieceBytes is about the most that a Piece of several schemes holds.
+const pieceBytes = 2 << 20
+
+// Steps returns the requests that make a restore whose Portrait has the timeline. folded are all the schemes of its past, or none.
+func (r *Restore) Steps(folded []timeline.Scheme) ([]*Restore, error) {
+	line, err := r.Portrait.Timeline()
+	if err != nil {
+		return nil, err
+	}
+	bare := *r.Portrait
+	bare.Past, bare.Schemes = nil, nil
+	var steps []*Restore
+	add := func(piece *Piece) {
+		steps = append(steps, &Restore{Portrait: &bare, Origins: r.Origins, Piece: piece, Version: line.Version(), Hash: line.Hash()})
+	}
+	if len(folded) == 0 && r.Portrait.Past != nil {
+		add(&Piece{Past: r.Portrait.Past})
+	}
+	for rest := slices.Concat(folded, line.Schemes()); len(rest) > 0; {
+		count, size := 1, rest[0].Bytes()
+		for ; count < min(len(rest), timeline.FoldStep) && size+rest[count].Bytes() <= pieceBytes; count++ {
+			size += rest[count].Bytes()
+		}
+		add(&Piece{Schemes: rest[:count], Folded: line.Past().Version})
+		rest = rest[count:]
+	}
+	add(nil)
+	return steps, nil
 }

@@ -49,6 +49,17 @@ type Past struct {
 type Volume struct {
 	Schemes []Scheme
 	Ended   []Span
+	// Partial is set in the answer for a range of time, if control lacks some of its schemes.
+	Partial bool `json:",omitempty"`
+}
+
+// Folds reports whether some schemes are all those of the past.
+func (p *Past) Folds(schemes []Scheme) bool {
+	var hash uint64
+	for _, s := range schemes {
+		hash = chain(hash, s)
+	}
+	return hash == p.Hash
 }
 
 // Restore returns the timeline that has nothing beyond its past.

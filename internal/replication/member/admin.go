@@ -30,6 +30,7 @@ func (a *Agent) History(line *timeline.Timeline, from, to int64) (all timeline.V
 	req := cluster.HistoryRequest{From: from, To: to, Folded: line.Past().Version}
 	for req.Folded > 0 && from < line.Schemes()[0].Effective {
 		page, err := callControl[cluster.HistoryPage](a, rpc.KindHistory, statusTimeout, req)
+		all.Partial = all.Partial || page.Partial
 		if err != nil || page.Volume == nil || page.Volume.Schemes[0].Version > req.Folded {
 			return all, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 
@@ -18,6 +19,8 @@ import (
 
 // keptSchemes is how many of the newest schemes stay in the view however old they are.
 const keptSchemes = 1024
+
+const volumeLabel = "schemes-"
 
 // shelved is one volume of the archive.
 type shelved struct {
@@ -38,11 +41,11 @@ func foldSchemes(d *draft) error {
 	return nil
 }
 
-// shelve keeps the volume that the next fold takes from a timeline.
-func (m *machine) shelve(line *timeline.Timeline) error {
+// shelve keeps the volume that the next fold takes from a timeline, and returns the rest.
+func (m *machine) shelve(line *timeline.Timeline) (*timeline.Timeline, error) {
 	next, volume, err := line.Fold()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	entry := shelved{From: volume.Schemes[0].Effective, Until: next.Schemes()[0].Effective, volume: volume}
 	for _, span := range volume.Ended {
@@ -51,7 +54,7 @@ func (m *machine) shelve(line *timeline.Timeline) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.archive = append(m.archive, entry)
-	return nil
+	return next, nil
 }
 
 func (m *machine) volumes() []shelved {
@@ -61,7 +64,7 @@ func (m *machine) volumes() []shelved {
 }
 
 func (m *machine) writeVolume(entry *shelved) error {
-	w, err := disk.CreateSealed(m.fs, m.dir, fmt.Sprint("schemes-", entry.volume.Schemes[0].Version))
+	w, err := disk.CreateSealed(m.fs, m.dir, fmt.Sprint(volumeLabel, entry.volume.Schemes[0].Version))
 	if err != nil {
 		return err
 	}
@@ -74,16 +77,42 @@ func (m *machine) writeVolume(entry *shelved) error {
 	return err
 }
 
+// first returns the version of the volume's first scheme.
+func (s *shelved) first() (version timeline.Version) {
+	if s.volume != nil {
+		return s.volume.Schemes[0].Version
+	}
+	_, _ = fmt.Sscanf(s.File, volumeLabel+"%d.", &version) // writeVolume gave the name.
+	return version
+}
+
+// lackingUntil returns a time above all that the missing volumes cover. Control lacks those that were folded before it was
+// recovered, or restored without them.
+func lackingUntil(volumes []shelved, folded timeline.Version) int64 {
+	until, next := int64(timeline.Open), folded+1
+	for _, entry := range slices.Backward(volumes) {
+		if entry.first()+timeline.FoldStep == next {
+			until, next = entry.Until, entry.first()
+		}
+	}
+	if next == 1 {
+		return math.MinInt64
+	}
+	return until
+}
+
 // history returns the first volume from an index on that touches the range.
 func (l *leader) history(req cluster.HistoryRequest) (page cluster.HistoryPage, err error) {
 	if l.view().Timeline.Past().Version < req.Folded {
 		return page, rpc.Errorf(rpc.Unavailable, "this control member is behind")
 	}
-	for i, entry := range l.machine.volumes() {
+	volumes := l.machine.volumes()
+	page.Partial = req.From < lackingUntil(volumes, req.Folded)
+	for i, entry := range volumes {
 		if i < req.Next || entry.From >= req.To || entry.Until <= req.From {
 			continue
 		}
-		page = (cluster.HistoryPage{Volume: entry.volume, Next: i + 1})
+		page.Volume, page.Next = entry.volume, i+1
 		if page.Volume == nil {
 			var data bytes.Buffer
 			if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {

@@ -65,6 +65,9 @@ func (s *Service) serveInit(from string, req cluster.InitRequest) (none, error) 
 	if err != nil {
 		return none{}, err
 	}
+	if req.Restore != nil && req.Restore.Piece != nil && len(l.view().Groups) > 1 {
+		return none{}, l.stage(req.Restore)
+	}
 	err = l.amend(func(d *draft) error { return l.form(d, req) })
 	if err == nil && !l.view().Formed() {
 		err = waitingFor("the replica groups to start")
@@ -177,7 +180,7 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 		return waitingFor("the replica groups to start")
 	}
 	if req.Restore != nil {
-		return d.takeTimeline(req.Restore.Portrait)
+		return l.takeTimeline(d, req.Restore)
 	}
 	return d.addScheme(l.planner.First(view, req.Cuts))
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
@@ -59,12 +60,21 @@ type machine struct {
 
 	mu      sync.Mutex
 	archive []shelved
+	// staged is as much as has come of the timeline of a cluster that is being restored, or nil.
+	staged atomic.Pointer[timeline.Timeline]
+}
+
+// entry is one of the control log. From cluster format 2 on it may have a Piece in place of the update.
+type entry struct {
+	cluster.Update
+	Piece *cluster.Piece `json:",omitempty"`
 }
 
 // state is a checkpoint of a machine: the update from nothing, and the archive.
 type state struct {
 	*cluster.Update
-	Archive []shelved `json:",omitempty"`
+	Archive []shelved      `json:",omitempty"`
+	Staged  *cluster.Piece `json:",omitempty"`
 }
 
 // OpenMachine opens the control group's state machine.
@@ -80,19 +90,27 @@ func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, er
 		return nil, err
 	}
 	m := &machine{publish: s.publish, fatal: s.agent.Fatal, fs: s.host.FS, dir: dir, archive: saved.Archive}
+	if saved.Staged != nil {
+		if err := m.stage(saved.Staged); err != nil {
+			return nil, err
+		}
+	}
 	m.view.Store(view)
 	m.publish(view)
 	return m, nil
 }
 
 // Apply returns why the update was refused, or nothing.
-func (m *machine) Apply(entry []byte) ([]byte, int, error) {
-	var u cluster.Update
-	if err := decode(entry, &u); err != nil {
+func (m *machine) Apply(encoded []byte) ([]byte, int, error) {
+	var e entry
+	if err := decode(encoded, &e); err != nil {
 		return nil, 0, m.halt(err)
 	}
 	view := m.view.Load()
-	next, refusal := advance(view, &u)
+	if e.Piece != nil {
+		return m.applyPiece(view, e.Piece), 0, nil
+	}
+	next, refusal := advance(view, m.withStaged(&e.Update))
 	if errors.Is(refusal, cluster.ErrTooOld) {
 		return nil, 0, m.halt(refusal)
 	}
@@ -100,9 +118,12 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 		return []byte(refusal.Error()), 0, nil
 	}
 	if view.Formed() && next.Incarnation == view.Incarnation && next.Timeline.Past().Version > view.Timeline.Past().Version {
-		if err := m.shelve(view.Timeline); err != nil {
+		if _, err := m.shelve(view.Timeline); err != nil {
 			return nil, 0, err
 		}
+	}
+	if next.Formed() {
+		m.staged.Store(nil)
 	}
 	m.view.Store(next)
 	m.publish(next)
@@ -123,7 +144,9 @@ func (m *machine) WantsCheckpoint() bool {
 
 func (m *machine) Crowded() bool { return false }
 
-func (m *machine) Freeze() consensus.Frozen { return &frozen{m, m.view.Load(), m.volumes()} }
+func (m *machine) Freeze() consensus.Frozen {
+	return &frozen{m, m.view.Load(), m.volumes(), m.stagedPiece()}
+}
 
 func (m *machine) Close() {}
 
@@ -131,6 +154,7 @@ type frozen struct {
 	machine *machine
 	view    *cluster.View
 	archive []shelved
+	staged  *cluster.Piece
 }
 
 func (f *frozen) Write() (encoded []byte, files []string, err error) {
@@ -142,7 +166,7 @@ func (f *frozen) Write() (encoded []byte, files []string, err error) {
 		}
 		files = append(files, f.archive[i].File)
 	}
-	encoded, err = encode(state{f.view.Since(cluster.Position{}), f.archive})
+	encoded, err = encode(state{f.view.Since(cluster.Position{}), f.archive, f.staged})
 	return encoded, files, err
 }
 

@@ -25,8 +25,8 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 		if restore.Portrait == nil || restore.Portrait.Groups < 2 || restore.Portrait.Groups > maxRestoredGroups {
 			return rpc.Errorf(rpc.Invalid, "the request to restore lacks the groups of its source")
 		}
-		if view.CommonFormat() < cluster.Format2 {
-			return rpc.Errorf(rpc.Conflict, "some of these nodes run an earlier release, which would not restore all; upgrade them")
+		if view.CommonFormat() < cluster.Format2 || restore.Version == 0 {
+			return rpc.Errorf(rpc.Conflict, "the command or some of these nodes are of an earlier release, which would not restore all; upgrade them")
 		}
 		origins, groups = restore.Origins, restore.Portrait.Groups
 	}
@@ -72,14 +72,14 @@ func (l *leader) waitingForSource() error {
 	return waitingFor("the stores to load the newest points")
 }
 
-// takeTimeline drafts the source's timeline as the cluster's own, with its horizon and the spans that were known to lack points.
-func (d *draft) takeTimeline(source *cluster.Portrait) error {
-	line, err := source.Timeline()
-	if err != nil || line.Version() == 0 {
-		return rpc.Errorf(rpc.Invalid, "the source's timeline is empty or broken: %v", err)
+// takeTimeline drafts the staged timeline as the cluster's own, with its horizon and the spans that were known to lack points.
+func (l *leader) takeTimeline(d *draft, restore *cluster.Restore) error {
+	line, source := l.machine.staged.Load(), restore.Portrait
+	if line == nil || line.Version() != restore.Version || line.Hash() != restore.Hash {
+		return waitingFor("the source's timeline")
 	}
 	d.revise()
-	d.Past, d.Folded, d.Schemes = source.Past, line.Past().Version, source.Schemes
+	d.Folded = line.Past().Version
 	d.Clock.Version, d.Clock.Hash, d.Clock.Horizon = line.Version(), line.Hash(), max(d.Clock.Horizon, source.Horizon)
 	for _, id := range slices.Sorted(maps.Keys(source.Gaps)) {
 		if int(id) < len(d.view.Groups) {

@@ -19,7 +19,7 @@ type Explanation struct {
 	Partitions []timeline.PartitionID `json:"partitions"`
 	// Schemes are the versions that began those partitions.
 	Schemes []timeline.Version `json:"schemes"`
-	// Partial is set if the oldest of those two are left out, because control cannot be reached.
+	// Partial is set if the oldest of those two are left out, because control cannot be reached or lacks them.
 	Partial     bool               `json:"partial,omitempty"`
 	Groups      []timeline.GroupID `json:"groups"`
 	Tiers       []string           `json:"tiers"`
@@ -34,8 +34,8 @@ func (a *Answer) Explain() Explanation {
 		Partitions: []timeline.PartitionID{}, Schemes: []timeline.Version{}, Groups: groupsOf(a.partitions), Tiers: []string{},
 		RowsScanned: a.cost.scanned, Pages: a.cost.pages, PageBytes: a.cost.bytes,
 	}
-	spans, err := a.spans()
-	e.Partial = err != nil
+	spans, partial := a.spans()
+	e.Partial = partial
 	for _, p := range spans {
 		e.Partitions, e.Schemes = append(e.Partitions, p.ID), append(e.Schemes, p.Version)
 	}
@@ -50,14 +50,14 @@ func (a *Answer) Explain() Explanation {
 }
 
 // spans returns the answer's partitions in order of id. Only control knows those that the timeline has folded.
-func (a *Answer) spans() (spans []timeline.Span, err error) {
+func (a *Answer) spans() (spans []timeline.Span, partial bool) {
 	for _, p := range a.partitions {
 		if p.ID != 0 {
 			spans = append(spans, p.Span())
 		}
 	}
 	if len(spans) == len(a.partitions) {
-		return spans, nil
+		return spans, false
 	}
 	folded, err := a.reader.agent.History(a.line, a.sel.From, a.sel.To)
 	for _, p := range folded.Ended {
@@ -66,5 +66,5 @@ func (a *Answer) spans() (spans []timeline.Span, err error) {
 		}
 	}
 	slices.SortFunc(spans, func(x, y timeline.Span) int { return cmp.Compare(x.ID, y.ID) })
-	return spans, err
+	return spans, err != nil || folded.Partial
 }

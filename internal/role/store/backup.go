@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -138,6 +139,12 @@ func (m *machine) attemptBackup(b *backup) error {
 		m.replica.Damage(err)
 		return err
 	}
+	// No point depends on the folded schemes, or on pruning, so neither fails the backup. The next one tries again.
+	if slices.Index(b.Request.Groups, b.GroupID) == 0 {
+		if err := m.keepSchemes(b.Request.URL); err != nil {
+			m.store.log.Warn("cannot back up the folded schemes", "error", err)
+		}
+	}
 	if err := m.store.tier.Record(&b.Backup); err != nil {
 		return err
 	}
@@ -145,7 +152,6 @@ func (m *machine) attemptBackup(b *backup) error {
 	if b.copied != nil {
 		copied = &b.copied.Backup
 	}
-	// A failure to prune does not fail the backup, which is whole. The next one tries again.
 	if err := b.Prune(copied); err != nil {
 		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}

@@ -23,7 +23,9 @@ type coldSide struct {
 }
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
-	s.tier = cold.NewTier(s.rt, &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}, coldCacheBytes)
+	current := &currentBucket{url: func() string { return s.agent.View().Settings.ColdURL }, open: openBucket}
+	s.tier = cold.NewTier(s.rt, current, coldCacheBytes)
+	s.tier.Former = current.former
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
 	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
 	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
@@ -106,6 +108,7 @@ func (m *machine) startKeepers() {
 		}
 		m.store.rt.Go(func() { m.repeat("keep the cold tier", step, keeper.Pause) })
 	}
+	m.startSchemeKeeper()
 }
 
 // coldHealth is empty unless the replica leads.

@@ -15,6 +15,7 @@ type currentBucket struct {
 	mu       sync.Mutex
 	openedAt string
 	opened   bucket.Bucket
+	earlier  bucket.Bucket // the one before, if the URL has changed
 }
 
 func (c *currentBucket) current() (bucket.Bucket, error) {
@@ -26,9 +27,15 @@ func (c *currentBucket) current() (bucket.Bucket, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.opened, c.openedAt = b, url
+		c.earlier, c.opened, c.openedAt = c.opened, b, url
 	}
 	return c.opened, nil
+}
+
+func (c *currentBucket) former() bucket.Bucket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.earlier
 }
 
 func (c *currentBucket) call(use func(bucket.Bucket) error) error {

@@ -29,9 +29,8 @@ const (
 	// A scan opens about idleConnections at once. They are kept only briefly, since every store has as many.
 	idleConnections, idleTimeout = 64, 5 * time.Second
 	connectTimeout               = 3 * time.Second
-	// A call, with its retries, gets callTimeout and the time that its bytes take at slowestRate.
+	// A call, with its retries, gets callTimeout. A transfer gets that again whenever it has moved.
 	callTimeout = 20 * time.Second
-	slowestRate = 1 << 20 // bytes a second
 )
 
 // CodeUnreadable is the error code of a cold-store for bytes of an object that its disk does not give.
@@ -49,6 +48,7 @@ type S3 struct {
 	folder string // in front of every name; empty, or ending in a slash
 	// versioning is set once the service has given a version to an object.
 	versioning atomic.Bool
+	patience   time.Duration // callTimeout, which tests lower
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
@@ -85,31 +85,30 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
-	return &S3{core: core, bucket: name, folder: folder}, nil
+	return &S3{core: core, bucket: name, folder: folder, patience: callTimeout}, nil
 }
 
 func newTransport(roots *x509.CertPool) *http.Transport {
 	return &http.Transport{
-		Proxy:                 http.ProxyFromEnvironment,
-		DialContext:           (&net.Dialer{Timeout: connectTimeout}).DialContext,
-		TLSClientConfig:       &tls.Config{RootCAs: roots},
-		TLSHandshakeTimeout:   callTimeout, // a busy service leaves connections in its queue
-		ResponseHeaderTimeout: time.Minute,
-		IdleConnTimeout:       idleTimeout,
-		MaxConnsPerHost:       maxConnections,
-		MaxIdleConnsPerHost:   idleConnections,
-		DisableCompression:    true,
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: connectTimeout}).DialContext,
+		TLSClientConfig:     &tls.Config{RootCAs: roots},
+		TLSHandshakeTimeout: callTimeout, // a busy service leaves connections in its queue
+		IdleConnTimeout:     idleTimeout,
+		MaxConnsPerHost:     maxConnections,
+		MaxIdleConnsPerHost: idleConnections,
+		DisableCompression:  true,
 	}
 }
 
-func callContext(size int64) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.Background(), callTimeout+time.Duration(size/slowestRate)*time.Second)
+func callContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), callTimeout)
 }
 
 // Create makes the bucket if it is missing. It asks first, since credentials that may use a bucket
 // often may not create one.
 func (s *S3) Create() error {
-	ctx, cancel := callContext(0)
+	ctx, cancel := callContext()
 	defer cancel()
 	exists, err := s.core.BucketExists(ctx, s.bucket)
 	if err == nil && !exists {
@@ -123,8 +122,8 @@ func (s *S3) Create() error {
 
 // Put sends the object in one request, with an MD5 that the service checks before it keeps anything.
 func (s *S3) Put(name string, data io.Reader, size int64) error {
-	ctx, cancel := callContext(size)
-	defer cancel()
+	ctx := s.newTransfer(size)
+	defer ctx.end()
 	source, start, err := rewindable(data, size)
 	if err != nil {
 		return s.describe("put", name, err)
@@ -134,6 +133,7 @@ func (s *S3) Put(name string, data io.Reader, size int64) error {
 			SendContentMd5:       true,
 			DisableContentSha256: true,
 			DisableMultipart:     true,
+			Progress:             uploaded{ctx},
 		})
 		if info.VersionID != "" {
 			s.versioning.Store(true)
@@ -160,8 +160,8 @@ func (s *S3) ReadAt(name string, p []byte, off int64) error {
 	if len(p) == 0 {
 		return nil
 	}
-	ctx, cancel := callContext(int64(len(p)))
-	defer cancel()
+	ctx := s.newTransfer(int64(len(p)))
+	defer ctx.end()
 	err := errCut
 	for attempt := 0; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
 		err = patiently(ctx, func() error { return s.readRange(ctx, name, p, off) })
@@ -169,7 +169,7 @@ func (s *S3) ReadAt(name string, p []byte, off int64) error {
 	return s.describe("read", name, err)
 }
 
-func (s *S3) readRange(ctx context.Context, name string, p []byte, off int64) error {
+func (s *S3) readRange(ctx *transfer, name string, p []byte, off int64) error {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
 		return err
@@ -188,7 +188,7 @@ func (s *S3) readRange(ctx context.Context, name string, p []byte, off int64) er
 	if info.Size >= 0 && info.Size < int64(len(p)) {
 		return errShort
 	}
-	if _, err = io.ReadFull(body, p); err != nil && ctx.Err() == nil {
+	if err = ctx.fill(p, body); err != nil && ctx.Err() == nil {
 		return errCut
 	}
 	return err
@@ -198,7 +198,7 @@ func (s *S3) readRange(ctx context.Context, name string, p []byte, off int64) er
 func (s *S3) Delete(name string) error { return s.describe("delete", name, s.remove(name, "")) }
 
 func (s *S3) remove(name, version string) error {
-	ctx, cancel := callContext(0)
+	ctx, cancel := callContext()
 	defer cancel()
 	return patiently(ctx, func() error {
 		return s.core.RemoveObject(ctx, s.bucket, s.folder+name, minio.RemoveObjectOptions{VersionID: version})

@@ -104,7 +104,15 @@ func (l layout) schemes(r *http.Request) (any, error) {
 		ends := append([]timeline.PartitionID{}, scheme.Ends...)
 		listed = append(listed, schemeJSON{scheme.Version, span.jsonTime(scheme.Effective), begins, ends, scheme.Reason, scheme.RequestID})
 	}
-	return map[string]any{"horizon": span.jsonTime(view.Horizon()), "time": span.jsonTime(view.Clock.Time), "schemes": listed}, nil
+	return withPartial(map[string]any{"horizon": span.jsonTime(view.Horizon()), "time": span.jsonTime(view.Clock.Time), "schemes": listed}, folded), nil
+}
+
+// withPartial marks a listing that lacks some folded schemes.
+func withPartial(listing map[string]any, folded timeline.Volume) map[string]any {
+	if folded.Partial {
+		listing["partial"] = true
+	}
+	return listing
 }
 
 type partitionJSON struct {
@@ -157,7 +165,7 @@ func (l layout) partitions(r *http.Request) (any, error) {
 		}
 		listed = append(listed, row)
 	}
-	return map[string]any{"partitions": listed}, nil
+	return withPartial(map[string]any{"partitions": listed}, folded), nil
 }
 
 func replicasOf(view *cluster.View, group timeline.GroupID) []string {

@@ -449,7 +449,11 @@ components:
       type: object
       additionalProperties: false
       required: [horizon, time, schemes]
-      properties: {horizon: *time, time: *time, schemes: {type: array, items: {$ref: "#/components/schemas/Scheme"}}}
+      properties:
+        horizon: *time
+        time: *time
+        schemes: {type: array, items: {$ref: "#/components/schemas/Scheme"}}
+        partial: &partial {type: boolean, description: Control lacks some of the folded schemes of the range}
     Scheme:
       type: object
       additionalProperties: false
@@ -477,7 +481,7 @@ components:
     Partitions:
       type: object
       required: [partitions]
-      properties: {partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}}
+      properties: {partitions: {type: array, items: {$ref: "#/components/schemas/Partition"}}, partial: *partial}
     Partition:
       type: object
       additionalProperties: false

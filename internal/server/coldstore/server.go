@@ -144,8 +144,10 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error 
 		return err
 	}
 	defer file.Close()
-	s.allowTime(w, info.Size())
-	return serveFile(w, r, info.ModTime(), file)
+	return serveFile(w, r, info.ModTime(), struct {
+		io.Reader
+		io.Seeker
+	}{s.whileMoving(w, file, info.Size()), file})
 }
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error {
@@ -160,7 +162,7 @@ func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error 
 	case r.ContentLength > maxObjectBytes:
 		return errTooLarge
 	}
-	if err := s.dir.put(name, &checkedBody{body: r.Body, sum: md5.New(), want: digest}); err != nil {
+	if err := s.dir.put(name, &checkedBody{body: s.whileMoving(w, r.Body, r.ContentLength), sum: md5.New(), want: digest}); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", strconv.Quote(hex.EncodeToString(digest)))

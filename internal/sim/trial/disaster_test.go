@@ -206,15 +206,23 @@ func (t *trial) restoreFrom(plan *cold.Plan, source *sim.Bucket) *site {
 		t.Sleep(t.Between(0, 2*time.Second))
 		heir.hosts[1].machine.CutPower()
 	})
-	heir.formBy(plan)
+	heir.formBy(plan, source)
 	return heir
 }
 
 // formBy restores a cluster through its first host.
-func (s *site) formBy(plan *cold.Plan) {
-	request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(s.with(cluster.Store)), Restore: &plan.Restore}
+func (s *site) formBy(plan *cold.Plan, source *sim.Bucket) {
+	request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(s.with(cluster.Store))}
 	request.Settings.Replicas = 3
-	s.await("restoring", recoveryLimit, func() error {
-		return s.ask(s.hosts[0], func() error { return s.hosts[0].node.Agent.Init(request) })
-	})
+	folded, err := cold.NewTier(s, source.Objects, 0).FoldedSchemes(plan)
+	steps, failure := plan.Steps(folded)
+	if err := errors.Join(err, failure); err != nil {
+		s.Fail(err)
+	}
+	deadline := sched.After(s, recoveryLimit)
+	for _, request.Restore = range steps {
+		s.await("restoring", deadline.Left(), func() error {
+			return s.ask(s.hosts[0], func() error { return s.hosts[0].node.Agent.Init(request) })
+		})
+	}
 }

@@ -2,12 +2,16 @@ package trial
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -81,6 +85,17 @@ func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
 		third, plan := second.restored(second.cold)
 		s.require(len(plan.Borrows) == 1, "the plan borrows from %v", plan.Borrows)
 		third.holdsAll(0)
+
+		tier := tierOf(second.cold.Objects)
+		tier.Open = func(string) (bucket.Bucket, error) { return s.cold.Objects, nil }
+		for _, name := range named(s.cold.Objects, ".sum.") {
+			data := contentsOf(s.cold.Objects)[name]
+			data[0] ^= 1
+			contents{name: data}.putInto(s.cold.Objects)
+		}
+		reports, err := tier.Check(true)
+		s.require(err == nil && slices.ContainsFunc(reports, func(r cold.GroupReport) bool { return len(r.Problems) > 0 }),
+			"the borrowed segments are damaged, and the check gives %+v and %v", reports, err)
 	})
 }
 
@@ -124,5 +139,71 @@ func TestTheBucketOfARunningClusterIsToldFromThatOfALostOne(t *testing.T) {
 		s.lose()
 		s.Sleep(time.Second)
 		s.must(watch(s.cold))
+	})
+}
+
+// history returns all that a cluster has folded.
+func (s *saver) history() (folded timeline.Volume) {
+	s.run("listing", func(h *host) (err error) {
+		folded, err = h.node.Agent.History(h.node.Agent.View().Timeline, 0, timeline.Open)
+		return err
+	})
+	return folded
+}
+
+func TestARestoredClusterListsTheFoldedSchemesOrSaysThatItCannot(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(1)
+		for range 1300 {
+			s.run("moving", func(h *host) error {
+				_, err := h.node.Agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: h.node.Agent.View().Timeline.Current()[0].ID}}})
+				return err
+			})
+		}
+		s.Sleep(40 * time.Second)
+		folded := s.history()
+		s.require(len(folded.Schemes) == 2*timeline.FoldStep && !folded.Partial, "the source has folded %d schemes", len(folded.Schemes))
+		s.backUp(0)
+		for _, source := range []*sim.Bucket{s.cold, s.buckets[backupURL]} {
+			s, _ = s.restored(source, func(heir *saver) {
+				// Control loses power while the timeline comes.
+				heir.Go(func() {
+					for agent := (*member.Agent)(nil); agent == nil || len(agent.View().Groups) < 2; heir.Sleep(time.Millisecond) {
+						if heir.hosts[0].up() {
+							agent = heir.hosts[0].node.Agent
+						}
+					}
+					heir.Sleep(50 * time.Millisecond)
+					for _, h := range heir.hosts {
+						h.machine.CutPower()
+					}
+				})
+			})
+			s.require(reflect.DeepEqual(s.history(), folded), "the restored cluster lists %d folded schemes, or others", len(s.history().Schemes))
+			s.holdsAll(0)
+		}
+		vault := s.buckets[backupURL]
+		s.must(vault.Objects.Delete(named(vault.Objects, "/schemes-")[1]))
+		s, _ = s.restored(vault)
+		s.require(s.history().Partial, "the listing lacks schemes, and does not say so")
+		s.holdsAll(0)
+	})
+}
+
+func TestReadsGoOnWhileTheBucketIsCopiedToANewAddress(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		moved := s.NewBucket()
+		s.buckets["http://moved/wattshed"] = moved
+		contentsOf(s.cold.Objects).putInto(moved.Objects)
+		s.writeFor(3)
+		s.Sleep(25 * time.Second)
+		s.run("moving the bucket", func(h *host) error {
+			from := h.node.Agent.View().Settings
+			to := from
+			to.ColdURL = "http://moved/wattshed"
+			return h.node.Agent.As("").Configure(from, to)
+		})
+		s.Sleep(time.Second)
+		s.holdsAll(0)
 	})
 }

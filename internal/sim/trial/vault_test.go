@@ -149,10 +149,12 @@ func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *
 		step(heir)
 	}
 	url := heir.realm + sourceURL
-	plan, err := tierOf(source.Objects).PlanRestore(url, "", math.MaxInt64)
+	tier := tierOf(source.Objects)
+	tier.Open = func(url string) (bucket.Bucket, error) { return s.buckets[url].Objects, nil }
+	plan, err := tier.PlanRestore(url, "", math.MaxInt64)
 	s.must(err)
 	heir.buckets[url] = source
-	heir.formBy(plan)
+	heir.formBy(plan, source)
 	heir.await("settling", time.Minute, heir.whole)
 	return heir, plan
 }

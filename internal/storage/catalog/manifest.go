@@ -115,11 +115,26 @@ func (*Record) format() cluster.Format { return cluster.Format2 }
 func (r *Record) Encode() []byte { return wrap(r) }
 
 // DecodeRecord returns the record that was encoded.
-func DecodeRecord(encoded []byte) (*Record, error) {
-	r := new(Record)
+func DecodeRecord(encoded []byte) (*Record, error) { return decodeBody[Record](encoded) }
+
+// Volume is the schemes of one fold, as a bucket keeps them.
+type Volume struct {
+	Schemes []timeline.Scheme `json:"schemes"`
+}
+
+func (*Volume) format() cluster.Format { return cluster.Format2 }
+
+// Encode returns the bytes that DecodeVolume reads.
+func (v *Volume) Encode() []byte { return wrap(v) }
+
+// DecodeVolume returns the volume that was encoded.
+func DecodeVolume(encoded []byte) (*Volume, error) { return decodeBody[Volume](encoded) }
+
+func decodeBody[T any](encoded []byte) (*T, error) {
+	body := new(T)
 	e, err := unwrap(encoded)
 	if err == nil {
-		err = json.Unmarshal(e.Body, r)
+		err = json.Unmarshal(e.Body, body)
 	}
-	return r, err
+	return body, err
 }

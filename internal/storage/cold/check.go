@@ -223,9 +223,10 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 			failure = cmp.Or(failure, lack)
 		}
 	}
+	sources := lenders{}
 	for _, segment := range s.before.Segments {
-		if segment.Source == "" {
-			note(s.lacks(segment), func() error { return l.verify(segment) })
+		if failure == nil {
+			note(sources.lacks(t, &s.inventory, segment), func() error { return inSource(segment, l.verify(segment)) })
 		}
 	}
 	for _, copied := range s.copies {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,6 +62,37 @@ func (t *Tier) isBackup(h *holdings) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// lenders has the listings of the folders from which segments are borrowed, by URL and folder.
+type lenders map[[2]string]*inventory
+
+// lacks is that of the listing in which a segment should be: own, unless it is borrowed.
+func (all lenders) lacks(t *Tier, own *inventory, s segment) error {
+	if s.Source == "" {
+		return own.lacks(s)
+	}
+	key := [2]string{s.Source, path.Dir(s.Name)}
+	if all[key] == nil {
+		source, err := t.other(s.Source)
+		if err != nil {
+			return err
+		}
+		held, err := NewTier(t.rt, source, 0).inventoryOf(key[1])
+		if err != nil {
+			return err
+		}
+		all[key] = &held
+	}
+	return inSource(s, all[key].lacksBytes(s.Name, s.SummaryBytes+s.RawBytes))
+}
+
+// inSource adds to an error where a borrowed segment is.
+func inSource(s segment, err error) error {
+	if err == nil || s.Source == "" {
+		return err
+	}
+	return fmt.Errorf("%w, in %s", err, s.Source)
 }
 
 // namedManifest reads one of a folder's manifests.

@@ -73,16 +73,21 @@ func (k *Keeper) lookAround() ([]object, error) {
 }
 
 func (t *Tier) readManifest(o object) (*catalog.Manifest, error) {
-	if o.size == 0 || o.size > maxManifestBytes {
-		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, o.name, o.size)
+	return readWhole(t, o.name, o.size, catalog.DecodeManifest)
+}
+
+// readWhole decodes a manifest, or another object of JSON.
+func readWhole[T any](t *Tier, name string, size int64, decode func([]byte) (*T, error)) (*T, error) {
+	if size == 0 || size > maxManifestBytes {
+		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, name, size)
 	}
-	data := make([]byte, o.size)
-	if err := t.bucket.ReadAt(o.name, data, 0); err != nil {
+	data := make([]byte, size)
+	if err := t.bucket.ReadAt(name, data, 0); err != nil {
 		return nil, blameBucket(err)
 	}
-	decoded, err := catalog.DecodeManifest(data)
+	decoded, err := decode(data)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, o.name, err)
+		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 	}
 	return decoded, nil
 }

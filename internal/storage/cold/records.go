@@ -64,15 +64,7 @@ func (t *Tier) listRecords(clusterID string) (records []listedRecord, err error)
 }
 
 func (t *Tier) readRecord(o listedRecord) (*catalog.Record, error) {
-	data := make([]byte, min(o.size, maxManifestBytes))
-	if err := t.bucket.ReadAt(o.name, data, 0); err != nil {
-		return nil, blameBucket(err)
-	}
-	r, err := catalog.DecodeRecord(data)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, o.name, err)
-	}
-	return r, nil
+	return readWhole(t, o.name, o.size, catalog.DecodeRecord)
 }
 
 // Record writes the record of a backup whose request has all its parts, unless that is there. It may be repeated.

@@ -41,11 +41,12 @@ type Plan struct {
 	// Borrows are the buckets from which the source was itself restored, and still read some cold segments.
 	Borrows []string
 
-	tier     *Tier
-	url      string
-	held     *holdings
-	gathered cluster.Portrait   // the gaps, the revocations and the times of all the manifests
-	holders  []timeline.GroupID // those with data in the bucket
+	tier        *Tier
+	url         string
+	held        *holdings
+	gathered    cluster.Portrait   // the gaps, the revocations and the times of all the manifests
+	holders     []timeline.GroupID // those with data in the bucket
+	unreachable map[string]error   // those of Borrows that do not answer
 }
 
 // PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
@@ -66,6 +67,7 @@ func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	}
 	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, tier: t, url: url, held: all[0]}
 	p.Origins, p.Unreadable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}
+	p.unreachable = map[string]error{}
 	if p.FromBackup, err = t.isBackup(p.held); err != nil {
 		return nil, err
 	}
@@ -163,14 +165,17 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 
 // addSegments declares no gap for one that is missing. Its reads fail, until an operator puts it back.
 func (p *Plan) addSegments(group timeline.GroupID, m *catalog.Manifest) {
+	sources := lenders{}
 	for _, s := range m.Segments {
-		err := p.held.folders[group].lacks(s)
-		switch {
-		case err != nil || !s.Damaged:
-		case s.Source != "":
-			err = fmt.Errorf("%w: the source could not read %s in %s", ErrDamaged, s.Name, s.Source)
-		default: // It may have been put back since.
-			err = (&labour{Tier: p.tier}).verify(s)
+		err := p.unreachable[s.Source]
+		if err == nil {
+			err = sources.lacks(p.tier, p.held.folders[group], s)
+		}
+		if err == nil && s.Damaged { // It may have been put back since.
+			err = inSource(s, (&labour{Tier: p.tier}).verify(s))
+		}
+		if err != nil && s.Source != "" && !errors.Is(err, ErrDamaged) {
+			p.unreachable[s.Source] = err
 		}
 		if err != nil {
 			p.Lacks, p.Unreadable[group] = append(p.Lacks, err.Error()), append(p.Unreadable[group], point.Span{From: s.From, To: s.To})
@@ -236,7 +241,7 @@ func (p *Plan) finish() error {
 	for group, gaps := range all.Gaps {
 		source.AddGaps(group, gaps...)
 	}
-	p.Oldest = min(p.Oldest, p.OldestHot)
+	p.Oldest, p.Lacks = min(p.Oldest, p.OldestHot), slices.Compact(p.Lacks)
 	var err error
 	if !p.FromBackup {
 		err = p.findUnknown()

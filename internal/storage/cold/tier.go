@@ -3,6 +3,7 @@
 package cold
 
 import (
+	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Tier struct {
 	// Open reaches other buckets: those of backups, and the one that the cluster was restored from.
 	Open   func(url string) (bucket.Bucket, error)
 	others *block.LRU[string, bucket.Bucket]
+	// Former, if set, returns the bucket that the cluster has moved from, or nil.
+	Former func() bucket.Bucket
 
 	probe     probe
 	started   time.Duration
@@ -81,6 +84,23 @@ func (t *Tier) homeOf(s segment) bucket.Bucket {
 		return t.bucket
 	}
 	return borrowedBucket{tier: t, url: s.Source}
+}
+
+// servingBucket is a segment's home as queries read it. What went cold while the bucket was being copied to a new address is only
+// at the old one for a while. The sweep and the scrub do not look there, so status says that it has yet to be copied.
+type servingBucket struct {
+	bucket.Bucket
+	tier *Tier
+}
+
+func (b servingBucket) ReadAt(name string, p []byte, offset int64) error {
+	err := b.Bucket.ReadAt(name, p, offset)
+	if errors.Is(err, bucket.ErrNotFound) && b.tier.Former != nil {
+		if former := b.tier.Former(); former != nil && former.ReadAt(name, p, offset) == nil {
+			return nil
+		}
+	}
+	return err
 }
 
 // borrowedBucket is only read.
@@ -141,7 +161,7 @@ func (t *Tier) readAhead(bytes int) block.ReadAhead {
 
 func cachedReader[T block.Piece](t *Tier, s segment) (*block.Reader[T], error) {
 	r, err := t.readers.Get(fileOf[T](s).name, func() (any, int64, error) {
-		r, err := openFile[T](t.homeOf(s), s, t.pages)
+		r, err := openFile[T](servingBucket{t.homeOf(s), t}, s, t.pages)
 		if err != nil {
 			return nil, 0, err
 		}

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// The leader of schemeKeeper copies the folded schemes to the cold store, and looks for a new fold at each schemePause.
+const schemeKeeper, schemePause = 1, 2 * time.Second
+
+func (m *machine) startSchemeKeeper() {
+	if m.replica.Group != schemeKeeper {
+		return
+	}
+	var kept timeline.Version
+	step := func() (more bool, err error) {
+		if folded := m.store.agent.View().Timeline.Past().Version; folded > kept && m.coldHealth().Marked {
+			if err = m.keepSchemes(""); err == nil {
+				kept = folded
+			}
+		}
+		return false, err
+	}
+	m.store.rt.Go(func() {
+		m.repeat("copy the folded schemes to the cold store", step, func() time.Duration { return schemePause })
+	})
+}
+
+// keepSchemes copies them to a backup's bucket, or for "" to the cold store.
+func (m *machine) keepSchemes(url string) error {
+	view := m.store.agent.View()
+	if view.Timeline.Past().Version == 0 {
+		return nil
+	}
+	return m.store.tier.KeepSchemes(url, view.Cluster, view.Timeline.Past().Version, func(from int64) ([]timeline.Scheme, error) {
+		folded, err := m.store.agent.History(view.Timeline, from, timeline.Open)
+		return folded.Schemes, err
+	})
+}

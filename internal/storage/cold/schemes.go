@@ -1,0 +1,91 @@
+package cold
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// A manifest has only the outline of the schemes that are folded. So that a restored cluster can list them, a bucket keeps
+// those of each fold in full. The object's name has the version and the threshold of the last.
+
+const volumePrefix = "/schemes-"
+
+type listedVolume struct {
+	name      string
+	size      int64
+	last      timeline.Version
+	effective int64
+}
+
+// listVolumes returns a cluster's volumes, up to the first that is missing.
+func listVolumes(b bucket.Bucket, clusterID string) (volumes []listedVolume, err error) {
+	err = b.List(clusterID+volumePrefix, func(name string, size int64) error {
+		v := listedVolume{name: name, size: size}
+		_, err := fmt.Sscanf(name[len(clusterID+volumePrefix):], "%d-%d", &v.last, &v.effective)
+		if err == nil && int(v.last) == (len(volumes)+1)*timeline.FoldStep {
+			volumes = append(volumes, v)
+		}
+		return nil
+	})
+	return volumes, err
+}
+
+// KeepSchemes puts the schemes up to folded that it lacks into the bucket at a URL, or into the Tier's own for "". It calls
+// since for the folded schemes from a time on.
+func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since func(from int64) ([]timeline.Scheme, error)) (err error) {
+	var b bucket.Bucket = t.bucket
+	if url != "" {
+		if b, err = t.other(url); err != nil {
+			return err
+		}
+	}
+	volumes, err := listVolumes(b, clusterID)
+	var have listedVolume
+	if len(volumes) > 0 {
+		have = volumes[len(volumes)-1]
+	}
+	if err != nil || have.last >= folded {
+		return err
+	}
+	schemes, err := since(have.effective)
+	if err != nil {
+		return err
+	}
+	for volume := range slices.Chunk(schemes, timeline.FoldStep) {
+		last := volume[len(volume)-1]
+		if last.Version != have.last+timeline.FoldStep {
+			continue // It is there, or control lacks one before it.
+		}
+		data := (&catalog.Volume{Schemes: volume}).Encode()
+		if err := b.Put(fmt.Sprintf("%s%s%012d-%d", clusterID, volumePrefix, last.Version, last.Effective), bytes.NewReader(data), int64(len(data))); err != nil {
+			return err
+		}
+		have.last = last.Version
+	}
+	return nil
+}
+
+// FoldedSchemes returns all those that a plan's timeline has folded, or none if the bucket lacks some.
+func (t *Tier) FoldedSchemes(p *Plan) (schemes []timeline.Scheme, err error) {
+	past := p.Portrait.Past
+	if past == nil {
+		return nil, nil
+	}
+	volumes, err := listVolumes(t.bucket, p.held.clusterID)
+	for i := 0; i < len(volumes) && err == nil && volumes[i].last <= past.Version; i++ {
+		var volume *catalog.Volume
+		if volume, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume); err == nil {
+			schemes = append(schemes, volume.Schemes...)
+		}
+	}
+	if errors.Is(err, ErrDamaged) || err == nil && !past.Folds(schemes) {
+		return nil, nil
+	}
+	return schemes, err
+}
