@@ -1,0 +1,83 @@
+#!/usr/bin/env python3
+"""A sweep's DELETE that is in flight while the bucket is rolled back removes the last copy of a cold segment.
+
+Points go cold, and the bucket is copied. Segments are merged, and a sweep deletes a merge's input. That DELETE is slow on
+its way, and the bucket is put back to the copy meanwhile. The copy lacks the merge, so the input is all that is left of
+those points. It must still be in the bucket. TRIGGER=0 lets the sweeps end before the bucket is put back.
+"""
+import glob, http.server, threading
+from rig import *
+
+
+def proxy(c: Cluster, before: Callable[[str, str], None]) -> str:
+    """Puts a proxy in front of the cold store. It calls before(method, path), and answers 503 if that returns True."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def relay(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            code, headers, data = 503, [("Content-Length", "0")], b""
+            if not before(self.command, self.path):
+                link = http.client.HTTPConnection(c.cold.ip, 7086, timeout=30)
+                link.request(self.command, self.path, body, dict(self.headers))
+                reply = link.getresponse()
+                code, headers, data = reply.status, reply.getheaders(), reply.read()
+                link.close()
+            self.send_response_only(code)
+            for name, value in headers:
+                if name.lower() not in ("transfer-encoding", "connection") and (name.lower() != "content-length" or self.command == "HEAD"):
+                    self.send_header(name, value)
+            if self.command != "HEAD":
+                self.send_header("Content-Length", len(data))
+            self.end_headers()
+            self.wfile.write(data)
+        do_GET = do_PUT = do_POST = do_HEAD = do_DELETE = relay
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 128
+
+        def handle_error(self, *_: object) -> None:
+            pass
+    Handler.disable_nagle_algorithm = True
+    threading.Thread(target=Server(("127.0.9.1", 9000), Handler).serve_forever, daemon=True).start()
+    return "http://127.0.9.1:9000"
+
+
+def case() -> tuple[bool, str]:
+    armed, caught, go, last = set(), threading.Event(), threading.Event(), [0.0]
+
+    def hold(method: str, path: str) -> None:
+        name = path.split("?")[0]
+        if method == "DELETE":
+            last[0] = time.time()
+        if method == "DELETE" and name in armed and not caught.is_set():
+            caught.set()
+            go.wait()
+        elif caught.is_set():
+            go.wait()
+    c = Cluster(form=False)
+    c.cold_url = proxy(c, hold) + "/wattshed"
+    c.form("--late-window 4s --hot-retention 12s --cold-bucket 2s --cold-retention 4m --autopilot=false")
+    c.load(22)
+    snapshot([c.cold])
+    armed |= {p[len(c.cold.dir + ".old"):] for p in glob.glob(c.cold.dir + ".old/wattshed/*/*/*.sum.*")}
+    assert armed, "nothing has gone cold"
+    assert soon(lambda: c.write() and caught.is_set(), 120), "no sweep came"
+    if not TRIGGER:
+        go.set()
+        time.sleep(1)
+        assert soon(lambda: time.time() - last[0] > 2, 60), "the sweeps did not end"
+    c.cold.kill()
+    c.cold.put_back()
+    c.cold.start()
+    assert soon(lambda: call(f"http://{c.cold.ip}:7086/")[0], 10)
+    go.set()
+    time.sleep(20)
+    gone = [name for name in armed if not os.path.exists(c.cold.dir + name)]
+    return not gone, f"{len(gone)} of the {len(armed)} segments that were put back are deleted: {gone[:2]}"
+
+
+run(case)
