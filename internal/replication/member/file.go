@@ -33,13 +33,16 @@ const (
 func loadView(fsys disk.FS) (*cluster.View, error) {
 	view := cluster.EmptyView()
 	file, err := fsys.Open(viewFile)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || disk.Unreadable(err) {
 		return view, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer file.Close()
 	data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<62))
+	if disk.Unreadable(err) {
+		err = nil
+	}
 	for err == nil && len(data) > recordHeader {
 		end := recordHeader + int(binary.LittleEndian.Uint32(data[4:]))
 		if end <= recordHeader || end > len(data) || crc32.ChecksumIEEE(data[4:end]) != binary.LittleEndian.Uint32(data) {

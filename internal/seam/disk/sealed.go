@@ -106,13 +106,33 @@ func NameOf(label string, body []byte) string {
 	return sealedName(label, hash)
 }
 
-// OpenSealed opens a sealed file that should exist, so its absence is a CorruptError.
+// OpenSealed opens a sealed file that should exist. Its absence is a CorruptError, and so is a part that cannot be read.
 func OpenSealed(fsys FS, file string) (File, error) {
 	f, err := fsys.Open(file)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, &CorruptError{Path: file, Reason: "the file is missing"}
 	}
-	return f, err
+	if err != nil {
+		return nil, unreadableAsCorrupt(err, file, 0)
+	}
+	return sealedFile{f, file}, nil
+}
+
+type sealedFile struct {
+	File
+	name string
+}
+
+func (f sealedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	return n, unreadableAsCorrupt(err, f.name, offset+int64(n))
+}
+
+func unreadableAsCorrupt(err error, file string, offset int64) error {
+	if err != nil && Unreadable(err) {
+		return &CorruptError{Path: file, Offset: offset, Reason: err.Error()}
+	}
+	return err
 }
 
 // ReadSealed copies a sealed file to w, and then returns a CorruptError if its bytes do not match its name.

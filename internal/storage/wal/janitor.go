@@ -53,7 +53,7 @@ func (l *Log) discard(first, keep uint64) bool {
 		return true
 	}
 	_ = marker.Close()
-	if !l.survive(fs.SyncDir(l.cfg.Dir)) {
+	if !l.syncDir() {
 		return false
 	}
 	_ = fs.Remove(l.path(fmt.Sprintf(startName, first)))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -11,6 +12,9 @@ import (
 
 // loadBytes is how much of a segment is read at once. The syncs of other nodes on the same disk queue behind one read.
 const loadBytes = 1 << 20
+
+// A segment with over maxBadBlocks that cannot be read is on a disk that is failing as a whole, and fails the start.
+const maxBadBlocks = 256
 
 // Open opens the log in cfg.Dir, or starts one there, and calls replay for each entry in the order written. An
 // entry's Data is valid only during that call. All that was replayed is durable when Open returns.
@@ -42,6 +46,7 @@ type recovery struct {
 	*Log
 	replay  func(Entry, Position)
 	content []byte
+	bad     []int // the offsets of the loaded segment's unreadable blocks
 	records []record
 	// garbage names the files that are no part of the log.
 	garbage []string
@@ -107,7 +112,7 @@ func (r *recovery) replayAll(first uint64, found []*segment) error {
 		}
 		s := found[0]
 		r.segments, found = append(r.segments, s), found[1:]
-		err := r.load(s)
+		err := r.loadWhole(s)
 		if err == nil {
 			continued, err = r.replaySegment(s)
 		}
@@ -121,10 +126,13 @@ func (r *recovery) replayAll(first uint64, found []*segment) error {
 	}
 	// A crash can leave the file of the next segment, with nothing of its own in it yet.
 	for _, s := range found {
-		if err := r.load(s); err != nil {
+		err := r.loadWhole(s)
+		if s.file != nil {
+			_ = s.file.Close()
+		}
+		if err != nil {
 			return err
 		}
-		_ = s.file.Close()
 		if r.hasBatch(s, 0) {
 			return broken
 		}
@@ -149,14 +157,66 @@ func (r *recovery) load(s *segment) (err error) {
 	}
 	disk.SetDirect(s.file, true)
 	defer disk.SetDirect(s.file, false)
-	r.content = r.content[:s.bytes]
+	r.content, r.bad = r.content[:s.bytes], nil
 	for from := 0; from < span; from += loadBytes {
 		to := min(from+loadBytes, span)
-		if n, err := s.file.ReadAt(r.content[from:to], int64(from)); from+n < min(to, len(r.content)) {
+		err := r.read(s, from, to)
+		if disk.Unreadable(err) {
+			err = r.readAround(s, from, to)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return r.confirmBad(s)
+}
+
+func (r *recovery) read(s *segment, from, to int) error {
+	if n, err := s.file.ReadAt(r.content[from:to], int64(from)); from+n < min(to, len(r.content)) {
+		return err
+	}
+	return nil
+}
+
+// readAround reads block by block, and notes the blocks that it cannot read.
+func (r *recovery) readAround(s *segment, from, to int) error {
+	for at := from; at < to; at += disk.BlockBytes {
+		if err := r.read(s, at, at+disk.BlockBytes); disk.Unreadable(err) && len(r.bad) < maxBadBlocks {
+			r.bad = append(r.bad, at)
+		} else if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// confirmBad tells bad sectors from a disk that fails for a while, whose log may be whole: a sector stays unreadable while
+// another can be read. It leaves zeros in their place.
+func (r *recovery) confirmBad(s *segment) error {
+	if len(r.bad) == 0 {
+		return nil
+	}
+	good := 0
+	for slices.Contains(r.bad, good) && good+disk.BlockBytes < len(r.content) {
+		good += disk.BlockBytes
+	}
+	if err := r.read(s, good, good+disk.BlockBytes); err != nil && len(r.content) > disk.BlockBytes {
+		return err
+	}
+	r.bad = slices.DeleteFunc(r.bad, func(at int) bool { return r.read(s, at, at+disk.BlockBytes) == nil })
+	for _, at := range r.bad {
+		clear(r.content[at : at+disk.BlockBytes])
+	}
+	return nil
+}
+
+// loadWhole is load for a log that has to be intact. A bad sector at its end could not be told from a torn write.
+func (r *recovery) loadWhole(s *segment) error {
+	err := r.load(s)
+	if err == nil && len(r.bad) > 0 {
+		return &disk.CorruptError{Path: r.path(s.name()), Offset: int64(r.bad[0]), Reason: "a sector cannot be read"}
+	}
+	return err
 }
 
 // hasBatch reports whether the loaded segment has the header of a batch at or after an offset.

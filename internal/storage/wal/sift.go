@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
@@ -47,7 +48,7 @@ func (r *recovery) sift(s *segment, last bool, damage func()) (continued bool) {
 			continue
 		}
 		next := r.nextBatch(s, r.end+disk.BlockBytes)
-		if last && next == len(r.content) {
+		if last && next == len(r.content) && !slices.ContainsFunc(r.bad, func(at int) bool { return at >= r.end }) {
 			return false
 		}
 		r.siftRecords(s, next)

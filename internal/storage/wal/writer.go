@@ -132,7 +132,7 @@ func (w *writer) create(s *segment) bool {
 	w.mu.Lock()
 	s.file, s.bytes = file, old.bytes
 	w.mu.Unlock()
-	synced := w.survive(fs.SyncDir(w.cfg.Dir))
+	synced := w.syncDir()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.progressed = w.cfg.Runtime.Elapsed()
@@ -155,6 +155,15 @@ func (w *writer) retry(operation func() error) bool {
 		sched.Sleep(w.cfg.Runtime, retryPause)
 	}
 	return true
+}
+
+// syncDir waits for a free descriptor, since a folder has to be opened to be synced. It reports false if the log can go no further.
+func (l *Log) syncDir() bool {
+	err := l.cfg.FS.SyncDir(l.cfg.Dir)
+	for ; disk.Exhausted(err); err = l.cfg.FS.SyncDir(l.cfg.Dir) {
+		sched.Sleep(l.cfg.Runtime, retryPause)
+	}
+	return l.survive(err)
 }
 
 // survive reports whether a sync succeeded. One that failed is never repeated, since the kernel may have
