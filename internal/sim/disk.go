@@ -40,6 +40,8 @@ type inode struct {
 	// undo holds the writes that are not yet durable, oldest first. Before them, synced were made durable.
 	undo   []write
 	synced int
+	// bad has the offsets of the sectors that cannot be read.
+	bad []int
 }
 
 type write struct {
@@ -172,6 +174,12 @@ func (n *inode) bytes() int {
 // FlipBit damages one bit of the byte at an offset of a file.
 func (d *Disk) FlipBit(file string, offset int) {
 	d.find(file).data[offset] ^= 1 << d.world.Random.IntN(8)
+}
+
+// SpoilSector makes every read fail that touches an offset of a file.
+func (d *Disk) SpoilSector(file string, offset int) {
+	n := d.find(file)
+	n.bad = append(n.bad, offset)
 }
 
 // Image is a copy of all of a disk's files.

@@ -105,7 +105,7 @@ func (r *Replica) Damage(err error) bool {
 // troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
 // with what is undamaged.
 func (r *Replica) troubled() bool {
-	return r.stopped || r.offer != nil || len(r.damaged) > 0 && len(r.conf().all()) > 1
+	return r.stopped || r.offer != nil || len(r.damaged) > 0 && !r.alone()
 }
 
 // applyUntilTrouble applies committed entries until the machine fails, has to be replaced, or may rest.

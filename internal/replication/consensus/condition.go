@@ -1,6 +1,9 @@
 package consensus
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// A disk is slow for slowTicks after a write has waited slowAfter. That is well below stallAfter, so that a leader does
@@ -43,4 +46,31 @@ func (e *examiner) examine(h *Host) condition {
 		return slow
 	}
 	return able
+}
+
+// stuck reports whether a member's log was stuck as of its last message. Such a member still answers heartbeats, so that
+// reads go on.
+func (r *Replica) stuck(id uint64) bool {
+	if id == r.ID {
+		return r.host.stuck.Load()
+	}
+	return r.heard[id].stuck
+}
+
+// CanCommit reports whether a leader has an open machine, and a majority whose logs take writes.
+func (r *Replica) CanCommit() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.machine != nil && !r.paralysed()
+}
+
+// paralysed reports whether a leader keeps its majority only by members that are stuck.
+func (r *Replica) paralysed() bool {
+	voters, working := r.conf().Voters, 0
+	for _, id := range voters {
+		if !r.stuck(id) && !r.silent(id) {
+			working++
+		}
+	}
+	return 2*working <= len(voters) && slices.ContainsFunc(voters, r.stuck)
 }

@@ -110,9 +110,12 @@ func (r *Replica) resetLog() wal.Note {
 // the whole checkpoint with one of theirs.
 func (r *Replica) mend(cp checkpoint, attempt int) error {
 	lacking, err := r.lacking(cp)
-	peers := r.peers()
-	if err != nil || len(lacking) == 0 || len(peers) == 0 {
+	if err != nil || len(lacking) == 0 || r.Alone() {
 		return err
+	}
+	peers := r.peers()
+	if len(peers) == 0 {
+		return nil
 	}
 	r.host.mending.Add(1)
 	defer r.host.mending.Add(-1)
@@ -156,6 +159,25 @@ func (r *Replica) awaitLogged(cp checkpoint) (logged bool) {
 func (r *Replica) isStopped() bool { return r.stopped }
 
 func (r *Replica) isClosed() bool { return r.machine == nil }
+
+// Alone reports whether no other member has the replica's state. A learner has none until it has copied a whole checkpoint.
+func (r *Replica) Alone() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.alone()
+}
+
+func (r *Replica) alone() bool {
+	if !slices.Equal(r.conf().Voters, []uint64{r.ID}) {
+		return false
+	}
+	for _, p := range r.followers() {
+		if p.Match > 0 {
+			return false
+		}
+	}
+	return true
+}
 
 func (r *Replica) peers() (addrs []string) {
 	r.mu.Lock()
@@ -278,6 +300,7 @@ func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, terms 
 	got, err := w.Seal()
 	if err == nil && got != name {
 		_ = r.host.FS.Remove(path.Join(r.dir, got))
+		r.reportDamage(addr, name)
 		return fmt.Errorf("the copy of %s at %s is damaged", name, addr)
 	}
 	return err

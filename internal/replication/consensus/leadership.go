@@ -114,7 +114,7 @@ func (r *Replica) holdsUp() bool {
 	}
 	others, voters := 0, r.conf().Voters
 	for _, id := range voters {
-		if id != r.ID && !r.silent(id) {
+		if id != r.ID && !r.silent(id) && !r.stuck(id) {
 			others++
 		}
 	}
@@ -221,7 +221,7 @@ func (r *Replica) promotion(group *cluster.Group, learner uint64) (kind pb.ConfC
 	for _, m := range group.Members {
 		switch {
 		case !m.Leaving || m.Replica == r.ID || !r.isVoter(m.Replica):
-		case !view.Intact(m) || m.Node == newcomer.Node || view.Node(m.Node).Stuck || r.brims(m.Replica):
+		case !view.Intact(m) || m.Node == newcomer.Node || r.stuck(m.Replica) || r.brims(m.Replica):
 			return pb.ConfChangeRemoveNode, m.Replica, true
 		case r.silent(m.Replica):
 			// A new leader may not have had its answer yet.

@@ -23,7 +23,7 @@ func TestACheckpointStaysReadableForTheMemberThatCopiesItAndNoLonger(t *testing.
 		}
 		lent := checkpointFor(copier, true)
 		read := func(when string, peer peerRequest, want rpc.Code) {
-			request, _ := json.Marshal(chunkRequest{peer, lent.State, 0})
+			request, _ := json.Marshal(chunkRequest{peerRequest: peer, Name: lent.State})
 			onLeader(func() {
 				if chunk, err := leader.readChunk(request); rpc.CodeOf(err) != want || err == nil && len(chunk) == 0 {
 					g.w.Fail(fmt.Errorf("%s, member %d read %d bytes: %w", when, peer.From, len(chunk), err))

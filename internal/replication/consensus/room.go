@@ -84,14 +84,14 @@ func (r *Replica) reviewRoom(group *cluster.Group) {
 	for _, id := range voters {
 		if r.brims(id) {
 			brim++
-		} else if !r.silent(id) {
+		} else if !r.silent(id) && !r.stuck(id) {
 			others++
 		}
 	}
 	r.sparing = 2*others > len(voters)
 	r.cramped.Store(brim > 0 && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
-		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && !r.silent(m.Replica)
+		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && !r.silent(m.Replica) && !r.stuck(m.Replica)
 	}))
 }
 

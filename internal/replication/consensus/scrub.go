@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"io"
 	"path"
 	"slices"
 	"time"
@@ -31,10 +32,15 @@ func (h *Host) scrubLoop() {
 
 func (r *Replica) scrub(pace pacer) {
 	for _, name := range r.files() {
-		err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), pace)
-		if err != nil && slices.Contains(r.files(), name) {
-			r.Damage(&disk.CorruptError{Path: path.Join(r.dir, name), Reason: err.Error()})
-		}
+		r.check(name, pace)
+	}
+}
+
+// check reads a file through, and has it mended if it is the checkpoint's and is damaged or missing.
+func (r *Replica) check(name string, pace io.Writer) {
+	err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), pace)
+	if err != nil && !disk.Exhausted(err) && slices.Contains(r.files(), name) {
+		r.Damage(&disk.CorruptError{Path: path.Join(r.dir, name), Reason: err.Error()})
 	}
 }
 

@@ -35,6 +35,7 @@ type chunkRequest struct {
 	peerRequest
 	Name   string
 	Offset int64
+	Check  bool `json:",omitempty"` // the caller has had a damaged copy of the file, and wants no chunk
 }
 
 func (r *Replica) peerRequest() peerRequest { return peerRequest{r.Group, r.ID} }
@@ -71,11 +72,17 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp checkpoint, err error)
 }
 
 func (r *Replica) fetchChunk(addr, name string, offset int64) ([]byte, error) {
-	request, err := json.Marshal(chunkRequest{r.peerRequest(), name, offset})
+	request, err := json.Marshal(chunkRequest{peerRequest: r.peerRequest(), Name: name, Offset: offset})
 	if err != nil {
 		return nil, err
 	}
 	return r.host.Endpoint.Call(addr, rpc.KindFile, copyTimeout, request)
+}
+
+// reportDamage has a peer check a file of which it gave a damaged copy. It would otherwise go on offering that one.
+func (r *Replica) reportDamage(addr, name string) {
+	request := chunkRequest{peerRequest: r.peerRequest(), Name: name, Check: true}
+	_, _ = rpc.CallJSON[struct{}](r.host.Endpoint, addr, rpc.KindFile, copyTimeout, request) // the next bad copy is reported too
 }
 
 func (h *Host) serveFile(req *rpc.Request) {
@@ -99,11 +106,25 @@ func (h *Host) readChunk(request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if req.Check {
+		r.check(req.Name, io.Discard)
+		return nil, nil
+	}
+	chunk, err := r.readChunk(req)
+	if disk.Unreadable(err) {
+		r.Damage(&disk.CorruptError{Path: path.Join(r.dir, req.Name), Offset: req.Offset, Reason: err.Error()})
+	}
+	return chunk, err
+}
+
+func (r *Replica) readChunk(req chunkRequest) ([]byte, error) {
+	h := r.host
 	if lent := h.loans.file(req.peerRequest, req.Name); lent != nil {
 		return chunkOf(lent, req.Offset)
 	}
 	file, err := h.FS.Open(path.Join(r.dir, req.Name))
 	if errors.Is(err, fs.ErrNotExist) {
+		r.check(req.Name, io.Discard)
 		return nil, rpc.Errorf(rpc.NotFound, "%s has no file %s", h.Name, req.Name)
 	} else if err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ type remark struct {
 	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
 	bereaved bool
 	room     room   // from a follower, its disk's
+	stuck    bool   // from a follower, its log is
 	saved    uint64 // the index of the sender's checkpoint
 	tally    uint64 // the sender's, which a resting replica takes as its own
 	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
@@ -71,6 +72,8 @@ func (r *Replica) caughtUp() bool {
 	switch {
 	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load() || r.brims(r.ID):
 		return false
+	case r.leading && r.paralysed():
+		return false
 	case r.duty != applying && r.excused(r.heard[r.leader].remark):
 		return !r.lags(r.committed)
 	}
@@ -99,7 +102,7 @@ func (r *Replica) silent(id uint64) bool {
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	if !r.leading {
-		a.room = r.host.room()
+		a.room, a.stuck = r.host.room(), r.host.stuck.Load()
 		return a
 	}
 	voters, count, silent := r.conf().Voters, [current + 1]int{}, 0

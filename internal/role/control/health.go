@@ -46,7 +46,7 @@ func groupProblems(view *cluster.View, reports map[string]*cluster.Report) (prob
 		var away []string
 		current := 0
 		for _, m := range g.Members {
-			if reports[m.Node] == nil || !view.Intact(m) {
+			if reports[m.Node] == nil || !view.Intact(m) || view.Node(m.Node).Stuck {
 				away = append(away, m.Node)
 			} else if replicaOf(reports[m.Node], m).CaughtUp {
 				current++

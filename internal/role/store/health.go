@@ -16,6 +16,8 @@ func (s *Store) serveProbe(req *rpc.Request) {
 	r, _, err := s.leaderFor(req)
 	if err == nil && !r.HasRoom() {
 		err = errNoRoom
+	} else if err == nil && !r.CanCommit() {
+		err = rpc.Errorf(rpc.Unavailable, "its leader cannot store anything, for a damaged file or for disks that hang")
 	}
 	req.Reply(nil, err)
 }

@@ -42,6 +42,5 @@ func failingUnfit(done func([]byte, error)) func([]byte, error) {
 // bears reports whether the replica may go on after an error of the engine's Apply. One with no peers has nobody to mend a
 // damaged run from, and nobody to differ from.
 func (m *machine) bears(err error) bool {
-	alone := len(m.store.agent.View().Groups[m.replica.Group].Members) == 1
-	return errors.Is(err, hot.ErrUnread) && alone && m.replica.Damage(err)
+	return errors.Is(err, hot.ErrUnread) && m.replica.Alone() && m.replica.Damage(err)
 }

@@ -1,0 +1,16 @@
+# A bad sector or a flipped bit on a leader waited for the scrub
+
+**Found by** the tester of replication and disks. One unreadable sector failed every query that needed it, with health ok. One flipped bit kept an emptied store from being repaired.
+Both lasted until the scrub came, which is days for a terabyte.
+
+**Cause.** Only a failed checksum counted as damage, and an error of the device was passed on as a final failure. A replica that was given a bad copy threw it away, and told no one.
+
+**Fix.** A sealed file's device errors (`EIO` and its kin) are damage, at the one place where such files are opened. The read goes to another replica, and the file is mended.
+A replica that gets a bad copy asks its source to check that file. A source that cannot read a file of its checkpoint, or has lost it, mends it too.
+The log's own reads keep their patience of 30 s, since a burst of errors there would set a replica aside.
+
+The scrub no longer takes a lack of descriptors for damage, and the log waits for one where it used to end the process. Those two were found by reading, and have no test.
+
+**Tests.** `TestAnUnreadableSectorOnALeaderFailsNoRead` and `TestALeadersDamagedFileDoesNotHoldUpTheRepairOfAnotherStore` in `internal/sim/trial`, whose disks can now have bad sectors. Both fail without the fix.
+
+**Cost.** None while files are whole.
