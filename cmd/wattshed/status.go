@@ -103,9 +103,19 @@ func newRetireCommand() *cobra.Command {
 			return slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == name && n.State == string(cluster.Retired) })
 		}
 		if status, err := awaitStatus(cmd.Context(), api, *wait, retired); !retired(status) {
-			return cmp.Or(err, fmt.Errorf("%s is still retiring after %v", name, *wait))
+			return cmp.Or(err, fmt.Errorf("%s is still retiring after %v%s", name, *wait, lossHint(status)))
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is retired, and its disk can go.\n", name)
 		return nil
 	})
+}
+
+// lossHint says why a known loss keeps a store from being retired.
+func lossHint(status client.Status) string {
+	for _, problem := range status.Problems {
+		if problem.Kind == "points_lost" {
+			return "; its disk may have points that are known to be missing, so start it or see `wattshed recover --dry-run`"
+		}
+	}
+	return ""
 }

@@ -46,6 +46,8 @@ type Node struct {
 	// MaintenanceUntil is when an operator's leave for it to be away ends.
 	MaintenanceUntil int64 `json:",omitempty"`
 	Retiring         bool  // it is to hold no replica; once it holds none it is retired
+	// Retired is set once it has been, so that no later loss waits for its disk.
+	Retired bool `json:",omitempty"`
 }
 
 // ControlGroup is the group of the control members. It carries no partition.

@@ -10,7 +10,7 @@ import (
 )
 
 func (l *leader) chores() error {
-	return errors.Join(l.amend(l.recordNodes), l.amend(l.raiseFormat), l.amend(l.recordGroups), l.amend(l.recordCopies), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes),
+	return errors.Join(l.amend(l.recordNodes), l.amend(l.raiseFormat), l.amend(l.recordGroups), l.amend(l.recordCopies), l.amend(l.recordRetired), l.amend(l.planGroups), l.steer(), l.amend(foldSchemes),
 		l.amend(l.recordBucket), l.amend(l.expireTokens))
 }
 
@@ -45,6 +45,24 @@ func (l *leader) recordNodes(d *draft) error {
 	return nil
 }
 
+// recordRetired notes which retiring stores have no more use for their disks.
+func (l *leader) recordRetired(d *draft) error {
+	if d.view.Format < cluster.Format2 || l.listened() < downAfter {
+		return nil
+	}
+	reports := l.fresh(downAfter)
+	for _, n := range d.view.Nodes {
+		if !n.Retiring || !n.Has(cluster.Store) || n.Retired && reports[n.Name] == nil {
+			continue
+		}
+		if retired := !d.view.HoldsReplica(n.Name) && !mayKeepCopy(d.view, n, reports[n.Name]); retired != n.Retired {
+			n.Retired = retired
+			d.setNode(n)
+		}
+	}
+	return nil
+}
+
 // recordOf returns the record that follows from a node's report and its old record, which may be nil.
 func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) cluster.Node {
 	n := cluster.Node{Identity: report.Identity, Full: report.Usage.Full(old != nil && old.Full)}
@@ -54,6 +72,7 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one that returns is.
 		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down)
 		n.Retiring = old.Retiring && (same || view.HoldsReplica(n.Name))
+		n.Retired = n.Retiring && old.Retired
 	}
 	return n
 }

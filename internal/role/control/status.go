@@ -65,7 +65,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{
 			Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, ControlLeader: n.Name == l.host.Name, Leads: leads[n.Name],
-			State: stateOf(n, reports[n.Name], holding[n.Name], behind[n.Name]),
+			State: stateOf(view, n, reports[n.Name], holding[n.Name], behind[n.Name]),
 		}
 		if report := reports[n.Name]; report != nil {
 			node.PointsApplied = report.PointsApplied
@@ -92,9 +92,18 @@ func replicaOf(report *cluster.Report, m cluster.Member) cluster.ReplicaReport {
 	return cluster.ReplicaReport{}
 }
 
-func stateOf(n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {
+// mayKeepCopy reports whether a node that holds no replica may have one on its disk, which may be the last. A silent store
+// may have any point that is known to be missing.
+func mayKeepCopy(view *cluster.View, n cluster.Node, report *cluster.Report) bool {
+	if report != nil {
+		return len(report.Replicas)+len(report.Aside) > 0
+	}
+	return n.Has(cluster.Store) && !n.Retired && slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return len(g.Gaps) > 0 })
+}
+
+func stateOf(view *cluster.View, n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {
 	switch {
-	case n.Retiring && (holding || report != nil && len(report.Replicas)+len(report.Aside) > 0): // a copy that is set aside may be the last
+	case n.Retiring && (holding || mayKeepCopy(view, n, report)):
 		return cluster.Retiring
 	case n.Retiring:
 		return cluster.Retired

@@ -248,3 +248,35 @@ func TestColdHistoryThatHasComeBackWholeIsNotCalledLost(test *testing.T) {
 		})
 	})
 }
+
+func TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		agent := r.console.node.Agent
+		retire := func(h *host) { r.check("control", r.ask(r.console, func() error { return agent.Retire(h.Name) })) }
+		require := func(h *host, state cluster.State) {
+			r.Sleep(witnessTime)
+			r.check("control", r.ask(r.console, func() error {
+				status, err := agent.Status()
+				if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == state }) {
+					err = fmt.Errorf("%s is not %s: %+v", h.Name, state, status.Nodes)
+				}
+				return err
+			}))
+		}
+		// One store is retired before any loss.
+		earlier := r.addHost("", cluster.Store)
+		r.Sleep(witnessTime)
+		retire(earlier)
+		r.Sleep(4 * witnessTime)
+		r.takeDown(earlier, true)
+		r.loseFrom(r.writeOnce)
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+		r.Sleep(witnessTime)
+		retire(r.stores[0])
+		require(r.stores[0], cluster.Retiring)
+		require(earlier, cluster.Retired)
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		require(r.stores[0], cluster.Retired)
+	})
+}
