@@ -61,6 +61,8 @@ type Client struct {
 	waryUntil atomic.Int64
 	// bodyLimit is half the smallest write that was refused as too large, or 0 if none was.
 	bodyLimit atomic.Int64
+	// linkLimit is the largest write that is likely to arrive in time, or 0 if none has been late.
+	linkLimit atomic.Int64
 }
 
 // New checks the configuration. It makes no request.
@@ -118,6 +120,8 @@ type Error struct {
 
 	accepted int
 	refused  []Refusal
+	// cut means that the body is no whole JSON, as when the connection broke within it.
+	cut bool
 }
 
 func (e *Error) Error() string {
@@ -137,7 +141,7 @@ func readError(resp *http.Response) *Error {
 	if isPage(resp) {
 		return &Error{Status: resp.StatusCode, Message: "a proxy or another server answered: " + http.StatusText(resp.StatusCode)}
 	} else if json.Unmarshal(body, &answer) != nil {
-		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body))}
+		return &Error{Status: resp.StatusCode, Message: fmt.Sprintf("%.200s", bytes.TrimSpace(body)), cut: true}
 	}
 	answer.Status, answer.accepted, answer.refused = resp.StatusCode, answer.Accepted, answer.Refused
 	return &answer.Error
@@ -157,6 +161,8 @@ type request struct {
 	contentType  string
 	gzipped      bool
 	body         []byte
+	// patience bounds each wait for a part of the answer, unless it is 0.
+	patience time.Duration
 }
 
 // send makes one attempt at a router. Any status but 2xx is an *Error.
@@ -174,7 +180,7 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 	if c.config.Token != "" {
 		req.Header.Set("Authorization", "Token "+c.config.Token)
 	}
-	resp, err := c.routers.do(router, req)
+	resp, err := c.routers.do(router, req, r.patience)
 	if _, isAnswer := errors.AsType[*Error](context.Cause(ctx)); isAnswer && err != nil {
 		// net/http gives the cause of the context's end as the error. It is another request's answer, and says nothing of these lines.
 		return nil, fmt.Errorf("%w after another request failed: %s", ctx.Err(), context.Cause(ctx).Error())
@@ -195,11 +201,13 @@ func (c *Client) send(ctx context.Context, router *router, r request) (*http.Res
 // open retries a request until its answer begins.
 func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
 	pause := newBackoff(c.retryFor())
-	for {
-		resp, err := c.send(ctx, c.routers.pick(), r)
+	for tried := tour(nil); ; {
+		to := c.routers.pick(&tried)
+		resp, err := c.send(ctx, to, r)
 		if err == nil || !retryable(err) || !pause.wait(ctx) {
 			return resp, err
 		}
+		tried.add(to)
 	}
 }
 

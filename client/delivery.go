@@ -22,6 +22,9 @@ type delivery struct {
 	retry []Refusal
 	// partial means that the last attempt failed only for the partitions of certain lines, and not for lack of room.
 	partial bool
+	tried   tour
+	// progress, if set, hears of each request that has stored something.
+	progress func()
 }
 
 func (c *Client) newDelivery(body []byte, precision Precision) *delivery {
@@ -30,13 +33,8 @@ func (c *Client) newDelivery(body []byte, precision Precision) *delivery {
 
 // attempt sends the pending lines. It returns an error if some are still pending.
 func (d *delivery) attempt(ctx context.Context) error {
-	for _, refusal := range d.retry {
-		if d.result.Retried == nil {
-			d.result.Retried = map[Reason]int{}
-		}
-		d.result.Retried[refusal.Reason] += len(refusal.Lines)
-	}
-	d.retry, d.partial = nil, true
+	d.countRetries()
+	d.partial = true
 	err := d.send(ctx, d.pending)
 	if err != nil {
 		d.client.waryUntil.Store(time.Now().Add(waryFor).UnixNano())
@@ -45,19 +43,36 @@ func (d *delivery) attempt(ctx context.Context) error {
 	return err
 }
 
+// countRetries notes that the pending lines are going to be sent again.
+func (d *delivery) countRetries() {
+	for _, refusal := range d.retry {
+		if d.result.Retried == nil {
+			d.result.Retried = map[Reason]int{}
+		}
+		d.result.Retried[refusal.Reason] += len(refusal.Lines)
+	}
+	d.retry = nil
+}
+
 // outcome is the result, in which the pending lines are retryable.
 func (d *delivery) outcome() Result {
 	d.result.Refused = append(d.result.Refused, d.retry...)
 	return d.result
 }
 
-// send posts lines, in halves if they are too large for one request.
+// send posts lines, in halves if they are too large for one request or for the link.
 func (d *delivery) send(ctx context.Context, p pendingLines) error {
-	size, limit := int64(len(p.body)), d.client.bodyLimit.Load()
-	if limit == 0 || size <= limit || p.count() == 1 {
-		err := d.client.post(ctx, p.body, d.precision, d.start)
+	size := int64(len(p.body))
+	fits := func(limit int64) bool { return limit == 0 || size <= limit }
+	whole := fits(d.client.bodyLimit.Load()) && fits(d.client.linkLimit.Load())
+	if whole || p.count() == 1 {
+		to := d.client.routers.pick(&d.tried)
+		err := d.client.post(ctx, to, p.body, d.precision, d.start)
 		if answer, ok := errors.AsType[*Error](err); !ok || answer.Status != http.StatusRequestEntityTooLarge {
-			return d.settle(p, err)
+			if err = d.settle(p, err); err != nil {
+				d.tried.add(to)
+			}
+			return err
 		}
 	}
 	first, second, ok := p.halves()
@@ -69,7 +84,7 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 		}
 		return nil
 	}
-	if limit == 0 || size <= limit {
+	if whole {
 		d.client.bodyLimit.Store(max(size/2, 1))
 	}
 	err := d.send(ctx, first)
@@ -84,13 +99,13 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 // settle records what a request decided. It returns the request's error if that left lines pending.
 func (d *delivery) settle(p pendingLines, err error) error {
 	if err == nil {
-		d.result.Accepted += countPoints(p.body)
+		d.accept(countPoints(p.body))
 		return nil
 	}
 	refused, before := []Refusal{{Reason: Unavailable, Retryable: true, Detail: err.Error()}}, len(d.retry)
 	if answer, ok := errors.AsType[*Error](err); ok && p.explainedBy(answer) {
 		refused = answer.refused
-		d.result.Accepted += answer.accepted
+		d.accept(answer.accepted)
 	}
 	for _, refusal := range refused {
 		if len(refusal.Lines) == 0 {
@@ -105,6 +120,13 @@ func (d *delivery) settle(p pendingLines, err error) error {
 		return nil
 	}
 	return err
+}
+
+func (d *delivery) accept(points int) {
+	d.result.Accepted += points
+	if points > 0 && d.progress != nil {
+		d.progress()
+	}
 }
 
 func (d *delivery) refuseAll(p pendingLines, refusal Refusal) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -163,7 +164,7 @@ func (c *Client) ask(ctx context.Context, question string, parameters url.Values
 	form.Set(name, value)
 	resp, err := c.open(ctx, request{
 		method: http.MethodPost, path: "/v1/" + question,
-		contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()),
+		contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()), patience: patienceFor(form.Get("timeout")),
 	})
 	if err != nil {
 		return nil, err
@@ -173,4 +174,15 @@ func (c *Client) ask(ctx context.Context, question string, parameters url.Values
 		return nil, notARouter(resp.StatusCode)
 	}
 	return resp.Body, nil
+}
+
+// patienceFor outlasts the timeout of a read, by which a running router ends it. Behind a balancer, nothing else shows
+// that the router has stopped.
+func patienceFor(timeout string) time.Duration {
+	const routersDefault, routersMost, slack = "10m", 24 * time.Hour, 5 * time.Second
+	limit, err := time.ParseDuration(cmp.Or(timeout, routersDefault))
+	if err != nil || limit <= 0 {
+		limit = routersMost
+	}
+	return min(limit, routersMost) + slack
 }

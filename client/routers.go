@@ -2,12 +2,11 @@ package client
 
 import (
 	"context"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -18,8 +17,9 @@ const (
 	suspectAfter = 500 * time.Millisecond
 	// checkTimeout is how long a running router may take to say anything at all.
 	checkTimeout = time.Second
-	// A router's silence stands out only if another answers within promptly.
-	promptly = 150 * time.Millisecond
+	// A router's silence stands out only if another answers within promptly. Once a request has waited for farAfter, a
+	// slower answer counts too, since the routers may be far away.
+	promptly, farAfter = 150 * time.Millisecond, 2 * time.Second
 	// A request is suspect only after slowFactor times the last one's wait, so a slow cluster is seldom checked.
 	slowFactor = 4
 	// A router that has failed is asked at most this often whether it is back.
@@ -32,17 +32,17 @@ const (
 	stoppingHeader = "Wattshed-Stopping"
 )
 
-var errSilent = errors.New("the router has stopped answering, and another answers")
-
 // A router is one of a Config's URLs.
 type router struct {
 	base string
 	// failed keeps requests away until a check finds the router ready, or it answers one that had nowhere else to go.
 	failed    atomic.Bool
 	recheckAt atomic.Int64
+	// reached is set once the URL has given an answer, and unfit if it has failed the checks of TLS.
+	reached, unfit atomic.Bool
 
 	// checking is held during a check, whose outcome then serves all who wait for it.
-	checking sync.Mutex
+	checking chan struct{}
 	checked  time.Time
 	health   health
 }
@@ -72,7 +72,7 @@ type routers struct {
 func newRouters(client *http.Client, bases []string, inOrder bool) *routers {
 	r := &routers{http: client, inOrder: inOrder}
 	for _, base := range bases {
-		r.list = append(r.list, &router{base: base})
+		r.list = append(r.list, &router{base: base, checking: make(chan struct{}, 1)})
 	}
 	if !inOrder {
 		r.turn.Store(rand.Uint64N(uint64(len(bases))))
@@ -80,24 +80,41 @@ func newRouters(client *http.Client, bases []string, inOrder bool) *routers {
 	return r
 }
 
-func (r *routers) pick() *router {
+// A tour lists the routers that have failed one call, so that its attempts reach them all, whatever other calls do.
+type tour []*router
+
+func (t *tour) add(to *router) {
+	if !slices.Contains(*t, to) {
+		*t = append(*t, to)
+	}
+}
+
+func (r *routers) pick(tried *tour) *router {
 	if len(r.list) == 1 {
 		return r.list[0]
 	}
+	first := int(r.home.Load())
+	if !r.inOrder {
+		first = int(r.turn.Add(1) % uint64(len(r.list)))
+	}
 	for i := range r.list {
-		candidate := r.list[(int(r.home.Load())+i)%len(r.list)]
-		if !r.inOrder {
-			candidate = r.next()
-		}
-		if !candidate.failed.Load() {
+		switch candidate := r.list[(first+i)%len(r.list)]; {
+		case candidate.failed.Load():
+			r.recheck(candidate)
+			if !r.inOrder {
+				r.turn.Add(1) // or the next router would get this one's share too
+			}
+		case !slices.Contains(*tried, candidate):
 			return candidate
 		}
-		r.recheck(candidate)
 	}
-	return r.next()
+	if untried := slices.DeleteFunc(slices.Clone(r.list), func(to *router) bool { return slices.Contains(*tried, to) }); len(untried) > 0 &&
+		!slices.ContainsFunc(r.list, func(to *router) bool { return !to.failed.Load() }) {
+		return untried[rand.IntN(len(untried))]
+	}
+	*tried = nil
+	return r.pick(tried)
 }
-
-func (r *routers) next() *router { return r.list[r.turn.Add(1)%uint64(len(r.list))] }
 
 // moveOn makes a home of the router after one that has refused. Going back would only add to that one's load.
 func (r *routers) moveOn(from *router) { r.home.Store(int64(slices.Index(r.list, from) + 1)) }
@@ -115,42 +132,62 @@ func (r *routers) recheck(to *router) {
 }
 
 func (r *routers) check(to *router) health {
-	to.checking.Lock()
-	defer to.checking.Unlock()
+	to.checking <- struct{}{}
+	defer func() { <-to.checking }()
 	if time.Since(to.checked) < suspectAfter {
 		return to.health
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
-	defer cancel()
-	to.health = silent
-	if req, err := http.NewRequestWithContext(ctx, http.MethodGet, to.base+"/ready", nil); err == nil {
-		if resp, err := r.http.Do(req); err == nil {
-			_, _ = io.CopyN(io.Discard, resp.Body, maxCheckBytes) // so that the connection can be used again
-			resp.Body.Close()
-			to.health = unready
-			if resp.StatusCode/100 == 2 {
-				to.health = ready
-			}
-		}
-	}
+	to.health, _ = r.ask(to, checkTimeout)
 	to.checked = time.Now()
 	return to.health
 }
 
-// silentAlone reports whether a router does not answer while another does so promptly. If none does, the cause is more
-// likely an overload or the client's own network, and sending the request again would make either worse.
-func (r *routers) silentAlone(suspect *router) bool {
-	if r.check(suspect) != silent {
-		return false
+// ask also reports whether the question got no reaction at all. A proxy that passes only writes may close its connection.
+func (r *routers) ask(to *router, timeout time.Duration) (_ health, timedOut bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, to.base+"/ready", http.NoBody)
+	if err != nil {
+		return silent, false
 	}
-	answers, asked := make(chan bool, witnesses), 0
+	resp, err := r.http.Do(req)
+	if err != nil {
+		return silent, os.IsTimeout(err)
+	}
+	defer resp.Body.Close()
+	_, _ = io.CopyN(io.Discard, resp.Body, maxCheckBytes) // so that the connection can be used again
+	if resp.StatusCode/100 == 2 {
+		return ready, false
+	}
+	return unready, false
+}
+
+// anotherAnswers checks some other routers, and reports whether one answers in time. If none does, the suspect's silence
+// more likely comes from an overload or the client's own network, and sending the request again would make either worse.
+func (r *routers) anotherAnswers(suspect *router, within time.Duration) bool {
+	var sound, failed []*router
 	for _, i := range rand.Perm(len(r.list)) {
-		if other := r.list[i]; asked < witnesses && other != suspect && !other.failed.Load() {
-			asked++
-			go func() { answers <- r.check(other) != silent }()
+		if other := r.list[i]; other != suspect && other.failed.Load() {
+			failed = append(failed, other)
+		} else if other != suspect {
+			sound = append(sound, other)
 		}
 	}
-	for late := time.After(promptly); asked > 0; asked-- {
+	asked := slices.Concat(sound, failed)[:min(len(r.list)-1, witnesses)]
+	answers := make(chan bool, len(asked))
+	for _, other := range asked {
+		go func() {
+			found := r.check(other)
+			if found == ready {
+				other.failed.Store(false)
+			} else if found == unready {
+				other.failed.Store(true)
+			}
+			answers <- found != silent
+		}()
+	}
+	late := time.After(within)
+	for range asked {
 		select {
 		case answered := <-answers:
 			if answered {
@@ -161,41 +198,4 @@ func (r *routers) silentAlone(suspect *router) bool {
 		}
 	}
 	return false
-}
-
-// do sends a request to a router, and gives it up if that router falls silent before its answer begins.
-func (r *routers) do(to *router, req *http.Request) (*http.Response, error) {
-	ctx, cancel := context.WithCancelCause(req.Context())
-	var begun atomic.Bool
-	start := time.Now()
-	watch := time.AfterFunc(max(suspectAfter, slowFactor*time.Duration(r.lastWait.Load())), func() {
-		for pause := 2 * suspectAfter; len(r.list) > 1 && !begun.Load(); pause = min(2*pause, attemptTimeout) {
-			if r.silentAlone(to) && !begun.Load() {
-				cancel(errSilent)
-			}
-			time.Sleep(pause)
-		}
-	})
-	resp, err := r.http.Do(req.WithContext(ctx))
-	begun.Store(true)
-	watch.Stop()
-	to.failed.Store(err != nil || resp.Header.Get(stoppingHeader) != "")
-	if err != nil {
-		cancel(nil)
-		return nil, err
-	}
-	r.lastWait.Store(int64(time.Since(start)))
-	resp.Body = cancelingBody{resp.Body, cancel}
-	return resp, nil
-}
-
-// cancelingBody releases its request's context when it is closed.
-type cancelingBody struct {
-	io.ReadCloser
-	cancel context.CancelCauseFunc
-}
-
-func (b cancelingBody) Close() error {
-	defer b.cancel(nil)
-	return b.ReadCloser.Close()
 }

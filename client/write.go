@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -18,6 +19,10 @@ import (
 const (
 	// attemptTimeout is well above the 4 s within which a running router answers a write.
 	attemptTimeout = 10 * time.Second
+	// That includes the upload, so a write that runs out of time is followed by smaller ones, down to leastLinkLimit.
+	// They grow again while they take less than briskAttempt.
+	leastLinkLimit = 4 << 10
+	briskAttempt   = attemptTimeout * 45 / 100
 	// For waryFor after a write has failed, a body of largeBody or more is sent only to a router that has agreed to
 	// take it. Bodies that are sent in vain can fill a router's link, and so keep it overloaded.
 	waryFor   = 10 * time.Second
@@ -119,23 +124,43 @@ func compress(body []byte) []byte {
 }
 
 // post makes one attempt at a write that was first tried at start.
-func (c *Client) post(ctx context.Context, body []byte, precision Precision, start time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
+func (c *Client) post(ctx context.Context, to *router, body []byte, precision Precision, start time.Time) error {
+	size := int64(len(body))
 	if c.config.Gzip {
 		body = compress(body)
 	}
-	to := c.routers.pick()
 	if len(body) >= largeBody && time.Now().UnixNano() < c.waryUntil.Load() {
-		question := fmt.Sprintf("/v1/admit?bytes=%d&waited_ms=%d", len(body), time.Since(start).Milliseconds())
-		if err := c.confirm(ctx, to, request{method: http.MethodPost, path: question}); err != nil && retryable(err) {
+		if err := c.askForRoom(ctx, to, len(body), start); err != nil {
 			return err
 		}
 	}
-	return c.confirm(ctx, to, request{
+	sending, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	began := time.Now()
+	err := c.confirm(sending, to, request{
 		method: http.MethodPost, path: "/api/v2/write?precision=" + string(precision),
 		contentType: "text/plain; charset=utf-8", gzipped: c.config.Gzip, body: body,
 	})
+	_, answered := errors.AsType[*Error](err)
+	switch limit := c.linkLimit.Load(); {
+	case err != nil && sending.Err() != nil && ctx.Err() == nil && size > leastLinkLimit:
+		c.linkLimit.Store(max(size/4, leastLinkLimit))
+	case (err == nil || answered) && limit > 0 && size > limit/4 && time.Since(began) < briskAttempt:
+		c.linkLimit.Store(max(limit, 2*size))
+	}
+	return err
+}
+
+// askForRoom returns an error only if the router itself refuses, or is silent. A proxy may pass nothing but writes.
+func (c *Client) askForRoom(ctx context.Context, to *router, bytes int, start time.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout/2)
+	defer cancel()
+	question := fmt.Sprintf("/v1/admit?bytes=%d&waited_ms=%d", bytes, time.Since(start).Milliseconds())
+	err := c.confirm(ctx, to, request{method: http.MethodPost, path: question})
+	if answer, ok := errors.AsType[*Error](err); ok && len(answer.refused) > 0 || errors.Is(err, errSilent) {
+		return err
+	}
+	return nil
 }
 
 // confirm sends a request whose only good answer is an empty one.

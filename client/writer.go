@@ -41,7 +41,8 @@ type WriterConfig struct {
 	BufferBytes int
 	// Precision is the unit of the timestamps given to AddLine, nanoseconds by default.
 	Precision Precision
-	// OnResult receives the outcome of each batch. Its Lines hold the references that the caller gave with the points.
+	// OnResult receives the outcome of each batch, in parts if some of its points are held for long. Its
+	// Lines hold the references that the caller gave with the points.
 	// Without it, Close returns an error if any point was refused.
 	OnResult func(Result)
 	// OnBacklog is called every few seconds while points are held for a retry, and with no points once that is over.
@@ -81,10 +82,12 @@ type Writer struct {
 	// These count the batches that have been sent and have no outcome: all, those that later ones wait for, those
 	// that have failed, and those of them that have stepped aside.
 	live, inTurn, failing, aside int
-	bytes                        int
-	backlog                      Backlog
-	lastSize                     struct{ bytes, lines int }
-	// giveUp runs from Close, or from the last outcome since then.
+	// gathering waits for a turn aside, and meanwhile takes the lines of others that step aside.
+	gathering *batch
+	bytes     int
+	backlog   Backlog
+	lastSize  struct{ bytes, lines int }
+	// giveUp runs from Close, or from the last outcome or stored point since then.
 	giveUp *time.Timer
 	err    error
 }

@@ -22,7 +22,8 @@ const (
 	tellEvery = 10 * time.Second
 )
 
-// A batch is the lines of one request. The Writer's lock guards it until it is launched, and all but its lines afterwards.
+// A batch is the lines of one request. The Writer's lock guards it until it is launched, and all but its lines afterwards,
+// except while it is the one that is gathering.
 type batch struct {
 	body       []byte
 	references []int
@@ -83,12 +84,12 @@ func (w *Writer) setTrouble(b *batch, to trouble) {
 // deliver sends a batch until each line has an outcome or the Writer stops, and reports it.
 func (w *Writer) deliver(b *batch) {
 	d, pause := w.client.newDelivery(b.body, w.config.Precision), newBackoff(cmp.Or(w.client.config.RetryFor, math.MaxInt64))
-	b.body = nil
+	b.body, d.progress = nil, w.noteProgress
 	var err error
 	for again := true; again; {
 		isAside := b.trouble == failingAside
-		if isAside {
-			w.asideTurns <- struct{}{}
+		if isAside && !w.awaitAsideTurn(b, d) {
+			return
 		}
 		err = d.attempt(w.ctx)
 		again = err != nil && retryable(err) && w.ctx.Err() == nil
@@ -103,12 +104,63 @@ func (w *Writer) deliver(b *batch) {
 	if err != nil {
 		w.stop(err)
 	}
-	result := d.outcome()
+	w.reportOf(b, d.outcome())
+	w.finish(b, err)
+}
+
+func (w *Writer) reportOf(b *batch, result Result) {
 	for i := range result.Refused {
 		result.Refused[i].renumber(func(line int) int { return b.references[line-1] })
 	}
 	w.report(result)
-	w.finish(b, err)
+}
+
+// awaitAsideTurn reports what a batch has settled, and keeps only its pending lines. Those join another batch that
+// waits, if there is room, and then it returns false. Otherwise a few held points in each of thousands of batches
+// would cost a task and a request each.
+func (w *Writer) awaitAsideTurn(b *batch, d *delivery) bool {
+	d.countRetries()
+	w.reportOf(b, d.result)
+	references := make([]int, len(d.pending.numbers))
+	for i, line := range d.pending.numbers {
+		references[i] = b.references[line-1]
+	}
+	joined := false
+	w.update(func() {
+		body, to := d.pending.body, w.gathering
+		joined = to != nil && len(to.references)+len(references) <= w.config.BatchLines && len(to.body)+len(body) <= maxBatchBytes
+		b.references = nil
+		w.account(b, 0, 0)
+		if joined {
+			w.setTrouble(b, untroubled)
+			w.live--
+		} else {
+			to, w.gathering = b, b
+		}
+		to.body, to.references = append(to.body, body...), append(to.references, references...)
+		w.account(to, len(to.body)+referenceBytes*len(to.references), len(to.references))
+	})
+	if joined {
+		return false
+	}
+	d.pending, d.result = pendingLines{}, Result{}
+	w.asideTurns <- struct{}{}
+	w.update(func() {
+		if w.gathering == b {
+			w.gathering = nil
+		}
+		d.pending.body, b.body = b.body, nil
+	})
+	return true
+}
+
+// noteProgress gives a closed Writer more time.
+func (w *Writer) noteProgress() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.giveUp != nil {
+		w.giveUp.Reset(DefaultRetryFor)
+	}
 }
 
 // hold notes that a batch is to be sent again.
