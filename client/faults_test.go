@@ -69,7 +69,12 @@ func TestAFewHeldPointsLeaveAWritersBufferToTheRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const batches, size = 300, 500
 		s, reported := &standIn{deadPrefix: "dead"}, 0
-		w := s.client(t, 0).NewWriter(t.Context(), WriterConfig{BatchLines: size, BufferBytes: 500_000, OnResult: func(r Result) { reported += r.Accepted }})
+		c := s.client(t, 0)
+		c.routers.http.Transport = link(func(r *http.Request) (*http.Response, error) {
+			time.Sleep(20 * time.Millisecond)
+			return s.RoundTrip(r)
+		})
+		w := c.NewWriter(t.Context(), WriterConfig{BatchLines: size, BufferBytes: 500_000, OnResult: func(r Result) { reported += r.Accepted }})
 		time.AfterFunc(time.Minute, func() {
 			assertEqual(t, s.count(), batches*(size-1))
 			s.set(func() { s.deadPrefix = "" })
@@ -206,10 +211,12 @@ func TestAnAnswerThatStopsEndsUnlessItsRouterStillWorksOnIt(t *testing.T) {
 		}
 		resp, err := wholeAnswer(r, 0)
 		resp.Body = io.NopCloser(io.MultiReader(strings.NewReader("meter\n"), readerFunc(func([]byte) (int, error) {
-			if _, err := wholeAnswer(r, 5*time.Minute); err != nil {
-				return 0, err
+			select {
+			case <-time.After(5 * time.Minute):
+				return 0, io.EOF
+			case <-r.Context().Done():
+				return 0, context.Cause(r.Context())
 			}
-			return 0, io.EOF
 		}), resp.Body))
 		return resp, err
 	}

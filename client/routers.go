@@ -178,10 +178,8 @@ func (r *routers) anotherAnswers(suspect *router, within time.Duration) bool {
 	for _, other := range asked {
 		go func() {
 			found := r.check(other)
-			if found == ready {
-				other.failed.Store(false)
-			} else if found == unready {
-				other.failed.Store(true)
+			if found != silent {
+				other.failed.Store(found == unready)
 			}
 			answers <- found != silent
 		}()

@@ -27,4 +27,4 @@ A held batch kept the references of all its lines. A 422 counted as final even w
 
 ## Tried or considered first
 
-A longer deadline for large bodies would have left no time for a second attempt within the default `RetryFor`. The first test of held points passed on the old code, which crawls on with tiny batches when its buffer is full, so it was given less time.
+A longer deadline for large bodies would have left no time for a second attempt within the default `RetryFor`. The first test of held points passed on the old code, which crawls on with tiny batches when its buffer is full, so its requests were given some latency.
