@@ -42,6 +42,7 @@ type situation struct {
 	now            uint64
 	leading, voter bool
 	spare          bool // control's layout has it outside the majority that applies
+	called         bool // control wants it to take over from a leader that lives
 	full           bool // its disk has no room for a copy beside the files that it replaces
 	borrows        bool // its machine has to finish a download, and then take a checkpoint
 	open           bool // its machine is
@@ -136,9 +137,9 @@ func (s rester) skipTarget(in situation) uint64 {
 }
 
 // needed reports whether the group wants the replica's machine to be current. While a member is dead, one that
-// rests goes on resting whatever control makes of the layout.
+// rests goes on resting whatever control makes of the layout, unless it is to lead.
 func (s rester) needed(in situation) bool {
-	if in.full || in.borrows || in.now-s.sparedAt > laggingTicks {
+	if in.called || in.full || in.borrows || in.now-s.sparedAt > laggingTicks {
 		return true
 	}
 	return !in.spare && (s.duty != logOnly || s.unproven || !in.leader.bereaved)
