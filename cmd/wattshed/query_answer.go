@@ -127,7 +127,7 @@ func writeWhole(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer os.Remove(partial.Name())
-	if err := errors.Join(write(partial), partial.Close()); err != nil {
+	if err := errors.Join(write(partial), partial.Sync(), partial.Close()); err != nil {
 		return err
 	}
 	return os.Rename(partial.Name(), path)

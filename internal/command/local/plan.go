@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 const (
@@ -76,11 +77,7 @@ func (p *plan) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(dir, planFile)
-	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return disk.WriteFile(disk.OS(dir), planFile, text)
 }
 
 // count returns how many processes have the role as their first.

@@ -2,7 +2,6 @@ package member
 
 import (
 	"encoding/json"
-	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -10,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -71,15 +71,7 @@ func (a *Agent) enterSite(id uint64) {
 	clear(a.sites.named)
 	a.sites.mu.Unlock()
 	text, _ := json.Marshal(site{id, a.Control}) // it holds only a number and strings
-	file, err := a.FS.Create(siteFile + ".new")
-	if err == nil {
-		_, err = file.WriteAt(text, 0)
-		err = errors.Join(err, file.Sync(), file.Close())
-	}
-	if err == nil {
-		err = errors.Join(a.FS.Rename(siteFile+".new", siteFile), a.FS.SyncDir("."))
-	}
-	if err != nil {
+	if err := disk.WriteFile(a.FS, siteFile, text); err != nil {
 		a.Log.Warn("cannot store the node's site", "error", err)
 	}
 }

@@ -20,6 +20,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
 const (
@@ -56,7 +58,7 @@ func Issue(dir string, names []string, roles ...string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := os.MkdirAll(hostDir, 0o700); err != nil {
+	if err := disk.MakeFolder(hostDir); err != nil {
 		return "", err
 	}
 	authority, err := openAuthority(dir)
@@ -124,7 +126,10 @@ func openAuthority(dir string) (tls.Certificate, error) {
 			IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
 		}, nil)
 		if err == nil {
-			err = writeFiles(dir, map[string][]byte{AuthorityFile: certificate, authorityKeyFile: key})
+			err = disk.WriteFile(disk.OS(dir), authorityKeyFile, key)
+		}
+		if err == nil { // The certificate says that there is an authority, so it comes last.
+			err = disk.WriteFile(disk.OS(dir), AuthorityFile, certificate)
 		}
 		if err != nil {
 			return tls.Certificate{}, err
@@ -167,7 +172,7 @@ func sharedFiles(dir string) (map[string][]byte, error) {
 func keepSecret(dir, name, fresh string) (string, error) {
 	secret, err := ReadSecret(dir, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fresh, writeFiles(dir, map[string][]byte{name: []byte(fresh + "\n")})
+		return fresh, disk.WriteFile(disk.OS(dir), name, []byte(fresh+"\n"))
 	}
 	return secret, err
 }
@@ -180,7 +185,7 @@ func ReadSecret(dir, name string) (string, error) {
 
 func writeFiles(dir string, files map[string][]byte) error {
 	for name, content := range files {
-		if err := os.WriteFile(filepath.Join(dir, name), content, 0o600); err != nil {
+		if err := disk.WriteFile(disk.OS(dir), name, content); err != nil {
 			return err
 		}
 	}

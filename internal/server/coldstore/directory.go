@@ -24,13 +24,13 @@ type directory struct {
 	folders folderCache
 }
 
-// openDirectory discards the uploads that a crash cut short.
+// openDirectory discards the uploads that a crash cut short. It creates nothing, since the disk may be full.
 func openDirectory(dir string) (*directory, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(root.RemoveAll(uploadsDir), root.Mkdir(uploadsDir, 0o700)); err != nil {
+	if err := root.RemoveAll(uploadsDir); err != nil {
 		return nil, errors.Join(err, root.Close())
 	}
 	return &directory{root: root}, nil
@@ -59,7 +59,10 @@ func (d *directory) checkBucket(bucket string) error {
 // put makes the object appear whole and durable, if its content reads to the end without an error.
 func (d *directory) put(name string, content io.Reader) error {
 	upload := path.Join(uploadsDir, rand.Text())
-	err := d.writeSynced(upload, content)
+	err := d.root.MkdirAll(uploadsDir, 0o700)
+	if err == nil {
+		err = d.writeSynced(upload, content)
+	}
 	if err == nil {
 		err = d.publish(upload, name)
 	}

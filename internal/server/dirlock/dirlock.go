@@ -18,7 +18,7 @@ const lockFile = ".lock"
 // Take creates the folder durably if it is missing, and holds it until the lock is closed or the
 // process ends, however it ends.
 func Take(dir string) (io.Closer, error) {
-	if err := create(filepath.Clean(dir)); err != nil {
+	if err := disk.MakeFolder(dir); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
@@ -39,15 +39,4 @@ type lock struct{ file *os.File }
 // Close unlocks the file first. A child that is being started shares it for a moment, and would keep it locked.
 func (l lock) Close() error {
 	return errors.Join(syscall.Flock(int(l.file.Fd()), syscall.LOCK_UN), l.file.Close())
-}
-
-// create syncs only the parents that it adds to, since it may not be allowed to read the others.
-func create(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || dir == filepath.Dir(dir) {
-		return err
-	}
-	if err := create(filepath.Dir(dir)); err != nil {
-		return err
-	}
-	return disk.OS(filepath.Dir(dir)).MakeDir(filepath.Base(dir))
 }
