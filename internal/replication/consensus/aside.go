@@ -231,9 +231,16 @@ func (c *Copy) report() *cluster.AsideReport {
 		Surplus: c.surplus, Closes: c.closes,
 	}
 	// A group goes on only from a copy that shows a log.
-	if c.Tail == nil && !c.Unusable {
+	if c.Tail == nil && !c.Unusable && !c.superseded() {
 		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
 		report.Reign, report.HoleEnd, report.End = c.Lineage.stamp(c.Reach).Reign, c.HoleEnd, c.End
 	}
 	return report
+}
+
+// superseded reports whether the group has been rebuilt since the copy, and may have left another history in the cold store. To go
+// on from the copy would then cost the cold points of one or the other, so the group takes up the later and salvages the copy.
+func (c *Copy) superseded() bool {
+	group := c.host.group(c.Replica.Group)
+	return group != nil && group.RebuiltAt > c.Replica.RebuiltAt && c.host.view.Load().Settings.ColdURL != ""
 }

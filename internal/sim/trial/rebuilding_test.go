@@ -280,3 +280,29 @@ func TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk(test *testing.T) {
 		require(r.stores[0], cluster.Retired)
 	})
 }
+
+func TestACopyFromBeforeARebuildingCostsNoColdPointAfterASecondLoss(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.loseFrom(func() { r.writeFor(2*shortWindow, 100*time.Millisecond) })
+		r.writeOnce()
+		r.Sleep(2 * witnessTime)
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		r.Sleep(witnessTime)
+		for _, e := range r.ledger.all {
+			e.stored = never
+		}
+		since := len(r.ledger.all)
+		r.writeFor(shortWindow, time.Second)
+		r.Sleep(6 * shortWindow)
+		for _, h := range append(r.spares, r.stores[2]) {
+			r.takeDown(h, true)
+		}
+		r.spares = nil
+		r.stores[0].keptDown--
+		r.Sleep(witnessTime)
+		r.rebuild()
+		r.Sleep(4 * witnessTime)
+		r.requireServed(since)
+	})
+}
