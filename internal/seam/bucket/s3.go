@@ -55,6 +55,11 @@ type S3 struct {
 // roots, or the system's authorities if that is nil, and those in AWS_CA_BUNDLE. The key comes from the environment,
 // AWS's shared files or, with InstanceRoleVariable, the platform. The region is that in the host's name, or else AWS_REGION.
 func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
+	return OpenVetted(address, roots, nil)
+}
+
+// OpenVetted is OpenS3 for a caller that may know more of a certificate than that it is valid.
+func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") || u.RawQuery != "" {
 		return nil, errors.New("the cold URL should look like http://HOST:PORT/BUCKET or https://HOST/BUCKET")
@@ -80,7 +85,7 @@ func OpenS3(address string, roots *x509.CertPool) (*S3, error) {
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  checkedListings{newTransport(roots)},
+		Transport:  checkedListings{vetted{newTransport(roots), vet}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)

@@ -4,12 +4,14 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/server/auth"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -20,11 +22,23 @@ const (
 )
 
 func (p *process) openBucket(url string) (*bucket.S3, error) {
-	var roots *x509.CertPool
-	if p.guard.Credentials != nil {
-		roots = p.guard.Credentials.Roots
+	if p.guard.Credentials == nil {
+		return bucket.OpenS3(url, nil)
 	}
-	return bucket.OpenS3(url, roots)
+	return bucket.OpenVetted(url, p.guard.Credentials.Roots, p.vetColdStore)
+}
+
+// vetColdStore holds a certificate of the cluster's own authority to its roles and to the revocations.
+func (p *process) vetColdStore(certificate *x509.Certificate) error {
+	if !p.guard.Credentials.Vouches(certificate) {
+		return nil
+	}
+	<-p.viewRead
+	holder := auth.Holder{Certificate: certificate}
+	if holder.Issued() < p.agent.RevokedBefore(holder.Host()) {
+		return fmt.Errorf("the certificate of %s is revoked", holder.Host())
+	}
+	return holder.Allows(auth.ColdStoreRole)
 }
 
 // prepareBucket makes sure that a URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes

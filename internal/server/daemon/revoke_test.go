@@ -81,3 +81,18 @@ func TestARefusedColdURLIsKeptOnNoNode(t *testing.T) {
 		return err
 	}))
 }
+
+func TestStoresSendNothingToARevokedColdStore(t *testing.T) {
+	t.Parallel()
+	s := secured{t, localtest.Start(t, local.Config{Stores: 1, Secure: true})}
+	awaitStatus := func(part string) {
+		localtest.Eventually(t, func() error {
+			status, _ := s.try("status", "--json")
+			return localtest.Contains(status, part)
+		})
+	}
+	s.run("revoke", local.ColdStore)
+	awaitStatus("the certificate of cold is revoked")
+	s.run("credentials", "--out", s.CredentialsDir(), local.ColdStore+",localhost,127.0.0.1")
+	awaitStatus(`"ok"`)
+}
