@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -34,12 +35,9 @@ func newSchemesCommand() *cobra.Command {
 			}
 			return show(next, func(out io.Writer) { describePlan(out, next) })
 		}
-		history, err := cluster.Schemes(cmd.Context(), time.Time{}, time.Time{})
-		if err != nil {
+		var history client.Timeline
+		if err := cluster.Call(cmd.Context(), http.MethodGet, fmt.Sprint("/v1/schemes?last=", *last), nil, &history); err != nil {
 			return err
-		}
-		if count := uint(len(history.Schemes)); *last > 0 && count > *last {
-			history.Schemes = history.Schemes[count-*last:]
 		}
 		return show(history, func(out io.Writer) { describeSchemes(out, history) })
 	})
@@ -74,11 +72,14 @@ func newPartitionsCommand() *cobra.Command {
 	all := cmd.Flags().Bool("all", false, "also list the partitions that have an end")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, cluster *client.Client, _ []string) error {
-		partitions, err := cluster.Partitions(cmd.Context(), time.Time{}, time.Time{})
+		var from time.Time
+		if !*all {
+			from = time.Unix(0, math.MaxInt64-1) // so that no folded partition is needed, which only control has
+		}
+		partitions, err := cluster.Partitions(cmd.Context(), from, time.Time{})
 		if err != nil {
 			return err
 		}
-		partitions = slices.DeleteFunc(partitions, func(p client.Partition) bool { return p.Until != nil && !*all })
 		slices.SortStableFunc(partitions, func(a, b client.Partition) int { return strings.Compare(a.Start, b.Start) })
 		return show(map[string]any{"partitions": partitions}, func(out io.Writer) { describePartitions(out, partitions) })
 	})

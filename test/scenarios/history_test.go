@@ -3,6 +3,7 @@ package scenarios_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +17,10 @@ func TestOldSchemesLeaveMemoryButNotTheRecord(t *testing.T) {
 	breadth.FullOnly(t, "it makes 1,300 schemes")
 	const moves = 1300 // two folds' worth beyond those that are kept
 	r := start(t, local.Config{Stores: 4, Controls: 3}, "--lead=500ms", "--late-window=5s", "--hot-retention=5s", "--cold-url=")
-	for id := range client.PartitionID(moves) {
+	first, err := r.api.Change(t.Context(), "first", client.Change{Move: 1})
+	r.must(err)
+	r.write(append(spread(first.Effective.Add(-1)), spread(first.Effective)...))
+	for id := client.PartitionID(1); id < moves; id++ {
 		if threshold := r.change(client.Change{Move: id + 1}); id%20 == 0 {
 			r.write(append(spread(threshold.Add(-1)), spread(threshold)...))
 		}
@@ -46,6 +50,14 @@ func TestOldSchemesLeaveMemoryButNotTheRecord(t *testing.T) {
 		t.Fatalf("%d schemes and %d partitions are listed", len(history.Schemes), len(partitions))
 	}
 	r.audit()
+	if again, err := r.api.Change(t.Context(), "first", client.Change{Move: 1}); err != nil || again.Version != first.Version || !again.Effective.Equal(first.Effective) {
+		t.Errorf("the repeat of a request whose scheme is folded got %+v, %v", again, err)
+	}
 	r.kill("c1", "c2", "c3")
 	r.checkReadings()
+	for command, rows := range map[string]int{"partitions": 2, "schemes --last 3": 5} {
+		if listed := r.command(strings.Fields(command)...); strings.Count(listed, "\n") != rows {
+			t.Errorf("without control, %s gives:\n%s", command, listed)
+		}
+	}
 }

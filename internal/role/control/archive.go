@@ -15,7 +15,7 @@ import (
 )
 
 // Schemes that are folded out of the view stay in full on the control members' disks, one sealed file for each
-// fold. Only the listings read them.
+// fold. Only the listings and the repeats of old requests read them.
 
 // keptSchemes is how many of the newest schemes stay in the view however old they are.
 const keptSchemes = 1024
@@ -112,15 +112,21 @@ func (l *leader) history(req cluster.HistoryRequest) (page cluster.HistoryPage, 
 		if i < req.Next || entry.From >= req.To || entry.Until <= req.From {
 			continue
 		}
-		page.Volume, page.Next = entry.volume, i+1
-		if page.Volume == nil {
-			var data bytes.Buffer
-			if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {
-				err = decode(data.Bytes(), &page.Volume)
-			}
-			l.replica.Damage(err)
-		}
+		page.Next = i + 1
+		page.Volume, err = l.readVolume(entry)
 		break
 	}
 	return page, err
+}
+
+func (l *leader) readVolume(entry shelved) (volume *timeline.Volume, err error) {
+	if entry.volume != nil {
+		return entry.volume, nil
+	}
+	var data bytes.Buffer
+	if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {
+		err = decode(data.Bytes(), &volume)
+	}
+	l.replica.Damage(err)
+	return volume, err
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sort"
+	"strconv"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -88,6 +90,15 @@ func (l layout) schemes(r *http.Request) (any, error) {
 		return nil, err
 	}
 	view := l.control.View()
+	last, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("last"), "0"), 10, 31)
+	if err != nil {
+		return nil, invalid(errors.New("last must be a number of schemes"))
+	}
+	// Only control has the folded schemes, so they are left out if the view has enough.
+	held := view.Timeline.Schemes()
+	if begun := sort.Search(len(held), func(i int) bool { return held[i].Effective >= span.to }); last > 0 && begun >= int(last) {
+		span.from = max(span.from, held[begun-int(last)].Effective)
+	}
 	folded, err := l.control.History(view.Timeline, span.from, span.to)
 	if err != nil {
 		return nil, err
@@ -103,6 +114,9 @@ func (l layout) schemes(r *http.Request) (any, error) {
 		}
 		ends := append([]timeline.PartitionID{}, scheme.Ends...)
 		listed = append(listed, schemeJSON{scheme.Version, span.jsonTime(scheme.Effective), begins, ends, scheme.Reason, scheme.RequestID})
+	}
+	if last > 0 {
+		listed = listed[max(0, len(listed)-int(last)):]
 	}
 	return withPartial(map[string]any{"horizon": span.jsonTime(view.Horizon()), "time": span.jsonTime(view.Clock.Time), "schemes": listed}, folded), nil
 }

@@ -158,7 +158,7 @@ paths:
     get:
       summary: This node's own copy of the schemes that are in force in a range
       x-scope: read
-      parameters: [*from, *to, *precision]
+      parameters: [*from, *to, *precision, {name: last, in: query, schema: {type: integer, minimum: 0}, description: "Only so many of the newest. 0 means all"}]
       responses:
         "200": {description: The timeline, content: {application/json: {schema: {$ref: "#/components/schemas/Timeline"}}}}
         default: *error
