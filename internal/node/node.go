@@ -36,6 +36,8 @@ type Config struct {
 	// Cores and Idle describe the machine to the scheduler, as in sched.Machine. No cores count as one.
 	Cores int
 	Idle  func() time.Duration
+	// AwaitCallers, if set, returns once other nodes can call this one. Until then its replicas ask for no lead, and it is not ready.
+	AwaitCallers func()
 	// Fatal ends the process. It is called when a sync of the log fails, or the node cannot serve its cluster.
 	Fatal func(error)
 }
@@ -87,6 +89,13 @@ func (n *Node) startReplicas() (err error) {
 	})
 	if err != nil {
 		return err
+	}
+	if cfg.AwaitCallers != nil {
+		n.Host.Hidden.Store(true)
+		cfg.Runtime.Go(func() {
+			cfg.AwaitCallers()
+			n.Host.Hidden.Store(false)
+		})
 	}
 	if cfg.Identity.Has(cluster.Store) {
 		n.Store, err = store.New(n.Agent, n.Host, cfg.OpenBucket)
@@ -168,6 +177,9 @@ func (n *Node) Ready() error {
 	}
 	if record := view.Node(id.Name); record == nil || record.Disk != id.Disk {
 		return errors.New("the node has not joined the cluster on this disk yet")
+	}
+	if n.Host != nil && n.Host.Hidden.Load() {
+		return fmt.Errorf("other nodes may not reach this one at %s yet, since that name did not lead here when it started", id.Addr)
 	}
 	if err := n.Probe.Ready(); err != nil {
 		return err

@@ -8,4 +8,7 @@
 **The router.** A retirement ended when the node came back on a new disk, and a router has no disk's identity. So its later death went unreported. A retired router that was down and reports again now counts as new.
 One that restarts within the 3 s that it takes to be missed is not noticed. `TestARetiredRouterThatIsBroughtBackCountsAgain` shows it.
 
-Both tests run in the simulator, and fail without their fix.
+**The empty store.** Once all members in its `--control` had been replaced, a store on an empty disk had nobody to ask. The leader now calls the nodes that are down, and an empty one takes the view
+from a caller that was given the same list and knows it by name. The manual says to bring the lists up to date. `TestAnEmptyStoreRejoinsThoughAllTheMembersInItsListAreReplaced` shows it.
+
+All three tests run in the simulator, and fail without their fix.

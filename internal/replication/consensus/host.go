@@ -67,13 +67,15 @@ type Host struct {
 	copyKept  sched.Signal
 	restoring atomic.Uint64 // while a copy is restored, the first segment of its new entries
 	draining  atomic.Bool
-	stuck     atomic.Bool
-	carrying  atomic.Bool
-	free      atomic.Int64  // bytes of the disk
-	left      atomic.Uint64 // the disk's room
-	replays   atomic.Int64  // replicas that apply a backlog
-	mending   atomic.Int64
-	tally     atomic.Int64
+	// Hidden is set while callers may not reach the node, so that its replicas ask for no lead.
+	Hidden   atomic.Bool
+	stuck    atomic.Bool
+	carrying atomic.Bool
+	free     atomic.Int64  // bytes of the disk
+	left     atomic.Uint64 // the disk's room
+	replays  atomic.Int64  // replicas that apply a backlog
+	mending  atomic.Int64
+	tally    atomic.Int64
 
 	// roster is held while replicas are started, added or removed. It guards the fields below.
 	roster   *sched.Semaphore

@@ -80,7 +80,7 @@ func (r *Replica) claim(group *cluster.Group) {
 // readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was
 // committed a tick ago, and no other replica of the node is catching up.
 func (r *Replica) readyToLead() bool {
-	return r.standing() == current && r.caughtUp() && r.applied >= r.commitAgo(1) && r.host.replays.Load() == 0
+	return r.standing() == current && r.caughtUp() && r.applied >= r.commitAgo(1) && r.host.replays.Load() == 0 && !r.host.Hidden.Load()
 }
 
 func (r *Replica) lead(group *cluster.Group) {

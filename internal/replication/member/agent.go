@@ -176,7 +176,8 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	return err
 }
 
-// serveView also lets a control member that has lost its disk learn from those who poll it, in case the others have too.
+// serveView also lets a node that has lost its disk learn from those who poll it, since the control members that it was
+// given may have lost theirs too, or have been replaced.
 func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
 	if req.Have.Cluster != "" && a.View().Cluster == "" && a.isExpectedBy(req.From) && a.pulling.CompareAndSwap(false, true) {
 		_ = a.Pull(from, pullTimeout) // the next poll tries again

@@ -33,9 +33,9 @@ func (a *Agent) introduce(view *cluster.View, to string) introduction {
 	if view.Cluster == "" {
 		intro.Name = a.Identity.Name
 	} else {
-		for _, m := range view.Groups[cluster.ControlGroup].Members {
-			if view.Node(m.Node).Addr == to {
-				intro.Name = m.Node
+		for i := range view.Nodes {
+			if n := &view.Nodes[i]; n.Addr == to && (intro.Name == "" || !n.Retiring && n.Revision > view.Node(intro.Name).Revision) {
+				intro.Name = n.Name
 			}
 		}
 	}
@@ -48,7 +48,7 @@ func (a *Agent) expects(view *cluster.View, from string, intro introduction) boo
 	return intro.Control == a.controlHash() || record != nil && record.Addr == from
 }
 
-// isExpectedBy reports whether this node, which has no cluster, is plainly a control member of the caller's.
+// isExpectedBy reports whether this node, which has no cluster, is plainly one of the caller's.
 func (a *Agent) isExpectedBy(intro introduction) bool {
 	return intro.Control == a.controlHash() && (intro.Name == "" || intro.Name == a.Identity.Name)
 }

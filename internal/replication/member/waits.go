@@ -27,6 +27,7 @@ type waits struct {
 	mu     sync.Mutex
 	period map[string]waitSum       // since the last report, by address
 	means  map[string]time.Duration // of each store's last period with a write
+	mute   map[string]bool          // it has left a probe unanswered, and answered nothing since
 	long   map[string]int           // its waits over longWait, since its last period that was not slow
 }
 
@@ -40,16 +41,17 @@ func (w *waits) note(addr string, kind rpc.Kind, waited time.Duration, err error
 	if kind != rpc.KindWrite && kind != rpc.KindProbe {
 		return
 	}
-	answered := 1
-	if rpc.CodeOf(err) == rpc.Unavailable {
-		waited, answered = max(waited, unanswered), 0
-	} else if err != nil {
-		return
-	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.period == nil {
-		w.period, w.means, w.long = map[string]waitSum{}, map[string]time.Duration{}, map[string]int{}
+		w.period, w.means, w.mute, w.long = map[string]waitSum{}, map[string]time.Duration{}, map[string]bool{}, map[string]int{}
+	}
+	answered := 1
+	if rpc.CodeOf(err) == rpc.Unavailable {
+		waited, answered = max(waited, unanswered), 0
+		w.mute[addr] = w.mute[addr] || kind == rpc.KindProbe
+	} else if delete(w.mute, addr); err != nil {
+		return
 	}
 	if kind == rpc.KindProbe && err == nil {
 		// With no traffic, that is all there is to compare a silent store with.
@@ -77,6 +79,7 @@ func (w *waits) keepOnly(view *cluster.View) {
 		up[n.Addr] = up[n.Addr] || !n.Down
 	}
 	maps.DeleteFunc(w.means, func(addr string, _ time.Duration) bool { return !up[addr] })
+	maps.DeleteFunc(w.mute, func(addr string, _ bool) bool { return !up[addr] })
 	maps.DeleteFunc(w.long, func(addr string, _ int) bool { return !up[addr] })
 }
 
@@ -90,9 +93,11 @@ func (w *waits) takeSlow() (slow, silent []string) {
 	for addr, sum := range w.period {
 		w.means[addr] = sum.total / time.Duration(sum.calls)
 	}
-	usual := slices.Sorted(maps.Values(w.means))[(len(w.means)-1)/2]
+	means := slices.Sorted(maps.Values(w.means))
+	usual := means[(len(means)-1)/2]
 	for addr, sum := range w.period {
-		if w.means[addr] <= max(longWait, waitRatio*usual) {
+		// Most stores may be beyond a cut. That is not this node's own fault while it reaches some.
+		if cut := w.mute[addr] && means[0] < unanswered; !cut && w.means[addr] <= max(longWait, waitRatio*usual) {
 			delete(w.long, addr)
 		} else if w.long[addr] >= leastLong || sum.answered == 0 {
 			slow = append(slow, addr)

@@ -57,13 +57,18 @@ func (s *Service) rebuildControl() {
 	}
 }
 
-// seekLoop asks the control nodes that are down for their views, since a recovery may have made another control of them
-// beyond a cut. Of two that meet, the earlier incarnation ends, and its nodes go over to the later or stop.
+// seekLoop asks the nodes that are down for their views. A recovery may have made another control of some beyond a cut:
+// of two that meet, the earlier incarnation ends, and its nodes go over to the later or stop. And a node on an empty
+// disk may know only the addresses of members that have been replaced since.
 func (l *leader) seekLoop() {
 	for turn := 0; l.leads(); turn++ {
-		down := slices.DeleteFunc(slices.Clone(l.view().Nodes), func(n cluster.Node) bool { return !n.Down || !n.Has(cluster.Control) })
-		if len(down) > 0 {
-			_ = l.agent.Pull(down[turn%len(down)].Addr, gatherTimeout) // most are dead
+		for _, control := range []bool{true, false} {
+			down := slices.DeleteFunc(slices.Clone(l.view().Nodes), func(n cluster.Node) bool {
+				return !n.Down || n.Has(cluster.Control) != control || n.Retiring && !control
+			})
+			if len(down) > 0 {
+				_ = l.agent.Pull(down[turn%len(down)].Addr, gatherTimeout) // most are dead
+			}
 		}
 		sched.Sleep(l.rt, chorePause)
 	}

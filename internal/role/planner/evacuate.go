@@ -64,7 +64,12 @@ func (l *layout) eviction(g *group, record *cluster.Group) (reason string, homes
 		if !peek(p.groups, g.id).lost.lasted(lostFor) {
 			return "", nil
 		}
-		if reason = "lost its majority"; p.hasMajority(l.view, record) {
+		switch {
+		case !p.hasMajority(l.view, record):
+			reason = "lost its majority"
+		case p.beyondRouters(l.view, record):
+			reason = "does not answer the routers"
+		default:
 			reason = "has no room on its disks"
 		}
 		return reason, []func(*group) bool{roomy, sound, anyGroup}

@@ -50,7 +50,7 @@ func alive(view *cluster.View, m cluster.Member) bool {
 
 // usable reports whether a group can take writes.
 func (p *Planner) usable(view *cluster.View, g *cluster.Group) bool {
-	return g.Live && p.hasMajority(view, g) && view.HasRoom(g)
+	return g.Live && p.hasMajority(view, g) && view.HasRoom(g) && !p.beyondRouters(view, g)
 }
 
 // overdue reports whether a node has been away for so long, and no maintenance excuses it.

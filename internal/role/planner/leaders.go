@@ -40,7 +40,10 @@ func (r *roster) relieve() {
 // bestHeir returns the group that h does best to hand over, and to whom, or nil.
 func (r *roster) bestHeir(h *host) (best *team, heir *host) {
 	for _, t := range h.teams {
-		if t.leader != h || t.record == nil || t.change.Reason != "" || !r.steady(t) {
+		// A leader that cannot do its job goes even while the group is short of a member.
+		urgent := h.state.lag == unreachable || h.state.lag == bucketless
+		leads := t.leader == h || urgent && r.standIn(t) == h
+		if !leads || t.record == nil || t.change.Reason != "" || !urgent && !r.steady(t) {
 			continue
 		}
 		for _, m := range t.members {
@@ -56,13 +59,15 @@ func (r *roster) bestHeir(h *host) (best *team, heir *host) {
 // becomes the group's spare, which does not. Any other member, or one that has had to yield, only evens out the leaderships.
 func (r *roster) mayInherit(t *team, h, heir *host) bool {
 	state, standsBy := heir.state, heir == t.after(h)
-	if !heir.canLead() || state.lag != notLagging || !r.planner.groups[t.record.ID].copies[heir.Name].caughtUp {
+	if !r.fitToLead(t, heir) {
 		return false
 	}
 	faulty := state.yielded > 0 && state.yieldedFor != shortOfCPU
 	switch {
 	case h.state.lag == unreachable: // any leader is better than that
-		return standsBy
+		return standsBy || !r.fitToLead(t, t.after(h))
+	case h.state.lag == bucketless:
+		return !faulty && !state.coldless.on
 	case h.state.lag == slowDevice:
 		return standsBy && !faulty && !state.choked.on
 	case faulty || !state.rested(r.planner.now):
@@ -79,6 +84,10 @@ func (r *roster) mayInherit(t *team, h, heir *host) bool {
 		return m != h && (r.cpuAsHeir(m) >= most || m.state.choked.on || m.state.lag != notLagging)
 	}
 	return standsBy && state.yielded == 0 && !slices.ContainsFunc(t.members, roomless)
+}
+
+func (r *roster) fitToLead(t *team, h *host) bool {
+	return h.canLead() && h.state.lag == notLagging && r.planner.groups[t.record.ID].copies[h.Name].caughtUp
 }
 
 // cpuAsHeir returns how busy a store would be if it led one group more.

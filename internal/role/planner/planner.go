@@ -87,11 +87,12 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 	p.now = now
 	node := entry(p.nodes, r.Name)
 	node.observe(now, r.Usage, p.mean)
+	node.coldless.note(now, slices.ContainsFunc(r.Problems, func(p cluster.Problem) bool { return p.Kind == "cold_store_failing" }))
 	p.weather.count(now, node.lines, r.Lines)
 	node.lines, node.firstHeard = r.Lines, cmp.Or(node.firstHeard, now)
 	node.keepsUp = len(r.Replicas) > 0 && !slices.ContainsFunc(r.Replicas, func(replica cluster.ReplicaReport) bool { return !replica.CaughtUp })
 	for _, addr := range r.Slow {
-		entry(p.blamed, addr).note(now, slices.Contains(r.Silent, addr))
+		entry(p.blamed, addr).note(now, r.Name, slices.Contains(r.Silent, addr))
 	}
 	for _, replica := range r.Replicas {
 		g := entry(p.groups, replica.Group)

@@ -144,7 +144,7 @@ func (l *layout) addGroups() {
 // newStore returns a store's resource, with its share still as a part of an equal one.
 func (l *layout) newStore(node *cluster.Node) *resource {
 	r := &resource{band: storeBand, store: node.Name, importance: 1, fair: 1 - peek(l.planner.nodes, node.Name).shed}
-	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name); r.closed {
+	if r.closed = !node.Serves() || node.Full || l.planner.tight(node.Name) || l.planner.untried(node.Name); r.closed {
 		r.tooLow, r.low = 0, 0
 	}
 	if node.Full {

@@ -2,6 +2,8 @@ package planner
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -37,6 +39,10 @@ const (
 	silentStrikes, heardWithin = 2, 1500 * time.Millisecond
 	// While the cluster is shaken, that takes shakenStrikes.
 	shakenStrikes = 6
+	// trialTime is how long routers take to try every group, and to report on it.
+	trialTime = 6 * time.Second
+	// bucketPatience is how long a store must have been without the cold store. By then the others have tried it too.
+	bucketPatience = 10 * time.Second
 	// effectTime is how long the last relief has to show before the next.
 	effectTime = 10 * time.Second
 	// A store takes a leadership back after it has been at ease for firstReturn. Nothing shows whether a disk or a link has recovered,
@@ -57,21 +63,28 @@ const (
 	shortOfCPU
 	slowDevice // its CPU does not explain it, so its disk, its link or a quota does
 	unreachable
+	bucketless // it cannot use the cold store, though most stores can
 )
 
-var lagReasons = [...]string{shortOfCPU: "is short of CPU", slowDevice: "answers slowly", unreachable: "does not answer the routers"}
+var lagReasons = [...]string{
+	shortOfCPU: "is short of CPU", slowDevice: "answers slowly", unreachable: "does not answer the routers", bucketless: "cannot use the cold store",
+}
 
 // strain is what a node is short of, and what it has been spared for that.
 type strain struct {
-	cpu     float64       // a moving average
-	cpuNow  float64       // in its last report
-	choked  spell         // how long every report has shown it short of CPU
-	fullAt  time.Duration // when a report last showed over cpuHigh; 0 for never
-	lag     lag
-	pressed spell   // how long it has been short of something on average
-	atEase  spell   // how long it has had CPU to spare
-	share   float64 // its load at the last survey, as a part of an equal share
-	short   string  // the resource that it was last short of
+	cpu    float64       // a moving average
+	cpuNow float64       // in its last report
+	choked spell         // how long every report has shown it short of CPU
+	fullAt time.Duration // when a report last showed over cpuHigh; 0 for never
+	lag    lag
+	// doubtedAt is when it was last silent to a router, or had no group in which one could try it; 0 for never.
+	doubtedAt time.Duration
+	shunned   bool    // it is unreachable for at least half of the routers
+	coldless  spell   // how long it has had trouble with the cold store
+	pressed   spell   // how long it has been short of something on average
+	atEase    spell   // how long it has had CPU to spare
+	share     float64 // its load at the last survey, as a part of an equal share
+	short     string  // the resource that it was last short of
 
 	relieved   time.Duration // when it was last given relief, or took over another's leadership; 0 for never
 	yielded    int           // the leaderships that it has given up
@@ -155,10 +168,17 @@ func (s *strain) yield(now time.Duration) {
 type blame struct {
 	strikes, silences int
 	last              time.Duration
+	unanswered        map[string]time.Duration // when each router last called it silent
 }
 
-func (b *blame) note(now time.Duration, silent bool) {
+func (b *blame) note(now time.Duration, router string, silent bool) {
 	const aboutASecond = 800 * time.Millisecond
+	if b.unanswered == nil {
+		b.unanswered = map[string]time.Duration{}
+	}
+	if silent {
+		b.unanswered[router] = now
+	}
 	if b.strikes == 0 || now-b.last >= aboutASecond {
 		b.strikes, b.last = b.strikes+1, now
 		b.silences = oneIf(silent) * (b.silences + 1)
@@ -169,6 +189,8 @@ func (b *blame) note(now time.Duration, silent bool) {
 // a backlog's, so only a long silence of a store with CPU to spare counts.
 func (p *Planner) watchLag(view *cluster.View) {
 	shaken := p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
+	bucketWorks, seated := p.mostReachBucket(view), seatedStores(view)
+	routers := len(slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down }))
 	for i := range view.Nodes {
 		node := &view.Nodes[i]
 		if p.now-peek(p.blamed, node.Addr).last > blameFor || node.Down {
@@ -192,11 +214,52 @@ func (p *Planner) watchLag(view *cluster.View) {
 		default:
 			s.lag = slowDevice
 		}
-		if s.lag != notLagging || s.yielded > 0 && p.lately(s.relieved) {
+		maps.DeleteFunc(blamed.unanswered, func(_ string, at time.Duration) bool { return p.now-at > blameFor })
+		s.shunned = s.lag == unreachable && 2*len(blamed.unanswered) >= routers
+		if len(blamed.unanswered) > 0 || !seated[node.Name] {
+			s.doubtedAt = p.now
+		}
+		if s.lag == notLagging && bucketWorks && !node.Down && s.coldless.lasted(bucketPatience) {
+			s.lag = bucketless
+		}
+		// A store without the cold store says so itself.
+		if s.lag != bucketless && (s.lag != notLagging || s.yielded > 0 && s.yieldedFor != bucketless && p.lately(s.relieved)) {
 			message := fmt.Sprintf("Store %s has been slow or short of CPU, so it is to lead fewer groups.", node.Name)
 			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})
 		}
 	}
+}
+
+// seatedStores returns those that are members of a live group.
+func seatedStores(view *cluster.View) map[string]bool {
+	seated := map[string]bool{}
+	for _, g := range dataGroups(view) {
+		for _, m := range g.Members {
+			seated[m.Node] = seated[m.Node] || g.Live
+		}
+	}
+	return seated
+}
+
+// untried reports whether the routers have yet to show that they reach a store.
+func (p *Planner) untried(name string) bool {
+	at := peek(p.nodes, name).doubtedAt
+	return at != 0 && p.now-at < trialTime
+}
+
+// beyondRouters reports whether no member of a group could lead it within the routers' reach.
+func (p *Planner) beyondRouters(view *cluster.View, g *cluster.Group) bool {
+	return !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return alive(view, m) && !peek(p.nodes, m.Node).shunned })
+}
+
+func (p *Planner) mostReachBucket(view *cluster.View) bool {
+	lead := 0
+	for _, n := range view.Nodes {
+		if n.Has(cluster.Store) && !n.Down {
+			lead += 1 - 2*oneIf(p.nodes[n.Name].coldless.on)
+		}
+	}
+	return lead > 0
 }
 
 // tight reports whether a store has nothing to spare while others have.

@@ -121,6 +121,13 @@ func (m *machine) coldHealth() cold.Health {
 	return health
 }
 
+// describeReach is for followers too, so that control gives no lead to a store that cannot reach the bucket.
+func (s *Store) describeReach(report *cluster.Report) {
+	if err := s.tier.Unreachable(); err != nil {
+		report.Problems = append(report.Problems, cluster.Problemf("cold_store_failing", "Nothing can go cold through store %s: %v", s.host.Name, err))
+	}
+}
+
 // describeCold adds what a leader knows of the bucket to its node's report.
 func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaReport) {
 	health, usage := m.coldHealth(), m.Catalog().Usage()
@@ -131,11 +138,8 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		replica.Bucket = cluster.BucketUnused
 	}
 	problems := health.Problems()
-	switch err := m.store.tier.Unreachable(); {
-	case err != nil && usage.Segments > 0:
+	if err := m.store.tier.Unreachable(); err != nil && usage.Segments > 0 {
 		problems = append(problems, cluster.Problemf("cold_unreadable", "Reads of cold data fail, and nothing more goes cold: %v", err))
-	case err != nil:
-		problems = append(problems, cluster.Problemf("cold_store_failing", "Nothing can go cold: %v", err))
 	}
 	m.describeGap(replica)
 	if c := m.Catalog(); len(c.Stranded) > 0 || m.searching(c) {

@@ -88,6 +88,7 @@ func (s *Store) Describe(report *cluster.Report) {
 	report.Pledge.Fences = nil
 	report.Problems = append(report.Problems, s.overdueWork()...)
 	s.describeBudget(report)
+	s.describeReach(report)
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		s.describeSource(report, r.Group)

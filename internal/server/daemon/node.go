@@ -22,7 +22,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/server/console"
 )
 
-const drainTimeout = 3 * time.Second
+const (
+	drainTimeout = 3 * time.Second
+	// nameCached is how long the name servers of Kubernetes keep an address.
+	nameCached, nameLimit = 30 * time.Second, 2 * time.Minute
+)
 
 // NodeConfig describes a node's process.
 type NodeConfig struct {
@@ -87,34 +91,34 @@ func RunNode(ctx context.Context, config NodeConfig) error {
 }
 
 // listen opens the node's port for other nodes. With credentials it checks them, and follows their renewals.
-func (p *process) listen(ctx context.Context, rt sched.Runtime, config NodeConfig) (*rpc.Endpoint, error) {
+func (p *process) listen(ctx context.Context, rt sched.Runtime, config NodeConfig) (*rpc.Endpoint, *tcp.Network, error) {
 	credentials := p.guard.Credentials
 	if credentials == nil {
 		network, err := tcp.Listen(config.Listen, config.Advertise, nil)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		network.Log = p.Log
-		return rpc.NewEndpoint(rt, network), nil
+		return rpc.NewEndpoint(rt, network), network, nil
 	}
 	if err := config.fits(credentials.Holder()); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	network, err := tcp.Listen(config.Listen, config.Advertise, credentials.PeerTLS())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	network.Log, network.Vet = p.Log, p.vet
 	endpoint := rpc.NewEndpoint(rt, network)
 	endpoint.CheckOrders(p.checkOrder)
 	go every(ctx, reviewPause, network.Review)
 	go p.followCredentials(ctx, config.fits)
-	return endpoint, nil
+	return endpoint, network, nil
 }
 
 func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node, error) {
 	rt, files := sched.Real{ClockOffset: config.ClockOffset}, disk.OS(config.Dir)
-	endpoint, err := p.listen(ctx, rt, config)
+	endpoint, network, err := p.listen(ctx, rt, config)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +129,7 @@ func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node,
 	return node.Start(node.Config{
 		Identity: identity, Control: config.Control, Runtime: rt, FS: files,
 		Endpoint: endpoint, Problems: p.problems, Log: p.Log, Usage: newUsageMeter(files).read,
-		Cores: cores, Idle: newIdleMeter(),
+		Cores: cores, Idle: newIdleMeter(), AwaitCallers: func() { network.AwaitName(nameCached, nameLimit) },
 		OpenBucket: func(url string) (bucket.Bucket, error) { return p.openBucket(url) },
 		Fatal: func(err error) {
 			p.Log.Error("the node cannot go on", "error", err)

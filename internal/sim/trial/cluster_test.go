@@ -53,6 +53,9 @@ type host struct {
 	keptDown int
 	gone     bool
 	cpu      float64
+	// cold, if set, is the cold store as this host reaches it, and awaitCallers is its node.Config's.
+	cold         *sim.Bucket
+	awaitCallers func()
 	// wokeTo counts what waited out the pauses that have ended since the node's messages were last counted.
 	wokeTo int
 }
@@ -100,8 +103,8 @@ func (s *site) boot(h *host) {
 	p.Go(func() {
 		n, err := node.Start(node.Config{
 			Identity: h.Identity, Control: s.control, Runtime: p, FS: p.FS(), Endpoint: rpc.NewEndpoint(p, p.Network()),
-			Log: log, Fatal: exit,
-			OpenBucket: func(url string) (bucket.Bucket, error) { return cmp.Or(s.buckets[url], s.cold), nil },
+			Log: log, Fatal: exit, AwaitCallers: h.awaitCallers,
+			OpenBucket: func(url string) (bucket.Bucket, error) { return cmp.Or(s.buckets[url], h.cold, s.cold), nil },
 			Usage: func() cluster.Usage {
 				free, total, _ := p.FS().Space()
 				return cluster.Usage{CPU: h.cpu, MemoryBytes: 1 << 30, MemoryLimit: 4 << 30, DiskFree: free, DiskTotal: total}

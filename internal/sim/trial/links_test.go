@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -179,4 +180,88 @@ func TestACallWastesNoAttemptOnAMemberThatIsKnownToBeDown(test *testing.T) {
 			}
 		}, func(s *cluster.Settings) { s.Replicas = 5 })
 	}
+}
+
+func TestALeaderThatRoutersCannotReachHandsOverToWhicheverMemberTheyCan(test *testing.T) {
+	for name, strike := range map[string]func(t *trial, leader, standby, spare *host){
+		"the standby is cut off too": func(t *trial, leader, standby, _ *host) { t.sever([]*host{leader, standby}, t.with(cluster.Router)) },
+		"the spare is dead": func(t *trial, leader, _, spare *host) {
+			t.lose(spare)
+			t.Sleep(15 * time.Second)
+			t.sever([]*host{leader}, t.with(cluster.Router))
+		},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				t.keepProbing()
+				t.Sleep(15 * time.Second)
+				g := t.groupOf(t.meters[0])
+				at := slices.IndexFunc(g.Members, func(m cluster.Member) bool { return m.Node == g.Leader })
+				member := func(i int) *host { return t.where(func(h *host) bool { return h.Name == g.Members[(at+i)%3].Node })[0] }
+				strike(t, member(0), member(1), member(2))
+				t.Sleep(20 * time.Second)
+				t.requireNoRefusal(10 * time.Second)
+			})
+		})
+	}
+}
+
+func TestNoLoadMovesToNewStoresThatNoRouterReaches(test *testing.T) {
+	for _, count := range []int{2, 3, 4} {
+		play(test, controlApart(3), func(t *trial) {
+			t.keepProbing()
+			t.keepProbing() // enough for the autopilot to act
+			t.Sleep(20 * time.Second)
+			var added []*host
+			for range count {
+				added = append(added, t.addHost("", cluster.Store))
+			}
+			mend := t.sever(added, t.with(cluster.Router))
+			t.requireNoRefusal(30 * time.Second)
+			mend()
+			t.await("putting the new stores to work", recoveryLimit, func() error {
+				if !slices.ContainsFunc(t.meters, func(meter string) bool { return t.shared(t.groupOf(meter), added) > 0 }) {
+					return errors.New("they have no meter")
+				}
+				return nil
+			})
+		})
+	}
+}
+
+func TestRangesLeaveAGroupThatNoRouterReaches(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		t.keepProbing()
+		t.Sleep(15 * time.Second)
+		t.sever(t.membersOf(t.groupOf(t.meters[0])), t.with(cluster.Router))
+		t.Sleep(20 * time.Second)
+		t.requireNoRefusal(20 * time.Second)
+	})
+}
+
+func (h *host) leads() bool {
+	return slices.ContainsFunc(h.node.Host.Replicas(), func(r *consensus.Replica) bool { return r.Leads() != 0 })
+}
+
+func TestAStoreWithoutTheColdStoreHandsOverUnlessTheOthersLackItToo(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		store := t.with(cluster.Store)[0]
+		store.cold = t.NewBucket()
+		store.cold.Objects = t.cold.Objects
+		t.restart([]*host{store}, time.Second)
+		t.Sleep(20 * time.Second)
+		revision := t.routersView().Revision
+		store.cold.Failure, t.cold.Failure = 1, 1
+		t.Sleep(time.Minute)
+		if t.routersView().Revision != revision || !store.leads() {
+			t.Fail(errors.New("an outage of the cold store changed the groups"))
+		}
+		t.cold.Failure = 0
+		t.Sleep(20 * time.Second)
+		for range 30 {
+			if t.Sleep(10 * time.Second); store.leads() {
+				t.Fail(errors.New("the store still leads, or leads again"))
+			}
+		}
+	})
 }

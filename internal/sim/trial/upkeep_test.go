@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 func (t *trial) retire(h *host) {
@@ -60,6 +61,36 @@ func TestARetiredRouterThatIsBroughtBackCountsAgain(test *testing.T) {
 		t.Sleep(5 * time.Second)
 		if len(t.routersView().Routers()) != 1 {
 			t.Fail(errors.New("it is still retired"))
+		}
+	})
+}
+
+func TestAnEmptyStoreRejoinsThoughAllTheMembersInItsListAreReplaced(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		for _, old := range t.with(cluster.Control) {
+			t.addHost("", cluster.Control)
+			t.Sleep(5 * time.Second)
+			t.retire(old)
+			t.Sleep(5 * time.Second)
+			t.lose(old)
+		}
+		t.alter(t.with(cluster.Store)[0], (*sim.Disk).Wipe)
+		t.await("becoming whole", recoveryLimit, t.whole)
+	})
+}
+
+func TestAStoreThatCannotBeCalledYetIsNotReadyAndTakesNoGroupBack(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		store := t.with(cluster.Store)[0]
+		store.awaitCallers = func() { t.Sleep(20 * time.Second) }
+		t.restart([]*host{store}, 2*time.Second)
+		t.Sleep(15 * time.Second)
+		if store.node.Ready() == nil || store.leads() {
+			t.Fail(errors.New("the store is ready, or leads"))
+		}
+		t.Sleep(10 * time.Second)
+		if err := store.node.Ready(); err != nil || !store.leads() {
+			t.Fail(errors.Join(errors.New("the store is not back at work"), err))
 		}
 	})
 }

@@ -46,7 +46,8 @@ type Network struct {
 	life       context.Context
 	end        context.CancelFunc
 	strangers  strangers
-	complaints sync.Map // when each was last logged
+	complaints sync.Map    // when each was last logged
+	called     atomic.Bool // a peer has dialled this node
 
 	mu    sync.RWMutex
 	links map[route]*link
@@ -145,6 +146,7 @@ func (n *Network) welcome(accepted net.Conn) {
 	}
 	peer, sender, err := n.meet(conn, hello{addr: n.addr})
 	if waited := n.strangers.remove(accepted); waited && err == nil {
+		n.called.Store(true)
 		n.link(route{peer.addr, peer.bulk}).adopt(&connection{Conn: conn, socket: socket, from: peer.addr, sender: sender, since: time.Now()})
 	}
 }

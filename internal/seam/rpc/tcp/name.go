@@ -1,0 +1,33 @@
+package tcp
+
+import (
+	"net"
+	"time"
+)
+
+// A node that restarts at another address can call its peers at once, but they reach it only when its name has followed.
+
+const namePause = 250 * time.Millisecond
+
+// AwaitName returns once the advertised name is likely to lead every peer here. That is at once if it leads this process
+// here at the first try. Otherwise the first call to arrive shows that the name has changed, and other caches get
+// cached to follow. It gives up after limit, since some networks let no node call itself.
+func (n *Network) AwaitName(cached, limit time.Duration) {
+	if host, _, _ := net.SplitHostPort(n.addr); net.ParseIP(host) != nil {
+		return
+	}
+	for tries, began := 0, time.Now(); time.Since(began) < limit && n.life.Err() == nil; tries++ {
+		conn, err := n.connect(n.addr)
+		if err == nil {
+			_ = conn.Close()
+		}
+		switch {
+		case err == nil && tries == 0:
+			return
+		case err == nil || n.called.Load():
+			time.Sleep(cached)
+			return
+		}
+		time.Sleep(namePause)
+	}
+}
