@@ -31,7 +31,11 @@ func startCapped(t *testing.T, settings ...string) (*local.Cluster, *client.Clie
 func TestInventedIdsEndNoStoreAndCostKnownMetersNothing(t *testing.T) {
 	breadth.FullOnly(t, "it fills two cores for a minute")
 	const batch = 20_000
-	c, api := startCapped(t)
+	c, patient := startCapped(t)
+	once := c.ClientConfig()
+	once.RetryFor = -1
+	api, err := client.New(once)
+	localtest.Must(t, err)
 	// flood sends new ids around a line of one known meter, which must be stored.
 	invented := 0
 	flood := func() client.Result {
@@ -44,13 +48,19 @@ func TestInventedIdsEndNoStoreAndCostKnownMetersNothing(t *testing.T) {
 			}
 			body = fmt.Appendf(body, "r,meter=%016x%0104d load=1 %d\n", uint64(invented)*0x9e3779b97f4a7c15, 0, now)
 		}
-		result, err := api.WriteLines(t.Context(), body, client.Microseconds)
-		localtest.Must(t, err)
-		for _, refusal := range result.Refused {
-			if refusal.Reason != client.Invalid || !strings.Contains(refusal.Detail, "as many meters") || slices.Contains(refusal.Lines, batch/2+1) {
-				t.Fatalf("after %d ids: %s, %s", invented, refusal.Reason, refusal.Detail)
+		// Any other trouble is retried, as a client would.
+		var result client.Result
+		localtest.Eventually(t, func() error {
+			result, _ = api.WriteLines(t.Context(), body, client.Microseconds)
+			for _, refusal := range result.Refused {
+				if !refusal.Retryable {
+					t.Fatalf("after %d ids: %s, %s", invented, refusal.Reason, refusal.Detail)
+				} else if !strings.Contains(refusal.Detail, "as many meters") || slices.Contains(refusal.Lines, batch/2+1) {
+					return errors.New(refusal.Detail)
+				}
 			}
-		}
+			return nil
+		})
 		return result
 	}
 	for len(flood().Refused) == 0 {
@@ -59,8 +69,12 @@ func TestInventedIdsEndNoStoreAndCostKnownMetersNothing(t *testing.T) {
 		}
 	}
 	t.Logf("the first refusal came after %d ids", invented)
-	for range 20 {
+	for i := range 20 {
 		flood()
+		honest := fmt.Appendf(nil, "r,meter=%x-installed-today load=1 %d\n", i%16, time.Now().UnixMicro())
+		if result, err := patient.WriteLines(t.Context(), honest, client.Microseconds); err != nil || result.Accepted != 1 {
+			t.Fatalf("an honest new meter got %v, %v", result.Refused, err)
+		}
 	}
 	router := c.RouterURLs()[0]
 	form := fmt.Sprintf("meter=known&precision=s&from=%d&to=%d", time.Now().Unix()-900, time.Now().Unix()+1)

@@ -3,11 +3,13 @@ package store
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Every meter of the open window takes memory, so a sender that invents ids could end a store. A leader therefore keeps new
@@ -18,6 +20,11 @@ const (
 	// movedShare, in the first part of a late window that movingShare gives.
 	movedShare  = 0.55
 	movingShare = 0.25
+	// The meters that are installed meanwhile must not wait for that sender to stop. So new ones still trickle in, at a
+	// pace that would take trickleShare in two late windows, and up to movedShare. trickleBurst of it may be used at once.
+	trickleShare, trickleBurst = 0.05, 30 * time.Second
+	// meterBytes is what a meter takes beside its id.
+	meterBytes = 40
 	// The shares are of what is left after the program, its heap and the fresh points, which take fixedBytes however few meters there are.
 	fixedBytes = 128 << 20
 )
@@ -26,6 +33,7 @@ const (
 type budget struct {
 	memory  atomic.Int64 // that the shares are of; 0 while that is not known
 	refused atomic.Int64 // points
+	trickle sched.Pacer
 }
 
 // BudgetStats describes a store's limit on its meters.
@@ -65,11 +73,34 @@ func (s *Store) offer(w *write, view *cluster.View) {
 		refused := w.machine.engine.Strangers(w.points)
 		if !s.metersExceed(movedShare) {
 			refused = slices.DeleteFunc(refused, func(i int) bool { return justMoved(view, w.points, i) })
+			refused = s.budget.letTrickle(w, refused, s.rt.Elapsed(), view.Settings.LateWindow)
 		}
 		s.budget.refused.Add(int64(len(refused)))
 		c = without(c, w.points, refused)
 	}
 	w.machine.gatherer.offer(c)
+}
+
+// letTrickle returns those of the new meters' places that the trickle has no room for. A segment holds points of one
+// request, or of several small ones, and the fewer of its meters are new, the more of the burst it may use. So a
+// sender that invents ids gets only what the others leave.
+func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Duration) (refused []int) {
+	perByte := 2 * float64(lateWindow) / (trickleShare * float64(b.memory.Load()))
+	seen := decoded.Get().(*batch.Points)
+	defer decoded.Put(seen)
+	seen.Reset(w.points.Fields)
+	for rest := w.entry[1:]; len(strangers) > 0; {
+		rest, _ = seen.AddSegment(rest) // it has been decoded once already
+		n, _ := slices.BinarySearch(strangers, seen.Len())
+		for _, i := range strangers[:n] {
+			length := time.Duration(perByte * float64(meterBytes+len(w.points.Meter(i))))
+			if _, booked := b.trickle.Book(now, length, trickleBurst/time.Duration(n)); !booked {
+				refused = append(refused, i)
+			}
+		}
+		strangers = strangers[n:]
+	}
+	return refused
 }
 
 func justMoved(view *cluster.View, points *batch.Points, i int) bool {
