@@ -15,11 +15,12 @@ groups:
         annotations:
           summary: "The cluster has less redundancy, or work that is stuck: {{ $labels.kind }}"
       - alert: WattshedAllDown
-        expr: max by (job) (up{job="wattshed"}) == 0
+        # Only nodes have wattshed_ready, so a cold store that answers does not count.
+        expr: count by (job) (up{job="wattshed"}) unless on (job) (wattshed_ready and up == 1)
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: No process of the cluster answers
+          summary: No node of the cluster answers
       - alert: WattshedMostPointsRejected
         expr: >-
           sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict"}[2m]))
@@ -75,7 +76,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is about to refuse new meters, or already does"
       - alert: WattshedWritesRefused
-        expr: sum by (job) (rate(wattshed_http_requests_total{route=~"POST (/api/v2)?/write", code="503"}[1m])) > 0
+        expr: sum by (job) (rate(wattshed_http_requests_total{route=~"POST .*/write.*", code="503"}[1m])) > 0
         for: 3m
         labels: {severity: page}
         annotations:

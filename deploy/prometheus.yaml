@@ -7,4 +7,4 @@ scrape_configs:
     tls_config: {ca_file: /etc/prometheus/wattshed/ca.crt}
     authorization: {credentials_file: /etc/prometheus/wattshed/monitor.token}
     static_configs:
-      - targets: [db1.example.net:8086, db2.example.net:8086, db3.example.net:8086, in1.example.net:8086, cold.example.net:9086]
+      - targets: [db1.example.net:8086, db2.example.net:8086, db3.example.net:8086, in1.example.net:8086, in2.example.net:8086, cold.example.net:9086]

@@ -31,8 +31,22 @@ tests:
       - {series: wattshed_cold_rivalled_groups, values: 0x39 1x40}
       - {series: wattshed_cold_versions_kept_groups, values: 0x80}
       - {series: 'up{job="wattshed"}', values: 1x39 0x40}
-      - {series: wattshed_ready, values: 1x39 0x40}
+      - {series: 'wattshed_ready{job="wattshed"}', values: 1x39 0x40}
       - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
     promql_expr_test:
       - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
       - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 20}]}
+  # The cold store outlives every node.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="wattshed", instance="cold"}', values: 1x20}
+      - {series: 'up{job="wattshed", instance="db1"}', values: 1x9 0x10}
+      - {series: 'wattshed_ready{job="wattshed", instance="db1"}', values: 1x9 stale}
+    promql_expr_test:
+      - {eval_time: 9m, expr: 'ALERTS', exp_samples: []}
+      - {eval_time: 12m, expr: 'count by (alertname) (ALERTS{alertstate="firing", severity="page"})', exp_samples: [{labels: '{alertname="WattshedAllDown"}', value: 1}]}
+  - interval: 1m
+    input_series:
+      - {series: 'wattshed_http_requests_total{route="POST /api/v3/write_lp", code="503"}', values: 0+1x20}
+    promql_expr_test:
+      - {eval_time: 10m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="WattshedWritesRefused"}', value: 1}]}
