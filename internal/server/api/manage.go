@@ -67,8 +67,10 @@ func (m manager) recover(r *http.Request) (any, error) {
 	}, err
 }
 
-func (m manager) formedView() (*cluster.View, error) {
-	view := m.control.View()
+func (m manager) formedView() (*cluster.View, error) { return formed(m.control.View()) }
+
+// formed refuses the empty view of a node that has not joined, whose lists and settings are not the cluster's.
+func formed(view *cluster.View) (*cluster.View, error) {
 	if !view.Formed() {
 		return nil, rpc.Errorf(rpc.Unavailable, "this node has not heard of a formed cluster; `wattshed init` forms one")
 	}

@@ -30,7 +30,7 @@ type question func(*query.Reader, *readForm) (*query.Answer, error)
 
 // ReadRoutes returns a router's endpoints for reading.
 func ReadRoutes(reader *query.Reader) []Route {
-	forms := newFormGate()
+	forms := newFormGate(reader.View)
 	routes := prometheusRoutes(reader, forms)
 	for path, ask := range map[string]question{
 		"/v1/readings": askReadings, "/v1/aggregate": askAggregate, "/v1/latest": askLatest,
@@ -168,7 +168,7 @@ func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Ans
 func ReplicaRoutes(
 	scan func(timeline.PartitionID, time.Duration) (point.Cursor[point.Series], error), view func() *cluster.View,
 ) []Route {
-	return newFormGate().routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
+	return newFormGate(view).routes("/v1/replicas/{partition}/readings", writeReadError, func(w http.ResponseWriter, r *http.Request) {
 		form := newReadForm(r, nil)
 		id, err := strconv.ParseUint(r.PathValue("partition"), 10, 32)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
@@ -35,9 +36,14 @@ func formCost(size int64) int64 {
 }
 
 // formGate grants a read's parameters their memory before it reads them.
-type formGate struct{ memory *sched.Semaphore }
+type formGate struct {
+	memory *sched.Semaphore
+	view   func() *cluster.View
+}
 
-func newFormGate() formGate { return formGate{sched.NewSemaphore(sched.Real{}, formMemory)} }
+func newFormGate(view func() *cluster.View) formGate {
+	return formGate{sched.NewSemaphore(sched.Real{}, formMemory), view}
+}
 
 // routes serves a path by GET and POST. The handler finds the parameters in the request's Form, and refuse spells a failure.
 func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), handler http.HandlerFunc) []Route {
@@ -45,6 +51,10 @@ func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), h
 		held, err := g.parse(w, r)
 		if held > 0 {
 			defer g.memory.Release(held)
+		}
+		if err == nil {
+			// Until the router has joined, even the names of the fields are only the defaults.
+			_, err = formed(g.view())
 		}
 		if err != nil {
 			refuse(w, err)

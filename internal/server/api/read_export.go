@@ -1,12 +1,7 @@
 package api
 
 import (
-	"context"
-	"net"
 	"net/http"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/veltra-grid/wattshed/internal/role/query"
 )
@@ -44,51 +39,8 @@ func (m *markedFormat) end(dst []byte, err error) []byte {
 	return m.ending.end(append(dst, `{"rows":[`...), err)
 }
 
-type connKey struct{}
-
-// WithConn lets the requests of a connection reach its socket. It is for http.Server's ConnContext.
-func WithConn(ctx context.Context, conn net.Conn) context.Context {
-	for {
-		wrapper, ok := conn.(interface{ NetConn() net.Conn })
-		if !ok {
-			return context.WithValue(ctx, connKey{}, conn)
-		}
-		conn = wrapper.NetConn()
-	}
-}
-
-// closingSocket returns the socket of a request whose answer ends when its connection does, and otherwise nil. That
-// is so in HTTP/1.0, which nginx speaks to its upstream by default. Only a reset then says that an answer is cut.
-func closingSocket(r *http.Request) net.Conn {
-	if r.ProtoAtLeast(1, 1) {
-		return nil
-	}
-	socket, _ := r.Context().Value(connKey{}).(net.Conn)
-	return socket
-}
-
-// resetOnClose chooses how a connection ends, even if the process is killed. The socket may be nil.
-func resetOnClose(socket net.Conn, reset bool) {
-	conn, ok := socket.(syscall.Conn)
-	if !ok {
-		return
-	}
-	var linger unix.Linger
-	if reset {
-		linger.Onoff = 1
-	}
-	// These fail only on a connection that has ended.
-	if raw, err := conn.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptLinger(int(fd), unix.SOL_SOCKET, unix.SO_LINGER, &linger) })
-	}
-}
-
 // breakOff ends the connection without ending the answer. It does not return.
-func breakOff(w http.ResponseWriter, socket net.Conn) {
+func breakOff(w http.ResponseWriter) {
 	_ = http.NewResponseController(w).Flush()
-	if socket != nil {
-		// The server would first say goodbye in TLS, which a proxy takes for the answer's end.
-		socket.Close()
-	}
 	panic(http.ErrAbortHandler)
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -9,7 +11,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -68,45 +69,67 @@ func TestParquetKeepsTheOrderOfRowsAcrossGroups(t *testing.T) {
 	}
 }
 
+func failingAfter(t *testing.T, points []querytest.Point, pages int) *readRig {
+	rig := newReadRig(t, points)
+	rig.BeforePage = func(timeline.GroupID, *querytest.Tiers) error {
+		pages--
+		if pages < 0 {
+			return errors.New("no leader")
+		}
+		return nil
+	}
+	return rig
+}
+
 func TestACutTableDoesNotPassForAWholeOne(t *testing.T) {
 	points := longHistory()
-	failAfter := func(pages int) *readRig {
-		rig := newReadRig(t, points)
-		rig.BeforePage = func(timeline.GroupID, *querytest.Tiers) error {
-			pages--
-			if pages < 0 {
-				return errors.New("no leader")
-			}
-			return nil
-		}
-		return rig
-	}
-	_, body, _ := failAfter(1).ask(longQuestion + "&format=csv")
+	_, body, _ := failingAfter(t, points, 1).ask(longQuestion + "&format=csv")
 	if _, err := csv.NewReader(strings.NewReader(body)).ReadAll(); !errors.Is(err, csv.ErrQuote) || len(body) < sendBytes {
 		t.Errorf("reading the %d bytes of a cut CSV gave %v", len(body), err)
 	}
-	_, body, err := failAfter(1).ask(longQuestion + "&format=csv&end_mark=END")
+	_, body, err := failingAfter(t, points, 1).ask(longQuestion + "&format=csv&end_mark=END")
 	if _, ending, _ := strings.Cut(body, "END"); err != nil || !strings.Contains(ending, "no leader") || strings.Contains(ending, `"complete":true`) {
 		t.Errorf("the mark is followed by %q (%v)", ending, err)
 	}
+}
 
-	for pages, want := range map[int]error{1: syscall.ECONNRESET, 1000: nil} {
-		mux := http.NewServeMux()
-		for _, route := range ReadRoutes(query.NewReader(sched.Real{}, failAfter(pages).Cluster)) {
-			mux.Handle(route.Pattern, route.Handler)
+// askInHTTP10 returns an answer as a proxy passes it on that takes any end of the connection for the answer's.
+func askInHTTP10(t *testing.T, rig *readRig, question string) (status int, body string, err error) {
+	mux := http.NewServeMux()
+	for _, route := range ReadRoutes(query.NewReader(sched.Real{}, rig.Cluster)) {
+		mux.Handle(route.Pattern, route.Handler)
+	}
+	server := httptest.NewServer(mux)
+	defer server.Close()
+	conn, err := net.Dial("tcp", server.Listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "GET %s HTTP/1.0\r\n\r\n", question)
+	received, _ := io.ReadAll(conn)
+	answer, err := http.ReadResponse(bufio.NewReader(bytes.NewReader(received)), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer answer.Body.Close()
+	if answer.ContentLength < 0 {
+		t.Error("the answer has no length, so the router's death would end it as if it were whole")
+	}
+	text, err := io.ReadAll(answer.Body)
+	return answer.StatusCode, string(text), err
+}
+
+func TestInHTTP10ATableIsWholeBeforeItIsSent(t *testing.T) {
+	points := longHistory()
+	for _, format := range []string{"csv", "parquet"} {
+		question, rig := longQuestion+"&format="+format, newReadRig(t, points)
+		_, want, _ := rig.ask(question)
+		if status, body, err := askInHTTP10(t, rig, question); status != http.StatusOK || err != nil || body != want {
+			t.Errorf("%s: got %d and %d of %d bytes: %v", format, status, len(body), len(want), err)
 		}
-		server := httptest.NewUnstartedServer(mux)
-		server.Config.ConnContext = WithConn
-		server.Start()
-		conn, err := net.Dial("tcp", server.Listener.Addr().String())
-		if err != nil {
-			t.Fatal(err)
+		if status, body, _ := askInHTTP10(t, failingAfter(t, points, 1), question); status != http.StatusServiceUnavailable || !strings.Contains(body, "no leader") {
+			t.Errorf("%s: a failure gave %d %.100s", format, status, body)
 		}
-		fmt.Fprintf(conn, "GET %s&format=csv HTTP/1.0\r\n\r\n", longQuestion)
-		if _, err := io.Copy(io.Discard, conn); !errors.Is(err, want) {
-			t.Errorf("an answer in HTTP/1.0 ended with %v, want %v", err, want)
-		}
-		conn.Close()
-		server.Close()
 	}
 }

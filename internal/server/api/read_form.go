@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -27,8 +26,9 @@ type readForm struct {
 	ctx    context.Context
 	values url.Values
 	fields []string
-	socket net.Conn // see closingSocket
-	err    error
+	// unframed is set if only a Content-Length can show that an answer is cut.
+	unframed bool
+	err      error
 
 	precision precision
 	format    string
@@ -44,7 +44,7 @@ func formOf(r *http.Request) *readForm { return &readForm{ctx: r.Context(), valu
 // newReadForm also reads the parameters that say how to spell the answer.
 func newReadForm(r *http.Request, fields []string) *readForm {
 	f := formOf(r)
-	f.fields, f.socket = fields, closingSocket(r)
+	f.fields, f.unframed = fields, !r.ProtoAtLeast(1, 1)
 	var err error
 	f.precision, err = parsePrecision(f.text("precision"))
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 func sendPromResult(w http.ResponseWriter, result parser.Value, notes promql.Notes, limit int) {
 	warnings, infos := notes.Warnings, notes.Infos
 	w.Header().Set("Content-Type", "application/json")
-	out := newSender(w)
+	out := newSender(w, false)
 	defer out.release()
 	out.bytes = append(out.bytes, `{"status":"success","data":{"resultType":"`+result.Type()+`","result":`...)
 	series := 0
@@ -43,13 +43,13 @@ func sendPromResult(w http.ResponseWriter, result parser.Value, notes promql.Not
 		out.bytes = appendJSON(append(out.bytes, `,"infos":`...), infos)
 	}
 	out.bytes = append(out.bytes, "}\n"...)
-	out.finish()
+	out.finish(true)
 }
 
 // sendPromSeries writes a list of the first series, and returns how many there are in all.
 func sendPromSeries[T any](out *sender, series []T, limit int, appendMembers func([]byte, *T) []byte) int {
 	out.bytes = append(out.bytes, '[')
-	for i := 0; i < min(len(series), limit) && out.sendIfFull(); i++ {
+	for i := 0; i < min(len(series), limit) && out.sendIfFull() == nil; i++ {
 		if i > 0 {
 			out.bytes = append(out.bytes, ',')
 		}

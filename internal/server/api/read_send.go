@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"strconv"
 	"sync"
@@ -40,29 +41,30 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	if f.endMark != "" {
 		format = &markedFormat{rowFormat: format, ending: jsonFormat{form: f, answer: answer}}
 	}
-	out := newSender(w)
+	// JSON, and an answer with a mark, say themselves whether they are whole.
+	table := f.format != "json" && f.endMark == ""
+	out := newSender(w, table && f.unframed)
 	defer out.release()
 	out.bytes = format.begin(out.bytes, w.Header())
-	resetOnClose(f.socket, true)
 	rows, err := next()
 	for ; rows != nil; rows, err = next() {
 		out.bytes = format.appendRows(out.bytes, rows)
-		if !out.sendIfFull() {
+		if err = out.sendIfFull(); err != nil && out.begun {
 			return
+		} else if err != nil {
+			break
 		}
 	}
 	// An answer that touches a known loss still has all its rows.
 	if _, lost := errors.AsType[*query.LostError](err); err != nil && !lost && !out.begun {
 		writeReadError(w, err)
-	} else {
-		out.bytes = format.end(out.bytes, err)
-		out.begun = out.begun || err != nil // A length would pass the answer off as whole.
-		out.finish()
+		return
 	}
-	if err != nil && out.begun && f.format != "json" && f.endMark == "" {
-		breakOff(w, f.socket)
+	out.bytes = format.end(out.bytes, err)
+	out.finish(err == nil)
+	if err != nil && table {
+		breakOff(w)
 	}
-	resetOnClose(f.socket, false)
 }
 
 // sender gathers the bytes of an answer and sends them in large parts.
@@ -70,25 +72,33 @@ type sender struct {
 	w     http.ResponseWriter
 	bytes []byte
 	begun bool
+	// spool takes the parts in the client's place until the answer is whole, if spooling is set.
+	spool    spool
+	spooling bool
 }
 
 var senders = sync.Pool{New: func() any { return new(sender) }}
 
-func newSender(w http.ResponseWriter) *sender {
+func newSender(w http.ResponseWriter, spooling bool) *sender {
 	s := senders.Get().(*sender)
-	*s = sender{w: w, bytes: s.bytes[:0]}
+	*s = sender{w: w, bytes: s.bytes[:0], spooling: spooling}
 	return s
 }
 
 func (s *sender) release() {
+	s.spool.close()
 	s.w = nil
 	senders.Put(s)
 }
 
-// sendIfFull reports whether the client is still there.
-func (s *sender) sendIfFull() bool {
+// sendIfFull fails if the client has left, or the spool has no room.
+func (s *sender) sendIfFull() error {
 	if len(s.bytes) < sendBytes {
-		return true
+		return nil
+	}
+	if s.spooling {
+		defer func() { s.bytes = s.bytes[:0] }()
+		return s.spool.write(s.bytes)
 	}
 	// HTTP/2 ends a stream at its deadline even if nothing is being written, and the next rows may be far off.
 	defer s.setDeadline(time.Time{})
@@ -100,16 +110,27 @@ func (s *sender) setDeadline(t time.Time) {
 	_ = http.NewResponseController(s.w).SetWriteDeadline(t)
 }
 
-func (s *sender) finish() {
-	if !s.begun {
-		s.w.Header().Set("Content-Length", strconv.Itoa(len(s.bytes)))
+// finish sends the rest. An answer that is not whole gets no length, or one that it falls short of.
+func (s *sender) finish(whole bool) {
+	length := s.spool.size + int64(len(s.bytes))
+	if !whole {
+		length++
 	}
-	s.send()
+	if !s.begun && (whole || s.spooling) {
+		s.w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
+	}
+	for at := int64(0); at < s.spool.size; at += sendBytes {
+		s.setDeadline(time.Now().Add(stallTimeout))
+		if _, err := io.Copy(s.w, io.NewSectionReader(s.spool.file, at, sendBytes)); err != nil {
+			return
+		}
+	}
+	_ = s.send() // there is no one to tell
 }
 
-func (s *sender) send() bool {
+func (s *sender) send() error {
 	s.setDeadline(time.Now().Add(stallTimeout))
 	_, err := s.w.Write(s.bytes)
 	s.bytes, s.begun = s.bytes[:0], true
-	return err == nil
+	return err
 }

@@ -59,8 +59,12 @@ func TokenRoutes(control Control) []Route {
 }
 
 func (t tokens) list(*http.Request) (any, error) {
+	view, err := formed(t.control.View())
+	if err != nil {
+		return nil, err
+	}
 	list := TokenList{Tokens: []TokenInfo{}}
-	for _, token := range t.control.View().Tokens {
+	for _, token := range view.Tokens {
 		list.Tokens = append(list.Tokens, infoOf(token))
 	}
 	return list, nil

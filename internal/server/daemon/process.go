@@ -110,7 +110,6 @@ func (p *process) serverTLS() *tls.Config {
 func (p *process) httpServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
-		ConnContext:       api.WithConn,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       front.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
