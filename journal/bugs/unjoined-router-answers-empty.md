@@ -16,7 +16,7 @@ Every read, and the lists of schemes, partitions and tokens, is a 503 until the 
 
 ## Tests
 
-`TestARouterThatHasNotJoinedAnswersNoReadByTheDefaults` in `internal/server/api` fails without the fix.
+`TestARouterThatHasNotJoinedAnswersNoReadByTheDefaults` and `TestANodeThatHasNotJoinedListsNothing` in `internal/server/api` fail without the fix.
 
 ## Cost
 

@@ -89,7 +89,10 @@ func (l layout) schemes(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := l.control.View()
+	view, err := formed(l.control.View())
+	if err != nil {
+		return nil, err
+	}
 	last, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("last"), "0"), 10, 31)
 	if err != nil {
 		return nil, invalid(errors.New("last must be a number of schemes"))
@@ -152,7 +155,10 @@ func (l layout) partitions(r *http.Request) (any, error) {
 	if err != nil {
 		status = new(cluster.Status)
 	}
-	view := l.control.View()
+	view, err := formed(l.control.View())
+	if err != nil {
+		return nil, err
+	}
 	if view.Settings.ColdURL != "" {
 		span.from = max(span.from, view.Clock.Aged-int64(view.Settings.ColdRetention))
 	}
