@@ -11,7 +11,7 @@
  * @typedef {{health: "ok" | "degraded" | "failing", problems: {kind: string, message: string}[], nodes: NodeStatus[]}} Status
  * @typedef {{from: number, to: number, stored: number, partitions: number[], rates: number[], groups: number[]}} LoadStep
  * @typedef {{time: number, latest?: LoadStep, steps: LoadStep[]}} Load
- * @typedef {{cold_bucket: number, fields: string[], meter_tag: string}} Settings
+ * @typedef {{cold_bucket: number, fields: string[], meter_tag: string, measurements?: string[] | null}} Settings
  * @typedef {{count: number, min: number, max: number, sum: number}} Summary
  * @typedef {{meter: string, time: number, end?: number} & Record<string, unknown>} Row
  * @typedef {{rows: Row[], from: number, to: number, complete?: boolean}} Rows
@@ -46,6 +46,6 @@ export async function get(path, parameters = {}, signal = undefined) {
     throw response.status === 401 || response.status === 403 ? new Unauthorized(message) : new Error(message);
   }
   const answer = await response.json();
-  if (answer.rows && !answer.complete) throw new Error("the answer broke off before its end");
+  if (answer.rows && !answer.complete) throw new Error(answer.error ?? "the answer broke off before its end");
   return answer;
 }

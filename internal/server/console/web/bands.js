@@ -76,10 +76,12 @@ export function ratesOf(step) {
 }
 
 /**
- * Returns the load that a rise is measured from: the median of the first third of the cells that have any.
+ * Returns the load that a rise is measured from, which is the median of the first third of the cells that have any, and
+ * how far above it those went. Rates come from a sample, so they scatter even if the load is steady.
  * @param {(Cell | undefined)[]} cells
  */
 export function baseline(cells) {
   const rates = cells.flatMap((cell) => cell && !cell.partial && cell.rate > 0 ? [cell.rate] : []);
-  return rates.slice(0, Math.floor(rates.length / 3)).sort((a, b) => a - b).at(Math.floor(rates.length / 6));
+  const early = rates.slice(0, Math.floor(rates.length / 3)).sort((a, b) => a - b), base = early.at(early.length >> 1);
+  return { base, scatter: (early.at(-1) ?? 0) - (base ?? 0) };
 }

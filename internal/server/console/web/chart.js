@@ -1,21 +1,22 @@
 // The chart of one field of one meter.
 
 import { get, nanosPerMilli } from "./api.js";
-import { byId, figure } from "./page.js";
+import { byId, figure, instant } from "./page.js";
 
 /** @import {Partition, Row, Rows, Settings, Summary} from "./api.js" */
 /** @typedef {{meter: string, field: string, from: number, to: number}} Choice */
-/** @typedef {{time: number, summary: boolean, mean: number, min: number, max: number, count: number}} Sample */
+/** @typedef {{time: number, span: number, summary: boolean, mean: number, min: number, max: number, count: number}} Sample */
+/** @typedef {{time: number, sample: Sample | undefined}} ChartRow one with no sample is a gap */
 /** @typedef {{field: string, samples: Sample[], cutovers: number[], from: number, to: number}} Series */
 
 // A range up to longestRaw is read point by point. A longer one is read in at most maxSteps steps.
 const longestRaw = 6 * 3600 * 1000, maxSteps = 700;
-// The line breaks where two samples are over gapFactor times their usual distance apart.
-const gapFactor = 2.5;
+// The line breaks where two samples are over gapFactor times as far apart as is usual on either side, by so many neighbours.
+const gapFactor = 2.5, neighbours = 4;
 const height = 280, line = "#2f86d4", faint = "#778796", rule = "#77879633", cutover = "#c98a14";
 
 const box = byId("chart", HTMLElement);
-/** @type {{plot: uPlot, series: Series} | undefined} */
+/** @type {{plot: uPlot, series: Series, rows: ChartRow[]} | undefined} */
 let shown;
 
 /** @param {Row} row @param {string} field @returns {Sample[]} */
@@ -23,7 +24,7 @@ function samplesOf(row, field) {
   const value = /** @type {number | Summary | null | undefined} */ (row[field]);
   if (value === undefined || value === null) return [];
   const { count, min, max, sum } = typeof value === "number" ? { count: 1, min: value, max: value, sum: value } : value;
-  return [{ time: (row.time + (row.end ?? row.time)) / 2, summary: row.end !== undefined, mean: sum / count, min, max, count }];
+  return [{ time: (row.time + (row.end ?? row.time)) / 2, span: (row.end ?? row.time) - row.time, summary: row.end !== undefined, mean: sum / count, min, max, count }];
 }
 
 /** @param {Choice} choice @param {Settings} settings @param {AbortSignal} signal @returns {Promise<Series>} */
@@ -40,20 +41,25 @@ export async function fetchSeries({ meter, field, from, to }, settings, signal) 
 }
 
 /**
- * Returns uPlot's columns of time, mean, maximum and minimum, with nulls in each gap.
- * @param {Sample[]} samples @returns {uPlot.AlignedData}
+ * Puts a row in each gap. A meter may change its rate, and summaries have another, so each distance is judged by those near it.
+ * @param {Sample[]} samples @returns {ChartRow[]}
  */
-function columnsOf(samples) {
-  const [raw, summarised] = [false, true].map((summary) => {
-    const times = samples.filter((s) => s.summary === summary).map((s) => s.time);
-    const distances = times.slice(1).map((time, i) => time - times[i]).sort((a, b) => a - b);
-    return distances.length < 2 ? 0 : distances[(distances.length - 1) >> 1];
-  });
-  const rows = samples.flatMap((s, i) => {
+function rowsOf(samples) {
+  const distances = samples.slice(1).map((s, i) => s.time - samples[i].time);
+  const median = (/** @type {number[]} */ some) => some.sort((a, b) => a - b)[some.length >> 1] ?? 0;
+  return samples.flatMap((s, i) => {
     const before = samples[i - 1], row = { time: s.time, sample: s };
-    const gap = before && s.time - before.time > gapFactor * (before.summary ? summarised : raw);
-    return gap ? [{ time: (before.time + s.time) / 2, sample: undefined }, row] : [row];
+    if (!before) return [row];
+    const usual = Math.max(before.span, s.span, median(distances.slice(Math.max(0, i - 1 - neighbours), i - 1)), median(distances.slice(i, i + neighbours)));
+    return usual > 0 && distances[i - 1] > gapFactor * usual ? [{ time: (before.time + s.time) / 2, sample: undefined }, row] : [row];
   });
+}
+
+/**
+ * Returns uPlot's columns of time, mean, maximum and minimum, with nulls in each gap.
+ * @param {ChartRow[]} rows @returns {uPlot.AlignedData}
+ */
+function columnsOf(rows) {
   return [
     rows.map((row) => row.time), rows.map(({ sample }) => sample?.mean ?? null),
     rows.map(({ sample }) => sample?.summary ? sample.max : null), rows.map(({ sample }) => sample?.summary ? sample.min : null),
@@ -75,6 +81,12 @@ function drawCutovers(plot) {
   ctx.restore();
 }
 
+/** @param {Sample | undefined} sample */
+function spanOf(sample) {
+  if (!sample) return "--";
+  return sample.summary ? `${instant(sample.time - sample.span / 2)} to ${instant(sample.time + sample.span / 2)}` : instant(sample.time);
+}
+
 /** @param {string} field @returns {uPlot.Options} */
 function options(field) {
   const axis = { stroke: faint, grid: { stroke: rule, width: 1 }, ticks: { stroke: rule } };
@@ -84,16 +96,17 @@ function options(field) {
     size: 5, fill: line,
     filter: (plot, i, all) => all ? null : [...plot.data[i]].flatMap((value, at, values) => value !== null && (values[at - 1] ?? values[at + 1] ?? null) === null ? [at] : []),
   };
+  const value = (/** @type {uPlot} */ _, /** @type {number | null} */ number) => String(number ?? "--");
   return {
     width: box.clientWidth, height, ms: 1,
     tzDate: (time) => uPlot.tzDate(new Date(time), "Etc/UTC"),
     fmtDate: (template) => uPlot.fmtDate(template.replace("{h}{aa}", "{HH}:00").replace("{h}", "{HH}").replace("{aa}", "").replace(/\{M\}\/\{D\}(\/\{YY\})?/, "{D} {MMM}")),
     cursor: { drag: { x: false, y: false } },
     scales: { x: { range: (_, min, max) => [shown?.series.from ?? min, shown?.series.to ?? max] } },
-    axes: [{ ...axis, space: 70 }, { ...axis, size: 56 }],
+    axes: [{ ...axis, space: 70 }, { ...axis, size: 56, values: (_, splits) => splits.map((split) => split.toLocaleString("en", { maximumSignificantDigits: 12 })) }],
     series: [
-      { label: "UTC", value: "{YYYY}-{MM}-{DD} {HH}:{mm}:{ss}" }, { label: field, stroke: line, width: 1.5, points },
-      { label: "max", stroke: `${line}77`, points: { ...points, size: 3 } }, { label: "min", stroke: `${line}77`, points: { ...points, size: 3 } },
+      { label: "UTC", value: (_plot, _time, _series, at) => spanOf(shown?.rows[at ?? -1]?.sample) }, { label: field, value, stroke: line, width: 1.5, points },
+      { label: "max", value, stroke: `${line}77`, points: { ...points, size: 3 } }, { label: "min", value, stroke: `${line}77`, points: { ...points, size: 3 } },
     ],
     bands: [{ series: [2, 3], fill: `${line}33` }],
     hooks: { draw: [drawCutovers] },
@@ -110,8 +123,8 @@ export function clearChart() {
  * @param {Series} series
  */
 export function drawChart(series) {
-  const { samples, cutovers } = series, columns = columnsOf(samples);
-  shown = { plot: shown?.plot ?? new uPlot(options(series.field), columns, box), series };
+  const { samples, cutovers } = series, rows = rowsOf(samples), columns = columnsOf(rows);
+  shown = { plot: shown?.plot ?? new uPlot(options(series.field), columns, box), series, rows };
   shown.plot.setData(columns);
   const points = samples.reduce((total, s) => total + s.count, 0), gaps = columns[0].length - samples.length;
   const min = samples.reduce((least, s) => Math.min(least, s.min), Infinity), max = samples.reduce((most, s) => Math.max(most, s.max), -Infinity);

@@ -55,7 +55,7 @@ function refresh() {
   const trouble = load ? partitions.trouble : control.trouble, inputs = [partitions.current, load, trouble, location.hash];
   if (inputs.some((input, i) => input !== mapped[i])) showMap(partitions.current, load, load?.time ?? now(), trouble);
   mapped = inputs;
-  if (!locked && !document.hidden) tendMeter(settings.current && { settings: settings.current, partitions: partitions.current, now: now(), secured });
+  if (!locked && !document.hidden) tendMeter(settings.current && { settings: settings.current, partitions: partitions.current, now: now(), secured }, settings.trouble);
 }
 
 let span = view().span;

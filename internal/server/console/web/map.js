@@ -5,13 +5,15 @@ import { byId, element, figure, instant, show, tableRow } from "./page.js";
 import { link, spans, view } from "./view.js";
 
 /** @import {Load, LoadStep, Partition} from "./api.js" */
-/** @import {Band, Keys} from "./bands.js" */
+/** @import {Band, Cell, Keys} from "./bands.js" */
 
-// A rise stands out from notableRise on, and has the deepest colour at fullRise.
+// A rise stands out from notableRise on, if it is clear of the scatter, and has the deepest colour at fullRise.
 const notableRise = 1.5, fullRise = 4, partitionsListed = 10;
 
 /** @param {Keys} keys */
 const describe = ({ start, end }) => `${start ? JSON.stringify(start) : "the lowest id"} up to ${end ? JSON.stringify(end) : "the top"}`;
+/** @param {Cell} cell */
+const estimate = ({ rate, partial }) => `${partial ? "≳" : "≈"}${figure(rate)}`;
 /** @param {Partition} p */
 const chartLink = (p) => link({ meter: "", partition: String(p.id) });
 
@@ -20,17 +22,18 @@ const chartLink = (p) => link({ meter: "", partition: String(p.id) });
  * @param {{steps: LoadStep[], x: (time: number) => number, heaviest: number, total: number, byRise: boolean}} scales
  */
 function bandRow(band, { steps, x, heaviest, total, byRise }) {
-  const latest = band.cells.at(steps.length), base = baseline(band.cells.slice(0, steps.length));
+  const latest = band.cells.at(steps.length), { base, scatter } = baseline(band.cells.slice(0, steps.length));
   const heat = (/** @type {number} */ rate) => byRise ? Math.min(1, Math.max(0, (rate / (base ?? Infinity) - 1) / (fullRise - 1))) : rate / heaviest;
   const cells = steps.flatMap(({ from, to }, i) => {
     const cell = band.cells[i];
     return cell ? [element("i", {
       class: "seen", style: `left:${x(from)}%;right:calc(${100 - x(to)}% - 1px);--heat:${heat(cell.rate).toFixed(2)}`,
-      title: `${instant(from)} UTC: ${cell.partial ? "≥" : ""}${figure(cell.rate)} points a second`,
+      title: `${instant(from)} UTC: ${estimate(cell)} points a second`,
     })] : [];
   });
   const cuts = [...new Set(band.changes.map(x))].filter((at) => at > 0 && at < 100).map((at) => element("i", { class: "cut", style: `left:${at}%` }));
   const rise = latest && !latest.partial && base ? latest.rate / base : undefined;
+  const risen = (rise ?? 0) >= notableRise && (latest?.rate ?? 0) > (base ?? 0) + 2 * scatter;
   const divided = band.open.length > 1;
   return element("a", {
     class: "band", style: `--share:${((latest?.rate ?? 0) / total).toFixed(1)}`,
@@ -39,8 +42,8 @@ function bandRow(band, { steps, x, heaviest, total, byRise }) {
   },
   element("span", {}, band.start || "lowest id", element("span", { class: "note" }, divided ? ` (${figure(band.open.length)})` : "")),
   element("span", { class: "strip unseen", "aria-hidden": "true" }, ...cells, ...cuts),
-  element("span", { class: "number" }, latest ? `${latest.partial ? "≥" : ""}${figure(latest.rate)}` : "unknown"),
-  element("span", { class: `number${(rise ?? 0) >= notableRise ? " risen" : ""}` }, rise === undefined ? "–" : `×${rise.toFixed(1)}`));
+  element("span", { class: "number" }, latest ? estimate(latest) : "unknown"),
+  element("span", { class: `number${risen ? " risen" : ""}` }, rise === undefined ? "–" : `≈×${rise.toFixed(1)}`));
 }
 
 /** @param {Partition[]} partitions @param {LoadStep | undefined} latest @param {number} now */
@@ -50,7 +53,7 @@ function showBusiest(partitions, latest, now) {
   const busiest = partitions.filter((p) => rate(p) > 0 || now < (p.until ?? Infinity)).sort((a, b) => rate(b) - rate(a) || a.id - b.id);
   show("busiest", ...busiest.slice(0, partitionsListed).map((p) => tableRow([
     [element("a", { href: chartLink(p), title: `Chart a meter from ${describe(p)}` }, `p${p.id}${p.until !== null && p.until <= now ? " (ended)" : ""}`)],
-    [p.start || "lowest id"], [p.replicas.join(", ")], [rate(p) < 0 ? "unknown" : figure(rate(p)), "number"],
+    [p.start || "lowest id"], [p.replicas.join(", ")], [rate(p) < 0 ? "unknown" : estimate({ rate: rate(p), partial: false }), "number"],
   ])));
 }
 

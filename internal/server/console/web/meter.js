@@ -11,8 +11,8 @@ import { link, view } from "./view.js";
 /** @typedef {{settings: Settings, partitions: Partition[] | undefined, now: number, secured: boolean}} Cluster */
 
 const suggestions = 20, retryPause = 2000, hour = 3600e3;
-// The chart is read again once its range has moved by this share, so a long range is read seldom.
-const staleShare = 1 / 500;
+// The chart is read again once its range has moved by this share, so a long range is read seldom, but within longestPause.
+const staleShare = 1 / 500, longestPause = 15_000;
 
 let chosen = "", due = 0, reading = new AbortController();
 
@@ -38,9 +38,11 @@ async function firstMeter({ start, end }, signal) {
 
 /** @param {Cluster} cluster */
 function firstWrite({ settings, secured }) {
+  // Every cluster takes the name _, which serves where its own would need escaping.
+  const names = settings.measurements ?? [], name = names.length === 0 || names.includes("*") ? "reading" : /^[\w.-]+$/.test(names[0]) ? names[0] : "_";
   return `curl '${new URL("api/v2/write?precision=s", location.href)}' \\\n` +
     (secured ? `  --cacert ca.crt -H "Authorization: Token $WRITE_TOKEN" \\\n` : "") +
-    `  --data-binary "reading,${settings.meter_tag}=north/f12/m00345 ${settings.fields[0]}=230.1 $(date +%s)"`;
+    `  --data-binary "${name},${settings.meter_tag}=north/f12/m00345 ${settings.fields[0]}=230.1 $(date +%s)"`;
 }
 
 /**
@@ -67,7 +69,9 @@ async function whyEmpty(meter, field, signal) {
     return [`This meter has no ${field} in the range. It last reported at ${instant(last.time)} UTC.`,
       element("a", { href: link({ last: "between", from, to }) }, "Show that hour")];
   }
-  const ids = await findMeters({ prefix: meter, limit: 5 }, signal);
+  const bare = meter.trim(), ids = await findMeters({ prefix: bare || meter, limit: 5 }, signal);
+  signal.throwIfAborted();
+  if (bare !== meter && ids.includes(bare)) location.replace(link({ meter: bare }));
   return [`No meter has this id.${ids.length > 0 ? " These begin with it:" : ""}`, ...ids.map((id) => element("a", { href: link({ meter: id }) }, id))];
 }
 
@@ -75,36 +79,41 @@ async function whyEmpty(meter, field, signal) {
 async function read(cluster, signal) {
   const { meter, last, ...given } = view(), field = given.field || cluster.settings.fields[0];
   if (!meter) return { note: await offerMeter(cluster, signal), pause: retryPause };
+  if (!cluster.settings.fields.includes(field)) return { note: [`The cluster has no field ${JSON.stringify(field)}.`], pause: Infinity };
   const [from, to] = last === "between" ? [Date.parse(`${given.from}Z`), Date.parse(`${given.to}Z`)] : [cluster.now - Number(last) * 1000, cluster.now];
   if (!(from < to)) return { note: ["Give a start and a later end, in UTC."], pause: Infinity };
   const series = await fetchSeries({ meter, field, from, to }, cluster.settings, signal);
   signal.throwIfAborted();
-  const pause = Math.max(retryPause, (to - from) * staleShare);
-  if (series.samples.length > 0) return { note: [drawChart(series)], pause };
+  const pause = Math.min(Math.max(retryPause, (to - from) * staleShare), longestPause);
+  if (series.samples.length > 0) return { note: [drawChart(series), pause > retryPause ? ` As of ${instant(cluster.now)} UTC.` : ""], pause };
   clearChart();
   return { note: await whyEmpty(meter, field, signal), pause };
 }
 
+/** @param {string} cause */
+const failure = (cause) => `The readings could not be read: ${cause}. Trying again.`;
+
 /**
- * Starts a read if the choice has changed or one is due. A new choice clears the chart at once.
- * @param {Cluster | undefined} cluster
+ * Starts a read if the choice has changed or one is due. A new choice clears the chart at once, and so does the router's loss.
+ * @param {Cluster | undefined} cluster @param {string} trouble why there is no cluster
  */
-export async function tendMeter(cluster) {
-  const { meter, partition, field, last, from, to } = view(), choice = JSON.stringify([meter, partition, field, last, from, to]);
+export async function tendMeter(cluster, trouble) {
+  const { meter, partition, field, last, from, to } = view(), choice = JSON.stringify([meter, partition, field, last, from, to, !cluster]);
   if (choice !== chosen) {
     reading.abort();
     [chosen, due, reading] = [choice, 0, new AbortController()];
     clearChart();
     show("chart-note", "Loading…");
-    if (partition) byId("choice", HTMLElement).scrollIntoView({ block: "nearest" });
+    if (partition && cluster) byId("choice", HTMLElement).scrollIntoView({ block: "nearest" });
     if (meter) byId("welcome", HTMLElement).hidden = true;
   }
+  if (!cluster) show("chart-note", failure(trouble));
   if (!cluster || Date.now() < due) return;
   due = Infinity;
   const { signal } = reading;
   const { note, pause } = await read(cluster, signal).catch((error) => {
     if (!signal.aborted) clearChart();
-    return { note: [`The readings could not be read: ${messageOf(error)}. Trying again.`], pause: retryPause };
+    return { note: [failure(messageOf(error))], pause: retryPause };
   });
   if (signal.aborted) return;
   show("chart-note", ...note);

@@ -30,13 +30,15 @@ export function bind(form) {
   form.addEventListener("submit", (event) => event.preventDefault());
   for (const control of controls) {
     control.addEventListener("change", () => {
+      // A date that is half typed has no value yet.
+      if (control.validity.badInput) return;
       location.hash = link({ [control.name]: control.value, ...control.name === "meter" && { partition: "" } });
     });
   }
   let shown = /** @type {Record<string, string>} */ ({});
   return (/** @type {Record<string, string>} */ chosen) => {
     // A control whose part has not changed is left alone, since the operator may be typing in it.
-    for (const control of controls) if (chosen[control.name] !== shown[control.name]) control.value = chosen[control.name];
+    for (const control of controls) if (![shown[control.name], control.value].includes(chosen[control.name])) control.value = chosen[control.name];
     shown = chosen;
   };
 }
