@@ -173,6 +173,12 @@ var plants = []struct {
 			r.Scrapes[i].Paging = false
 		}
 	}},
+	{"an outage during a fault that has to be borne", check.Heals, func(r *record.Record) {
+		for _, h := range r.Healths {
+			r.Reads = append(r.Reads, record.Read{Call: record.Call{URL: h.URL, Start: h.Start, End: h.Start, Status: 503}})
+		}
+		r.Faults = append(r.Faults, record.Fault{Borne: 1, End: lastWrite(r).End})
+	}},
 	{"a dead node that health hides", check.Honest, func(r *record.Record) {
 		r.Faults = append(r.Faults, record.Fault{Down: 1, End: lastWrite(r).End})
 	}},

@@ -37,6 +37,7 @@ type trial struct {
 	maxBatch    int
 	restful     bool
 	crowded     bool
+	sluggish    bool
 	// merging trials mostly have hot retentions under which blocks merge.
 	merging bool
 
@@ -71,6 +72,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 	err := sim.Run(seed, func(w *sim.World) {
 		t := &trial{site: newSite(w, log), counts: result.Counts, crowded: seed >= firstCrowdedSeed}
 		t.restful = seed >= firstRestfulSeed && !t.crowded
+		t.sluggish = seed >= firstSluggishSeed && seed < firstRestfulSeed
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		if seed >= firstRuinousSeed {
 			t.runRuin(seed)
@@ -79,6 +81,9 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t.build()
 		t.configure()
 		t.storm()
+		if t.sluggish {
+			t.serveSlowly()
+		}
 		t.recover()
 		t.counts["elections won at rest"] = t.wonAtRest
 		t.counts["seconds simulated"] = int(w.Elapsed().Seconds())
@@ -180,6 +185,9 @@ func (t *trial) storm() {
 	if t.restful {
 		t.Go(t.keepRaiding)
 		t.Go(t.watchRest)
+	}
+	if t.sluggish {
+		t.Go(t.keepSlowing)
 	}
 	t.losing = true
 	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, t.keepLosing} {

@@ -43,6 +43,16 @@ func (c *checker) checkHealth() {
 	for _, o := range c.outages() {
 		c.checkOutage(o)
 		c.checkPaged(o)
+		c.checkBorne(o)
+	}
+}
+
+// checkBorne allows no outage during a fault that leaves every group a majority.
+func (c *checker) checkBorne(o outage) {
+	for _, f := range c.Faults {
+		if f.Borne != 0 && min(o.to, f.End)-max(o.from, f.Borne) >= outageLength {
+			c.fail(Heals, "requests fail at %s from %.12s to %.12s, during: %s: %s", o.first.URL, clock(o.from), clock(o.to), f.What, o.first.Error)
+		}
 	}
 }
 

@@ -67,6 +67,9 @@ func (b *breaker) kinds() []kind {
 	if b.Ruinous {
 		kinds = append(kinds, b.disasters()...)
 	}
+	if b.Lasting {
+		kinds = append(kinds, b.lastingFaults()...)
+	}
 	if b.Load.Restful {
 		kinds = slices.Concat(kinds, b.raids(), b.raids(), b.raids())
 	}

@@ -42,6 +42,8 @@ type Config struct {
 	DiskMiB    int64
 	// Ruinous adds disasters: majorities that are rolled back or damaged, restored control, clones and older buckets.
 	Ruinous bool
+	// Lasting adds faults that last a minute or more, and that must not stop service.
+	Lasting bool
 	// Only limits the faults to those whose names it matches.
 	Only *regexp.Regexp
 	// Log gets a line for each fault.

@@ -286,6 +286,8 @@ type Fault struct {
 	Lead time.Duration `json:",omitempty"`
 	// Down, if set, is the time from which a node was killed or paused until the End.
 	Down int64 `json:",omitempty"`
+	// Borne, if set, is the time from which the cluster has to serve in spite of the fault.
+	Borne int64 `json:",omitempty"`
 	// Harmed is when a ruinous fault had done its harm. No loss excuses a point that is acknowledged later.
 	Harmed int64 `json:",omitempty"`
 	// Ruinous means that a majority may have forgotten points, so that the cluster may declare a loss.
