@@ -112,11 +112,11 @@ func (b *breaker) killAtPromotion() string {
 	return b.kill(p)
 }
 
-// promotions counts the changes of members in some stores' logs that left no learner.
+// promotions counts the changes of members in some stores' logs that left a group halfway through the exchange of a voter.
 func promotions(stores []*local.Process) (count int) {
 	for _, p := range stores {
 		log, _ := os.ReadFile(p.LogFile()) // an unreadable one shows none
-		count += bytes.Count(log, []byte("learners=0"))
+		count += bytes.Count(log, []byte("voters=2")) + bytes.Count(log, []byte("voters=4"))
 	}
 	return count
 }
