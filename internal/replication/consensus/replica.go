@@ -68,6 +68,7 @@ type Replica struct {
 	reads
 	applier
 	rester
+	bulks
 	election
 	leadership
 	succession

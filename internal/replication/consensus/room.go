@@ -76,6 +76,7 @@ func (r *Replica) HasRoom() bool { return !r.cramped.Load() }
 
 // reviewRoom decides, at each tick, whether a leader takes points and whether it leaves out the members that brim.
 func (r *Replica) reviewRoom(group *cluster.Group) {
+	r.reviewBulk()
 	if !r.leading || group == nil {
 		return
 	}

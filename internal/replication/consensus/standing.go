@@ -28,10 +28,12 @@ type remark struct {
 	cover standing
 	// bereaved, from a leader, says that a majority is current without the receiver only if its silent members count.
 	bereaved bool
-	room     room   // from a follower, its disk's
-	stuck    bool   // from a follower, its log is
-	saved    uint64 // the index of the sender's checkpoint
-	tally    uint64 // the sender's, which a resting replica takes as its own
+	room     room     // from a follower, its disk's
+	stuck    bool     // from a follower, its log is
+	crowding Crowding // from a follower
+	bulk     uint64   // from a leader, the size of its machine
+	saved    uint64   // the index of the sender's checkpoint
+	tally    uint64   // the sender's, which a resting replica takes as its own
 	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
 	lineage   lineage
@@ -101,6 +103,7 @@ func (r *Replica) silent(id uint64) bool {
 // remarkFor returns what to send with a message to a peer.
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
+	r.describeBulk(&a)
 	if !r.leading {
 		a.room, a.stuck = r.host.room(), r.host.stuck.Load()
 		return a

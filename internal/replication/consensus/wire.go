@@ -82,8 +82,10 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 	}
 }
 
-// word packs what only a leader says with what only a follower does. So a leader's is 0 or 1, which is all that format 1 reads.
-func (a remark) word() uint64 { return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 }
+// word packs what only a leader says with what only a follower does. Format 1 reads only whether it is 1.
+func (a remark) word() uint64 {
+	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | a.bulk<<8
+}
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
 	head := frame{tail: make([]byte, 0, 41)}
@@ -108,7 +110,8 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	m.Context = r.Bytes()
 	a := remark{standing: standing(r.Uint()), cover: standing(r.Uint())}
 	word := r.Uint()
-	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2)
+	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
+	a.crowding, a.bulk = Crowding(word>>4&3), word>>8
 	a.saved, a.tally, a.following = r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(reignsKept + 1) {
 		a.lineage = append(a.lineage, reign{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})

@@ -9,17 +9,22 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // Every meter of the open window takes memory, so a sender that invents ids could end a store. A leader therefore keeps new
-// meters out of the log once the store's meters take their share of its memory. No replica ever has to refuse one.
+// meters out of the log once the meters of any of its group's stores take their share of that store's memory. No replica ever has
+// to refuse one.
 const (
 	meterShare = 0.45
 	// Meters that move here are new to the group, but not to the cluster. So a partition may bring the share up to
 	// movedShare, in the first part of a late window that movingShare gives.
 	movedShare  = 0.55
 	movingShare = 0.25
+	// A third of a store's replicas usually rest, and any fault may wake them. With their meters, each share is larger by a
+	// half of meterShare. A table that is being thinned has a copy beside it, which may bring all to peakShare.
+	restingShare, peakShare = meterShare / 2, 0.8
 	// The meters that are installed meanwhile must not wait for that sender to stop. So new ones still trickle in, at a
 	// pace that would take trickleShare in two late windows, and up to movedShare. trickleBurst of it may be used at once.
 	trickleShare, trickleBurst = 0.05, 30 * time.Second
@@ -32,6 +37,7 @@ const (
 // budget is a store's limit on its meters.
 type budget struct {
 	memory  atomic.Int64 // that the shares are of; 0 while that is not known
+	awake   atomic.Int64 // the bytes of the meters if no replica rested, as of the last report
 	refused atomic.Int64 // points
 	trickle sched.Pacer
 }
@@ -45,13 +51,37 @@ func (s *Store) budgetStats() BudgetStats {
 
 func (s *Store) metersExceed(share float64) bool {
 	memory := s.budget.memory.Load()
-	return memory > 0 && float64(s.shared.MeterBytes()) >= share*float64(memory)
+	return memory > 0 && (float64(s.shared.MeterBytes()) >= share*float64(memory) ||
+		float64(s.budget.awake.Load()) >= (share+restingShare)*float64(memory))
 }
+
+// A store is crowded beyond meterShare, and overcrowded beyond movedShare.
+const (
+	uncrowded consensus.Crowding = iota
+	crowded
+	overcrowded
+)
+
+// Crowding tells the leader how much of this store's memory the meters take.
+func (m *machine) Crowding() consensus.Crowding {
+	switch {
+	case !m.store.metersExceed(meterShare):
+		return uncrowded
+	case !m.store.metersExceed(movedShare):
+		return crowded
+	}
+	return overcrowded
+}
+
+// Bulk tells the followers what the group's meters take.
+func (m *machine) Bulk() int64 { return m.engine.MeterBytes() }
 
 // describeBudget takes the store's memory from a report, and adds the problem of a store that is at its limit.
 func (s *Store) describeBudget(report *cluster.Report) {
 	memory := report.Usage.MemoryLimit
 	s.budget.memory.Store(memory - min(fixedBytes, memory/3))
+	s.budget.awake.Store(s.shared.MeterBytes() + s.host.Dormant())
+	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
 	if s.metersExceed(meterShare) {
 		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",
 			"Store %s has as many meters as its memory allows, and refuses new ones. Stop the sender that invents ids, or add memory or stores.",
@@ -69,9 +99,9 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	if c.pace > 1 {
 		w.replica.ShareRounds()
 	}
-	if s.metersExceed(meterShare) {
+	if crowding := max(w.machine.Crowding(), w.replica.FollowersCrowding()); crowding >= crowded {
 		refused := w.machine.engine.Strangers(w.points)
-		if !s.metersExceed(movedShare) {
+		if crowding < overcrowded {
 			refused = slices.DeleteFunc(refused, func(i int) bool { return justMoved(view, w.points, i) })
 			refused = s.budget.letTrickle(w, refused, s.rt.Elapsed(), view.Settings.LateWindow)
 		}

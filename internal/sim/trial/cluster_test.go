@@ -53,6 +53,7 @@ type host struct {
 	keptDown int
 	gone     bool
 	cpu      float64
+	memory   int64 // its limit, unless that is the usual one
 	// cold, if set, is the cold store as this host reaches it, and awaitCallers is its node.Config's.
 	cold         *sim.Bucket
 	awaitCallers func()
@@ -107,7 +108,7 @@ func (s *site) boot(h *host) {
 			OpenBucket: func(url string) (bucket.Bucket, error) { return cmp.Or(s.buckets[url], h.cold, s.cold), nil },
 			Usage: func() cluster.Usage {
 				free, total, _ := p.FS().Space()
-				return cluster.Usage{CPU: h.cpu, MemoryBytes: 1 << 30, MemoryLimit: 4 << 30, DiskFree: free, DiskTotal: total}
+				return cluster.Usage{CPU: h.cpu, MemoryBytes: 1 << 30, MemoryLimit: cmp.Or(h.memory, 4<<30), DiskFree: free, DiskTotal: total}
 			},
 		})
 		if err != nil {

@@ -42,6 +42,9 @@ func NewShared() *Shared { return &Shared{cache: block.NewCache(blockCacheBytes)
 // MeterBytes returns the memory that the engines take for knowing their meters.
 func (s *Shared) MeterBytes() int64 { return s.windows.Tables() }
 
+// LimitMeterBytes sets the most that they may take for the moments in which one rebuilds its table of meters.
+func (s *Shared) LimitMeterBytes(bytes int64) { s.windows.LimitTables(bytes) }
+
 // Config describes an Engine.
 type Config struct {
 	Runtime      sched.Runtime
@@ -185,6 +188,9 @@ func (e *Engine) Novel() []int32 { return e.window.Novel() }
 
 // Floor returns the time below which points are refused. It starts at 0.
 func (e *Engine) Floor() int64 { return e.window.Floor() }
+
+// MeterBytes returns the engine's part of Shared.MeterBytes.
+func (e *Engine) MeterBytes() int64 { return e.window.TableBytes() }
 
 // RaiseFloor closes the time below t, unless it is closed already.
 func (e *Engine) RaiseFloor(t int64) { e.window.RaiseFloor(t) }

@@ -97,7 +97,7 @@ func (w *Window) Apply(pts *batch.Points, outcomes []point.Outcome) (added int64
 		err = a.applyDeferred()
 	}
 	live := a.version.live()
-	live.table.count(w.cfg.Shared, live.table.Bytes())
+	w.count(live.table)
 	w.noteFilled(live)
 	return a.added, err
 }

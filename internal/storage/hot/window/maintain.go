@@ -5,7 +5,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/meters"
 )
 
-// A table is thinned once more than maxLeftShare of its meters have left.
+// A table is thinned once more than maxLeftShare of its meters have left, and a copy of the others fits beside it.
 const maxLeftShare = 0.25
 
 // upkeep is the state of Maintain.
@@ -49,7 +49,7 @@ func (w *Window) Maintain() (worked bool, err error) {
 		w.lock.Unlock()
 	}
 	w.readLocked(func() { left = t.LeftShare(floor) })
-	if left <= maxLeftShare {
+	if left <= maxLeftShare || !w.cfg.Shared.fits(int64((1-left)*float64(w.TableBytes()))) {
 		w.upkeep.swept = floor
 		return true, nil
 	}
@@ -113,6 +113,6 @@ func (w *Window) nextTable(t *table) *table {
 	}
 	next := newTable(thinned)
 	t.count(w.cfg.Shared, 0)
-	next.count(w.cfg.Shared, next.Bytes())
+	w.count(next)
 	return next
 }

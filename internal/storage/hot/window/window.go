@@ -24,6 +24,7 @@ import (
 type Shared struct {
 	chunks    region.Pool  // for memtables
 	tables    atomic.Int64 // bytes in live tables
+	peak      atomic.Int64 // see LimitTables
 	unflushed atomic.Int64 // bytes in memtables
 	thinning  atomic.Bool  // a window holds two tables; only one may at a time
 }
@@ -33,6 +34,15 @@ func (s *Shared) Unflushed() int64 { return s.unflushed.Load() }
 
 // Tables returns how many bytes of memory the tables of meters take.
 func (s *Shared) Tables() int64 { return s.tables.Load() }
+
+// LimitTables sets how much the tables may take while one is thinned. With 0 there is no limit.
+func (s *Shared) LimitTables(bytes int64) { s.peak.Store(bytes) }
+
+// fits always finds room for a sixteenth of the limit, so that tables which have outgrown it can shrink again.
+func (s *Shared) fits(bytes int64) bool {
+	peak := s.peak.Load()
+	return peak == 0 || bytes <= max(peak-s.tables.Load(), peak/16)
+}
 
 // Group is what a window asks of its replica group.
 type Group interface {
@@ -96,8 +106,9 @@ type Window struct {
 	lateBelow  int64 // the cut at the last Apply
 
 	// lock guards the live memtable and its table. It is taken before mu.
-	lock   sync.RWMutex
-	upkeep upkeep
+	lock       sync.RWMutex
+	upkeep     upkeep
+	tableBytes atomic.Int64
 
 	mu           sync.Mutex
 	current      *version
@@ -168,6 +179,15 @@ func (w *Window) Floor() int64 { return w.floor.Load() }
 
 // RaiseFloor closes the time below t, unless it is closed already.
 func (w *Window) RaiseFloor(t int64) { w.floor.Store(max(t, w.Floor())) }
+
+// TableBytes returns the window's part of Shared.Tables. It takes no lock.
+func (w *Window) TableBytes() int64 { return w.tableBytes.Load() }
+
+// count takes note of the size of the live table.
+func (w *Window) count(t *table) {
+	t.count(w.cfg.Shared, t.Bytes())
+	w.tableBytes.Store(t.counted)
+}
 
 // Stats describes a Window.
 type Stats struct {
