@@ -140,7 +140,7 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 	request = cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: f.stores}
 	s := &request.Settings
 	if s.ColdURL != "" && f.coldURL == "" {
-		return request, usagef("the source had a cold store, so the new cluster needs a --cold-url of its own, such as %s/restored", strings.TrimSuffix(f.from, "/"))
+		return request, usagef("the source had a cold store, so the new cluster needs a --cold-url of its own, such as %s-restored", strings.TrimSuffix(f.from, "/"))
 	}
 	s.ColdURL = f.coldURL
 	switch {
@@ -205,6 +205,9 @@ func describeRestored(out io.Writer, plan *cold.Plan) {
 	}
 	if len(plan.Unknown) > 0 {
 		fmt.Fprintf(out, "That leaves out %s, of which the bucket had no data. Any points there had not been sealed yet.\n", cluster.Named("group", plan.Unknown))
+	}
+	if plan.LacksRevocations {
+		fmt.Fprintln(out, "An earlier release wrote the source, and kept no revocations in it. Revoke again any host that was revoked.")
 	}
 	for _, url := range plan.Borrows {
 		fmt.Fprintf(out, "The source had not finished its own restore, so %s is a source too. It may have hot points that this one lacks.\n", url)

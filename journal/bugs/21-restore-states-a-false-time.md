@@ -4,7 +4,7 @@
 
 **Cause.** The stated time was `mirrored`, which passes stranded time and added layers.
 
-**Fix.** A restore takes the stranded copies as blocks. Where two copies may share points it takes the larger, and declares a gap for the other. It also declares one for each live block below `mirrored` with more points than its copies, which covers an added layer and a merge of one. The stated time is at most the start of the first such gap.
+**Fix.** A restore takes the stranded copies as blocks. Where two copies may share points it takes the larger, and declares a gap for the other. It also declares one for each live block below `mirrored` with more points than its copies, which covers an added layer and a merge of one, and for one that may have gained fields. The stated time is at most the start of the first such gap.
 
 **Test.** `TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime`.
 

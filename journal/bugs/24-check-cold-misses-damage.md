@@ -4,8 +4,8 @@
 
 **Cause.** It checked only the folders that it found. Reading a file back scanned its points, and no scan reads the totals.
 
-**Fix.** It checks the backup that `restore` would choose, and fails if there is none. Reading back covers the totals of copies, tails and raw segments, and holds a copy against the hash in its name. The scrub uses the same code. Stranded copies are checked too.
+**Fix.** It checks the backup that `restore` would choose, and fails if there is none. Reading back covers the totals of copies, tails and raw segments, and holds a copy against the hash in its name. The scrub uses the same code. Stranded copies are checked too, and two histories between which a restore could not choose fail the check.
 
-**Test.** `TestABackupThatNeverFinishedFailsItsCheck`, `TestADeepCheckFindsDamageInAnyByteOfABlock`.
+**Test.** `TestABackupThatNeverFinishedFailsItsCheck`, `TestADeepCheckFindsDamageInAnyByteOfABlock`, `TestACheckFailsOnTwoHistoriesThatARestoreCannotChooseBetween`.
 
 **Cost.** A deep check and the scrub read each copy of a hot block twice.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -32,13 +33,28 @@ func (v *View) Portrait() *Portrait {
 	if past := v.Timeline.Past(); past.Version > 0 {
 		p.Past = past
 	}
-	p.Gaps = map[timeline.GroupID][]Gap{}
 	for _, g := range v.Groups {
-		if len(g.Gaps) > 0 {
-			p.Gaps[g.ID] = g.Gaps
+		p.AddGaps(g.ID, g.Gaps...)
+		if g.RebuiltAt != 0 {
+			p.addReach(v, g)
 		}
 	}
 	return p
+}
+
+// addReach gives the gaps of a rebuilt group to those that have taken over its meters, as far as reads of them call that time
+// lost. A restored group does not know when its source was rebuilt.
+func (p *Portrait) addReach(v *View, g Group) {
+	for _, gap := range g.Gaps {
+		g.Gaps = []Gap{gap}
+		for _, span := range v.LostBy(&g, point.Selector{To: timeline.Open}) {
+			for _, other := range v.Timeline.Touching(point.Selector{Keys: span.Keys, From: max(span.From, g.RebuiltAt), To: span.Until}) {
+				if other.Group != g.ID {
+					p.AddGaps(other.Group, Gap{ID: gap.ID, From: max(other.From, span.From), Until: span.Until, Needed: 1})
+				}
+			}
+		}
+	}
 }
 
 // AddGaps adds those that the portrait lacks, and widens those that it has.

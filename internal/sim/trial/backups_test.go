@@ -160,7 +160,7 @@ func TestASavedBackupRestores(t *testing.T) {
 		s.require(len(plan.Lacks)+len(problems) == 0 && plan.Until > end-int64(2*time.Second), "the plan is %+v, and the check finds %v", plan, problems)
 		_, newest, _ := savedPoint(savedMeters-1, savedSeconds-1)
 		s.require(s.Now() < newest && horizon > newest, "at %d the horizon is %d, and the newest point is of %d", s.Now(), horizon, newest)
-		s.require(heir.history().Partial, "the listing lacks the folded schemes, and does not say so")
+		s.require(heir.history().Partial && plan.LacksRevocations, "the folded schemes or the revocations are missing with no word")
 		s.Sleep(time.Minute)
 		return heir.ask(heir.hosts[0], func() error { return checkSavedPoints(heir.hosts[0]) })
 	})

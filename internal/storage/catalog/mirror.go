@@ -117,8 +117,8 @@ func (c *Catalog) Unmirrored() (blocks []Block) {
 				copied += old.Points
 			}
 		}
-		// The counts of a block that is partly cold cannot be compared.
-		doubted := (b.Uncounted || b.From < c.Below) && c.AddedUnder > c.Below && b.To > c.AddedFrom
+		// The count tells nothing of a block that is partly cold, or whose points may have gained fields.
+		doubted := (b.Uncounted || b.From < c.Below || b.Reclaimed) && c.AddedUnder > c.Below && b.overlaps(c.AddedFrom, c.AddedUnder)
 		if IsAdded(b.Name) || copied < b.Points || doubted {
 			blocks = append(blocks, b)
 		}

@@ -145,6 +145,7 @@ type survey struct {
 	before, after *catalog.Catalog
 	copies        []catalog.Copy
 	problems      []string
+	head          head // if the catalogs come from a cluster's own manifests
 }
 
 // goBy takes the catalogs from a manifest, which may be nil.
@@ -168,7 +169,7 @@ func (t *Tier) survey(folder string, catalogOf func(string) (*catalog.Catalog, e
 	default:
 		var last head
 		last, err = t.headOf(s.manifests)
-		s.problems = last.damaged
+		s.problems, s.head = last.damaged, last
 		s.goBy(last.Manifest)
 	}
 	return s, err
@@ -210,6 +211,9 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 		report.Problems = s.problems
 	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
+	}
+	if s.head.rival != "" {
+		report.Problems = append(report.Problems, "A restore would refuse, since "+s.head.ambiguity().Error())
 	}
 	l := &labour{Tier: t}
 	var failure error

@@ -113,6 +113,11 @@ type head struct {
 	rival   string
 }
 
+func (h *head) ambiguity() error {
+	return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
+		"remove the manifests of the one that is not wanted", h.name, h.rival)
+}
+
 // writtenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.
 func writtenAt(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {

@@ -1,7 +1,7 @@
 package cold
 
 import (
-	"fmt"
+	"path"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -24,14 +24,9 @@ func (t *Tier) OpenImage(origin *cluster.Origin) (*Image, error) {
 		return nil, err
 	}
 	image := &Image{source: NewTier(t.rt, source, 0)}
-	err = image.source.list(origin.Manifest, func(o object) (err error) {
-		if o.name == origin.Manifest {
-			image.Manifest, err = image.source.readManifest(o)
-		}
-		return err
-	})
-	if err == nil && image.Manifest == nil {
-		err = fmt.Errorf("%w: %s is gone", ErrDamaged, origin.Manifest)
+	var held inventory
+	if held.manifests, err = image.source.listManifests(path.Dir(origin.Manifest)); err == nil {
+		image.Manifest, err = image.source.namedManifest(&held, origin.Manifest)
 	}
 	if err != nil {
 		return nil, err

@@ -38,6 +38,8 @@ type Plan struct {
 	Unreadable map[timeline.GroupID][]point.Span
 	// Unfinished is when a later backup began that is not whole, or 0.
 	Unfinished int64
+	// LacksRevocations is set if the manifests are of cluster format 1, which kept none.
+	LacksRevocations bool
 	// Borrows are the buckets from which the source was itself restored, and still read some cold segments.
 	Borrows []string
 
@@ -118,8 +120,7 @@ func (t *Tier) planBucket(p *Plan) error {
 		case err != nil:
 			return err
 		case last.rival != "":
-			return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
-				"remove the manifests of the one that is not wanted", last.name, last.rival)
+			return last.ambiguity()
 		case last.Manifest != nil:
 			p.add(group, last.name, last.Manifest)
 		case held.segments || len(last.damaged) > 0:
@@ -237,6 +238,7 @@ func (p *Plan) finish() error {
 		return errors.New("the first release wrote these manifests, and they lack the timeline")
 	}
 	all, source := &p.gathered, p.Portrait
+	p.LacksRevocations = source.Horizon == 0
 	source.Groups, source.Time, source.Horizon, source.Revoked = max(source.Groups, all.Groups), all.Time, all.Horizon, all.Revoked
 	for group, gaps := range all.Gaps {
 		source.AddGaps(group, gaps...)

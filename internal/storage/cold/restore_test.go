@@ -72,6 +72,9 @@ func TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime(t *testing
 		"a merge of such a layer": {func(_ *rig, c *catalog.Catalog) {
 			c.Blocks[0].Name, c.Blocks[0].Points = "merged", 11
 		}, "own", []point.Span{{From: 20, To: 30}}, 20},
+		"a block whose points have gained fields": {func(_ *rig, c *catalog.Catalog) {
+			c.Blocks[0].Name, c.Blocks[0].Reclaimed, c.AddedFrom, c.AddedUnder = "amended", true, 20, 100
+		}, "own", []point.Span{{From: 20, To: 30}}, 20},
 		"a merge of copied blocks": {func(_ *rig, c *catalog.Catalog) { c.Blocks[0].Name = "merged" }, "own", nil, 100},
 	} {
 		r := newRig(t, time.Second)
@@ -112,6 +115,20 @@ func TestADamagedManifestCostsOnlyWhatNoOtherNames(t *testing.T) {
 	plan := r.plan()
 	if plan.Until != 40 || len(plan.Origins) != 1 || len(plan.Portrait.Gaps[2]) != 1 || plan.Portrait.Groups != 3 || len(plan.Lacks) == 0 {
 		t.Errorf("the plan is %+v, with %+v", plan, plan.Portrait)
+	}
+}
+
+func TestACheckFailsOnTwoHistoriesThatARestoreCannotChooseBetween(t *testing.T) {
+	r := newRig(t, time.Second)
+	for _, writer := range []uint64{1, 3} {
+		m := &catalog.Manifest{Cluster: &cluster.Portrait{Settings: r.settings}}
+		m.Revision, m.Lineage = 1, []catalog.Era{{Writer: writer, First: 1, Last: 1}}
+		r.put(manifestName(clusterID+"/1", m.Stamp(), 0), m.Encode())
+	}
+	tier := NewTier(r, r.bucket, 0)
+	_, refusal := tier.PlanRestore("", "", math.MaxInt64)
+	if reports, err := tier.Check(false); refusal == nil || err != nil || len(reports[0].Problems) != 1 {
+		t.Errorf("a restore says %v, and the check gives %+v and %v", refusal, reports, err)
 	}
 }
 
