@@ -54,8 +54,8 @@ func newBackupCommand() *cobra.Command {
 func describeBackup(out io.Writer, b *cold.Run) {
 	lacks := map[timeline.GroupID][]point.Span{}
 	for group, part := range b.Parts {
-		if len(part.Lacks) > 0 {
-			lacks[group] = part.Lacks
+		for _, lack := range part.Lacks {
+			lacks[group] = append(lacks[group], point.Span{From: lack.From, To: lack.Until})
 		}
 	}
 	fmt.Fprintf(out, "The backup is whole. It holds all that was acknowledged before %s%s", instant(b.Began), butFor(lacks))
@@ -68,7 +68,7 @@ func butFor(lacks map[timeline.GroupID][]point.Span) string {
 	}
 	text := ", but for what is known to be lost:\n"
 	for _, group := range slices.Sorted(maps.Keys(lacks)) {
-		for _, span := range lacks[group] {
+		for _, span := range slices.Compact(lacks[group]) {
 			text += fmt.Sprintf("  points of group %d stamped from %s", group, instant(span.From))
 			if span.To == timeline.Open {
 				text += " on\n"
@@ -83,7 +83,9 @@ func butFor(lacks map[timeline.GroupID][]point.Span) string {
 func instant(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339) }
 
 func backUp(ctx context.Context, c *client.Client, b *cold.Run, patience time.Duration, progress io.Writer) error {
-	shown, untroubled := time.Now(), time.Now()
+	// A group tells each failure once. troubled is when the first came since the last progress.
+	var troubled time.Time
+	shown, trouble := time.Now(), ""
 	for most := int64(0); !b.Whole; time.Sleep(backupPause) {
 		var next cold.Run
 		err := c.Call(ctx, http.MethodPost, "/v1/backup", b, &next)
@@ -96,19 +98,24 @@ func backUp(ctx context.Context, c *client.Client, b *cold.Run, patience time.Du
 		default:
 			b.Trouble = err.Error()
 		}
-		if b.Trouble == "" || b.DoneBytes > most {
-			untroubled, most = time.Now(), max(most, b.DoneBytes)
+		if b.DoneBytes > most {
+			trouble, most = "", b.DoneBytes
 		}
-		if time.Since(untroubled) > patience && b.Recorded {
+		switch {
+		case b.Trouble == "":
+		case trouble == "":
+			trouble, troubled = b.Trouble, time.Now()
+		case time.Since(troubled) <= patience:
+			trouble = b.Trouble
+		case b.Recorded:
 			return nil // Only the pruning is left, and the next backup does that.
-		}
-		if time.Since(untroubled) > patience {
+		default:
 			return fmt.Errorf("the backup is not whole, and the same command resumes it: %s", b.Trouble)
 		}
 		if time.Since(shown) > progressEvery {
 			shown = time.Now()
 			fmt.Fprintf(progress, "%s of %s are there, and %d groups are still at it. %s\n",
-				humanize.IBytes(uint64(b.DoneBytes)), humanize.IBytes(uint64(b.TotalBytes)), len(b.Pending), b.Trouble)
+				humanize.IBytes(uint64(b.DoneBytes)), humanize.IBytes(uint64(b.TotalBytes)), len(b.Pending), trouble)
 		}
 	}
 	return nil

@@ -3,7 +3,6 @@ package cluster
 import (
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -28,8 +27,14 @@ type BackupPart struct {
 	// Number is above that of every backup that was whole when the group began.
 	Number uint64 `json:"number"`
 	Bytes  int64  `json:"bytes"`
-	// Lacks are the times of which the group had lost points.
-	Lacks []point.Span `json:"lacks,omitempty"`
+	Lacks  []Lack `json:"lacks,omitempty"`
+}
+
+// Lack is a time of which a group has lost points. It keeps its ID when its bounds change.
+type Lack struct {
+	ID    uint64 `json:"id,string"`
+	From  int64  `json:"from"`
+	Until int64  `json:"until"`
 }
 
 // BackupProgress is how far some work for a backup has come. Bytes that an earlier backup copied count as done.

@@ -20,27 +20,40 @@ const (
 	backupYields = 3 * time.Second
 	// backupRetry is the pause after a failed attempt, and backupWait how long a request waits for the end.
 	backupRetry, backupWait = time.Second, 200 * time.Millisecond
+	// backupsKept bounds a leader's memory of its work. Each backup takes two places.
+	backupsKept = 8
 )
 
 var errBackupLeft = errors.New("no one waits for the backup any more")
 
-// backups holds a leader's last backup. It runs one at a time.
+// backups holds a leader's latest work for backups, oldest first. It copies one part at a time.
 type backups struct {
-	mu      sync.Mutex
-	current *backup
-	ended   sched.Watch
+	mu     sync.Mutex
+	latest []*backup
+	ended  sched.Watch
+}
+
+// find returns the work that copies the group's part of a backup, or closes that backup, or nil.
+func (all *backups) find(id string, closing bool) *backup {
+	if i := slices.IndexFunc(all.latest, func(b *backup) bool { return b.Request.ID == id && b.closes() == closing }); i >= 0 {
+		return all.latest[i]
+	}
+	return nil
 }
 
 // backup's own fields are guarded by the mutex of its backups.
 type backup struct {
 	cold.Backup
 	// copied is the work that made the group's part, if this work closes the same backup.
-	copied   *backup
-	lease    sched.Deadline
-	running  bool
-	whole    bool
+	copied  *cold.Backup
+	lease   sched.Deadline
+	running bool
+	whole   bool
+	// troubled is the last failure, until the caller has been told. The next attempt may be slow and sound.
 	troubled error
 }
+
+func (b *backup) closes() bool { return b.Request.Parts != nil }
 
 func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 	r, body, err := s.leaderFor(req)
@@ -63,43 +76,40 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 	m.backups.ended.Await(s.rt, backupWait, func() bool {
 		m.backups.mu.Lock()
 		defer m.backups.mu.Unlock()
-		progress.BackupProgress = cluster.BackupProgress{DoneBytes: b.DoneBytes.Load(), TotalBytes: b.TotalBytes.Load(), Whole: b.whole}
-		if b.whole && request.Parts == nil {
+		progress.DoneBytes, progress.TotalBytes, progress.Whole = b.DoneBytes.Load(), b.TotalBytes.Load(), b.whole
+		if b.whole && !b.closes() {
 			progress.Part = &b.Part
 		}
-		if b.troubled != nil {
-			progress.Trouble = b.troubled.Error()
+		if b.whole {
+			progress.Trouble = ""
+		} else if b.troubled != nil {
+			progress.Trouble, b.troubled = b.troubled.Error(), nil
 		}
 		return b.whole
 	})
 	return json.Marshal(progress)
 }
 
-// backUp renews the lease of a backup, which it starts if need be. It returns nil while another runs whose caller
-// is still asking.
+// backUp renews the lease of some work, which it starts if need be. It returns nil while another part is being copied whose
+// caller is still asking.
 func (m *machine) backUp(request cluster.BackupRequest) *backup {
-	rt, all := m.store.rt, &m.backups
+	rt, all, closing := m.store.rt, &m.backups, request.Parts != nil
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	b := all.current
-	var copied *backup
-	if b != nil && b.Request.ID == request.ID {
-		copied = b.copied
-		if b.whole && b.Request.Parts == nil {
-			copied = b
+	b := all.find(request.ID, closing)
+	if b == nil || !b.running && !b.whole {
+		rival := func(other *backup) bool { return !closing && !other.closes() && other.running }
+		if slices.ContainsFunc(all.latest, func(other *backup) bool { return rival(other) && other.lease.Left() > backupLease-backupYields }) {
+			return nil
 		}
-	}
-	switch {
-	case copied != nil && request.Parts == nil:
-		return copied
-	case b != nil && b.Request.ID == request.ID && (b.Request.Parts == nil) == (request.Parts == nil) && (b.running || b.whole):
-	case b != nil && b.running && b.lease.Left() > backupLease-backupYields:
-		return nil
-	default:
-		b = &backup{running: true, copied: copied}
+		all.latest = slices.DeleteFunc(all.latest, func(other *backup) bool { return other == b || rival(other) })
+		b = &backup{running: true}
+		if part := all.find(request.ID, false); closing && part != nil && part.whole {
+			b.copied = &part.Backup
+		}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Snapshot, b.Portrait, b.Stopped = m.wholeSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
-		all.current = b
+		all.latest = append(slices.Delete(all.latest, 0, max(0, len(all.latest)+1-backupsKept)), b)
 		rt.Go(func() { m.runBackup(b) })
 	}
 	b.lease = sched.After(rt, backupLease)
@@ -110,7 +120,7 @@ func (m *machine) backupStopped(b *backup) error {
 	leading := m.Leading()
 	m.backups.mu.Lock()
 	defer m.backups.mu.Unlock()
-	if !leading || m.backups.current != b || b.lease.Left() <= 0 {
+	if !leading || !slices.Contains(m.backups.latest, b) || b.lease.Left() <= 0 {
 		return errBackupLeft
 	}
 	return nil
@@ -134,7 +144,7 @@ func (m *machine) runBackup(b *backup) {
 }
 
 func (m *machine) attemptBackup(b *backup) error {
-	if b.Request.Parts == nil {
+	if !b.closes() {
 		err := m.store.tier.BackUp(&b.Backup)
 		m.replica.Damage(err)
 		return err
@@ -148,11 +158,7 @@ func (m *machine) attemptBackup(b *backup) error {
 	if err := m.store.tier.Record(&b.Backup); err != nil {
 		return err
 	}
-	var copied *cold.Backup
-	if b.copied != nil {
-		copied = &b.copied.Backup
-	}
-	if err := b.Prune(copied); err != nil {
+	if err := b.Prune(b.copied); err != nil {
 		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}
 	return nil

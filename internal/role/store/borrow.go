@@ -209,7 +209,8 @@ func (m *machine) stopped() error {
 }
 
 // Borrows reports whether the replica needs its source, as far as it knows. A follower says so too, since the group may have no
-// leader. That also keeps it from resting: in an idle group it would wait a minute for a checkpoint of the leader's.
+// leader. That also keeps it from resting: in an idle group it would wait a minute for a checkpoint of the leader's. A segment
+// that the source could not give has a problem of its own.
 func (m *machine) Borrows() bool {
-	return m.borrower.owes() || slices.ContainsFunc(m.Catalog().Segments, func(s catalog.Segment) bool { return s.Source != "" })
+	return m.borrower.owes() || slices.ContainsFunc(m.Catalog().Segments, func(s catalog.Segment) bool { return s.Source != "" && !s.Damaged })
 }

@@ -60,6 +60,7 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 	s.sourceTroubles.mu.Unlock()
 	switch {
 	case !failing || s.rt.Elapsed()-trouble.since < sourcePatience:
+	case m != nil && !s.agent.View().Formed(): // Control would end the restore, which this replica does not hold up.
 	case errors.Is(trouble.err, cold.ErrDamaged):
 		add(cluster.Problemf("cold_damaged", "The source of the restore is damaged (%v). Put a sound copy of that object in its place, or restore another backup.", trouble.err))
 	default:

@@ -145,7 +145,8 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	if c := m.Catalog(); len(c.Stranded) > 0 || m.searching(c) {
 		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Until this ends, reads of that time fail or say what they lack."))
 	}
-	if usage.Damaged > 0 {
+	// Control would end a restore for this, though the rest can be restored.
+	if usage.Damaged > 0 && m.store.agent.View().Formed() {
 		problems = append(problems, cluster.Problemf("cold_damaged",
 			"The bucket lacks cold segments of group %d, or they are corrupt, so reads of their time fail. It may be an old copy. "+
 				"What they were made from is not deleted. `wattshed check-cold --deep` names them.", m.replica.Group))

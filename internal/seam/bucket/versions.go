@@ -13,7 +13,7 @@ import (
 func (s *S3) Purge(prefix string, chosen func(name string) bool) error {
 	type version struct{ name, id string }
 	var data, markers []version
-	visit := func(object minio.ObjectInfo) error {
+	note := func(object minio.ObjectInfo) {
 		switch v := (version{object.Key, object.VersionID}); {
 		case object.IsLatest && !object.IsDeleteMarker || !chosen(object.Key):
 		case object.IsDeleteMarker:
@@ -21,13 +21,15 @@ func (s *S3) Purge(prefix string, chosen func(name string) bool) error {
 		default:
 			data = append(data, v)
 		}
-		return nil
 	}
 	ctx, cancel := callContext()
 	defer cancel()
 	err := patiently(ctx, func() error {
 		data, markers = nil, nil
-		return s.list(minio.ListObjectsOptions{Prefix: prefix, WithVersions: true}, visit)
+		return s.list(minio.ListObjectsOptions{Prefix: prefix, WithVersions: true}, func(object minio.ObjectInfo) error {
+			note(object)
+			return nil
+		})
 	})
 	if err != nil && !s.versioning.Load() {
 		return nil // A service or a key that knows nothing of versions is no fault where there are none.

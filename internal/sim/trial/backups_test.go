@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 func TestBackupsThatFailDeleteNothingOfTheLastWholeOne(t *testing.T) {
@@ -123,9 +126,59 @@ func TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays(t *testing.T
 		plan, err := tierOf(s.vault).PlanRestore("", "", earlier.Began)
 		s.require(err == nil && len(plan.Lacks) == 0, "the backup from before the loss gives %+v and %v", plan, err)
 		s.require(len(named(s.vault, "/backup-")) == 3, "the records are %v", named(s.vault, "/backup-"))
-		heir, plan := s.restored(s.buckets[backupURL])
+		// One group loads slowly, while the others already know what they lack.
+		heir, plan := s.restored(s.buckets[backupURL], func(heir *saver) {
+			slow := sched.After(s, 20*time.Second)
+			s.vault.hides = func(name string) bool {
+				return slow.Left() > 0 && strings.Contains(name, "/2/") && strings.Contains(name, ".block")
+			}
+			s.Go(func() {
+				for ; slow.Left() > 0; s.Sleep(time.Second) {
+					for _, h := range heir.where((*host).up) {
+						var status *cluster.Status
+						if heir.ask(h, func() (err error) { status, err = h.node.Agent.Status(); return err }) == nil {
+							s.require(!slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool { return p.Kind == "cold_damaged" }), "the restore would end")
+						}
+					}
+				}
+			})
+		})
 		s.require(len(plan.Unreadable) > 0, "the restore names no loss")
+		s.Sleep(2 * time.Second) // for the next reports
+		heir.await("copying the rest", time.Minute, heir.independent)
+		s.require(heir.hasProblem("cold_damaged"), "status hides the loss")
+		s.buckets[backupURL].Failure, heir.buckets[backupURL] = 1, s.NewBucket()
 		heir.holdsAll(since - since%int64(time.Second))
+		heir.backUp(0)
+	})
+}
+
+func TestBackupsThatOverlapStillPrune(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		const other = "other"
+		s.buckets[other] = s.NewBucket()
+		for range 4 {
+			s.writeFor(1)
+			runs := []*cold.Run{{}, {}}
+			runs[1].URL = other
+			for !runs[0].Whole || !runs[1].Whole {
+				for _, run := range slices.DeleteFunc(slices.Clone(runs), func(run *cold.Run) bool { return run.Whole }) {
+					s.run("backing up", func(h *host) error { return s.advanceBackup(h, run, time.Nanosecond) })
+				}
+			}
+		}
+		for _, target := range []bucket.Bucket{s.vault, s.buckets[other].Objects} {
+			s.require(len(named(target, "/backup-")) == 2 && len(unnamedIn(target)) == 0, "%v are left, and no manifest names %v", named(target, "/backup-"), unnamedIn(target))
+		}
+	})
+}
+
+// unnamedIn returns the blocks that no manifest names.
+func unnamedIn(b bucket.Bucket) []string {
+	all := contentsOf(b)
+	return slices.DeleteFunc(named(b, ".block"), func(name string) bool {
+		owner, _, _ := strings.Cut(name, ".")
+		return slices.ContainsFunc(named(b, "manifest-"), func(manifest string) bool { return strings.Contains(string(all[manifest]), owner) })
 	})
 }
 

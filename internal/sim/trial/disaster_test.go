@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -100,7 +101,7 @@ func (s *site) advanceBackup(h *host, run *cold.Run, keep time.Duration) error {
 		return errors.Join(err, errors.New("the cluster cannot be backed up"))
 	}
 	if run.ID == "" {
-		run.BackupRequest = cluster.BackupRequest{URL: backupURL, ID: fmt.Sprint(s.Rand()), Began: view.Clock.Now(), Keep: keep}
+		run.BackupRequest = cluster.BackupRequest{URL: cmp.Or(run.URL, backupURL), ID: fmt.Sprint(s.Rand()), Began: view.Clock.Now(), Keep: keep}
 		for _, g := range view.Groups[1:] {
 			if g.Live {
 				run.Groups = append(run.Groups, g.ID)

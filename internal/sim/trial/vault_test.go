@@ -21,15 +21,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
-// guarded is a bucket whose writes a test can watch and refuse.
+// guarded is a bucket whose calls a test can watch and refuse.
 type guarded struct {
 	bucket.Bucket
 	refuses func(name string) bool
 	changed func()
+	hides   func(name string) bool // from reads
 }
 
 func guard(b *sim.Bucket) *guarded {
-	g := &guarded{b.Objects, func(string) bool { return false }, func() {}}
+	g := &guarded{b.Objects, func(string) bool { return false }, func() {}, func(string) bool { return false }}
 	b.Objects = g
 	return g
 }
@@ -40,6 +41,13 @@ func (g *guarded) Put(name string, data io.Reader, size int64) error {
 	}
 	defer g.changed()
 	return g.Bucket.Put(name, data, size)
+}
+
+func (g *guarded) ReadAt(name string, p []byte, offset int64) error {
+	if g.hides(name) {
+		return errors.New("the bucket does not answer")
+	}
+	return g.Bucket.ReadAt(name, p, offset)
 }
 
 func (g *guarded) Delete(name string) error {

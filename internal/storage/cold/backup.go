@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -166,27 +165,43 @@ func (b *Backup) labour(work func(*labour) error) error {
 	return b.to.labour(b.Scheduler, day, work)
 }
 
+// counting has DoneBytes follow the objects of some files. proceed is called before each, and done after the last.
+func (b *Backup) counting(size int64) (proceed func() error, done func()) {
+	before, sent := b.DoneBytes.Load(), int64(0)
+	return func() error {
+		b.DoneBytes.Store(before + min(sent, size))
+		sent += stripeBytes
+		return b.Stopped()
+	}, func() { b.DoneBytes.Store(before + size) }
+}
+
 func (b *Backup) copyBlock(hot Snapshot, copied catalog.Copy) (err error) {
+	proceed, done := b.counting(copied.Bytes)
 	if b.held.lacksCopy(copied) != nil {
 		err = b.labour(func(l *labour) error {
-			return l.putFile(fileOfCopy(copied), b.Stopped, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
+			return l.putFile(fileOfCopy(copied), proceed, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
 		})
 	}
 	if err == nil {
 		b.held.bytes[copied.Object] = copied.Bytes
-		b.DoneBytes.Add(copied.Bytes)
+		done()
 	}
 	return err
 }
 
 func (b *Backup) copySegment(s, copied segment) (err error) {
 	there := b.held.lacks(copied) == nil
+	proceed, done := b.counting(s.SummaryBytes + s.RawBytes)
 	if (!there || !b.sound[copied.Name]) && !b.lost[copied.Name] {
 		err = b.labour(func(l *labour) error {
 			if there && l.verify(copied) == nil {
 				return nil
 			}
-			return l.copySegment(b.from, s, copied, b.Stopped)
+			if s.Source != "" && s.Damaged { // The source may be gone, since it has nothing more to give.
+				b.lost[copied.Name] = true
+				return nil
+			}
+			return l.copySegment(b.from, s, copied, proceed)
 		})
 	}
 	if errors.Is(err, ErrDamaged) && b.isLost(s) {
@@ -198,7 +213,7 @@ func (b *Backup) copySegment(s, copied segment) (err error) {
 	if !b.lost[copied.Name] {
 		b.held.bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
 	}
-	b.DoneBytes.Add(s.SummaryBytes + s.RawBytes)
+	done()
 	return nil
 }
 
@@ -235,16 +250,16 @@ func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 }
 
 // lacksOf returns the times of a group's gaps and lost segments.
-func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []point.Span) {
+func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack) {
 	for _, gap := range m.Cluster.Gaps[group] {
-		lacks = append(lacks, point.Span{From: gap.From, To: gap.Until})
+		lacks = append(lacks, cluster.Lack{ID: gap.ID, From: gap.From, Until: gap.Until})
 	}
 	for _, s := range m.Segments {
 		if s.Damaged {
-			lacks = append(lacks, point.Span{From: s.From, To: s.To})
+			lacks = append(lacks, cluster.Lack{ID: xxhash.Sum64String(s.Name), From: s.From, Until: s.To})
 		}
 	}
-	return slices.Compact(lacks)
+	return lacks
 }
 
 // copyWindow writes the open window as one block, and reads that back. It returns nil if the window is empty.

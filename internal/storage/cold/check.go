@@ -48,7 +48,9 @@ func (t *Tier) Check(deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
 	for i := 0; i < len(all) && err == nil; i++ {
 		var more []GroupReport
-		more, err = t.checkHoldings(all[i], deep)
+		if more, err = t.checkHoldings(all[i], deep); err == nil && deep {
+			more, err = t.checkVolumes(all[i].clusterID, more)
+		}
 		reports = append(reports, more...)
 	}
 	return reports, err
@@ -79,10 +81,14 @@ func (t *Tier) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
 }
 
 func (t *Tier) checkBackup(h *holdings, deep bool) (reports []GroupReport, err error) {
-	chosen, err := t.chooseBackup(h, math.MaxInt64)
-	if err != nil {
-		return nil, err
-	}
+	err = t.withBackup(h, math.MaxInt64, func(chosen choice) (sound bool, err error) {
+		reports, err = t.checkParts(h, chosen, deep)
+		return !slices.ContainsFunc(reports, func(r GroupReport) bool { return len(r.Problems) > 0 }), err
+	})
+	return reports, err
+}
+
+func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []GroupReport, err error) {
 	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(h.folder(group), name)
@@ -117,6 +123,9 @@ func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(f
 		return nil, err
 	}
 	reports, err := t.checkFolders(folders, catalogOf, deep)
+	if err == nil && deep {
+		reports, err = t.checkVolumes(clusterID, reports)
+	}
 	if err == nil && !marked {
 		problem := fmt.Sprintf("%v: it lacks the object %s", errWrongBucket, markPrefix+clusterID)
 		reports = append(reports, GroupReport{Folder: clusterID, Problems: []string{problem}})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -114,11 +115,16 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 	return kept, nil
 }
 
-// lastWith reports whether a backup is the last from before a loss that the newest still has. It may have the last copy.
+// lastWith reports whether a backup is the last from before a loss that the newest still has. It may have the last copy. A loss
+// may keep its id and change its bounds, or give way to another of the same time.
 func lastWith(r, next, newest *catalog.Record) bool {
 	for group, part := range newest.Parts {
 		for _, lack := range part.Lacks {
-			if !slices.Contains(r.Parts[group].Lacks, lack) && slices.Contains(next.Parts[group].Lacks, lack) {
+			begins := func(like func(cluster.Lack) bool) bool {
+				return !slices.ContainsFunc(r.Parts[group].Lacks, like) && slices.ContainsFunc(next.Parts[group].Lacks, like)
+			}
+			if begins(func(other cluster.Lack) bool { return other.ID == lack.ID }) ||
+				begins(func(other cluster.Lack) bool { return other.From < lack.Until && lack.From < other.Until }) {
 				return true
 			}
 		}

@@ -1,6 +1,9 @@
 package cold
 
 import (
+	"encoding/json"
+	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -28,29 +31,137 @@ func (v *versioned) Purge(prefix string, chosen func(string) bool) error {
 	return nil
 }
 
-func TestPruningLeavesNoVersions(t *testing.T) {
-	r, target := newRig(t, time.Second), &versioned{Bucket: membucket.New()}
+// gapped is a leader whose group has some gaps.
+type gapped struct {
+	*leader
+	keeper *Keeper
+	gaps   []cluster.Gap
+}
+
+func (r *rig) backingUpTo(target bucket.Bucket) *gapped {
+	if err := MarkBackup(target, clusterID); err != nil {
+		r.t.Fatal(err)
+	}
 	l, k := r.newLeader()
 	k.tier.Open = func(string) (bucket.Bucket, error) { return target, nil }
-	for _, id := range []string{"a", "b", "c", "d"} {
-		r.now += int64(time.Minute)
-		b := &Backup{GroupID: 1, Group: l, Editor: k.editor, Snapshot: l.SealedSnapshot, Stopped: func() error { return nil }}
-		b.Request = cluster.BackupRequest{ID: id, Began: r.now, Groups: []timeline.GroupID{1}, Keep: time.Second}
-		b.Portrait = func() (*cluster.Portrait, error) { return &cluster.Portrait{Settings: r.settings}, nil }
-		err := k.tier.BackUp(b)
-		b.Request.Parts = map[timeline.GroupID]cluster.BackupPart{1: b.Part}
-		if err == nil {
-			err = k.tier.Record(b)
-		}
-		if err == nil {
-			err = b.Prune(b)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
+	return &gapped{leader: l, keeper: k}
+}
+
+// backUp takes all the steps of a backup of the one group, a minute after the last, and returns when it began.
+func (g *gapped) backUp() int64 {
+	g.t.Helper()
+	g.now += int64(time.Minute)
+	b := &Backup{GroupID: 1, Group: g.leader, Editor: g.keeper.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
+	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now, Groups: []timeline.GroupID{1}, Keep: time.Second}
+	b.Portrait = func() (*cluster.Portrait, error) {
+		p := &cluster.Portrait{Settings: g.settings}
+		p.AddGaps(1, g.gaps...)
+		return p, nil
+	}
+	err := g.keeper.tier.BackUp(b)
+	b.Request.Parts = map[timeline.GroupID]cluster.BackupPart{1: b.Part}
+	if err == nil {
+		err = g.keeper.tier.Record(b)
+	}
+	if err == nil {
+		err = b.Prune(b)
+	}
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	return g.now
+}
+
+func TestPruningLeavesNoVersions(t *testing.T) {
+	target := &versioned{Bucket: membucket.New()}
+	g := newRig(t, time.Second).backingUpTo(target)
+	for range 4 {
+		g.backUp()
 	}
 	// Two backups have gone, each with a record, a manifest and a tail.
 	if len(target.deleted) != 6 || len(target.hidden) > 0 {
 		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
+	}
+}
+
+func TestTheLastBackupBeforeALossStaysWhileTheLossChanges(t *testing.T) {
+	target := membucket.New()
+	g := newRig(t, time.Second).backingUpTo(target)
+	before := g.backUp()
+	restorable := func() bool {
+		plan, err := NewTier(g, target, 0).PlanRestore("", "", before)
+		return err == nil && len(plan.Lacks) == 0
+	}
+	for _, gap := range []cluster.Gap{{ID: 1, From: 5, Until: timeline.Open}, {ID: 1, From: 5, Until: 9}, {ID: 1, From: 2, Until: 7}, {ID: 2, From: 3, Until: 8}} {
+		g.gaps = []cluster.Gap{gap}
+		g.backUp()
+		if g.backUp(); !restorable() {
+			t.Fatalf("the backup is gone once the gap is %+v", gap)
+		}
+	}
+	g.gaps = nil
+	if g.backUp(); restorable() {
+		t.Error("the backup outlasts the loss")
+	}
+}
+
+// busy has something happen before one of its calls.
+type busy struct {
+	bucket.Bucket
+	calls     int
+	meanwhile func()
+}
+
+func (b *busy) count() {
+	if b.calls--; b.calls == 0 {
+		b.meanwhile()
+	}
+}
+
+func (b *busy) List(prefix string, visit func(string, int64) error) error {
+	b.count()
+	return b.Bucket.List(prefix, visit)
+}
+
+func (b *busy) ReadAt(name string, p []byte, offset int64) error {
+	b.count()
+	return b.Bucket.ReadAt(name, p, offset)
+}
+
+func TestBackupsThatEndDuringARestoreOrACheckAreNoDamage(t *testing.T) {
+	for backups := 1; backups <= 2; backups++ {
+		for call := 1; call < 15; call++ {
+			target := membucket.New()
+			g := newRig(t, time.Second).backingUpTo(target)
+			first := g.backUp()
+			tier := func() *Tier {
+				return NewTier(g, &busy{target, call, func() {
+					for range backups {
+						g.backUp()
+					}
+				}}, 0)
+			}
+			if plan, err := tier().PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Lacks) > 0 || plan.Until < first {
+				t.Errorf("with %d backups before call %d, the plan is %+v: %v", backups, call, plan, err)
+			}
+			if reports, err := tier().Check(true); err != nil || len(reports) != 1 || len(reports[0].Problems) > 0 {
+				t.Errorf("with %d backups before call %d, the check gives %+v and %v", backups, call, reports, err)
+			}
+		}
+	}
+}
+
+func TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing(t *testing.T) {
+	run := Run{Pending: []timeline.GroupID{1, 2}}
+	run.Groups, run.Keep = run.Pending, time.Second
+	run.Advance(newRig(t, time.Second), 1, func(group timeline.GroupID, request []byte) ([]byte, error) {
+		if strings.Contains(string(request), "keep") {
+			t.Errorf("a store that may prune by itself is sent %s", request)
+		}
+		part := &cluster.BackupPart{Manifest: "manifest", Lacks: make([]cluster.Lack, group-1)}
+		return json.Marshal(cluster.BackupAnswer{BackupProgress: cluster.BackupProgress{Whole: true}, Part: part})
+	})
+	if !run.Whole || run.Recorded || len(run.Parts) != 1 || len(run.Parts[2].Lacks) != 1 {
+		t.Errorf("the backup ends as %+v", run)
 	}
 }

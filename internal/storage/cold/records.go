@@ -114,23 +114,19 @@ var (
 	errTooLate    = errors.New("no backup that the bucket still has began by that time; give a later one")
 )
 
-// chooseBackup returns the newest whole backup that began by a time.
+// chooseBackup returns the newest whole backup that began by a time, and renews h.
 func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
-	listed, err := t.listRecords(h.clusterID)
+	records, err := t.readRecords(h.clusterID, &c.damaged)
 	if err != nil {
 		return c, err
 	}
-	var records []*catalog.Record
-	for _, o := range listed {
-		r, err := t.readRecord(o)
-		switch {
-		case errors.Is(err, ErrDamaged):
-			c.damaged = append(c.damaged, err.Error())
-		case err != nil:
-			return c, err
-		default:
-			records = append(records, r)
-		}
+	// A record comes after all that it names, so the folders are listed after the records.
+	again, err := t.listHoldings(h.clusterID + "/")
+	if err != nil {
+		return c, err
+	}
+	if len(again) > 0 {
+		*h = *again[0]
 	}
 	loose, err := t.looseParts(h, records, &c.damaged)
 	if err != nil {
@@ -154,6 +150,62 @@ func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 		}
 	}
 	return c, nil
+}
+
+// readRecords returns those that are sound. A record that is pruned meanwhile has a later one, whose manifests the caller will list.
+func (t *Tier) readRecords(clusterID string, damaged *[]string) (records []*catalog.Record, err error) {
+	listed, err := t.listRecords(clusterID)
+	for i := 0; i < len(listed) && err == nil; i++ {
+		var r *catalog.Record
+		if r, err = t.readRecord(listed[i]); err == nil {
+			records = append(records, r)
+		}
+		err = t.noteDamage(listed[i].name, err, damaged)
+	}
+	return records, err
+}
+
+// noteDamage returns the failure of a read, unless that is damage. An object that was pruned since its listing is none.
+func (t *Tier) noteDamage(name string, failure error, damaged *[]string) error {
+	if !errors.Is(failure, ErrDamaged) {
+		return failure
+	}
+	there, err := has(t.bucket, name)
+	if there {
+		*damaged = append(*damaged, failure.Error())
+	}
+	return err
+}
+
+// backupAttempts bounds how often backups may come and go while one is read.
+const backupAttempts = 5
+
+// withBackup lets use read the newest whole backup that began by a time, and starts again while that finds damage and the
+// backup has changed meanwhile. It may have been pruned, or listed before it was whole.
+func (t *Tier) withBackup(h *holdings, asOf int64, use func(choice) (sound bool, err error)) error {
+	var last choice
+	var seen holdings
+	for attempt := range backupAttempts {
+		chosen, err := t.chooseBackup(h, asOf)
+		if err != nil || attempt > 0 && chosen.same(h, last, &seen) {
+			return err
+		}
+		if sound, err := use(chosen); sound || err != nil {
+			return err
+		}
+		last, seen = chosen, *h
+	}
+	return errors.New("other backups keep changing the bucket; try again")
+}
+
+// same reports whether two choices have the same manifests, and their listings differ in nothing that those could name.
+func (c choice) same(h *holdings, earlier choice, seen *holdings) bool {
+	if !maps.EqualFunc(c.Parts, earlier.Parts, func(a, b cluster.BackupPart) bool { return a.Manifest == b.Manifest }) {
+		return false
+	}
+	// A listing may pass a backup's last objects and yet have its manifest, unless the record came before.
+	recorded := earlier.ID != ""
+	return recorded || !slices.ContainsFunc(h.groups(), func(g timeline.GroupID) bool { return !maps.Equal(h.folder(g).bytes, seen.folder(g).bytes) })
 }
 
 // loosePart is a manifest of a backup with no record.
@@ -181,11 +233,9 @@ func (t *Tier) looseParts(h *holdings, records []*catalog.Record, damaged *[]str
 		}
 		return nil
 	})
-	for _, failure := range failures {
-		if errors.Is(failure, ErrDamaged) {
-			*damaged = append(*damaged, failure.Error())
-		} else if failure != nil {
-			return nil, failure
+	for i, failure := range failures {
+		if err := t.noteDamage(parts[i].manifest, failure, damaged); err != nil {
+			return nil, err
 		}
 	}
 	// A group makes its part again under a new leader.

@@ -67,9 +67,7 @@ func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 		}
 		return nil, fmt.Errorf("the bucket holds the clusters %s; choose one with --cluster", strings.Join(ids, " and "))
 	}
-	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, tier: t, url: url, held: all[0]}
-	p.Origins, p.Unreadable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}
-	p.unreachable = map[string]error{}
+	p := t.newPlan(url, all[0])
 	if p.FromBackup, err = t.isBackup(p.held); err != nil {
 		return nil, err
 	}
@@ -84,14 +82,24 @@ func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	return p, err
 }
 
+func (t *Tier) newPlan(url string, held *holdings) *Plan {
+	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, tier: t, url: url, held: held}
+	p.Origins, p.Unreadable, p.unreachable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}, map[string]error{}
+	return p
+}
+
 var errNoData = errors.New("the bucket holds no data to restore")
 
 func (t *Tier) planBackup(p *Plan, asOf int64) error {
-	chosen, err := t.chooseBackup(p.held, asOf)
-	if err != nil {
-		return err
-	}
-	p.Unfinished, p.Lacks = chosen.unfinished, chosen.damaged
+	return t.withBackup(p.held, asOf, func(chosen choice) (bool, error) {
+		*p = *t.newPlan(p.url, p.held)
+		err := t.planParts(p, chosen)
+		return len(p.Lacks) == 0, err
+	})
+}
+
+func (t *Tier) planParts(p *Plan, chosen choice) error {
+	p.FromBackup, p.Unfinished, p.Lacks = true, chosen.unfinished, chosen.damaged
 	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(p.held.folder(group), name)

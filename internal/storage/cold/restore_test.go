@@ -179,6 +179,7 @@ func TestADeepCheckFindsDamageInAnyByteOfABlock(t *testing.T) {
 		}
 		data[at] ^= 1
 	}
+	r.put(fileOfCopy(copied).stripe(0), data)
 	copied.Name = disk.NameOf("block", []byte("another"))
 	if err := l.verifyCopy(copied); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a sound block in the place of another gave %v", err)

@@ -49,9 +49,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 		r.latest[writer] = s
 	}
 	r.looked = true
-	rival := k.rival(func(s sighting) bool {
-		return now-s.writtenAt < quietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
-	})
+	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < quietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait })
 	k.health.update(func(h *Health) { h.Rival = rival })
 	return nil
 }

@@ -70,9 +70,9 @@ func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 		for _, part := range r.Parts {
 			r.FinishedBytes += part.Bytes
 		}
-		if r.Parts == nil {
-			r.Parts = map[timeline.GroupID]cluster.BackupPart{}
-		}
+	}
+	if r.Parts == nil {
+		r.Parts = map[timeline.GroupID]cluster.BackupPart{}
 	}
 	r.Pending, r.DoneBytes, r.TotalBytes = []timeline.GroupID{}, r.FinishedBytes, r.FinishedBytes
 	for i, answer := range ask(rt, asked, request, call) {
@@ -82,7 +82,8 @@ func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 			continue
 		}
 		r.FinishedBytes += answer.TotalBytes
-		if recording {
+		// A router of format 1 refuses parts, which is better than to leave a loss unnamed.
+		if recording || answer.Part != nil && len(answer.Part.Lacks) > 0 {
 			r.Parts[asked[i]] = *answer.Part
 		}
 	}

@@ -71,6 +71,20 @@ func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since
 	return nil
 }
 
+// checkVolumes reads them back, and adds any damage to the reports.
+func (t *Tier) checkVolumes(clusterID string, reports []GroupReport) ([]GroupReport, error) {
+	var damaged []string
+	volumes, err := listVolumes(t.bucket, clusterID)
+	for i := 0; i < len(volumes) && err == nil; i++ {
+		_, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume)
+		err = t.noteDamage(volumes[i].name, err, &damaged)
+	}
+	if len(damaged) > 0 {
+		reports = append(reports, GroupReport{Folder: clusterID, Problems: damaged})
+	}
+	return reports, err
+}
+
 // FoldedSchemes returns all those that a plan's timeline has folded, or none if the bucket lacks some.
 func (t *Tier) FoldedSchemes(p *Plan) (schemes []timeline.Scheme, err error) {
 	past := p.Portrait.Past

@@ -1,0 +1,16 @@
+# What a tester found in the first fixes of backups
+
+**Found by** the tester of those fixes, a model. Eight things, three of them new with the fixes.
+
+| What showed | Cause | Fix | Test |
+|---|---|---|---|
+| A backup that ended while `restore` listed the bucket left whole groups empty, with exit 0. New | The folders were listed before the records | The records come first. Damage counts only if the same backup is chosen again | `TestBackupsThatEndDuringARestoreOrACheckAreNoDamage` |
+| Pruning deleted the last backup before a loss once the gap's bounds changed | Losses were compared by their bounds | By id, and by overlap | `TestTheLastBackupBeforeALossStaysWhileTheLossChanges` |
+| During an upgrade, `backup` left a lost segment unnamed. New | No part reached the command below format 2 | A part that lacks something always does | `TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing` |
+| Overlapping backups to two buckets never deleted objects. New | A leader remembered one piece of work | It remembers eight, and only copying excludes copying | `TestBackupsThatOverlapStillPrune` |
+| With a lost segment, `restoring` never ended, and backups failed once the source was off | The segment stayed borrowed | One that is marked as damaged counts as lost, under `cold_damaged` | `TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays` |
+| `restore` exited 1 for a segment that it had said it would do without | Control ended a restore on any `cold_damaged` | Until the cluster has formed, only a replica that cannot open reports it | The same |
+| After one error, `backup` gave up on a transfer that was moving | A store repeated its last error through all of the next attempt | It tells each once, and progress counts each object. The command gives up only on a fresh failure | `TestABackupGivesUpOnlyWhenFailuresGoOn` |
+| `check-cold --deep` skipped the folded schemes | It read only the groups' folders | It reads them | `TestARestoredClusterListsTheFoldedSchemesOrSaysThatItCannot` |
+
+**Cost.** A backup's bucket is listed twice, or more if it has damage. The release's own `backup` command does not name what a backup lacks.
