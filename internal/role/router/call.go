@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -55,6 +56,15 @@ func (l *lane) dispatch() {
 	}
 	l.router.calls.Add(1)
 	reply, err := l.send(c.deadline-c.start, c.encode())
+	if errors.Is(err, errBypassed) || errors.Is(err, errRelayFailed) {
+		l.bypass(c, errors.Is(err, errRelayFailed))
+	} else {
+		l.conclude(c, reply, err)
+	}
+}
+
+// conclude passes the outcome of a call on to its requests.
+func (l *lane) conclude(c *call, reply []byte, err error) {
 	answer, failed := explain(reply, c.live+c.backfill, err)
 	dead := l.end(c, answer, failed, rpc.CodeOf(err))
 	now := l.router.rt.Elapsed()
@@ -81,12 +91,8 @@ func (l *lane) take(c *call) bool {
 		p := q.parcels[0]
 		q.parcels[0], q.parcels = nil, q.parcels[1:]
 		q.points, q.flight = q.points-len(p.lines), q.flight+len(p.lines)
-		c.parcels, c.deadline, bytes = append(c.parcels, p), max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
-		if p.backfill {
-			c.backfill += len(p.lines)
-		} else {
-			c.live += len(p.lines)
-		}
+		c.add(p)
+		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
 	}
 	if len(c.parcels) > 0 {
 		l.calls = append(l.calls, c)
@@ -94,6 +100,15 @@ func (l *lane) take(c *call) bool {
 	l.start()
 	l.countBehind()
 	return len(c.parcels) > 0
+}
+
+func (c *call) add(p *parcel) {
+	c.parcels = append(c.parcels, p)
+	if p.backfill {
+		c.backfill += len(p.lines)
+	} else {
+		c.live += len(p.lines)
+	}
 }
 
 // encode returns the call's points. Those of the small parcels come last, and share segments.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"errors"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -144,7 +145,7 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 		via.lane = r.newLane(func(timeout time.Duration, segments [][]byte) ([]byte, error) {
 			start := r.rt.Elapsed()
 			if !via.usable(start) {
-				return r.forward(bytes.Join(segments, nil), timeout, 0)
+				return nil, errBypassed
 			}
 			body := append([][]byte{relayHeader(r.agent.View())}, segments...)
 			reply, err := s.endpoint.Call(addr, rpc.KindRelay, min(timeout, relayPatience), body...)
@@ -152,11 +153,39 @@ func (r *Router) relayOnLocked(node *cluster.Node) *relay {
 				return reply, nil
 			}
 			via.shunnedUntil.Store(int64(start + shunFor))
-			return member.Doubted(r.forward(bytes.Join(segments, nil), timeout-(r.rt.Elapsed()-start), 0))
+			return nil, errRelayFailed
 		}, true)
 		s.byAddr[addr] = via
 	}
 	return s.byAddr[addr]
+}
+
+// What a relay's lane gets in place of an answer: the relay was not called, or it may have stored some of the points.
+var errBypassed, errRelayFailed = errors.New("the relay is left out"), errors.New("the relay failed")
+
+// bypass sends the parcels of a call to a relay straight to their groups. Each gets a call of its own, since one that
+// has a point for a dead group must not hold up the rest.
+func (l *lane) bypass(joint *call, doubted bool) {
+	singles := make([]*call, len(joint.parcels))
+	for i, p := range joint.parcels {
+		singles[i] = calls.Get().(*call)
+		singles[i].start, singles[i].deadline = joint.start, joint.deadline
+		singles[i].add(p)
+	}
+	l.mu.Lock()
+	l.calls = append(slices.DeleteFunc(l.calls, func(c *call) bool { return c == joint }), singles...)
+	l.mu.Unlock()
+	joint.recycle()
+	r := l.router
+	for _, c := range singles {
+		r.rt.Go(func() {
+			reply, err := r.forward(bytes.Join(c.encode(), nil), c.deadline-r.rt.Elapsed(), 0)
+			if doubted {
+				reply, err = member.Doubted(reply, err)
+			}
+			l.conclude(c, reply, err)
+		})
+	}
 }
 
 // reached reports whether a relay's reply shows that it reached the leaders. One that is cut off from them refuses

@@ -256,6 +256,29 @@ func TestADeadGroupDoesNotTakeItsRelaysOthers(t *testing.T) {
 	})
 }
 
+func TestADeadGroupHoldsUpNoRequestThatSharesARelaysCallWithIt(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		c := r.newCrowd(8, 200, true)
+		r.Router = c.routers[0]
+		r.silence(r.cluster.View().Timeline.Current()[2].Group)
+		var wide, healthy string
+		for i := range 200 {
+			wide += line(fmt.Sprintf("%03d", i), r.Now(), 1)
+			if i != 2 {
+				healthy += line(fmt.Sprintf("%03d/other", i), r.Now(), 1)
+			}
+		}
+		_ = sched.Parallel(r.World, 8, 8, func(i int) error {
+			if i%2 == 0 {
+				r.expect(wide, "199 unavailable[3]", AnswerWithin)
+			} else {
+				r.expect(healthy, "199", lostRelayWait+2*relayedWait)
+			}
+			return nil
+		})
+	})
+}
+
 func TestARelayThatReachesNoGroupCostsTheOthersNothing(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		c := r.newCrowd(8, 200, true)
