@@ -25,7 +25,6 @@ func (r *rig) restart(names ...string) {
 
 func TestWritesAndReadsOutlastAllOfControl(t *testing.T) {
 	r := start(t, local.Config{Stores: 4, Controls: 3, Routers: 2})
-	r.write(spread(time.Now())) // the first measurement is named through control
 	r.split("h", "p")
 	stop := r.load(r.via("r1")) // it tries each write once, so any refusal fails the test
 	r.split("t")
@@ -47,7 +46,6 @@ func TestWritesAndReadsOutlastAllOfControl(t *testing.T) {
 
 func TestARouterThatCannotBeSureRefuses(t *testing.T) {
 	r := start(t, local.Config{Stores: 3, Controls: 3}, "--lead=1s")
-	r.write(spread(time.Now())) // the first measurement is named through control
 	late := spread(time.Now())
 	r.kill("c1", "c2", "c3", "s3") // without s3, no group can pledge
 	time.Sleep(3 * time.Second)

@@ -110,6 +110,12 @@ type Sighting struct {
 	Dropped map[string]Names `json:",omitempty"`
 }
 
+// ClaimRequest offers the store on a disk a name for the first measurement, unless Name is empty. The reply is the name that it keeps.
+type ClaimRequest struct {
+	Disk uint64
+	Name string
+}
+
 // Learn returns the rules after a sighting.
 func (s Series) Learn(seen Sighting) Series {
 	if s.Unclaimed() && Listable(seen.Claim) {

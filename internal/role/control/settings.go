@@ -2,9 +2,11 @@ package control
 
 import (
 	"cmp"
+	"errors"
 	"reflect"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -40,6 +42,14 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 
 // learn takes in a router's sighting. Of two claims, the one that commits first stands.
 func (l *leader) learn(seen cluster.Sighting) (none, error) {
+	if seen.Claim != "" && l.view().Settings.Unclaimed() {
+		// A router that is cut off from control may have stored points under a name already.
+		if agreed, err := l.agent.Claim(seen.Claim); err == nil {
+			seen.Claim = agreed
+		} else if !errors.Is(err, member.ErrSplit) {
+			return none{}, err
+		}
+	}
 	return none{}, l.amend(func(d *draft) error {
 		settings := d.view.Settings
 		settings.Series = settings.Learn(seen)

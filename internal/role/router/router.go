@@ -41,6 +41,8 @@ type Agent interface {
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
 	// Learn tells control of names that the router has met.
 	Learn(seen cluster.Sighting, timeout time.Duration) error
+	// Claim offers the stores a name for the first measurement, and returns the one that they agree on.
+	Claim(name string) (string, error)
 	// Beat returns the node's copy of the cluster's beat.
 	Beat() *rpc.Beat
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/lineproto"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // The settings for tags and measurements can change, so a router needs control for four things: to catch up after a pause,
@@ -28,7 +29,7 @@ const (
 	// A router that has taken no write for restBeforeAsking may have been paused, and missed a change.
 	restBeforeAsking = time.Second
 
-	unclaimed   = "the cluster has stored no measurement yet, and this router cannot reach the control group to name the first"
+	unclaimed   = "the cluster has stored no measurement yet, and this router reaches too few stores of group 1 to name the first"
 	unconfirmed = "this router is not sure that it has the current settings for tags and measurements"
 )
 
@@ -40,12 +41,38 @@ type seriesState struct {
 	awakeUntil     atomic.Int64 // likewise; until then it has not been paused for long
 	askedInVain    atomic.Int64 // the horizon at which control last failed to answer catchUp
 	reporting      atomic.Bool
+	agreed         atomic.Pointer[string] // the first measurement, if the stores have named it and control has yet to
 	invalid        [lineproto.Faults]atomic.Int64
 }
 
 func (r *Router) claimed() bool {
 	view := r.agent.View()
-	return !view.Settings.Unclaimed() || !view.Formed()
+	return !r.settingsOf(view).Unclaimed() || !view.Formed()
+}
+
+// settingsOf returns the settings by which lines are read under a view.
+func (r *Router) settingsOf(view *cluster.View) *cluster.Settings {
+	name := r.series.agreed.Load()
+	if name == nil || !view.Settings.Unclaimed() {
+		return &view.Settings
+	}
+	settings := view.Settings
+	settings.Measurements = cluster.Names{*name}
+	return &settings
+}
+
+// claimAtStores names the first measurement without control, and tells control of it once that is back.
+func (r *Router) claimAtStores(name string) {
+	agreed, err := r.agent.Claim(name)
+	if err != nil || !r.series.agreed.CompareAndSwap(nil, &agreed) {
+		return
+	}
+	r.rt.Go(func() {
+		for ; r.agent.View().Settings.Unclaimed(); sched.Sleep(r.rt, claimPatience) {
+			_ = r.agent.Learn(cluster.Sighting{Claim: agreed}, claimPatience)
+		}
+		r.series.agreed.Store(nil)
+	})
 }
 
 // catchUp asks control for its view after a rest. A process that wakes from a pause meets the writes that have
@@ -70,24 +97,31 @@ func (r *Router) catchUp() {
 	}
 }
 
-// Claim makes sure of the settings by which a body will be read. It offers control the measurement of the body's
-// first valid line, if the cluster has none. It may wait for control. If it returns false the body must not be
+// Claim makes sure of the settings by which a body will be read. It offers control, or else the stores, the measurement of
+// the body's first valid line, if the cluster has none. It may wait for control. If it returns false the body must not be
 // started, and the Result is its answer.
 func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
 	r.catchUp()
-	if r.claimed() || firstMeasurement(body, unit, r.agent.View(), false) == "" {
+	if r.claimed() {
+		return Result{}, true
+	}
+	name := firstMeasurement(body, unit, r.agent.View(), false)
+	if name == "" {
 		return Result{}, true
 	}
 	deadline := r.rt.Elapsed() + claimPatience
 	view, err := r.agent.Fresh(claimPatience)
 	if err == nil && view.Settings.Unclaimed() {
-		name := firstMeasurement(body, unit, view, true)
+		name = firstMeasurement(body, unit, view, true)
 		if name == "" {
 			return Result{}, true
 		}
 		if r.agent.Learn(cluster.Sighting{Claim: name}, deadline-r.rt.Elapsed()) == nil {
 			_, _ = r.agent.Fresh(deadline - r.rt.Elapsed()) // the view may also come by itself
 		}
+	}
+	if !r.claimed() {
+		r.claimAtStores(name)
 	}
 	if !r.claimed() {
 		return r.Shed(point.SchemeUnsure, unclaimed), false

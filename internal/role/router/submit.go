@@ -28,7 +28,7 @@ func (r *Router) Submit(s Submission) {
 	q.unit = s.Unit
 	q.meetSender()
 	p := q.newPass()
-	lines, settings := &p.parser, &p.view.Settings
+	lines, settings := &p.parser, r.settingsOf(p.view)
 	q.readBy = &settings.Series
 	for lines.Reset(s.Body, s.Unit, settings); lines.Next(); q.points++ {
 		if lines.Fault != 0 {

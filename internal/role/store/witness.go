@@ -17,6 +17,8 @@ const (
 	witnessWait = time.Second
 )
 
+var errDiskNotReady = rpc.Errorf(rpc.Unavailable, "the store's disk is not ready")
+
 // witness gives the store's pledges and fences, and never the two against each other. It says nothing that
 // is not on its disk.
 type witness struct {
@@ -37,7 +39,9 @@ func startWitness(agent *member.Agent, host *consensus.Host) (*witness, error) {
 		return cluster.PledgeAnswer{Pledge: pledge, Horizon: agent.View().Clock.Horizon}, err
 	})
 	rpc.HandleJSON(agent.Endpoint, rpc.KindFence, w.serveFence)
+	rpc.HandleJSON(agent.Endpoint, rpc.KindClaim, w.serveClaim)
 	agent.Runtime.Go(w.followLoop)
+	agent.Runtime.Go(w.forgetClaims)
 	return w, nil
 }
 
@@ -52,7 +56,7 @@ func (w *witness) pledge() cluster.Pledge {
 // revise stores a changed pledge, brought up to the newest view, unless change returns false.
 func (w *witness) revise(change func(*cluster.Pledge) bool) (cluster.Pledge, error) {
 	if w.host.Disk() == 0 || !w.turn.Acquire(1, witnessWait) {
-		return cluster.Pledge{}, rpc.Errorf(rpc.Unavailable, "the store's disk is not ready")
+		return cluster.Pledge{}, errDiskNotReady
 	}
 	defer w.turn.Release(1)
 	next, view := *w.saved.Load(), w.agent.View()

@@ -56,6 +56,7 @@ const (
 	KindSite        // which copy of which cluster are you part of?
 	KindHole        // which of these entries do your copies have?
 	KindInventory   // which of your replica's files are sound?
+	KindClaim       // keep this name for the first measurement, unless you have one
 	kindsEnd
 )
 

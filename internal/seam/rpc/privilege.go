@@ -76,6 +76,7 @@ var rules = [1 << 8]rule{
 	KindProbe:       {callers: Router, answerers: Store},
 	KindQuery:       {callers: Router, answerers: Store},
 	KindLearn:       {callers: Router, answerers: Control},
+	KindClaim:       {callers: Router | Control, answerers: Store},
 	KindRelay:       {callers: Router, answerers: Router},
 	KindPledges:     {callers: Router, answerers: Router},
 	KindRouterReady: {callers: Router, answerers: Router},

@@ -125,6 +125,11 @@ func (c *Cluster) Fold() (err error) {
 	return err
 }
 
+// Claim implements router.Agent. The stores are as far away as control.
+func (c *Cluster) Claim(string) (string, error) {
+	return "", rpc.Errorf(rpc.Unavailable, "no store answers")
+}
+
 // Beat implements router.Agent.
 func (c *Cluster) Beat() *rpc.Beat { return c.beat }
 

@@ -1,0 +1,69 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// offerName writes a line of a measurement through a router, and reports whether it was stored.
+func (t *trial) offerName(router *host, name string) (stored bool) {
+	_ = t.ask(router, func() error {
+		stored = router.router.Write(fmt.Appendf(nil, "%s,meter=%s load=1 %d", name, name, t.Now()), time.Nanosecond).Accepted == 1
+		return nil
+	})
+	return stored
+}
+
+func TestOneFirstMeasurementIsNamedWithOrWithoutControl(test *testing.T) {
+	for name, c := range map[string]struct {
+		cutOff int  // how many of the three routers do not reach control
+		wipe   bool // a store loses its disk before control hears of the name
+	}{"no router reaches control": {cutOff: 3}, "one does": {cutOff: 2}, "a store forgets": {cutOff: 3, wipe: true}} {
+		for seed := *firstSeed; seed < *firstSeed+3; seed++ {
+			err := sim.Run(seed, func(w *sim.World) {
+				t := shapedTrial(w, nil, slices.Concat(controlApart(3), nodes(2, cluster.Router)))
+				routers := t.with(cluster.Router)
+				t.sever(routers[:c.cutOff], t.with(cluster.Control))
+				t.Sleep(5 * time.Second)
+				stored := t.raceForTheName(routers)
+				if len(stored) != 1 {
+					t.Fail(fmt.Errorf("the measurements %v were stored", stored))
+				}
+				if c.wipe {
+					t.alter(t.membersOf(&t.routersView().Groups[1])[0], (*sim.Disk).Wipe)
+					t.Sleep(10 * time.Second)
+				}
+				late := t.addHost("", cluster.Router)
+				t.Sleep(3 * time.Second)
+				if t.offerName(late, "late") || !t.offerName(late, stored[0]) {
+					t.Fail(errors.New("control has named another measurement"))
+				}
+			})
+			if err != nil {
+				test.Errorf("%s, seed %d: %v", name, seed, err)
+			}
+		}
+	}
+}
+
+// raceForTheName has each router offer its own name, at about the moment when the others turn to the stores.
+func (t *trial) raceForTheName(routers []*host) (stored []string) {
+	for i, h := range routers {
+		t.Go(func() {
+			if i == len(routers)-1 {
+				t.Sleep(t.Between(1900*time.Millisecond, 2100*time.Millisecond))
+			}
+			if t.offerName(h, h.Name) {
+				stored = append(stored, h.Name)
+			}
+		})
+	}
+	t.Sleep(10 * time.Second)
+	return stored
+}

@@ -1,0 +1,16 @@
+# A new cluster's first write failed while control was down
+
+**Found by** a model that reran earlier checks. Two scenarios had been changed to store a line first.
+
+**Cause.** The first measurement that is stored becomes the cluster's, so that two series never merge, and only control could settle which was first.
+
+**Fix.** Each store of group 1 keeps the first name that it is offered. A router that cannot reach control goes by the name that most of them keep, and tells control when it can.
+Control asks the same stores before it commits a name, and chooses by itself only if no name can win there.
+
+**Tried.** First a router needed all of those stores and control any one, as with pledges and fences. That leaves control free when the group has lost its majority,
+but then control and one store down still refuse the first write, which one of the two scenarios requires. No rule can serve both cases, since control cannot tell dead stores from ones that serve a router beyond a cut.
+
+**Tests.** `TestOneFirstMeasurementIsNamedWithOrWithoutControl` in the simulator races three routers. It fails without the fix, and also if control does not ask the stores.
+`TestWritesAndReadsOutlastAllOfControl` and `TestARouterThatCannotBeSureRefuses` are as they were before the change that excused this.
+
+**Cost.** Until a cluster's first line is stored, writes need a majority of group 1. Without control the first write waits 2 s. There is a new call and a new note in the log, both from cluster format 2.
