@@ -44,7 +44,7 @@ type copyRecord struct {
 	Reach, ReachTerm, End uint64
 	Whole                 bool   // it is sound, and voted
 	HoleEnd               uint64 // as in cluster.AsideReport
-	// Tail is set if the copy is only these last entries of a replica that went on. It then has no files.
+	// Tail is set if the replica went on, and replaced these entries above Hard.Commit in the log that the copy shares.
 	Tail []wal.Entry `json:",omitempty"`
 }
 
@@ -115,10 +115,8 @@ func (r *Replica) record(why doubt) copyRecord {
 func (h *Host) keep(record copyRecord) error {
 	record.ID = h.Runtime.Rand() | 1
 	c := &Copy{copyRecord: record, host: h, dir: cluster.AsideFolder(record.Replica.Group, record.ID)}
-	err := errors.Join(h.FS.RemoveAll(unfinishedDir), h.FS.MakeDir(unfinishedDir))
-	if err == nil && record.Tail == nil {
-		err = errors.Join(h.linkFiles(groupDir(record.Replica.Group), unfinishedDir), h.linkFiles(logDir, path.Join(unfinishedDir, logDir)))
-	}
+	err := errors.Join(h.FS.RemoveAll(unfinishedDir),
+		h.linkFiles(groupDir(record.Replica.Group), unfinishedDir), h.linkFiles(logDir, path.Join(unfinishedDir, logDir)))
 	if err == nil {
 		_, err = h.writeSealed(unfinishedDir, recordLabel, jsonNote("", record).Value)
 	}

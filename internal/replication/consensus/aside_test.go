@@ -180,7 +180,7 @@ func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		h, last := g.hosts[1], cluster.Stamp{Reign: 77, Index: 50}
 		h.Salvage = func(s Surplus) (Leftover, error) {
-			return Leftover{}, s.Replay(func([]byte, bool) error { return nil })
+			return Leftover{}, s.Replay(func([]byte, bool, bool) error { return nil })
 		}
 		holed := copyRecord{Replica: replicaNote{Group: 1, ID: 9}, Lineage: lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
 		holed.Hard.Commit, holed.Replica.Checkpoint.Index = last.Index, holed.Reach

@@ -179,11 +179,11 @@ func (r *Replica) discardStrays(cp checkpoint) error {
 
 // requireFiles fails unless all the files of a checkpoint are there. Others in the folder may hold the only copy of
 // the points of one that is not.
-func (r *Replica) requireFiles(cp checkpoint) error {
-	names, err := r.host.FS.List(r.dir)
+func (h *Host) requireFiles(dir string, cp checkpoint) error {
+	names, err := h.FS.List(dir)
 	for _, name := range cp.Files {
 		if _, found := slices.BinarySearch(names, name); !found && err == nil {
-			return &disk.CorruptError{Path: path.Join(r.dir, name), Reason: "the file is missing"}
+			return &disk.CorruptError{Path: path.Join(dir, name), Reason: "the file is missing"}
 		}
 	}
 	return err
@@ -194,7 +194,7 @@ func (r *Replica) openMachine() error {
 	var note replicaNote
 	r.locked(func() { note = r.note })
 	cp := note.Checkpoint
-	if err := r.requireFiles(cp); err != nil {
+	if err := r.host.requireFiles(r.dir, cp); err != nil {
 		return err
 	}
 	r.saveList(note)

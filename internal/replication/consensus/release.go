@@ -133,7 +133,10 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	}
 	// Even a surplus that is salvaged at once has to be declared, or a router's echo of it would pass for a new loss.
 	declared := accepted || slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID })
-	held = held || s.state == salvaged && (quiet || declared && s.leftover.Until == 0 && s.reach >= c.End)
+	whole := s.state == salvaged && s.leftover.Until == 0 && s.reach >= c.End
+	// Control has to hear of a tail for the same reason, but that needs no gap.
+	unsettled := quiet && whole && view.Format >= cluster.Format2 && !group.HasSettled(c.last())
+	held = held || whole && declared || quiet && s.state == salvaged && !unsettled
 	// Another copy may have closed this one's gap, while that of a rebuilding still needs both.
 	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0)
 	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || again) {
@@ -144,6 +147,8 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	switch {
 	case held || accepted && s.state == salvaged:
 		c.closes = c.closable(group, held)
+	case unsettled:
+		c.surplus = cluster.Gap{ID: c.ID, From: timeline.Open, Until: timeline.Open, Shown: c.last()}
 	case accepted || quiet:
 	default:
 		c.verdict = c.surplusVerdict(group, a)

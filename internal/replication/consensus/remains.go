@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"path"
 	"slices"
 	"strconv"
@@ -179,6 +180,11 @@ func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
 	if c.Tail != nil {
 		return c.tailEntries(above, visit)
 	}
+	return c.logged(above, math.MaxUint64, visit)
+}
+
+// logged is entries for those in the copy's segments of the log, up to an index.
+func (c *Copy) logged(above, last uint64, visit func(wal.Entry) error) error {
 	dir := path.Join(c.dir, logDir)
 	log, err := c.host.siftLog(dir)
 	f := log.streams[c.Replica.Stream]
@@ -188,7 +194,7 @@ func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
 	var failure error
 	_, err = wal.Sift(c.host.FS, dir, func(e wal.Entry, pos wal.Position) {
 		i, found := slices.BinarySearch(f.indexes, e.Index)
-		if failure == nil && e.Stream == c.Replica.Stream && e.Index > above && found && f.slots[i].pos == pos {
+		if failure == nil && e.Stream == c.Replica.Stream && e.Index > above && e.Index <= last && found && f.slots[i].pos == pos {
 			failure = visit(e)
 		}
 	}, func() {})

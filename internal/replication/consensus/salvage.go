@@ -29,7 +29,8 @@ type Surplus struct {
 	From         int64
 	Floor        int64 // the group's, below which its log takes no point
 	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
-	Replay func(apply func(entry []byte, surplus bool) error) error
+	// It is exact if State and the entries so far are all that came before it, so that its lines have the outcomes that they had.
+	Replay func(apply func(entry []byte, surplus, exact bool) error) error
 }
 
 // Leftover is the times, From up to Until, of the points that salvage could not add. It is empty if there are none.
@@ -89,34 +90,38 @@ func (c *Copy) salvage(a account, quiet bool) {
 	c.salvaging.state, c.salvaging.leftover, c.salvaging.reach = state, leftover, reach
 }
 
-// offer returns what the group could not take, and how far the surplus reached with no hole. A tail needs no state of the
-// copy, since the group has all that came before it.
+// offer returns what the group could not take, and how far the surplus reached with no hole. While all is quiet, it spares itself
+// the replay of the copy's own state, and leaves it to the group to refuse what was refused.
 func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, err error) {
 	h, cp, parting := c.host, c.Replica.Checkpoint, c.parting(a)
 	surplus := Surplus{Group: c.Replica.Group, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor}
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
 	reach, err = parting, errors.Join(h.FS.RemoveAll(workDir), h.FS.MakeDir(workDir))
-	if err == nil && !quiet && c.Tail == nil {
-		entries, reach, surplus.InCheckpoint = c.filledEntries, max(parting, cp.Index), parting < cp.Index
+	var replayed uint64 // the index up to which the machine has had every entry, or 0
+	if err == nil && !quiet {
+		entries, reach, replayed, surplus.InCheckpoint = c.filledEntries, max(parting, cp.Index), cp.Index, parting < cp.Index
 		surplus.State, err = c.stage()
 	}
 	if isDamage(err) { // the log is all that can be had
 		h.Log.Warn("cannot read the checkpoint of a copy", "folder", c.dir, "error", err)
-		surplus.State, surplus.InCheckpoint, reach, err = nil, false, parting, nil
+		surplus.State, surplus.InCheckpoint, reach, replayed, err = nil, false, parting, 0, nil
 	}
 	if err != nil {
 		return leftover, 0, err
 	}
-	surplus.Replay = func(apply func([]byte, bool) error) error {
+	surplus.Replay = func(apply func([]byte, bool, bool) error) error {
 		return entries(func(e wal.Entry) error {
 			if e.Index == reach+1 {
 				reach++
 			}
-			// Past a hole the outcomes are not certain, which is a price to pay only for a known loss.
+			if e.Index == replayed+1 {
+				replayed++
+			}
+			// Past a hole a line may be stored that was refused, which is a price to pay only for a known loss.
 			if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 || quiet && e.Index > reach {
 				return nil
 			}
-			return apply(e.Data, e.Index > parting)
+			return apply(e.Data, e.Index > parting, e.Index == replayed)
 		})
 	}
 	leftover, err = h.Salvage(surplus)
@@ -125,10 +130,14 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 
 // stage links the copy's files into workDir, and returns the state of its checkpoint.
 func (c *Copy) stage() ([]byte, error) {
-	var state bytes.Buffer
+	cp := c.Replica.Checkpoint
 	err := c.host.linkFiles(c.dir, workDir)
-	if name := c.Replica.Checkpoint.State; err == nil && name != "" {
-		err = disk.ReadSealed(c.host.FS, path.Join(workDir, name), &state)
+	if err == nil && c.Tail != nil { // its replica may have moved on while they were linked
+		err = c.host.requireFiles(workDir, cp)
+	}
+	var state bytes.Buffer
+	if err == nil && cp.State != "" {
+		err = disk.ReadSealed(c.host.FS, path.Join(workDir, cp.State), &state)
 	}
 	return state.Bytes(), err
 }

@@ -12,7 +12,7 @@ import (
 
 // A replica learns that an entry is committed only after its write has been acknowledged. So the tail of its log, which a new
 // leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. That cannot
-// be told from a tail that never had a majority. Every tail is therefore kept as a small copy, and salvaged. Its writes were
+// be told from a tail that never had a majority. Every tail is therefore kept as a copy, and salvaged. Its writes were
 // answered as stored or as unknown, so either may be stored.
 
 // mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
@@ -34,8 +34,9 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
 	_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
 	record := copyRecord{
 		doubt: doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
-		Replica: replicaNote{Group: r.Group, RebuiltAt: r.note.RebuiltAt}, Hard: hardState{Commit: parting}, Reach: last.Index, End: last.Index,
+		Replica: r.note, Hard: hardState{Commit: parting}, Reach: last.Index, End: last.Index,
 	}
+	record.Replica.ID = 0 // control must not take it for the member
 	r.keepingTail, tail = true, slices.Clone(tail)
 	h.Runtime.Go(func() {
 		r.keepTail(record, tail)
@@ -64,6 +65,11 @@ func (r *Replica) keepTail(record copyRecord, tail []slot) {
 }
 
 func (c *Copy) tailEntries(above uint64, visit func(wal.Entry) error) error {
+	if above < c.Hard.Commit {
+		if err := c.logged(above, c.Hard.Commit, visit); err != nil {
+			return err
+		}
+	}
 	for _, e := range c.Tail {
 		if e.Index <= above {
 			continue

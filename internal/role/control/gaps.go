@@ -116,15 +116,15 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.V
 		i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
 		switch {
 		case gap.ID == 0 || g.ID == cluster.ControlGroup || slices.Contains(g.Closed, gap.ID):
+		case gap.From == timeline.Open: // salvage has left nothing missing
+			noteSettled(g, gap.Shown)
 		case len(gap.GivenUp) > 0:
 			raiseRebuildingGap(g, gap, shown)
 		case i < 0:
 			gap.Until = cmp.Or(gap.Until, horizon)
 			l.declare(g, gap)
 			// The gap stands for these entries from now on. Later ones of that history get a gap of their own.
-			if !g.HasSettled(gap.Shown) {
-				g.Settled = slices.Concat(g.Settled[max(0, len(g.Settled)+1-closedKept):], []cluster.Stamp{gap.Shown})
-			}
+			noteSettled(g, gap.Shown)
 		case gap.Until != 0: // it is known more closely
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
 		}
@@ -197,6 +197,12 @@ func closeGaps(g *cluster.Group, c relic) {
 			g.Gaps = slices.Delete(g.Gaps, i, i+1)
 			noteClosed(g, id)
 		}
+	}
+}
+
+func noteSettled(g *cluster.Group, last cluster.Stamp) {
+	if !g.HasSettled(last) {
+		g.Settled = slices.Concat(g.Settled[max(0, len(g.Settled)+1-closedKept):], []cluster.Stamp{last})
 	}
 }
 

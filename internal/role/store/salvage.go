@@ -54,6 +54,7 @@ type salvager struct {
 	waiting  map[timeline.GroupID]*batch.Points
 	leftover consensus.Leftover
 	group    timeline.GroupID // the copy's
+	damaged  bool             // the engine lacks some of the copy's files
 	deferred bool             // some have to be offered again
 }
 
@@ -87,7 +88,7 @@ func (s *Store) salvageWithout(damaged []string, surplus consensus.Surplus) (con
 		return v.leftover, err
 	}
 	defer v.engine.Close()
-	v.catalog = v.engine.Catalog()
+	v.catalog, v.damaged = v.engine.Catalog(), len(damaged) > 0
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
@@ -192,11 +193,12 @@ func (v *salvager) scan(cursor point.Cursor[point.Series]) error {
 	return v.sendAll()
 }
 
-// replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time.
+// replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time,
+// unless the replay lacks something. The group then has to judge the conflicts.
 func (v *salvager) replay(surplus consensus.Surplus) error {
 	var points batch.Points
 	var outcomes []point.Outcome
-	return surplus.Replay(func(entry []byte, wanted bool) error {
+	return surplus.Replay(func(entry []byte, wanted, exact bool) error {
 		v.job.Yield()
 		if wanted {
 			v.engine.RaiseFloor(surplus.From) // the entries that had raised it may not be among these
@@ -216,7 +218,7 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 		outcomes = slices.Grow(outcomes[:0], points.Len())[:points.Len()]
 		err := v.engine.Apply(&points, outcomes)
 		for i := 0; wanted && err == nil && i < len(outcomes); i++ {
-			if outcomes[i] == point.Stored {
+			if outcomes[i] == point.Stored || outcomes[i] == point.Conflict && (!exact || v.damaged) {
 				err = v.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
 			}
 		}

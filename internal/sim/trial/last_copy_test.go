@@ -56,6 +56,56 @@ func TestAMemberThatMissesManyChangesOfLeaderKeepsItsReplicas(test *testing.T) {
 	})
 }
 
+// forgetLastWrite has two stores go on without what a function writes, and returns the one that has it, which is down.
+func (r *ruin) forgetLastWrite(write func()) (whole *host) {
+	whole, old, away := r.stores[0], r.stores[1], r.stores[2]
+	r.takeDown(away, true)
+	r.writeFor(3*time.Second, time.Second)
+	defer r.isolate(r.with(cluster.Control))()
+	image := old.machine.Disk.Copy()
+	write()
+	r.takeDown(whole, true)
+	r.takeDown(old, true)
+	old.machine.Disk.Restore(image)
+	old.keptDown--
+	away.keptDown--
+	return whole
+}
+
+func TestARefusedLineOfALastWriteHidesNoAcknowledgedOne(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		e := r.newPoint(r.meters[0], r.Now())
+		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e}}) }))
+		whole := r.forgetLastWrite(func() {
+			_ = r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e, voltage: 1}, {entry: e, warm: true}}) })
+		})
+		r.Sleep(witnessTime)
+		r.writeOnce()
+		whole.keptDown--
+		r.Sleep(3 * witnessTime)
+		if r.awaitSurvey("serving everything", nothingLost); e.warmed == never {
+			test.Error("the second line was not acknowledged")
+		}
+	})
+}
+
+func TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		var mend func()
+		whole := r.forgetLastWrite(func() {
+			r.writeOnce()
+			mend = r.isolate([]*host{r.writer})
+		})
+		r.Sleep(2 * witnessTime)
+		whole.keptDown--
+		r.Sleep(3 * witnessTime)
+		mend()
+		r.writeOnce()
+		r.Sleep(witnessTime)
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
 // The store that returns has not noted the last write as committed, and no witness has seen the other get that far.
 func TestTheOnlyCopyOfALastWriteIsNotOverwritten(test *testing.T) {
 	for name, c := range map[string]struct {
@@ -64,21 +114,10 @@ func TestTheOnlyCopyOfALastWriteIsNotOverwritten(test *testing.T) {
 	}{"declared": {true, 0}, "unseen": {false, 0}, "unseen, until its time is sealed": {false, 4 * shortWindow}} {
 		test.Run(name, func(test *testing.T) {
 			stage(test, shortWindow+2*witnessTime, false, func(r *ruin) {
-				whole, old, away := r.stores[0], r.stores[1], r.stores[2]
-				r.takeDown(away, true)
-				r.writeFor(3*time.Second, time.Second)
-				mend := r.isolate(r.with(cluster.Control))
-				image := old.machine.Disk.Copy()
-				r.writeOnce()
-				r.takeDown(whole, true)
-				r.takeDown(old, true)
+				whole := r.forgetLastWrite(r.writeOnce)
 				if !c.echoes {
 					r.forgetEchoes()
 				}
-				old.machine.Disk.Restore(image)
-				old.keptDown--
-				away.keptDown--
-				mend()
 				r.Sleep(witnessTime + c.away)
 				r.awaitSurvey("going on without the write", func(missing, _ int) bool { return missing > 0 })
 				whole.keptDown--
