@@ -33,6 +33,7 @@ func (c *checker) checkHealth() {
 		if c.Supervised && cured && h.Health != "ok" {
 			c.fail(Honest, "a minute after the cure, %s is %s: %v", describe(h.Call), h.Health, h.Problems)
 		}
+		c.checkBorneHealth(h)
 		down := func(f record.Fault) bool { return f.Down != 0 && f.Down+healthLag < h.Start && h.End < f.End }
 		if i := slices.IndexFunc(c.Faults, down); i >= 0 {
 			if c.Seen["health with a node down for 15 s"]++; h.Health == "ok" {
@@ -44,6 +45,17 @@ func (c *checker) checkHealth() {
 		c.checkOutage(o)
 		c.checkPaged(o)
 		c.checkBorne(o)
+	}
+}
+
+// checkBorneHealth covers the groups that no client happens to need during such a fault.
+func (c *checker) checkBorneHealth(h record.Health) {
+	for _, f := range c.Faults {
+		for _, p := range h.Problems {
+			if f.Borne != 0 && f.Borne < h.Start && h.End < f.End && (p.Kind == "group_down" || p.Kind == "disk_full") {
+				c.fail(Heals, "%s shows %s during: %s", describe(h.Call), p.Message, f.What)
+			}
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strconv"
 	"syscall"
 	"time"
@@ -33,10 +34,7 @@ func (b *breaker) lastingFaults() (kinds []kind) {
 		{name: "a store cut off from control", inject: func() string {
 			return b.cutBetween(b.any(cluster.Store, 1), b.cluster.WithRole(cluster.Control), true)
 		}},
-		{name: "one cut link", least: fillTime, inject: func() string {
-			pair := b.any(cluster.Store, 2)
-			return b.cutBetween(pair[:1], pair[1:], true)
-		}},
+		{name: "one cut link", least: fillTime, inject: b.cutOneLink},
 	}
 	if b.SmallDisks {
 		faults = append(faults, kind{name: "a store that stays dead after a power cut", inject: b.loseStoreInPowerCut})
@@ -62,6 +60,22 @@ func (b *breaker) awaitSettled() bool {
 		}
 	}
 	return true
+}
+
+// cutOneLink also requires both stores to let go of the log that they had at the cut.
+func (b *breaker) cutOneLink() string {
+	pair, began := b.any(cluster.Store, 2), time.Now()
+	b.undo = append(b.undo, func() {
+		for _, p := range pair {
+			segments, _ := filepath.Glob(filepath.Join(p.Dir(), "wal", "*.log")) // the pattern is sound
+			for _, name := range segments {
+				if info, err := os.Stat(name); err == nil && info.ModTime().Before(began.Add(adaptTime)) && time.Since(began) >= fillTime {
+					b.must(fmt.Errorf("%s keeps %s, which it wrote when a link was cut", p.Name, filepath.Base(name)))
+				}
+			}
+		}
+	})
+	return b.cutBetween(pair[:1], pair[1:], true)
 }
 
 // slowSyncs has strace delay each sync of the stores.
