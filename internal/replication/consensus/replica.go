@@ -125,7 +125,7 @@ func (r *Replica) drive(act func()) {
 // step takes a message from a peer.
 func (r *Replica) step(m *pb.Message, a remark, from string) {
 	r.drive(func() {
-		if r.deaf(m.GetType()) || !r.vet(m, a) {
+		if r.deaf(m.GetType()) || !r.plausible(m) || !r.vet(m, a) {
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {

@@ -147,7 +147,7 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 		}
 		return answer, 0, err
 	default:
-		return nil, 0, m.store.halt(fmt.Sprint("the log has an entry of kind ", kind))
+		return m.refuse(fmt.Errorf("an entry has the unknown kind %d", kind))
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 func TestAnEntryThatMakesNoSenseStopsNoReplica(test *testing.T) {
-	// The first byte is the kind: points, a floor and an edit of the catalog. An unknown kind is a later program's, and ends the node.
-	entries := []string{"\x01\x03\x03 cut short", "\x02 short", "\x03 no edit"}
+	// The first byte is the kind: points, a floor, an edit of the catalog, and none that is known.
+	entries := []string{"\x01\x03\x03 cut short", "\x02 short", "\x03 no edit", "\xc8"}
 	var longest time.Duration
 	var refusals, committed int
 	err := sim.Run(*firstSeed, func(w *sim.World) {

@@ -1,0 +1,48 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// The library trusts its peers, and panics at a message that breaks its rules. These are the rules that one message can be held
+// against. They guard against a peer's bug. A member that lies consistently can still mislead its group.
+
+// plausible reports whether a member could have sent a message.
+func (r *Replica) plausible(m *pb.Message) bool {
+	if m.GetFrom() == 0 || m.GetFrom() == r.ID {
+		return false
+	}
+	switch m.GetType() {
+	case pb.MsgReadIndex:
+		return m.GetTerm() == 0 && len(m.Entries) == 1
+	case pb.MsgTransferLeader:
+		if !r.leading {
+			return false
+		}
+	case pb.MsgApp:
+		for i, e := range m.Entries {
+			if e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() > m.GetTerm() || !wellMade(e) {
+				return false
+			}
+		}
+	case pb.MsgAppResp:
+		if !m.GetReject() && m.GetTerm() == r.hard.Term && r.leading && m.GetIndex() > r.log.last() {
+			return false
+		}
+	case pb.MsgHeartbeatResp:
+		if len(m.Context) != 0 && len(m.Context) != 8 {
+			return false
+		}
+	}
+	return m.GetTerm() != 0
+}
+
+// wellMade reports whether an entry can be committed.
+func wellMade(e *pb.Entry) bool {
+	if e.GetType() != pb.EntryConfChange {
+		return true
+	}
+	change := &pb.ConfChange{}
+	return proto.Unmarshal(e.Data, change) == nil && len(change.Context) == 8
+}
