@@ -9,7 +9,9 @@
 **Fix.** From cluster format 2 a manifest names the last entry that stored points, and its site. One of the group's own forgotten history acts as a router's echo, so the loss is declared. `bucket_rival` ends after 8 beats of silence, and deletion waits as before.
 
 **Wrong guess.** The site alone seemed enough to tell a drill. But the simulator's drill has the original's addresses, on a network of its own, as a copy of virtual machines would. So the manifest must also be there at the leader's first look, and go on
-from the group's last manifest. If that history was short, it must then stay silent for 3 beats.
+from the group's last manifest.
+
+**Failed attempt.** A short history first had to stay silent for 3 beats. The tester of these fixes showed that a change of leader in that wait hid the loss for good, and that reads meanwhile said complete. The wait is gone.
 
 The drill scenario then failed: `wattshed up` on a copied folder kept the original's addresses while the original was down, which is just what a rollback looks like. It now gives a copy's nodes new ones.
 

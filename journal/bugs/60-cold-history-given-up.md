@@ -10,6 +10,9 @@ Two histories meant none. The S3 library reads any XML as an empty listing.
 **Fix.** A forgotten era is unknown, and the site and dates then decide. A sweep is finished only when the dead objects are gone. Of several histories the group takes the one of its own site that fell silent with the loss and outlasted the rest.
 An answer to a listing that is no listing is a failure.
 
+The tester of this fix then rehearsed `recover` on a copy at another site. The original took up that copy's history, as the release did too, since it continued the original's. A history of another site now counts only after a move
+(`TestARehearsalOfRecoveryOnACopyIsNotTakenUp`).
+
 **Not taken.** Never forgetting an era, since every edit copies the list.
 
 **Tests.** The first three in `cold/resume_test.go`, and `TestAnErrorUnderStatus200IsNoEmptyListing`.

@@ -1,8 +1,6 @@
 package cold
 
 import (
-	"time"
-
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -15,26 +13,22 @@ import (
 type forgotten struct {
 	cluster.Echo
 	revision uint64
-	due      time.Duration // in elapsed time
 }
 
 // recall takes note of a manifest from the Keeper's first look, if it may be of a forgotten history.
-func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
+func (k *Keeper) recall(theirs *catalog.Catalog) {
 	ours, f := k.catalog, &k.rivals.forgotten
 	if theirs.Receipt.Site != k.group.Receipt().Site || theirs.Revision < f.revision || !k.goesOnFrom(theirs, ours.Receipt.Announced) {
 		return
 	}
-	*f = forgotten{theirs.Receipt.Echo, theirs.Revision, now}
-	// A copy that was started a moment before this cluster looks the same, but does not stay silent.
-	if ours.Written == 0 || theirs.Written-ours.Written < int64(quietBeats*k.ages.beat) {
-		f.due += silentBeats * k.ages.beat
-	}
+	*f = forgotten{theirs.Receipt.Echo, theirs.Revision}
 }
 
-// reckon fails while the group has yet to declare what a forgotten history stored.
+// reckon fails while the group has yet to declare what a forgotten history stored. A manifest of its own would hide that
+// from the next leader.
 func (k *Keeper) reckon() error {
 	f := &k.rivals.forgotten
-	if f.Index == 0 || k.tier.rt.Elapsed() < f.due {
+	if f.Index == 0 {
 		return nil
 	}
 	if !k.group.Heed(f.Echo) {

@@ -41,11 +41,12 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 		return nil, err
 	}
 	var read []catalog.Stamp
+	site := k.group.Receipt().Site
 	for _, o := range slices.Backward(manifests) {
 		if o.Revision <= survived.Revision {
 			break
 		}
-		if slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Committed(o.Stamp) }) ||
+		if slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site && c.Committed(o.Stamp) }) ||
 			o.Writer != 0 && slices.ContainsFunc(read, func(s catalog.Stamp) bool { return s.Writer == o.Writer }) {
 			continue
 		}
@@ -54,7 +55,9 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 			return nil, err
 		}
 		read = append(read, o.Stamp)
-		if k.goesOnFrom(&later.Catalog, survived) {
+		// A copy on another site may have gone on from this one's last manifest, which must still count.
+		continued := slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return later.Receipt.Site != site && c.Committed(o.Stamp) })
+		if !continued && k.goesOnFrom(&later.Catalog, survived) {
 			heads = append(heads, &later.Catalog)
 		}
 	}
@@ -73,7 +76,8 @@ func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
 // silent with the loss, and outlasted the others: past drills, and histories that disks have forgotten.
 func (k *Keeper) heirAmong(heads []*catalog.Catalog) (*catalog.Catalog, error) {
 	site, quiet := k.group.Receipt().Site, int64(quietBeats*k.ages.beat)
-	if slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site }) {
+	// Another site's history is the group's own only if the cluster has moved, and has written nothing since.
+	if site == 0 || k.catalog.Receipt.Site == site || slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site }) {
 		heads = slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site != site })
 	}
 	if len(heads) == 1 {

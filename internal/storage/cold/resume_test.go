@@ -89,6 +89,24 @@ func TestADrillDoesNotKeepAGroupFromItsOwnHistory(t *testing.T) {
 	}
 }
 
+func TestARehearsalOfRecoveryOnACopyIsNotTakenUp(t *testing.T) {
+	t.Parallel()
+	for _, current := range []bool{false, true} {
+		r := steadyRig(t)
+		drill, survived := r.clone(), &catalog.Catalog{}
+		if drill.site = 1; current {
+			survived = r.catalog
+		}
+		drill.requireResumed(survived)
+		_, kd := drill.newLeader()
+		drill.mustRun(kd, 5*time.Second, time.Second)
+		r.now = drill.now
+		if r.requireResumed(survived); r.catalog.Committed(drill.catalog.Receipt.Announced) {
+			t.Error("the group has taken up the copy's history")
+		}
+	}
+}
+
 func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
 	t.Parallel()
 	for _, lasted := range []time.Duration{3 * time.Second, 30 * time.Second} {
@@ -100,7 +118,10 @@ func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
 		r.stored = cluster.Stamp{} // as in a leader that has stored nothing itself
 		r.mustRun(k, 2*time.Second, time.Second)
 		r.catalog = old
-		_, k = r.newLeader()
+		for range 2 {
+			_, k = r.newLeader()
+			_ = r.run(k, time.Second, time.Second)
+		}
 		if _ = r.run(k, 20*time.Second, time.Second); r.lacked != later || k.Health().Rival != "" {
 			t.Errorf("after %v were forgotten the group lacks %v, and reports %+v", lasted, r.lacked, k.Health())
 		}
@@ -109,7 +130,7 @@ func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
 
 func TestADrillsPointsAreNoLossOfTheOriginals(t *testing.T) {
 	t.Parallel()
-	for site, headStart := range []time.Duration{3 * time.Second, 30 * time.Second} {
+	for site, headStart := range []time.Duration{0, 30 * time.Second} {
 		r := steadyRig(t)
 		drill := r.clone()
 		drill.site, drill.stored = uint64(site), cluster.Stamp{Reign: 1, Index: 9}

@@ -59,7 +59,6 @@ func (k *Keeper) noteRivals(manifests []object) error {
 func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	s := sighting{object: o, writtenAt: now, seenAt: now}
 	if k.rivals.looked {
-		k.rivals.forgotten = forgotten{} // That history goes on.
 		return s, nil
 	}
 	theirs, err := k.tier.readManifest(o)
@@ -69,7 +68,7 @@ func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
 		s.local = theirs.Receipt.Site == k.group.Receipt().Site
-		k.recall(&theirs.Catalog, now)
+		k.recall(&theirs.Catalog)
 	}
 	return s, err
 }
