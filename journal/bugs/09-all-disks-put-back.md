@@ -11,7 +11,9 @@
 **Wrong guess.** The site alone seemed enough to tell a drill. But the simulator's drill has the original's addresses, on a network of its own, as a copy of virtual machines would. So the manifest must also be there at the leader's first look, and go on
 from the group's last manifest.
 
-**Failed attempt.** A short history first had to stay silent for 3 beats. The tester of these fixes showed that a change of leader in that wait hid the loss for good, and that reads meanwhile said complete. The wait is gone.
+**Failed attempt.** A short history first had to stay silent for 3 beats. The tester of these fixes showed that a change of leader in that wait hid the loss for good, and that reads meanwhile said complete. Without any wait, 10 of 37 of the simulator's drills had a loss declared in the original. So the wait stays,
+and the leader meanwhile refuses reads and writes no manifest. After a rollback of under 40 minutes that no router remembers, that costs reads 15 minutes at the defaults.
+Then 6 of 100 drills still failed: they had ended by the time that the original's leader looked. A manifest that was written while the leader's process ran is therefore a rival's.
 
 The drill scenario then failed: `wattshed up` on a copied folder kept the original's addresses while the original was down, which is just what a rollback looks like. It now gives a copy's nodes new ones.
 

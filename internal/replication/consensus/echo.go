@@ -37,7 +37,7 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	if r.doubted.Index != 0 && !group.Excuses(r.doubted) || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
-	if echo.Index == 0 || r.holds(echo.Stamp) || group.Excuses(echo) {
+	if r.accounts(echo, group) {
 		return nil
 	}
 	r.doubted, r.lacks = echo, cluster.Gap{}
@@ -47,6 +47,18 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 
 // holds gives an echo from before the lineage's oldest reign the benefit of the doubt. Nothing is deleted on its word, and any
 // router that has been idle for long has one.
+// Accounts reports whether the log holds an echo's entry, or no gap is owed for it.
+func (r *Replica) Accounts(echo cluster.Echo) bool {
+	group := r.host.group(r.Group)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return group != nil && r.accounts(echo, group)
+}
+
+func (r *Replica) accounts(echo cluster.Echo, group *cluster.Group) bool {
+	return echo.Index == 0 || r.holds(echo.Stamp) || group.Excuses(echo)
+}
+
 func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && !r.lineage.denies(s) }
 
 // judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.

@@ -14,7 +14,10 @@ import (
 // A group that was rebuilt takes back what its lost history left in the bucket. Until it has, no read of that time may
 // pass for whole.
 
-var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt, and is taking the points of that time back from the cold store")
+var (
+	errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt, and is taking the points of that time back from the cold store")
+	errDoubt      = rpc.Errorf(rpc.Unavailable, "the cold store shows points that the group lacks, and it has yet to tell a rollback from a copy of the cluster")
+)
 
 // searching reports whether the group has yet to look for its lost history.
 func (m *machine) searching(c *catalog.Catalog) bool {
@@ -29,6 +32,9 @@ func (m *machine) whole(snap *snapshot, sel point.Selector) error {
 	declared := g.ReckonedAt >= g.RebuiltAt && slices.ContainsFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.Shown.Index != 0 || len(gap.GivenUp) > 0 })
 	if awaited && !declared {
 		return errReclaiming
+	}
+	if m.keeper.Health().Doubts {
+		return errDoubt
 	}
 	return nil
 }
@@ -63,11 +69,14 @@ func (m *machine) AddClosed(points *batch.Points) ([]point.Outcome, error) {
 
 // Receipt implements cold.Group.
 func (m *machine) Receipt() catalog.Receipt {
-	return catalog.Receipt{Site: m.store.agent.Site(), Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt}}
+	return catalog.Receipt{Site: m.store.agent.Site(), Clock: m.store.rt.Now(), Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt}}
 }
 
-// Heed implements cold.Group.
-func (m *machine) Heed(echo cluster.Echo) bool { return m.replica.Admit(echo, false) == nil }
+// Accounts implements cold.Group.
+func (m *machine) Accounts(echo cluster.Echo) bool { return m.replica.Accounts(echo) }
+
+// Heed implements cold.Group. The replica's refusal has the loss declared.
+func (m *machine) Heed(echo cluster.Echo) { _ = m.replica.Admit(echo, false) }
 
 // Declare implements cold.Group. The node's reports take the gap to control.
 func (m *machine) Declare(gap cluster.Gap) bool {

@@ -57,9 +57,10 @@ type Catalog struct {
 	Receipt Receipt `json:"receipt,omitzero"`
 }
 
-// Receipt says where the last manifest was written, and what the group had stored by then.
+// Receipt says where and when the last manifest was written, and what the group had stored by then.
 type Receipt struct {
 	Site      uint64       `json:"site,omitempty,string"`
+	Clock     int64        `json:"clock,omitempty"` // the writer's wall clock
 	Echo      cluster.Echo `json:"echo"`
 	Announced Stamp        `json:"announced,omitzero"` // the manifest's revision
 }

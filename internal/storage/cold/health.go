@@ -14,6 +14,8 @@ type Health struct {
 	Marked bool
 	// Rival names a recent manifest of a copy of the cluster.
 	Rival string
+	// Doubts says that the bucket shows points which the group may have forgotten, and no gap stands for them yet.
+	Doubts bool
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
 	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.

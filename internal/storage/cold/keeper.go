@@ -33,10 +33,11 @@ type Group interface {
 	AddClosed(*batch.Points) ([]point.Outcome, error)
 	// Declare asks control to record a gap, and reports whether it has.
 	Declare(cluster.Gap) bool
-	// Receipt is for the next manifest. Heed reports whether the log holds the entry of another manifest's, or its loss has been
-	// declared. If not, it asks for that.
+	// Receipt is for the next manifest. Accounts reports whether the log holds the entry of another manifest's, or its loss has been
+	// declared. Heed asks for that.
 	Receipt() catalog.Receipt
-	Heed(cluster.Echo) bool
+	Accounts(cluster.Echo) bool
+	Heed(cluster.Echo)
 }
 
 // Snapshot is a group's state at one position in its log.

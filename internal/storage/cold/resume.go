@@ -28,7 +28,8 @@ func (k *Keeper) resume() error {
 	if err != nil {
 		return err
 	}
-	if heir != nil && !k.group.Heed(heir.Receipt.Echo) {
+	if heir != nil && !k.group.Accounts(heir.Receipt.Echo) {
+		k.group.Heed(heir.Receipt.Echo)
 		return catalog.ErrOvertaken
 	}
 	return k.edit(catalog.Edit{Kind: catalog.Resume, Lost: heir})

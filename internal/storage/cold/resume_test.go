@@ -120,7 +120,9 @@ func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
 		r.catalog = old
 		for range 2 {
 			_, k = r.newLeader()
-			_ = r.run(k, time.Second, time.Second)
+			if _ = r.run(k, time.Second, time.Second); r.lacked != later && !k.Health().Doubts {
+				t.Errorf("after %v were forgotten, reads may pass for whole", lasted)
+			}
 		}
 		if _ = r.run(k, 20*time.Second, time.Second); r.lacked != later || k.Health().Rival != "" {
 			t.Errorf("after %v were forgotten the group lacks %v, and reports %+v", lasted, r.lacked, k.Health())
@@ -130,7 +132,7 @@ func TestAManifestOfAForgottenHistoryHasItsLossDeclared(t *testing.T) {
 
 func TestADrillsPointsAreNoLossOfTheOriginals(t *testing.T) {
 	t.Parallel()
-	for site, headStart := range []time.Duration{0, 30 * time.Second} {
+	for site, headStart := range []time.Duration{3 * time.Second, 30 * time.Second} {
 		r := steadyRig(t)
 		drill := r.clone()
 		drill.site, drill.stored = uint64(site), cluster.Stamp{Reign: 1, Index: 9}

@@ -136,16 +136,13 @@ type snapshot struct {
 }
 
 func (l *leader) Receipt() catalog.Receipt {
-	return catalog.Receipt{Site: l.site, Echo: cluster.Echo{Stamp: l.stored}}
+	return catalog.Receipt{Site: l.site, Clock: l.now, Echo: cluster.Echo{Stamp: l.stored}}
 }
 
-// Heed has the loss declared at once.
-func (l *leader) Heed(echo cluster.Echo) bool {
-	if echo.Index > l.stored.Index {
-		l.lacked = echo.Stamp
-	}
-	return true
+func (l *leader) Accounts(echo cluster.Echo) bool {
+	return echo.Index <= max(l.stored.Index, l.lacked.Index)
 }
+func (l *leader) Heed(echo cluster.Echo) { l.lacked = echo.Stamp }
 
 func (l *leader) Portrait() *cluster.Portrait { return nil }
 

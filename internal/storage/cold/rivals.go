@@ -49,7 +49,9 @@ func (k *Keeper) noteRivals(manifests []object) error {
 		r.latest[writer] = s
 	}
 	r.looked = true
-	rival := k.rival(func(s sighting) bool { return now-s.writtenAt < quietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait })
+	rival := k.rival(func(s sighting) bool {
+		return now-s.writtenAt < quietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
+	})
 	k.health.update(func(h *Health) { h.Rival = rival })
 	return nil
 }
@@ -59,6 +61,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	s := sighting{object: o, writtenAt: now, seenAt: now}
 	if k.rivals.looked {
+		k.rivals.forgotten = forgotten{} // That history goes on.
 		return s, nil
 	}
 	theirs, err := k.tier.readManifest(o)
@@ -68,7 +71,7 @@ func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
 		s.local = theirs.Receipt.Site == k.group.Receipt().Site
-		k.recall(&theirs.Catalog)
+		k.recall(&theirs.Catalog, now)
 	}
 	return s, err
 }
