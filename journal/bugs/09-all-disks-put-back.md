@@ -22,4 +22,5 @@ The drill scenario then failed: `wattshed up` on a copied folder kept the origin
 **Cost.** One listing when a replica first leads.
 
 **What is left.** Nothing can tell a rollback with no bucket, or of points that no manifest followed: the disks, the bucket and the routers are then the same as if those points had never been sent. Reads before the first look cannot know either.
-A drill at the original's addresses that takes writes while the original is down gets a loss declared in the original.
+A drill at the original's addresses that takes writes while the original is down gets a loss declared in the original, if it ends before the original is back. The two cases leave the same disks and the same bucket.
+The simulator's drill meets that in about 1 of 120 trials that all have drills (seed 60 with `-faults 'drill on copied disks'`, when this was written), and its check was left as it is.
