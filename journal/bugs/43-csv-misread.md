@@ -29,3 +29,10 @@ Some files that were read by luck now stop and name a flag. A second header that
 ## Tried or considered first
 
 The generator at once caught the new code taking a short title line, which held a date, for the first row.
+
+The tester of this fix found that it refused some sound files, and missed some others. All are mended, with tests in `doubts_test.go`:
+
+- A quoted cell of two lines was taken for two rows. In one form, which the release had too, the reading went to a wrong meter.
+- A row of units that begins with `TS` passed for another header.
+- RFC 3339 in two zones, or across the autumn's change, passed for periods.
+- A second header with numbers for names was missed, and one with another name for a chosen column passed as a repeat.

@@ -24,7 +24,8 @@ type record struct {
 }
 
 // peekRecord cuts the row that is so many lines ahead into cells, which it appends to the given ones, and returns how
-// many lines it takes. A quoted cell may go on in the next line, unless isRow takes that for a row of its own.
+// many lines it takes. A quoted cell may go on in the next line, unless isRow takes that for a row of its own. Even
+// then it does if that line closes the cell, and completes a row that would not be one without it.
 func (s *source) peekRecord(at int, cells []string, delimiter byte, isRow func([]string) bool) (record, int) {
 	first := s.peek(at)
 	if first.err != nil {
@@ -38,10 +39,14 @@ func (s *source) peekRecord(at int, cells []string, delimiter byte, isRow func([
 			return row, n
 		}
 		next := s.peek(at + n)
-		if alone, _ := split(next.text, delimiter, nil); closed || next.err != nil || n == maxRowLines || isRow(alone.cells) {
+		text += "\n" + next.text
+		completes := func() bool {
+			joined, closes := split(text, delimiter, nil)
+			return closes && !isRow(row.cells) && isRow(joined.cells)
+		}
+		if alone, _ := split(next.text, delimiter, nil); closed || next.err != nil || n == maxRowLines || isRow(alone.cells) && !completes() {
 			return record{line: first.number, err: errOpenQuote}, 1
 		}
-		text += "\n" + next.text
 	}
 }
 

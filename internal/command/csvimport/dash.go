@@ -84,10 +84,14 @@ func (r *timeReader) meaningOf(d *dashed) (Dash, error) {
 	case d.sign == "+", likeOffset && strings.Trim(d.seconds, ":.,0") != "":
 		r.dash = cmp.Or(r.dash, UTCOffset)
 		return UTCOffset, nil
-	case d.colon == "", likeOffset && !used:
+	case d.colon == "", likeOffset && (!used || isoTime.MatchString(d.start)):
 		return UTCOffset, nil
 	case !unlike && (!tight || len(d.hours) == 1 && d.before == "" && (len(d.hour) == 1 || spans[1] > spans[0])):
 		return PeriodEnd, nil
+	}
+	if first := r.firstDash; likeOffset && first != nil && first[0] == spans[0] && first[1] != spans[1] {
+		// The clocks have gone back, or the meters are in several zones.
+		r.dash = cmp.Or(r.dash, UTCOffset)
 	}
 	r.learnDash(spans, used)
 	question := undecided{error: fmt.Errorf("could be a period, or end in the offset %s; give --dash period or --dash offset", d.offset())}

@@ -112,3 +112,27 @@ func TestAQuietStreamHoldsNoRowForLong(t *testing.T) {
 		})
 	}
 }
+
+func TestACellOfTwoLinesIsNotTakenForTwoRows(t *testing.T) {
+	const address = `"Flat 2 / 12 Main St, Leeds"`
+	check(t, []sample{
+		{"meter,address,time,load / m1," + address + ",1801483200,1.5", Options{}, "m1 2027"},
+		{"time,address,meter,load,note / 1801483200," + address + `,a,1.5, / 1801483200,x,b,2,"checked: / time, voltage, load, seal" / 1801483200,x,c,3,`, Options{}, "a 2027 / b 2027 / c 2027"},
+	})
+}
+
+func TestWhatFollowsAHeaderIsToldFromAnother(t *testing.T) {
+	const row = " / 1801483200,1,2"
+	check(t, []sample{
+		{"TIMESTAMP,RECORD,load / TS,RN,kW" + row + " / TIMESTAMP,RECORD,load / TS,RN,kW" + row, Options{}, "refused: line 2 / {load 2} / refused: line 5 / {load 2}"},
+		{"time,x,Load (kW)" + row + " / time,x,load" + row, Options{Columns: map[string]string{"load": "Load (kW)"}}, "{load 2} / stop: line 3"},
+		{"time,1001,1002" + row + " / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "{load 1} / stop: line 3"},
+	})
+}
+
+func TestOffsetsThatChangeAreNotTakenForPeriods(t *testing.T) {
+	check(t, []sample{
+		{"time,load / 2027-01-06T04:00:00-05:00,1 / 2027-01-06T05:00:00-06:00,1", Options{}, "T09:00 / T11:00"},
+		{"time,load / 2026-11-01 01:00:00-04:00,1 / 2026-11-01 01:00:00-05:00,1 / 2026-11-01 02:00:00-05:00,1", Options{}, "T05:00 / T06:00 / T07:00"},
+	})
+}

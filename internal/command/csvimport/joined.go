@@ -47,6 +47,11 @@ func (r *Reader) countNames(cells []string) (n int) {
 	return n
 }
 
+func (r *Reader) namesTime(cells []string) bool {
+	names := slices.Concat(r.namesFor("time", r.header.time), r.namesFor("date", r.header.date))
+	return slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, names) })
+}
+
 // repeatsHeader reports whether the cells name the columns as they are being read.
 func (r *Reader) repeatsHeader(cells []string) bool {
 	h := &r.header
@@ -57,7 +62,15 @@ func (r *Reader) repeatsHeader(cells []string) bool {
 		return false
 	}
 	for role, column := range r.roles {
-		if column >= 0 && !isNamed(cells[column], r.namesFor(role, column)) {
+		if column < 0 {
+			continue
+		}
+		names := r.namesFor(role, column)
+		if _, chosen := r.options.Columns[role]; chosen && !h.absent {
+			// Another name may stand for another unit.
+			names = h.names[column : column+1]
+		}
+		if !isNamed(cells[column], names) {
 			return false
 		}
 	}
@@ -72,7 +85,9 @@ func (r *Reader) isOtherHeader(text string, cells []string) bool {
 	if extra := len(cells) - len(names); extra > 0 && strings.HasSuffix(cells[extra], names[0]) && slices.Equal(cells[extra+1:], names[1:]) && !r.header.absent {
 		return false
 	}
-	if len(cells) > r.lastUsed && r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber) && !r.holdsTime(cells) {
+	// One name is enough, except in what follows a header, such as a row of units. Columns may be named by numbers.
+	if r.amidRows && len(cells) > r.lastUsed && !r.holdsTime(cells) && !slices.ContainsFunc(cells, clockAlone.MatchString) &&
+		(r.namesTime(cells) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
 		return true
 	}
 	return slices.ContainsFunc([]byte(delimiters), func(delimiter byte) bool {

@@ -73,6 +73,8 @@ type Reader struct {
 	shape    shape
 	// ahead begins with the row that is being read.
 	ahead []record
+	// amidRows is set if a row has come since the last header.
+	amidRows bool
 	// gaveUp is set if the last look ahead ended because a stream kept it waiting.
 	gaveUp  bool
 	cells   []string
@@ -185,11 +187,13 @@ func (r *Reader) readRecord() {
 	text := r.text.peek(0).text
 	r.text.skip(length)
 	switch {
-	case row.err != nil, len(row.cells) <= r.shape.rowNames+len(r.header.names)+r.shape.padding && r.hasTime(row.cells):
+	case row.err != nil:
+	case r.hasTime(row.cells) && (len(row.cells) <= r.shape.rowNames+len(r.header.names)+r.shape.padding || !r.isOtherHeader(text, row.cells)):
+		r.amidRows = true
 	case filled(row.cells) == 0:
 		return
 	case r.repeatsHeader(row.cells):
-		r.Titles++
+		r.Titles, r.amidRows = r.Titles+1, false
 		return
 	case r.isOtherHeader(text, row.cells):
 		row.err = errOtherHeader
@@ -203,8 +207,8 @@ func (r *Reader) hasTime(cells []string) bool {
 
 // standsAlone reports whether a line could be a row or a header, and so is no part of a cell above it.
 func (r *Reader) standsAlone(cells []string) bool {
-	return r.hasTime(cells) || len(cells) > r.lastUsed && r.countNames(cells) >= 2 && !slices.ContainsFunc(cells, looksLikeNumber) ||
-		len(cells) >= r.shape.rowNames+max(filled(r.header.names), r.lastUsed+1) && r.header.holdsValue(cells[r.shape.rowNames:]) && !strings.HasSuffix(cells[0], `"`)
+	closesCell := slices.ContainsFunc(cells, func(cell string) bool { return strings.HasSuffix(cell, `"`) })
+	return r.hasTime(cells) || !closesCell && len(cells) > r.lastUsed && r.namesTime(cells) && r.countNames(cells) >= 2
 }
 
 // following yields the current row and those after it that fit the header, as far as it may look ahead.
