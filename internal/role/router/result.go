@@ -44,13 +44,12 @@ var (
 
 	// groupFailures explains each outcome that a group can give a point.
 	groupFailures = [point.Outcomes]*failure{
-		// This is how a leader refuses a meter that it has no room for, and it may have some later.
-		point.Invalid:      {point.Unavailable, "the meter is new, and its store has as many meters as its memory allows; stop the sender that invents ids, or add memory or stores"},
+		point.Invalid:      {point.Invalid, "the meter is new, and its store has as many meters as its memory allows; stop the sender that invents ids, or add memory or stores"},
 		point.Conflict:     {point.Conflict, "the meter already has another value at that timestamp, and the first value stands"},
 		point.TooOld:       {point.TooOld, "the replicas have closed that time; an earlier attempt may have been stored"},
 		point.Future:       {point.Future, "the replicas take the timestamp to be in the future"},
 		point.SchemeUnsure: {point.SchemeUnsure, "the replicas are not yet sure of the scheme at that timestamp"},
-		point.Unavailable:  {point.Unavailable, "the replicas cannot store the point now; it may or may not be stored"},
+		point.Unavailable:  {point.Unavailable, "the replicas cannot store the point now, as when its meter is new and their store has as many meters as its memory allows; it may or may not be stored"},
 		point.Overloaded:   {point.Overloaded, "the replicas have more to do than they can"},
 	}
 )

@@ -28,6 +28,9 @@ const (
 	// The meters that are installed meanwhile must not wait for that sender to stop. So new ones still trickle in, at a
 	// pace that would take trickleShare in two late windows, and up to movedShare. trickleBurst of it may be used at once.
 	trickleShare, trickleBurst = 0.05, 30 * time.Second
+	// A point that finds no room is to be retried for retryShare of the late window, and is then refused for good. Telegraf
+	// repeats a batch until that has an end, so any longer would make its known meters' points too old as well.
+	retryShare = 0.25
 	// meterBytes is what a meter takes beside its id.
 	meterBytes = 40
 	// The shares are of what is left after the program, its heap and the fresh points, which take fixedBytes however few meters there are.
@@ -106,7 +109,7 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			refused = s.budget.letTrickle(w, refused, s.rt.Elapsed(), view.Settings.LateWindow)
 		}
 		s.budget.refused.Add(int64(len(refused)))
-		c = without(c, w.points, refused)
+		c = without(c, w.points, refused, view.Clock.Now()-int64(retryShare*float64(view.Settings.LateWindow)))
 	}
 	w.machine.gatherer.offer(c)
 }
@@ -138,15 +141,19 @@ func justMoved(view *cluster.View, points *batch.Points, i int) bool {
 	return p != nil && p.From > points.Times[i]-int64(movingShare*float64(view.Settings.LateWindow))
 }
 
-// without returns a call that lacks the points at some rising places, and answers them as Invalid.
-func without(c call, points *batch.Points, refused []int) call {
+// without returns a call that lacks the points at some rising places, and answers them as Unavailable, or as Invalid if
+// they are older than a time.
+func without(c call, points *batch.Points, refused []int, retryFrom int64) call {
 	if len(refused) == 0 {
 		return c
 	}
 	var kept batch.Encoder
 	all := make([]byte, points.Len())
 	for _, i := range refused {
-		all[i] = byte(point.Invalid)
+		all[i] = byte(point.Unavailable)
+		if points.Times[i] < retryFrom {
+			all[i] = byte(point.Invalid)
+		}
 	}
 	for i, outcome := range all {
 		if outcome == 0 {

@@ -39,3 +39,16 @@ func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 		t.Errorf("the trickle took %d bytes in one late window", bytes)
 	}
 }
+
+func TestAPointThatFindsNoRoomIsRetryableUntilItWouldHoldUpOthers(t *testing.T) {
+	var points batch.Points
+	points.Reset(1)
+	for _, at := range []int64{99, 100} {
+		points.Add(1, []byte("new"), at, []point.Value{point.FromFloat(1)})
+	}
+	var got batch.Answer
+	c := without(call{reply: func(encoded []byte, _ error) { got, _ = batch.ReadAnswer(encoded) }}, &points, []int{0, 1}, 100)
+	if c.reply(batch.Answer{}.Append(nil), nil); !slices.Equal(got.Outcomes, []byte{byte(point.Invalid), byte(point.Unavailable)}) {
+		t.Errorf("the outcomes are %v", got.Outcomes)
+	}
+}
