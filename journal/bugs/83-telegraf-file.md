@@ -22,8 +22,10 @@ Telegraf's JSON parser makes a float64 of every number. Its socket input acknowl
 
 ## Cost
 
-Senders must POST an object or an array, in place of lines over TCP. Telegraf answers 204 before the last hundred or so readings are on disk, so a SIGKILL or a power cut of Telegraf can still lose those. A numeric id with a fraction is respelt: `1.50` becomes `1.5`.
+Senders must POST an object or an array, in place of lines over TCP. Telegraf answers 204 before the last hundred or so readings are on disk, so a SIGKILL or a power cut of Telegraf can still lose those.
 
 ## Tried or considered first
 
 The first query took one object a line. When a query finds nothing, Telegraf answers 204 and keeps nothing, so a malformed body vanished. The final one turns such a body into a reading with no time, which gets a 400.
+
+The tester of this fix found two more ways to merge ids: a long number that ends in `.0` was still rounded, and bytes that are no UTF-8 became one replacement character. A number now keeps its spelling, and such text goes to the file.

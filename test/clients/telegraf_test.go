@@ -170,12 +170,14 @@ func TestTelegrafPassesOnAnIdExactlyOrNotAtAll(t *testing.T) {
 		}
 	}
 	localtest.Must(t, g.post("["+object(`"slash\\"`)+","+object(`"007"`)+","+object("541448800000000001")+"]"))
-	localtest.Must(t, g.post(object("541448800000000002")))
+	for _, id := range []string{"541448800000000002.0", "\"M\xfc\""} {
+		localtest.Must(t, g.post(object(id)))
+	}
 	localtest.Eventually(t, func() error {
 		const rest = " voltage=230.1 1798761600001000000\n"
 		filed, err := os.ReadFile(filepath.Join(g.dir, "other-ids.lp"))
-		return errors.Join(err, localtest.Contains(string(filed), "slash"), router.has(3, "meter="), router.has(1, "meter=007"+rest),
-			router.has(1, "meter=541448800000000001"+rest), router.has(1, "meter=541448800000000002"+rest))
+		return errors.Join(err, localtest.Contains(string(filed), "slash", "meter=M"), router.has(3, "meter="), router.has(1, "meter=007"+rest),
+			router.has(1, "meter=541448800000000001"+rest), router.has(1, "meter=541448800000000002.0"+rest))
 	})
 }
 
