@@ -38,9 +38,10 @@ type Outcome struct {
 func (o *Outcome) Stored() bool { return o.Fault == nil && len(o.Refused) == 0 }
 
 // Broken returns the outcome of a body that did not arrive whole. Clients drop a batch on most 4xx answers, and a
-// slow link is no reason to lose it.
+// slow link is no reason to lose it. It does not count among the router's refusals, by which health is judged.
 func (q *Queue) Broken() Outcome {
-	return Outcome{Result: q.router.Shed(point.Unavailable, "the body broke off or arrived too slowly; nothing was stored")}
+	refusal := router.Refusal{Reason: point.Unavailable, Detail: "the body broke off or arrived too slowly; nothing was stored"}
+	return Outcome{Result: router.Result{Refused: []router.Refusal{refusal}}}
 }
 
 // Conclude makes an outcome final, and returns when it is time to answer. It delays the refusal of a whole large body

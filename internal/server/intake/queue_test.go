@@ -191,3 +191,21 @@ func TestJunkThatUnpacksOnNewConnectionsCostsAModestSenderNoWrite(t *testing.T) 
 		flood.Wait()
 	})
 }
+
+// sheddingRouter counts the requests that it is told to count as its own refusals.
+type sheddingRouter struct {
+	slowRouter
+	shed int
+}
+
+func (r *sheddingRouter) Shed(reason point.Outcome, detail string) router.Result {
+	r.shed++
+	return r.slowRouter.Shed(reason, detail)
+}
+
+func TestABodyThatBreaksOffIsRetryableAndNoFaultOfTheRouter(t *testing.T) {
+	r := new(sheddingRouter)
+	if outcome := NewQueue(r, 1).Broken(); !outcome.Retryable() || r.shed > 0 {
+		t.Errorf("the outcome is %+v, and %d requests count as shed", outcome, r.shed)
+	}
+}
