@@ -12,7 +12,7 @@ nginx asks in HTTP/1.0, where an answer of unknown length ends with its connecti
 
 ## Fix
 
-In HTTP/1.0, CSV and Parquet go to a temporary file first, and are sent with a length. A failure before that is an ordinary error. An answer that touches a known loss falls one byte short of its length. The resets are gone.
+In HTTP/1.0, CSV and Parquet go to a temporary file in the node's folder first, and are sent with a length. A failure before that is an ordinary error. An answer that touches a known loss falls one byte short of its length. The resets are gone.
 
 ## Tests
 
@@ -24,4 +24,4 @@ Over HTTP/1.0 no byte comes until the answer is whole, which a proxy's timeout m
 
 ## Tried or considered first
 
-Refusing HTTP/1.0 would have broken every export through a default nginx.
+Refusing HTTP/1.0 would have broken every export through a default nginx. The first version used the system's temporary folder, which the supplied container lacks, as the tester of this fix found. `TestATableInHTTP10NeedsNoTemporaryFolder` in `internal/server/daemon` covers that.

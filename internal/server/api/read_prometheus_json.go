@@ -18,7 +18,7 @@ import (
 func sendPromResult(w http.ResponseWriter, result parser.Value, notes promql.Notes, limit int) {
 	warnings, infos := notes.Warnings, notes.Infos
 	w.Header().Set("Content-Type", "application/json")
-	out := newSender(w, false)
+	out := newSender(w)
 	defer out.release()
 	out.bytes = append(out.bytes, `{"status":"success","data":{"resultType":"`+result.Type()+`","result":`...)
 	series := 0

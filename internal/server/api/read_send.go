@@ -43,8 +43,11 @@ func (f *readForm) send(w http.ResponseWriter, answer *query.Answer) {
 	}
 	// JSON, and an answer with a mark, say themselves whether they are whole.
 	table := f.format != "json" && f.endMark == ""
-	out := newSender(w, table && f.unframed)
+	out := newSender(w)
 	defer out.release()
+	if table && f.unframed {
+		out.spool, out.spooling = newSpool(f.ctx), true
+	}
 	out.bytes = format.begin(out.bytes, w.Header())
 	rows, err := next()
 	for ; rows != nil; rows, err = next() {
@@ -79,9 +82,9 @@ type sender struct {
 
 var senders = sync.Pool{New: func() any { return new(sender) }}
 
-func newSender(w http.ResponseWriter, spooling bool) *sender {
+func newSender(w http.ResponseWriter) *sender {
 	s := senders.Get().(*sender)
-	*s = sender{w: w, bytes: s.bytes[:0], spooling: spooling}
+	*s = sender{w: w, bytes: s.bytes[:0]}
 	return s
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"os"
 	"sync/atomic"
 
@@ -15,8 +16,21 @@ const maxSpooled = 1 << 30
 
 var spooled atomic.Int64
 
-// A spool is a temporary file that has no name. The zero spool is empty, and has no file yet.
+type spoolDirKey struct{}
+
+// WithSpoolDir says where the requests under a context keep such files. A container may have no other place to write.
+func WithSpoolDir(ctx context.Context, dir string) context.Context {
+	return context.WithValue(ctx, spoolDirKey{}, dir)
+}
+
+func newSpool(ctx context.Context) spool {
+	dir, _ := ctx.Value(spoolDirKey{}).(string)
+	return spool{dir: dir}
+}
+
+// A spool is a temporary file that has no name. It is made by the first write.
 type spool struct {
+	dir  string // or "" for the system's temporary folder
 	file *os.File
 	size int64
 }
@@ -28,7 +42,7 @@ func (s *spool) write(p []byte) (err error) {
 		return rpc.Errorf(rpc.Overloaded, "in HTTP/1.0 a table must be whole before it is sent, and this node keeps at most %d MiB of those; %s", maxSpooled>>20, remedy)
 	}
 	if s.file == nil {
-		if s.file, err = os.CreateTemp("", "wattshed-answer"); err == nil {
+		if s.file, err = os.CreateTemp(s.dir, "wattshed-answer"); err == nil {
 			err = os.Remove(s.file.Name())
 		}
 	}

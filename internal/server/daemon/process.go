@@ -110,6 +110,7 @@ func (p *process) serverTLS() *tls.Config {
 func (p *process) httpServer(handler http.Handler) *http.Server {
 	return &http.Server{
 		Handler:           handler,
+		BaseContext:       func(net.Listener) context.Context { return api.WithSpoolDir(context.Background(), p.Dir) },
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       front.IdleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
