@@ -123,10 +123,31 @@ func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
 	if !r.claimed() {
 		r.claimAtStores(name)
 	}
-	if !r.claimed() {
+	switch {
+	case r.claimed():
+		return Result{}, true
+	case err != nil:
 		return r.Shed(point.SchemeUnsure, unclaimed), false
 	}
-	return Result{}, true
+	return r.refuseUnclaimed(body, unit, &view.Settings), false
+}
+
+// refuseUnclaimed answers each line, by settings that control has just confirmed. Only the stores are lacking.
+func (r *Router) refuseUnclaimed(body []byte, unit time.Duration, settings *cluster.Settings) Result {
+	result := r.await(func(done func(Result)) {
+		q, unavailable := r.newRequest(AnswerWithin, 0, done), &failure{point.Unavailable, unclaimed}
+		var line lineproto.Parser
+		for line.Reset(body, unit, settings); line.Next(); q.points++ {
+			if line.Fault != 0 {
+				q.refuseInvalid(&line, settings)
+			} else {
+				q.refuse(unavailable, []uint32{uint32(line.Line)})
+			}
+		}
+		q.release()
+	})
+	result.Unconfirmed = nil
+	return result
 }
 
 // firstMeasurement returns the name of the first line that has one and could be stored, or "". Only a fresh view
