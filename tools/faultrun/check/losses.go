@@ -36,7 +36,7 @@ func (c *checker) checkLosses() {
 	}
 }
 
-// owed reports whether a line with the field was acknowledged before the read, and after every disaster that could have cost it.
+// owed reports whether the field's known value was acknowledged before the read, and after every disaster that could have cost it.
 func (p *point) owed(field int, read *record.Read) bool {
 	var harmed int64
 	for _, f := range p.ruins {
@@ -45,6 +45,6 @@ func (p *point) owed(field int, read *record.Read) bool {
 		}
 	}
 	return harmed != 0 && slices.ContainsFunc(p.attempts, func(a attempt) bool {
-		return a.outcome == record.Acknowledged && a.values[field] != 0 && a.Start > harmed && a.End < read.Start
+		return a.outcome == record.Acknowledged && a.values[field] == p.known[field] && a.Start > harmed && a.End < read.Start
 	})
 }
