@@ -29,11 +29,11 @@ func (k *Keeper) absorb() (bool, error) {
 	c := k.catalog
 	if !slices.ContainsFunc(c.Stranded, func(s catalog.Copy) bool { return s.Object == k.absorbed.object }) {
 		i := slices.IndexFunc(c.Stranded, func(s catalog.Copy) bool { return s.To <= c.Sealed && (c.Entangles(s) || k.tier.suspects(s.Object)) })
-		if i < 0 || c.Format < cluster.Format2 {
+		if i < 0 {
 			return false, nil
 		}
-		gap, err := k.absorbCopy(c.Stranded[i])
-		if err != nil {
+		gap, err := k.absorbCopy(c.Stranded[i], c.Format)
+		if err != nil || gap.ID == 0 && c.Format < cluster.Format2 {
 			return false, err
 		}
 		k.absorbed = absorbed{c.Stranded[i].Object, gap}
@@ -41,11 +41,16 @@ func (k *Keeper) absorb() (bool, error) {
 	if k.absorbed.gap.ID != 0 && !k.group.Declare(k.absorbed.gap) {
 		return false, nil
 	}
-	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}})
+	edit := catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}}
+	if c.Format < cluster.Format2 {
+		edit.Kind = catalog.Damaged
+	}
+	return true, k.edit(edit)
 }
 
-// absorbCopy returns the gap of the points that clash with stored ones, or that cannot be read.
-func (k *Keeper) absorbCopy(copied catalog.Copy) (gap cluster.Gap, err error) {
+// absorbCopy returns the gap of the points that clash with stored ones, or that cannot be read. Under format 1 it adds
+// none, since a layer would displace the other copies of its time.
+func (k *Keeper) absorbCopy(copied catalog.Copy, format cluster.Format) (gap cluster.Gap, err error) {
 	leave := func(from, until int64) {
 		if gap.ID == 0 {
 			gap = cluster.Gap{ID: xxhash.Sum64String(copied.Object) | 1, From: from}
@@ -54,7 +59,12 @@ func (k *Keeper) absorbCopy(copied catalog.Copy) (gap cluster.Gap, err error) {
 	}
 	// A garbled read is no damage, and another bucket's lack of the object is none either.
 	for range 2 {
-		err = k.labour(k.ages.sweep, func(l *labour) error { return k.offerCopy(l, copied, leave) })
+		err = k.labour(k.ages.sweep, func(l *labour) error {
+			if format < cluster.Format2 {
+				return l.verifyCopy(copied)
+			}
+			return k.offerCopy(l, copied, leave)
+		})
 		if !errors.Is(err, ErrDamaged) {
 			return gap, err
 		}

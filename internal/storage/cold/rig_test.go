@@ -2,6 +2,7 @@ package cold
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -40,6 +41,7 @@ type rig struct {
 	commits        int
 	state          cluster.BucketState
 	rebuiltAt      int64
+	format         cluster.Format // the newest, if it is 0
 	awaitedFrom    int64
 	site           uint64
 	stored, lacked cluster.Stamp // the last entry with points, and the last that the log was found to lack
@@ -116,7 +118,7 @@ func (r *rig) newLeader() (*leader, *Keeper) {
 func (l *leader) ID() (string, string)        { return clusterID, clusterID + "/1" }
 func (l *leader) AwaitedFrom() int64          { return l.awaitedFrom }
 func (l *leader) RebuiltAt() int64            { return l.rebuiltAt }
-func (l *leader) Format() cluster.Format      { return cluster.NewestFormat }
+func (l *leader) Format() cluster.Format      { return cmp.Or(l.format, cluster.NewestFormat) }
 func (l *leader) Bucket() cluster.BucketState { return l.state }
 func (l *leader) Settings() *cluster.Settings { return &l.settings }
 func (l *leader) Aged() int64                 { return l.now }

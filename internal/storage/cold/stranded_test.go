@@ -83,3 +83,17 @@ func TestAStrandedCopyStaysUntilWhatItCannotGiveIsDeclared(t *testing.T) {
 		}
 	}
 }
+
+func TestUnderFormat1AStrandedCopyThatIsGoneIsDeclaredAndLetGo(t *testing.T) {
+	r, l, mirror, stranded := strandedRig(t)
+	r.format, r.quietFrom, l.declares = 1, origin, true
+	r.catalog.Format = 0
+	mirror.tier.suspect(stranded.Object)
+	if r.mustRun(mirror, time.Second, time.Second); len(r.catalog.Stranded) == 0 || l.added > 0 {
+		t.Fatalf("a sound copy gave %d points to %+v", l.added, r.catalog)
+	}
+	_ = r.bucket.Delete(fileOfCopy(stranded).stripe(0))
+	if r.mustRun(mirror, time.Second, time.Second); len(r.catalog.Stranded) > 0 || l.asked.From != stranded.From {
+		t.Fatalf("the gap is %+v, and the catalog %+v", l.asked, r.catalog)
+	}
+}
