@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -35,7 +36,7 @@ func strandedRig(t *testing.T) (r *rig, l *leader, mirror *Keeper, stranded cata
 	r.now += int64(time.Minute)
 	var file bytes.Buffer
 	info, err := writeAll(r.written(origin, origin+10*r.interval), 1)(&file)
-	stranded = catalog.Copy{Block: catalog.Block{Name: "lost", From: info.From, To: info.To, Points: info.Rows, Bytes: info.Size}, Object: "copy"}
+	stranded = catalog.Copy{Block: catalog.Block{Name: disk.NameOf("lost", file.Bytes()), From: info.From, To: info.To, Points: info.Rows, Bytes: info.Size}, Object: "copy"}
 	if err == nil {
 		err = r.bucket.Put(fileOfCopy(stranded).stripe(0), &file, info.Size)
 	}
