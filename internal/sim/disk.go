@@ -21,6 +21,8 @@ type Disk struct {
 	Full bool
 	// Capacity, if it is set, is how many bytes the files may take together.
 	Capacity int
+	// FailReads makes every read of a file fail.
+	FailReads bool
 	// FailSync makes the next sync of a file fail, and lose some of what it should have kept.
 	FailSync bool
 

@@ -191,7 +191,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	if err := f.usable(); err != nil {
 		return 0, err
 	}
-	if slices.ContainsFunc(f.node.bad, func(at int) bool { return at >= int(offset) && at < int(offset)+len(p) }) {
+	if f.FailReads || slices.ContainsFunc(f.node.bad, func(at int) bool { return at >= int(offset) && at < int(offset)+len(p) }) {
 		return 0, syscall.EIO
 	}
 	n := copy(p, f.node.data[min(int(offset), len(f.node.data)):])

@@ -14,3 +14,8 @@ The scrub no longer takes a lack of descriptors for damage, and the log waits fo
 **Tests.** `TestAnUnreadableSectorOnALeaderFailsNoRead` and `TestALeadersDamagedFileDoesNotHoldUpTheRepairOfAnotherStore` in `internal/sim/trial`, whose disks can now have bad sectors. Both fail without the fix.
 
 **Cost.** None while files are whole.
+
+## What the fix first broke
+
+Replicas that all have a file which no one can give stand aside. Once a failed read counted as damage, 20 s of read errors on all three disks did that to a sound group.
+A store that can read none of a replica's files now gives no account of them, so the group waits. `TestDisksThatAllFailToReadForAWhileCostNoReplica` fails without that.

@@ -61,6 +61,9 @@ type Copy struct {
 
 func (h *Host) copies() []*Copy { return *h.aside.Load() }
 
+// sharesSegments reports whether a copy may have links to the log's segments, which must then not be written again.
+func (h *Host) sharesSegments() bool { return h.unreadCopy || len(h.copies()) > 0 }
+
 // standAside has the replica set aside soon. It may be called with the lock held.
 func (r *Replica) standAside(why doubt) {
 	if r.leaving.Swap(true) {
@@ -174,6 +177,7 @@ func (h *Host) loadCopies() error {
 		records, failure := readLabelled[copyRecord](h, c.dir, recordLabel)
 		if len(records) == 0 {
 			h.Log.Error("a copy that was set aside has no readable record; remove it by hand if it is not needed", "folder", c.dir, "error", failure)
+			h.unreadCopy = true
 			continue
 		}
 		c.copyRecord = records[0]

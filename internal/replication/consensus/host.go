@@ -59,6 +59,8 @@ type Host struct {
 	outbox outbox
 	marks  marks
 	loans  loans
+	// unreadCopy says that the start found a copy whose record it could not read. A later start may.
+	unreadCopy bool
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared

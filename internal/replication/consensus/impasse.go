@@ -1,10 +1,12 @@
 package consensus
 
 import (
+	"path"
 	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -31,10 +33,26 @@ func (h *Host) serveInventory(_ string, req accountRequest) (inventory, error) {
 		setAside := slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Replica.ID == req.Replica })
 		return inventory{Gone: setAside || group != nil && h.Disk() != 0 && group.On(h.Disk()) == nil}, nil
 	}
+	if r.readsNothing() {
+		return inventory{}, rpc.Errorf(rpc.Unavailable, "the disk of %s fails as a whole, and its files may be sound", h.Name)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sound := slices.DeleteFunc(slices.Clone(r.note.Checkpoint.Files), func(name string) bool { return slices.Contains(r.damaged, name) })
 	return inventory{Sound: sound, Damaged: slices.Clone(r.damaged)}, nil
+}
+
+// readsNothing reports whether the device refuses the first byte of each of the checkpoint's files.
+func (r *Replica) readsNothing() bool {
+	names := r.files()
+	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
+		file, err := r.host.FS.Open(path.Join(r.dir, name))
+		if err == nil {
+			_, err = file.ReadAt(make([]byte, 1), 0)
+			_ = file.Close()
+		}
+		return !disk.Unreadable(err)
+	})
 }
 
 func (h *Host) impasseLoop() {

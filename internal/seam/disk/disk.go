@@ -135,7 +135,17 @@ func (o OS) SyncDir(dir string) error {
 func (o OS) Space() (free, total int64, err error) {
 	var stat syscall.Statfs_t
 	err = syscall.Statfs(string(o), &stat)
-	return int64(stat.Bavail) * stat.Bsize, int64(stat.Blocks) * stat.Bsize, err
+	return freeBytes(&stat), int64(stat.Blocks) * stat.Bsize, err
+}
+
+// freeBytes counts a disk as nearly full if it has room for only a few more files. One with no such limit reports no files at all.
+func freeBytes(stat *syscall.Statfs_t) int64 {
+	const fewFiles, fileBytes = 4096, 64 << 10
+	free := int64(stat.Bavail) * stat.Bsize
+	if stat.Files > 0 && stat.Ffree < fewFiles {
+		return min(free, int64(stat.Ffree)*fileBytes)
+	}
+	return free
 }
 
 type osFile struct{ *os.File }

@@ -151,3 +151,25 @@ func TestRangesLeaveAGroupWhoseFollowersDisksHang(test *testing.T) {
 		test.Fatal(err)
 	}
 }
+
+func TestDisksThatAllFailToReadForAWhileCostNoReplica(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, _, _ := flushedTrial(w, func(*cluster.Settings) {})
+		stores := t.with(cluster.Store)
+		for _, h := range stores {
+			h.machine.Disk.FailReads = true
+		}
+		for end := w.Elapsed() + 20*time.Second; w.Elapsed() < end; w.Sleep(time.Second) {
+			_ = t.readAll()
+		}
+		for _, h := range stores {
+			if h.machine.Disk.FailReads = false; len(h.node.Host.Aside()) > 0 {
+				w.Fail(fmt.Errorf("%s has set aside %+v", h.Name, h.node.Host.Aside()))
+			}
+		}
+		t.await("reading", 5*time.Second, t.readAll)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
