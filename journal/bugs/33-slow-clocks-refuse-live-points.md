@@ -11,7 +11,8 @@
 
 **Not taken.** Calling nothing `future` whenever the clocks are behind needs no mark. But a plain jump back would then turn one fast meter into an hour of 503s for its whole batch.
 
-**What is left.** If every clock is slow after a stop, live points get a retryable refusal until the clocks are mended. Clocks that come back slow by no more than the stop look like a shorter stop, and nothing can tell those apart.
+**What is left.** If every clock is slow after a stop, live points get a retryable refusal until the clocks are mended. If the clocks of most nodes, control's among them, come back slow by no more than the stop, that looks like a shorter stop, and live points are `future`.
+The first fix missed such clocks even where most nodes were right. A model that tested the fix showed that, and control now compares its clocks with the others' after a stop.
 
 **Tests.** `TestControlThatStartsBeforeItsNetworkLearnsHowLongItWasAway`, `TestSlowClocksInTheHourAfterAStopOfAllNodesRefuseNoLivePoint` and `TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood`, in the simulator. All fail without the fix.
 

@@ -10,7 +10,7 @@ Control asks the same stores before it commits a name, and chooses by itself onl
 **Tried.** First a router needed all of those stores and control any one, as with pledges and fences. That leaves control free when the group has lost its majority,
 but then control and one store down still refuse the first write, which one of the two scenarios requires. No rule can serve both cases, since control cannot tell dead stores from ones that serve a router beyond a cut.
 
-The first form of the fix refused the whole request when group 1 was away, and a conformance test showed that an invalid line had lost its own outcome. With control's word on the settings, each line now has one.
+The first form of the fix refused the whole request when group 1 was away, and a conformance test showed that an invalid line had lost its own outcome. With control's word on the settings, each line now has one. A model that tested the fix also found that a line a year ahead named the measurement while control was away. The router now judges that by its own count of the time.
 
 **Tests.** `TestOneFirstMeasurementIsNamedWithOrWithoutControl` in the simulator races three routers. It fails without the fix, and also if control does not ask the stores.
 `TestWritesAndReadsOutlastAllOfControl` and `TestARouterThatCannotBeSureRefuses` are as they were before the change that excused this.

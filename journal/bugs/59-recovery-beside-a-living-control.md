@@ -8,8 +8,10 @@
 
 **Fix.** The recovery and its dry run gather the nodes' views, wait a few pulses, and gather them again. They refuse if the horizon has risen. They also refuse if no store answers, since the member then has no evidence at all.
 
-**What is left.** A member that is cut off together with a store, or is one itself, cannot tell that from a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
+A model that tested the fix showed that a member which is a store counted itself, so the default layout had no guard. The recovery now also needs some node outside control to be looking for a leader at that member, if the cluster has such nodes.
 
-**Test.** `TestAMemberThatIsOnlyCutOffRefusesToRecoverControl` in the simulator. It fails without the fix.
+**What is left.** A member that is cut off together with a store and a router, or in a cluster of members alone, cannot tell that from a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
 
-**Cost.** The command takes about 2 s longer, and needs one store to be running, if only on an empty disk.
+**Test.** `TestAMemberThatIsOnlyCutOffRefusesToRecoverControl` and `TestAMemberThatIsAStoreTooRecoversControlOnlyIfOthersLackIt` in the simulator. Both fail without the fix.
+
+**Cost.** The command takes about 2 s longer, and needs one store to be running, if only on an empty disk, and one node outside control.

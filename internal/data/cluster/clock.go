@@ -41,8 +41,8 @@ type Clock struct {
 	JumpFor time.Duration `json:",omitempty"`
 	// Followed is how far ahead of Time the horizon takes the present to be.
 	Followed time.Duration `json:",omitempty"`
-	// Adrift is set from a stop of all nodes for as long as the clocks are behind Time. Nothing then shows how long the
-	// stop was, so no point can be called one from the future.
+	// Adrift is set from a stop of all nodes for as long as control's clocks are behind Time or most nodes' clocks. They then
+	// do not show how long the stop was, so no point can be called one from the future.
 	Adrift bool `json:",omitempty"`
 }
 

@@ -43,6 +43,8 @@ type Node struct {
 	Down     bool   // control has not heard from it for a few seconds
 	Full     bool   // its disk has only its reserve left
 	Stuck    bool   `json:",omitempty"` // it cannot write its log
+	// DownSince is the cluster time at which it came to be Down, so that a new leader need not start that wait again; or 0.
+	DownSince int64 `json:",omitempty"`
 	// MaintenanceUntil is when an operator's leave for it to be away ends.
 	MaintenanceUntil int64 `json:",omitempty"`
 	Retiring         bool  // it is to hold no replica; once it holds none it is retired

@@ -121,6 +121,7 @@ type timekeeper struct {
 	origin    int64         // cluster time at moment 0
 	began, at time.Duration // its first reading of the clocks, and its last
 	running   bool          // it has had one
+	stopped   bool          // no node had then carried the time
 	// live is the time that live points bore at moment 0. It follows the clocks back only once they have been
 	// behind it for long, as they have for behindFor.
 	live      int64
@@ -173,9 +174,15 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	steady, crowd := k.timeAt(now), clocks{readings: members.crowd, members: len(members.crowd)}
 	jump := time.Duration(members.nearest(max(steady, crowd.nearest(steady+int64(c.Followed)))) - steady)
 	if !k.running {
-		k.running, k.began, c.Adrift = true, now, c.Adrift || !members.carried
+		k.running, k.began, k.stopped = true, now, c.Aged != 0 && !members.carried
 	}
-	c.Adrift = c.Adrift && jump < -jumpNoise
+	// The members' clocks are slow if they are behind cluster time, or so far behind most nodes' that live points would seem early.
+	crowdAhead := time.Duration(crowd.nearest(steady) - steady)
+	slow := jump < -jumpNoise || crowdAhead-max(jump, 0) > settings.FutureLimit()
+	if slow && !c.Adrift && k.stopped && k.reckons(now) {
+		c.Adrift, c.JumpFor = true, 0
+	}
+	c.Adrift = c.Adrift && (slow || k.reckons(now)) // a new leader has yet to hear most nodes
 	// Time in which no clock was read does not show that a jump has lasted.
 	watched := min(now-k.at, 2*settings.Pulse())
 	k.at = now
@@ -183,15 +190,15 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 
 	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
 	followable := jump > c.Followed || jump.Abs() <= jumpNoise
-	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump {
+	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump && (!c.Adrift || jump > c.Followed) {
 		c.Followed = max(jump, 0)
 	}
 	if c.Adrift && c.JumpFor >= cluster.HorizonPatience { // the members' clocks are known to be wrong
-		c.Followed = max(c.Followed, time.Duration(crowd.nearest(steady)-steady))
+		c.Followed = max(c.Followed, crowdAhead)
 	}
 	if c.JumpFor >= settings.AgePatience() {
 		k.origin += int64(c.Jump)
-		c.Followed, c.Jump, c.JumpFor = max(jump-c.Jump, 0), 0, 0
+		c.Followed, c.Jump, c.JumpFor, c.Adrift = max(jump-c.Jump, 0), 0, 0, false
 	}
 	k.followLive(k.origin+int64(c.Followed), watched)
 	c.Time = floorMilli(k.timeAt(now))

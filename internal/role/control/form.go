@@ -35,7 +35,7 @@ func waitingFor(format string, args ...any) error {
 }
 
 func (s *Service) serveFounder(string, none) (founder, error) {
-	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Callers: s.callers.lasting(s.rt.Elapsed())}
+	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Callers: s.callers.recent(s.rt.Elapsed(), callersFor)}
 	if r := s.host.Replica(cluster.ControlGroup); r != nil {
 		f.Running = r.Report()
 	}

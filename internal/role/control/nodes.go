@@ -38,7 +38,9 @@ func (l *leader) recordNodes(d *draft) error {
 	for _, n := range d.view.Nodes {
 		if !n.Down && reports[n.Name] == nil {
 			l.log.Warn("a node is down", "name", n.Name)
-			n.Down = true
+			if n.Down = true; d.view.Format >= cluster.Format2 {
+				n.DownSince = d.view.Clock.Time
+			}
 			d.setNode(n)
 		}
 	}
@@ -69,8 +71,8 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" })
 	if old != nil {
 		n.MaintenanceUntil = old.MaintenanceUntil
-		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one that returns is.
-		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down)
+		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one is that was down and has just started.
+		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down || report.Reckoned != 0)
 		n.Retiring = old.Retiring && (same || view.HoldsReplica(n.Name))
 		n.Retired = n.Retiring && old.Retired
 	}

@@ -36,8 +36,24 @@ func (s *Service) recoverControl(apply bool) (cluster.Loss, error) {
 			return false, rpc.Errorf(rpc.Conflict, "control still renews the horizon, so it needs no recovery; %s cannot reach its leader, "+
 				"so mend that link, or ask at another node", s.host.Name)
 		}
+		if !s.othersLackControl(before) {
+			return false, rpc.Errorf(rpc.Conflict, "no router or other node is looking for control at %s, so it may be cut off from a control that still works; "+
+				"if all of them are lost, first start a router that reaches it", s.host.Name)
+		}
 		return apply, nil
 	})
+}
+
+// othersLackControl reports whether some node that is no member cannot find a leader either, unless there is none to ask.
+// A member that has a leader is not cut off.
+func (s *Service) othersLackControl(view *cluster.View) bool {
+	if r := s.host.Replica(cluster.ControlGroup); r != nil && r.Report().CaughtUp {
+		return true
+	}
+	members := s.agent.ControlAddrs()
+	outsider := func(addr string) bool { return !slices.Contains(members, addr) }
+	return slices.ContainsFunc(s.callers.recent(s.rt.Elapsed(), 0), outsider) ||
+		!slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Retiring && !n.Has(cluster.Control) })
 }
 
 // restartControl starts a new control group, of the members that answer, from the newest view that any node has. It does

@@ -16,6 +16,8 @@ import (
 const (
 	// A node that only looks for the leader calls a member for less than callersFor.
 	callersFor = 2 * time.Second
+	// One that finds none calls each member once in callersRound, though most of them are silent.
+	callersRound = 8 * time.Second
 	// No member may reach every node. So each gives up the lead at most once in yieldGap, or in urgentYieldGap if it
 	// misses half of the stores or routers.
 	yieldGap, urgentYieldGap = 10 * time.Minute, 20 * time.Second
@@ -36,18 +38,18 @@ func (c *callers) note(addr string, now time.Duration) {
 		c.calls = map[string]calling{}
 	}
 	call, known := c.calls[addr]
-	if !known || now-call.last >= downAfter {
+	if !known || now-call.last >= callersRound {
 		call.first = now
 	}
 	c.calls[addr] = calling{call.first, now}
 }
 
-// lasting returns those that keep calling, in order.
-func (c *callers) lasting(now time.Duration) []string {
+// recent returns, in order, those that have called in the last round and have been at it for at least some time.
+func (c *callers) recent(now, atLeast time.Duration) []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	maps.DeleteFunc(c.calls, func(_ string, call calling) bool { return now-call.last >= downAfter })
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.calls)), func(addr string) bool { return c.calls[addr].last-c.calls[addr].first < callersFor })
+	maps.DeleteFunc(c.calls, func(_ string, call calling) bool { return now-call.last >= callersRound })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.calls)), func(addr string) bool { return c.calls[addr].last-c.calls[addr].first < atLeast })
 }
 
 // yieldLoop has another member lead if that hears nodes which this one does not.
@@ -68,7 +70,7 @@ func (l *leader) yield(d *draft, founders []founder) {
 	view, g := l.asHeard(d.view), d.view.Groups[cluster.ControlGroup]
 	for _, f := range founders {
 		record := view.Node(f.Name)
-		if record == nil || f.Name == l.host.Name || !f.Running.CaughtUp || record.Retiring || view.InMaintenance(record) || l.listened() < downAfter {
+		if record == nil || f.Name == l.host.Name || !f.Running.CaughtUp || record.Retiring || view.InMaintenance(record) || l.listened() < callersRound {
 			continue
 		}
 		gap, missed := yieldGapFor(view, f.Callers)

@@ -55,7 +55,10 @@ func (p *Planner) usable(view *cluster.View, g *cluster.Group) bool {
 
 // overdue reports whether a node has been away for so long, and no maintenance excuses it.
 func (p *Planner) overdue(view *cluster.View, node *cluster.Node, patience time.Duration) bool {
-	return !node.Serves() && peek(p.nodes, node.Name).away.lasted(patience) && !view.InMaintenance(node)
+	away := peek(p.nodes, node.Name).away
+	// An earlier leader may have seen most of the wait.
+	recorded := node.DownSince != 0 && time.Duration(view.Clock.Time-node.DownSince) >= patience && away.lasted(leaderSilence)
+	return !node.Serves() && (away.lasted(patience) || recorded) && !view.InMaintenance(node)
 }
 
 func mostAlive(view *cluster.View, g *cluster.Group) bool {

@@ -79,7 +79,7 @@ type strain struct {
 	lag    lag
 	// doubtedAt is when it was last silent to a router, or had no group in which one could try it; 0 for never.
 	doubtedAt time.Duration
-	shunned   bool    // it is unreachable for at least half of the routers
+	shunned   bool    // it is unreachable for most routers
 	coldless  spell   // how long it has had trouble with the cold store
 	pressed   spell   // how long it has been short of something on average
 	atEase    spell   // how long it has had CPU to spare
@@ -189,6 +189,7 @@ func (b *blame) note(now time.Duration, router string, silent bool) {
 // a backlog's, so only a long silence of a store with CPU to spare counts.
 func (p *Planner) watchLag(view *cluster.View) {
 	shaken := p.weather.shakenAt != 0 && p.now-p.weather.shakenAt < effectTime
+	sound := p.soundRouters(view)
 	bucketWorks, seated := p.mostReachBucket(view), seatedStores(view)
 	routers := len(slices.DeleteFunc(view.Routers(), func(n *cluster.Node) bool { return n.Down }))
 	for i := range view.Nodes {
@@ -197,6 +198,9 @@ func (p *Planner) watchLag(view *cluster.View) {
 			delete(p.blamed, node.Addr)
 		}
 		s, blamed := p.nodes[node.Name], peek(p.blamed, node.Addr)
+		if len(blamed.unanswered) > 0 && 2*len(blamed.unanswered) <= routers && !slices.ContainsFunc(slices.Collect(maps.Keys(blamed.unanswered)), sound) {
+			blamed = new(blame) // only routers that are themselves at fault call it silent
+		}
 		if shaken {
 			blamed.strikes = blamed.silences
 		}
@@ -214,8 +218,7 @@ func (p *Planner) watchLag(view *cluster.View) {
 		default:
 			s.lag = slowDevice
 		}
-		maps.DeleteFunc(blamed.unanswered, func(_ string, at time.Duration) bool { return p.now-at > blameFor })
-		s.shunned = s.lag == unreachable && 2*len(blamed.unanswered) >= routers
+		s.shunned = s.lag == unreachable && 2*len(blamed.unanswered) > routers
 		if len(blamed.unanswered) > 0 || !seated[node.Name] {
 			s.doubtedAt = p.now
 		}
@@ -228,6 +231,22 @@ func (p *Planner) watchLag(view *cluster.View) {
 			p.problems = append(p.problems, cluster.Problem{Kind: "slow_store", Message: message})
 		}
 	}
+}
+
+// soundRouters forgets the silences that are over, and returns the test of whether a router reaches half of the stores.
+func (p *Planner) soundRouters(view *cluster.View) func(router string) bool {
+	stores, silent := 0, map[string]int{}
+	for _, n := range view.Nodes {
+		unanswered := peek(p.blamed, n.Addr).unanswered
+		maps.DeleteFunc(unanswered, func(_ string, at time.Duration) bool { return p.now-at > blameFor })
+		if n.Has(cluster.Store) && !n.Down {
+			stores++
+			for router := range unanswered {
+				silent[router]++
+			}
+		}
+	}
+	return func(router string) bool { return 2*silent[router] <= stores }
 }
 
 // seatedStores returns those that are members of a live group.

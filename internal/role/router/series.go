@@ -120,7 +120,13 @@ func (r *Router) Claim(body []byte, unit time.Duration) (Result, bool) {
 			_, _ = r.agent.Fresh(deadline - r.rt.Elapsed()) // the view may also come by itself
 		}
 	}
-	if !r.claimed() {
+	if !r.claimed() && err != nil {
+		// A line that may be from the future must name nothing, so this node's own count of the time stands in for control's.
+		guess := *view
+		guess.Present = r.agent.NextHorizon() - int64(view.Settings.Reach())
+		name = firstMeasurement(body, unit, &guess, true)
+	}
+	if !r.claimed() && name != "" {
 		r.claimAtStores(name)
 	}
 	switch {

@@ -67,3 +67,22 @@ func (t *trial) raceForTheName(routers []*host) (stored []string) {
 	t.Sleep(10 * time.Second)
 	return stored
 }
+
+func TestWithoutControlALineFromTheFutureNamesNoMeasurement(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := plainTrial(w, nil)
+		router := t.with(cluster.Router)[0]
+		t.lose(t.with(cluster.Control)...)
+		t.Sleep(5 * time.Second)
+		_ = t.ask(router, func() error {
+			router.router.Write(fmt.Appendf(nil, "early,meter=a load=1 %d", t.Now()+int64(time.Hour)), time.Nanosecond)
+			return nil
+		})
+		if !t.offerName(router, "live") {
+			t.Fail(errors.New("a line that was not stored has named the measurement"))
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}

@@ -166,6 +166,22 @@ func TestAMemberThatIsOnlyCutOffRefusesToRecoverControl(test *testing.T) {
 	}
 }
 
+func TestAMemberThatIsAStoreTooRecoversControlOnlyIfOthersLackIt(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		member := t.hosts[2]
+		mend := t.sever([]*host{member}, t.hosts)
+		t.Sleep(5 * time.Second)
+		if err := t.askRecovery(member, cluster.ControlGroup); rpc.CodeOf(err) != rpc.Conflict {
+			t.Fail(fmt.Errorf("reaching nobody, the member answered %w", err))
+		}
+		t.lose(t.where(func(h *host) bool { return h != member })...)
+		mend()
+		t.addHost("", cluster.Router)
+		t.Sleep(5 * time.Second)
+		t.check(member.Name, t.askRecovery(member, cluster.ControlGroup))
+	})
+}
+
 func TestTwoControlsBecomeOneWhenTheCutHeals(test *testing.T) {
 	// In the longer cut the far side replaces the store that it has lost.
 	for _, length := range []time.Duration{5 * time.Second, 90 * time.Second} {

@@ -265,3 +265,36 @@ func TestAStoreWithoutTheColdStoreHandsOverUnlessTheOthersLackItToo(test *testin
 		}
 	})
 }
+
+func TestThreeNodesWithAllRolesGetByWithOneLinkCut(test *testing.T) {
+	for first := range 3 {
+		play(test, nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
+			t.Sleep(15 * time.Second)
+			t.sever(t.hosts[first:][:1], t.hosts[(first+1)%3:][:1])
+			t.Sleep(30 * time.Second)
+			t.requireNoRefusal(30 * time.Second)
+		})
+	}
+}
+
+func TestARouterThatReachesFewStoresMovesNoLeadAndBlocksNoHandover(test *testing.T) {
+	play(test, slices.Concat(controlApart(6), nodes(1, cluster.Router)), func(t *trial) {
+		sound, halfCut := t.with(cluster.Router)[0], t.with(cluster.Router)[1]
+		t.keepProbing()
+		t.Sleep(15 * time.Second)
+		victim := t.leaderOf(t.meters[0])
+		reached := slices.DeleteFunc(t.with(cluster.Store), func(h *host) bool { return t.shared(t.groupOf(t.meters[0]), []*host{h}) > 0 })[:1]
+		t.sever([]*host{halfCut}, slices.DeleteFunc(t.with(cluster.Store), func(h *host) bool { return h == reached[0] }))
+		t.Sleep(30 * time.Second)
+		t.check(sound.Name, t.ask(sound, func() error {
+			status, err := sound.node.Agent.Status()
+			if err == nil && slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Leads > 2 }) {
+				err = fmt.Errorf("the leaders are %v", status.Leaders)
+			}
+			return err
+		}))
+		t.sever([]*host{sound}, []*host{victim})
+		t.Sleep(15 * time.Second)
+		t.check(sound.Name, t.ask(sound, func() error { return t.write(sound, t.liveLines()) }))
+	})
+}

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -53,15 +54,17 @@ func TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood(test *tes
 	for name, c := range map[string]struct {
 		slow, dead int // of the first hosts, and of those after them
 		serves     bool
+		by         time.Duration
 	}{
-		"one member, beside a dead one": {slow: 1, dead: 1, serves: true},
-		"all of control":                {slow: 3, serves: true},
-		"every node":                    {slow: 7},
+		"one member, beside a dead one":       {slow: 1, dead: 1, serves: true},
+		"all of control":                      {slow: 3, serves: true},
+		"all of control, by half of the stop": {slow: 3, serves: true, by: 10 * time.Second},
+		"every node":                          {slow: 7},
 	} {
 		test.Run(name, func(test *testing.T) {
 			play(test, controlApart(3), func(t *trial) {
 				t.lose(t.hosts[c.slow:][:c.dead]...)
-				setClocks(t.hosts[:c.slow], -time.Hour)
+				setClocks(t.hosts[:c.slow], -cmp.Or(c.by, time.Hour))
 				t.restart(t.where(func(*host) bool { return true }), 20*time.Second)
 				t.keepProbing()
 				t.Sleep(20 * time.Second)

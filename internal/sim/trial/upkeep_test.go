@@ -53,7 +53,14 @@ func TestControlIsRecoveredOnAMemberThatIsInNoNodesList(test *testing.T) {
 func TestARetiredRouterThatIsBroughtBackCountsAgain(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		router := t.with(cluster.Router)[0]
+		t.Sleep(3 * time.Second)
 		t.retire(router)
+		router.process.Pause()
+		t.Sleep(6 * time.Second)
+		router.process.Resume()
+		if t.Sleep(3 * time.Second); len(t.routersView().Routers()) != 0 {
+			t.Fail(errors.New("a pause has ended its retirement"))
+		}
 		t.takeDown(router, true)
 		router.machine.Disk.Wipe()
 		t.Sleep(5 * time.Second)
@@ -91,6 +98,20 @@ func TestAStoreThatCannotBeCalledYetIsNotReadyAndTakesNoGroupBack(test *testing.
 		t.Sleep(10 * time.Second)
 		if err := store.node.Ready(); err != nil || !store.leads() {
 			t.Fail(errors.Join(errors.New("the store is not back at work"), err))
+		}
+	})
+}
+
+func TestADeadStoreIsReplacedThoughControlsLeaderKeepsRestarting(test *testing.T) {
+	play(test, controlApart(5), func(t *trial) {
+		dead := t.with(cluster.Store)[4]
+		t.lose(dead)
+		for range 4 {
+			t.Sleep(24 * time.Second)
+			t.restart([]*host{t.controlLeader()}, time.Second)
+		}
+		if t.routersView().HoldsReplica(dead.Name) {
+			t.Fail(errors.New("it is still a member"))
 		}
 	})
 }
