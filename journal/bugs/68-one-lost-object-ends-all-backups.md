@@ -4,10 +4,10 @@
 
 **Cause.** The backup stopped at the first segment that it could not read. The restore refused any segment that was still borrowed.
 
-**Fix.** A backup reads such a segment back from the cluster's bucket. If it is damaged there, the bucket has the cluster's mark and the segment is still live, the part carries it as damaged, and the command names its time. Reads of it fail in a restored cluster, as they did in the source. Pruning keeps the last backup from before each loss, which may have the last copy. A restore borrows a borrowed segment from where it is, and names that bucket.
+**Fix.** A backup reads such a segment back from the cluster's bucket. If it is damaged there, the bucket has the cluster's mark and the segment is still live, the part carries it as damaged, and the command names its time. Reads of it fail in a restored cluster, as they did in the source. Pruning keeps the backups from before each loss, which may have the last copy. A restore borrows a borrowed segment from where it is, and names that bucket.
 
 **Test.** `TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays`, `TestABackupTakesNoOtherBucketForOneThatHasLostAll`, `TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed`.
 
-**Cost.** One more backup stays for each standing loss.
+**Cost.** The backups that were there at a loss stay for as long as it stands, which for a cold segment may be until its time expires.
 
 **Also tried.** The plan at first believed a segment's mark of damage. The simulator showed marks that were stale, so it now reads those segments back.

@@ -5,7 +5,7 @@
 | What showed | Cause | Fix | Test |
 |---|---|---|---|
 | A backup that ended while `restore` listed the bucket left whole groups empty, with exit 0. New | The folders were listed before the records | The records come first. Damage counts only if the same backup is chosen again | `TestBackupsThatEndDuringARestoreOrACheckAreNoDamage` |
-| Pruning deleted the last backup before a loss once the gap's bounds changed | Losses were compared by their bounds | By id, and by overlap | `TestTheLastBackupBeforeALossStaysWhileTheLossChanges` |
+| Pruning deleted the last backup before a loss once the gap's bounds changed | Losses were compared by their bounds | By id. All the backups from before a loss stay, since it may be declared a backup late | `TestTheBackupsBeforeALossStayWhileTheLossChanges` |
 | During an upgrade, `backup` left a lost segment unnamed. New | No part reached the command below format 2 | A part that lacks something always does | `TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing` |
 | Overlapping backups to two buckets never deleted objects. New | A leader remembered one piece of work | It remembers eight, and only copying excludes copying | `TestBackupsThatOverlapStillPrune` |
 | With a lost segment, `restoring` never ended, and backups failed once the source was off | The segment stayed borrowed | One that is marked as damaged counts as lost, under `cold_damaged` | `TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays` |

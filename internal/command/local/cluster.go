@@ -240,6 +240,9 @@ func (c *Cluster) startBut(waits func(Spec) bool) error {
 // form runs `wattshed init` once in the life of the folder, and gives up if a process exits.
 func (c *Cluster) form(ctx context.Context) error {
 	if c.plan.Formed {
+		if c.config.RestoreFrom != "" && c.config.Said != nil {
+			fmt.Fprintln(c.config.Said, "This cluster was restored from there earlier, and resumes. To restore again, give another --dir.")
+		}
 		return nil
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

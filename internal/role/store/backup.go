@@ -20,7 +20,7 @@ const (
 	backupYields = 3 * time.Second
 	// backupRetry is the pause after a failed attempt, and backupWait how long a request waits for the end.
 	backupRetry, backupWait = time.Second, 200 * time.Millisecond
-	// backupsKept bounds a leader's memory of its work. Each backup takes two places.
+	// backupsKept bounds a leader's memory of work that has ended. Each backup takes two places.
 	backupsKept = 8
 )
 
@@ -109,7 +109,10 @@ func (m *machine) backUp(request cluster.BackupRequest) *backup {
 		}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
 		b.Snapshot, b.Portrait, b.Stopped = m.wholeSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
-		all.latest = append(slices.Delete(all.latest, 0, max(0, len(all.latest)+1-backupsKept)), b)
+		if i := slices.IndexFunc(all.latest, func(other *backup) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
+			all.latest = slices.Delete(all.latest, i, i+1)
+		}
+		all.latest = append(all.latest, b)
 		rt.Go(func() { m.runBackup(b) })
 	}
 	b.lease = sched.After(rt, backupLease)

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/server/coldstore"
 )
@@ -125,4 +127,12 @@ func TestACompanysAuthorityIsTrustedThroughTheBundle(t *testing.T) {
 	must(t, os.WriteFile(file, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
 	t.Setenv("AWS_CA_BUNDLE", file)
 	must(t, openS3(t, server.URL).Create())
+}
+
+func TestAVisitorsErrorEndsAListingThoughItAsksToSlowDown(t *testing.T) {
+	b := coldStoreBehind(t, http.Handler.ServeHTTP)
+	must(t, b.Put("a", strings.NewReader("content"), 7))
+	if b.List("", func(string, int64) error { return minio.ErrorResponse{Code: "SlowDown"} }) == nil {
+		t.Error("the listing passed over the object, and succeeded")
+	}
 }

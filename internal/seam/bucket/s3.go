@@ -217,14 +217,20 @@ func (s *S3) List(prefix string, visit func(name string, size int64) error) erro
 	stalled := time.AfterFunc(callTimeout, cancel)
 	defer stalled.Stop()
 	options := minio.ListObjectsOptions{Prefix: prefix}
-	return patiently(ctx, func() error {
-		return s.list(options, func(object minio.ObjectInfo) error {
+	var refusal error // the visitor's, which may look like the service's
+	err := patiently(ctx, func() error {
+		err := s.list(options, func(object minio.ObjectInfo) error {
 			stalled.Stop()
 			defer stalled.Reset(callTimeout)
-			options.StartAfter = s.folder + object.Key
-			return visit(object.Key, object.Size)
+			options.StartAfter, refusal = s.folder+object.Key, visit(object.Key, object.Size)
+			return refusal
 		})
+		if refusal != nil {
+			return nil
+		}
+		return err
 	})
+	return cmp.Or(refusal, err)
 }
 
 // list has a timeout for each wait for the service, and none for the time that the visitor takes.

@@ -157,11 +157,14 @@ func TestBackupsThatOverlapStillPrune(t *testing.T) {
 	inSaver(t, time.Hour, func(s *saver) {
 		const other = "other"
 		s.buckets[other] = s.NewBucket()
+		// The groups finish their parts at different times, and each then turns to the other backup.
+		s.buckets[other].MaxDelay, s.buckets[backupURL].MaxDelay = 300*time.Millisecond, 300*time.Millisecond
 		for range 4 {
 			s.writeFor(1)
 			runs := []*cold.Run{{}, {}}
 			runs[1].URL = other
-			for !runs[0].Whole || !runs[1].Whole {
+			for limit := sched.After(s, 2*time.Minute); !runs[0].Whole || !runs[1].Whole; {
+				s.require(limit.Left() > 0, "the backups do not end: %+v and %+v", runs[0], runs[1])
 				for _, run := range slices.DeleteFunc(slices.Clone(runs), func(run *cold.Run) bool { return run.Whole }) {
 					s.run("backing up", func(h *host) error { return s.advanceBackup(h, run, time.Nanosecond) })
 				}

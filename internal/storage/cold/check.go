@@ -93,10 +93,13 @@ func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []Grou
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(h.folder(group), name)
 		s := survey{inventory: *h.folder(group)}
-		if errors.Is(err, ErrDamaged) {
-			s.problems = []string{err.Error()}
-		} else if err != nil {
+		if err == nil {
+			err = madeTooSoon(group, m)
+		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
+		}
+		if err != nil {
+			s.problems = []string{err.Error()}
 		}
 		s.goBy(m)
 		report, err := t.checkFolder(Folder(h.clusterID, group), &s, deep)

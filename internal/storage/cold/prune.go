@@ -66,7 +66,7 @@ type retention struct {
 	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
 	oldest    *rank
 	manifests []string // the group's, of the records that stay
-	// unrecorded keeps the backups of format 1, since a loss is older than all the records.
+	// unrecorded keeps the backups of format 1, which may be from before a loss.
 	unrecorded bool
 }
 
@@ -90,8 +90,7 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 			kept.oldest = &o.rank
 		}
 	}
-	next := own
-	for _, o := range slices.Backward(listed) {
+	for _, o := range listed {
 		r, err := b.to.readRecord(o)
 		switch {
 		case errors.Is(err, ErrDamaged) && kept.expires(o.rank):
@@ -99,10 +98,9 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 		case errors.Is(err, ErrDamaged): // Its manifests stay by their own rank.
 			err = nil
 		case err != nil:
-		case kept.expires(o.rank) && !lastWith(r, next, own):
+		case kept.expires(o.rank) && !predatesLoss(r, own):
 			err = b.delete(o.name)
 		default:
-			next = r
 			if part, ok := r.Parts[b.GroupID]; ok {
 				kept.manifests = append(kept.manifests, part.Manifest)
 			}
@@ -111,20 +109,16 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 			return kept, err
 		}
 	}
-	kept.unrecorded = lastWith(new(catalog.Record), next, own)
+	kept.unrecorded = predatesLoss(new(catalog.Record), own)
 	return kept, nil
 }
 
-// lastWith reports whether a backup is the last from before a loss that the newest still has. It may have the last copy. A loss
-// may keep its id and change its bounds, or give way to another of the same time.
-func lastWith(r, next, newest *catalog.Record) bool {
+// predatesLoss reports whether a backup is from before a loss that the newest still has. It may have the last copy, even if a
+// later one does not know of the loss either.
+func predatesLoss(r, newest *catalog.Record) bool {
 	for group, part := range newest.Parts {
 		for _, lack := range part.Lacks {
-			begins := func(like func(cluster.Lack) bool) bool {
-				return !slices.ContainsFunc(r.Parts[group].Lacks, like) && slices.ContainsFunc(next.Parts[group].Lacks, like)
-			}
-			if begins(func(other cluster.Lack) bool { return other.ID == lack.ID }) ||
-				begins(func(other cluster.Lack) bool { return other.From < lack.Until && lack.From < other.Until }) {
+			if !slices.ContainsFunc(r.Parts[group].Lacks, func(other cluster.Lack) bool { return other.ID == lack.ID }) {
 				return true
 			}
 		}

@@ -84,10 +84,11 @@ func TestPruningLeavesNoVersions(t *testing.T) {
 	}
 }
 
-func TestTheLastBackupBeforeALossStaysWhileTheLossChanges(t *testing.T) {
+func TestTheBackupsBeforeALossStayWhileTheLossChanges(t *testing.T) {
 	target := membucket.New()
 	g := newRig(t, time.Second).backingUpTo(target)
 	before := g.backUp()
+	g.backUp() // The loss may have happened, and is not known yet.
 	restorable := func() bool {
 		plan, err := NewTier(g, target, 0).PlanRestore("", "", before)
 		return err == nil && len(plan.Lacks) == 0

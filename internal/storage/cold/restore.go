@@ -109,13 +109,21 @@ func (t *Tier) planParts(p *Plan, chosen choice) error {
 		case err != nil:
 			return err
 		default:
-			if m.Survived != nil && m.Cluster != nil && m.Cluster.Settings.ColdURL != "" { // Format 1 did not wait for that.
-				p.lack(group, name, 0, m.RebuiltAt, fmt.Errorf("group %d was backed up before it had taken its data back from the cold store", group))
+			if err := madeTooSoon(group, m); err != nil {
+				p.lack(group, name, 0, m.RebuiltAt, err)
 			}
 			p.add(group, name, m)
 		}
 	}
 	p.Until = chosen.Began
+	return nil
+}
+
+// madeTooSoon returns an error for the part of a rebuilt group that had yet to look for its lost history. Format 1 did not wait.
+func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) error {
+	if m.Survived != nil && m.Cluster != nil && m.Cluster.Settings.ColdURL != "" {
+		return fmt.Errorf("group %d was backed up before it had taken its data back from the cold store", group)
+	}
 	return nil
 }
 

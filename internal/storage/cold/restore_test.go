@@ -132,6 +132,18 @@ func TestACheckFailsOnTwoHistoriesThatARestoreCannotChooseBetween(t *testing.T) 
 	}
 }
 
+func TestAnOldBackupOfAGroupThatHadNotLookedForItsHistoryIsCalledShort(t *testing.T) {
+	r := newRig(t, time.Second)
+	r.settings.ColdURL = "cold"
+	m := &catalog.Manifest{Backup: &catalog.Backup{Began: 9, Groups: []timeline.GroupID{1}}}
+	m.RebuiltAt, m.Survived = 5, &catalog.Stamp{}
+	r.putManifest(1, m)
+	reports, err := NewTier(r, r.bucket, 0).Check(false)
+	if gaps := r.plan().Portrait.Gaps[1]; len(gaps) != 1 || err != nil || len(reports[0].Problems) != 1 {
+		t.Errorf("a restore declares %v, and the check gives %+v and %v", gaps, reports, err)
+	}
+}
+
 func TestABackupWaitsForAGroupThatReclaims(t *testing.T) {
 	for name, c := range map[string]*catalog.Catalog{
 		"has not looked for its lost history": {},
