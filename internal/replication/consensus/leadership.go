@@ -221,14 +221,25 @@ func (r *Replica) promotion(group *cluster.Group, learner uint64) (kind pb.ConfC
 	for _, m := range group.Members {
 		switch {
 		case !m.Leaving || m.Replica == r.ID || !r.isVoter(m.Replica):
-		case !view.Intact(m) || m.Node == newcomer.Node || r.stuck(m.Replica) || r.brims(m.Replica):
+		case !view.Intact(m) || m.Node == newcomer.Node:
 			return pb.ConfChangeRemoveNode, m.Replica, true
-		case r.silent(m.Replica):
-			// A new leader may not have had its answer yet.
-			return pb.ConfChangeRemoveNode, m.Replica, r.ticks-r.ledAt > electionTicks
+		case r.silent(m.Replica) || r.stuck(m.Replica):
+			// A new leader may not have had its answer yet. And it may return, and help to commit a removal that leaves no majority.
+			return pb.ConfChangeRemoveNode, m.Replica, r.ticks-r.ledAt > electionTicks && r.managesWithout(m.Replica)
 		}
 	}
 	return pb.ConfChangeAddNode, learner, true
+}
+
+// managesWithout reports whether most of the other voters have just been heard, and can log.
+func (r *Replica) managesWithout(leaver uint64) bool {
+	working, voters := 0, r.conf().Voters
+	for _, id := range voters {
+		if id != leaver && !r.stuck(id) && (id == r.ID || r.ticks-r.heard[id].at <= silentTicks) {
+			working++
+		}
+	}
+	return 2*working > len(voters)-1
 }
 
 func (r *Replica) changeConf(e *pb.Entry) {
