@@ -6,6 +6,9 @@
 A node that cannot reach the leader tries another member, so each member now notes who keeps calling it. While any node is down, the leader asks the members for those, and makes one that hears such a node the preferred leader.
 Since no member may reach everyone, each gives way at most once in 10 minutes, or in 20 s if it misses half of the stores or routers.
 
+A model that tested the fix showed a leader that starts cut off. It waits for the stores, so it can commit no such choice. It now hands the lead over through Raft alone, and does not ask for it back for 30 s.
+`TestAControlLeaderThatStartsCutOffGivesWay` shows that.
+
 Stepping down whenever most stores are silent needs no asking. But with the stores really dead, the lead would go round for ever, and no repair delay would run out.
 
 **The evacuation.** All ranges left in one scheme, which needs a fence from every group. Control now tells the planner which groups gave none, and the next scheme leaves those out for 3 s.

@@ -17,6 +17,8 @@ import (
 const (
 	// claimTicks is how long the preferred leader must have been fit before it asks to lead. The time before it was preferred counts.
 	claimTicks = 15
+	// givenTicks is how long a replica that has given way does not ask for the lead again.
+	givenTicks = 300
 	// offerTicks is how often a follower that needs a copy of the checkpoint is told so.
 	offerTicks = 5
 )
@@ -27,6 +29,7 @@ type leadership struct {
 	leaderCommit   uint64        // the highest commit index in a leader's append
 	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
 	ledAt          uint64        // the tick in which it last came to lead
+	claimAt        uint64        // the first tick in which it may ask for the lead
 	sparing        bool          // a majority lives without the members that brim
 	cramped        atomic.Bool   // the group has no room for points
 	confProposed   uint64        // the index of the last change of membership proposed here
@@ -63,7 +66,7 @@ func (r *Replica) tick(host condition) {
 // claim asks for the leadership if control prefers this node. The follower asks, and the leader never
 // offers, because only the follower knows how far its machine has come.
 func (r *Replica) claim(group *cluster.Group) {
-	preferred := group != nil && group.Leader == r.host.Name
+	preferred := group != nil && group.Leader == r.host.Name && r.ticks >= r.claimAt
 	r.standAtOnce(preferred)
 	r.fitTicks, r.readyTicks = r.fitTicks+1, r.readyTicks+1
 	if !r.readyToLead() {
@@ -75,6 +78,14 @@ func (r *Replica) claim(group *cluster.Group) {
 		r.fitTicks, r.readyTicks = 0, 0
 		r.node.TransferLeader(r.ID)
 	}
+}
+
+// GiveWay hands the lead to another replica for a while, whichever the group's record prefers.
+func (r *Replica) GiveWay(heir uint64) {
+	r.drive(func() {
+		r.claimAt = r.ticks + givenTicks
+		r.node.TransferLeader(heir)
+	})
 }
 
 // readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was

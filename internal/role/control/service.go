@@ -30,8 +30,8 @@ type Service struct {
 	founding *sched.Semaphore
 	leader   atomic.Pointer[leader] // nil unless this member leads
 	callers  callers
-	// yieldedAt is when this member last gave up the lead for want of a link, or 0. It is guarded by the leader's turn.
-	yieldedAt time.Duration
+	// yieldedAt is when this member last gave up the lead for want of a link, in elapsed time, or 0.
+	yieldedAt atomic.Int64
 }
 
 // New returns the service. It answers requests from Start on.

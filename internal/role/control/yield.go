@@ -55,33 +55,43 @@ func (c *callers) recent(now, atLeast time.Duration) []string {
 // yieldLoop has another member lead if that hears nodes which this one does not.
 func (l *leader) yieldLoop() {
 	for ; l.leads(); sched.Sleep(l.rt, chorePause) {
-		if !slices.ContainsFunc(l.view().Nodes, func(n cluster.Node) bool { return n.Down && !n.Retiring }) {
+		waits := l.mayIssue() != nil
+		if l.listened() < callersRound || !waits && !slices.ContainsFunc(l.view().Nodes, func(n cluster.Node) bool { return n.Down && !n.Retiring }) {
 			continue
 		}
-		founders, _ := l.founders()
-		_ = l.amend(func(d *draft) error { // the next round tries again
-			l.yield(d, founders)
+		heir, missed := l.betterLeader()
+		if len(missed) == 0 {
+			continue
+		}
+		l.log.Warn("another member is to lead control, since it hears nodes that this one does not", "member", heir.Name, "nodes", missed)
+		l.yieldedAt.Store(int64(l.rt.Elapsed()))
+		if waits { // for those very nodes, perhaps, and it can commit nothing until then
+			l.replica.GiveWay(heir.Running.Replica)
+			continue
+		}
+		_ = l.amend(func(d *draft) error { // a later round tries again
+			g := d.view.Groups[cluster.ControlGroup]
+			g.Leader = heir.Name
+			d.setGroup(g)
 			return nil
 		})
 	}
 }
 
-func (l *leader) yield(d *draft, founders []founder) {
-	view, g := l.asHeard(d.view), d.view.Groups[cluster.ControlGroup]
+// betterLeader returns a member that this one may give way to now, and the nodes that only that one hears.
+func (l *leader) betterLeader() (heir founder, missed []string) {
+	founders, _ := l.founders()
+	view, yieldedAt := l.asHeard(l.view()), time.Duration(l.yieldedAt.Load())
 	for _, f := range founders {
 		record := view.Node(f.Name)
-		if record == nil || f.Name == l.host.Name || !f.Running.CaughtUp || record.Retiring || view.InMaintenance(record) || l.listened() < callersRound {
+		if record == nil || f.Name == l.host.Name || !f.Running.CaughtUp || record.Retiring || view.InMaintenance(record) {
 			continue
 		}
-		gap, missed := yieldGapFor(view, f.Callers)
-		if len(missed) == 0 || l.yieldedAt != 0 && l.rt.Elapsed()-l.yieldedAt < gap {
-			continue
+		if gap, missed := yieldGapFor(view, f.Callers); len(missed) > 0 && (yieldedAt == 0 || l.rt.Elapsed()-yieldedAt >= gap) {
+			return f, missed
 		}
-		l.log.Warn("another member is to lead control, since it hears nodes that this one does not", "member", f.Name, "nodes", missed)
-		l.yieldedAt, g.Leader = l.rt.Elapsed(), f.Name
-		d.setGroup(g)
-		return
 	}
+	return founder{}, nil
 }
 
 // yieldGapFor returns the gap that applies, and those of another member's callers that are down in the view.

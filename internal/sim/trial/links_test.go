@@ -298,3 +298,17 @@ func TestARouterThatReachesFewStoresMovesNoLeadAndBlocksNoHandover(test *testing
 		t.check(sound.Name, t.ask(sound, func() error { return t.write(sound, t.liveLines()) }))
 	})
 }
+
+func TestAControlLeaderThatStartsCutOffGivesWay(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		leader, members := t.controlLeader(), t.with(cluster.Control)
+		others := t.hosts[len(members):]
+		t.sever([]*host{leader}, others)
+		t.lose(others[0])
+		t.Go(func() { t.restart(others[1:], 10*time.Second) }) // by then the preferred member leads again
+		t.restart(members, time.Second)
+		t.Sleep(40 * time.Second)
+		t.requireNoRefusal(time.Minute)
+		t.check(leader.Name, t.move(t.with(cluster.Router)[0], t.meters[0]))
+	})
+}
