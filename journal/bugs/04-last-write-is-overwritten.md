@@ -7,17 +7,18 @@
 **Cause.** A replica saves a commit index only with its next entry, and compared histories only up to that index. The write looked like a tail that never had a majority.
 
 **Fix.** The two cannot be told apart, so every tail is kept. Before a follower lets a leader replace entries, it saves them in a copy (`tail.go`), and salvage offers their points. That is sound for a tail that was never
-committed too, since its writes were answered `unavailable`. The tail of a copy that is set aside, or of a replica that is dismissed, is treated alike. A tail is declared only if the group has a gap or was rebuilt.
+committed too, since its writes were answered `unavailable`. The tail of a copy that is set aside, or of a replica that is dismissed, is treated alike. A tail is declared only if a gap shows that the group has lost its history, or the group was rebuilt.
 
 Syncing the commit index before the answer was rejected: it slows every write, and does not help a follower. So was standing aside for every tail, which would cost a vote after each crash of a leader.
 
 **Test.** `TestTheOnlyCopyOfALastWriteIsNotOverwritten`, with the loss declared, unseen, and unseen until its time is sealed.
 
-**What the first fix missed.** The tester of this fix (a model) found two faults in it.
+**What the first fix missed.** The tester of this fix (a model) found three faults in it.
 
 - A tail was replayed on an empty engine. A line that had been refused as `conflict` was stored there, and hid a later, acknowledged one. A tail now links the replica's files like any copy, and is replayed exactly once a loss is known.
   Any replay that lacks something offers its conflicts too, for the group to judge. `TestARefusedLineOfALastWriteHidesNoAcknowledgedOne`.
 - A tail that was salvaged before any router called left no trace, so a later echo declared it lost for good. Control now notes it as settled. `TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing`.
+- Any gap of the group made an ordinary tail declare one of its own, and kept it. Only a gap of its own history does now. `TestAnOrdinaryTailDeclaresNothingBesideAnEarlierLoss`.
 
 **Cost.** A former leader follows about one heartbeat later. A line that was answered `unavailable` can be stored when that store returns, however late. It needs cluster format 2.
 

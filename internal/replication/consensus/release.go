@@ -87,7 +87,10 @@ func (c *copyRecord) last() cluster.Stamp { return c.Lineage.stamp(c.End) }
 // unremarkable reports whether nothing shows that the group has lost an entry of the copy. It holds all that the copy
 // knows to be committed, and may have replaced the rest in the ordinary way.
 func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
-	return group.RebuiltAt == c.Replica.RebuiltAt && len(group.Gaps) == 0 && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
+	concerns := func(gap cluster.Gap) bool {
+		return gap.ID == c.ID || gap.Shown.Index != 0 && c.Lineage.allows(gap.Shown) && !a.holds(gap.Shown)
+	}
+	return group.RebuiltAt == c.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
 }
 
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
@@ -153,7 +156,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	default:
 		c.verdict = c.surplusVerdict(group, a)
 	}
-	return (held || accepted) && s.state != beingSalvaged && c.needless(view, group, a)
+	return (held || accepted) && s.state != beingSalvaged && (c.Tail != nil && quiet && len(c.closes) == 0 || c.needless(view, group, a))
 }
 
 // surplusVerdict is for a copy that its group does not hold. Once its own gap stands for all that salvage could not add, the
@@ -207,7 +210,7 @@ func (c *Copy) awaitedBy(gap cluster.Gap) bool { return gap.Awaited(c.report()) 
 // until it is back at full strength, unless the copy stands in the way of that.
 func (c *Copy) needless(view *cluster.View, group *cluster.Group, a account) bool {
 	strong := a.Voters >= len(group.Members) && (group.ID == cluster.ControlGroup || a.Voters >= view.Settings.Replicas)
-	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || c.Tail != nil || c.host.full() && a.Voters > 1)
+	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || c.host.full() && a.Voters > 1)
 }
 
 // release removes a copy. Its folder is renamed first, so that a crash leaves no part of one.

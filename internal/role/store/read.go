@@ -19,7 +19,10 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-const readTimeout = time.Second
+const (
+	readTimeout = time.Second
+	fetchPoll   = 50 * time.Millisecond
+)
 
 var (
 	errClosed    = rpc.Errorf(rpc.Unavailable, "the replica is reopening its state")
@@ -76,6 +79,18 @@ func (s *Store) current(r *consensus.Replica, timeout time.Duration) (*machine, 
 	}
 }
 
+// fetched is current, once the replica also has the blocks whose values were never in the log.
+func (s *Store) fetched(r *consensus.Replica, timeout time.Duration) (*machine, *snapshot, error) {
+	for deadline := sched.After(s.rt, timeout); deadline.Left() > 0; sched.Sleep(s.rt, fetchPoll) {
+		m, snap, err := s.current(r, deadline.Left())
+		if err != nil || !snap.Lacks(math.MinInt64, math.MaxInt64) {
+			return m, snap, err
+		}
+		snap.Release()
+	}
+	return nil, nil, rpc.Errorf(rpc.Unavailable, "the replica has yet to fetch a block")
+}
+
 func (s *Store) serveQuery(req *rpc.Request) {
 	r, request, err := s.leaderFor(req)
 	if err != nil {
@@ -118,7 +133,7 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 	if err != nil {
 		return nil, err
 	}
-	m, snap, err := s.current(r, timeout)
+	m, snap, err := s.fetched(r, timeout)
 	if err != nil {
 		return nil, err
 	}

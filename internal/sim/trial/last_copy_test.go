@@ -169,6 +169,57 @@ func (r *ruin) loseFrom(write func()) {
 	r.rebuild()
 }
 
+// auditAll reads what each store has of the partitions, and holds the rows against the ledger.
+func (r *ruin) auditAll() {
+	for _, h := range r.with(cluster.Store) {
+		for _, p := range r.routersView().Timeline.Partitions() {
+			h.spawn(func() {
+				tally := r.ledger.newTally(r)
+				cursor, err := h.node.Store.ReplicaScan(p.ID, readTimeout)
+				if err != nil {
+					return
+				}
+				defer cursor.Close()
+				for series, _ := cursor.Next(); series != nil; series, _ = cursor.Next() {
+					for i, at := range series.Times {
+						_, err := tally.rawRow(identity{string(series.Meter), at}, series.Values, i)
+						r.check(h.Name, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAnOrdinaryTailDeclaresNothingBesideAnEarlierLoss(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.loseFrom(r.writeOnce)
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+		r.Sleep(3 * witnessTime)
+		view := r.console.node.Agent.View
+		group := view().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
+		before := view().Groups[group].ReckonedAt
+		leader := r.where(func(h *host) bool {
+			return h.Has(cluster.Store) && h.up() && h.node.Host.Replica(group) != nil && h.node.Host.Replica(group).Leads() != 0
+		})[0]
+		mend := r.cutWhere(func(from, to *host) bool { return from == leader && to.Has(cluster.Store) })
+		r.writer.spawn(func() { _ = r.write(r.writer, r.liveLines()) })
+		r.Sleep(200 * time.Millisecond)
+		leader.process.Kill()
+		r.Sleep(2 * time.Second)
+		mend()
+		r.Sleep(3 * witnessTime)
+		if g := view().Groups[group]; g.ReckonedAt != before || len(g.Settled) < 2 {
+			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
+		}
+		for name := range leader.machine.Disk.Files() {
+			if strings.HasPrefix(name, "aside/") && leader != r.stores[2] {
+				test.Errorf("%s is still kept", name)
+			}
+		}
+	})
+}
+
 func TestSalvageGivesASealedPointTheFieldThatItLacks(test *testing.T) {
 	stage(test, shortWindow, false, func(r *ruin) {
 		r.writeOnce()
@@ -181,9 +232,19 @@ func TestSalvageGivesASealedPointTheFieldThatItLacks(test *testing.T) {
 			r.await("adding a field", shortWindow, func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) })
 		})
 		r.Sleep(4 * shortWindow)
+		// Once any replica has shown the field, all have to.
+		for _, l := range lines {
+			l.warmed = never
+		}
+		r.stores[2].machine.Disk.MaxSync = 400 * time.Millisecond
 		r.stores[0].keptDown--
-		r.Sleep(30 * time.Second)
-		r.awaitSurvey("serving everything", nothingLost)
+		for range 300 {
+			r.Sleep(50 * time.Millisecond)
+			r.auditAll()
+		}
+		if r.awaitSurvey("serving everything", nothingLost); slices.ContainsFunc(lines, func(l line) bool { return l.warmed == never }) {
+			test.Error("a field is not served")
+		}
 		r.whileOff(func(int, *sim.Disk) {})
 		r.awaitSurvey("serving it after a power cut", nothingLost)
 	})
