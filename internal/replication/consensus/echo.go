@@ -45,8 +45,6 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	return &rpc.Error{Code: rpc.NotLeader}
 }
 
-// holds gives an echo from before the lineage's oldest reign the benefit of the doubt. Nothing is deleted on its word, and any
-// router that has been idle for long has one.
 // Accounts reports whether the log holds an echo's entry, or no gap is owed for it.
 func (r *Replica) Accounts(echo cluster.Echo) bool {
 	group := r.host.group(r.Group)
@@ -59,6 +57,8 @@ func (r *Replica) accounts(echo cluster.Echo, group *cluster.Group) bool {
 	return echo.Index == 0 || r.holds(echo.Stamp) || group.Excuses(echo)
 }
 
+// holds gives an echo from before the lineage's oldest reign the benefit of the doubt. Nothing is deleted on its word, and any
+// router that has been idle for long has one.
 func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && !r.lineage.denies(s) }
 
 // judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.

@@ -52,7 +52,7 @@ var replicationBugs = []bug{
 		{"replication/consensus/remains.go", "if w.lost == 0 {", "if false {"},
 	}},
 	{"ignore what routers echo", ruinous, []edit{
-		{"replication/consensus/echo.go", "if echo.Index == 0 ||", "if true ||"},
+		{"replication/consensus/echo.go", "return echo.Index == 0 ||", "return true ||"},
 	}},
 	{"rebuild from a doubtful copy and declare nothing", ruinous, []edit{
 		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
