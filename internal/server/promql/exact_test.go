@@ -64,3 +64,20 @@ func TestAPatternIsNotExpandedIntoIdsThatAreTooLong(t *testing.T) {
 		t.Errorf("it reads %.200v", places)
 	}
 }
+
+func TestAHugeValueSpoilsNoOtherMetersColdMean(t *testing.T) {
+	pointsWith := func(huge float64) (points []querytest.Point) {
+		for i, load := range []float64{1, 1, 1, 100} {
+			at := []int64{10e9, 20e9, 30e9, 70e9}[i]
+			points = append(points, querytest.Point{Meter: "007", Time: at, Values: querytest.Values(1, load, 1)}, querytest.Point{Meter: "a.b", Time: at, Values: querytest.Values(1, huge, 1)})
+		}
+		return points
+	}
+	cold, at := querytest.Tiers{ColdBelow: hour}, every(0, 0, 120)
+	compare(t, pointsWith(1e300), cold, []Request{at}, `avg_over_time(load[2m])`)
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), pointsWith(1e308))
+	cluster.SetTiers(cold)
+	if got := outcome(t, NewEngine(query.NewReader(sched.Real{}, cluster)), at, `avg_over_time(load[2m])`); !strings.Contains(got, "too large to add") {
+		t.Error(got)
+	}
+}

@@ -25,8 +25,6 @@ const (
 	// maxPooledCells keeps a sum over all meters within a query's memory.
 	maxPooledCells = 100_000
 	never          = math.MaxInt64
-	// No number of values below hugeSum can overflow when they are added.
-	hugeSum = 0x1p960
 )
 
 var errHuge = errors.New("a sum could overflow")
@@ -51,6 +49,8 @@ type loader struct {
 	// meanAt holds, for each field of the current meter, the evaluation that will show a bucket's mean unless a point
 	// comes before it.
 	meanAt []int64
+	// magnitude is above any sum of the current meter's values.
+	magnitude float64
 }
 
 func newLoader(q *querier, u *use, g grid, c choice) *loader {
@@ -201,7 +201,7 @@ func (l *loader) beginMeter(meter string) {
 
 func (l *loader) endMeter() error {
 	shown := slices.ContainsFunc(l.meanAt, func(t int64) bool { return t != never })
-	l.meanAt = l.meanAt[:0]
+	l.meanAt, l.magnitude = l.meanAt[:0], 0
 	if shown {
 		if err := l.showMean(); err != nil {
 			return err
@@ -221,6 +221,9 @@ func (l *loader) endMeter() error {
 
 // showMean notes that a bucket's mean will stand in for points, or fails if it must not.
 func (l *loader) showMean() error {
+	if !l.sumsMeans {
+		return ExecutionError{errors.New("a meter's values are too large to add, and cold buckets keep no other way to a mean; leave that meter out")}
+	}
 	if l.spoiler != nil {
 		return l.spoiltError(l.settings.ColdBucket)
 	}
@@ -239,8 +242,10 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 		if count == 0 {
 			continue
 		}
-		if l.statistic == query.Sum && l.sumsMeans && !(math.Abs(value) < hugeSum) {
-			return errHuge
+		if l.statistic == query.Sum && l.sumsMeans {
+			if l.magnitude += math.Abs(value); !(l.magnitude <= math.MaxFloat64) {
+				return errHuge
+			}
 		}
 		var err error
 		if coldRows {
