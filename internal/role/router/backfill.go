@@ -19,6 +19,74 @@ const (
 	leastAllowance = 512
 )
 
+// A sender repeats its whole batch if any part is refused. So a request is refused whole, before any group has spent time
+// on it, if most of its backfill would join a backlog: a queue of more than its lane has lately sent in backlogTime.
+const (
+	backlogTime = time.Second
+	// A lane that has only begun to send backfill has shown no rate. Its queue is a backlog once the first parcel has
+	// waited for backlogAfter, and at any age for backlogMemory after that.
+	backlogAfter, backlogMemory = 300 * time.Millisecond, 5 * time.Second
+	// A request with less backfill than leastRefused costs little, and is spared.
+	leastRefused = 256
+)
+
+// An outflow counts the backfill that a lane sends.
+type outflow struct {
+	since          time.Duration
+	recent, before int // points since then, and in the backlogTime before
+	stuckUntil     time.Duration
+}
+
+// add counts points, and returns those of the last backlogTime.
+func (o *outflow) add(points int, now time.Duration) int {
+	switch age := now - o.since; {
+	case age >= 2*backlogTime || age < 0:
+		o.since, o.recent, o.before = now, 0, 0
+	case age >= backlogTime:
+		o.since, o.recent, o.before = o.since+backlogTime, 0, o.recent
+	}
+	o.recent += points
+	return o.recent + int(int64(o.before)*int64(o.since+backlogTime-now)/int64(backlogTime))
+}
+
+func (l *lane) hasBacklog(now time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.backfill.points <= l.outflow.add(0, now) {
+		return false
+	}
+	if now-l.backfill.parcels[0].queued > backlogAfter {
+		l.outflow.stuckUntil = now + backlogMemory
+	}
+	return now < l.outflow.stuckUntil
+}
+
+// A posting is a sealed chain, and the lane that it is for.
+type posting struct {
+	to    *lane
+	first *parcel
+}
+
+// refusesBackfill reports whether a request's backfill is to be refused whole.
+func (q *request) refusesBackfill(postings []posting, now time.Duration) bool {
+	lanes, points, waiting := 0, 0, 0
+	for _, p := range postings {
+		if !p.first.backfill {
+			continue
+		}
+		lanes, points = lanes+1, points+len(p.first.lines)
+		if p.to.hasBacklog(now) {
+			waiting += len(p.first.lines)
+		}
+	}
+	if q.relayed || lanes < 2 || points < leastRefused || 2*waiting <= points {
+		return false
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return points > q.spare
+}
+
 // isBackfill judges points by the age of the newest, and remembers when the lane last had fresh ones.
 func (l *lane) isBackfill(age, now time.Duration) bool {
 	if age <= lateAge {

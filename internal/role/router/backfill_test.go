@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // The leader's credit was earned on cheap points, and then come ones that each take 20 µs.
@@ -59,6 +60,31 @@ func TestARetryOfASenderThatIsUpToDatePassesOthersBacklogs(t *testing.T) {
 		})
 		if r.Sleep(AnswerWithin); live.whole != 15 || live.slowest > 250*time.Millisecond {
 			t.Errorf("got %+v", live)
+		}
+	})
+}
+
+// Each sender has one old batch for all three groups, and sends it whole until it is acknowledged whole.
+func TestAMassResendDrainsAtTheRateOfTheGroups(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		const senders, perSecond, seconds, points = 800, 10, 20, 600
+		r.limit(perSecond * points / 3)
+		end, acknowledged := r.Elapsed()+seconds*time.Second, 0
+		_ = sched.Parallel(r.World, senders, senders, func(int) error {
+			var body string
+			for _, group := range []string{"a", "m", "x"} {
+				body += r.lines(points/3-20+int(r.Rand()%40), group, 5*time.Minute)
+			}
+			for r.Sleep(time.Duration(r.Rand() % uint64(time.Second))); r.Elapsed() < end; r.Sleep(2*time.Second + time.Duration(r.Rand()%uint64(2*time.Second))) {
+				if result, _ := r.write(body); len(result.Refused) == 0 {
+					acknowledged++
+					break
+				}
+			}
+			return nil
+		})
+		if t.Log(acknowledged); acknowledged < perSecond*seconds*3/4 {
+			t.Errorf("%d batches were acknowledged, of a possible %d", acknowledged, perSecond*seconds)
 		}
 	})
 }

@@ -91,6 +91,9 @@ func (l *lane) take(c *call) bool {
 		p := q.parcels[0]
 		q.parcels[0], q.parcels = nil, q.parcels[1:]
 		q.points, q.flight = q.points-len(p.lines), q.flight+len(p.lines)
+		if p.backfill {
+			l.outflow.add(len(p.lines), c.start)
+		}
 		c.add(p)
 		c.deadline, bytes = max(c.deadline, p.request.deadline-callMargin), bytes+p.weight
 	}

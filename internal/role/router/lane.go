@@ -50,6 +50,7 @@ type lane struct {
 	credit         int // the points that may be in flight
 	pace           int // the beats from one call to the next, as the leader asks
 	allowance      allowance
+	outflow        outflow
 	calls          []*call
 	starting       bool // a task is about to make a call
 	overdue        bool // parcels have been left for lack of credit, and go as soon as there is some
@@ -211,12 +212,16 @@ func (l *lane) tooLong(p *parcel, now time.Duration) bool {
 }
 
 // share orders the parcels by how many points their senders have in the queue up to them. Whoever asks for least
-// goes first, and whoever asks for most is left to be refused.
+// goes first, and whoever asks for most is left to be refused. Backfill keeps its order of arrival unless it is small, so that
+// all lanes serve the same requests.
 func (q *queue) share() {
 	asked := map[uint64]int{}
 	for _, p := range q.parcels {
 		asked[p.request.sender] += len(p.lines)
 		p.rank = asked[p.request.sender]
+		if p.backfill {
+			p.rank -= max(0, len(p.lines)-smallParcel)
+		}
 	}
 	slices.SortStableFunc(q.parcels, func(a, b *parcel) int { return cmp.Compare(a.rank, b.rank) })
 }

@@ -24,11 +24,12 @@ type pass struct {
 	// outdated is set if the view would have parsed the request's lines otherwise.
 	outdated bool
 
-	parser lineproto.Parser
-	sorter sorter
-	stage  batch.Points
-	lines  [stageSize]uint32 // of the staged points
-	search search[target]
+	parser   lineproto.Parser
+	sorter   sorter
+	stage    batch.Points
+	lines    [stageSize]uint32 // of the staged points
+	search   search[target]
+	postings []posting
 }
 
 var passes = sync.Pool{New: func() any { return new(pass) }}
@@ -142,16 +143,25 @@ func (p *pass) finish() {
 	for _, c := range chains {
 		p.send(p.layout.groups[c.group], c, now)
 	}
-	p.request, p.view, p.layout = nil, nil, nil
+	refused := p.request.refusesBackfill(p.postings, now)
+	for _, posted := range p.postings {
+		if refused && posted.first.backfill {
+			posted.first.fail(laneFull).release()
+		} else {
+			posted.to.offer(posted.first, now)
+		}
+	}
+	clear(p.postings)
+	p.request, p.view, p.layout, p.postings = nil, nil, nil, p.postings[:0]
 	passes.Put(p)
 }
 
-// send gives a chain to a lane. The request stays open until the chain has its outcomes.
+// send seals a chain for a lane, which gets it when the pass ends. The request stays open until the chain has its outcomes.
 func (p *pass) send(to *lane, c chain, now time.Duration) {
 	backfill := to.isBackfill(time.Duration(p.view.Clock.Now()-c.newest), now)
 	for part := c.first; part != nil; part = part.next {
 		part.seal(p.request, backfill)
 	}
 	p.request.holds.Add(1)
-	to.offer(c.first, now)
+	p.postings = append(p.postings, posting{to, c.first})
 }

@@ -1,0 +1,23 @@
+# A mass resend was hardly ever acknowledged
+
+**Found by** the tester who checked the record on 68 stores, a model.
+
+## How it showed
+
+When 2,800 senders each sent an old batch again until it was acknowledged whole, 0.2 batches a second got through, where 32 senders got 30 to 54. The stores ran flat out.
+
+## Cause
+
+Every request was admitted, and each lane then chose by itself which old parcels to send and which to refuse. Lanes also ordered parcels by size, which differs from group to group. So an attempt got into some groups, was refused by the rest, and came again whole.
+
+## Fix
+
+A request is refused whole, before any of it is sent, if most of its backfill would join queues that hold more than their lanes have sent in the last second. What is admitted then finishes well within its time. Backfill keeps its order of arrival unless it is small, so all lanes serve the same requests. In the original case the crowd now gets 58.6 batches a second acknowledged, against 57.2 for 32 senders.
+
+## Tests
+
+`TestAMassResendDrainsAtTheRateOfTheGroups` in `internal/role/router`: 211 batches with the fix, and 36 without.
+
+## Cost
+
+Under such a backlog, a large old batch gets a 503 at once where it might have waited, and which sender gets in is left to chance. A batch of under 256 old points is not refused whole, so a crowd of those can still waste work.
