@@ -24,7 +24,8 @@ type calls struct {
 	// large is set once the answer is large.
 	large atomic.Bool
 	// cold is set if the answer may need the cold tier.
-	cold bool
+	cold   bool
+	window window
 
 	mu    sync.Mutex
 	open  []openCall

@@ -84,7 +84,10 @@ func (p *pages) call() (page, error) {
 		req.sel.Meters, unasked = req.sel.Meters[:maxListed], position{meter: req.sel.Meters[maxListed]}
 	}
 	req.large = a.calls.large.Load()
+	req.pageBytes = min(req.pageBytes, a.calls.window.limit())
+	asked := a.reader.rt.Elapsed()
 	reply, err := a.calls.page(p.group, req.encode(), a.deadline)
+	a.calls.window.observe(req.pageBytes, len(reply), asked, a.reader.rt.Elapsed())
 	var next page
 	if err == nil {
 		next, err = decodePage(reply)

@@ -1,0 +1,69 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// slowLink carries pages one after another, at 250 kB a second. As in a real call, an attempt
+// has a third of the time, and a page that it gives up is sent all the same.
+type slowLink struct {
+	*querytest.Cluster
+	rt        sched.Runtime
+	busyUntil time.Duration
+}
+
+func (l *slowLink) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	page, err := l.Cluster.CallGroup(group, kind, timeout, body...)
+	for range 3 {
+		l.busyUntil = max(l.busyUntil, l.rt.Elapsed()) + time.Duration(len(page))*4*time.Microsecond
+		if wait := l.busyUntil - l.rt.Elapsed(); wait < timeout/3 {
+			sched.Sleep(l.rt, wait)
+			return page, err
+		}
+		sched.Sleep(l.rt, timeout/3)
+	}
+	return nil, rpc.Errorf(rpc.Unavailable, "no answer")
+}
+
+func TestALargeAnswerFinishesOverASlowLinkFromTheStores(t *testing.T) {
+	var points []querytest.Point
+	rng := rand.New(rand.NewPCG(1, 1))
+	for i := range 200_000 {
+		meter := fmt.Sprintf("%c%03d", 'a'+i%6, i/6%100)
+		points = append(points, querytest.Point{Meter: meter, Time: begin + int64(i/600)*second, Values: querytest.Values(rng.Float64(), rng.Float64(), rng.Float64())})
+	}
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rng, 1, ids), points)
+	err := sim.Run(1, func(w *sim.World) {
+		rt := w.NewMachine("router").Boot()
+		rt.Go(func() {
+			reader := query.NewReader(rt, &slowLink{Cluster: cluster, rt: rt})
+			answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: begin + 1000*second}})
+			got := 0
+			if err == nil {
+				defer answer.Close()
+				var rows *query.Rows
+				for rows, err = answer.Next(); rows != nil; rows, err = answer.Next() {
+					got += len(rows.Times)
+				}
+			}
+			if err != nil || got != len(points) {
+				t.Errorf("got %d of %d rows: %v", got, len(points), err)
+			}
+		})
+		w.Sleep(time.Hour)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

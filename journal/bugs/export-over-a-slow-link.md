@@ -1,0 +1,27 @@
+# A large answer always failed over a slow link from the stores
+
+**Found by** the fixer of the edges, while rerunning another case, a model.
+
+## How it showed
+
+With what the stores send limited to 8 Mbit/s, an export of 600,000 rows failed after 9 s with "did not answer within", though nothing was down.
+
+## Cause
+
+Each group sent a page of 1 MiB at once. Together they took longer than one attempt of a call, so each was asked for again, and the repeats queued behind them.
+
+## Fix
+
+An answer's pages stay at the 192 KiB of the first, and double only while all take under 0.4 s. They halve if a full one takes over 0.8 s.
+
+## Tests
+
+`TestALargeAnswerFinishesOverASlowLinkFromTheStores` in `internal/role/query` fails without the fix.
+
+## Cost
+
+A large answer takes two or three more calls to each group, and keeps to small pages while a store needs over 0.4 s for a full one. A link too slow for all the first pages within 2.7 s still fails.
+
+## Tried or considered first
+
+A window for each stream failed about every other time. The stream that was served first doubled its pages, at the others' cost.
