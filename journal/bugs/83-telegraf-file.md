@@ -28,4 +28,4 @@ Senders must POST an object or an array, in place of lines over TCP. Telegraf an
 
 The first query took one object a line. When a query finds nothing, Telegraf answers 204 and keeps nothing, so a malformed body vanished. The final one turns such a body into a reading with no time, which gets a 400.
 
-The tester of this fix found two more ways to merge ids: a long number that ends in `.0` was still rounded, and bytes that are no UTF-8 became one replacement character. A number now keeps its spelling, and such text goes to the file.
+The tester of this fix found two more ways to merge ids: a long number that ends in `.0` was still rounded, and bytes that are no UTF-8 became one replacement character. A number now keeps its spelling, and such text goes to the file. After a reload, Telegraf answered 410 for good on kept connections, so the file now has it close each one (`TestASenderGoesOnAfterTelegrafHasReloaded`).

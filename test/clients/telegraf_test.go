@@ -154,7 +154,7 @@ func (r *recorder) has(want int, part string) error {
 		}
 	}
 	if got != want {
-		return fmt.Errorf("%d lines hold %q, want %d", got, part, want)
+		return fmt.Errorf("%d lines hold %q, want %d; all are %.300s", got, part, want, fmt.Sprint(r.lines))
 	}
 	return nil
 }
@@ -216,4 +216,26 @@ func TestTelegrafOutlivesAFullDisk(t *testing.T) {
 		}
 	}
 	t.Skip("known issue: Telegraf does not recover from a buffer that has met a full disk")
+}
+
+func TestASenderGoesOnAfterTelegrafHasReloaded(t *testing.T) {
+	t.Parallel()
+	g, router := newTelegraf(t), newRecorder(t, "t")
+	g.start(router.url, "t")
+	socket := func() (changed time.Time) {
+		if info, err := os.Stat(filepath.Join(g.dir, "in")); err == nil {
+			changed = info.ModTime()
+		}
+		return changed
+	}
+	before := socket()
+	time.Sleep(period) // so that a new socket has a later time
+	localtest.Must(t, g.process.Signal(syscall.SIGHUP))
+	localtest.Eventually(t, func() error {
+		if !socket().After(before) {
+			return errors.New("there has been no reload")
+		}
+		return g.post(roundOf("m", 1))
+	})
+	localtest.Eventually(t, func() error { return router.has(1, "meter=m") })
 }
