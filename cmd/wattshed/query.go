@@ -146,7 +146,8 @@ func (q question) read(cmd *cobra.Command, format string) (r queryRequest, err e
 // parseWhen reads "now", an age, a date in the zone, or RFC 3339.
 func parseWhen(text string, now time.Time, zone *time.Location) (time.Time, error) {
 	var age duration
-	if text == "now" || !strings.Contains(text, "+") && age.Set(strings.TrimPrefix(text, "-")) == nil {
+	// To the API, a bare 0 is 1970, and as an age it would be now.
+	if text == "now" || !strings.Contains(text, "+") && strings.Trim(text, "-0") != "" && age.Set(strings.TrimPrefix(text, "-")) == nil {
 		return now.Add(-time.Duration(age)), nil
 	}
 	t, err := time.Parse(time.RFC3339, text)

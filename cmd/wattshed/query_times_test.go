@@ -28,3 +28,9 @@ func TestASummerBetweenTwoWintersKeepsTheZoneOfDailySteps(t *testing.T) {
 		}
 	}
 }
+
+func TestABareZeroIsNotTakenForNow(t *testing.T) {
+	if got, err := parseWhen("0", time.Now(), time.UTC); err == nil {
+		t.Errorf("got %v", got)
+	}
+}

@@ -46,6 +46,8 @@ type upload struct {
 	// encoding is the name of the input's, and decoder turns that into UTF-8.
 	encoding string
 	decoder  transform.Transformer
+	// converts is set if the present input is not UTF-8, so that bytes which its encoding lacks become U+FFFD.
+	converts bool
 	dryRun   bool
 	csv      *csvFlags
 	summary  *writeSummary
@@ -208,6 +210,8 @@ func (u *upload) sendText(path string, in io.Reader) error {
 		out = writer
 	}
 	raw := bufio.NewReaderSize(&stoppableReader{ctx: reading, in: in}, textChunkBytes)
+	start, _ := raw.Peek(2) // an error comes again with the next read
+	u.converts = u.decoder != transform.Nop || string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
 	taken, err := read(reading, name, transform.NewReader(raw, unicode.BOMOverride(u.decoder)), out)
 	stopped := err != nil && reading.Err() != nil
 	if closeErr := out.Close(); stopped || err != nil && closeErr != nil {
@@ -230,6 +234,9 @@ func (u *upload) readLines(_ context.Context, name string, text io.Reader, out s
 			continue
 		case err != nil:
 			return in.Number, err
+		case u.converts && bytes.Contains(line, []byte("\ufffd")) && !bytes.HasPrefix(line, []byte("#")):
+			u.summary.add(name, invalidLine(in.Number, errors.New("it has bytes that are no text in the input's encoding; check --encoding")))
+			continue
 		case in.Number == 1 && !bytes.ContainsAny(line, "=#") && bytes.ContainsAny(line, ",;\t|"):
 			u.cmd.PrintErrf("%s: this looks like CSV, which needs --format csv unless it is named *.csv\n", name)
 		}

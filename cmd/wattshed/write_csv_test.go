@@ -42,3 +42,16 @@ func TestThePrintedShiftGivesEveryRowTheSameTimeAgain(t *testing.T) {
 		expect(t, write+shifts[1], head+third, 0, last)
 	}
 }
+
+func TestAMeterThatWasSetForOtherCommandsNamesNoRows(t *testing.T) {
+	t.Setenv("WATTSHED_METER", "watched")
+	expect(t, "write --dry-run --format=csv", "time,load\n1801483200,1\n", exitFailure, "only from the command line")
+	expect(t, "write --dry-run --format=csv", "meter,time,load\na,1801483200,1\n", 0, "meter=a ")
+	expect(t, "write --dry-run --meter=b", "time,load\n1801483200,1\n", 0, "meter=b ")
+}
+
+func TestBytesThatTheEncodingLacksMergeNoIds(t *testing.T) {
+	expect(t, "write --dry-run --encoding=shift_jis", "m,meter=a\xfd load=1 5\nm,meter=b load=1 5\n", exitFailure, "line 1: it has bytes", "meter=b")
+	expect(t, "write --dry-run", "\xff\xfem\x00\x00\xd8 \x00\n\x00", exitFailure, "line 1: it has bytes")
+	expect(t, "write --dry-run", "m,meter=\ufffd load=1 5\n", 0, "meter=\ufffd")
+}

@@ -95,7 +95,11 @@ func (e *Engine) evaluate(ctx context.Context, r Request, use func(parser.Value,
 		return rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	defer q.Close()
-	p := newPlan(q.Statement().(*parser.EvalStmt))
+	statement := q.Statement().(*parser.EvalStmt)
+	if hasTinyStep(statement.Expr) {
+		return rpc.Errorf(rpc.Invalid, "a subquery's step must be at least a millisecond")
+	}
+	p := newPlan(statement)
 	if err := p.cost.check(); err != nil {
 		return err
 	}
@@ -112,6 +116,16 @@ func (e *Engine) evaluate(ctx context.Context, r Request, use func(parser.Value,
 		return ctx.Err()
 	}
 	return ExecutionError{result.Err}
+}
+
+// hasTinyStep reports whether the engine, which counts in milliseconds, would divide by zero.
+func hasTinyStep(expr parser.Expr) (tiny bool) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		subquery, ok := node.(*parser.SubqueryExpr)
+		tiny = tiny || ok && subquery.Step != 0 && subquery.Step < time.Millisecond
+		return nil
+	})
+	return tiny
 }
 
 func (e *Engine) prepare(ctx context.Context, r Request, source storage.Querier, lookback time.Duration) (prom.Query, error) {

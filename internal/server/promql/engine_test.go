@@ -320,3 +320,11 @@ func TestMatchersBecomeLookUps(t *testing.T) {
 		}
 	}
 }
+
+func TestASubqueryStepOfUnderAMillisecondIsRefused(t *testing.T) {
+	engine, _ := halfCold()
+	err := engine.Evaluate(t.Context(), Request{Expr: `voltage[1m:0.0005]`, End: time.Unix(3000, 0)}, func(parser.Value, Notes) {})
+	if err == nil || !strings.Contains(err.Error(), "millisecond") {
+		t.Errorf("got %v", err)
+	}
+}
