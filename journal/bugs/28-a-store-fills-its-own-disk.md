@@ -13,6 +13,10 @@ A full follower went on taking entries for as long as its peers had room.
   and drops what is outdated. If the group needs it, the group refuses points.
 - A full replica replays its log, and does not wait for a copy that cannot fit.
 
+**What the fix first broke.** The last quarter of the reserve was kept even from a copy of a few bytes. The tester of this fix filled a disk with other files: the store dropped its own, copied nothing,
+and one death then stopped all reads. The same befell a member of control. A copy now needs to leave only as much as it takes, if that is less, and outdated files stay unless dropping them gains something.
+`TestANearlyFullStoreStillCopiesWhatIsSmall` fails on the first form.
+
 **Tests.** `TestAReturningStoreMakesRoomForItsCopies` and `TestAStoreThatFillsAloneCatchesUpOnceItsDataFits` in `internal/sim/trial`. Both fail without the fix.
 
 **Cost.** While a returning replica has dropped its outdated files and not finished its copy, it is no use as a survivor. That happens only where the copy could not otherwise fit.

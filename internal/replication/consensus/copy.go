@@ -86,13 +86,32 @@ func (r *Replica) copyOffered(o *offer) (checkpoint, error) {
 	if !errors.Is(err, errNoRoom) {
 		return cp, err
 	}
+	return cp, cmp.Or(r.dropOutdated(cp), r.copyFiles(o.addr, cp, until(r.isStopped)))
+}
+
+// dropOutdated removes the files that cp does not name, unless that would add next to nothing to the disk's room.
+func (r *Replica) dropOutdated(cp checkpoint) error {
+	const leastGain = 8 // one part in this many of what is free
 	names, err := r.host.FS.List(r.dir)
+	names = slices.DeleteFunc(names, func(name string) bool { return name == r.list || slices.Contains(cp.Files, name) })
+	if leastGain*r.sizeOf(names) < r.host.space().DiskFree {
+		return err
+	}
 	for _, name := range names {
-		if name != r.list && !slices.Contains(cp.Files, name) {
-			err = cmp.Or(err, disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, name)))
+		err = cmp.Or(err, disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, name)))
+	}
+	return err
+}
+
+// sizeOf adds up those of some files that it can open.
+func (r *Replica) sizeOf(names []string) (total int64) {
+	for _, name := range names {
+		if file, err := r.host.FS.Open(path.Join(r.dir, name)); err == nil {
+			size, _ := file.Size()
+			total, _ = total+size, file.Close()
 		}
 	}
-	return cp, cmp.Or(err, r.copyFiles(o.addr, cp, until(r.isStopped)))
+	return total
 }
 
 // resetLog makes the installed copy the checkpoint of an empty log, and returns the note that records it.
@@ -232,22 +251,28 @@ func (r *Replica) image(addr string, request imageRequest) (checkpoint, error) {
 // copyTerms say when a copy is given up.
 type copyTerms struct {
 	needless func() bool // is called with the lock held
-	keepFree float64     // the share of the disk's reserve that has to stay free
+	keepFree float64     // the share of the disk's reserve that has to stay free, unless the copy is smaller than that
+	copied   int64       // the bytes that the copy has taken so far
 }
 
-// A copy of a checkpoint leaves the log at least leastReserve, or nothing could be written that frees space.
+// A copy of a checkpoint leaves the log leastReserve, or else as much as it takes. Otherwise nothing could be written that frees space.
 const wholeReserve, leastReserve = 1, 0.25
 
 // until returns the usual terms for the files of a checkpoint.
-func until(needless func() bool) copyTerms { return copyTerms{needless, leastReserve} }
+func until(needless func() bool) copyTerms {
+	return copyTerms{needless: needless, keepFree: leastReserve}
+}
 
 // copyFiles copies what is lacking of cp, and goes on past a file that the peer no longer has.
 func (r *Replica) copyFiles(addr string, cp checkpoint, terms copyTerms) error {
 	lacking, failure := r.lacking(cp)
+	if len(lacking) > 0 && r.host.full() {
+		terms.copied = r.sizeOf(r.verified) // in earlier attempts
+	}
 	for _, name := range lacking {
 		err := r.copyFile(addr, name, r.host.Scheduler, terms)
 		if err == nil {
-			r.verified = append(r.verified, name)
+			r.verified, terms.copied = append(r.verified, name), terms.copied+r.sizeOf([]string{name})
 		}
 		failure = cmp.Or(failure, err)
 		if err != nil && rpc.CodeOf(err) != rpc.NotFound {
@@ -272,7 +297,7 @@ func (r *Replica) copyFile(addr, name string, scheduler *sched.Scheduler, terms 
 		chunk, err := r.fetchChunk(addr, name, offset)
 		if err == nil && r.await(0, terms.needless) {
 			err = errors.New("the file is no longer needed")
-		} else if err == nil && !r.host.fits(len(chunk), terms.keepFree) {
+		} else if err == nil && !r.host.fits(len(chunk), terms.keepFree, terms.copied+offset+int64(len(chunk))) {
 			err = errNoRoom
 		}
 		took := r.host.Runtime.Elapsed() - started

@@ -47,10 +47,11 @@ func (h *Host) spaceLoop() {
 	}
 }
 
-// fits reports whether the disk can take some bytes, and still have a share of its reserve.
-func (h *Host) fits(bytes int, keepFree float64) bool {
+// fits reports whether the disk can take some bytes, and still have a share of its reserve, or as much as the whole copy that they
+// are part of. So a disk that something else has filled still takes what is small.
+func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	usage := h.space()
-	return usage.DiskTotal == 0 || float64(usage.DiskFree-int64(bytes)) >= keepFree*float64(usage.Reserve())
+	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
 }
 
 func (h *Host) room() room { return room(h.left.Load()) }

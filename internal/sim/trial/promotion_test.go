@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -97,10 +96,8 @@ func TestALeaverThatIsShortOfRoomKeepsItsVoteWhileAnotherMemberIsDead(test *test
 		stores, router := t.with(cluster.Store), t.with(cluster.Router)[0]
 		t.takeDown(stores[1], true)
 		w.Sleep(5 * time.Second)
-		// Something else takes nearly all of its disk.
-		leaver, ballast := stores[2], make([]byte, 60<<20)
-		t.check(leaver.Name, t.ask(leaver, func() error { return disk.WriteFile(leaver.process.FS(), "ballast", ballast) }))
-		leaver.machine.Disk.Capacity = 67 << 20
+		leaver := stores[2]
+		t.crowdOut(leaver, 7<<20)
 		t.addHost("", cluster.Store)
 		w.Sleep(2 * time.Second)
 		t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(leaver.Name) }))

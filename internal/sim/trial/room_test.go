@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -123,6 +124,30 @@ func TestAReturningStoreMakesRoomForItsCopies(test *testing.T) {
 		stores[2].keptDown--
 		t.check("a router", t.makeNoise(20*time.Second))
 		t.await("becoming whole", 10*time.Second, t.whole)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+// crowdOut has something else take 60 MiB of a host's disk, which leaves the node some bytes. Its reserve is about 16 MiB.
+func (t *trial) crowdOut(h *host, left int) {
+	ballast := make([]byte, 60<<20)
+	t.check(h.Name, t.ask(h, func() error { return disk.WriteFile(h.process.FS(), "ballast", ballast) }))
+	h.machine.Disk.Capacity = len(ballast) + left
+}
+
+func TestANearlyFullStoreStillCopiesWhatIsSmall(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := shapedTrial(w, nil, controlApart(3))
+		stores := t.with(cluster.Store)
+		t.crowdOut(stores[2], 3<<20)
+		for range 70 { // It is left out, and its leaders take a checkpoint.
+			_ = t.writeEverywhere()
+			w.Sleep(time.Second)
+		}
+		t.takeDown(stores[1], false)
+		t.await("reading", 10*time.Second, t.readAll)
 	})
 	if err != nil {
 		test.Fatal(err)
