@@ -1,6 +1,7 @@
 package promql
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -79,5 +81,20 @@ func TestAHugeValueSpoilsNoOtherMetersColdMean(t *testing.T) {
 	cluster.SetTiers(cold)
 	if got := outcome(t, NewEngine(query.NewReader(sched.Real{}, cluster)), at, `avg_over_time(load[2m])`); !strings.Contains(got, "too large to add") {
 		t.Error(got)
+	}
+}
+
+func TestAFixedTimeWithANegativeOffsetGivesPrometheusOwnAnswer(t *testing.T) {
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), []querytest.Point{
+		{Meter: "007", Time: 590e9, Values: querytest.Values(1, 1, 1)}, {Meter: "007", Time: 630e9, Values: querytest.Values(2, 2, 2)},
+	})
+	engine, r := NewEngine(query.NewReader(sched.Real{}, cluster)), every(0, 0, 900)
+	for expr, want := range map[string]float64{`timestamp(load @ 600 offset -45s)`: 590, `load @ 600 offset -45s`: 2, `sum(load @ 600 offset -45s)`: 2} {
+		r.Expr = expr
+		var got []float64
+		err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = slices.Collect(maps.Values(samplesOf(result))) })
+		if err != nil || !slices.Equal(got, []float64{want}) {
+			t.Errorf("%s gave %v (%v)", expr, got, err)
+		}
 	}
 }

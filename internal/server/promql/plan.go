@@ -94,7 +94,11 @@ func (p *plan) visit(expr parser.Expr, s scope) {
 	p.cost.spend(s.steps() * stepWork)
 	switch node := unwrapped(expr).(type) {
 	case *parser.VectorSelector:
-		p.note(node, s, use{need: needLast})
+		u := use{need: needLast}
+		if node.Timestamp != nil && node.OriginalOffset < 0 {
+			u.need = needPoints // The engine's timestamp() ignores the offset, and so looks at an earlier point.
+		}
+		p.note(node, s, u)
 	case *parser.MatrixSelector, *parser.SubqueryExpr:
 		p.visitWindow(node, s, "", 0)
 	case *parser.UnaryExpr:
