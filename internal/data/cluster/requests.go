@@ -94,7 +94,7 @@ const (
 	CatchingUp State = "catching_up"
 	Retiring   State = "retiring"
 	Retired    State = "retired"
-	Unknown    State = "unknown" // control, which would know, cannot be reached
+	Unknown    State = "unknown" // control cannot be reached, or has only just got its leader
 )
 
 // ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.

@@ -117,10 +117,11 @@ func (l *leader) mayIssue() error {
 }
 
 // heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A store
-// on a member's own disk is no witness, since it would have been put back too. But it has groups that need the horizon.
+// on a member's own disk is no witness, since it would have been put back too. But its groups need the horizon
+// once there is a router.
 func (l *leader) heardEnough() bool {
 	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
-	var heard, silent struct{ nodes, stores, witnesses int }
+	var heard, silent struct{ nodes, stores, witnesses, routers int }
 	for _, n := range view.Nodes {
 		count := &heard
 		if reports[n.Name] == nil {
@@ -130,6 +131,9 @@ func (l *leader) heardEnough() bool {
 			count = &silent
 		}
 		count.nodes++
+		if n.Has(cluster.Router) {
+			count.routers++
+		}
 		if n.Has(cluster.Store) {
 			count.stores++
 		}
@@ -139,8 +143,8 @@ func (l *leader) heardEnough() bool {
 	}
 	return silent.nodes == 0 ||
 		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
-		listened >= fewStoresPatience && (heard.witnesses > 0 || heard.stores > silent.stores) ||
-		listened >= ownStoresPatience && heard.stores > 0
+		listened >= fewStoresPatience && (heard.witnesses > 0 || heard.routers > 0 && heard.stores > silent.stores) ||
+		listened >= ownStoresPatience && heard.routers > 0 && heard.stores > 0
 }
 
 // pulse renews the horizon, once the log is known to hold the newest view.

@@ -62,6 +62,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		status.Settled = status.Settled && whole
 	}
+	awaited := l.awaited(view, reports)
 	for _, n := range view.Nodes {
 		node := cluster.NodeStatus{
 			Name: n.Name, Roles: n.Roles, Zone: n.Zone, HTTP: n.HTTP, ControlLeader: n.Name == l.host.Name, Leads: leads[n.Name],
@@ -69,17 +70,34 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		}
 		if report := reports[n.Name]; report != nil {
 			node.PointsApplied = report.PointsApplied
+		} else if awaited[n.Name] != nil {
+			node.State = cluster.Unknown
 		}
 		if view.InMaintenance(&n) {
 			node.MaintenanceUntil = time.Unix(0, n.MaintenanceUntil).UTC()
 		}
 		status.Nodes = append(status.Nodes, node)
 	}
+	maps.Copy(reports, awaited)
 	status.Problems = slices.Concat(l.historyProblems(), gapProblems(view), problemsOf(view, reports))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	status.Rates, status.Problems = l.planner.Rates(), append(status.Problems, l.planner.Problems()...)
 	return status, nil
+}
+
+// awaited returns an empty report for each node that a new leader has not heard, and may not call down yet.
+func (l *leader) awaited(view *cluster.View, reports map[string]*cluster.Report) map[string]*cluster.Report {
+	if l.listened() >= downAfter {
+		return nil
+	}
+	awaited := map[string]*cluster.Report{}
+	for _, n := range view.Nodes {
+		if !n.Down && !n.Retiring && reports[n.Name] == nil {
+			awaited[n.Name] = &cluster.Report{Identity: n.Identity, Clock: l.rt.Now()}
+		}
+	}
+	return awaited
 }
 
 // replicaOf returns what a report, which may be nil, says of a member.

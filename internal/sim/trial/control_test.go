@@ -208,3 +208,23 @@ func TestTwoControlsBecomeOneWhenTheCutHeals(test *testing.T) {
 		}
 	}
 }
+
+func TestLostMembersThatStartBeforeTheirLinkGoOverToTheRecoveredControl(test *testing.T) {
+	play(test, controlOnStores(5, 1), func(t *trial) {
+		lost, router := t.hosts[:2], t.with(cluster.Router)[0]
+		t.takeDown(lost[0], true)
+		t.takeDown(lost[1], true)
+		t.Sleep(5 * time.Second)
+		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.await("moving a partition", 20*time.Second, func() error { return t.move(router, t.meters[0]) })
+		mend := t.sever(lost, t.hosts[2:])
+		lost[0].keptDown, lost[1].keptDown = 0, 0
+		t.Sleep(70 * time.Second)
+		first, second := lost[0].process, lost[1].process
+		mend()
+		t.Sleep(15 * time.Second)
+		if !first.Alive() || !second.Alive() || lost[0].node.Agent.View().Incarnation == 0 {
+			t.Fail(errors.New("the members have stopped, or keep to the old control"))
+		}
+	}, func(s *cluster.Settings) { s.Replicas = 5 })
+}

@@ -312,3 +312,21 @@ func TestAControlLeaderThatStartsCutOffGivesWay(test *testing.T) {
 		t.check(leader.Name, t.move(t.with(cluster.Router)[0], t.meters[0]))
 	})
 }
+
+func TestANewControlLeaderCallsNoNodeDownThatIsStillLookingForIt(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		leader, router := t.controlLeader(), t.with(cluster.Router)[0]
+		members := slices.DeleteFunc(t.with(cluster.Control), func(h *host) bool { return h == leader })
+		t.sever(t.with(cluster.Store), members) // as if they were still waiting for their deputy
+		t.takeDown(leader, false)
+		t.Sleep(2200 * time.Millisecond)
+		t.check(router.Name, t.ask(router, func() error {
+			status, err := router.node.Agent.Status()
+			if err == nil && (cluster.HealthOf(status.Problems) == cluster.Failing ||
+				slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.State == cluster.Down })) {
+				err = fmt.Errorf("the status is %+v", status)
+			}
+			return err
+		}))
+	})
+}
