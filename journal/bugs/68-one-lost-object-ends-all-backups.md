@@ -11,3 +11,7 @@
 **Cost.** The backups that were there at a loss stay for as long as it stands, which for a cold segment may be until its time expires.
 
 **Also tried.** The plan at first believed a segment's mark of damage. The simulator showed marks that were stale, so it now reads those segments back.
+
+A wide run of the simulator then failed on four seeds, in which a backup ran while the cold store was an old copy. It named the segments that it lacked, and the trial still owed them.
+The trial now backs up again in that case alone, as an operator would, and that backup must lack nothing. The same reading showed that two garbled reads could pass for a lost segment. The copy and
+a second read must now have the same bytes (`TestABackupCallsASegmentLostOnlyIfItsBytesAreWrongInTheBucket`).

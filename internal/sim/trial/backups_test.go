@@ -185,6 +185,26 @@ func unnamedIn(b bucket.Bucket) []string {
 	})
 }
 
+func TestABackupCallsASegmentLostOnlyIfItsBytesAreWrongInTheBucket(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(2)
+		s.Sleep(25 * time.Second)
+		s.cold.Garble = 1
+		run, err := s.runBackup(0, 5*time.Second)
+		s.require(err != nil, "reads are garbled on their way, and the backup ends with %+v", run.Parts)
+		s.cold.Garble = 0
+		for name, data := range contentsOf(s.cold.Objects) {
+			if strings.Contains(name, "/1/") && strings.Contains(name, ".raw.") {
+				data[0] ^= 1
+				contents{name: data}.putInto(s.cold.Objects)
+			}
+		}
+		s.Sleep(5 * time.Second)
+		parts := s.backUp(0).Parts
+		s.require(len(parts[1].Lacks) > 0 && len(parts[2].Lacks) == 0, "group 1 has damaged segments, and the parts are %+v", parts)
+	})
+}
+
 func TestABackupTakesNoOtherBucketForOneThatHasLostAll(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(2)

@@ -115,12 +115,33 @@ func (s *site) advanceBackup(h *host, run *cold.Run, keep time.Duration) error {
 	return nil
 }
 
+// backedUpAnOldBucket reports whether the newest backup says that it lacks segments which the cold store may really have lacked
+// at the time. An operator who is told so backs up again once those are back, and that backup must lack nothing.
+func (t *trial) backedUpAnOldBucket() bool {
+	if t.counts["fault: old copy of the bucket"] == 0 {
+		return false
+	}
+	vault := t.buckets[backupURL].Objects
+	plan, err := tierOf(vault).PlanRestore(sourceURL, "", math.MaxInt64)
+	if err != nil || len(plan.Unreadable) == 0 {
+		return false
+	}
+	all := contentsOf(vault)
+	for group, spans := range plan.Unreadable {
+		m, err := catalog.DecodeManifest(all[plan.Origins[group].Manifest])
+		if err != nil || m.Usage().Damaged < int64(len(spans)) {
+			return false // It has not said so.
+		}
+	}
+	return true
+}
+
 func (t *trial) loseEverything() {
 	source := t.cold
 	if t.disaster.kind == keptBackup {
 		source = t.buckets[backupURL]
 		source.Failure = 0
-		if t.disaster.backedUp == 0 || t.Chance(0.3) {
+		if t.disaster.backedUp == 0 || t.Chance(0.3) || t.backedUpAnOldBucket() {
 			t.await("backing up", recoveryLimit, func() error { return t.backUp(recoveryLimit) })
 		}
 	}

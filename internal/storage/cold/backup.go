@@ -2,6 +2,7 @@ package cold
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -204,7 +206,7 @@ func (b *Backup) copySegment(s, copied segment) (err error) {
 			return l.copySegment(b.from, s, copied, proceed)
 		})
 	}
-	if errors.Is(err, ErrDamaged) && b.isLost(s) {
+	if errors.Is(err, ErrDamaged) && b.isLost(s, copied) {
 		b.lost[copied.Name], err = true, nil
 	}
 	if err != nil {
@@ -219,13 +221,29 @@ func (b *Backup) copySegment(s, copied segment) (err error) {
 
 // isLost reports whether the cluster itself cannot read a segment that it needs, and has the catalog say so. One that was
 // merged away meanwhile is not lost, and neither is one that another bucket lacks in the place of the cluster's.
-func (b *Backup) isLost(s segment) bool {
-	outcome := b.from.labour(b.Scheduler, day, func(l *labour) error { return l.verify(s) })
+func (b *Backup) isLost(s, copied segment) bool {
+	outcome := b.from.labour(b.Scheduler, day, func(l *labour) error {
+		// Bytes may also be garbled on their way, but then not alike in the copy and in a second read.
+		second, err := digestOf(l.readerOf(s), s)
+		if err != nil {
+			return err
+		}
+		if first, _ := digestOf(labourReader{b.to.bucket, l}, copied); first != second {
+			return nil
+		}
+		return l.verify(s)
+	})
 	if marked, _ := isMarked(b.from.bucket, b.clusterID); !marked || !errors.Is(outcome, ErrDamaged) {
 		return false
 	}
 	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
 	return err == nil && b.Editor.Catalog().InBucket(s.Name)
+}
+
+func digestOf(home bucket.Bucket, s segment) (uint64, error) {
+	hash := xxhash.New()
+	err := cmp.Or(fileOf[point.Summaries](s).copyTo(hash, home), fileOf[point.Series](s).copyTo(hash, home))
+	return hash.Sum64(), err
 }
 
 func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
