@@ -17,5 +17,5 @@ and a silent or stuck one goes first only while most of the others have just bee
 
 **Tests.** `TestANewcomerThatDiesAtItsPromotionStopsNoGroup` and `TestAStoreNeverHasTwoVotesInAGroup` in `internal/sim/trial`. Both fail with the old rule.
 
-**Cost.** While a dead voter is replaced, the group has two voters for about a tick. If one of those two is then lost for good, the return of the dead store
+**Cost.** While a dead voter is replaced, the group has two voters for one round of its log, since the promotion is proposed as soon as the removal is committed. At first that waited for a tick, in which the tester of this fix managed a kill. If one of those two is then lost for good, the return of the dead store
 no longer restores the majority, and the group needs `wattshed recover`. No acknowledged point is lost by that, since both voters hold all of them.

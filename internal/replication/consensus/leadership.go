@@ -32,6 +32,7 @@ type leadership struct {
 	claimAt        uint64        // the first tick in which it may ask for the lead
 	sparing        bool          // a majority lives without the members that brim
 	cramped        atomic.Bool   // the group has no room for points
+	voters         int           // how many there were at the last look
 	confProposed   uint64        // the index of the last change of membership proposed here
 }
 
@@ -102,7 +103,7 @@ func (r *Replica) lead(group *cluster.Group) {
 			}
 		}
 	}
-	if !r.handOver(group) && r.knows(group) && r.termStart != 0 && r.committed >= max(r.termStart, r.confProposed) {
+	if !r.handOver(group) {
 		r.reconcile(group)
 	}
 }
@@ -188,6 +189,9 @@ func staying(group *cluster.Group, replica uint64) bool {
 
 // reconcile proposes the next step toward the membership that control wants.
 func (r *Replica) reconcile(group *cluster.Group) {
+	if !r.leading || !r.knows(group) || r.termStart == 0 || r.committed < max(r.termStart, r.confProposed) {
+		return
+	}
 	kind, id, ok := r.nextConfChange(group)
 	if !ok {
 		return

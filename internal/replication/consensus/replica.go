@@ -120,6 +120,12 @@ func (r *Replica) drive(act func()) {
 	}
 	act()
 	r.processReady(false)
+	// Halfway through the exchange of a voter the group bears fewer faults, so the next step does not wait for a tick.
+	if voters := len(r.conf().Voters); voters != r.voters && !r.stopped {
+		r.voters = voters
+		r.reconcile(r.host.group(r.Group))
+		r.processReady(false)
+	}
 }
 
 // step takes a message from a peer.
