@@ -19,3 +19,7 @@ The scrub no longer takes a lack of descriptors for damage, and the log waits fo
 
 Replicas that all have a file which no one can give stand aside. Once a failed read counted as damage, 20 s of read errors on all three disks did that to a sound group.
 A store that can read none of a replica's files now gives no account of them, so the group waits. `TestDisksThatAllFailToReadForAWhileCostNoReplica` fails without that.
+
+A lone replica goes on after damage to a run, and answers the lines that it could not compare as `unavailable`. It then did so after a read error too. But the entry stays in the log and the error may pass,
+so a restart replaced an acknowledged value. The tester of this fix showed that with `--replicas 1`, and also that such an error left the replica marked as damaged for good.
+Only wrong bytes are borne now, and an open lone replica leaves a read error to the scrub, which also clears the mark of a file that reads whole. `TestAPassingReadErrorChangesNoValueOfALoneReplica` failed before these changes.

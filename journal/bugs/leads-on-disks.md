@@ -9,6 +9,6 @@ The tester of disk faults listed these from reading. None was shown on real proc
 | A quota never makes a disk full | Open for a user's quota, which `statfs` does not show. Such a store becomes `log_stuck` |
 | An unreadable sector in the log of a copy fails every salvage | Fixed with the start's reading of the log, which salvage shares. No test of its own |
 | An unreadable record of a copy lets the log reuse segments that the copy links | Fixed: such a folder also stops the reuse. No test |
-| With `--replicas 1`, a read error in a run reopens the replica without end | Such an error is now damage, which a lone replica bears. No test of its own |
+| With `--replicas 1`, a read error in a run reopens the replica without end | It still reopens, on purpose: going on after an error that may pass would let a replay change values. The file now counts as damaged, so if the error lasts the replica stands aside and is salvaged. No test of that |
 | An unreadable folder of a group keeps its replica closed, and keeps the shared log | Open. The replica cannot be set aside without listing the folder. The other two serve, and the store stops taking entries before its disk is used up. Replace the disk |
 | With five replicas, a paused leader may not be replaced while one member is down | Not so in 12 simulated runs: no write was refused, and the longest waited 1.5 s |

@@ -94,6 +94,9 @@ func (r *Replica) Damage(err error) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if disk.Unreadable(err) && r.machine != nil && r.alone() {
+		return false // nothing would read the file again, and so find that the error has passed
+	}
 	if name := path.Base(corrupt.Path); !slices.Contains(r.damaged, name) {
 		r.logger.Warn("found damage", "error", err)
 		r.damaged = append(r.damaged, name)

@@ -42,6 +42,12 @@ func (r *Replica) check(name string, pace io.Writer) {
 	if err != nil && !disk.Exhausted(err) && slices.Contains(r.files(), name) {
 		r.Damage(&disk.CorruptError{Path: path.Join(r.dir, name), Reason: err.Error()})
 	}
+	r.locked(func() {
+		// A replica with peers reads the file again when it reopens. A lone one stays open.
+		if err == nil && len(r.damaged) > 0 && r.alone() {
+			r.damaged = slices.DeleteFunc(r.damaged, func(other string) bool { return other == name })
+		}
+	})
 }
 
 // pacer is a writer that takes its time, and then waits for its job's next slice.

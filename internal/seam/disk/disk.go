@@ -48,7 +48,10 @@ type CorruptError struct {
 	Path   string
 	Offset int64
 	Reason string
+	Cause  error // the device's, if the bytes could not be read at all. That may pass.
 }
+
+func (e *CorruptError) Unwrap() error { return e.Cause }
 
 func (e *CorruptError) Error() string {
 	return fmt.Sprintf("%s is damaged at byte %d: %s", e.Path, e.Offset, e.Reason)

@@ -130,7 +130,7 @@ func (f sealedFile) ReadAt(p []byte, offset int64) (int, error) {
 
 func unreadableAsCorrupt(err error, file string, offset int64) error {
 	if err != nil && Unreadable(err) {
-		return &CorruptError{Path: file, Offset: offset, Reason: err.Error()}
+		return &CorruptError{Path: file, Offset: offset, Reason: err.Error(), Cause: err}
 	}
 	return err
 }

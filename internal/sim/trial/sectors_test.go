@@ -173,3 +173,35 @@ func TestDisksThatAllFailToReadForAWhileCostNoReplica(test *testing.T) {
 		test.Fatal(err)
 	}
 }
+
+// An entry stays in the log whatever its answer was, so its outcome must not depend on an error that passes.
+func TestAPassingReadErrorChangesNoValueOfALoneReplica(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, h, _ := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		point := t.ledger.all[0]
+		addField := func(value int) (stored bool) {
+			line := fmt.Appendf(nil, "reading,meter=%s temperature=%d %d\n", point.meter, value, point.time)
+			t.check("a router", t.ask(t.hosts[0], func() error {
+				stored = len(t.hosts[0].router.Write(line, time.Nanosecond).Refused) == 0
+				return nil
+			}))
+			return stored
+		}
+		h.machine.Disk.FailReads = true
+		addField(5)
+		h.machine.Disk.FailReads = false
+		before := addField(7)
+		t.delayScrub(h, func(*sim.Disk) {})
+		if after := addField(7); after != before {
+			w.Fail(fmt.Errorf("a value was taken before a restart: %v, and after it: %v", before, after))
+		}
+		// Nor does such an error leave the replica marked as damaged.
+		h.machine.Disk.FailReads = true
+		w.Sleep(15 * time.Second)
+		h.machine.Disk.FailReads = false
+		t.await("becoming whole", 15*time.Second, t.whole)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
