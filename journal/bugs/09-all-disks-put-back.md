@@ -14,6 +14,7 @@ from the group's last manifest.
 **Failed attempt.** A short history first had to stay silent for 3 beats. The tester of these fixes showed that a change of leader in that wait hid the loss for good, and that reads meanwhile said complete. Without any wait, 10 of 37 of the simulator's drills had a loss declared in the original. So the wait stays,
 and the leader meanwhile refuses reads and writes no manifest. After a rollback of under 40 minutes that no router remembers, that costs reads 15 minutes at the defaults.
 Then 6 of 100 drills still failed: they had ended by the time that the original's leader looked. A manifest that was written while the leader's process ran is therefore a rival's.
+An ordinary seed then showed a group with no points, which writes no manifest, taking a past drill for its own future. Such a group now looks for rivals each beat, and records in its log that it has met one.
 
 The drill scenario then failed: `wattshed up` on a copied folder kept the original's addresses while the original was down, which is just what a rollback looks like. It now gives a copy's nodes new ones.
 

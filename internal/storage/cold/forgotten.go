@@ -51,3 +51,14 @@ func (k *Keeper) reckon() error {
 	}
 	return catalog.ErrOvertaken
 }
+
+// partFromRivals records, for a group that writes no manifests, that it has run beside a rival. A later leader would otherwise
+// find that the rival's history goes on from the group's own.
+func (k *Keeper) partFromRivals() error {
+	if !k.rivals.unparted || k.editor.Format() < cluster.Format2 {
+		return nil
+	}
+	err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.catalog.Written, Receipt: k.group.Receipt()})
+	k.rivals.unparted = err != nil
+	return err
+}

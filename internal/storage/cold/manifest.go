@@ -26,17 +26,17 @@ type publication struct {
 // revision of its own, or a copy could take it for one from before the two parted.
 func (k *Keeper) publish() (bool, error) {
 	state, now := k.catalog, k.tier.rt.Elapsed()
-	holding := holdsData(state)
-	if state.Edition <= k.published.revision && (!holding || now < k.published.due) {
+	unchanged := state.Edition <= k.published.revision
+	if unchanged && now < k.published.due && (k.published.name != "" || !holdsData(state)) {
 		return false, nil
 	}
 	manifests, err := k.lookAround()
 	if err != nil {
 		return false, err
 	}
-	if !holding && !slices.ContainsFunc(manifests, func(o object) bool { return state.Committed(o.Stamp) }) {
-		k.published = publication{revision: state.Revision}
-		return false, nil
+	if !holdsData(state) && (unchanged || !slices.ContainsFunc(manifests, func(o object) bool { return state.Committed(o.Stamp) })) {
+		k.published = publication{revision: state.Revision, due: now + k.ages.beat}
+		return false, k.partFromRivals()
 	}
 	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged(), Receipt: k.group.Receipt()}); err != nil {
 		return false, err

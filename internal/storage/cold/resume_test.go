@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -173,5 +174,19 @@ func TestAFullBucketKeepsWhatItsLastManifestNames(t *testing.T) {
 				t.Fatalf("%s is gone, and %s names it", s.Name, manifests[len(manifests)-1].name)
 			}
 		}
+	}
+}
+
+func TestAGroupWithNoPointsRemembersThatItRanBesideADrill(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	drill := r.clone()
+	r.quietFrom, drill.quietFrom, drill.stored = origin, math.MaxInt64, cluster.Stamp{Reign: 1, Index: 9}
+	_, k := r.newLeader()
+	_, kd := drill.newLeader()
+	runBoth(r, k, drill, kd, 20)
+	_, k = r.newLeader()
+	if r.mustRun(k, 20*time.Second, time.Second); r.lacked.Index != 0 {
+		t.Errorf("the drill has cost the original %v", r.lacked)
 	}
 }
