@@ -117,7 +117,7 @@ func (c *checker) outages() (long []outage) {
 	slices.SortFunc(failed, func(a, b record.Call) int { return cmp.Or(cmp.Compare(a.URL, b.URL), cmp.Compare(a.End, b.End)) })
 	for i := 0; i < len(failed); {
 		o := outage{first: failed[i], from: failed[i].End}
-		for i++; i < len(failed) && failed[i].URL == o.first.URL && failed[i].End-failed[i-1].End <= outageGap; i++ {
+		for i++; i < len(failed) && failed[i].URL == o.first.URL && c.sameOutage(failed[i-1], failed[i]); i++ {
 			o.to = max(o.to, failed[i].Start)
 		}
 		if o.to-o.from >= outageLength {
@@ -125,4 +125,11 @@ func (c *checker) outages() (long []outage) {
 		}
 	}
 	return long
+}
+
+// sameOutage reports whether a failed call continues the outage of the one before. An accepted loss ends one, since
+// health is rightly ok from then on, however soon the next fault comes.
+func (c *checker) sameOutage(before, next record.Call) bool {
+	return next.End-before.End <= outageGap &&
+		!slices.ContainsFunc(c.Losses, func(l record.Loss) bool { return before.Start < l.End && l.End <= next.Start })
 }
