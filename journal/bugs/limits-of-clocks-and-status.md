@@ -9,3 +9,5 @@ The first three came from the journal and the manual. The others were leads of t
 | A timeline near its limit takes over 1 GB as one JSON text | Not tried. It needs a view file and a checkpoint that are written in parts |
 | A store that is up, but cut off from its peers, is never replaced | Not built. Reports do not show the progress of a long copy, so control could not tell such a store from one that is catching up. Status has `replicas_short` |
 | Three nodes with all roles refused writes across one cut link | The handovers for stores that routers cannot reach mend this too. `TestThreeNodesWithAllRolesGetByWithOneLinkCut` guards it |
+
+`TestKnownLimitsOfControl` shows the two limits of clocks and the store that is not replaced, as tests that are expected to fail. It also has what is left of bugs 33, 38 and 59.
