@@ -30,7 +30,7 @@ I expected arm64's fused multiply-add to change a sum or a file somewhere. No te
 
 ## What stays out of CI
 
-Telegraf is neither in Debian nor in conda-forge, and CI does not build it. `test/clients` runs it when it is on the path:
+Telegraf is neither in Debian nor in conda-forge. These runs used the build below. The supplied file has since come to need 1.38.4 and other plugins ([why](bugs/83-telegraf-file.md)):
 
 ```sh
 go install -tags custom,inputs.socket_listener,outputs.influxdb,outputs.influxdb_v2,parsers.json,serializers.influx,parsers.influx \
