@@ -241,6 +241,8 @@ func (r *Replica) promotion(group *cluster.Group, learner uint64) (kind pb.ConfC
 		case r.silent(m.Replica) || r.stuck(m.Replica):
 			// A new leader may not have had its answer yet. And it may return, and help to commit a removal that leaves no majority.
 			return pb.ConfChangeRemoveNode, m.Replica, r.ticks-r.ledAt > electionTicks && r.managesWithout(m.Replica)
+		case r.brims(m.Replica) && r.managesWithout(m.Replica):
+			return pb.ConfChangeRemoveNode, m.Replica, true
 		}
 	}
 	return pb.ConfChangeAddNode, learner, true

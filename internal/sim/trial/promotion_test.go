@@ -3,6 +3,7 @@ package trial
 import (
 	"bytes"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +108,46 @@ func TestALeaverThatIsShortOfRoomKeepsItsVoteWhileAnotherMemberIsDead(test *test
 	if err != nil {
 		test.Fatal(err)
 	}
+}
+
+// With four voters, the newcomer's death would leave the group in need of a store that cannot catch up.
+func TestAFullStoreIsVotedOutBeforeItsReplacementVotes(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		wire := &tripwire{words: "voters=4", act: func() { test.Error("a group has four voters") }}
+		t := shapedTrial(w, wire, controlApart(3))
+		leaver, router := t.with(cluster.Store)[2], t.with(cluster.Router)[0]
+		t.crowdOut(leaver, 7<<20)
+		t.addHost("", cluster.Store)
+		w.Sleep(time.Second)
+		t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(leaver.Name) }))
+		t.await("retiring", recoveryLimit, func() error {
+			if t.routersView().HoldsReplica(leaver.Name) {
+				return errors.New("the store still has replicas")
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+// This is expected to fail. For one round of its log the group has two voters, and the one that was down is not among them.
+func TestAVoterThatReturnsStandsInForOneThatDiedDuringItsReplacement(test *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		wire := &tripwire{words: "voters=2"}
+		t := shapedTrial(w, wire, controlApart(3))
+		t.check("a router", t.writeEverywhere())
+		stores := t.with(cluster.Store)
+		t.takeDown(stores[2], true)
+		w.Sleep(5 * time.Second)
+		t.addHost("", cluster.Store)
+		t.killAt(wire, stores[1])
+		stores[2].keptDown--
+		t.awaitService()
+	})
+	if err == nil || !strings.Contains(err.Error(), "serving took over") {
+		test.Fatalf("this was expected to stop a group, and gave %v; if it is mended, make it an ordinary test", err)
+	}
+	test.Skip("expected to fail:", err)
 }
