@@ -14,3 +14,13 @@
 | `check-cold --deep` skipped the folded schemes | It read only the groups' folders | It reads them | `TestARestoredClusterListsTheFoldedSchemesOrSaysThatItCannot` |
 
 **Cost.** A backup's bucket is listed twice, or more if it has damage. The release's own `backup` command does not name what a backup lacks.
+
+## A second look
+
+Another tester (a model) and the simulator found three more.
+
+| What showed | Cause | Fix | Test |
+|---|---|---|---|
+| After all disks were put back, a backup claimed everything, and the loss was never declared | It committed the edit that announces a manifest, which hid the forgotten history from the next leader | It commits an edit that changes only the revision, and waits while the group doubts, as reads do | `TestABackupDoesNotPassForAManifestOfTheClustersOwn`, `TestABackupAfterARollbackOfAllDisksNamesTheLoss` |
+| Backups that new stores made during an upgrade were pruned despite a loss | Only those with no id were spared | All from before the first record are | `TestABackupWithNoRecordStaysThroughALaterLoss` |
+| A restore declared a gap where nothing was missing | It compared the counts of a block that reached below the cold bound or past the mirror | Such a block is doubted only if salvage has added to its time | `TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime` |

@@ -108,7 +108,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backup {
 			b.copied = &part.Backup
 		}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
-		b.Snapshot, b.Portrait, b.Stopped = m.wholeSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
+		b.Snapshot, b.Portrait, b.Stopped = m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
 		if i := slices.IndexFunc(all.latest, func(other *backup) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
 		}
@@ -165,6 +165,14 @@ func (m *machine) attemptBackup(b *backup) error {
 		m.store.log.Warn("cannot delete old backups", "group", m.replica.Group, "error", err)
 	}
 	return nil
+}
+
+// trustedSnapshot fails, as a read does, while the group may lack points for which no gap stands yet.
+func (m *machine) trustedSnapshot() (cold.Snapshot, error) {
+	if m.keeper.Health().Doubts {
+		return nil, errDoubt
+	}
+	return m.wholeSnapshot()
 }
 
 func (m *machine) freshPortrait() (*cluster.Portrait, error) {

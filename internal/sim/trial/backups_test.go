@@ -109,6 +109,25 @@ func TestTheLastBackupIsRestoredAndCheckedThoughTimeAndRevisionsWentBack(t *test
 	})
 }
 
+func TestABackupAfterARollbackOfAllDisksNamesTheLoss(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(12)
+		images := map[*host]sim.Image{}
+		for _, h := range s.hosts {
+			images[h] = h.machine.Disk.Copy()
+		}
+		s.writeFor(6)
+		for _, h := range s.hosts {
+			h.machine.CutPower()
+			h.machine.Disk.Restore(images[h])
+		}
+		s.Sleep(time.Second)
+		s.writeFor(2)
+		parts := s.backUp(0).Parts
+		s.require(len(parts[1].Lacks) > 0 && len(parts[2].Lacks) > 0, "the parts are %+v", parts)
+	})
+}
+
 func TestALostColdObjectEndsNoBackupAndTheLastOneWithItsPointsStays(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(2)

@@ -105,10 +105,11 @@ func (c *Catalog) MirroredOnTime() int64 {
 	return until
 }
 
-// Unmirrored returns the blocks below Mirrored with points that no copy has, since those were added to sealed time.
+// Unmirrored returns the blocks with points below Mirrored that no copy has, since those were added to sealed time.
 func (c *Catalog) Unmirrored() (blocks []Block) {
-	for _, b := range c.BlocksBelow(c.Mirrored) {
-		if !c.uncopied(b) {
+	for _, b := range c.Blocks {
+		from, to := max(b.From, c.Below), min(b.To, c.Mirrored)
+		if from >= to || !c.uncopied(b) {
 			continue
 		}
 		var copied int64
@@ -117,9 +118,10 @@ func (c *Catalog) Unmirrored() (blocks []Block) {
 				copied += old.Points
 			}
 		}
-		// The count tells nothing of a block that is partly cold, or whose points may have gained fields.
-		doubted := (b.Uncounted || b.From < c.Below || b.Reclaimed) && c.AddedUnder > c.Below && b.overlaps(c.AddedFrom, c.AddedUnder)
-		if IsAdded(b.Name) || copied < b.Points || doubted {
+		// The count tells nothing of a block that reaches beyond that time, or whose points may have gained fields.
+		counts := from == b.From && to == b.To && !b.Uncounted && !b.Reclaimed
+		added := c.AddedUnder > c.Below && from < c.AddedUnder && to > c.AddedFrom
+		if IsAdded(b.Name) || counts && copied < b.Points || !counts && added {
 			blocks = append(blocks, b)
 		}
 	}

@@ -68,8 +68,8 @@ func (t *Tier) BackUp(b *Backup) error {
 	if err != nil {
 		return err
 	}
-	// Once this edit is applied, so is all that was acknowledged before it.
-	if _, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Announce, To: b.Group.Aged()}); err != nil {
+	// Once this edit is applied, so is all that was acknowledged before it. It changes nothing but the revision.
+	if _, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Abandon}); err != nil {
 		return err
 	}
 	return b.withSnapshot(b.Snapshot, func(hot Snapshot) error { return b.finish(hot, earlier) })

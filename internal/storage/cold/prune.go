@@ -66,7 +66,7 @@ type retention struct {
 	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
 	oldest    *rank
 	manifests []string // the group's, of the records that stay
-	// unrecorded keeps the backups of format 1, which may be from before a loss.
+	// unrecorded keeps the backups from before the first record, as of format 1, which may be from before a loss.
 	unrecorded bool
 }
 
@@ -147,7 +147,7 @@ func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err err
 		case err != nil:
 		case m.Backup == nil:
 			err = fmt.Errorf("%s is not of a backup", o.name)
-		case !named && (m.Backup.ID != "" || !kept.unrecorded) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
+		case !named && (m.Backup.Number > 0 || !kept.unrecorded) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
 			err = b.delete(o.name)
 		default:
 			for _, name := range catalog.Names(m.Segments) {

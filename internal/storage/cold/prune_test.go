@@ -106,6 +106,24 @@ func TestTheBackupsBeforeALossStayWhileTheLossChanges(t *testing.T) {
 	}
 }
 
+func TestABackupWithNoRecordStaysThroughALaterLoss(t *testing.T) {
+	target := membucket.New()
+	g := newRig(t, time.Second).backingUpTo(target)
+	before := g.backUp()
+	tier := NewTier(g, target, 0)
+	records, err := tier.listRecords(clusterID)
+	if err != nil || target.Delete(records[0].name) != nil {
+		t.Fatal(err)
+	}
+	g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
+	for range 3 {
+		g.backUp()
+	}
+	if plan, err := tier.PlanRestore("", "", before); err != nil || len(plan.Lacks) > 0 {
+		t.Errorf("the backup from before the loss gives %+v and %v", plan, err)
+	}
+}
+
 // busy has something happen before one of its calls.
 type busy struct {
 	bucket.Bucket

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -75,6 +76,11 @@ func TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime(t *testing
 		"a block whose points have gained fields": {func(_ *rig, c *catalog.Catalog) {
 			c.Blocks[0].Name, c.Blocks[0].Reclaimed, c.AddedFrom, c.AddedUnder = "amended", true, 20, 100
 		}, "own", []point.Span{{From: 20, To: 30}}, 20},
+		"a layer that is partly cold, and a merge that goes on past the mirror": {func(_ *rig, c *catalog.Catalog) {
+			c.Below, c.Mirrored = 10, 30
+			c.Blocks[0].Name, c.Blocks[0].To, c.Blocks[0].Points = "merged", 40, 20
+			c.Blocks = slices.Insert(c.Blocks, 0, catalog.Block{Name: "layer", From: 5, To: 35, Points: 1, Late: true})
+		}, "own", nil, 30},
 		"a merge of copied blocks": {func(_ *rig, c *catalog.Catalog) { c.Blocks[0].Name = "merged" }, "own", nil, 100},
 	} {
 		r := newRig(t, time.Second)
@@ -141,6 +147,14 @@ func TestAnOldBackupOfAGroupThatHadNotLookedForItsHistoryIsCalledShort(t *testin
 	reports, err := NewTier(r, r.bucket, 0).Check(false)
 	if gaps := r.plan().Portrait.Gaps[1]; len(gaps) != 1 || err != nil || len(reports[0].Problems) != 1 {
 		t.Errorf("a restore declares %v, and the check gives %+v and %v", gaps, reports, err)
+	}
+}
+
+func TestABackupDoesNotPassForAManifestOfTheClustersOwn(t *testing.T) {
+	r := newRig(t, time.Second)
+	r.backingUpTo(membucket.New()).backUp()
+	if c := r.catalog; c.Revision == 0 || c.Written != 0 || c.Receipt != (catalog.Receipt{}) {
+		t.Errorf("a backup has left the catalog as %+v", c)
 	}
 }
 
