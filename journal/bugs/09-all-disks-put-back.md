@@ -18,6 +18,8 @@ An ordinary seed then showed a group with no points, which writes no manifest, t
 
 The drill scenario then failed: `wattshed up` on a copied folder kept the original's addresses while the original was down, which is just what a rollback looks like. It now gives a copy's nodes new ones.
 
+A second tester showed that a running drill at another site ended the doubt, and that status said all was served during it. Only a manifest from the same site ends it now, and health is failing meanwhile.
+
 **Tests.** `TestAManifestOfAForgottenHistoryHasItsLossDeclared` and `TestADrillsPointsAreNoLossOfTheOriginals`.
 
 **Cost.** One listing when a replica first leads.

@@ -40,6 +40,10 @@ func (h Health) Problems() (problems []cluster.Problem) {
 	case (h.writing != nil || h.Refused) && h.reaching == nil:
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
+	if h.Doubts {
+		add("reclaiming", "The cold store shows points that a group lacks, as after its disks were put back. Its reads fail until it has told that from a "+
+			"copy of the cluster, which takes up to a late window.")
+	}
 	if h.Rival != "" {
 		add("bucket_rival", "A copy of this cluster, or a history that its disks have forgotten, has just written to the same bucket. All is served, "+
 			"but nothing there is deleted until a day after that has stopped. `wattshed check-cold` lists its manifests.")

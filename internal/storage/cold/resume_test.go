@@ -190,3 +190,22 @@ func TestAGroupWithNoPointsRemembersThatItRanBesideADrill(t *testing.T) {
 		t.Errorf("the drill has cost the original %v", r.lacked)
 	}
 }
+
+func TestADrillElsewhereHidesNoRollbackAndTheDoubtIsAProblem(t *testing.T) {
+	t.Parallel()
+	r := steadyRig(t)
+	old, later, drill := r.catalog, cluster.Stamp{Reign: 1, Index: 9}, r.clone()
+	drill.site, r.stored = 1, later
+	_, k := r.newLeader()
+	_, kd := drill.newLeader()
+	runBoth(r, k, drill, kd, 3)
+	r.catalog, r.stored = old, cluster.Stamp{}
+	_, k = r.newLeader()
+	runBoth(r, k, drill, kd, 1)
+	if problems := k.Health().Problems(); !slices.ContainsFunc(problems, func(p cluster.Problem) bool { return cluster.Kinds[p.Kind] == cluster.Failing }) {
+		t.Errorf("while reads fail, the problems are %v", problems)
+	}
+	if runBoth(r, k, drill, kd, 10); r.lacked != later {
+		t.Error("the loss is not declared")
+	}
+}

@@ -62,14 +62,17 @@ func (k *Keeper) noteRivals(manifests []object) error {
 // drill long past, and is the only kind whose own date is believed.
 func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	s := sighting{object: o, writtenAt: now, seenAt: now}
-	if k.rivals.looked {
-		k.rivals.forgotten = forgotten{} // That history goes on.
+	if k.rivals.looked && k.rivals.forgotten.Index == 0 {
 		return s, nil
 	}
 	theirs, err := k.tier.readManifest(o)
 	switch {
 	case errors.Is(err, ErrDamaged):
 		return s, nil
+	case err == nil && k.rivals.looked:
+		if theirs.Receipt.Site == k.group.Receipt().Site {
+			k.rivals.forgotten = forgotten{} // That history goes on.
+		}
 	case err == nil && theirs.Written > 0:
 		s.writtenAt -= time.Duration(max(0, k.group.Aged()-theirs.Written))
 		s.local = theirs.Receipt.Site == k.group.Receipt().Site
