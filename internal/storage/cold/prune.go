@@ -66,12 +66,19 @@ type retention struct {
 	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
 	oldest    *rank
 	manifests []string // the group's, of the records that stay
-	// unrecorded keeps the backups from before the first record, as of format 1, which may be from before a loss.
-	unrecorded bool
+	// lossStands also keeps the backups from before the first record, as of format 1, which may be from before the loss.
+	lossStands bool
+	// unread is set if a record that stays could not be read. Its manifests stay by their own rank.
+	unread bool
 }
 
 func (r *retention) expires(backup rank) bool {
 	return r.oldest != nil && backup.compare(*r.oldest) < 0
+}
+
+// outlives reports whether a manifest that cannot be read is surely older than all that stays. The damage may be only in this read.
+func (r *retention) outlives(manifest string) bool {
+	return r.oldest != nil && !r.lossStands && !r.unread && len(r.manifests) > 0 && manifest < slices.Min(r.manifests)
 }
 
 // pruneRecords comes first, so that no record names what is gone.
@@ -90,13 +97,14 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 			kept.oldest = &o.rank
 		}
 	}
+	kept.lossStands = predatesLoss(new(catalog.Record), own)
 	for _, o := range listed {
 		r, err := b.to.readRecord(o)
 		switch {
-		case errors.Is(err, ErrDamaged) && kept.expires(o.rank):
+		case errors.Is(err, ErrDamaged) && !kept.expires(o.rank):
+			kept.unread, err = true, nil
+		case errors.Is(err, ErrDamaged) && !kept.lossStands: // While a loss stands, it may be from before that.
 			err = b.delete(o.name)
-		case errors.Is(err, ErrDamaged): // Its manifests stay by their own rank.
-			err = nil
 		case err != nil:
 		case kept.expires(o.rank) && !predatesLoss(r, own):
 			err = b.delete(o.name)
@@ -109,7 +117,6 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 			return kept, err
 		}
 	}
-	kept.unrecorded = predatesLoss(new(catalog.Record), own)
 	return kept, nil
 }
 
@@ -142,12 +149,12 @@ func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err err
 		named := slices.Contains(kept.manifests, o.name)
 		m, err := b.to.readManifest(o)
 		switch {
-		case errors.Is(err, ErrDamaged) && !named && kept.oldest != nil && o.name < slices.Min(kept.manifests):
-			err = b.delete(o.name) // Its revision is below those of all the backups that stay.
+		case errors.Is(err, ErrDamaged) && kept.outlives(o.name):
+			err = b.delete(o.name)
 		case err != nil:
 		case m.Backup == nil:
 			err = fmt.Errorf("%s is not of a backup", o.name)
-		case !named && (m.Backup.Number > 0 || !kept.unrecorded) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
+		case !named && (m.Backup.Number > 0 || !kept.lossStands) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
 			err = b.delete(o.name)
 		default:
 			for _, name := range catalog.Names(m.Segments) {

@@ -36,6 +36,8 @@ type gapped struct {
 	*leader
 	keeper *Keeper
 	gaps   []cluster.Gap
+
+	mayFailToPrune bool
 }
 
 func (r *rig) backingUpTo(target bucket.Bucket) *gapped {
@@ -64,7 +66,9 @@ func (g *gapped) backUp() int64 {
 		err = g.keeper.tier.Record(b)
 	}
 	if err == nil {
-		err = b.Prune(b)
+		if failure := b.Prune(b); !g.mayFailToPrune {
+			err = failure
+		}
 	}
 	if err != nil {
 		g.t.Fatal(err)
@@ -121,6 +125,41 @@ func TestABackupWithNoRecordStaysThroughALaterLoss(t *testing.T) {
 	}
 	if plan, err := tier.PlanRestore("", "", before); err != nil || len(plan.Lacks) > 0 {
 		t.Errorf("the backup from before the loss gives %+v and %v", plan, err)
+	}
+}
+
+// garbling flips a bit in some reads.
+type garbling struct {
+	bucket.Bucket
+	hits func(name string) bool
+}
+
+func (g *garbling) ReadAt(name string, p []byte, offset int64) error {
+	err := g.Bucket.ReadAt(name, p, offset)
+	if g.hits(name) {
+		p[len(p)/2] ^= 1
+	}
+	return err
+}
+
+func TestGarbledReadsPruneNothingThatIsOwed(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		for _, kinds := range [][]string{{"/backup-"}, {"/manifest-"}, {"/backup-", "/manifest-"}} {
+			target := &garbling{membucket.New(), func(string) bool { return false }}
+			g := newRig(t, time.Second).backingUpTo(target)
+			owed := g.backUp()
+			if lost {
+				g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
+				g.backUp()
+			}
+			g.mayFailToPrune, target.hits = true, func(name string) bool {
+				return slices.ContainsFunc(kinds, func(kind string) bool { return strings.Contains(name, kind) })
+			}
+			g.backUp()
+			if plan, err := NewTier(g, target.Bucket, 0).PlanRestore("", "", owed); err != nil || len(plan.Lacks) > 0 {
+				t.Errorf("with garbled reads of %v, and a loss: %v, the first backup is gone: %v", kinds, lost, err)
+			}
+		}
 	}
 }
 
