@@ -10,7 +10,7 @@ A planned restart without a retired store did the same.
 **Fix.** Control does not wait for a retired node. After 10 s it also goes on if most of all stores have answered, and after a minute if any has.
 Where control has nodes of its own, the rule is as it was. With no store at all it still waits, and no group could serve then anyway.
 Both new ways out need a router to have answered, since nobody is served without one. At first they did not, and a model that tested the fix showed two members, which a recovery had given up,
-resume the old control alone and then stop as forked. `TestLostMembersThatStartBeforeTheirLinkGoOverToTheRecoveredControl` shows that.
+resume the old control alone and then stop as forked. `TestLostMembersThatStartBeforeTheirLinkGoOverToTheRecoveredControl` shows that. A router with a new name counts too (`TestARouterWithANewNameEndsControlsWaitForADeadStore`).
 
 **What it costs.** If the disks of all control members are put back together with the stores on them, and every other store stays away for that wait, control goes on from the old state.
 The promises already leave out that case: a disk that is rolled back while all who saw it get further are away. From inside, it looks the same as this power cut, so no rule can serve the one and wait in the other.

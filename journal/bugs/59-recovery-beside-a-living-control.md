@@ -9,8 +9,9 @@
 **Fix.** The recovery and its dry run gather the nodes' views, wait a few pulses, and gather them again. They refuse if the horizon has risen. They also refuse if no store answers, since the member then has no evidence at all.
 
 A model that tested the fix showed that a member which is a store counted itself, so the default layout had no guard. The recovery now also needs some node outside control to be looking for a leader at that member, if the cluster has such nodes.
+If all nodes have the control role and are more than three, any other node must be (`TestAnIsolatedMemberOfFiveWithAllRolesRefusesToRecoverControl`).
 
-**What is left.** A member that is cut off together with a store and a router, or in a cluster of members alone, cannot tell that from a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
+**What is left.** A member that is cut off together with a store and a router, or in a cluster of three members alone, cannot tell that from a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
 
 **Test.** `TestAMemberThatIsOnlyCutOffRefusesToRecoverControl` and `TestAMemberThatIsAStoreTooRecoversControlOnlyIfOthersLackIt` in the simulator. Both fail without the fix.
 

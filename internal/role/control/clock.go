@@ -26,9 +26,12 @@ type clocks struct {
 	// on from a control that was at work.
 	reckoned int64
 	carried  bool
-	// crowd has the wall clocks of all nodes, in order.
-	crowd []int64
+	// crowd has the wall clocks of all nodes, and stores those of the stores, in order.
+	crowd, stores []int64
 }
+
+// among returns the clocks of a set of nodes that have all reported.
+func among(readings []int64) clocks { return clocks{readings: readings, members: len(readings)} }
 
 // nearest returns the time closest to t that the middle of the clocks may show.
 func (c clocks) nearest(t int64) int64 {
@@ -90,11 +93,16 @@ func (l *leader) advanceClock(d *draft) {
 	defer l.mu.Unlock()
 	now := l.rt.Elapsed()
 	for _, h := range l.reports {
-		if now-h.at < downAfter {
-			members.crowd = append(members.crowd, h.Clock+int64(now-h.at))
+		if now-h.at >= downAfter {
+			continue
+		}
+		members.crowd = append(members.crowd, h.Clock+int64(now-h.at))
+		if h.Has(cluster.Store) {
+			members.stores = append(members.stores, h.Clock+int64(now-h.at))
 		}
 	}
 	slices.Sort(members.crowd)
+	slices.Sort(members.stores)
 	d.Clock = l.clock.advance(d.Clock, settings, members, now)
 	d.Clock.Adrift = d.Clock.Adrift && d.view.Format >= cluster.Format2
 }
@@ -171,13 +179,17 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	}
 	// While a member is missing, any time between two readings may be the majority's. The other nodes' clocks then
 	// decide, and otherwise what has held so far.
-	steady, crowd := k.timeAt(now), clocks{readings: members.crowd, members: len(members.crowd)}
+	steady, crowd := k.timeAt(now), among(members.crowd)
 	jump := time.Duration(members.nearest(max(steady, crowd.nearest(steady+int64(c.Followed)))) - steady)
 	if !k.running {
 		k.running, k.began, k.stopped = true, now, c.Aged != 0 && !members.carried
 	}
 	// The members' clocks are slow if they are behind cluster time, or so far behind most nodes' that live points would seem early.
+	// Routers alone cannot show the latter, however many they are.
 	crowdAhead := time.Duration(crowd.nearest(steady) - steady)
+	if jump >= -jumpNoise {
+		crowdAhead = min(crowdAhead, time.Duration(among(members.stores).nearest(steady)-steady))
+	}
 	slow := jump < -jumpNoise || crowdAhead-max(jump, 0) > settings.FutureLimit()
 	if slow && !c.Adrift && k.stopped && k.reckons(now) {
 		c.Adrift, c.JumpFor = true, 0

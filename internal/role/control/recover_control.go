@@ -44,16 +44,21 @@ func (s *Service) recoverControl(apply bool) (cluster.Loss, error) {
 	})
 }
 
-// othersLackControl reports whether some node that is no member cannot find a leader either, unless there is none to ask.
-// A member that has a leader is not cut off.
+// othersLackControl reports whether some other node cannot find a leader either: one without the control role, if the
+// cluster has any. A member that has a leader is not cut off, and the last of three nodes has nobody to ask.
 func (s *Service) othersLackControl(view *cluster.View) bool {
 	if r := s.host.Replica(cluster.ControlGroup); r != nil && r.Report().CaughtUp {
 		return true
 	}
-	members := s.agent.ControlAddrs()
-	outsider := func(addr string) bool { return !slices.Contains(members, addr) }
-	return slices.ContainsFunc(s.callers.recent(s.rt.Elapsed(), 0), outsider) ||
-		!slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return !n.Retiring && !n.Has(cluster.Control) })
+	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Retiring })
+	excluded := s.agent.ControlAddrs()
+	if !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return !n.Has(cluster.Control) }) {
+		if len(nodes) <= planner.SafeControl {
+			return true
+		}
+		excluded = []string{s.agent.Endpoint.Addr()}
+	}
+	return slices.ContainsFunc(s.callers.recent(s.rt.Elapsed(), 0), func(addr string) bool { return !slices.Contains(excluded, addr) })
 }
 
 // restartControl starts a new control group, of the members that answer, from the newest view that any node has. It does

@@ -121,7 +121,7 @@ func (l *leader) mayIssue() error {
 // once there is a router.
 func (l *leader) heardEnough() bool {
 	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
-	var heard, silent struct{ nodes, stores, witnesses, routers int }
+	var heard, silent struct{ nodes, stores, witnesses int }
 	for _, n := range view.Nodes {
 		count := &heard
 		if reports[n.Name] == nil {
@@ -131,9 +131,6 @@ func (l *leader) heardEnough() bool {
 			count = &silent
 		}
 		count.nodes++
-		if n.Has(cluster.Router) {
-			count.routers++
-		}
 		if n.Has(cluster.Store) {
 			count.stores++
 		}
@@ -141,10 +138,12 @@ func (l *leader) heardEnough() bool {
 			count.witnesses++
 		}
 	}
+	// A router with a new name can get no record until this wait ends.
+	routed := slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *cluster.Report) bool { return r.Has(cluster.Router) })
 	return silent.nodes == 0 ||
 		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
-		listened >= fewStoresPatience && (heard.witnesses > 0 || heard.routers > 0 && heard.stores > silent.stores) ||
-		listened >= ownStoresPatience && heard.routers > 0 && heard.stores > 0
+		listened >= fewStoresPatience && (heard.witnesses > 0 || routed && heard.stores > silent.stores) ||
+		listened >= ownStoresPatience && routed && heard.stores > 0
 }
 
 // pulse renews the horizon, once the log is known to hold the newest view.

@@ -228,3 +228,27 @@ func TestLostMembersThatStartBeforeTheirLinkGoOverToTheRecoveredControl(test *te
 		}
 	}, func(s *cluster.Settings) { s.Replicas = 5 })
 }
+
+func TestAnIsolatedMemberOfFiveWithAllRolesRefusesToRecoverControl(test *testing.T) {
+	play(test, nodes(5, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
+		member := t.hosts[0]
+		mend := t.sever([]*host{member}, t.hosts)
+		t.Sleep(12 * time.Second)
+		if err := t.askRecovery(member, cluster.ControlGroup); rpc.CodeOf(err) != rpc.Conflict {
+			t.Fail(fmt.Errorf("reaching nobody, the member answered %w", err))
+		}
+		t.lose(t.hosts[2:]...)
+		mend()
+		t.Sleep(8 * time.Second)
+		t.check(member.Name, t.askRecovery(member, cluster.ControlGroup))
+	})
+}
+
+func TestARouterWithANewNameEndsControlsWaitForADeadStore(test *testing.T) {
+	play(test, controlOnStores(4, 1), func(t *trial) {
+		t.lose(t.hosts[3:]...)
+		t.restart(t.hosts[:3], time.Second)
+		t.addHost("", cluster.Router)
+		t.await("writing", 30*time.Second, t.writeEverywhere)
+	})
+}

@@ -125,3 +125,14 @@ func TestATokenMadeUnderASlowClockIsRevokedByItsAge(test *testing.T) {
 		}))
 	})
 }
+
+func TestFastRoutersMoveNoHorizonAfterAStopOfAllNodes(test *testing.T) {
+	play(test, controlOnStores(3, 4), func(t *trial) {
+		setClocks(t.with(cluster.Router), 24*time.Hour)
+		t.restart(t.hosts, 2*time.Second)
+		t.Sleep(25 * time.Second)
+		if c := t.routersView().Clock; c.Adrift || time.Duration(c.Horizon-t.Now()) > t.settings.Lead {
+			t.Fail(fmt.Errorf("the clock is %+v", c))
+		}
+	})
+}
