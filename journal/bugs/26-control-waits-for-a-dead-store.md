@@ -18,3 +18,6 @@ The promises already leave out that case: a disk that is rolled back while all w
 **Seed 101617** of the simulator failed on the release for the same reason: its only store without the control role was lost while control restarted. With this change alone on the release, it passes.
 
 **Test.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores` in the simulator, with four and six stores. It fails without the fix, and also checks that control does wait at first.
+
+**What is left.** Given-up members that are routers too still resume the old control if they start over a minute before their link, and stop as forked when it returns. The release kept them waiting.
+To themselves they look like the survivors of a power cut, so this is the price of the fix, and the smaller harm. `test/known/given-up-members-that-start-cut-off-stop-as-forked.py` shows it.

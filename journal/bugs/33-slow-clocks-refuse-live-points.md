@@ -18,3 +18,5 @@ That in turn let many fast routers take the horizon a day ahead, as the next tes
 **Tests.** `TestControlThatStartsBeforeItsNetworkLearnsHowLongItWasAway`, `TestSlowClocksInTheHourAfterAStopOfAllNodesRefuseNoLivePoint` and `TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood`, in the simulator. All fail without the fix.
 
 **Cost.** A jump ahead that is mended within the hour after a stop keeps the horizon ahead for an hour, or until `accept-clocks`. The clock has a new field from cluster format 2.
+
+`test/known/slow-clocks-after-a-longer-stop-refuse-live-points.py` shows what is left.

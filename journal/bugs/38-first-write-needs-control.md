@@ -16,3 +16,5 @@ The first form of the fix refused the whole request when group 1 was away, and a
 `TestWritesAndReadsOutlastAllOfControl` and `TestARouterThatCannotBeSureRefuses` are as they were before the change that excused this.
 
 **Cost.** Until a cluster's first line is stored, writes need a majority of group 1. Without control the first write waits 2 s. There is a new call and a new note in the log, both from cluster format 2.
+
+`test/known/first-write-needs-most-of-group-1.py` shows that cost, which the release did not have.

@@ -16,3 +16,5 @@ If all nodes have the control role and are more than three, any other node must 
 **Test.** `TestAMemberThatIsOnlyCutOffRefusesToRecoverControl` and `TestAMemberThatIsAStoreTooRecoversControlOnlyIfOthersLackIt` in the simulator. Both fail without the fix.
 
 **Cost.** The command takes about 2 s longer, and needs one store to be running, if only on an empty disk, and one node outside control.
+
+`test/known/one-of-three-nodes-recovers-beside-a-working-control.py` shows what is left.

@@ -12,3 +12,5 @@ One that restarts within the 3 s that it takes to be missed is not noticed, and 
 from a caller that was given the same list and knows it by name. The manual says to bring the lists up to date. `TestAnEmptyStoreRejoinsThoughAllTheMembersInItsListAreReplaced` shows it.
 
 All three tests run in the simulator, and fail without their fix.
+
+`test/known/retired-router-paused-at-its-start-counts-again.py` shows the pause that is still taken for a start.
