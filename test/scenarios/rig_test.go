@@ -33,6 +33,8 @@ type rig struct {
 	*local.Cluster
 	config local.Config
 	api    *client.Client
+	// changedAt is the threshold of the last change that it asked for.
+	changedAt time.Time
 
 	mu    sync.Mutex
 	acked map[key]bool
@@ -143,7 +145,12 @@ func (r *rig) partitions() []client.Partition {
 // owner returns the open partition of a meter.
 func (r *rig) owner(meter string) client.Partition {
 	r.Helper()
+	// The router that answers may have yet to hear of a change that went through another.
 	partitions := r.partitions()
+	current := func(p client.Partition) bool { return !p.From.Before(r.changedAt) }
+	for end := time.Now().Add(2 * time.Second); !slices.ContainsFunc(partitions, current) && time.Now().Before(end); partitions = r.partitions() {
+		time.Sleep(10 * time.Millisecond)
+	}
 	return partitions[slices.IndexFunc(partitions, func(p client.Partition) bool { return p.Until == nil && p.Holds(meter, p.From) })]
 }
 
@@ -151,6 +158,7 @@ func (r *rig) change(changes ...client.Change) (threshold time.Time) {
 	r.Helper()
 	scheme, err := r.api.Change(r.Context(), "", changes...)
 	r.must(err)
+	r.changedAt = scheme.Effective
 	return scheme.Effective
 }
 
