@@ -23,3 +23,9 @@ A store that can read none of a replica's files now gives no account of them, so
 A lone replica goes on after damage to a run, and answers the lines that it could not compare as `unavailable`. It then did so after a read error too. But the entry stays in the log and the error may pass,
 so a restart replaced an acknowledged value. The tester of this fix showed that with `--replicas 1`, and also that such an error left the replica marked as damaged for good.
 Only wrong bytes are borne now, and an open lone replica leaves a read error to the scrub, which also clears the mark of a file that reads whole. `TestAPassingReadErrorChangesNoValueOfALoneReplica` failed before these changes.
+
+A later tester showed the same with wrong bytes that pass during a replay, which the last release also had: the replay skipped an acknowledged line. Damage is now borne only by an entry whose proposer is waiting.
+In a replay the replica reopens instead, and if the damage stays it stands aside and is salvaged. `TestALoneReplicaSkipsNoAcknowledgedLineInAReplay` fails without that.
+
+One case is left, by reading. A line is answered `unavailable` for wrong bytes, those come right again, another value of the same field is acknowledged, and the store is killed before its next checkpoint.
+The replay then stores the first value. It takes `--replicas 1`, and a disk that returns wrong bytes only for a while.

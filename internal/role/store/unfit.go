@@ -42,6 +42,7 @@ func failingUnfit(done func([]byte, error)) func([]byte, error) {
 
 // bears reports whether the replica may go on after an error of the engine's Apply. One with no peers has nobody to mend a
 // damaged run from, and nobody to differ from. A read error is not borne: it may pass, and a replay would then differ.
+// Nor is damage in a replay, whose lines may have been acknowledged.
 func (m *machine) bears(err error) bool {
-	return errors.Is(err, hot.ErrUnread) && !disk.Unreadable(err) && m.replica.Alone() && m.replica.Damage(err)
+	return errors.Is(err, hot.ErrUnread) && !disk.Unreadable(err) && m.replica.Alone() && m.replica.Answers() && m.replica.Damage(err)
 }
