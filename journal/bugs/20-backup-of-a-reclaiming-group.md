@@ -4,8 +4,8 @@
 
 **Cause.** The backup dropped the catalog's stranded copies, and did not wait for the search for lost history.
 
-**Fix.** A group makes no part while its snapshot has stranded copies, or has yet to look for its lost history. It says so, and tries again each second. A restore declares a gap for a part of the release that was made before that search.
+**Fix.** A group makes no part while its snapshot has stranded copies, or has yet to look for its lost history. It says so, and tries again each second. A part that the release made has no trace of stranded copies. So a restore declares a gap for any of its hot time from before a rebuilding, or for all its time if it was made before the search, and `check-cold` fails on it.
 
-**Test.** `TestABackupWaitsForAGroupThatReclaims`.
+**Test.** `TestABackupWaitsForAGroupThatReclaims`, `TestAnOldBackupOfAGroupThatMayHaveBeenReclaimingIsCalledShort`.
 
-**Cost.** No backup succeeds while a group reclaims. A part that the release made with stranded copies has no trace of them, so it still restores short.
+**Cost.** No backup succeeds while a group reclaims. A backup that the release made within a hot retention of `recover` is called short even if it is whole.

@@ -11,3 +11,5 @@
 **Cost.** At the defaults, a restore from the cold store starts no sooner than about 6 minutes after the last manifest. A source that is started again later can still delete what has not been copied.
 
 **Also tried.** I considered following the source's merges. A merged segment can span time that the restored group holds as hot blocks, so the two would have to be cut apart.
+
+**Open.** `test/known/old-cluster-that-starts-again-takes-a-restores-source-away.py` shows the source that is started again. It is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** A store that restarts between the two steps does not know the old address, and fails those reads as before.
 
 **Also tried.** I considered refusing the change while the new bucket lacks a live segment. A cluster with short retentions could then never be moved, and the documented steps would stop working.
+
+**Open.** `test/known/store-that-restarts-while-the-bucket-moves-fails-reads.py` shows the restart, and is expected to fail. A fix would keep the old address in the view.

@@ -94,7 +94,7 @@ func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []Grou
 		m, err := t.namedManifest(h.folder(group), name)
 		s := survey{inventory: *h.folder(group)}
 		if err == nil {
-			err = madeTooSoon(group, m)
+			_, err = madeTooSoon(group, m)
 		} else if !errors.Is(err, ErrDamaged) {
 			return nil, err
 		}

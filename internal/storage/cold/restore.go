@@ -109,8 +109,8 @@ func (t *Tier) planParts(p *Plan, chosen choice) error {
 		case err != nil:
 			return err
 		default:
-			if err := madeTooSoon(group, m); err != nil {
-				p.lack(group, name, 0, m.RebuiltAt, err)
+			if from, err := madeTooSoon(group, m); err != nil {
+				p.lack(group, name, from, m.RebuiltAt, err)
 			}
 			p.add(group, name, m)
 		}
@@ -119,12 +119,16 @@ func (t *Tier) planParts(p *Plan, chosen choice) error {
 	return nil
 }
 
-// madeTooSoon returns an error for the part of a rebuilt group that had yet to look for its lost history. Format 1 did not wait.
-func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) error {
-	if m.Survived != nil && m.Cluster != nil && m.Cluster.Settings.ColdURL != "" {
-		return fmt.Errorf("group %d was backed up before it had taken its data back from the cold store", group)
+// madeTooSoon returns an error for a part that may lack what its rebuilt group had yet to take back, and where that time begins.
+// Format 1 did not wait, and left no trace of stranded copies. Those are of hot time from before the rebuilding.
+func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err error) {
+	if m.Survived == nil {
+		from = m.Below
 	}
-	return nil
+	if m.Backup == nil || m.Backup.ID != "" || m.Cluster == nil || m.Cluster.Settings.ColdURL == "" || m.RebuiltAt <= from {
+		return 0, nil
+	}
+	return from, fmt.Errorf("an earlier release backed up group %d soon after it was rebuilt, perhaps before it had taken its data back from the cold store", group)
 }
 
 func (t *Tier) planBucket(p *Plan) error {

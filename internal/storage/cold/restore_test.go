@@ -138,15 +138,30 @@ func TestACheckFailsOnTwoHistoriesThatARestoreCannotChooseBetween(t *testing.T) 
 	}
 }
 
-func TestAnOldBackupOfAGroupThatHadNotLookedForItsHistoryIsCalledShort(t *testing.T) {
-	r := newRig(t, time.Second)
-	r.settings.ColdURL = "cold"
-	m := &catalog.Manifest{Backup: &catalog.Backup{Began: 9, Groups: []timeline.GroupID{1}}}
-	m.RebuiltAt, m.Survived = 5, &catalog.Stamp{}
-	r.putManifest(1, m)
-	reports, err := NewTier(r, r.bucket, 0).Check(false)
-	if gaps := r.plan().Portrait.Gaps[1]; len(gaps) != 1 || err != nil || len(reports[0].Problems) != 1 {
-		t.Errorf("a restore declares %v, and the check gives %+v and %v", gaps, reports, err)
+func TestAnOldBackupOfAGroupThatMayHaveBeenReclaimingIsCalledShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		id       string
+		survived *catalog.Stamp
+		below    int64
+		lost     []point.Span
+	}{
+		"before the search":           {"", &catalog.Stamp{}, 2, []point.Span{{To: 5}}},
+		"after it":                    {"", nil, 2, []point.Span{{From: 2, To: 5}}},
+		"once that time is cold":      {"", nil, 6, nil},
+		"by a program that does wait": {"id", nil, 2, nil},
+	} {
+		r := newRig(t, time.Second)
+		r.settings.ColdURL = "cold"
+		m := &catalog.Manifest{Backup: &catalog.Backup{ID: c.id, Began: 9, Groups: []timeline.GroupID{1}}}
+		m.RebuiltAt, m.Survived, m.Below, m.Sealed = 5, c.survived, c.below, c.below
+		r.putManifest(1, m)
+		var lost []point.Span
+		for _, gap := range r.plan().Portrait.Gaps[1] {
+			lost = append(lost, point.Span{From: gap.From, To: gap.Until})
+		}
+		if reports, err := NewTier(r, r.bucket, 0).Check(false); !slices.Equal(lost, c.lost) || err != nil || len(reports[0].Problems) != len(c.lost) {
+			t.Errorf("of a backup made %s, a restore declares %v, and the check gives %+v and %v", name, lost, reports, err)
+		}
 	}
 }
 

@@ -1,0 +1,40 @@
+#!/usr/bin/env python3
+"""A cluster that is started again after a restore from its cold URL deletes objects that the restored one has yet to copy.
+
+Promise: a cluster restored from the cold store has all points before the time that it states.
+Steps: a cluster is stopped shortly before a merge, and another is restored from its bucket, with a slow cold store of its own.
+The first is then started again (the trigger).
+Expected: the restored cluster serves all those points.
+Got: the first merges its segments and deletes the inputs, and the second fails reads of their time for good.
+"""
+from rig import *
+
+FLAGS = "--late-window 3s --hot-retention 6s --cold-bucket 1s --cold-retention 320s --partitions 1 --autopilot=false"
+
+
+def case() -> tuple[bool, str]:
+    c = Cluster(flags=FLAGS)
+    new = Cluster(net=2, form=False)
+    # A merge takes 32 s of time, so this leaves about twenty objects that are soon to be replaced.
+    time.sleep((32 - time.time() % 32) % 32)
+    start = now() // S * S
+    c.load(20)
+    end = now() // S * S
+    want = sum(start <= at < end for _, at in c.acked)
+    c.load(7)
+    for n in c.nodes:
+        n.kill()
+    new.cold.kill()
+    new.cold.start("--delay", "700ms")
+    code, out = new.cli(f"restore --from {c.cold_url} --stores 3 --cold-url {new.cold_url} --cold-retention 1h --timeout 90s")
+    assert code == 0, out
+    new.cold.kill()
+    for n in c.nodes * TRIGGER:
+        n.start()
+    time.sleep(110)  # A process that has just started waits 80 s before it deletes what it did not upload.
+    new.cold.start()
+    held = soon(lambda: new.read(start, end)[0] == want, 20)
+    return held, f"the restored cluster gives {new.read(start, end)[0]} of {want} points"
+
+
+run(case)
