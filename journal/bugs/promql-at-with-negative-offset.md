@@ -6,6 +6,6 @@
 
 **Cause.** The engine's `timestamp` ignores the offset beside `@`, and looks at T. The loader kept only the last point before T + 45 s.
 
-**Fix.** Such a selector loads all its points, so the answer is Prometheus's own, quirk included.
+**Fix.** Below `timestamp`, such a selector loads all its points, so the answer is Prometheus's own, quirk included. The first fix did that for any function, and a tester showed that `max` of it was then refused beside cold data.
 
 **Test.** `TestAFixedTimeWithANegativeOffsetGivesPrometheusOwnAnswer`.

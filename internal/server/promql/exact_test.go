@@ -97,4 +97,8 @@ func TestAFixedTimeWithANegativeOffsetGivesPrometheusOwnAnswer(t *testing.T) {
 			t.Errorf("%s gave %v (%v)", expr, got, err)
 		}
 	}
+	cluster.SetTiers(querytest.Tiers{ColdBelow: 600e9})
+	if got := outcome(t, engine, r, `max(load @ 600 offset -45s)`); got != "answered []" {
+		t.Errorf("a hot sample after a cold one is %s", got)
+	}
 }

@@ -58,6 +58,8 @@ type scope struct {
 	offspring int64
 	// pool is the aggregation over all series that lies directly above, if any.
 	pool parser.ItemType
+	// stamped is set directly below timestamp().
+	stamped bool
 }
 
 func (s scope) steps() int64 { return s.span/max(1, s.step) + 1 }
@@ -89,13 +91,13 @@ func newPlan(statement *parser.EvalStmt) *plan {
 }
 
 func (p *plan) visit(expr parser.Expr, s scope) {
-	pool := s.pool
-	s.pool = 0
+	pool, stamped := s.pool, s.stamped
+	s.pool, s.stamped = 0, false
 	p.cost.spend(s.steps() * stepWork)
 	switch node := unwrapped(expr).(type) {
 	case *parser.VectorSelector:
 		u := use{need: needLast}
-		if node.Timestamp != nil && node.OriginalOffset < 0 {
+		if stamped && node.Timestamp != nil && node.OriginalOffset < 0 {
 			u.need = needPoints // The engine's timestamp() ignores the offset, and so looks at an earlier point.
 		}
 		p.note(node, s, u)
@@ -206,6 +208,7 @@ func (p *plan) visitCall(node *parser.Call, s scope, pool parser.ItemType) {
 	case !keepsMeans[name]:
 		s.spoiler = node
 	}
+	s.stamped = node.Func.Name == "timestamp"
 	for _, arg := range node.Args {
 		if arg.Type() == parser.ValueTypeMatrix {
 			p.visitWindow(unwrapped(arg), s, node.Func.Name, pool)
