@@ -21,3 +21,7 @@ A request is refused whole, before any of it is sent, if most of its backfill wo
 ## Cost
 
 Under such a backlog, a large old batch gets a 503 at once where it might have waited, and which sender gets in is left to chance. A batch of under 256 old points is not refused whole, so a crowd of those can still waste work.
+
+## Tried or considered first
+
+The first version refused all of such a request. The tester of this fix showed that one slow group then cost an idle one its late points. Now the points for lanes in which nothing has lately waited still go (`TestOneGroupsBacklogCostsNoLatePointsOfAnIdleGroup`).

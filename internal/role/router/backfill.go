@@ -21,6 +21,7 @@ const (
 
 // A sender repeats its whole batch if any part is refused. So a request is refused whole, before any group has spent time
 // on it, if most of its backfill would join a backlog: a queue of more than its lane has lately sent in backlogTime.
+// Only the points for lanes in which nothing waits still go, since a group's trouble must stay its own.
 const (
 	backlogTime = time.Second
 	// A lane that has only begun to send backfill has shown no rate. Its queue is a backlog once the first parcel has
@@ -49,33 +50,35 @@ func (o *outflow) add(points int, now time.Duration) int {
 	return o.recent + int(int64(o.before)*int64(o.since+backlogTime-now)/int64(backlogTime))
 }
 
-func (l *lane) hasBacklog(now time.Duration) bool {
+// backlog also reports whether backfill has to wait at all.
+func (l *lane) backlog(now time.Duration) (backlog, waits bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.backfill.points <= l.outflow.add(0, now) {
-		return false
-	}
-	if now-l.backfill.parcels[0].queued > backlogAfter {
+	if len(l.backfill.parcels) > 0 && now-l.backfill.parcels[0].queued > backlogAfter {
 		l.outflow.stuckUntil = now + backlogMemory
 	}
-	return now < l.outflow.stuckUntil
+	waits = now < l.outflow.stuckUntil
+	return waits && l.backfill.points > l.outflow.add(0, now), waits
 }
 
 // A posting is a sealed chain, and the lane that it is for.
 type posting struct {
 	to    *lane
 	first *parcel
+	waits bool // it is backfill, and its lane's has lately had to wait
 }
 
-// refusesBackfill reports whether a request's backfill is to be refused whole.
+// refusesBackfill reports whether a request's backfill is to be refused, and marks the postings that wait.
 func (q *request) refusesBackfill(postings []posting, now time.Duration) bool {
 	lanes, points, waiting := 0, 0, 0
-	for _, p := range postings {
+	for i := range postings {
+		p := &postings[i]
 		if !p.first.backfill {
 			continue
 		}
 		lanes, points = lanes+1, points+len(p.first.lines)
-		if p.to.hasBacklog(now) {
+		var backlog bool
+		if backlog, p.waits = p.to.backlog(now); backlog {
 			waiting += len(p.first.lines)
 		}
 	}

@@ -88,3 +88,15 @@ func TestAMassResendDrainsAtTheRateOfTheGroups(t *testing.T) {
 		}
 	})
 }
+
+func TestOneGroupsBacklogCostsNoLatePointsOfAnIdleGroup(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.limit(2000)
+		r.Go(func() { r.offer(20, 6*time.Second, func() string { return r.lines(500, "a", 5*time.Minute) }) })
+		r.Sleep(2 * time.Second)
+		if result, _ := r.write(r.lines(600, "a", 5*time.Minute) + r.lines(400, "x", 5*time.Minute)); result.Accepted < 400 {
+			t.Errorf("%d points are stored", result.Accepted)
+		}
+		r.Sleep(10 * time.Second)
+	})
+}

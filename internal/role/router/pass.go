@@ -145,7 +145,7 @@ func (p *pass) finish() {
 	}
 	refused := p.request.refusesBackfill(p.postings, now)
 	for _, posted := range p.postings {
-		if refused && posted.first.backfill {
+		if refused && posted.waits {
 			posted.first.fail(laneFull).release()
 		} else {
 			posted.to.offer(posted.first, now)
@@ -163,5 +163,5 @@ func (p *pass) send(to *lane, c chain, now time.Duration) {
 		part.seal(p.request, backfill)
 	}
 	p.request.holds.Add(1)
-	p.postings = append(p.postings, posting{to, c.first})
+	p.postings = append(p.postings, posting{to: to, first: c.first})
 }
