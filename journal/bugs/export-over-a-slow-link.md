@@ -12,7 +12,7 @@ Each group sent a page of 1 MiB at once. Together they took longer than one atte
 
 ## Fix
 
-An answer's pages stay at the 192 KiB of the first, and double only while all take under 0.4 s. They halve if a full one takes over 0.8 s.
+An answer's pages stay at the size of the first, 192 KiB at most, and double only while all take under 0.4 s. They halve if a full one takes over 0.8 s.
 
 ## Tests
 
@@ -25,3 +25,5 @@ A large answer takes two or three more calls to each group, and keeps to small p
 ## Tried or considered first
 
 A window for each stream failed about every other time. The stream that was served first doubled its pages, at the others' cost.
+
+The tester of this fix found that a slow cold store passed for a slow link, and shrank the pages until an export crawled. Pages with cold rows now always grow, so those are not helped on a slow link. The same tester showed that 12 stores still failed at 8 Mbit/s, by their first pages. Those of raw readings now share 1 MiB, and that case passes. It has no test in Go.

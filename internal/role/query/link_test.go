@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -36,18 +37,29 @@ func (l *slowLink) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time
 	return nil, rpc.Errorf(rpc.Unavailable, "no answer")
 }
 
-func TestALargeAnswerFinishesOverASlowLinkFromTheStores(t *testing.T) {
+const manyRows = 200_000
+
+func manyPoints(settings cluster.Settings) *querytest.Cluster {
 	var points []querytest.Point
 	rng := rand.New(rand.NewPCG(1, 1))
-	for i := range 200_000 {
+	for i := range manyRows {
 		meter := fmt.Sprintf("%c%03d", 'a'+i%6, i/6%100)
 		points = append(points, querytest.Point{Meter: meter, Time: begin + int64(i/600)*second, Values: querytest.Values(rng.Float64(), rng.Float64(), rng.Float64())})
 	}
-	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rng, 1, ids), points)
+	return querytest.New(settings, querytest.Timeline(rng, 1, ids), points)
+}
+
+func TestALargeAnswerFinishesOverASlowLinkFromTheStores(t *testing.T) {
+	stores := manyPoints(querytest.Settings(time.Minute))
+	exportThrough(t, func(rt sched.Runtime) query.Agent { return &slowLink{Cluster: stores, rt: rt} })
+}
+
+// exportThrough expects to read all of manyPoints.
+func exportThrough(t *testing.T, agent func(sched.Runtime) query.Agent) {
 	err := sim.Run(1, func(w *sim.World) {
 		rt := w.NewMachine("router").Boot()
 		rt.Go(func() {
-			reader := query.NewReader(rt, &slowLink{Cluster: cluster, rt: rt})
+			reader := query.NewReader(rt, agent(rt))
 			answer, err := reader.Readings(t.Context(), query.Query{Selector: point.Selector{From: begin, To: begin + 1000*second}})
 			got := 0
 			if err == nil {
@@ -57,13 +69,40 @@ func TestALargeAnswerFinishesOverASlowLinkFromTheStores(t *testing.T) {
 					got += len(rows.Times)
 				}
 			}
-			if err != nil || got != len(points) {
-				t.Errorf("got %d of %d rows: %v", got, len(points), err)
+			if err != nil || got != manyRows {
+				t.Errorf("got %d of %d rows: %v", got, manyRows, err)
 			}
 		})
 		w.Sleep(time.Hour)
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// slowBucket takes 0.9 s for each page, whatever its size.
+type slowBucket struct {
+	*querytest.Cluster
+	rt    sched.Runtime
+	pages int
+}
+
+func (b *slowBucket) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	b.pages++
+	sched.Sleep(b.rt, 900*time.Millisecond)
+	return b.Cluster.CallGroup(group, kind, timeout, body...)
+}
+
+func TestASlowColdStoreShrinksNoPages(t *testing.T) {
+	settings := querytest.Settings(time.Minute)
+	settings.KeepRaw = true
+	stores, bucket := manyPoints(settings), new(slowBucket)
+	stores.SetTiers(querytest.Tiers{ColdBelow: (begin + 2000*second) / (60 * second) * (60 * second)})
+	exportThrough(t, func(rt sched.Runtime) query.Agent {
+		bucket.Cluster, bucket.rt = stores, rt
+		return bucket
+	})
+	if bucket.pages > 15 {
+		t.Errorf("5 MB took %d pages", bucket.pages)
 	}
 }

@@ -184,6 +184,9 @@ func (a *Answer) pageBytes(groups int) int {
 
 func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, error) {
 	streams := make([]*stream, len(groups))
+	if req.op == opReadings {
+		a.calls.window.share(len(groups))
+	}
 	for i, group := range groups {
 		s := newStream(a, group, req)
 		streams[i] = s

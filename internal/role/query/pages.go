@@ -87,11 +87,15 @@ func (p *pages) call() (page, error) {
 	req.pageBytes = min(req.pageBytes, a.calls.window.limit())
 	asked := a.reader.rt.Elapsed()
 	reply, err := a.calls.page(p.group, req.encode(), a.deadline)
-	a.calls.window.observe(req.pageBytes, len(reply), asked, a.reader.rt.Elapsed())
 	var next page
 	if err == nil {
 		next, err = decodePage(reply)
 	}
+	now := a.reader.rt.Elapsed()
+	if next.flags&flagCold != 0 {
+		asked = now // its time may be the bucket's, which smaller pages would only pay more often
+	}
+	a.calls.window.observe(req.pageBytes, len(reply), asked, now)
 	if err == nil && req.large && next.flags&flagLarge != 0 {
 		err = errMalformed
 	}

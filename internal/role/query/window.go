@@ -21,6 +21,13 @@ type window struct {
 	disturbed bool
 }
 
+// share makes the first pages of so many groups together no larger than one full page.
+func (w *window) share(groups int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.bytes = min(smallPageBytes, max(minPageBytes, maxPageBytes/groups))
+}
+
 func (w *window) limit() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
