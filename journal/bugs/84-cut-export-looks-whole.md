@@ -24,4 +24,4 @@ Over HTTP/1.0 no byte comes until the answer is whole, which a proxy's timeout m
 
 ## Tried or considered first
 
-Refusing HTTP/1.0 would have broken every export through a default nginx. The first version used the system's temporary folder, which the supplied container lacks, as the tester of this fix found. `TestATableInHTTP10NeedsNoTemporaryFolder` in `internal/server/daemon` covers that.
+Refusing HTTP/1.0 would have broken every export through a default nginx. The first version used the system's temporary folder, which the supplied container lacks, as the tester of this fix found. `TestATableInHTTP10NeedsNoTemporaryFolder` in `internal/server/daemon` covers that. The next tester found that the file could then use up a store's reserve, so it now leaves twice that free (`TestASpoolLeavesAStoreItsReserve`).

@@ -1,10 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"sync/atomic"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -25,14 +28,15 @@ func WithSpoolDir(ctx context.Context, dir string) context.Context {
 
 func newSpool(ctx context.Context) spool {
 	dir, _ := ctx.Value(spoolDirKey{}).(string)
-	return spool{dir: dir}
+	return spool{dir: dir, space: disk.OS(cmp.Or(dir, os.TempDir())).Space}
 }
 
 // A spool is a temporary file that has no name. It is made by the first write.
 type spool struct {
-	dir  string // or "" for the system's temporary folder
-	file *os.File
-	size int64
+	dir   string                                // or "" for the system's temporary folder
+	space func() (free, total int64, err error) // of its disk
+	file  *os.File
+	size  int64
 }
 
 func (s *spool) write(p []byte) (err error) {
@@ -40,6 +44,10 @@ func (s *spool) write(p []byte) (err error) {
 	s.size += int64(len(p))
 	if spooled.Add(int64(len(p))) > maxSpooled {
 		return rpc.Errorf(rpc.Overloaded, "in HTTP/1.0 a table must be whole before it is sent, and this node keeps at most %d MiB of those; %s", maxSpooled>>20, remedy)
+	}
+	// A store on the same disk refuses points once that is down to its reserve.
+	if free, total, err := s.space(); err == nil && free-int64(len(p)) < 2*(cluster.Usage{DiskTotal: total}).Reserve() {
+		return rpc.Errorf(rpc.Overloaded, "in HTTP/1.0 a table must be whole before it is sent, and this node's disk has no room to spare for it; %s", remedy)
 	}
 	if s.file == nil {
 		if s.file, err = os.CreateTemp(s.dir, "wattshed-answer"); err == nil {
