@@ -93,6 +93,9 @@ func (f *csvFlags) parseShift(zone *time.Location) (err error) {
 			return fmt.Errorf("%q is not a time such as 2027-01-05T12:00:00Z", recorded)
 		}
 	}
+	if start == "0" {
+		start = "now" // here it can only be an age
+	}
 	f.replay.Start, err = parseWhen(start, time.Now().Truncate(time.Second), zone)
 	return err
 }

@@ -55,3 +55,7 @@ func TestBytesThatTheEncodingLacksMergeNoIds(t *testing.T) {
 	expect(t, "write --dry-run", "\xff\xfem\x00\x00\xd8 \x00\n\x00", exitFailure, "line 1: it has bytes")
 	expect(t, "write --dry-run", "m,meter=\ufffd load=1 5\n", 0, "meter=\ufffd")
 }
+
+func TestAShiftToAnAgeOfZeroIsToNow(t *testing.T) {
+	expect(t, "write --dry-run --shift-to=0", "meter,time,load\na,1801483200,1\n", 0, "meter=a ")
+}

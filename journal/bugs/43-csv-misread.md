@@ -36,3 +36,5 @@ The tester of this fix found that it refused some sound files, and missed some o
 - A row of units that begins with `TS` passed for another header.
 - RFC 3339 in two zones, or across the autumn's change, passed for periods.
 - A second header with numbers for names was missed, and one with another name for a chosen column passed as a repeat.
+
+A further tester found three more, also mended: a row with two such cells, a numbered header straight after another, and a row with no time whose cell `TS` passed for a header.

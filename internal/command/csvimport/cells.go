@@ -41,8 +41,8 @@ func (s *source) peekRecord(at int, cells []string, delimiter byte, isRow func([
 		next := s.peek(at + n)
 		text += "\n" + next.text
 		completes := func() bool {
-			joined, closes := split(text, delimiter, nil)
-			return closes && !isRow(row.cells) && isRow(joined.cells)
+			joined, _ := split(text, delimiter, nil)
+			return strings.Contains(next.text, `"`) && !isRow(row.cells) && isRow(joined.cells)
 		}
 		if alone, _ := split(next.text, delimiter, nil); closed || next.err != nil || n == maxRowLines || isRow(alone.cells) && !completes() {
 			return record{line: first.number, err: errOpenQuote}, 1

@@ -117,6 +117,7 @@ func TestACellOfTwoLinesIsNotTakenForTwoRows(t *testing.T) {
 	const address = `"Flat 2 / 12 Main St, Leeds"`
 	check(t, []sample{
 		{"meter,address,time,load / m1," + address + ",1801483200,1.5", Options{}, "m1 2027"},
+		{"meter,address,time,load,note / m1," + address + `,1801483200,1.5,"seal / broken"`, Options{}, "m1 2027"},
 		{"time,address,meter,load,note / 1801483200," + address + `,a,1.5, / 1801483200,x,b,2,"checked: / time, voltage, load, seal" / 1801483200,x,c,3,`, Options{}, "a 2027 / b 2027 / c 2027"},
 	})
 }
@@ -127,6 +128,8 @@ func TestWhatFollowsAHeaderIsToldFromAnother(t *testing.T) {
 		{"TIMESTAMP,RECORD,load / TS,RN,kW" + row + " / TIMESTAMP,RECORD,load / TS,RN,kW" + row, Options{}, "refused: line 2 / {load 2} / refused: line 5 / {load 2}"},
 		{"time,x,Load (kW)" + row + " / time,x,load" + row, Options{Columns: map[string]string{"load": "Load (kW)"}}, "{load 2} / stop: line 3"},
 		{"time,1001,1002" + row + " / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "{load 1} / stop: line 3"},
+		{"time,1001,1002 / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "stop: line 2"},
+		{"time,type,load" + row + " / ,TS,2 / ERR,TS,2 / ,TS," + row, Options{}, "{load 2} / refused / refused / refused / {load 2}"},
 	})
 }
 

@@ -85,10 +85,19 @@ func (r *Reader) isOtherHeader(text string, cells []string) bool {
 	if extra := len(cells) - len(names); extra > 0 && strings.HasSuffix(cells[extra], names[0]) && slices.Equal(cells[extra+1:], names[1:]) && !r.header.absent {
 		return false
 	}
-	// One name is enough, except in what follows a header, such as a row of units. Columns may be named by numbers.
-	if r.amidRows && len(cells) > r.lastUsed && !r.holdsTime(cells) && !slices.ContainsFunc(cells, clockAlone.MatchString) &&
-		(r.namesTime(cells) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
-		return true
+	if len(cells) > r.lastUsed && !r.holdsTime(cells) && !slices.ContainsFunc(cells, clockAlone.MatchString) {
+		// Columns may be named by numbers.
+		numbersColumn := func(cell string) bool {
+			return !r.header.absent && looksLikeNumber(cell) && slices.Contains(names, cell)
+		}
+		if r.namesTime(cells) && slices.ContainsFunc(cells, numbersColumn) {
+			return true
+		}
+		// One name is enough, except in what follows a header, such as a row of units, or in a row that has lost its time.
+		over := cells[max(r.header.time, r.header.date)]
+		if r.amidRows && over != "" && (r.namesTime([]string{over}) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
+			return true
+		}
 	}
 	return slices.ContainsFunc([]byte(delimiters), func(delimiter byte) bool {
 		row, _ := split(text, delimiter, nil)
