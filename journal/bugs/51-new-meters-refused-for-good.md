@@ -18,7 +18,7 @@ To keep honest collectors from waiting, new meters still trickle in, at a pace t
 
 ## Tests
 
-`TestInventedIdsEndNoStoreAndCostKnownMetersNothing` in `test/scenarios` now wants every refusal to be retryable, and an honest new meter to be stored in the flood. It fails without the fix. `TestAFewNewMetersGetInBesideAFloodOfThem` in `internal/role/store` covers the pace, and `TestAPointThatFindsNoRoomIsRetryableUntilItWouldHoldUpOthers` the end of the retries.
+`TestInventedIdsEndNoStoreAndCostKnownMetersNothing` in `test/scenarios` now wants every refusal to be retryable, and an honest new meter to be stored in the flood. It fails without the fix. `TestAFewNewMetersGetInBesideAFloodOfThem` in `internal/role/store` covers the pace, and `TestAPointThatFindsNoRoomIsRetryableUntilItWouldHoldUpOthers` the end of the retries. `test/known/new-meter-with-no-room-is-refused-for-good.py` shows what is left.
 
 ## Cost
 
