@@ -29,3 +29,4 @@ In a replay the replica reopens instead, and if the damage stays it stands aside
 
 One case is left, by reading. A line is answered `unavailable` for wrong bytes, those come right again, another value of the same field is acknowledged, and the store is killed before its next checkpoint.
 The replay then stores the first value. It takes `--replicas 1`, and a disk that returns wrong bytes only for a while.
+Two attempts on real processes did not show it: the point stayed `unavailable` after the bytes came right, probably because the small run was held in memory.

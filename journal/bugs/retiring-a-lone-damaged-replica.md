@@ -9,3 +9,4 @@
 **Test.** `TestALoneReplicaWithADamagedFileServesWhileItIsBeingReplaced` in `internal/sim/trial` fails without the fix.
 
 **Still so.** The successor cannot copy a damaged file, so the retirement waits for as long as the group needs that file. The group serves meanwhile.
+`test/known/lone-damaged-replica-never-retires.py` shows that.
