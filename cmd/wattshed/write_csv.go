@@ -109,15 +109,8 @@ func (u *upload) anchorShift(name string, first time.Time) {
 }
 
 func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out sink) (taken int, _ error) {
-	options, stray := u.csv.options, u.csv.options.Meter != "" && !onCommandLine(u.csv.set.Lookup("meter"))
-	if stray {
-		// It may have been meant for a query, and rows under a wrong id stay there.
-		options.Meter = ""
-	}
-	rows, err := csvimport.NewReader(text, options)
-	if err != nil && stray {
-		return 0, fmt.Errorf("%w; `wattshed write` takes --meter only from the command line", err)
-	} else if err != nil {
+	rows, err := csvimport.NewReader(text, u.csv.options)
+	if err != nil {
 		return 0, err
 	}
 	if unused := rows.Unused(); len(unused) > 0 {

@@ -43,11 +43,9 @@ func TestThePrintedShiftGivesEveryRowTheSameTimeAgain(t *testing.T) {
 	}
 }
 
-func TestAMeterThatWasSetForOtherCommandsNamesNoRows(t *testing.T) {
-	t.Setenv("WATTSHED_METER", "watched")
-	expect(t, "write --dry-run --format=csv", "time,load\n1801483200,1\n", exitFailure, "only from the command line")
-	expect(t, "write --dry-run --format=csv", "meter,time,load\na,1801483200,1\n", 0, "meter=a ")
-	expect(t, "write --dry-run --meter=b", "time,load\n1801483200,1\n", 0, "meter=b ")
+func TestTheMeterOfAnImportMayComeFromTheEnvironment(t *testing.T) {
+	t.Setenv("WATTSHED_METER", "home")
+	expect(t, "write --dry-run --format=csv", "time,load\n1801483200,1\n", 0, "meter=home ")
 }
 
 func TestBytesThatTheEncodingLacksMergeNoIds(t *testing.T) {

@@ -38,3 +38,5 @@ The tester of this fix found that it refused some sound files, and missed some o
 - A second header with numbers for names was missed, and one with another name for a chosen column passed as a repeat.
 
 A further tester found three more, also mended: a row with two such cells, a numbered header straight after another, and a row with no time whose cell `TS` passed for a header.
+
+Not fixed: a joined export whose header shares no name with the first, or whose row of units differs. That line is refused, and the rows after it are read by the first header. `test/known/joined-csv-export-with-other-names-is-read-by-the-first-header.py` shows it.
