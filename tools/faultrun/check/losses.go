@@ -36,15 +36,18 @@ func (c *checker) checkLosses() {
 	}
 }
 
-// owed reports whether the field's known value was acknowledged before the read, and after every disaster that could have cost it.
-func (p *point) owed(field int, read *record.Read) bool {
+// owed returns the field's value that was acknowledged before the read, and after every disaster that could have cost it, or 0.
+func (p *point) owed(field int, read *record.Read) float64 {
 	var harmed int64
 	for _, f := range p.ruins {
 		if f.Start < read.End {
 			harmed = max(harmed, cmp.Or(f.Harmed, f.End))
 		}
 	}
-	return harmed != 0 && slices.ContainsFunc(p.attempts, func(a attempt) bool {
-		return a.outcome == record.Acknowledged && a.values[field] == p.known[field] && a.Start > harmed && a.End < read.Start
-	})
+	for _, a := range p.attempts {
+		if harmed != 0 && a.outcome == record.Acknowledged && a.values[field] != 0 && a.Start > harmed && a.End < read.Start {
+			return a.values[field]
+		}
+	}
+	return 0
 }

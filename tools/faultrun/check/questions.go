@@ -38,7 +38,7 @@ func isAskedFor(read *record.Read, i int) bool {
 
 // mayOmit reports whether the question allows its answer to leave out a point that is known to be in its range.
 func (c *checker) mayOmit(read *record.Read, p *point) bool {
-	voltage := p.known[record.VoltageField]
+	voltage := cmp.Or(p.owed(record.VoltageField, read), p.known[record.VoltageField])
 	switch read.Asked.Kind {
 	case record.Band:
 		return voltage <= record.BandMax || !p.mustShow(record.VoltageField, read)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -39,7 +40,7 @@ func limits(read *record.Read, field int, points []*point) (low, high record.Cel
 	low.Min, high.Min = math.Inf(1), math.Inf(1)
 	for _, p := range points {
 		if p.mustShow(field, read) {
-			value := p.known[field]
+			value := cmp.Or(p.owed(field, read), p.known[field])
 			low.Count, low.Sum, low.Max, high.Min = low.Count+1, low.Sum+value, max(low.Max, value), min(high.Min, value)
 		}
 		if values := p.mayShow(field, read.End); len(values) > 0 {
