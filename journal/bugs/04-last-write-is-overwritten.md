@@ -17,8 +17,11 @@ Syncing the commit index before the answer was rejected: it slows every write, a
 
 - A tail was replayed on an empty engine. A line that had been refused as `conflict` was stored there, and hid a later, acknowledged one. A tail now links the replica's files like any copy, and is replayed exactly once a loss is known.
   Any replay that lacks something offers its conflicts too, for the group to judge. `TestARefusedLineOfALastWriteHidesNoAcknowledgedOne`.
-- A tail that was salvaged before any router called left no trace, so a later echo declared it lost for good. Control now notes it as settled. `TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing`.
+- A tail that was salvaged before any router called left no trace, so a later echo declared it lost for good. Control now notes it as settled. A second tester showed that one refused line in the tail prevented that, so a tail with a leftover is replayed exactly too. `TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing`.
 - Any gap of the group made an ordinary tail declare one of its own, and kept it. Only a gap of its own history does now. `TestAnOrdinaryTailDeclaresNothingBesideAnEarlierLoss`.
+
+Settling tails caused a regression, which another tester found. A settled entry stood for all earlier ones of its leadership, so after an ordinary failover a later rollback went undeclared.
+A settlement now names where the tail began. `TestAnOrdinaryTailExcusesNoEchoOfAnEarlierEntry`.
 
 **Cost.** A former leader follows about one heartbeat later. A line that was answered `unavailable` can be stored when that store returns, however late. It needs cluster format 2.
 

@@ -65,9 +65,27 @@ func (v *View) AcceptedAt(group timeline.GroupID) int64 {
 	return v.Groups[group].AcceptedAt
 }
 
+// Settlement is the entries of one leadership above the index After, up to that of its Stamp.
+type Settlement struct {
+	Stamp
+	After uint64 `json:",omitempty"`
+}
+
+// SettledTail returns how a store reports entries that salvage has left nothing missing of. It travels as a gap of no time.
+func SettledTail(id uint64, s Settlement) Gap {
+	return Gap{ID: id, From: timeline.Open, Until: timeline.Open, Shown: s.Stamp, Needed: int64(s.After)}
+}
+
+// Tail is the reverse of SettledTail. It reports false for a real gap.
+func (g *Gap) Tail() (Settlement, bool) {
+	return Settlement{g.Shown, uint64(g.Needed)}, g.From == timeline.Open
+}
+
 // HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had its gap.
 func (g *Group) HasSettled(s Stamp) bool {
-	return slices.ContainsFunc(g.Settled, func(last Stamp) bool { return last.Reign == s.Reign && last.Index >= s.Index })
+	return slices.ContainsFunc(g.Settled, func(done Settlement) bool {
+		return done.Reign == s.Reign && done.After < s.Index && s.Index <= done.Index
+	})
 }
 
 // Excuses reports whether an echo needs no gap even if the log lacks its entry: that has been settled, or the router has

@@ -72,10 +72,10 @@ type Group struct {
 	// RebuiltFrom is a time below which no rebuilding has cost a point, but for losses that were accepted before the last.
 	RebuiltFrom int64 `json:",omitempty"`
 	Gaps        []Gap `json:",omitempty"`
-	// Closed holds the ids of the last gaps that were filled or given up on. Settled holds the last entries of other
-	// histories that need no new gap, each standing for all up to it in its leadership.
-	Closed  []uint64 `json:",omitempty"`
-	Settled []Stamp  `json:",omitempty"`
+	// Closed holds the ids of the last gaps that were filled or given up on. Settled holds the entries of other
+	// histories that need no new gap.
+	Closed  []uint64     `json:",omitempty"`
+	Settled []Settlement `json:",omitempty"`
 	// Salvage stores points below the floor. It has stored none below Mended.From, and none since the time Mended.To.
 	Mended point.Span `json:",omitzero"`
 	// AcceptedAt is when an operator last gave up on a gap, and ReckonedAt when one was last declared or given up on.

@@ -151,7 +151,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	case held || accepted && s.state == salvaged:
 		c.closes = c.closable(group, held)
 	case unsettled:
-		c.surplus = cluster.Gap{ID: c.ID, From: timeline.Open, Until: timeline.Open, Shown: c.last()}
+		c.surplus = cluster.SettledTail(c.ID, cluster.Settlement{Stamp: c.last(), After: c.parting(a)})
 	case accepted || quiet:
 	default:
 		c.verdict = c.surplusVerdict(group, a)

@@ -74,6 +74,9 @@ func (c *Copy) salvage(a account, quiet bool) {
 	h := c.host
 	h.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
+	if quiet && err == nil && leftover.Until != 0 && c.Tail != nil { // only its own state shows which lines were refused at the time
+		leftover, reach, err = c.offer(a, false)
+	}
 	h.removeGently(workDir)
 	h.salvageTurn.Release(1)
 	state := salvaged

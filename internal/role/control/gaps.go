@@ -114,17 +114,17 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.V
 	}
 	for _, gap := range shown {
 		i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
-		switch {
+		switch tail, isTail := gap.Tail(); {
 		case gap.ID == 0 || g.ID == cluster.ControlGroup || slices.Contains(g.Closed, gap.ID):
-		case gap.From == timeline.Open: // salvage has left nothing missing
-			noteSettled(g, gap.Shown)
+		case isTail:
+			noteSettled(g, tail)
 		case len(gap.GivenUp) > 0:
 			raiseRebuildingGap(g, gap, shown)
 		case i < 0:
 			gap.Until = cmp.Or(gap.Until, horizon)
 			l.declare(g, gap)
 			// The gap stands for these entries from now on. Later ones of that history get a gap of their own.
-			noteSettled(g, gap.Shown)
+			noteSettled(g, cluster.Settlement{Stamp: gap.Shown})
 		case gap.Until != 0: // it is known more closely
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
 		}
@@ -200,9 +200,9 @@ func closeGaps(g *cluster.Group, c relic) {
 	}
 }
 
-func noteSettled(g *cluster.Group, last cluster.Stamp) {
-	if !g.HasSettled(last) {
-		g.Settled = slices.Concat(g.Settled[max(0, len(g.Settled)+1-closedKept):], []cluster.Stamp{last})
+func noteSettled(g *cluster.Group, done cluster.Settlement) {
+	if !g.HasSettled(done.Stamp) {
+		g.Settled = slices.Concat(g.Settled[max(0, len(g.Settled)+1-closedKept):], []cluster.Settlement{done})
 	}
 }
 

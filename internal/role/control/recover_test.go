@@ -34,7 +34,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	old := cluster.Group{
 		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true,
 		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
-		Settled: []cluster.Stamp{{Reign: 8}}, Mended: point.Span{To: 9}, ReckonedAt: 10, AcceptedAt: 10,
+		Settled: []cluster.Settlement{{After: 8}}, Mended: point.Span{To: 9}, ReckonedAt: 10, AcceptedAt: 10,
 	}
 	for field, value := range reflect.ValueOf(old).Fields() {
 		if value.IsZero() {

@@ -48,7 +48,7 @@ var replicationBugs = []bug{
 	{"keep the list of files only in the log", ruinous, []edit{
 		{"replication/consensus/checkpoint.go", "if r.listed == note.Checkpoint.Index ||", "if true ||"},
 	}},
-	{"a log with holes passes for the whole", ruinous, []edit{
+	{"a log with holes passes for the whole", directed("sim/trial", "TestAHoleThatNoCopyCouldFillIsSalvagedWhenOneReturns"), []edit{
 		{"replication/consensus/remains.go", "if w.lost == 0 {", "if false {"},
 	}},
 	{"ignore what routers echo", ruinous, []edit{

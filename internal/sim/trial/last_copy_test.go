@@ -92,8 +92,11 @@ func TestARefusedLineOfALastWriteHidesNoAcknowledgedOne(test *testing.T) {
 func TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		var mend func()
+		r.writeOnce()
 		whole := r.forgetLastWrite(func() {
-			r.writeOnce()
+			// One of its lines is refused, which must not pass for a point that salvage has left over.
+			lines := append(r.liveLines(), line{entry: r.ledger.all[0], voltage: 1})
+			_ = r.ask(r.writer, func() error { return r.write(r.writer, lines) })
 			mend = r.isolate([]*host{r.writer})
 		})
 		r.Sleep(2 * witnessTime)
@@ -191,6 +194,38 @@ func (r *ruin) auditAll() {
 	}
 }
 
+// leaveTail kills a group's leader with a router's write in its log alone, and waits until it is back and has salvaged that.
+func (r *ruin) leaveTail(group timeline.GroupID, via *host) (leader *host) {
+	leader = r.where(func(h *host) bool {
+		return h.Has(cluster.Store) && h.up() && h.node.Host.Replica(group) != nil && h.node.Host.Replica(group).Leads() != 0
+	})[0]
+	mend := r.cutWhere(func(from, to *host) bool { return from == leader && to.Has(cluster.Store) })
+	via.spawn(func() { _ = r.write(via, r.liveLines()) })
+	r.Sleep(200 * time.Millisecond)
+	leader.process.Kill()
+	r.Sleep(2 * time.Second)
+	mend()
+	r.Sleep(3 * witnessTime)
+	return leader
+}
+
+func TestAnOrdinaryTailExcusesNoEchoOfAnEarlierEntry(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		group := r.routersView().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
+		var committed cluster.Stamp
+		for _, h := range r.stores {
+			if replica := h.node.Host.Replica(group); replica.Leads() != 0 {
+				committed = replica.Stamp()
+			}
+		}
+		r.leaveTail(group, r.console)
+		if g := r.console.node.Agent.View().Groups[group]; len(g.Settled) != 1 || committed.Index == 0 || g.HasSettled(committed) {
+			test.Errorf("the entry %+v is committed, and these are settled: %+v", committed, g.Settled)
+		}
+	})
+}
+
 func TestAnOrdinaryTailDeclaresNothingBesideAnEarlierLoss(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		r.loseFrom(r.writeOnce)
@@ -199,16 +234,7 @@ func TestAnOrdinaryTailDeclaresNothingBesideAnEarlierLoss(test *testing.T) {
 		view := r.console.node.Agent.View
 		group := view().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
 		before := view().Groups[group].ReckonedAt
-		leader := r.where(func(h *host) bool {
-			return h.Has(cluster.Store) && h.up() && h.node.Host.Replica(group) != nil && h.node.Host.Replica(group).Leads() != 0
-		})[0]
-		mend := r.cutWhere(func(from, to *host) bool { return from == leader && to.Has(cluster.Store) })
-		r.writer.spawn(func() { _ = r.write(r.writer, r.liveLines()) })
-		r.Sleep(200 * time.Millisecond)
-		leader.process.Kill()
-		r.Sleep(2 * time.Second)
-		mend()
-		r.Sleep(3 * witnessTime)
+		leader := r.leaveTail(group, r.writer)
 		if g := view().Groups[group]; g.ReckonedAt != before || len(g.Settled) < 2 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
@@ -287,4 +313,26 @@ func TestAFileThatIsDamagedOnEveryStoreCostsOnlyItsOwnTime(test *testing.T) {
 			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 && missing < len(r.ledger.all)/10 })
 		})
 	}
+}
+
+func TestAHoleThatNoCopyCouldFillIsSalvagedWhenOneReturns(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		holed := r.stores[0]
+		r.writeFor(time.Second, 100*time.Millisecond)
+		before := logFiles(holed.machine.Disk)
+		file := slices.Max(slices.Collect(maps.Keys(before)))
+		r.writeOnce()
+		r.Sleep(100 * time.Millisecond)
+		end := logFiles(holed.machine.Disk)[file]
+		r.writeFor(time.Second, 100*time.Millisecond)
+		r.takeDown(r.stores[1], true)
+		r.takeDown(r.stores[2], true)
+		r.alter(holed, func(d *sim.Disk) { garble(d, file, before[file], end) })
+		r.Sleep(witnessTime)
+		r.rebuild()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+		r.stores[1].keptDown--
+		r.stores[2].keptDown--
+		r.awaitSurvey("serving everything", nothingLost)
+	})
 }
