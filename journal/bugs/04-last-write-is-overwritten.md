@@ -26,3 +26,4 @@ A settlement now names where the tail began. `TestAnOrdinaryTailExcusesNoEchoOfA
 **Cost.** A former leader follows about one heartbeat later. A line that was answered `unavailable` can be stored when that store returns, however late. It needs cluster format 2.
 
 **What is left.** With no other sign of a loss, a point of a tail that is cold by then, or that clashes with a stored one, is taken for one that was never acknowledged. Declaring it would turn ordinary crashes into losses.
+`test/known/last-write-is-lost-unseen-once-its-time-is-cold.py` shows it.

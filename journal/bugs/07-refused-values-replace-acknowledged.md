@@ -14,3 +14,4 @@ Restoring only up to the hole, and ordering the salvage of the rest, was conside
 **Cost.** A new call between stores, from cluster format 2. A restoring with a hole asks every store, and waits up to 30 s for one that is up and does not answer.
 
 **What is left.** If no store that answers has the hole's entries, those after it are still applied, since dropping them would lose acknowledged points. A line that conflicted only with a lost one is then stored, inside a declared span.
+`test/known/refused-line-is-stored-past-a-hole-in-the-only-log.py` shows it.

@@ -14,3 +14,4 @@
 
 **What is left.** The span can still begin too late if a router is cut off from before an unseen rollback across an election until after a later rebuilding of the same group.
 Beginning every such span at the start of time would mend that, but would call all history doubtful after a plain `recover` from a stale survivor.
+`test/known/late-echo-misses-a-loss-from-before-a-recovery.py` shows it.

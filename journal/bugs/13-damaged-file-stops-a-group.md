@@ -16,3 +16,4 @@ Cutting the file out of the replica's own state was considered and dropped. The 
 **Cost.** The group's hot points come back through salvage and from the cold store, and their reads say `lost` meanwhile. That is slow for a large group. It needs cluster format 2, for a new call between stores.
 
 **What is left.** The pages that follow the damage in that file are not salvaged, though they may be sound. They stay in the copies, and declared.
+`test/known/sound-pages-after-damage-on-every-store-are-not-served.py` shows it.
