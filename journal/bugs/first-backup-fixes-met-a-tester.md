@@ -25,3 +25,4 @@ Another tester (a model) and the simulator found these.
 | Backups that new stores made during an upgrade were pruned despite a loss | Only those with no id were spared | All from before the first record are | `TestABackupWithNoRecordStaysThroughALaterLoss` |
 | A restore declared a gap where nothing was missing | It compared the counts of a block that reached below the cold bound or past the mirror | Such a block is doubted only if salvage has added to its time | `TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime` |
 | Garbled reads of the records ended the stores that pruned, and one could delete a backup from before a loss | Pruning took the least of an empty list, and believed one failed read | It deletes what it cannot read only if no loss stands, and it has read every record that stays | `TestGarbledReadsPruneNothingThatIsOwed` |
+| A backup could overwrite its sound copy of a segment with the cluster's damaged one | It copied again after any failed reading back | It overwrites only a copy that fails again on steady bytes, or with a segment that reads back | `TestABackupOverwritesNoSoundSegmentWithADamagedOne` |

@@ -224,6 +224,27 @@ func TestABackupCallsASegmentLostOnlyIfItsBytesAreWrongInTheBucket(t *testing.T)
 	})
 }
 
+func TestABackupOverwritesNoSoundSegmentWithADamagedOne(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(1)
+		s.Sleep(25 * time.Second)
+		s.backUp(0)
+		saved := contentsOf(s.vault)
+		for name, data := range contentsOf(s.cold.Objects) {
+			if strings.Contains(name, ".raw.") {
+				data[0] ^= 1
+				contents{name: data}.putInto(s.cold.Objects)
+			}
+		}
+		// The next backup cannot tell for a while that its bucket's segments are sound.
+		s.buckets[backupURL].Garble = 1
+		_, _ = s.runBackup(0, 3*time.Second)
+		for _, name := range named(s.vault, ".raw.") {
+			s.require(saved[name] == nil || slices.Equal(contentsOf(s.vault)[name], saved[name]), "%s was overwritten", name)
+		}
+	})
+}
+
 func TestABackupTakesNoOtherBucketForOneThatHasLostAll(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.writeFor(2)

@@ -183,11 +183,15 @@ func TestARestoredClusterListsTheFoldedSchemesOrSaysThatItCannot(t *testing.T) {
 			s.holdsAll(0)
 		}
 		vault := s.buckets[backupURL]
-		contents{named(vault.Objects, "/schemes-")[1]: []byte("garbled")}.putInto(vault.Objects)
+		volume := named(vault.Objects, "/schemes-")[1]
+		contents{volume: []byte("garbled")}.putInto(vault.Objects)
 		s.require(len(problemsIn(vault.Objects)) == 1, "the check finds %v", problemsIn(vault.Objects))
-		s, _ = s.restored(vault)
-		s.require(s.history().Partial, "the listing lacks schemes, and does not say so")
-		s.holdsAll(0)
+		for range 2 { // The volume is damaged, and then missing.
+			s, _ = s.restored(vault)
+			s.require(s.history().Partial, "the listing lacks schemes, and does not say so")
+			s.holdsAll(0)
+			s.must(vault.Objects.Delete(volume))
+		}
 	})
 }
 

@@ -203,6 +203,11 @@ func (b *Backup) copySegment(s, copied segment) (err error) {
 				b.lost[copied.Name] = true
 				return nil
 			}
+			if there && !l.failsAgain(copied) { // The fault may have been in the reading, and the copy be the last sound one.
+				if err := (&labour{Tier: b.from, job: l.job}).verify(s); err != nil {
+					return err
+				}
+			}
 			return l.copySegment(b.from, s, copied, proceed)
 		})
 	}
@@ -238,6 +243,13 @@ func (b *Backup) isLost(s, copied segment) bool {
 	}
 	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
 	return err == nil && b.Editor.Catalog().InBucket(s.Name)
+}
+
+// failsAgain reports whether a segment gives the same bytes twice, and still does not read back.
+func (l *labour) failsAgain(s segment) bool {
+	first, err := digestOf(l.readerOf(s), s)
+	second, failure := digestOf(l.readerOf(s), s)
+	return cmp.Or(err, failure) == nil && first == second && errors.Is(l.verify(s), ErrDamaged)
 }
 
 func digestOf(home bucket.Bucket, s segment) (uint64, error) {
