@@ -27,6 +27,8 @@ Only wrong bytes are borne now, and an open lone replica leaves a read error to 
 A later tester showed the same with wrong bytes that pass during a replay, which the last release also had: the replay skipped an acknowledged line. Damage is now borne only by an entry whose proposer is waiting.
 In a replay the replica reopens instead, and if the damage stays it stands aside and is salvaged. `TestALoneReplicaSkipsNoAcknowledgedLineInAReplay` fails without that.
 
-One case is left, by reading. A line is answered `unavailable` for wrong bytes, those come right again, another value of the same field is acknowledged, and the store is killed before its next checkpoint.
-The replay then stores the first value. It takes `--replicas 1`, and a disk that returns wrong bytes only for a while.
-Two attempts on real processes did not show it: the point stayed `unavailable` after the bytes came right, probably because the small run was held in memory.
+That left one case. A line is answered `unavailable` for wrong bytes, those come right again, another value is acknowledged, and the store is killed before its next checkpoint.
+The replay then stored the first value. My two attempts did not show it, and the tester's did. No entry is now applied after one that bore damage until a checkpoint covers that one,
+so no answer rests on an outcome that a replay could change. `TestNoEntryFollowsOneThatDeviatedUntilACheckpointCoversIt` in `internal/replication/consensus` fails without the wait.
+It costs a lone replica one checkpoint for each entry that meets a damaged run.
+That checkpoint also keeps such an entry out of later replays. Without it, one lasting flipped bit, a repeated point and a restart had set a lone replica aside, and its whole run was declared lost.

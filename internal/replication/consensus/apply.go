@@ -59,6 +59,7 @@ type applier struct {
 	unopened    bool     // the last attempt to open the machine failed
 	copying     bool     // files have been copied under the open machine, which stays a view until it is opened again
 	wanted      []string // files that the leader has asked a resting replica to hold
+	deviated    uint64   // see Deviate
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier
@@ -105,6 +106,32 @@ func (r *Replica) Damage(err error) bool {
 	return true
 }
 
+// Deviate asks whether the entry that is being applied may have an outcome that a replay would not repeat. It may if its
+// proposer is waiting, so that it was never answered before. No later entry is then applied until a checkpoint covers it.
+func (r *Replica) Deviate() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	index := r.applied + 1
+	if len(r.pending) == 0 || r.pending[0].index != index {
+		return false
+	}
+	r.deviated = index
+	r.wantCheckpoint(index)
+	return true
+}
+
+// settling reports whether entries wait for that checkpoint.
+func (r *Replica) settling() bool {
+	return r.applied >= r.deviated && r.note.Checkpoint.Index < r.deviated
+}
+
+// goesOn reports whether the next entry may be applied.
+func (r *Replica) goesOn() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.resting() && !r.copying && !r.settling()
+}
+
 // troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
 // with what is undamaged.
 func (r *Replica) troubled() bool {
@@ -123,7 +150,7 @@ func (r *Replica) applyUntilTrouble() error {
 		backlog := r.duty == replaying
 		batch = batch[:0]
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
-		paused := crowded && r.saving
+		paused := crowded && r.saving || r.settling()
 		for index := r.applied + 1; !paused && index <= r.committed && len(batch) < applyBatch; index++ {
 			batch = append(batch, *r.log.at(index))
 		}
@@ -133,7 +160,7 @@ func (r *Replica) applyUntilTrouble() error {
 		}
 		replay.set(backlog && !r.awaited())
 		// Resting drops what was applied, and the first entries after an opening are slow.
-		for i := 0; i < len(batch) && !r.Resting(); i++ {
+		for i := 0; i < len(batch) && r.goesOn(); i++ {
 			if err := r.apply(batch[i]); err != nil {
 				return err
 			}

@@ -81,13 +81,6 @@ func (r *Replica) Commit(data []byte, timeout time.Duration) ([]byte, error) {
 	return result, failure
 }
 
-// Answers reports whether the entry that is being applied has its proposer waiting here, and so was never applied before.
-func (r *Replica) Answers() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.pending) > 0 && r.pending[0].index == r.applied+1
-}
-
 func (r *Replica) noteAck(follower uint64) {
 	if r.ackedAt == nil {
 		r.ackedAt = map[uint64]uint64{}
