@@ -14,6 +14,7 @@
 **What is left.** If every clock is slow after a stop, live points get a retryable refusal until the clocks are mended. If the clocks of most nodes, control's among them, come back slow by no more than the stop, that looks like a shorter stop, and live points are `future`.
 The first fix missed such clocks even where most nodes were right. A model that tested the fix showed that, and control now compares its clocks with the others' after a stop.
 That in turn let many fast routers take the horizon a day ahead, as the next tester showed, so most stores must now agree (`TestFastRoutersMoveNoHorizonAfterAStopOfAllNodes`).
+Fast stores could still do so. Control cannot tell those from slow clocks of its own, so it now follows them by a minute at most. Beyond that it neither stores such points nor refuses them for good, and status says why (`TestFastStoresMoveNoHorizonAfterAStopOfAllNodes`).
 
 **Tests.** `TestControlThatStartsBeforeItsNetworkLearnsHowLongItWasAway`, `TestSlowClocksInTheHourAfterAStopOfAllNodesRefuseNoLivePoint` and `TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood`, in the simulator. All fail without the fix.
 

@@ -82,6 +82,10 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		problems = append(problems, Problemf("clock", "Live points are taken to bear %s, and most control members' clocks have gone back %v from that. If they are right, run `wattshed accept-clocks`.",
 			stamp(c.Now()), (c.Followed-c.Jump).Round(time.Second)))
 	}
+	if c.Adrift && c.Jump >= -SmallJump {
+		problems = append(problems, Problemf("clock", "Since all nodes stopped, the clocks of control's members are behind cluster time or most stores' clocks, so no point is refused as `future`. "+
+			"Mend the clocks that are wrong."))
+	}
 	if time.Duration(c.Horizon-c.Now()) > v.Settings.Reach()+SmallJump {
 		problems = append(problems, Problemf("clock", "Cluster time is %s, and no scheme change can take effect before %s, because the clocks were ahead or the lead was longer.",
 			stamp(c.Time), stamp(c.Horizon)))

@@ -13,6 +13,8 @@ const (
 	maxFoundingDoubt = 10 * time.Second
 	// reckoningFor is how long a new leader takes the nodes' word for the time that has passed without one.
 	reckoningFor = 4 * time.Second
+	// maxOverruling is how far the other nodes' clocks may take the horizon past those of the members, unless these are plainly wrong.
+	maxOverruling = time.Minute
 	// A jump is still the same one while it varies by less than jumpNoise, or one part in jumpNoiseShare.
 	jumpNoise      = time.Second
 	jumpNoiseShare = 4
@@ -205,7 +207,8 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump && (!c.Adrift || jump > c.Followed) {
 		c.Followed = max(jump, 0)
 	}
-	if c.Adrift && c.JumpFor >= cluster.HorizonPatience { // the members' clocks are known to be wrong
+	// Clocks behind cluster time are wrong. Otherwise it may be the other nodes' that are, and a horizon cannot be taken back.
+	if c.Adrift && c.JumpFor >= cluster.HorizonPatience && (jump < -jumpNoise || crowdAhead-jump <= maxOverruling) {
 		c.Followed = max(c.Followed, crowdAhead)
 	}
 	if c.JumpFor >= settings.AgePatience() {

@@ -136,3 +136,16 @@ func TestFastRoutersMoveNoHorizonAfterAStopOfAllNodes(test *testing.T) {
 		}
 	})
 }
+
+func TestFastStoresMoveNoHorizonAfterAStopOfAllNodes(test *testing.T) {
+	play(test, controlApart(5), func(t *trial) {
+		setClocks(t.with(cluster.Store), 24*time.Hour)
+		t.restart(t.hosts, 2*time.Second)
+		t.Sleep(25 * time.Second)
+		t.requireNoRefusal(time.Second)
+		view := t.routersView()
+		if time.Duration(view.Clock.Horizon-t.Now()) > t.settings.Lead || cluster.HealthOf(view.ClockProblems(true)) != cluster.Degraded {
+			t.Fail(fmt.Errorf("the clock is %+v", view.Clock))
+		}
+	})
+}
