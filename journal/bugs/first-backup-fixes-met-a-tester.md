@@ -21,7 +21,7 @@ Another tester (a model) and the simulator found these.
 
 | What showed | Cause | Fix | Test |
 |---|---|---|---|
-| After all disks were put back, a backup claimed everything, and the loss was never declared | It committed the edit that announces a manifest, which hid the forgotten history from the next leader | It commits an edit that changes only the revision, and waits while the group doubts, as reads do | `TestABackupDoesNotPassForAManifestOfTheClustersOwn`, `TestABackupAfterARollbackOfAllDisksNamesTheLoss` |
+| After all disks were put back, a backup claimed everything, and the loss was never declared | It committed the edit that announces a manifest, which hid the forgotten history from the next leader | It commits an edit that changes only the revision, and waits while the group doubts. Other seeds of its test showed that it must also wait for a new leader's first look | `TestABackupDoesNotPassForAManifestOfTheClustersOwn`, `TestABackupAfterARollbackOfAllDisksNamesTheLoss` |
 | Backups that new stores made during an upgrade were pruned despite a loss | Only those with no id were spared | All from before the first record are | `TestABackupWithNoRecordStaysThroughALaterLoss` |
 | A restore declared a gap where nothing was missing | It compared the counts of a block that reached below the cold bound or past the mirror | Such a block is doubted only if salvage has added to its time | `TestARestoreFromTheColdStoreTakesOrDeclaresEachPointOfSealedTime` |
 | Garbled reads of the records ended the stores that pruned, and one could delete a backup from before a loss | Pruning took the least of an empty list, and believed one failed read | It deletes what it cannot read only if no loss stands, and it has read every record that stays | `TestGarbledReadsPruneNothingThatIsOwed` |

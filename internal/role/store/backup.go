@@ -167,10 +167,14 @@ func (m *machine) attemptBackup(b *backup) error {
 	return nil
 }
 
-// trustedSnapshot fails, as a read does, while the group may lack points for which no gap stands yet.
+// trustedSnapshot fails, as a read does, while the group may lack points for which no gap stands yet. It also waits for
+// a new leader's first look at the cold store, unless that is away.
 func (m *machine) trustedSnapshot() (cold.Snapshot, error) {
-	if m.keeper.Health().Doubts {
+	switch health := m.keeper.Health(); {
+	case health.Doubts:
 		return nil, errDoubt
+	case !health.Searched && m.Settings().ColdURL != "" && m.store.tier.Unreachable() == nil:
+		return nil, errors.New("the group's leader has yet to compare its log with the cold store")
 	}
 	return m.wholeSnapshot()
 }

@@ -16,6 +16,8 @@ type Health struct {
 	Rival string
 	// Doubts says that the bucket shows points which the group may have forgotten, and no gap stands for them yet.
 	Doubts bool
+	// Searched says that the Keeper has looked for such points, or tried to.
+	Searched bool
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
 	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.
