@@ -10,4 +10,4 @@ The first three came from the journal and the manual. The others were leads of t
 | A store that is up, but cut off from its peers, is never replaced | Not built. Reports do not show the progress of a long copy, so control could not tell such a store from one that is catching up. Status has `replicas_short` |
 | Three nodes with all roles refused writes across one cut link | The handovers for stores that routers cannot reach mend this too. `TestThreeNodesWithAllRolesGetByWithOneLinkCut` guards it |
 
-`test/known/store-cut-off-from-its-peers-is-never-replaced.py` shows the store that is not replaced. The promises state the two limits of clocks, and the long timeline has no test.
+`test/known/store-cut-off-from-its-peers-is-never-replaced.py` shows the store that is not replaced. `test/known/long-timeline-takes-a-gigabyte-to-load.py` shows the long timeline, at 1.5 GB. The promises state the two limits of clocks.
