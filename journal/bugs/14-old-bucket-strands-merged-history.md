@@ -13,3 +13,4 @@
 **Test.** `TestAWindowIsMergedAgainFromABucketThatWasPutBack`.
 
 **What is left.** If the old bucket has only a part of a merged window, all of that window stays unreadable. Replacing it by the part would give up the name of the whole, which a newer copy of the bucket may still have.
+`test/known/old-bucket-with-part-of-a-merged-window.py` is expected to fail.

@@ -1,10 +1,8 @@
 package scenarios_test
 
 import (
-	"errors"
 	"fmt"
 	"math"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,18 +24,7 @@ func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T)
 	answer := sync.OnceFunc(own.hung.Unlock)
 	defer answer()
 	r.restart("s1", "s2", "s3")
-	localtest.Eventually(t, func() error {
-		plan, err := r.plan("--dry-run")
-		var groups []string
-		for _, loss := range plan.Losses {
-			groups = append(groups, fmt.Sprint(loss.Group))
-		}
-		if len(groups) < 6 {
-			return errors.Join(err, errors.New("some groups still have a majority"))
-		}
-		_, err = r.plan("--group", strings.Join(groups, ","))
-		return err
-	})
+	r.recoverAll()
 	r.awaitProblem("reclaiming", true)
 	r.awaitStates("up")
 	answer()
