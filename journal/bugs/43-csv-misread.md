@@ -37,6 +37,6 @@ The tester of this fix found that it refused some sound files, and missed some o
 - RFC 3339 in two zones, or across the autumn's change, passed for periods.
 - A second header with numbers for names was missed, and one with another name for a chosen column passed as a repeat.
 
-A further tester found three more, also mended: a row with two such cells, a numbered header straight after another, and a row with no time whose cell `TS` passed for a header.
+A further tester found three more, also mended: a row with two such cells, a numbered header straight after another, and a row with no time whose cell `TS` passed for a header. That last mend let through a second header whose time has no name, as a last tester showed, so a name in a value's column now counts too.
 
 Not fixed: a joined export whose header shares no name with the first, or whose row of units differs. That line is refused, and the rows after it are read by the first header. `test/known/joined-csv-export-with-other-names-is-read-by-the-first-header.py` shows it.

@@ -95,7 +95,8 @@ func (r *Reader) isOtherHeader(text string, cells []string) bool {
 		}
 		// One name is enough, except in what follows a header, such as a row of units, or in a row that has lost its time.
 		over := cells[max(r.header.time, r.header.date)]
-		if r.amidRows && over != "" && (r.namesTime([]string{over}) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
+		namesValue := slices.ContainsFunc(r.header.fields, func(c fieldColumn) bool { return r.countNames(cells[c.index:c.index+1]) > 0 })
+		if r.amidRows && (over != "" || namesValue) && (r.namesTime([]string{over}) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
 			return true
 		}
 	}
