@@ -94,10 +94,7 @@ func (b *slowBucket) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout ti
 }
 
 func TestASlowColdStoreShrinksNoPages(t *testing.T) {
-	settings := querytest.Settings(time.Minute)
-	settings.KeepRaw = true
-	stores, bucket := manyPoints(settings), new(slowBucket)
-	stores.SetTiers(querytest.Tiers{ColdBelow: (begin + 2000*second) / (60 * second) * (60 * second)})
+	stores, bucket := manyColdPoints(), new(slowBucket)
 	exportThrough(t, func(rt sched.Runtime) query.Agent {
 		bucket.Cluster, bucket.rt = stores, rt
 		return bucket
@@ -105,4 +102,17 @@ func TestASlowColdStoreShrinksNoPages(t *testing.T) {
 	if bucket.pages > 15 {
 		t.Errorf("5 MB took %d pages", bucket.pages)
 	}
+}
+
+func manyColdPoints() *querytest.Cluster {
+	settings := querytest.Settings(time.Minute)
+	settings.KeepRaw = true
+	stores := manyPoints(settings)
+	stores.SetTiers(querytest.Tiers{ColdBelow: (begin + 2000*second) / (60 * second) * (60 * second)})
+	return stores
+}
+
+func TestAColdAnswerFinishesOverASlowLinkToo(t *testing.T) {
+	stores := manyColdPoints()
+	exportThrough(t, func(rt sched.Runtime) query.Agent { return &slowLink{Cluster: stores, rt: rt} })
 }

@@ -93,7 +93,7 @@ func (p *pages) call() (page, error) {
 	}
 	now := a.reader.rt.Elapsed()
 	if next.flags&flagCold != 0 {
-		asked = now // its time may be the bucket's, which smaller pages would only pay more often
+		asked = min(now, max(asked+bucketAllowance, now-2*briskPage)) // such a page shrinks none
 	}
 	a.calls.window.observe(req.pageBytes, len(reply), asked, now)
 	if err == nil && req.large && next.flags&flagLarge != 0 {

@@ -9,6 +9,8 @@ import (
 // small, and double while all take under briskPage. They halve when one takes over twice that.
 const (
 	briskPage = 400 * time.Millisecond
+	// So much of the time of a page with cold rows is put down to the bucket, which smaller pages would only wait for more often.
+	bucketAllowance = 700 * time.Millisecond
 	// After a page that was not brisk, none grows for calmAfter, since the streams may share one link.
 	calmAfter = 3 * time.Second
 )
