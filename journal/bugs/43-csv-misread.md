@@ -40,3 +40,5 @@ The tester of this fix found that it refused some sound files, and missed some o
 A further tester found three more, also mended: a row with two such cells, a numbered header straight after another, and a row with no time whose cell `TS` passed for a header. That last mend let through a second header whose time has no name, as a last tester showed, so a name in a value's column now counts too.
 
 Not fixed: a joined export whose header shares no name with the first, or whose row of units differs. That line is refused, and the rows after it are read by the first header. `test/known/joined-csv-export-with-other-names-is-read-by-the-first-header.py` shows it.
+
+The same tester then swapped two columns under such a header. A field's name now counts in any column.

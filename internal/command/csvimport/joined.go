@@ -95,7 +95,10 @@ func (r *Reader) isOtherHeader(text string, cells []string) bool {
 		}
 		// One name is enough, except in what follows a header, such as a row of units, or in a row that has lost its time.
 		over := cells[max(r.header.time, r.header.date)]
-		namesValue := slices.ContainsFunc(r.header.fields, func(c fieldColumn) bool { return r.countNames(cells[c.index:c.index+1]) > 0 })
+		namesValue := slices.ContainsFunc(r.header.fields, func(c fieldColumn) bool {
+			names := r.namesFor(c.field, c.index)
+			return r.countNames(cells[c.index:c.index+1]) > 0 || slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, names) })
+		})
 		if r.amidRows && (over != "" || namesValue) && (r.namesTime([]string{over}) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
 			return true
 		}
