@@ -44,7 +44,7 @@ func (h *longHead) count(c *conn, text []byte) {
 	h.granted, h.release = granted, release
 }
 
-// finish says that a handler has the request.
+// finish says that net/http has read the head.
 func (h *longHead) finish() {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -115,11 +115,14 @@ func New(config Config) (*Server, error) {
 		return context.WithValue(ctx, connKey{}, stream.(*loan).owner)
 	}
 	s.HTTP.ConnState = func(stream net.Conn, state http.ConnState) {
-		if state == http.StateIdle || state == http.StateHijacked {
-			stream.(*loan).owner.longHead.end()
+		switch head := &stream.(*loan).owner.longHead; state {
+		case http.StateActive: // before net/http reads on in the background, where it may meet the stream's end
+			head.finish()
+		case http.StateIdle, http.StateHijacked:
+			head.end()
 		}
 	}
-	// Every request goes to the handler, which is what marks the end of its head.
+	// Every request goes to the handler, which sets its deadlines.
 	s.HTTP.DisableGeneralOptionsHandler = true
 	return s, nil
 }
@@ -160,7 +163,6 @@ func (s *Server) sweep(ended <-chan struct{}) {
 func (s *Server) serveLent(handler http.Handler, w http.ResponseWriter, r *http.Request) {
 	c, now := connOf(r), elapsed()
 	c.since.Store(int64(now))
-	c.longHead.finish()
 	c.working.Store(r.ContentLength == 0)
 	defer c.working.Store(false)
 	if r.ContentLength != 0 {
