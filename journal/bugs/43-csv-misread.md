@@ -24,7 +24,7 @@ Each was a guess that nothing checked. The dash was weighed in only one spelling
 
 ## Cost
 
-Some files that were read by luck now stop and name a flag. A second header that shares no name with the first, and has no usual one, is refused as a row, and the rows after it are still read by the first.
+Some files that were read by luck now stop and name a flag.
 
 ## Tried or considered first
 
@@ -39,6 +39,14 @@ The tester of this fix found that it refused some sound files, and missed some o
 
 A further tester found three more, also mended: a row with two such cells, a numbered header straight after another, and a row with no time whose cell `TS` passed for a header. That last mend let through a second header whose time has no name, as a last tester showed, so a name in a value's column now counts too.
 
-Not fixed: a joined export whose header shares no name with the first, or whose row of units differs. That line is refused, and the rows after it are read by the first header. `test/known/joined-csv-export-with-other-names-is-read-by-the-first-header.py` shows it.
+The same tester then swapped two columns under such a header, and showed that one with no known name, or another row of units, was only a refused row.
 
-The same tester then swapped two columns under such a header. A field's name now counts in any column.
+## One rule for second headers
+
+Each of those mends asked whether a line *is* a header, by its names, and names can be anything. The question is now whether it *could* be one: it has no time, and is not plainly a row that has lost it.
+Such a line is refused, and puts what follows in doubt. The first header ends the doubt, and a row that comes sooner stops the import. So titles and footers cost nothing. Lines that came under the first header, such as its units, may come again.
+The time's own name now counts in any column, which covers a time that moves beside numbered columns.
+
+`TestNoRowIsReadAfterALineThatCouldBeAHeader` and the generator, which now writes headers with foreign names, fail without it. `TestALineThatCanMisleadNoRowCostsOnlyItself` guards the sound files. One older sample wanted rows to be read after a new row of units, which is this bug, and now wants a stop.
+
+It costs a stop at a line such as `offline,no link,no link`, which names the `--missing` that settles it. `Zeit,1001,1002` under a header of words is still a bad row, since nothing tells it from `Total,230,1`.

@@ -57,8 +57,44 @@ func TestAnotherHeaderStopsTheImport(t *testing.T) {
 		{first + "time,load,voltage" + row, Options{}, "stop: line 2"},
 		{first + "time,voltage,load" + row, Options{}, "refused: line 2 / {load 2}"},
 		{first + " / Timestamp,Voltage,LOAD" + row, Options{}, "{load 1} / {load 2}"},
-		{first + " / s,V,kW" + row, Options{}, "{load 1} / refused: line 3 / {load 2}"},
 	})
+}
+
+func TestNoRowIsReadAfterALineThatCouldBeAHeader(t *testing.T) {
+	const first, row, stops = "time,voltage,load / 1801483200,230,1", " / 1801483201,230,2", "{load 1} / refused: line 3 / stop: line 4: line 3 could be"
+	const units, numbered = "time,voltage,load / s,V,kW / 1801483200,230,1 / time,voltage,load", "time,1001,1002 / 1801483200,230,1"
+	byNumber := Options{Columns: map[string]string{"load": "1002"}}
+	check(t, []sample{
+		{first + " / Zeit,Last,Spannung" + row, Options{}, stops},
+		{first + " / s,V,W" + row, Options{}, stops},
+		{first + " / ,Last,2" + row, Options{}, stops},
+		{first + "Zeit,Last,Spannung" + row, Options{}, "refused: line 2 / stop: line 3"},
+		{first + " / Zeit,Last,Spannung / 1801483201" + row, Options{}, "{load 1} / refused / refused / stop: line 5: line 3"},
+		{"time,load,x / 1801483200,1,7 / Zeit,,Last" + row, Options{}, stops},
+		{"1801483199,1 / 1801483200,1 / Zeit,Spannung / 1801483201,230", Options{Columns: map[string]string{"time": "1", "load": "2"}}, "{load 1} / " + stops},
+		{units + " / s,V,W" + row, Options{}, "refused: line 2 / {load 1} / refused: line 5 / stop: line 6"},
+		{numbered + " / Zeit,1003,1004" + row, byNumber, stops},
+		{numbered + " / 1001,time,1002 / 230,1801483201,2", byNumber, "{load 1} / stop: line 3"},
+		{"time,1001,1002 / 0,230,1 / 1003,time,1004 / 230,1,2", Options{Columns: byNumber.Columns, Relative: true}, "{load 1} / stop: line 3"},
+	})
+}
+
+func TestALineThatCanMisleadNoRowCostsOnlyItself(t *testing.T) {
+	const first, row, goesOn = "time,voltage,load / 1801483200,230,1", " / 1801483201,230,2", "{load 1} / refused: line 3 / {load 2}"
+	samples := []sample{
+		{first + " / Total,mean,sum", Options{}, "{load 1} / refused: line 3"},
+		{first + " / Site,north,export / time,voltage,load" + row, Options{}, goesOn},
+		{first + " / offline,no link,no link" + row, Options{Missing: []string{"no link"}}, goesOn},
+		{"time,1001,1002 / 1801483200,230,1 / ERR,230.5,1.5" + row, Options{Columns: map[string]string{"load": "1002"}}, goesOn},
+		{"time,load,note / 1801483200,1,time / 1801483200,1,a,b,c / 1801483201,2,", Options{}, goesOn},
+	}
+	for _, line := range []string{
+		"Total,230,1", "offline,,", "ERR,ERR,ERR", "ERR,NA,-", "logger restarted", "# restart, by hand", "2027-02-3x,ERR,1",
+		"1801483200,ERR,OVF", "Created,2027-03-05 10:00,by hand", "1801483200,230,1.51801483201,230.1,2",
+	} {
+		samples = append(samples, sample{first + " / " + line + row, Options{}, goesOn})
+	}
+	check(t, samples)
 }
 
 func TestNoRowPassesForATitleOrAHeader(t *testing.T) {

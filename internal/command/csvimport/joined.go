@@ -2,13 +2,18 @@ package csvimport
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 )
 
-// Files that are joined end to end have a header each. This file tells those from rows.
+// Files that are joined end to end have a header each, under any names. So no row is read after a line that could be a
+// header, unless the first header has come again since.
 
-var errOtherHeader = errors.New("this is another header, whose columns differ from those above; import the rest as a file of its own")
+var (
+	errOtherHeader = errors.New("this is another header, whose columns differ from those above; import the rest as a file of its own")
+	errMayBeHeader = errors.New("could be another header, with other columns or units; import the rest as a file of its own")
+)
 
 // namesFor lists what a header may call a role's column.
 func (r *Reader) namesFor(role string, column int) []string {
@@ -77,34 +82,120 @@ func (r *Reader) repeatsHeader(cells []string) bool {
 	return h.absent || !slices.ContainsFunc(h.unused(), func(i int) bool { return !sameName(cells[i], h.names[i]) })
 }
 
-// isOtherHeader reports whether a line that is no row names columns. The rows after it cannot be trusted to follow
-// the first header.
+// gluedHeader returns the header into which a row runs, as the last of a file does if it has no line end. The first name
+// shares a cell with the row's last value.
+func (r *Reader) gluedHeader(cells []string) []string {
+	h := &r.header
+	last := r.shape.rowNames + len(h.names) - 1
+	if len(cells) <= last+1 {
+		return nil
+	}
+	endsInValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == len(h.names)-1 })
+	if endsInValue && r.kindOf(cells[last]) == word {
+		return slices.Concat([]string{strings.TrimLeft(cells[last], "0123456789.,-")}, cells[last+1:])
+	}
+	return nil
+}
+
+// isOtherHeader reports whether a line names two columns, and is not the first header run into by a row.
 func (r *Reader) isOtherHeader(text string, cells []string) bool {
-	names := r.header.names
-	// A file that has no line end at its end runs into the next one's header.
-	if extra := len(cells) - len(names); extra > 0 && strings.HasSuffix(cells[extra], names[0]) && slices.Equal(cells[extra+1:], names[1:]) && !r.header.absent {
-		return false
-	}
-	if len(cells) > r.lastUsed && !r.holdsTime(cells) && !slices.ContainsFunc(cells, clockAlone.MatchString) {
-		// Columns may be named by numbers.
-		numbersColumn := func(cell string) bool {
-			return !r.header.absent && looksLikeNumber(cell) && slices.Contains(names, cell)
-		}
-		if r.namesTime(cells) && slices.ContainsFunc(cells, numbersColumn) {
-			return true
-		}
-		// One name is enough, except in what follows a header, such as a row of units, or in a row that has lost its time.
-		over := cells[max(r.header.time, r.header.date)]
-		namesValue := slices.ContainsFunc(r.header.fields, func(c fieldColumn) bool {
-			names := r.namesFor(c.field, c.index)
-			return r.countNames(cells[c.index:c.index+1]) > 0 || slices.ContainsFunc(cells, func(cell string) bool { return isNamed(cell, names) })
-		})
-		if r.amidRows && (over != "" || namesValue) && (r.namesTime([]string{over}) || r.countNames(cells) > 0 && !slices.ContainsFunc(cells, looksLikeNumber)) {
-			return true
-		}
-	}
-	return slices.ContainsFunc([]byte(delimiters), func(delimiter byte) bool {
+	return !r.endsInHeader(cells) && slices.ContainsFunc([]byte(delimiters), func(delimiter byte) bool {
 		row, _ := split(text, delimiter, nil)
 		return r.countNames(row.cells) >= 2
 	})
+}
+
+func (r *Reader) endsInHeader(cells []string) bool {
+	names := r.header.names
+	extra := len(cells) - len(names)
+	return !r.header.absent && extra > 0 && strings.HasSuffix(cells[extra], names[0]) && slices.Equal(cells[extra+1:], names[1:])
+}
+
+// A cellKind is how a cell looks, as far as that tells a name from a value.
+type cellKind int
+
+const (
+	missing cellKind = iota
+	wholeNumber
+	otherNumber
+	word
+)
+
+func (r *Reader) kindOf(cell string) cellKind {
+	switch {
+	case isMissingMark(cell) || r.numbers.isGivenMark(cell):
+		return missing
+	case strings.Trim(cell, "0123456789") == "":
+		return wholeNumber
+	case looksLikeNumber(cell):
+		return otherNumber
+	}
+	return word
+}
+
+// hasTimesName reports whether a cell, in any column, is the word over the header's times.
+func (r *Reader) hasTimesName(cells []string) bool {
+	name := r.header.names[max(r.header.time, r.header.date)]
+	return slices.Contains(cells, name) && r.kindOf(name) == word
+}
+
+// possibleName returns a cell that may be a column's name, if the cells could be a header. They could if they have
+// no time and are not plainly a row that has lost it, with values in their places.
+func (r *Reader) possibleName(cells []string) (name string, could bool) {
+	h := &r.header
+	if len(cells) > len(h.names) {
+		cells = cells[r.shape.rowNames:]
+	}
+	isTime := func(cell string) bool {
+		return !slices.Contains(h.names, cell) && (r.holdsTime([]string{cell}) || clockAlone.MatchString(cell))
+	}
+	if len(cells) <= r.lastUsed || slices.ContainsFunc(cells, isTime) {
+		return "", false
+	}
+	if r.hasTimesName(cells) {
+		return "", true
+	}
+	at := max(h.time, h.date)
+	over, kind := cells[at], r.kindOf(cells[at])
+	if kind != missing && (kind != word || isDigit(over[0])) {
+		return "", false
+	}
+	var suspects []int
+	likeHeader := !h.absent && kind == r.kindOf(h.names[at])
+	for _, c := range h.fields {
+		suspects = append(suspects, c.index)
+		likeHeader = likeHeader && cells[c.index] != over && r.kindOf(cells[c.index]) == r.kindOf(h.names[c.index])
+	}
+	if kind == word && !h.holdsValue(cells) {
+		suspects = append(suspects, h.unused()...)
+	}
+	for _, i := range suspects {
+		// No header calls a value what it calls the time.
+		if i < len(cells) && r.kindOf(cells[i]) == word && cells[i] != over {
+			return cells[i], true
+		}
+	}
+	if kind == missing {
+		return "", likeHeader
+	}
+	return over, likeHeader || r.namesTime([]string{over})
+}
+
+// weigh puts the rows that follow in doubt if a line could be a header, and returns an error if it also names a column.
+// One that came under the first header, as a row of units does, may come again.
+func (r *Reader) weigh(line int, cells []string) error {
+	name, could := r.possibleName(cells)
+	numbered := !r.header.absent && r.header.holdsValue(r.header.names)
+	switch {
+	case !could || slices.ContainsFunc(r.subheads, func(known []string) bool { return slices.Equal(known, cells) }):
+	case !r.begun && len(r.subheads) < maxTitleLines && (!numbered || !slices.ContainsFunc(cells, looksLikeNumber)):
+		r.subheads = append(r.subheads, slices.Clone(cells))
+	case r.countNames(cells) > 0:
+		return errOtherHeader
+	case r.doubt == nil && name == "":
+		r.doubt = fmt.Errorf("line %d %w", line, errMayBeHeader)
+	case r.doubt == nil:
+		r.doubt = fmt.Errorf("line %d %w, or if it is a row with no reading, give --missing %.60q", line, errMayBeHeader, name)
+	}
+	return nil
 }

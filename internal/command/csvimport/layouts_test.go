@@ -166,6 +166,14 @@ func (l *layout) addBody(headed bool) {
 			l.roles[a], l.roles[b] = l.roles[b], l.roles[a]
 			l.addHeader()
 			l.mayStop = min(l.mayStop, len(l.lines))
+		case 5:
+			l.roles[0], l.roles[3] = l.roles[3], l.roles[0]
+			names := []string{"Anlage", "Zeit", "U (V)", "P", "Notiz"}
+			l.rng.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+			l.mayFail[l.add(names...)] = true
+			l.mayStop = min(l.mayStop, len(l.lines))
+			l.mayFail[l.addRow("ok")] = true
+			return
 		default:
 			l.addRow("ok")
 		}

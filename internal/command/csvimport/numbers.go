@@ -53,6 +53,10 @@ func isMissingMark(cell string) bool {
 	return len(cell) <= len("null") && slices.ContainsFunc(missingMarks, func(mark string) bool { return strings.EqualFold(mark, cell) })
 }
 
+func (r *numberReader) isGivenMark(cell string) bool {
+	return slices.ContainsFunc(r.missing, func(mark string) bool { return strings.EqualFold(mark, cell) })
+}
+
 var anyNumber = regexp.MustCompile(`^[-+−]?[\d.,` + groupMarks + `]*\d(?:[eE][-+]?\d+)?$`)
 
 func looksLikeNumber(cell string) bool { return anyNumber.MatchString(cell) }
@@ -71,7 +75,7 @@ func (r *numberReader) read(cell string, delimiter byte) (value float64, present
 	if value, ok := r.plain(cell); ok {
 		return value, !slices.Contains(r.missingValues, value), nil
 	}
-	if cell == "" || slices.ContainsFunc(r.missing, func(mark string) bool { return strings.EqualFold(mark, cell) }) {
+	if cell == "" || r.isGivenMark(cell) {
 		return 0, false, nil
 	}
 	text := strings.Replace(cell, "−", "-", 1)

@@ -3,6 +3,7 @@
 package csvimport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -73,8 +74,11 @@ type Reader struct {
 	shape    shape
 	// ahead begins with the row that is being read.
 	ahead []record
-	// amidRows is set if a row has come since the last header.
-	amidRows bool
+	// begun is set once a row has come, and subheads are the lines between the header and that row.
+	begun    bool
+	subheads [][]string
+	// doubt is set while the next row may be under another header.
+	doubt error
 	// gaveUp is set if the last look ahead ended because a stream kept it waiting.
 	gaveUp  bool
 	cells   []string
@@ -122,8 +126,8 @@ func (r *Reader) Unused() (names []string) {
 func (r *Reader) Next() (client.Point, int, error) {
 	for {
 		line := r.peek(0).line
-		if errors.Is(r.peek(0).err, errOtherHeader) {
-			return client.Point{}, line, fmt.Errorf("line %d: %w", line, errOtherHeader)
+		if err := r.peek(0).err; errors.Is(err, errOtherHeader) || errors.Is(err, errMayBeHeader) {
+			return client.Point{}, line, fmt.Errorf("line %d: %w", line, err)
 		} else if r.peek(0).final() {
 			return client.Point{}, line, r.peek(0).err
 		}
@@ -188,17 +192,30 @@ func (r *Reader) readRecord() {
 	r.text.skip(length)
 	switch {
 	case row.err != nil:
-	case r.hasTime(row.cells) && (len(row.cells) <= r.shape.rowNames+len(r.header.names)+r.shape.padding || !r.isOtherHeader(text, row.cells)):
-		r.amidRows = true
+	case r.isRow(text, row.cells):
+		row.err, r.begun = r.doubt, true
+		if glued := r.gluedHeader(row.cells); glued != nil && !r.endsInHeader(row.cells) {
+			row.err = cmp.Or(row.err, r.weigh(row.line, glued))
+		}
 	case filled(row.cells) == 0:
 		return
 	case r.repeatsHeader(row.cells):
-		r.Titles, r.amidRows = r.Titles+1, false
+		r.Titles, r.doubt = r.Titles+1, nil
 		return
 	case r.isOtherHeader(text, row.cells):
 		row.err = errOtherHeader
+	default:
+		row.err = r.weigh(row.line, row.cells)
 	}
 	r.ahead, r.cells = append(r.ahead, row), nil
+}
+
+// isRow reports whether a line has a time in its place, and no header beside it.
+func (r *Reader) isRow(text string, cells []string) bool {
+	if !r.hasTime(cells) || r.hasTimesName(cells) && !r.holdsTime(cells) {
+		return false
+	}
+	return len(cells) <= r.shape.rowNames+len(r.header.names)+r.shape.padding || !r.isOtherHeader(text, cells)
 }
 
 func (r *Reader) hasTime(cells []string) bool {
