@@ -20,10 +20,21 @@ The drill scenario then failed: `wattshed up` on a copied folder kept the origin
 
 A second tester showed that a running drill at another site ended the doubt, and that status said all was served during it. Only a manifest from the same site ends it now, and health is failing meanwhile.
 
+**Three holes, found by reading and proved in the simulator** (by the fixer of the cold tier, a model).
+
+| What showed | Cause | Fix | Test |
+|---|---|---|---|
+| The first read after the rollback gave 12 of 18 points as whole | A new leader served before its first look, which began up to a second later | The read wakes the Keeper, and the router tries again until it has looked | `TestTheFirstReadAfterARollbackOfAllDisksSaysWhatItLacks` |
+| A backup named no loss | A look that failed counted as done, and was repeated only after a minute | Only a look that succeeds counts, and it is repeated at once | `TestABackupAfterARollbackOutwaitsManifestsThatCannotBeRead` |
+| A second rollback to the same copy hid the loss | Only the history with the highest revision was kept, and that one had been idle | Each history is kept | `TestASecondRollbackHidesNoLossBehindAnIdleHistory` |
+
+Hot reads must not depend on the cold store. So a read waits for 3 s at most, not at all once the store's probe has failed, and not if a manifest has been written since the process started: that leader had looked.
+An ordinary change of leader therefore costs nothing. `TestAColdStoreThatHangsOrFailsAtAStartRefusesNoHotRead` holds that. A backup has no such limit, so it fails on a cold store that gives objects but no listings.
+
 **Tests.** `TestAManifestOfAForgottenHistoryHasItsLossDeclared` and `TestADrillsPointsAreNoLossOfTheOriginals`.
 
 **Cost.** One listing when a replica first leads.
 
-**What is left.** Nothing can tell a rollback with no bucket, or of points that no manifest followed: the disks, the bucket and the routers are then the same as if those points had never been sent. Reads before the first look cannot know either.
+**What is left.** Nothing can tell a rollback with no bucket, or of points that no manifest followed: the disks, the bucket and the routers are then the same as if those points had never been sent. Nor can reads while the cold store is away, or takes over 3 s for the first look: it is then a witness that is away.
 A drill at the original's addresses that takes writes while the original is down gets a loss declared in the original, if it ends before the original is back. The two cases leave the same disks and the same bucket.
 The simulator's drill meets that in about 1 of 120 trials that all have drills (seed 60 with `-faults 'drill on copied disks'`, when this was written), and its check was left as it is.

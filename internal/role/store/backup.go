@@ -170,11 +170,8 @@ func (m *machine) attemptBackup(b *backup) error {
 // trustedSnapshot fails, as a read does, while the group may lack points for which no gap stands yet. It also waits for
 // a new leader's first look at the cold store, unless that is away.
 func (m *machine) trustedSnapshot() (cold.Snapshot, error) {
-	switch health := m.keeper.Health(); {
-	case health.Doubts:
-		return nil, errDoubt
-	case !health.Searched && m.Settings().ColdURL != "" && m.store.tier.Unreachable() == nil:
-		return nil, errors.New("the group's leader has yet to compare its log with the cold store")
+	if err := m.doubt(); err != nil {
+		return nil, err
 	}
 	return m.wholeSnapshot()
 }

@@ -36,10 +36,11 @@ func (m *machine) startChores() {
 	m.startKeepers()
 }
 
-// repeat pauses after a step with no more to do. A change of the catalog ends the pause, unless the step failed.
+// repeat pauses after a step with no more to do. A change of the catalog ends the pause, as does a read that waits for the cold
+// store, unless the step failed.
 func (m *machine) repeat(what string, step func() (more bool, err error), pause func() time.Duration) {
 	for failing := false; !m.closed.Load(); {
-		seen := m.Catalog()
+		seen, awaited := m.Catalog(), m.awaited.Load()
 		more, err := step()
 		if err != nil && !failing && !m.closed.Load() {
 			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
@@ -49,7 +50,9 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 		if failing || !more {
 			// All the chores of a store wake at the same moments, since waking costs more than an idle step.
 			period := pause()
-			m.changed.Await(m.store.rt, period-m.store.rt.Elapsed()%period, func() bool { return m.closed.Load() || !failing && m.Catalog() != seen })
+			m.changed.Await(m.store.rt, period-m.store.rt.Elapsed()%period, func() bool {
+				return m.closed.Load() || !failing && (m.Catalog() != seen || m.awaited.Load() != awaited)
+			})
 		}
 	}
 }

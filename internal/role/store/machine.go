@@ -61,7 +61,8 @@ type machine struct {
 	extents extents
 
 	closed  atomic.Bool
-	changed sched.Watch // of closed and the catalog
+	awaited atomic.Pointer[comparison]
+	changed sched.Watch // of those two and the catalog
 
 	points   batch.Points
 	outcomes []point.Outcome

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -14,10 +15,7 @@ import (
 // A group that was rebuilt takes back what its lost history left in the bucket. Until it has, no read of that time may
 // pass for whole.
 
-var (
-	errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt, and is taking the points of that time back from the cold store")
-	errDoubt      = rpc.Errorf(rpc.Unavailable, "the cold store shows points that the group lacks, and it has yet to tell a rollback from a copy of the cluster")
-)
+var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt, and is taking the points of that time back from the cold store")
 
 // searching reports whether the group has yet to look for its lost history.
 func (m *machine) searching(c *catalog.Catalog) bool {
@@ -33,8 +31,8 @@ func (m *machine) whole(snap *snapshot, sel point.Selector) error {
 	if awaited && !declared {
 		return errReclaiming
 	}
-	if m.keeper.Health().Doubts {
-		return errDoubt
+	if err := m.doubt(); err != nil && (!errors.Is(err, errUncompared) || m.awaitsComparison()) {
+		return err
 	}
 	return nil
 }

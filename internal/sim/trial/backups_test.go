@@ -111,16 +111,7 @@ func TestTheLastBackupIsRestoredAndCheckedThoughTimeAndRevisionsWentBack(t *test
 
 func TestABackupAfterARollbackOfAllDisksNamesTheLoss(t *testing.T) {
 	inSaver(t, time.Hour, func(s *saver) {
-		s.writeFor(12)
-		images := map[*host]sim.Image{}
-		for _, h := range s.hosts {
-			images[h] = h.machine.Disk.Copy()
-		}
-		s.writeFor(6)
-		for _, h := range s.hosts {
-			h.machine.CutPower()
-			h.machine.Disk.Restore(images[h])
-		}
+		s.forget()
 		s.Sleep(time.Second)
 		s.writeFor(2)
 		parts := s.backUp(0).Parts

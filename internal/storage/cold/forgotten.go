@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -11,43 +12,60 @@ import (
 // that stored points, as a router's echo does, and has the same effect. It counts as the group's own forgotten history, and
 // not as a rival's, if it is from this site, was there before the process started, and goes on from the group's last manifest.
 
-// forgotten is the receipt of such a manifest, until the group has reckoned with it.
+// forgotten has the last manifest of each such history, until the group has reckoned with it. Disks may have been put back
+// more than once.
 type forgotten struct {
-	cluster.Echo
-	revision uint64
-	due      time.Duration // in elapsed time
+	histories []history
+	rivalAt   uint64 // the manifests up to this revision are a rival's
+}
+
+type history struct {
+	last catalog.Catalog
+	due  time.Duration // in elapsed time
 }
 
 // recall takes note of a manifest from the Keeper's first look, if it may be of a forgotten history.
 func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 	ours, f := k.catalog, &k.rivals.forgotten
-	if theirs.Receipt.Site != k.group.Receipt().Site || theirs.Revision < f.revision || !k.goesOnFrom(theirs, ours.Receipt.Announced) {
+	if theirs.Receipt.Site != k.group.Receipt().Site || theirs.Revision < f.rivalAt || !k.goesOnFrom(theirs, ours.Receipt.Announced) ||
+		slices.ContainsFunc(f.histories, func(h history) bool { return h.last.Committed(theirs.Stamp()) }) {
 		return
 	}
-	// One from the future shows only that the clocks have been put back too.
-	if age := time.Duration(k.group.Receipt().Clock - theirs.Receipt.Clock); age >= 0 && age < now-k.tier.started {
-		*f = forgotten{revision: theirs.Revision} // Its earlier manifests are a rival's too.
+	if k.whileRunning(theirs.Receipt) {
+		f.rivalAt = theirs.Revision
+		f.histories = slices.DeleteFunc(f.histories, func(h history) bool { return h.last.Revision <= f.rivalAt })
 		return
 	}
-	*f = forgotten{theirs.Receipt.Echo, theirs.Revision, now}
+	due := now
 	// A copy that was started a moment before this cluster looks the same, but does not stay silent.
 	if ours.Written == 0 || theirs.Written-ours.Written < int64(quietBeats*k.ages.beat) {
-		f.due += silentBeats * k.ages.beat
+		due += silentBeats * k.ages.beat
 	}
+	f.histories = append(slices.DeleteFunc(f.histories, func(h history) bool { return theirs.Committed(h.last.Stamp()) }), history{*theirs, due})
 }
+
+// whileRunning reports whether a manifest was written since the process started. One from the future shows only that the
+// clocks have been put back too.
+func (k *Keeper) whileRunning(r catalog.Receipt) bool {
+	age := time.Duration(k.group.Receipt().Clock - r.Clock)
+	return age >= 0 && age < k.tier.rt.Elapsed()-k.tier.started
+}
+
+// Vouched reports whether a leader has held the group's log against the bucket since this process started, as each does before
+// it writes a manifest. It may be called from any task.
+func (k *Keeper) Vouched(c *catalog.Catalog) bool { return k.whileRunning(c.Receipt) }
 
 // reckon fails while the group has yet to declare what a forgotten history stored. A manifest of its own would hide that
 // from the next leader.
 func (k *Keeper) reckon() error {
 	f := &k.rivals.forgotten
-	doubts := f.Index != 0 && !k.group.Accounts(f.Echo)
-	k.health.update(func(h *Health) { h.Doubts = doubts })
-	if !doubts {
-		*f = forgotten{}
+	f.histories = slices.DeleteFunc(f.histories, func(h history) bool { return k.group.Accounts(h.last.Receipt.Echo) })
+	k.health.update(func(h *Health) { h.searched, h.Doubts = true, len(f.histories) > 0 })
+	if len(f.histories) == 0 {
 		return nil
 	}
-	if k.tier.rt.Elapsed() >= f.due {
-		k.group.Heed(f.Echo)
+	if i := slices.IndexFunc(f.histories, func(h history) bool { return k.tier.rt.Elapsed() >= h.due }); i >= 0 {
+		k.group.Heed(f.histories[i].last.Receipt.Echo)
 	}
 	return catalog.ErrOvertaken
 }

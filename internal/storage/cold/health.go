@@ -16,8 +16,8 @@ type Health struct {
 	Rival string
 	// Doubts says that the bucket shows points which the group may have forgotten, and no gap stands for them yet.
 	Doubts bool
-	// Searched says that the Keeper has looked for such points, or tried to.
-	Searched bool
+	// searched says that the Keeper has looked for such points.
+	searched bool
 	// Refused says that the last upload of some kind failed. A bucket that is nearly full still takes manifests.
 	Refused bool
 	// The last outcomes of looking for the mark, putting a manifest, and removing old versions.
@@ -26,6 +26,11 @@ type Health struct {
 
 // WrongBucket reports whether the bucket answered, and is not the cluster's.
 func (h Health) WrongBucket() bool { return errors.Is(h.reaching, errWrongBucket) }
+
+// Searching reports whether the Keeper has yet to look for points that the group has forgotten, in a bucket that may have some.
+func (h Health) Searching() bool {
+	return !h.searched && !h.WrongBucket() && !errors.Is(h.reaching, errUnmarked)
+}
 
 // KeepsVersions reports whether the bucket holds on to versions of deleted objects.
 func (h Health) KeepsVersions() bool { return h.purging != nil }

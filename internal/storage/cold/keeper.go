@@ -86,6 +86,7 @@ type Keeper struct {
 type chore struct {
 	name      string
 	run       func() (worked bool, err error)
+	pressing  func() bool // if it is set and true, a failure is followed by no rest
 	notBefore time.Duration
 	refused   bool // the bucket did not take its last upload
 }
@@ -94,7 +95,7 @@ type chore struct {
 func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler) *Keeper {
 	k := t.newKeeper(g, editor, scheduler, catalog.Uploading)
 	k.chores = append(k.chores,
-		chore{name: "watch", run: k.watch},
+		chore{name: "watch", run: k.watch, pressing: func() bool { return k.Health().Searching() }},
 		chore{name: "recovery", run: func() (bool, error) { return false, k.resume() }},
 		chore{name: "handover", run: k.handOver},
 		chore{name: "expiry", run: k.expire},
@@ -133,7 +134,9 @@ func (k *Keeper) Step() (worked bool, err error) {
 		k.ages = agesOf(k.settings)
 		did, failure := c.run()
 		if failure != nil && !errors.Is(failure, catalog.ErrOvertaken) && !errors.Is(failure, errUnmarked) {
-			c.notBefore = k.tier.rt.Elapsed() + k.ages.retry
+			if c.pressing == nil || !c.pressing() {
+				c.notBefore = k.tier.rt.Elapsed() + k.ages.retry
+			}
 			err = errors.Join(err, fmt.Errorf("cold %s: %w", c.name, failure))
 		}
 		worked, c.refused = worked || did && failure == nil, errors.Is(failure, errNotPut)

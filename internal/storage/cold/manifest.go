@@ -56,7 +56,6 @@ func holdsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks) >
 
 // lookAround lists the manifests of a bucket that may be written, and takes note of what they show.
 func (k *Keeper) lookAround() ([]object, error) {
-	defer k.health.update(func(h *Health) { h.Searched = true })
 	if err := k.claim(); err != nil {
 		return nil, err
 	}

@@ -168,14 +168,17 @@ func (k *Keeper) watch() (bool, error) {
 	if now < k.watchDue {
 		return false, nil
 	}
-	if err := k.claim(); err != nil {
-		k.rivals.blindAt(now, k.ages)
-		return false, err
+	var err error
+	if h := k.Health(); h.searched && !h.Doubts {
+		err = k.claim()
+	} else {
+		_, err = k.lookAround()
 	}
-	if !k.rivals.looked || k.rivals.forgotten.Index != 0 {
-		if _, err := k.lookAround(); err != nil {
-			return false, err
-		}
+	if k.Health().reaching != nil {
+		k.rivals.blindAt(now, k.ages)
+	}
+	if err != nil {
+		return false, err
 	}
 	k.watchDue = now + k.ages.watch
 	return false, nil

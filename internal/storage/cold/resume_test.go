@@ -209,3 +209,20 @@ func TestADrillElsewhereHidesNoRollbackAndTheDoubtIsAProblem(t *testing.T) {
 		t.Error("the loss is not declared")
 	}
 }
+
+func TestASecondRollbackHidesNoLossBehindAnIdleHistory(t *testing.T) {
+	t.Parallel()
+	r := steadyRig(t)
+	old, later := r.catalog, cluster.Stamp{Reign: 1, Index: 9}
+	_, k := r.newLeader()
+	r.stored = later
+	r.mustRun(k, 3*time.Second, time.Second)
+	r.awaitedFrom = r.now // The gap keeps the forgotten manifests in the bucket.
+	for rollback := range 2 {
+		r.catalog, r.stored, r.lacked = old, cluster.Stamp{}, cluster.Stamp{}
+		_, k = r.newLeader()
+		if _ = r.run(k, 30*time.Second, time.Second); r.lacked != later {
+			t.Errorf("after rollback %d the group lacks %v", rollback+1, r.lacked)
+		}
+	}
+}

@@ -62,7 +62,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 // drill long past, and is the only kind whose own date is believed.
 func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
 	s := sighting{object: o, writtenAt: now, seenAt: now}
-	if k.rivals.looked && k.rivals.forgotten.Index == 0 {
+	if k.rivals.looked && len(k.rivals.forgotten.histories) == 0 {
 		return s, nil
 	}
 	theirs, err := k.tier.readManifest(o)

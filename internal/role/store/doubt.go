@@ -1,0 +1,46 @@
+package store
+
+import (
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// After all of a group's disks were put back, only the cold store shows what they have forgotten.
+
+// comparePatience is how long a leader holds reads up for a cold store that is slow or failing. A router tries for over twice as long.
+const comparePatience = 3 * time.Second
+
+var (
+	errUncompared = rpc.Errorf(rpc.Unavailable, "the group's leader has yet to compare its log with the cold store")
+	errDoubt      = rpc.Errorf(rpc.Unavailable, "the cold store shows points that the group lacks, and it has yet to tell a rollback from a copy of the cluster")
+)
+
+// comparison is the one that reads have waited for in a term.
+type comparison struct {
+	term     uint64
+	patience sched.Deadline
+}
+
+// doubt fails while the group may have forgotten points for which no gap stands yet. A cold store that is away raises none.
+func (m *machine) doubt() error {
+	switch health := m.keeper.Health(); {
+	case health.Doubts:
+		return errDoubt
+	case health.Searching() && m.Settings().ColdURL != "" && m.store.tier.Unreachable() == nil && !m.keeper.Vouched(m.Catalog()):
+		return errUncompared
+	}
+	return nil
+}
+
+// awaitsComparison reports whether a read should still wait for that. The first one wakes the Keeper.
+func (m *machine) awaitsComparison() bool {
+	term := m.replica.Leads()
+	if last := m.awaited.Load(); last != nil && last.term == term {
+		return last.patience.Left() > 0
+	}
+	m.awaited.Store(&comparison{term, sched.After(m.store.rt, comparePatience)})
+	m.changed.Changed()
+	return true
+}
