@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -73,7 +74,7 @@ func (p *Process) link(r route) *link {
 }
 
 // breakLink tells the process, after a delay, that a connection has broken.
-func (p *Process) breakLink(r route, delay time.Duration) {
+func (p *Process) breakLink(r route, delay time.Duration, cause error) {
 	l := p.link(r)
 	if delay == silenceTimeout {
 		if l.breaking {
@@ -83,7 +84,7 @@ func (p *Process) breakLink(r route, delay time.Duration) {
 	}
 	p.world.after(delay, func() {
 		l.breaking = false
-		p.interrupt(func() { p.receiver.Broken(r.peer, r.bulk, errConnection) })
+		p.interrupt(func() { p.receiver.Broken(r.peer, r.bulk, cause) })
 	})
 }
 
@@ -91,7 +92,7 @@ func (p *Process) closeConnections() {
 	w, addr := p.world, p.machine.Addr
 	for _, r := range p.routes {
 		if peer := w.listener(p.machine.realm + r.peer); peer != nil && !p.machine.dark && w.cuts[[2]string{addr, r.peer}] == 0 {
-			peer.breakLink(route{addr, r.bulk}, w.Weather.MaxDelay)
+			peer.breakLink(route{addr, r.bulk}, w.Weather.MaxDelay, errConnection)
 		}
 	}
 }
@@ -143,12 +144,12 @@ func (n network) arrive(r route, header rpc.Header, parts [][]byte, body []byte)
 	case header.Role != rpc.Question && !sameBytes(parts, body):
 		w.Fail(errors.New(from + " changed the body of a frame after sending it"))
 	case w.cuts[[2]string{from, r.peer}] > 0 || m != nil && m.dark:
-		n.breakLink(r, silenceTimeout)
+		n.breakLink(r, silenceTimeout, errConnection)
 	case peer == nil:
-		n.breakLink(r, w.Weather.MinDelay)
+		n.breakLink(r, w.Weather.MinDelay, syscall.ECONNREFUSED)
 	case w.Chance(w.Weather.Reset):
-		n.breakLink(r, w.Weather.MinDelay)
-		peer.breakLink(back, 0)
+		n.breakLink(r, w.Weather.MinDelay, errConnection)
+		peer.breakLink(back, 0, errConnection)
 	default:
 		peer.link(back)
 		peer.stats.MessagesReceived++

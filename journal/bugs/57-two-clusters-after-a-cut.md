@@ -12,6 +12,10 @@ and the copies of groups that were rebuilt are salvaged as after any recovery. A
 Writing the test showed a second fault. If the far side had replaced a member meanwhile, the group ignored the recovered record as older than its own membership, and the cluster never settled.
 A recovery now gives every group's record a new revision.
 
+A later fault in the fault run showed a third. Members with no other role went on renewing the horizon beyond the cut, and stopped as forked once the new control had made a scheme below it.
+Such a node places no point, so its horizon no longer counts against a new incarnation. Its view file is written anew then, or it could not have been read back.
+`TestMembersThatOnlyRenewedTheHorizonBeyondACutGoOverToTheRecoveredControl` fails without either change. A member that is also a store or a router still stops, since it may have used that horizon.
+
 **Test.** `TestTwoControlsBecomeOneWhenTheCutHeals` in the simulator. It fails without either change. Its first form passed without the leader's calls, because in the simulator a member was always left polling the lost one.
 
 **Cost.** While the cut lasts, both sides can still serve, which nothing on one side can prevent. The dry run now says so.

@@ -11,10 +11,11 @@
 A model that tested the fix showed that a member which is a store counted itself, so the default layout had no guard. The recovery now also needs some node outside control to be looking for a leader at that member, if the cluster has such nodes.
 If all nodes have the control role and are more than three, any other node must be (`TestAnIsolatedMemberOfFiveWithAllRolesRefusesToRecoverControl`).
 
-**What is left.** A member that is cut off together with a store and a router, or in a cluster of three members alone, cannot tell that from a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
+Three nodes with all roles were at first excused, since the last has nobody to ask. It now needs evidence too: another member's machine refuses the connection, so nothing runs there, or a new router or a member on an empty disk is looking for control.
+`TestTheLastOfThreeWithAllRolesRecoversControlOnlyWithEvidence` fails without that. So if both other machines are dead, the operator has to start one node first.
+
+**What is left.** A member that is cut off together with a store and a router, or by a firewall that rejects connections, sees just what it would see after a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
 
 **Test.** `TestAMemberThatIsOnlyCutOffRefusesToRecoverControl` and `TestAMemberThatIsAStoreTooRecoversControlOnlyIfOthersLackIt` in the simulator. Both fail without the fix.
 
 **Cost.** The command takes about 2 s longer, and needs one store to be running, if only on an empty disk, and one node outside control.
-
-`test/known/one-of-three-nodes-recovers-beside-a-working-control.py` shows what is left.

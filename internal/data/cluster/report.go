@@ -25,6 +25,9 @@ type Report struct {
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status
 	Aside         []AsideReport
+	// The rest is sent from cluster format 2 on.
+	Uptime  time.Duration // of its process
+	Witness bool          // it is a router whose view a working control has confirmed, in this process or an earlier one
 }
 
 // AsideReport describes a copy of a replica that the node has set aside.

@@ -66,6 +66,7 @@ type Agent struct {
 	shutOut  shutOut
 	fresh    rounds
 	present  atomic.Int64 // from the last round
+	witness  atomic.Bool
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.
@@ -99,6 +100,7 @@ func Start(cfg Config) (*Agent, error) {
 	cfg.Runtime.Go(a.pledgeLoop)
 	if cfg.Identity.Has(cluster.Router) {
 		cfg.Runtime.Go(a.awaitPresent)
+		cfg.Runtime.Go(func() { a.becomeWitness(view) })
 	}
 	return a, nil
 }
@@ -118,6 +120,12 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 	defer a.adoptMu.Unlock()
 	old := a.View()
 	next, err := old.With(u)
+	if errors.Is(err, cluster.ErrSuperseded) && !a.Identity.Has(cluster.Store) && !a.Identity.Has(cluster.Router) {
+		// This node has placed no point by its horizon. Any that has will stop by itself.
+		unused := *old
+		unused.Clock.Horizon = 0
+		next, err = unused.With(u)
+	}
 	if err == nil && next != old {
 		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
 			if now-a.renewed >= next.Settings.Pulse()/2 {

@@ -69,7 +69,8 @@ type viewWriter struct {
 }
 
 func (w *viewWriter) save(fsys disk.FS, view *cluster.View) (err error) {
-	if w.file != nil && w.records < maxRecords {
+	// A new incarnation need not continue the horizon that was stored.
+	if w.file != nil && w.records < maxRecords && w.saved.Incarnation == view.Incarnation {
 		return w.append(view)
 	}
 	w.close()

@@ -19,6 +19,7 @@ const (
 
 // KeepReporting tells the control leader how the node is, for as long as it runs. It skips a report that is nil.
 func (a *Agent) KeepReporting(describe func() *cluster.Report) {
+	started := a.Runtime.Elapsed()
 	// Until control has committed something, there is no leader for any but its founders to find.
 	a.Await(sched.Forever, func(v *cluster.View) bool {
 		return v.Revision > 1 || v.Revision == 1 && a.Identity.Has(cluster.Control)
@@ -38,6 +39,9 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			report.Position, report.Hash, report.Horizon = view.Position(), view.Timeline.Hash(), view.Clock.Horizon
 			if a.Following() {
 				report.Reckoned = a.Reckon()
+			}
+			if view.Format >= cluster.Format2 {
+				report.Uptime, report.Witness = a.Runtime.Elapsed()-started, a.witness.Load()
 			}
 			a.waits.keepOnly(view)
 			report.Slow, report.Silent = a.waits.takeSlow()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
@@ -71,8 +72,9 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" })
 	if old != nil {
 		n.MaintenanceUntil = old.MaintenanceUntil
-		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one is that was down and has just started.
-		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down || report.Reckoned != 0)
+		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one is that has started since it was down.
+		paused := report.Reckoned != 0 || old.DownSince != 0 && report.Uptime > time.Duration(view.Clock.Time-old.DownSince)
+		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down || paused)
 		n.Retiring = old.Retiring && (same || view.HoldsReplica(n.Name))
 		n.Retired = n.Retiring && old.Retired
 	}

@@ -38,14 +38,14 @@ func (s *Service) recoverControl(apply bool) (cluster.Loss, error) {
 		}
 		if !s.othersLackControl(before) {
 			return false, rpc.Errorf(rpc.Conflict, "no router or other node is looking for control at %s, so it may be cut off from a control that still works; "+
-				"if all of them are lost, first start a router that reaches it", s.host.Name)
+				"if all of them are lost, first start a router, or one of them on an empty disk, that reaches it", s.host.Name)
 		}
 		return apply, nil
 	})
 }
 
 // othersLackControl reports whether some other node cannot find a leader either: one without the control role, if the
-// cluster has any. A member that has a leader is not cut off, and the last of three nodes has nobody to ask.
+// cluster has any. A member that has a leader is not cut off, and the last of three nodes may go by its members' machines.
 func (s *Service) othersLackControl(view *cluster.View) bool {
 	if r := s.host.Replica(cluster.ControlGroup); r != nil && r.Report().CaughtUp {
 		return true
@@ -53,12 +53,25 @@ func (s *Service) othersLackControl(view *cluster.View) bool {
 	nodes := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Retiring })
 	excluded := s.agent.ControlAddrs()
 	if !slices.ContainsFunc(nodes, func(n cluster.Node) bool { return !n.Has(cluster.Control) }) {
-		if len(nodes) <= planner.SafeControl {
+		if len(nodes) <= planner.SafeControl && !s.mostMembersSilent(view) {
 			return true
 		}
 		excluded = []string{s.agent.Endpoint.Addr()}
 	}
 	return slices.ContainsFunc(s.callers.recent(s.rt.Elapsed(), 0), func(addr string) bool { return !slices.Contains(excluded, addr) })
+}
+
+// mostMembersSilent reports whether a majority of control may be at work beyond a cut. A member whose machine refuses
+// the connection is not.
+func (s *Service) mostMembersSilent(view *cluster.View) bool {
+	members, silent := view.Groups[cluster.ControlGroup].Staying(), 0
+	for _, m := range members {
+		_, err := rpc.CallJSON[founder](s.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindFound, founderTimeout, none{})
+		if err != nil && !rpc.NoListener(err) {
+			silent++
+		}
+	}
+	return 2*silent > len(members)
 }
 
 // restartControl starts a new control group, of the members that answer, from the newest view that any node has. It does

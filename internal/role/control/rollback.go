@@ -103,7 +103,8 @@ func (l *leader) setAssurance(a assurance) {
 	l.lookout.assurance = a
 }
 
-var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits to hear from the stores that its state is the newest")
+var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits to hear from the stores that its state is the newest; "+
+	"if those that are silent are lost, and control's disks are not old copies, run `wattshed recover --control`")
 
 // mayIssue returns why the leader may neither commit nor confirm anything now, or nil.
 func (l *leader) mayIssue() error {
@@ -116,12 +117,13 @@ func (l *leader) mayIssue() error {
 	return nil
 }
 
-// heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A store
-// on a member's own disk is no witness, since it would have been put back too. But its groups need the horizon
-// once there is a router.
+// heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A node
+// on a member's own disk is no witness, since it would have been put back too. Where all other stores are silent, a router
+// that was following control stands in for them, unless some view shows that the log is old. Time alone shows nothing.
 func (l *leader) heardEnough() bool {
 	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
 	var heard, silent struct{ nodes, stores, witnesses int }
+	vouched := false
 	for _, n := range view.Nodes {
 		count := &heard
 		if reports[n.Name] == nil {
@@ -129,6 +131,8 @@ func (l *leader) heardEnough() bool {
 				continue
 			}
 			count = &silent
+		} else if reports[n.Name].Witness && !n.Down && !n.Has(cluster.Control) {
+			vouched = true
 		}
 		count.nodes++
 		if n.Has(cluster.Store) {
@@ -138,12 +142,11 @@ func (l *leader) heardEnough() bool {
 			count.witnesses++
 		}
 	}
-	// A router with a new name can get no record until this wait ends.
-	routed := slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *cluster.Report) bool { return r.Has(cluster.Router) })
+	vouched = vouched && len(l.newerViews()) == 0
 	return silent.nodes == 0 ||
 		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
-		listened >= fewStoresPatience && (heard.witnesses > 0 || routed && heard.stores > silent.stores) ||
-		listened >= ownStoresPatience && routed && heard.stores > 0
+		listened >= fewStoresPatience && (heard.witnesses > 0 || vouched && heard.stores > silent.stores) ||
+		listened >= ownStoresPatience && vouched && heard.stores > 0
 }
 
 // pulse renews the horizon, once the log is known to hold the newest view.

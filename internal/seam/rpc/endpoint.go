@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -68,6 +69,11 @@ const strangerText = " belongs to another cluster, or to another copy of this on
 
 // FromStranger reports whether a call was refused because the two nodes have joined different clusters.
 func FromStranger(err error) bool { return err != nil && strings.HasSuffix(err.Error(), strangerText) }
+
+// NoListener reports whether a call failed because the machine at its address said that nothing listens there.
+func NoListener(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), syscall.ECONNREFUSED.Error())
+}
 
 func (k Kind) openToNewcomers() bool {
 	return k == KindView || k == KindTimeline || k == KindMark || k == KindFound || k == KindBegin || k == KindInit || k == KindBucket || k == KindRecover

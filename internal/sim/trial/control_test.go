@@ -210,8 +210,13 @@ func TestTwoControlsBecomeOneWhenTheCutHeals(test *testing.T) {
 }
 
 func TestLostMembersThatStartBeforeTheirLinkGoOverToTheRecoveredControl(test *testing.T) {
-	play(test, controlOnStores(5, 1), func(t *trial) {
-		lost, router := t.hosts[:2], t.with(cluster.Router)[0]
+	lostMembersStartCutOff(test, controlOnStores(5, 1))
+	lostMembersStartCutOff(test, slices.Concat(nodes(3, cluster.Control, cluster.Store, cluster.Router), nodes(2, cluster.Store), nodes(1, cluster.Router)))
+}
+
+func lostMembersStartCutOff(test *testing.T, layout shape) {
+	play(test, layout, func(t *trial) {
+		lost, router := t.hosts[:2], t.hosts[5]
 		t.takeDown(lost[0], true)
 		t.takeDown(lost[1], true)
 		t.Sleep(5 * time.Second)
@@ -244,11 +249,55 @@ func TestAnIsolatedMemberOfFiveWithAllRolesRefusesToRecoverControl(test *testing
 	})
 }
 
-func TestARouterWithANewNameEndsControlsWaitForADeadStore(test *testing.T) {
-	play(test, controlOnStores(4, 1), func(t *trial) {
-		t.lose(t.hosts[3:]...)
-		t.restart(t.hosts[:3], time.Second)
-		t.addHost("", cluster.Router)
-		t.await("writing", 30*time.Second, t.writeEverywhere)
+func TestTheLastOfThreeWithAllRolesRecoversControlOnlyWithEvidence(test *testing.T) {
+	for name, show := range map[string]func(t *trial, others []*host){
+		"their machines refuse calls": func(t *trial, others []*host) { t.takeDown(others[0], false); t.takeDown(others[1], false) },
+		"a new router looks for control": func(t *trial, others []*host) {
+			t.lose(others...)
+			t.addHost("", cluster.Router)
+		},
+		"one is back on an empty disk": func(t *trial, others []*host) {
+			t.lose(others[1])
+			t.alter(others[0], (*sim.Disk).Wipe)
+		},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, nodes(3, cluster.Control, cluster.Store, cluster.Router), func(t *trial) {
+				member := t.hosts[2]
+				mend := t.sever([]*host{member}, t.hosts)
+				t.Sleep(12 * time.Second)
+				if err := t.askRecovery(member, cluster.ControlGroup); rpc.CodeOf(err) != rpc.Conflict {
+					t.Fail(fmt.Errorf("reaching nobody, the member answered %w", err))
+				}
+				mend()
+				show(t, t.hosts[:2])
+				t.Sleep(10 * time.Second)
+				t.check(member.Name, t.askRecovery(member, cluster.ControlGroup))
+			})
+		})
+	}
+}
+
+func TestMembersThatOnlyRenewedTheHorizonBeyondACutGoOverToTheRecoveredControl(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		lost, router := t.hosts[:2], t.with(cluster.Router)[0]
+		t.Sleep(3 * time.Second)
+		mend := t.sever(lost, t.hosts[2:])
+		t.Sleep(5 * time.Second)
+		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.await("moving a partition", 20*time.Second, func() error { return t.move(router, t.meters[0]) })
+		t.Sleep(10 * time.Second)
+		// A revision has them store their view, with its later horizon.
+		t.check(lost[0].Name, t.ask(lost[0], func() error {
+			return lost[0].node.Agent.Token(cluster.TokenRequest{Token: cluster.Token{Name: "late", Scope: "read"}})
+		}))
+		first, second := lost[0].process, lost[1].process
+		mend()
+		t.Sleep(15 * time.Second)
+		if !first.Alive() || !second.Alive() {
+			t.Fail(errors.New("the members have stopped"))
+		}
+		t.restart(lost, time.Second)
+		t.await("becoming whole", recoveryLimit, t.whole)
 	})
 }

@@ -72,6 +72,23 @@ func TestARetiredRouterThatIsBroughtBackCountsAgain(test *testing.T) {
 	})
 }
 
+func TestARetiredRouterThatIsPausedAtItsStartStaysRetired(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.Sleep(3 * time.Second)
+		router := t.addHost("", cluster.Router)
+		for t.routersView().Node(router.Name) == nil {
+			t.Sleep(time.Millisecond)
+		}
+		t.retire(router)
+		router.process.Pause()
+		t.Sleep(6 * time.Second)
+		router.process.Resume()
+		if t.Sleep(3 * time.Second); !t.routersView().Node(router.Name).Retiring {
+			t.Fail(errors.New("a pause has ended its retirement"))
+		}
+	})
+}
+
 func TestAnEmptyStoreRejoinsThoughAllTheMembersInItsListAreReplaced(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		for _, old := range t.with(cluster.Control) {

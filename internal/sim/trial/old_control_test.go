@@ -1,0 +1,89 @@
+package trial
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+func TestControlOnOldDisksWaitsForTheStoresThatKnowBetter(test *testing.T) {
+	for name, c := range map[string]struct {
+		stores, putBack int
+		// away is what the router does before the change, and back what it does after the power cut.
+		away, back func(t *trial, router *host)
+	}{
+		"the router has lost its disk":  {stores: 4, putBack: 3, back: wipeRouter},
+		"most stores are away":          {stores: 6, putBack: 3, back: wipeRouter},
+		"the third member is away":      {stores: 4, putBack: 2, back: wipeRouter},
+		"the router has the newer view": {stores: 4, putBack: 3},
+		"the router was down":           {stores: 4, putBack: 3, away: func(t *trial, router *host) { t.takeDown(router, true); t.Sleep(5 * time.Second) }},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlOnStores(c.stores, 2), func(t *trial) {
+				members, router, writer := t.hosts[:c.putBack], t.hosts[c.stores], t.hosts[c.stores+1]
+				if c.away != nil {
+					c.away(t, router)
+				}
+				var images []sim.Image
+				for _, h := range members {
+					images = append(images, h.machine.Disk.Copy())
+				}
+				t.await("moving a partition", 20*time.Second, func() error { return t.move(writer, t.meters[0]) })
+				t.Sleep(6 * time.Second)
+				version, cut := writer.node.Agent.View().Timeline.Version(), t.Now()
+				for _, h := range t.hosts {
+					t.takeDown(h, true)
+				}
+				for i, h := range members {
+					h.machine.Disk.Restore(images[i])
+					h.keptDown = 0
+				}
+				if router.keptDown = 0; c.back != nil {
+					c.back(t, router)
+				}
+				t.Sleep(80 * time.Second)
+				if horizon := members[0].node.Agent.View().Clock.Horizon; time.Duration(horizon-cut) > t.settings.Lead {
+					t.Fail(errors.New("control has gone on with no witness"))
+				}
+				t.requireAllGoOn(version)
+			})
+		})
+	}
+}
+
+// wipeRouter has it take control's old view, and then start again with that on its disk.
+func wipeRouter(t *trial, router *host) {
+	router.machine.Disk.Wipe()
+	t.Sleep(5 * time.Second)
+	t.restart([]*host{router}, time.Second)
+}
+
+// requireAllGoOn starts every node. None may stop, and all must end up with a scheme.
+func (t *trial) requireAllGoOn(version timeline.Version) {
+	t.onEvent = func(*host) { clear(t.elected) } // Terms recur once a majority has forgotten them.
+	for _, h := range t.hosts {
+		h.keptDown = 0
+	}
+	t.await("becoming whole", recoveryLimit, t.whole)
+	if i := slices.IndexFunc(t.hosts, func(h *host) bool { return h.node.Agent.View().Timeline.Version() < version }); i >= 0 {
+		t.Fail(fmt.Errorf("%s lacks scheme %d", t.hosts[i].Name, version))
+	}
+}
+
+func TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft(test *testing.T) {
+	play(test, controlOnStores(4, 1), func(t *trial) {
+		t.lose(t.hosts[3:]...)
+		t.restart(t.hosts[:3], time.Second)
+		router := t.addHost("", cluster.Router)
+		t.Sleep(20 * time.Second)
+		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.await("writing", 15*time.Second, t.writeEverywhere)
+		t.check(router.Name, t.readAll())
+	})
+}
