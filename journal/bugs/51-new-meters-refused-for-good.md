@@ -24,8 +24,24 @@ To keep honest collectors from waiting, new meters still trickle in, at a pace t
 
 A cluster that is truly too small delays a Telegraf whose batch has a meter that finds no room, by up to a quarter of the late window and its own pause. That meter's point is still dropped in the end, so this part of the promise is not kept. A sender that invents ids a few at a time competes with honest ones for the trickle.
 
+## Invented ids took the room of meters that move
+
+A review of the changed tests, by a model, found that the scenario had come to retry a known meter's line that was refused for room. It fails on that again. So tightened it passed, but with twenty times the flood an honest new meter was refused.
+
+After any scheme, every stranger in a new partition got the room from 45% to 55% that is meant for meters that move. The flood took it in seconds. Then the trickle stopped, and known meters that moved were refused like invented ones.
+
+A crowded leader now asks the groups that had the range in the last late window which strangers they know, and only those get that room (`store/moved.go`). A group that does not answer in 0.7 s counts as knowing all, so that ranges can leave a dead one.
+`TestInventedIdsCostNoMeterThatMovesItsPoints` in `internal/sim/trial` fails without it, with 0 of 300 known meters stored. The longer flood now passes, and its fullest store holds 264 MiB, where it held 325.
+
+It costs a call for each write with strangers to a crowded group, for a late window after a move. Health was `degraded` while points were refused. It is now `failing`, with `new_meters_refused`.
+
 ## Tried or considered first
 
 `overloaded` would have made the Go Writer keep its turn, and so hold up its known meters.
 
 The first version never refused for good. The tester of this fix showed that Telegraf then repeats a batch with invented ids until it is too old, and with it every known meter's points behind it.
+
+Keeping the refusal retryable for senders that retry by line, such as the Go `Writer`, was considered again and not built. Any sender has a bounded buffer that it fills in order. If it holds points that never find room until they are too old, what waits behind them is too old as well.
+So while a store's memory is full, either the new meters' points end early or the known meters' do. Ending both needs a store that takes a meter without a place in its table, which is a redesign of the window.
+
+Stopping the autopilot while a store refuses would also have spared the meters that move, but then adding stores would not relieve a cluster that is too small.

@@ -53,9 +53,10 @@ func TestInventedIdsEndNoStoreAndCostKnownMetersNothing(t *testing.T) {
 		localtest.Eventually(t, func() error {
 			result, _ = api.WriteLines(t.Context(), body, client.Microseconds)
 			for _, refusal := range result.Refused {
-				if !refusal.Retryable {
+				forRoom := strings.Contains(refusal.Detail, "as many meters")
+				if !refusal.Retryable || forRoom && slices.Contains(refusal.Lines, batch/2+1) {
 					t.Fatalf("after %d ids: %s, %s", invented, refusal.Reason, refusal.Detail)
-				} else if !strings.Contains(refusal.Detail, "as many meters") || slices.Contains(refusal.Lines, batch/2+1) {
+				} else if !forRoom {
 					return errors.New(refusal.Detail)
 				}
 			}

@@ -26,6 +26,7 @@ var Kinds = map[string]Health{
 	"no_horizon":          Failing,
 	"no_router":           Failing,
 	"writes_refused":      Failing,
+	"new_meters_refused":  Failing,
 	"points_lost":         Failing,
 	"cold_unreadable":     Failing,
 	"cold_damaged":        Failing,

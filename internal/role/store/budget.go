@@ -8,7 +8,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -18,10 +17,8 @@ import (
 // to refuse one.
 const (
 	meterShare = 0.45
-	// Meters that move here are new to the group, but not to the cluster. So a partition may bring the share up to
-	// movedShare, in the first part of a late window that movingShare gives.
-	movedShare  = 0.55
-	movingShare = 0.25
+	// Meters that move here are new to the group, but not to the cluster. They may bring the share up to movedShare.
+	movedShare = 0.55
 	// A third of a store's replicas usually rest, and any fault may wake them. With their meters, each share is larger by a
 	// half of meterShare. A table that is being thinned has a copy beside it, which may bring all to peakShare.
 	restingShare, peakShare = meterShare / 2, 0.8
@@ -31,6 +28,8 @@ const (
 	// A point that finds no room is to be retried for retryShare of the late window, and is then refused for good. Telegraf
 	// repeats a batch until that has an end, so any longer would make its known meters' points too old as well.
 	retryShare = 0.25
+	// refusingFor outlasts the pause that a collector makes between two tries.
+	refusingFor = time.Minute
 	// meterBytes is what a meter takes beside its id.
 	meterBytes = 40
 	// The shares are of what is left after the program, its heap and the fresh points, which take fixedBytes however few meters there are.
@@ -42,7 +41,9 @@ type budget struct {
 	memory  atomic.Int64 // that the shares are of; 0 while that is not known
 	awake   atomic.Int64 // the bytes of the meters if no replica rested, as of the last report
 	refused atomic.Int64 // points
-	trickle sched.Pacer
+	// refusingUntil is when the last refusal stops counting against the cluster's health.
+	refusingUntil atomic.Int64
+	trickle       sched.Pacer
 }
 
 // BudgetStats describes a store's limit on its meters.
@@ -79,7 +80,7 @@ func (m *machine) Crowding() consensus.Crowding {
 // Bulk tells the followers what the group's meters take.
 func (m *machine) Bulk() int64 { return m.engine.MeterBytes() }
 
-// describeBudget takes the store's memory from a report, and adds the problem of a store that is at its limit.
+// describeBudget takes the store's memory from a report, and adds the problems of a store that is at its limit.
 func (s *Store) describeBudget(report *cluster.Report) {
 	memory := report.Usage.MemoryLimit
 	s.budget.memory.Store(memory - min(fixedBytes, memory/3))
@@ -87,7 +88,12 @@ func (s *Store) describeBudget(report *cluster.Report) {
 	s.shared.LimitMeterBytes(int64(peakShare * float64(s.budget.memory.Load())))
 	if s.metersExceed(meterShare) {
 		report.Problems = append(report.Problems, cluster.Problemf("too_many_meters",
-			"Store %s has as many meters as its memory allows, and refuses new ones. Stop the sender that invents ids, or add memory or stores.",
+			"Store %s has as many meters as its memory allows, so new ones only trickle in. Stop the sender that invents ids, or add memory or stores.",
+			s.host.Name))
+	}
+	if int64(s.rt.Elapsed()) < s.budget.refusingUntil.Load() {
+		report.Problems = append(report.Problems, cluster.Problemf("new_meters_refused",
+			"Groups that store %s leads have no room for new meters, and refuse their points. Stop the sender that invents ids, or add memory or stores.",
 			s.host.Name))
 	}
 }
@@ -102,13 +108,16 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	if c.pace > 1 {
 		w.replica.ShareRounds()
 	}
-	if crowding := max(w.machine.Crowding(), w.replica.FollowersCrowding()); crowding >= crowded {
+	if crowding := w.crowding(); crowding >= crowded {
 		refused := w.machine.engine.Strangers(w.points)
 		if crowding < overcrowded {
-			refused = slices.DeleteFunc(refused, func(i int) bool { return justMoved(view, w.points, i) })
+			refused = slices.DeleteFunc(refused, func(i int) bool { return w.mayHaveMoved(view, i) })
 			refused = s.budget.letTrickle(w, refused, s.rt.Elapsed(), view.Settings.LateWindow)
 		}
-		s.budget.refused.Add(int64(len(refused)))
+		if len(refused) > 0 {
+			s.budget.refused.Add(int64(len(refused)))
+			s.budget.refusingUntil.Store(int64(s.rt.Elapsed() + refusingFor))
+		}
 		c = without(c, w.points, refused, view.Clock.Now()-int64(retryShare*float64(view.Settings.LateWindow)))
 	}
 	w.machine.gatherer.offer(c)
@@ -134,11 +143,6 @@ func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Dura
 		strangers = strangers[n:]
 	}
 	return refused
-}
-
-func justMoved(view *cluster.View, points *batch.Points, i int) bool {
-	p := view.Timeline.Partition(timeline.PartitionID(points.Partitions[i]))
-	return p != nil && p.From > points.Times[i]-int64(movingShare*float64(view.Settings.LateWindow))
 }
 
 // without returns a call that lacks the points at some rising places, and answers them as Unavailable, or as Invalid if

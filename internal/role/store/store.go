@@ -30,7 +30,7 @@ type Store struct {
 
 	budget    budget
 	pacer     pacer
-	checking  *sched.Semaphore // bytes of writes that wait for a newer view
+	checking  *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
 	pages     *query.Server
 	coldPages *coldPlaces // for the pages that read the cold tier
 }
@@ -50,6 +50,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	s.pacer.cores = host.Scheduler.Cores()
 	s.startColdSide(openBucket)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
+	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
 	agent.Endpoint.HandleBlocking(rpc.KindSalvage, s.serveSalvage)

@@ -29,6 +29,8 @@ type write struct {
 	entry   []byte
 	points  *batch.Points
 	placed  int // how many of the points are known to belong to the group
+	// denials counts, by a point's place, the former groups of its meter that do not know it.
+	denials map[int]int
 }
 
 // serveWrite proposes the points if all of them belong to the group, and leaves the answer to the log. It works
@@ -37,20 +39,31 @@ func (s *Store) serveWrite(req *rpc.Request) {
 	w := &write{request: req, points: decoded.Get().(*batch.Points)}
 	err := s.decode(w)
 	if err == nil {
+		w.machine.load.count(w.points, s.rt.Rand())
 		err = w.place(s.agent.View())
 	}
-	size := int64(len(req.Body) + callBytes)
+	size, unsure := int64(len(req.Body)+callBytes), rpc.CodeOf(err) == rpc.Unsure
+	waits := unsure || err == nil && len(w.questions(s.agent.View())) > 0
 	switch {
-	case rpc.CodeOf(err) != rpc.Unsure:
-		s.conclude(w, err)
-	case !s.checking.Acquire(size, 0):
-		s.conclude(w, rpc.Errorf(rpc.Overloaded, "the store has too many writes waiting"))
-	default:
+	case waits && s.checking.Acquire(size, 0):
 		s.rt.Go(func() {
 			defer s.checking.Release(size)
-			s.conclude(w, s.awaitView(w))
+			s.conclude(w, s.await(w))
 		})
+	case unsure:
+		s.conclude(w, rpc.Errorf(rpc.Overloaded, "the store has too many writes waiting"))
+	default:
+		s.conclude(w, err)
 	}
+}
+
+// await gets what a write needs from other nodes.
+func (s *Store) await(w *write) error {
+	err := s.awaitView(w)
+	if err == nil {
+		s.askFormerGroups(w, w.questions(s.agent.View()))
+	}
+	return err
 }
 
 func (s *Store) decode(w *write) error {
@@ -65,7 +78,6 @@ func (s *Store) decode(w *write) error {
 	if err := w.points.Decode(segments, m.fields); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	m.load.count(w.points, s.rt.Rand())
 	// The entry's kind takes the place of the last byte of the call's header.
 	w.replica, w.machine, w.entry = r, m, w.request.Body[len(w.request.Body)-len(segments)-1:]
 	w.entry[0] = entryPoints

@@ -57,6 +57,7 @@ const (
 	KindHole        // which of these entries do your copies have?
 	KindInventory   // which of your replica's files are sound?
 	KindClaim       // keep this name for the first measurement, unless you have one
+	KindStrangers   // which of these meters does your group not know?
 	kindsEnd
 )
 

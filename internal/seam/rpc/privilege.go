@@ -58,6 +58,7 @@ var rules = [1 << 8]rule{
 	KindHolding:   {callers: Store, answerers: Store},
 	KindHole:      {callers: Store, answerers: Store},
 	KindInventory: {callers: Store, answerers: Store},
+	KindStrangers: {callers: Store, answerers: Store},
 	KindSalvage:   {callers: Store, answerers: Store},
 	KindFound:     {callers: Control, answerers: Control},
 	KindFence:     {callers: Control, answerers: Store},

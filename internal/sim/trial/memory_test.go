@@ -1,11 +1,13 @@
 package trial
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/router"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -47,4 +49,55 @@ func TestInventedIdsFitInTheMemoryOfEveryReplica(test *testing.T) {
 			test.Errorf("store %d: %v", small, err)
 		}
 	}
+}
+
+// The flood goes on in the range of the known meters, and each move finds the stores at their limit.
+func TestInventedIdsCostNoMeterThatMovesItsPoints(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		for _, h := range t.with(cluster.Store) {
+			h.memory = 12 << 20
+		}
+		t.Sleep(15 * time.Second)
+		via, invented := t.with(cluster.Router)[0], 0
+		send := func(format string, first, count int) (result router.Result) {
+			var body []byte
+			for i := range count {
+				body = fmt.Appendf(body, "reading,meter="+format+" voltage=1 %d\n", first+i, t.Now())
+			}
+			t.check(via.Name, t.ask(via, func() error { result = via.router.Write(body, time.Nanosecond); return nil }))
+			return result
+		}
+		flood := func() bool {
+			invented += 500
+			t.Sleep(100 * time.Millisecond)
+			return send("z%0120d", invented, 500).Accepted < 500
+		}
+		require := func(what, format string, first, count int) {
+			if result := send(format, first, count); result.Accepted != count {
+				t.Fail(fmt.Errorf("%s: %d of %d are stored", what, result.Accepted, count))
+			}
+		}
+		require("the known meters", "z-known-%d", 0, 300)
+		for !flood() {
+		}
+		for move := range 3 {
+			was := t.groupOf("z").ID
+			t.check(via.Name, t.move(via, "z"))
+			for range 150 {
+				flood()
+			}
+			if t.groupOf("z").ID == was {
+				t.Fail(errors.New("the range has not moved"))
+			}
+			require(fmt.Sprint("the known meters after move ", move), "z-known-%d", 0, 300)
+			require("an honest new meter", "z-new-%d", move, 1)
+		}
+		t.check(via.Name, t.ask(via, func() error {
+			status, err := via.node.Agent.Status()
+			if err == nil && cluster.HealthOf(status.Problems) != cluster.Failing {
+				return fmt.Errorf("points are refused, and the problems are %v", status.Problems)
+			}
+			return err
+		}))
+	}, func(s *cluster.Settings) { s.Autopilot = false })
 }
