@@ -46,6 +46,7 @@ func newRestoreCommand() *cobra.Command {
 	flags.Var((*duration)(&f.hot), "hot-retention", "keep full resolution this long, if not as long as the source did")
 	flags.Var((*duration)(&f.cold), "cold-retention", "keep history this long, if not as long as the source did")
 	asOf := flags.Time("as-of", time.Time{}, []string{time.RFC3339}, "restore the last backup that began by this time, in RFC 3339 (default the newest)")
+	site := flags.Uint64("site", 0, "`number` of the copy to restore, if several have written to the cold URL; restore names them")
 	timeout := flags.Duration("timeout", 24*time.Hour, "stop waiting after this long")
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cobra.CheckErr(cmd.MarkFlagRequired("stores"))
@@ -53,6 +54,9 @@ func newRestoreCommand() *cobra.Command {
 		source, err := openTier(f.from, "--from", conn)
 		if err != nil {
 			return err
+		}
+		if flags.Changed("site") {
+			source.Site = site
 		}
 		latest := int64(math.MaxInt64)
 		if !asOf.IsZero() {

@@ -36,5 +36,12 @@ An ordinary change of leader therefore costs nothing. `TestAColdStoreThatHangsOr
 **Cost.** One listing when a replica first leads.
 
 **What is left.** Nothing can tell a rollback with no bucket, or of points that no manifest followed: the disks, the bucket and the routers are then the same as if those points had never been sent. Nor can reads while the cold store is away, or takes over 3 s for the first look: it is then a witness that is away.
-A drill at the original's addresses that takes writes while the original is down gets a loss declared in the original, if it ends before the original is back. The two cases leave the same disks and the same bucket.
-The simulator's drill meets that in about 1 of 120 trials that all have drills (seed 60 with `-faults 'drill on copied disks'`, when this was written), and its check was left as it is.
+
+**A drill at the original's addresses.** One that takes writes and ends while the original is down gets a loss declared in the original. No fix exists: a cluster with that id and those addresses acknowledged points, stopped, and older disks
+started. That is a rollback, whatever the operator meant. Inode numbers would tell a copy made with `cp` from its original, but not a copy of a machine. Serving the points would put the drill's data into the original.
+`test/known/drill-at-the-same-addresses-is-taken-for-a-rollback.py` shows it.
+
+The simulator's failures had a second cause, which could be mended. A group with no points recorded a rival only once it had seen one. If its leader was restarted in the beat between the drill's first manifest and the next look,
+the drill seemed to go on from the group's own history. Such a group now commits an edit each beat, as any other does, and the special case is gone (`TestAGroupWithNoPointsDoesNotTakeADrillThatItNeverSawForItsFuture`). That costs an empty group one entry in 5 minutes.
+
+For the case that is left, the simulator's operator accepts a loss only if each gap shows the echo of a drill's last manifest, and that was written while the original was down. Every point is still owed afterwards.

@@ -2,7 +2,6 @@ package trial
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"math"
@@ -16,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 // bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
@@ -90,17 +90,26 @@ func (t *trial) rollBackBucket(*host) {
 	newer.putInto(t.cold.Objects)
 }
 
+// manifests returns the sound ones, by name.
+func (c contents) manifests() map[string]*catalog.Manifest {
+	all := map[string]*catalog.Manifest{}
+	for name, data := range c {
+		if !strings.HasPrefix(path.Base(name), "manifest-") {
+			continue
+		}
+		if m, err := catalog.DecodeManifest(data); err == nil {
+			all[name] = m
+		}
+	}
+	return all
+}
+
 // listed reports whether some manifest names an object's segment.
 func (c contents) listed() func(object string) bool {
 	named := map[string]bool{}
-	for name, data := range c {
-		var manifest struct {
-			Body struct{ Segments []struct{ Name string } }
-		}
-		if strings.HasPrefix(path.Base(name), "manifest-") && json.Unmarshal(data, &manifest) == nil {
-			for _, s := range manifest.Body.Segments {
-				named[s.Name+".sum.000000"] = true
-			}
+	for _, m := range c.manifests() {
+		for _, s := range m.Segments {
+			named[s.Name+".sum.000000"] = true
 		}
 	}
 	return func(object string) bool { return named[object] }
@@ -131,7 +140,9 @@ func (t *trial) drill(*host) {
 	clone := newSite(t.World, nil)
 	clone.cold, clone.control, clone.realm = t.cold, t.control, fmt.Sprint("drill at ", t.Elapsed(), ": ")
 	originals := t.where(func(*host) bool { return true })
+	var before, unseen map[string]*catalog.Manifest // those when the original went down, and when it was back
 	if t.Chance(0.5) {
+		before = contentsOf(t.cold.Objects).manifests()
 		for _, h := range originals {
 			t.takeDown(h, false)
 		}
@@ -140,6 +151,10 @@ func (t *trial) drill(*host) {
 			for _, h := range originals {
 				h.keptDown--
 			}
+			for slices.ContainsFunc(originals, func(h *host) bool { return !h.up() }) {
+				t.Sleep(time.Millisecond)
+			}
+			unseen = contentsOf(t.cold.Objects).manifests()
 		})
 	}
 	for _, h := range originals {
@@ -151,6 +166,44 @@ func (t *trial) drill(*host) {
 		h.machine.CutPower()
 	}
 	t.disaster.drilled = t.Elapsed()
+	maps.DeleteFunc(unseen, func(name string, _ *catalog.Manifest) bool { return before[name] != nil })
+	t.acceptAsRollback(unseen)
+}
+
+// acceptAsRollback has an operator accept one kind of declared loss. A group's drill that wrote its last manifest while the original was
+// down, at the original's addresses, has left the same disks and the same bucket as a rollback. Every point is still owed.
+func (t *trial) acceptAsRollback(unseen map[string]*catalog.Manifest) {
+	last := contentsOf(t.cold.Objects).manifests()
+	var shown []cluster.Stamp
+	for name, m := range unseen {
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(last)), func(later string) bool {
+			return path.Dir(later) == path.Dir(name) && unseen[later] == nil && last[later].Continues(m.Stamp())
+		}) {
+			shown = append(shown, m.Receipt.Echo.Stamp)
+		}
+	}
+	if len(shown) == 0 {
+		return
+	}
+	t.Go(func() {
+		for ; !t.disaster.struck && len(t.with(cluster.Router)) > 0; t.Sleep(time.Second) {
+			h := pick(t.World, t.with(cluster.Router)...)
+			if !h.up() {
+				continue
+			}
+			var gaps []cluster.Gap
+			for _, g := range h.node.Agent.View().Groups {
+				gaps = append(gaps, g.Gaps...)
+			}
+			if len(gaps) > 0 && !slices.ContainsFunc(gaps, func(g cluster.Gap) bool { return g.Shown.Index == 0 || !slices.Contains(shown, g.Shown) }) {
+				t.counts["drills taken for rollbacks"]++
+				_ = t.ask(h, func() error { // It is tried again.
+					_, err := h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true})
+					return err
+				})
+			}
+		}
+	})
 }
 
 // exercise writes points that no ledger knows, at a voltage that no other client sends.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -136,6 +137,17 @@ func (t *trial) backedUpAnOldBucket() bool {
 	return true
 }
 
+// lagOf returns how far behind the true time the manifests of the last late window are. Cluster time follows a stop of all
+// nodes only after some seconds.
+func (t *trial) lagOf(b bucket.Bucket) (lag time.Duration) {
+	for _, m := range contentsOf(b).manifests() {
+		if m.Receipt.Clock > t.ago(t.settings.LateWindow) {
+			lag = max(lag, time.Duration(m.Receipt.Clock-m.Cluster.Time))
+		}
+	}
+	return lag
+}
+
 func (t *trial) loseEverything() {
 	source := t.cold
 	if t.disaster.kind == keptBackup {
@@ -161,7 +173,7 @@ func (t *trial) loseEverything() {
 	}
 	plan, err := cold.NewTier(t, source.Objects, 0).PlanRestore(sourceURL, "", math.MaxInt64)
 	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose.
-	lately := t.disaster.drilled > 0 && t.Elapsed()-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
+	lately := t.disaster.drilled > 0 && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
 	if lately && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
 		return
 	}

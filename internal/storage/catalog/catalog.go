@@ -59,10 +59,12 @@ type Catalog struct {
 
 // Receipt says where and when the last manifest was written, and what the group had stored by then.
 type Receipt struct {
-	Site      uint64       `json:"site,omitempty,string"`
-	Clock     int64        `json:"clock,omitempty"` // the writer's wall clock
-	Echo      cluster.Echo `json:"echo"`
-	Announced Stamp        `json:"announced,omitzero"` // the manifest's revision
+	Site  uint64       `json:"site,omitempty,string"`
+	Clock int64        `json:"clock,omitempty"` // the writer's wall clock
+	Echo  cluster.Echo `json:"echo"`
+	// Moves counts the history's changes of site. A copy has made one more than its original.
+	Moves     uint64 `json:"moves,omitempty"`
+	Announced Stamp  `json:"announced,omitzero"` // the manifest's revision
 }
 
 // Block is a file on every replica with the group's points of a range of time, less those that other blocks have.

@@ -166,9 +166,12 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 func (c *Catalog) announce(e *Edit) {
 	c.Written = e.To
 	if c.Format >= cluster.Format2 {
-		stored := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp)
+		stored, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.Moves
+		if e.Receipt.Site != c.Receipt.Site {
+			moves++
+		}
 		c.Receipt = e.Receipt
-		c.Receipt.Echo.Stamp, c.Receipt.Announced = stored, Stamp{c.Revision, e.Writer}
+		c.Receipt.Echo.Stamp, c.Receipt.Moves, c.Receipt.Announced = stored, moves, Stamp{c.Revision, e.Writer}
 	}
 }
 
@@ -337,7 +340,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	}
 	c.Revision = max(c.Revision, lost.Revision+1)
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
-	c.Receipt.Announced = lost.Receipt.Announced
+	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom = lost.Segments, lost.Merging, lost.RetainedFrom
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored = nil, 0

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -73,11 +74,17 @@ func (t *Tier) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
 	if backup {
 		return t.checkBackup(h, deep)
 	}
-	var folders []string
-	for _, group := range h.groups() {
-		folders = append(folders, Folder(h.clusterID, group))
+	line, err := t.descentOf(h)
+	if err != nil {
+		return nil, err
 	}
-	return t.checkFolders(folders, nil, deep)
+	var folders []string
+	groups := map[string]timeline.GroupID{}
+	for _, group := range h.groups() {
+		folder := Folder(h.clusterID, group)
+		folders, groups[folder] = append(folders, folder), group
+	}
+	return t.checkFolders(folders, func(folder string) (survey, error) { return t.surveyByHead(folder, line, groups[folder]) }, deep)
 }
 
 func (t *Tier) checkBackup(h *holdings, deep bool) (reports []GroupReport, err error) {
@@ -125,7 +132,7 @@ func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(f
 	if err != nil {
 		return nil, err
 	}
-	reports, err := t.checkFolders(folders, catalogOf, deep)
+	reports, err := t.checkFolders(folders, func(folder string) (survey, error) { return t.surveyByCatalog(folder, catalogOf) }, deep)
 	if err == nil && deep {
 		reports, err = t.checkVolumes(clusterID, reports)
 	}
@@ -136,10 +143,10 @@ func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(f
 	return reports, err
 }
 
-func (t *Tier) checkFolders(folders []string, catalogOf func(string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
+func (t *Tier) checkFolders(folders []string, look func(folder string) (survey, error), deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
 	for _, folder := range folders {
-		report, err := t.checkSettled(folder, catalogOf, deep)
+		report, err := t.checkSettled(folder, look, deep)
 		if err != nil {
 			return nil, err
 		}
@@ -157,7 +164,7 @@ type survey struct {
 	before, after *catalog.Catalog
 	copies        []catalog.Copy
 	problems      []string
-	head          head // if the catalogs come from a cluster's own manifests
+	ambiguity     error // of a head
 }
 
 // goBy takes the catalogs from a manifest, which may be nil.
@@ -166,32 +173,33 @@ func (s *survey) goBy(m *catalog.Manifest) {
 	s.before, s.after, s.copies = &m.Catalog, &m.Catalog, slices.Concat(m.AllCopies(), m.Stranded)
 }
 
-func (t *Tier) survey(folder string, catalogOf func(string) (*catalog.Catalog, error)) (s survey, err error) {
-	if catalogOf != nil {
-		if s.before, err = catalogOf(folder); err != nil {
-			return s, err
-		}
+func (t *Tier) surveyByCatalog(folder string, catalogOf func(string) (*catalog.Catalog, error)) (s survey, err error) {
+	if s.before, err = catalogOf(folder); err != nil {
+		return s, err
 	}
-	s.inventory, err = t.inventoryOf(folder)
-	switch {
-	case err != nil:
-	case catalogOf != nil:
-		s.copies = slices.Concat(s.before.Copies, s.before.Stranded)
-		s.after, err = catalogOf(folder)
-	default:
-		var last head
-		last, err = t.headOf(s.manifests)
-		s.problems, s.head = last.damaged, last
-		s.goBy(last.Manifest)
+	if s.inventory, err = t.inventoryOf(folder); err != nil {
+		return s, err
 	}
+	s.copies = slices.Concat(s.before.Copies, s.before.Stranded)
+	s.after, err = catalogOf(folder)
+	return s, err
+}
+
+func (t *Tier) surveyByHead(folder string, line *descent, group timeline.GroupID) (s survey, err error) {
+	if s.inventory, err = t.inventoryOf(folder); err != nil {
+		return s, err
+	}
+	last, err := t.headOf(line, group, s.manifests)
+	s.problems, s.ambiguity = last.damaged, last.ambiguity
+	s.goBy(last.Manifest)
 	return s, err
 }
 
 // checkSettled looks twice at a folder with problems, since a merge or an expiry during the check looks like loss.
-func (t *Tier) checkSettled(folder string, catalogOf func(string) (*catalog.Catalog, error), deep bool) (report GroupReport, err error) {
+func (t *Tier) checkSettled(folder string, look func(string) (survey, error), deep bool) (report GroupReport, err error) {
 	var last survey
 	for attempt := range checkAttempts {
-		s, err := t.survey(folder, catalogOf)
+		s, err := look(folder)
 		if err != nil || attempt > 0 && s.before.Edition == last.before.Edition && maps.Equal(s.bytes, last.bytes) {
 			return report, err
 		}
@@ -224,8 +232,8 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
 	}
-	if s.head.rival != "" {
-		report.Problems = append(report.Problems, "A restore would refuse, since "+s.head.ambiguity().Error())
+	if s.ambiguity != nil {
+		report.Problems = append(report.Problems, "A restore would refuse, since "+s.ambiguity.Error())
 	}
 	l := &labour{Tier: t}
 	var failure error

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -68,15 +67,4 @@ func (k *Keeper) reckon() error {
 		k.group.Heed(f.histories[i].last.Receipt.Echo)
 	}
 	return catalog.ErrOvertaken
-}
-
-// partFromRivals records, for a group that writes no manifests, that it has run beside a rival. A later leader would otherwise
-// find that the rival's history goes on from the group's own.
-func (k *Keeper) partFromRivals() error {
-	if !k.rivals.unparted || k.editor.Format() < cluster.Format2 {
-		return nil
-	}
-	err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.catalog.Written, Receipt: k.group.Receipt()})
-	k.rivals.unparted = err != nil
-	return err
 }

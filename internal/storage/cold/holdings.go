@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -102,57 +101,4 @@ func (t *Tier) namedManifest(held *inventory, name string) (*catalog.Manifest, e
 		return nil, fmt.Errorf("%w: %s is gone", ErrDamaged, name)
 	}
 	return t.readManifest(held.manifests[i])
-}
-
-// head is the manifest by which a folder of a cluster's own bucket is restored or checked.
-type head struct {
-	name string
-	*catalog.Manifest
-	// damaged are those that could not be read, and may be later. rival is the last of another history that ran until the end too.
-	damaged []string
-	rival   string
-}
-
-func (h *head) ambiguity() error {
-	return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
-		"remove the manifests of the one that is not wanted", h.name, h.rival)
-}
-
-// writtenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.
-func writtenAt(m *catalog.Manifest) int64 {
-	if m.Cluster == nil {
-		return m.Written
-	}
-	return max(m.Written, m.Cluster.Time)
-}
-
-// headOf returns the last sound manifest of the history that was written last, if there is any.
-func (t *Tier) headOf(manifests []object) (last head, err error) {
-	var heads []head
-	var damaged []string
-	for _, o := range slices.Backward(manifests) {
-		if slices.ContainsFunc(heads, func(h head) bool { return h.Committed(o.Stamp) }) {
-			continue
-		}
-		m, err := t.readManifest(o)
-		if errors.Is(err, ErrDamaged) {
-			damaged = append(damaged, err.Error())
-			continue
-		}
-		if err != nil {
-			return last, err
-		}
-		heads = append(heads, head{name: o.name, Manifest: m})
-		if last.Manifest == nil || writtenAt(m) > writtenAt(last.Manifest) {
-			last = heads[len(heads)-1]
-		}
-	}
-	last.damaged = damaged
-	for _, other := range heads {
-		if other.name != last.name && last.Cluster != nil &&
-			time.Duration(writtenAt(last.Manifest)-writtenAt(other.Manifest)) < quietBeats*agesOf(&last.Cluster.Settings).beat {
-			last.rival = other.name
-		}
-	}
-	return last, nil
 }

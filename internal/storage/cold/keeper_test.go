@@ -61,7 +61,7 @@ func TestAnEmptyGroupAdvancesWithoutStoringAnything(t *testing.T) {
 		return nil
 	}
 	r.mustRun(k, 1000*time.Second, time.Second)
-	if r.now-r.catalog.Below > 88e9 || r.now-r.catalog.RetainedFrom > 228e9 || r.commits > 2*51 {
+	if r.now-r.catalog.Below > 88e9 || r.now-r.catalog.RetainedFrom > 228e9 || r.commits > 2*51+int(1000*time.Second/k.ages.beat) {
 		t.Fatalf("%d commits led to %+v", r.commits, r.catalog)
 	}
 }

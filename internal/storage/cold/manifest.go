@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -35,8 +36,14 @@ func (k *Keeper) publish() (bool, error) {
 		return false, err
 	}
 	if !holdsData(state) && (unchanged || !slices.ContainsFunc(manifests, func(o object) bool { return state.Committed(o.Stamp) })) {
-		k.published = publication{revision: state.Revision, due: now + k.ages.beat}
-		return false, k.partFromRivals()
+		// The group still parts from any copy of it, whose first manifest would otherwise seem to go on from the group's own history.
+		if k.editor.Format() >= cluster.Format2 {
+			err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})
+		}
+		if err == nil {
+			k.published = publication{revision: state.Revision, due: now + k.ages.beat}
+		}
+		return false, err
 	}
 	if err := k.edit(catalog.Edit{Kind: catalog.Announce, To: k.group.Aged(), Receipt: k.group.Receipt()}); err != nil {
 		return false, err

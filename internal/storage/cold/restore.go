@@ -46,6 +46,7 @@ type Plan struct {
 	tier        *Tier
 	url         string
 	held        *holdings
+	recent      int64              // an older view may be of another history, whatever its revision
 	gathered    cluster.Portrait   // the gaps, the revocations and the times of all the manifests
 	holders     []timeline.GroupID // those with data in the bucket
 	unreachable map[string]error   // those of Borrows that do not answer
@@ -132,18 +133,23 @@ func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err e
 }
 
 func (t *Tier) planBucket(p *Plan) error {
+	line, err := t.descentOf(p.held)
+	if err != nil {
+		return err
+	}
+	p.recent = line.recent
 	for _, group := range p.held.groups() {
 		held, folder := p.held.folders[group], Folder(p.held.clusterID, group)
-		last, err := t.headOf(held.manifests)
+		last, err := t.headOf(line, group, held.manifests)
 		p.Lacks = append(p.Lacks, last.damaged...)
 		switch {
 		case err != nil:
 			return err
-		case last.rival != "":
-			return last.ambiguity()
+		case last.ambiguity != nil:
+			return last.ambiguity
 		case last.Manifest != nil:
 			p.add(group, last.name, last.Manifest)
-		case held.segments || len(last.damaged) > 0:
+		case held.segments && len(held.manifests) == 0 || len(last.damaged) > 0:
 			p.lack(group, folder, 0, timeline.Open, fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder))
 		}
 	}
@@ -162,7 +168,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	all := &p.gathered
 	all.Groups, all.Time = max(all.Groups, int(group)+1), max(all.Time, writtenAt(m))
 	if m.Cluster != nil {
-		if p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision {
+		if reachOf(m) >= p.recent && (p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision) {
 			p.Portrait = m.Cluster
 		}
 		all.Horizon, all.Revoked = max(all.Horizon, m.Cluster.Horizon), all.Revoked.With(m.Cluster.Revoked)

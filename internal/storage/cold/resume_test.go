@@ -226,3 +226,19 @@ func TestASecondRollbackHidesNoLossBehindAnIdleHistory(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupWithNoPointsDoesNotTakeADrillThatItNeverSawForItsFuture(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	drill := r.clone()
+	r.quietFrom, drill.quietFrom, drill.stored = origin, math.MaxInt64, cluster.Stamp{Reign: 1, Index: 9}
+	_, k := r.newLeader()
+	r.mustRun(k, time.Second, time.Second)
+	_, kd := drill.newLeader()
+	drill.mustRun(kd, 20*time.Second, time.Second)
+	r.now = drill.now
+	_, k = r.newLeader()
+	if r.mustRun(k, 20*time.Second, time.Second); r.lacked.Index != 0 {
+		t.Errorf("the drill has cost the original %v", r.lacked)
+	}
+}

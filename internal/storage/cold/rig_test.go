@@ -15,6 +15,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -44,7 +45,9 @@ type rig struct {
 	format         cluster.Format // the newest, if it is 0
 	awaitedFrom    int64
 	site           uint64
-	stored, lacked cluster.Stamp // the last entry with points, and the last that the log was found to lack
+	group          timeline.GroupID // 1, if it is 0
+	view           cluster.Portrait // but for its settings and time
+	stored, lacked cluster.Stamp    // the last entry with points, and the last that the log was found to lack
 }
 
 func newRig(t *testing.T, unit time.Duration) *rig {
@@ -115,7 +118,7 @@ func (r *rig) newLeader() (*leader, *Keeper) {
 	return l, tier.NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
 }
 
-func (l *leader) ID() (string, string)        { return clusterID, clusterID + "/1" }
+func (l *leader) ID() (string, string)        { return clusterID, Folder(clusterID, cmp.Or(l.group, 1)) }
 func (l *leader) AwaitedFrom() int64          { return l.awaitedFrom }
 func (l *leader) RebuiltAt() int64            { return l.rebuiltAt }
 func (l *leader) Format() cluster.Format      { return cmp.Or(l.format, cluster.NewestFormat) }
@@ -146,7 +149,11 @@ func (l *leader) Accounts(echo cluster.Echo) bool {
 }
 func (l *leader) Heed(echo cluster.Echo) { l.lacked = echo.Stamp }
 
-func (l *leader) Portrait() *cluster.Portrait { return nil }
+func (l *leader) Portrait() *cluster.Portrait {
+	p := l.view
+	p.Settings, p.Time, p.Groups = l.settings, l.now, max(p.Groups, 2)
+	return &p
+}
 
 func (l *leader) SealedSnapshot() (Snapshot, error) { return snapshot{l.rig, l.Catalog()}, nil }
 

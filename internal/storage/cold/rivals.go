@@ -17,7 +17,6 @@ type rivals struct {
 	// blindUntil gives a rival time to show itself after the bucket has been away.
 	blindUntil time.Duration
 	forgotten  forgotten
-	unparted   bool // a new writer has shown itself; see partFromRivals
 }
 
 type sighting struct {
@@ -47,7 +46,6 @@ func (k *Keeper) noteRivals(manifests []object) error {
 		if err != nil {
 			return err
 		}
-		r.unparted = r.unparted || r.latest[writer].name == ""
 		r.latest[writer] = s
 	}
 	r.looked = true

@@ -52,6 +52,9 @@ type Tier struct {
 	// Former, if set, returns the bucket that the cluster has moved from, or nil.
 	Former func() bucket.Bucket
 
+	// Site, if set, chooses among the copies of a cluster that have written to the bucket, for a restore.
+	Site *uint64
+
 	probe     probe
 	started   time.Duration
 	mu        sync.Mutex

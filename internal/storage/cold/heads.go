@@ -1,0 +1,159 @@
+package cold
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// A cluster's own bucket may hold several histories: those of drills, and those that its disks have forgotten. A restore and a check
+// go by one of them, which must be the same in every folder.
+
+// head is the last sound manifest of one history in a folder.
+type head struct {
+	name string
+	*catalog.Manifest
+	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
+	damaged   []string
+	ambiguity error
+}
+
+// descent is what the whole bucket shows of the history that counts.
+type descent struct {
+	rivalSites []uint64
+	// A manifest whose view had not reached recent is from long before the end. The cluster then had so many groups.
+	recent int64
+	groups int
+}
+
+// disowns reports whether a manifest is of some other history.
+func (l *descent) disowns(group timeline.GroupID, m *catalog.Manifest) bool {
+	return slices.Contains(l.rivalSites, m.Receipt.Site) || reachOf(m) < l.recent && int(group) >= l.groups
+}
+
+// writtenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.
+func writtenAt(m *catalog.Manifest) int64 {
+	if m.Cluster == nil {
+		return m.Written
+	}
+	return max(m.Written, m.Cluster.Time)
+}
+
+// reachOf is like writtenAt, but does not go back with the clocks.
+func reachOf(m *catalog.Manifest) int64 {
+	if m.Cluster == nil {
+		return m.Written
+	}
+	return max(writtenAt(m), m.Cluster.Horizon)
+}
+
+// quietOf returns for how long a cluster that runs is never without a manifest.
+func quietOf(m *catalog.Manifest) int64 {
+	if m.Cluster == nil {
+		return 0
+	}
+	return int64(quietBeats * agesOf(&m.Cluster.Settings).beat)
+}
+
+// outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before, and must not be
+// the original of which this one is a copy.
+func (h *head) outranks(other *head) bool {
+	return writtenAt(h.Manifest)-writtenAt(other.Manifest) >= quietOf(h.Manifest) &&
+		(h.Receipt.Site == other.Receipt.Site || h.Receipt.Moves < other.Receipt.Moves)
+}
+
+func (h *head) ambiguityWith(other *head) error {
+	if h.Receipt.Site == other.Receipt.Site {
+		return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
+			"remove the manifests of the one that is not wanted", h.name, other.name)
+	}
+	until := func(h *head) string { return time.Unix(0, writtenAt(h.Manifest)).UTC().Format(time.RFC3339) }
+	return fmt.Errorf("two copies of the cluster wrote to the bucket, at site %d until %s and at site %d until %s; "+
+		"choose one with restore --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(h), other.Receipt.Site, until(other))
+}
+
+// headsOf returns the head of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
+func (t *Tier) headsOf(manifests []object, disowned func(*catalog.Manifest) bool) (heads []head, damaged []string, _ error) {
+	var strangers []uint64 // the writers of those
+	for _, o := range slices.Backward(manifests) {
+		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h head) bool { return h.Committed(o.Stamp) }) {
+			continue
+		}
+		switch m, err := t.readManifest(o); {
+		case errors.Is(err, ErrDamaged):
+			damaged = append(damaged, err.Error())
+		case err != nil:
+			return nil, nil, err
+		case disowned(m):
+			strangers = append(strangers, o.Writer)
+		case len(heads) > 0 && writtenAt(m) > writtenAt(heads[0].Manifest):
+			heads = slices.Insert(heads, 0, head{name: o.name, Manifest: m})
+		default:
+			heads = append(heads, head{name: o.name, Manifest: m})
+		}
+	}
+	return heads, damaged, nil
+}
+
+// headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
+func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object) (last head, _ error) {
+	heads, damaged, err := t.headsOf(manifests, func(m *catalog.Manifest) bool { return line.disowns(group, m) })
+	if len(heads) > 0 {
+		last = heads[0]
+		if i := slices.IndexFunc(heads[1:], func(other head) bool { return !last.outranks(&other) }); i >= 0 {
+			last.ambiguity = last.ambiguityWith(&heads[1+i])
+		}
+	}
+	last.damaged = damaged
+	return last, err
+}
+
+// descentOf follows the history that was written last, at the Tier's Site if it has one. Another site is a rival's if it has lost to that in some folder.
+func (t *Tier) descentOf(h *holdings) (*descent, error) {
+	var folders [][]head
+	var last *catalog.Manifest
+	for _, group := range h.groups() {
+		heads, _, err := t.headsOf(h.folders[group].manifests, func(*catalog.Manifest) bool { return false })
+		if err != nil {
+			return nil, err
+		}
+		for i := range heads {
+			m := outlineOf(heads[i].Manifest)
+			if heads[i].Manifest = m; (t.Site == nil || *t.Site == m.Receipt.Site) && (last == nil || writtenAt(m) > writtenAt(last)) {
+				last = m
+			}
+		}
+		folders = append(folders, heads)
+	}
+	line := &descent{}
+	switch {
+	case last == nil && t.Site != nil:
+		return nil, fmt.Errorf("no copy of the cluster ran until its end at site %d", *t.Site)
+	case last == nil || last.Cluster == nil:
+		return line, nil
+	}
+	line.recent, line.groups = reachOf(last)-quietOf(last), last.Cluster.Groups
+	for _, heads := range folders {
+		own := slices.IndexFunc(heads, func(h head) bool { return h.Receipt.Site == last.Receipt.Site })
+		for _, other := range heads {
+			if site := other.Receipt.Site; own >= 0 && site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || heads[own].outranks(&other)) {
+				line.rivalSites = append(line.rivalSites, site)
+			}
+		}
+	}
+	return line, nil
+}
+
+// outlineOf leaves out the files and the timeline, which are too large to keep for every folder.
+func outlineOf(m *catalog.Manifest) *catalog.Manifest {
+	outline := &catalog.Manifest{Catalog: catalog.Catalog{Written: m.Written, Receipt: m.Receipt}}
+	if c := m.Cluster; c != nil {
+		outline.Cluster = &cluster.Portrait{Settings: c.Settings, Groups: c.Groups, Time: c.Time, Horizon: c.Horizon}
+	}
+	return outline
+}

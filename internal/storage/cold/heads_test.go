@@ -1,0 +1,75 @@
+package cold
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// requireOwnPlan requires a restore to take the rig's last manifest and its view, and nothing else.
+func (r *rig) requireOwnPlan(site *uint64) {
+	r.t.Helper()
+	tier := NewTier(r, r.bucket, 0)
+	tier.Site = site
+	plan, err := tier.PlanRestore("", "", math.MaxInt64)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	o, _ := parseName(plan.Origins[1].Manifest)
+	if !r.catalog.Committed(o.Stamp) || o.Revision < r.catalog.Edition || len(plan.Origins) != 1 || plan.Portrait.Revision != r.view.Revision || len(plan.Lacks) > 0 {
+		r.t.Errorf("a restore takes %s, %d groups and view %d, and lacks %v", o.name, len(plan.Origins), plan.Portrait.Revision, plan.Lacks)
+	}
+}
+
+func TestARestoreDoesNotTakeADrillForTheOriginalThatItOutlasted(t *testing.T) {
+	t.Parallel()
+	for _, home := range []uint64{0, 5} {
+		r := steadyRig(t)
+		r.site = home
+		_, k := r.newLeader()
+		r.mustRun(k, 5*time.Second, time.Second)
+		drill := r.clone()
+		drill.site = 1
+		_, kd := drill.newLeader()
+		runBoth(r, k, drill, kd, 5)
+		drill.mustRun(kd, 15*time.Second, time.Second)
+		if _, err := NewTier(r, r.bucket, 0).PlanRestore("", "", math.MaxInt64); err == nil || !strings.Contains(err.Error(), "--site") {
+			t.Fatalf("a restore says %v", err)
+		}
+		r.requireOwnPlan(&r.site)
+		drill.requireOwnPlan(&drill.site)
+
+		r.now = drill.now
+		r.mustRun(k, 15*time.Second, time.Second)
+		r.requireOwnPlan(nil)
+	}
+}
+
+func TestARestoreTakesNoGroupAndNoViewOfADrillThatHasEnded(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		format cluster.Format
+		groups int
+	}{"a new group": {groups: 2}, "a group that the original has left empty": {groups: 3}, "manifests that name no site": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			r := newMergingRig(t)
+			r.format, r.view.Groups = c.format, c.groups
+			_, k := r.newLeader()
+			r.mustRun(k, 40*time.Second, time.Second)
+			drill := r.clone()
+			drill.site, drill.view = 1, cluster.Portrait{Revision: 9, Groups: 3}
+			added := drill.clone()
+			added.group, added.catalog, added.quietFrom = 2, &catalog.Catalog{}, math.MaxInt64
+			_, kd := drill.newLeader()
+			runBoth(r, k, drill, kd, 5)
+			_, ka := added.newLeader()
+			added.mustRun(ka, 5*time.Second, time.Second)
+			r.mustRun(k, 15*time.Second, time.Second)
+			r.requireOwnPlan(nil)
+		})
+	}
+}

@@ -1,0 +1,18 @@
+# A restore took the history of a drill that had outlasted its original
+
+**Found by** a tester of the operator's tools, a model.
+
+**How it showed.** A drill ran on copied disks, at other addresses and on the same bucket. The original was lost, and the drill was stopped over 8 beats later. `restore` took the drill's history, and said that it held all points. Complete reads gave 2,400 of 7,400.
+
+**Cause.** Of several histories, a restore took the one that wrote last.
+
+**Fix.** A manifest counts its history's changes of site. A copy has made one more than its original. The history that wrote last is taken over one of another site only if it has made fewer. Otherwise `restore` refuses, and `--site` chooses. My first refusal named manifests to remove, which is no cure for 1,000 groups.
+
+**Not taken.** Choosing the original unasked would lose the points of a copy that had taken over from it. The site alone cannot tell the copy once the original has moved. Nor can the echoes, since a drill may take writes too.
+
+**A drill that ended long ago** spoiled restores too, as the same tester showed. It had added a group, in whose folder it had no rival, and its view had the highest revision. So the restored cluster had the drill's timeline and points, and lacked 725 of the original's.
+Each folder had been judged by itself. Now a site that loses in one folder is left out of all, in `check-cold` too. Manifests of cluster format 1 name no site, and a forgotten history has the same one. So the view is also taken only from the last 8 beats, and an old folder of a group that it lacks is left out.
+
+**Tests.** `TestARestoreDoesNotTakeADrillForTheOriginalThatItOutlasted` and `TestARestoreTakesNoGroupAndNoViewOfADrillThatHasEnded`.
+
+**Cost.** If a cluster moved on disks that were copied while it ran, a restore needs `--site`. Each folder's last manifest is read twice. A drill at the original's own addresses cannot be told from it, and counts if it outlasts it.
