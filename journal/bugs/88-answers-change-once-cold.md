@@ -10,3 +10,9 @@
 
 **Open.** A point stamped exactly on a bucket's edge moves to the next PromQL window when it goes cold. The summary has no record of it, so nothing can mend cold data that exists. New data would need a second summary in each bucket, for its first
 instant, in a new block format. Refusing every window that may have such a point would refuse all cold queries. `test/known/promql-window-changes-its-answer-when-it-goes-cold.py` is expected to fail.
+
+Such an answer now says so in `warnings`, which Prometheus's clients hand on, where it had a line in `infos`. A plain selector or another function that lost an edge's point said nothing at all, and warns too.
+`TestAnAnswerThatChangesOnceItIsColdWarnsOrIsRefused` in `internal/server/promql` compares the tiers, and fails without that. Two older tests wanted no warning for whole cold buckets, and now want this one.
+The cost is a warning on nearly every answer over cold buckets, also for meters that never report on an edge.
+
+The second summary was weighed again and not built. Meters that report on round times would have two cold rows for each bucket, which about doubles their history, and every reader, merge and check of summaries would have to fold the pair.

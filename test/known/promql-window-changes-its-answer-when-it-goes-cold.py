@@ -6,7 +6,7 @@ Steps: with buckets of 2 s, a meter reports each second on the second (the trigg
 One reading, at the end of the window, is a dip. `min_over_time(voltage[2s])` and `sum_over_time` are asked at that
 end while the data is hot, and again when it is cold.
 Expected: the same answers, or a 422. A meter whose stamps are on no edge is answered exactly.
-Got: 200 with no warning (only a line in `infos`), the dip is gone, and the window has one from before its start.
+Got: 200 with a warning, but the dip is gone, and the window has one from before its start.
 """
 from rig import *
 

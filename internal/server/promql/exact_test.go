@@ -1,6 +1,7 @@
 package promql
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -101,4 +102,38 @@ func TestAFixedTimeWithANegativeOffsetGivesPrometheusOwnAnswer(t *testing.T) {
 	if got := outcome(t, engine, r, `max(load @ 600 offset -45s)`); got != "answered []" {
 		t.Errorf("a hot sample after a cold one is %s", got)
 	}
+}
+
+// One meter reports on each half minute, and the other once, on an edge.
+func TestAnAnswerThatChangesOnceItIsColdWarnsOrIsRefused(t *testing.T) {
+	points := []querytest.Point{{Meter: "a.b", Time: 600e9, Values: querytest.Values(1, 1, 1)}}
+	for i := range int64(40) {
+		points = append(points, querytest.Point{Meter: "007", Time: i * 30e9, Values: querytest.Values(1, float64(i*i%17), 1)})
+	}
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), points)
+	engine, changed := NewEngine(query.NewReader(sched.Real{}, cluster)), 0
+	for _, form := range []string{`sum_over_time(%s[1m])`, `sum(count_over_time(%s[2m]))`, `max_over_time(%s[17s])`, `count_over_time(%s[617s])`, `%s`, `%s > 0`, `changes(%s[5m])`} {
+		for _, selector := range []string{`load{meter="007"}`, `load{meter="a.b"}`} {
+			for _, r := range []Request{every(0, 0, 600), every(0, 0, 617), every(0, 0, 1217), every(time.Minute, 300, 600)} {
+				r.Expr = fmt.Sprintf(form, selector)
+				var hot map[string]float64
+				for _, coldBelow := range []int64{0, 600e9, 660e9, hour} {
+					cluster.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
+					_ = engine.Evaluate(t.Context(), r, func(result parser.Value, notes Notes) {
+						if got := samplesOf(result); coldBelow == 0 {
+							hot = got
+						} else if !maps.Equal(got, hot) {
+							if changed++; len(notes.Warnings) == 0 {
+								t.Errorf("%s at %d was %v, and is %v once cold below %d", r.Expr, r.End.Unix(), hot, got, coldBelow)
+							}
+						}
+					})
+				}
+			}
+		}
+	}
+	if changed == 0 {
+		t.Error("no answer changed")
+	}
+	compare(t, points, querytest.Tiers{ColdBelow: 660e9}, []Request{every(time.Minute, 0, 1200)}, `sum_over_time(load[1m] offset 1ms)`)
 }

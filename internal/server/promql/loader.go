@@ -46,6 +46,8 @@ type loader struct {
 	answer *query.Answer
 	// reduced is set if the answer's rows are cells, and not points and cold buckets.
 	reduced bool
+	// edged is set once a window's edge has been that of a cold bucket with points.
+	edged bool
 	// meanAt holds, for each field of the current meter, the evaluation that will show a bucket's mean unless a point
 	// comes before it.
 	meanAt []int64
@@ -113,8 +115,10 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 	if err := l.addAnswer(place); err != nil {
 		return err
 	}
-	if l.need == needFigures && l.answer.ReadCold() && !l.settings.KeepRaw {
-		addOnce(&l.notes.Infos, edgesInfo)
+	// Cells that the stores make of cold buckets do not show which of those have points.
+	edged := l.edged || l.reduced && l.answer.ReadCold() && !l.settings.KeepRaw
+	if edged && (l.need == needFigures || !l.warnedOfMeans) {
+		addOnce(&l.notes.Warnings, edgesWarning)
 	}
 	l.notes.add(l.answer)
 	return nil
@@ -270,6 +274,7 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 // checkBucket fails if a summary of the bucket would make the answer false.
 func (l *loader) checkBucket(field int, b bucket) error {
 	at, met := l.grid.meets(b)
+	l.edged = l.edged || l.grid.endsBeside(b) || l.need == needFigures && l.grid.beginsBeside(b)
 	switch {
 	case !met:
 	case l.need == needLast:
