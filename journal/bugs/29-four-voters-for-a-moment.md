@@ -6,10 +6,8 @@ So did one store alone, which started on an empty folder, then on its own disk, 
 **Cause.** A newcomer was promoted first, and the old voter removed a tick later by three votes of four. The order was reversed only for a voter whose disk was lost.
 One that was merely down, or that its own node had ended in favour of the newcomer, still counted.
 
-**Fix.** The leader removes a leaving voter first if it is silent, stuck, on a lost disk or on the newcomer's own node (`promotion` in `consensus/leadership.go`).
+**First fix.** The leader removes a leaving voter first if it is silent, stuck, on a lost disk or on the newcomer's own node (`promotion` in `consensus/leadership.go`).
 So a group has four voters only while all four are on distinct stores and the leaver answers. A new leader waits one election timeout before it takes silence for death.
-
-Joint consensus would close the step entirely. It needs a new kind of entry, and a second set of voters in checkpoints, reports and recovery, so I did not use it.
 
 **What the fix first broke.** It also removed first a leaver that was short of room, and never looked at the other voters. The tester of this fix retired such a store while another was dead.
 The leaver helped to commit its own removal, which left one living voter of two. Now a leaver that is silent, stuck or nearly full goes first only while most of the others have just been heard.
@@ -18,6 +16,16 @@ as the same tester showed. `TestAFullStoreIsVotedOutBeforeItsReplacementVotes` f
 
 **Tests.** `TestANewcomerThatDiesAtItsPromotionStopsNoGroup` and `TestAStoreNeverHasTwoVotesInAGroup` in `internal/sim/trial`. Both fail with the old rule.
 
-**Cost.** While a dead voter is replaced, the group has two voters for one round of its log, since the promotion is proposed as soon as the removal is committed. At first that waited for a tick, in which the tester of this fix managed a kill. If one of those two is then lost for good, the return of the dead store
-no longer restores the majority, and the group needs `wattshed recover`. No acknowledged point is lost by that, since both voters hold all of them.
-`TestAVoterThatReturnsStandsInForOneThatDiedDuringItsReplacement` shows that, and is expected to fail.
+**What the first fix left.** While a dead voter was replaced, the group had two voters for one round of its log. The tester of the fix killed one of them in that round, and the return of the
+first store then did not restore the majority. No order of single steps avoids both that and four voters.
+
+**Second fix.** From cluster format 2 the newcomer takes the leaver's vote in one exchange, by joint consensus (`consensus/membership.go`). With A and B staying, C leaving and D new, the majorities are then AB, ACD and BCD.
+Every count of a majority asks both sets: for elections and commits the library does, and `conf.majority` for files, full disks, stuck logs and an impasse. Counting only the new voters would have
+withheld entries from a full leaver that the old ones needed. A leader that the exchange votes out hands over before it ends it. Followers hear of a committed change at once, not with the next heartbeat, since control may end the leaver's replica in between.
+
+The first fix stays for format 1, whose programs pass over the new entries, and for groups of one or two voters.
+
+**Tests of the second fix.** `TestAVoterThatReturnsStandsInForOneThatDiedDuringItsReplacement` kills either staying store at each of nine moments, and fails without the exchange. `TestAnExchangeOfVotersOutlastsARestart` and
+`TestADeathAtAnyStepOfARetirementStopsNoGroup` do the like with a restart and a living leaver. `TestVotersAreExchangedInOneStepOnlyFromFormat2` in `consensus` guards the upgrade. The tester's script held on real processes, with its kill aimed at the exchange.
+
+**Cost.** None in rounds of the log: there are two, as before. Two deaths at once still stop a group until either store returns.

@@ -57,6 +57,9 @@ func (r *Replica) stuck(id uint64) bool {
 	return r.heard[id].stuck
 }
 
+// logs reports whether a member answers, and its log takes writes.
+func (r *Replica) logs(id uint64) bool { return !r.silent(id) && !r.stuck(id) }
+
 // CanCommit reports whether a leader has an open machine, and a majority whose logs take writes.
 func (r *Replica) CanCommit() bool {
 	r.mu.Lock()
@@ -66,11 +69,5 @@ func (r *Replica) CanCommit() bool {
 
 // paralysed reports whether a leader keeps its majority only by members that are stuck.
 func (r *Replica) paralysed() bool {
-	voters, working := r.conf().Voters, 0
-	for _, id := range voters {
-		if !r.stuck(id) && !r.silent(id) {
-			working++
-		}
-	}
-	return 2*working <= len(voters) && slices.ContainsFunc(voters, r.stuck)
+	return !r.conf().majority(r.logs) && slices.ContainsFunc(r.conf().voting(), r.stuck)
 }

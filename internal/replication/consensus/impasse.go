@@ -82,17 +82,18 @@ func (r *Replica) atImpasse() bool {
 	}
 	var sound []string
 	var voters []inventory
+	var answered []uint64
 	for _, m := range group.Members {
 		node := view.Node(m.Node)
 		held, err := rpc.CallJSON[inventory](h.Endpoint, node.Addr, rpc.KindInventory, accountTimeout, accountRequest{r.Group, m.Replica})
 		if err != nil && !node.Down {
 			return false
 		}
-		if sound = append(sound, held.Sound...); err == nil && slices.Contains(members.Voters, m.Replica) {
-			voters = append(voters, held)
+		if sound = append(sound, held.Sound...); err == nil && slices.Contains(members.voting(), m.Replica) {
+			voters, answered = append(voters, held), append(answered, m.Replica)
 		}
 	}
 	unmendable := func(name string) bool { return !slices.Contains(sound, name) }
 	able := func(held inventory) bool { return !held.Gone && !slices.ContainsFunc(held.Damaged, unmendable) }
-	return 2*len(voters) > len(members.Voters) && !slices.ContainsFunc(voters, able)
+	return members.majority(func(id uint64) bool { return slices.Contains(answered, id) }) && !slices.ContainsFunc(voters, able)
 }

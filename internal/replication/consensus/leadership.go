@@ -1,15 +1,12 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
@@ -58,6 +55,7 @@ func (r *Replica) tick(host condition) {
 			r.fitTicks, r.readyTicks = 0, 0
 			r.lead(group)
 		} else {
+			r.confProposed = 0 // another leader may replace that entry
 			r.claim(group)
 			r.succeed(group)
 		}
@@ -121,21 +119,12 @@ func (r *Replica) replaying() bool {
 
 // holdsUp reports whether the leader's disk has stalled, and the group could commit without it.
 func (r *Replica) holdsUp() bool {
-	if r.condition != stalled {
-		return false
-	}
-	others, voters := 0, r.conf().Voters
-	for _, id := range voters {
-		if id != r.ID && !r.silent(id) && !r.stuck(id) {
-			others++
-		}
-	}
-	return 2*others > len(voters)
+	return r.condition == stalled && r.conf().majority(func(id uint64) bool { return id != r.ID && r.logs(id) })
 }
 
 // handOver reports whether the leader should give way, and has a member to give way to.
 func (r *Replica) handOver(group *cluster.Group) bool {
-	leaving := r.standing() == unfit || r.knows(group) && !staying(group, r.ID)
+	leaving := r.standing() == unfit || r.outgoing(r.ID) || r.knows(group) && !staying(group, r.ID)
 	if !leaving && !r.replaying() && !r.holdsUp() {
 		return false
 	}
@@ -169,7 +158,7 @@ func (r *Replica) heir(group *cluster.Group) (heir uint64) {
 	best, match := behind, uint64(0)
 	for id, p := range r.followers() {
 		s := r.standingOf(id)
-		if !p.IsLearner && r.keepsUp(p) && (s > best || s == best && p.Match > match) && (group == nil || staying(group, id)) {
+		if !p.IsLearner && !r.outgoing(id) && r.keepsUp(p) && (s > best || s == best && p.Match > match) && (group == nil || staying(group, id)) {
 			heir, best, match = id, s, p.Match
 		}
 	}
@@ -185,91 +174,4 @@ func (r *Replica) hasHeir() bool {
 
 func staying(group *cluster.Group, replica uint64) bool {
 	return slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Replica == replica && !m.Leaving })
-}
-
-// reconcile proposes the next step toward the membership that control wants.
-func (r *Replica) reconcile(group *cluster.Group) {
-	if !r.leading || !r.knows(group) || r.termStart == 0 || r.committed < max(r.termStart, r.confProposed) {
-		return
-	}
-	kind, id, ok := r.nextConfChange(group)
-	if !ok {
-		return
-	}
-	change := &pb.ConfChange{Type: kind.Enum(), NodeId: new(id), Context: binary.LittleEndian.AppendUint64(nil, group.Revision)}
-	if r.node.ProposeConfChange(change) == nil {
-		r.confProposed = r.log.last() + 1
-	}
-}
-
-// nextConfChange adds a member as a learner, promotes it once it keeps up, and only then removes a voter that lives.
-func (r *Replica) nextConfChange(group *cluster.Group) (kind pb.ConfChangeType, id uint64, ok bool) {
-	conf, allVote := r.conf(), true
-	for _, m := range group.Members {
-		if !m.Leaving && !slices.Contains(conf.Voters, m.Replica) {
-			allVote = false
-			if !slices.Contains(conf.Learners, m.Replica) {
-				return pb.ConfChangeAddLearnerNode, m.Replica, true
-			}
-		}
-	}
-	if allVote && len(conf.Voters)+len(conf.Learners) == len(group.Members) && len(group.Staying()) == len(group.Members) {
-		return 0, 0, false
-	}
-	for id, p := range r.followers() {
-		switch wanted := staying(group, id); {
-		case wanted && p.IsLearner && r.keepsUp(p):
-			return r.promotion(group, id)
-		case !wanted && (p.IsLearner || allVote):
-			return pb.ConfChangeRemoveNode, id, true
-		}
-	}
-	// Control forgets a leaving member only when no leader could add it again, which takes the new revision.
-	return pb.ConfChangeUpdateNode, r.ID, conf.Revision < group.Revision
-}
-
-// promotion returns the next step toward a vote for a learner that keeps up. A leaving voter that cannot do its part goes
-// first. Counting it in a larger majority would leave the group stuck for good if the newcomer were lost too.
-func (r *Replica) promotion(group *cluster.Group, learner uint64) (kind pb.ConfChangeType, id uint64, ok bool) {
-	view := r.host.view.Load()
-	newcomer := group.Members[slices.IndexFunc(group.Members, func(m cluster.Member) bool { return m.Replica == learner })]
-	for _, m := range group.Members {
-		switch {
-		case !m.Leaving || m.Replica == r.ID || !r.isVoter(m.Replica):
-		case !view.Intact(m) || m.Node == newcomer.Node:
-			return pb.ConfChangeRemoveNode, m.Replica, true
-		case r.silent(m.Replica) || r.stuck(m.Replica):
-			// A new leader may not have had its answer yet. And it may return, and help to commit a removal that leaves no majority.
-			return pb.ConfChangeRemoveNode, m.Replica, r.ticks-r.ledAt > electionTicks && r.managesWithout(m.Replica)
-		case r.brims(m.Replica) && r.managesWithout(m.Replica):
-			return pb.ConfChangeRemoveNode, m.Replica, true
-		}
-	}
-	return pb.ConfChangeAddNode, learner, true
-}
-
-// managesWithout reports whether most of the other voters have just been heard, and can log.
-func (r *Replica) managesWithout(leaver uint64) bool {
-	working, voters := 0, r.conf().Voters
-	for _, id := range voters {
-		if id != leaver && !r.stuck(id) && (id == r.ID || r.ticks-r.heard[id].at <= silentTicks) {
-			working++
-		}
-	}
-	return 2*working > len(voters)-1
-}
-
-func (r *Replica) changeConf(e *pb.Entry) {
-	change := &pb.ConfChange{}
-	if err := proto.Unmarshal(e.Data, change); err != nil {
-		panic(err) // the entry is checksummed, and reconcile made it
-	}
-	revision := binary.LittleEndian.Uint64(change.Context)
-	if revision < r.conf().Revision {
-		return // it is from before the group was rebuilt
-	}
-	state := r.node.ApplyConfChange(change)
-	next := conf{state.Voters, state.Learners, revision}
-	r.confs = append(r.confs, confAt{e.GetIndex(), next})
-	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners))
 }

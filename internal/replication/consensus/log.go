@@ -222,6 +222,8 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 func (c checkpoint) snapshot() *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(c.Index), Term: new(c.Term),
-		ConfState: &pb.ConfState{Voters: slices.Clone(c.Conf.Voters), Learners: slices.Clone(c.Conf.Learners)},
+		ConfState: &pb.ConfState{
+			Voters: slices.Clone(c.Conf.Voters), Learners: slices.Clone(c.Conf.Learners), VotersOutgoing: slices.Clone(c.Conf.Outgoing),
+		},
 	}}
 }

@@ -26,14 +26,6 @@ const (
 	noteVersion = 1
 )
 
-// conf is a group's membership as of some index.
-type conf struct {
-	Voters, Learners []uint64
-	Revision         uint64 // of the group's record that the last change was made for
-}
-
-func (c conf) all() []uint64 { return slices.Concat(c.Voters, c.Learners) }
-
 // checkpoint describes a state machine that has applied the log up to Index. The zero checkpoint is that of
 // a replica which waits for its first copy.
 type checkpoint struct {

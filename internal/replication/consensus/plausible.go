@@ -1,9 +1,6 @@
 package consensus
 
-import (
-	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-)
+import pb "go.etcd.io/raft/v3/raftpb"
 
 // The library trusts its peers, and panics at a message that breaks its rules. These are the rules that one message can be held
 // against. They guard against a peer's bug. A member that lies consistently can still mislead its group.
@@ -22,7 +19,7 @@ func (r *Replica) plausible(m *pb.Message) bool {
 		}
 	case pb.MsgApp:
 		for i, e := range m.Entries {
-			if e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() > m.GetTerm() || !wellMade(e) {
+			if _, wellMade := confChangeOf(e); !wellMade || e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() > m.GetTerm() {
 				return false
 			}
 		}
@@ -36,13 +33,4 @@ func (r *Replica) plausible(m *pb.Message) bool {
 		}
 	}
 	return m.GetTerm() != 0
-}
-
-// wellMade reports whether an entry can be committed.
-func wellMade(e *pb.Entry) bool {
-	if e.GetType() != pb.EntryConfChange {
-		return true
-	}
-	change := &pb.ConfChange{}
-	return proto.Unmarshal(e.Data, change) == nil && len(change.Context) == 8
 }

@@ -120,8 +120,8 @@ func (r *Replica) drive(act func()) {
 	}
 	act()
 	r.processReady(false)
-	// Halfway through the exchange of a voter the group bears fewer faults, so the next step does not wait for a tick.
-	if voters := len(r.conf().Voters); voters != r.voters && !r.stopped {
+	// Halfway through the replacement of a voter the group bears fewer faults, so the next step does not wait for a tick.
+	if voters := len(r.conf().voting()); voters != r.voters && !r.stopped {
 		r.voters = voters
 		r.reconcile(r.host.group(r.Group))
 		r.processReady(false)
@@ -166,7 +166,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 
 // processReady sends, writes and commits what the library has ready. After an acknowledgment, an empty append
 // only announces the commit index. A data group's followers can wait for the next append or heartbeat to
-// bring it, which saves half of all messages.
+// bring it, which saves half of all messages. They hear of new members at once, since they may have to elect a leader among them.
 func (r *Replica) processReady(afterAck bool) {
 	for !r.stopped && r.node.HasReady() {
 		r.collecting = true
@@ -185,7 +185,7 @@ func (r *Replica) processReady(afterAck bool) {
 				r.persist(m)
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
-			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
+			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup && r.committed >= r.confProposed:
 			case r.needless(m), r.spared(m), r.withheld(m):
 			default:
 				r.send(m)
@@ -252,8 +252,8 @@ func (r *Replica) respond(m *pb.Message) {
 // commit makes changes of membership take effect at once, and leaves the other entries to the applying task.
 func (r *Replica) commit(m *pb.Message) {
 	for _, e := range m.Entries {
-		if e.GetType() == pb.EntryConfChange {
-			r.changeConf(e)
+		if change, _ := confChangeOf(e); change != nil { // it was checked when it arrived
+			r.changeConf(e.GetIndex(), change)
 			// In a quiet group no entry may follow. Members that all restarted would count the old voters again.
 			r.host.write(nil, []wal.Note{r.hard.note(r.hardKey)}, func() {})
 		}

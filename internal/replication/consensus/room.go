@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -81,19 +82,11 @@ func (r *Replica) reviewRoom(group *cluster.Group) {
 	if !r.leading || group == nil {
 		return
 	}
-	view, voters := r.host.view.Load(), r.conf().Voters
-	brim, others := 0, 0
-	for _, id := range voters {
-		if r.brims(id) {
-			brim++
-		} else if !r.silent(id) && !r.stuck(id) {
-			others++
-		}
-	}
-	r.sparing = 2*others > len(voters)
-	r.cramped.Store(brim > 0 && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
+	view := r.host.view.Load()
+	r.sparing = r.conf().majority(func(id uint64) bool { return !r.brims(id) && r.logs(id) })
+	r.cramped.Store(slices.ContainsFunc(r.conf().voting(), r.brims) && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
-		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && !r.silent(m.Replica) && !r.stuck(m.Replica)
+		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && r.logs(m.Replica)
 	}))
 }
 

@@ -38,26 +38,30 @@ func (r *Replica) Obtain(name string) bool {
 // HeldByMajority reports whether a majority of the voters, counting this one, have some sealed files. It returns as
 // soon as they do, and otherwise within about a second.
 func (r *Replica) HeldByMajority(names []string) bool {
-	var voters []uint64
-	r.locked(func() { voters = r.conf().Voters })
-	var holders, open atomic.Int64
+	var members conf
+	r.locked(func() { members = r.conf() })
+	voters := members.voting()
+	holders := make([]atomic.Bool, len(voters))
+	var open atomic.Int64
 	var answered sched.Watch
-	for _, id := range voters {
+	for i, id := range voters {
 		if id == r.ID {
-			holders.Add(1)
+			holders[i].Store(true)
 			continue
 		}
 		open.Add(1)
 		addr, request := r.host.addressOf(r.Group, id), holdingRequest{r.peerRequest(), names}
 		r.host.Runtime.Go(func() {
 			if holds, err := rpc.CallJSON[bool](r.host.Endpoint, addr, rpc.KindHolding, borrowTimeout, request); err == nil && holds {
-				holders.Add(1)
+				holders[i].Store(true)
 			}
 			open.Add(-1)
 			answered.Changed()
 		})
 	}
-	enough := func() bool { return 2*holders.Load() > int64(len(voters)) }
+	enough := func() bool {
+		return members.majority(func(id uint64) bool { return holders[slices.Index(voters, id)].Load() })
+	}
 	answered.Await(r.host.Runtime, sched.Forever, func() bool { return enough() || open.Load() == 0 })
 	return enough()
 }

@@ -82,7 +82,7 @@ func (r *Replica) caughtUp() bool {
 	return r.machine != nil && !r.resting() && !r.lags(r.applied)
 }
 
-func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voters, id) }
+func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().voting(), id) }
 
 // standingOf returns a member's standing. One that has fallen silent is unfit.
 func (r *Replica) standingOf(id uint64) standing {

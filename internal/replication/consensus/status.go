@@ -80,7 +80,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.undeclared()
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if !report.CaughtUp {
-		report.Voters, report.Learners, report.Reign = r.conf().Voters, r.conf().Learners, r.lineage.stamp(report.LastIndex).Reign
+		report.Voters, report.Learners, report.Reign = r.conf().voting(), r.conf().Learners, r.lineage.stamp(report.LastIndex).Reign
 	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.conf().Revision
@@ -93,5 +93,5 @@ func (r *Replica) Report() cluster.ReplicaReport {
 func (r *Replica) Voters() []uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.conf().Voters
+	return r.conf().voting()
 }

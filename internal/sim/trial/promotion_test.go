@@ -3,24 +3,28 @@ package trial
 import (
 	"bytes"
 	"errors"
-	"strings"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
 // tripwire is a log that acts once, when a line with some words is written after it was armed.
 type tripwire struct {
 	words string
+	skip  int // such lines to let pass first
 	act   func()
 }
 
 func (w *tripwire) Write(line []byte) (int, error) {
 	if act := w.act; act != nil && bytes.Contains(line, []byte(w.words)) {
-		w.act = nil
-		act()
+		if w.skip--; w.skip < 0 {
+			w.act = nil
+			act()
+		}
 	}
 	return len(line), nil
 }
@@ -132,22 +136,62 @@ func TestAFullStoreIsVotedOutBeforeItsReplacementVotes(test *testing.T) {
 	}
 }
 
-// This is expected to fail. For one round of its log the group has two voters, and the one that was down is not among them.
+// eachStep runs a trial of three stores for each of the first lines in which a replica tells of new members, and for each victim.
+func eachStep(test *testing.T, victims int, run func(t *trial, wire *tripwire, victim int)) {
+	for step := 0; step < 9; step += breadth.Of(4, 1) {
+		for victim := range victims {
+			test.Run(fmt.Sprint("step ", step, " victim ", victim), func(test *testing.T) {
+				test.Parallel()
+				err := sim.Run(*firstSeed, func(w *sim.World) {
+					wire := &tripwire{words: "membership changed", skip: step}
+					t := shapedTrial(w, wire, controlApart(3))
+					t.check("a router", t.writeEverywhere())
+					run(t, wire, victim)
+				})
+				if err != nil {
+					test.Error(err)
+				}
+			})
+		}
+	}
+}
+
 func TestAVoterThatReturnsStandsInForOneThatDiedDuringItsReplacement(test *testing.T) {
-	err := sim.Run(1, func(w *sim.World) {
-		wire := &tripwire{words: "voters=2"}
-		t := shapedTrial(w, wire, controlApart(3))
-		t.check("a router", t.writeEverywhere())
+	eachStep(test, 2, func(t *trial, wire *tripwire, victim int) {
 		stores := t.with(cluster.Store)
 		t.takeDown(stores[2], true)
-		w.Sleep(5 * time.Second)
+		t.Sleep(5 * time.Second)
 		t.addHost("", cluster.Store)
-		t.killAt(wire, stores[1])
+		t.killAt(wire, stores[victim])
+		t.Sleep(5 * time.Second)
 		stores[2].keptDown--
 		t.awaitService()
 	})
-	if err == nil || !strings.Contains(err.Error(), "serving took over") {
-		test.Fatalf("this was expected to stop a group, and gave %v; if it is mended, make it an ordinary test", err)
-	}
-	test.Skip("expected to fail:", err)
+}
+
+// The survivor waits long enough to take a checkpoint, so it starts from one that was made halfway through the exchange.
+func TestAnExchangeOfVotersOutlastsARestart(test *testing.T) {
+	eachStep(test, 2, func(t *trial, wire *tripwire, victim int) {
+		stores := t.with(cluster.Store)
+		t.takeDown(stores[2], true)
+		t.Sleep(5 * time.Second)
+		t.addHost("", cluster.Store)
+		t.killAt(wire, stores[victim])
+		t.Sleep(65 * time.Second)
+		t.takeDown(stores[1-victim], true)
+		stores[1-victim].keptDown--
+		stores[2].keptDown--
+		t.Sleep(10 * time.Second)
+		t.awaitService()
+	})
+}
+
+func TestADeathAtAnyStepOfARetirementStopsNoGroup(test *testing.T) {
+	eachStep(test, 4, func(t *trial, wire *tripwire, victim int) {
+		router, stores := t.with(cluster.Router)[0], t.with(cluster.Store)
+		stores = append(stores, t.addHost("", cluster.Store))
+		t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(stores[2].Name) }))
+		t.killAt(wire, stores[victim])
+		t.awaitService()
+	})
 }

@@ -133,7 +133,9 @@ func (b *breaker) killAtPromotion() string {
 func promotions(stores []*local.Process) (count int) {
 	for _, p := range stores {
 		log, _ := os.ReadFile(p.LogFile()) // an unreadable one shows none
-		count += bytes.Count(log, []byte("voters=2")) + bytes.Count(log, []byte("voters=4"))
+		for _, halfway := range []string{"exchanging=true", "voters=2", "voters=4"} {
+			count += bytes.Count(log, []byte(halfway))
+		}
 	}
 	return count
 }
