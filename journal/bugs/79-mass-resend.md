@@ -20,8 +20,12 @@ A request is refused whole, before any of it is sent, if most of its backfill wo
 
 ## Cost
 
-Under such a backlog, a large old batch gets a 503 at once where it might have waited, and which sender gets in is left to chance. A batch of under 256 old points is not refused whole, so a crowd of those can still waste work.
+Under such a backlog, a large old batch gets a 503 at once where it might have waited, and which of those gets in is left to chance. A batch of under 256 old points is not refused whole, so a crowd of those can still waste work.
 
 ## Tried or considered first
 
 The first version refused all of such a request. The tester of this fix showed that one slow group then cost an idle one its late points. Now the points for lanes in which nothing has lately waited still go (`TestOneGroupsBacklogCostsNoLatePointsOfAnIdleGroup`).
+
+The second version also refused a sender of one batch of 300 or 1,000 late points a second, beside 100 senders of 5,000, which the release had served. The tester of the clients, a model, showed that.
+A request whose parcels are at most half as large as those that wait is now spared, and goes before them. That limits itself: if such requests crowd in, the mean of the queue falls.
+`TestAModestLateSenderIsServedBesideLargeOnes` fails without it.

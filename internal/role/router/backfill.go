@@ -29,6 +29,8 @@ const (
 	backlogAfter, backlogMemory = 300 * time.Millisecond, 5 * time.Second
 	// A request with less backfill than leastRefused costs little, and is spared.
 	leastRefused = 256
+	// So is a modest one, beside which those that wait are modestBy times as large. It also goes before them.
+	modestBy = 2
 )
 
 // An outflow counts the backfill that a lane sends.
@@ -50,15 +52,15 @@ func (o *outflow) add(points int, now time.Duration) int {
 	return o.recent + int(int64(o.before)*int64(o.since+backlogTime-now)/int64(backlogTime))
 }
 
-// backlog also reports whether backfill has to wait at all.
-func (l *lane) backlog(now time.Duration) (backlog, waits bool) {
+// backlog also reports whether backfill has to wait at all, and the mean points of the parcels that do.
+func (l *lane) backlog(now time.Duration) (backlog, waits bool, usual int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.backfill.parcels) > 0 && now-l.backfill.parcels[0].queued > backlogAfter {
 		l.outflow.stuckUntil = now + backlogMemory
 	}
 	waits = now < l.outflow.stuckUntil
-	return waits && l.backfill.points > l.outflow.add(0, now), waits
+	return waits && l.backfill.points > l.outflow.add(0, now), waits, l.backfill.points / max(1, len(l.backfill.parcels))
 }
 
 // A posting is a sealed chain, and the lane that it is for.
@@ -68,21 +70,25 @@ type posting struct {
 	waits bool // it is backfill, and its lane's has lately had to wait
 }
 
-// refusesBackfill reports whether a request's backfill is to be refused, and marks the postings that wait.
+// refusesBackfill reports whether a request's backfill is to be refused, and marks the postings that wait, and those of a modest request.
 func (q *request) refusesBackfill(postings []posting, now time.Duration) bool {
-	lanes, points, waiting := 0, 0, 0
+	lanes, points, waiting, others := 0, 0, 0, 0
 	for i := range postings {
 		p := &postings[i]
 		if !p.first.backfill {
 			continue
 		}
 		lanes, points = lanes+1, points+len(p.first.lines)
-		var backlog bool
-		if backlog, p.waits = p.to.backlog(now); backlog {
+		backlog, waits, usual := p.to.backlog(now)
+		if p.waits, others = waits, others+usual; backlog {
 			waiting += len(p.first.lines)
 		}
 	}
-	if q.relayed || lanes < 2 || points < leastRefused || 2*waiting <= points {
+	modest := modestBy*points <= others
+	for _, p := range postings {
+		p.first.modest = modest
+	}
+	if q.relayed || lanes < 2 || points < leastRefused || modest || 2*waiting <= points {
 		return false
 	}
 	q.mu.Lock()

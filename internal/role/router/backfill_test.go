@@ -100,3 +100,29 @@ func TestOneGroupsBacklogCostsNoLatePointsOfAnIdleGroup(t *testing.T) {
 		r.Sleep(10 * time.Second)
 	})
 }
+
+func TestAModestLateSenderIsServedBesideLargeOnes(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.limit(5000)
+		batch := func(points int) (body string) {
+			for _, group := range []string{"a", "m", "x"} {
+				body += r.lines(points/3, group, 5*time.Minute)
+			}
+			return body
+		}
+		end := r.Elapsed() + 20*time.Second
+		for range 40 {
+			r.Go(func() {
+				for large := batch(3000); r.Elapsed() < end; r.Sleep(time.Duration(r.Rand() % uint64(time.Second))) {
+					r.write(large)
+				}
+			})
+		}
+		for r.Sleep(3 * time.Second); r.Elapsed() < end; r.Sleep(500 * time.Millisecond) {
+			if result, _ := r.write(batch(600)); len(result.Refused) > 0 {
+				t.Errorf("%d of 600 points are stored", result.Accepted)
+			}
+		}
+		r.Sleep(10 * time.Second)
+	})
+}

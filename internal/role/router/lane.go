@@ -212,14 +212,16 @@ func (l *lane) tooLong(p *parcel, now time.Duration) bool {
 }
 
 // share orders the parcels by how many points their senders have in the queue up to them. Whoever asks for least
-// goes first, and whoever asks for most is left to be refused. Backfill keeps its order of arrival unless it is small, so that
+// goes first, and whoever asks for most is left to be refused. Backfill keeps its order of arrival unless it is small or modest, so that
 // all lanes serve the same requests.
 func (q *queue) share() {
 	asked := map[uint64]int{}
 	for _, p := range q.parcels {
 		asked[p.request.sender] += len(p.lines)
 		p.rank = asked[p.request.sender]
-		if p.backfill {
+		if p.backfill && p.modest {
+			p.rank -= len(p.lines)
+		} else if p.backfill {
 			p.rank -= max(0, len(p.lines)-smallParcel)
 		}
 	}

@@ -32,6 +32,7 @@ type parcel struct {
 	router   *Router
 	request  *request // nil once the request has given up on it
 	backfill bool
+	modest   bool          // its request's backfill is much smaller than that which waited when it came
 	weight   int           // the bytes that it counts for in a call
 	size     int           // and in memory
 	queued   time.Duration // when it entered its lane
@@ -47,7 +48,7 @@ func (p *parcel) seal(q *request, backfill bool) {
 	if !p.small() {
 		p.points.Bytes()
 	}
-	p.router, p.request, p.backfill = q.router, q, backfill
+	p.router, p.request, p.backfill, p.modest = q.router, q, backfill, false
 	p.weight = p.points.Size() + pointWeight*len(p.lines)
 	p.size = p.weight + parcelOverhead
 	p.router.parcelBytes.Add(int64(p.size))
