@@ -44,6 +44,8 @@ type Extent struct {
 	From, To time.Time
 	// RetainedFrom is set if the range reaches past the cold retention.
 	RetainedFrom time.Time
+	// Since is set if the question silent had to judge by an earlier time than it was given, the start of a cold bucket.
+	Since time.Time
 	// Next is set if a limit cut a listing. As the parameter after, it asks for the next page.
 	Next string
 }
@@ -51,9 +53,9 @@ type Extent struct {
 // readEnding reads a JSON answer that has no rows. Its times are in the unit, or else in RFC 3339.
 func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	var end struct {
-		From, To     json.RawMessage
-		RetainedFrom json.RawMessage `json:"retained_from"`
-		Lost         []struct {
+		From, To, Since json.RawMessage
+		RetainedFrom    json.RawMessage `json:"retained_from"`
+		Lost            []struct {
 			Start, End  string
 			From, Until json.RawMessage
 		}
@@ -73,7 +75,10 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	if !end.Complete {
 		return Extent{}, fmt.Errorf("%w: %s", ErrIncomplete, end.Error)
 	}
-	return Extent{From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom), Next: end.Next}, nil
+	return Extent{
+		From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom),
+		Since: unit.instant(end.Since), Next: end.Next,
+	}, nil
 }
 
 // instant reads a time in an answer. It is zero if there is none.

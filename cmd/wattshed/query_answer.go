@@ -63,6 +63,9 @@ func (r *queryRequest) answer(cmd *cobra.Command, api *client.Client, out io.Wri
 	if !extent.RetainedFrom.IsZero() {
 		cmd.PrintErrf("History before %s has expired: it is past the cold retention.\n", local(extent.RetainedFrom))
 	}
+	if !extent.Since.IsZero() {
+		cmd.PrintErrf("These meters have been silent since %s, which is earlier than was asked: old data comes in whole buckets.\n", local(extent.Since))
+	}
 	if extent.Next != "" {
 		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)
 	}

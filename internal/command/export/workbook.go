@@ -227,7 +227,7 @@ func (b *book) describe(extent client.Extent) {
 	b.beginSheet(2, "")
 	for _, fact := range [][]string{
 		{"zone of the times", b.zone.String()}, {"exact from", spell(extent.From)}, {"exact to", spell(extent.To)},
-		{"expired before", spell(extent.RetainedFrom)}, {"more meters after", extent.Next},
+		{"expired before", spell(extent.RetainedFrom)}, {"silent since", spell(extent.Since)}, {"more meters after", extent.Next},
 	} {
 		if fact[1] != "" {
 			b.textRow(fact...)

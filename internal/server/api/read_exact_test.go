@@ -36,7 +36,8 @@ func TestSilentSaysWhenItJudgesByTheStartOfAColdBucket(t *testing.T) {
 	r := newReadRig(t, []querytest.Point{report("a", 50, 1, 1, 1), report("b", 70, 1, 1, 1)})
 	for since, moved := range map[string]bool{"60": false, "90": true, "615": false} {
 		_, body, _ := r.ask("/v1/silent?prefix=&from=0&precision=s&since=" + since)
-		if strings.Contains(body, "silent since its start, 1970-01-01T00:01:00Z") != moved || !strings.Contains(body, `"a"`) {
+		if strings.Contains(body, "silent since its start, 1970-01-01T00:01:00Z") != moved || strings.Contains(body, `"since":60,`) != moved ||
+			!strings.Contains(body, `"a"`) {
 			t.Errorf("since %s gave %s", since, body)
 		}
 	}

@@ -123,6 +123,9 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	if a.RetainedFrom != 0 {
 		dst = p.appendTime(append(dst, `,"retained_from":`...), a.RetainedFrom)
 	}
+	if a.SilentSince != 0 {
+		dst = p.appendTime(append(dst, `,"since":`...), a.SilentSince)
+	}
 	if a.More {
 		dst = appendJSONText(append(dst, `,"next":`...), j.meter)
 	}
