@@ -15,3 +15,7 @@ I chose that over dropping the entries, since an uncommitted tail may be the las
 the cut has to fall just after a write, before the followers learn of its commit.
 
 **Cost.** At most a sixteenth more is written to the log, and only where a quiet group is the oldest holder.
+
+**What the fix left.** A model that read it doubted its limit of 64 MB, which was for all groups together. A leader may have 16 MB proposed and not committed, so four such groups stopped all carrying. So did one idle leader that kept
+over 64 MB for a dead follower. The limit is now for each replica, and each one's write is awaited before the next. A leader with more than that forgets what its checkpoint covers, at the moment when it would have carried it, and the follower
+copies the checkpoint. Both were shown in the simulator only: `TestManyGroupsThatHangWithAllTheyMayProposeAreCarried` and `TestALeaderGivesUpALongLogThatItKeepsForADeadFollowerSoonerThanCarryIt` in `consensus` fail with the old limit.

@@ -16,6 +16,7 @@ const (
 	// at most about that multiple of its own entries. A full disk takes any gain.
 	carrySegments = 2
 	carryGain     = 16
+	// maxCarryBytes bounds one replica's write, and so the memory that carrying takes.
 	maxCarryBytes = 64 << 20
 )
 
@@ -41,8 +42,8 @@ func (h *Host) releaseLog() {
 			defer h.carrying.Store(false)
 			for _, held := range cheap {
 				held.replica.carry()
+				h.writeAndWait()
 			}
-			h.writeAndWait()
 		})
 	}
 }
@@ -54,7 +55,8 @@ func (h *Host) worthCarrying(holds []hold) (cheap []hold) {
 		gain = 2
 	}
 	for i := 0; holds[i].segment+carrySegments <= end; i++ {
-		if bytes += holds[i].replica.logBytes(); bytes > min(maxCarryBytes, h.free.Load()/2) {
+		all, uncovered := holds[i].replica.logBytes()
+		if bytes += all; uncovered > maxCarryBytes || bytes > h.free.Load()/2 {
 			break
 		}
 		if h.wal.Span(holds[0].segment, holds[i+1].segment) > gain*bytes {
@@ -64,19 +66,29 @@ func (h *Host) worthCarrying(holds []hold) (cheap []hold) {
 	return cheap
 }
 
-func (r *Replica) logBytes() (bytes int64) {
+// logBytes returns the size of the replica's entries, and of those that its checkpoint does not cover.
+func (r *Replica) logBytes() (all, uncovered int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, s := range r.log.slots {
-		bytes += int64(s.size) + slotBytes
+	for i, s := range r.log.slots {
+		all += int64(s.size) + slotBytes
+		if r.log.base+uint64(i) >= r.note.Checkpoint.Index {
+			uncovered += int64(s.size) + slotBytes
+		}
 	}
-	return bytes
+	return all, uncovered
 }
 
 // carry writes all of the replica's entries again. It gives up if it cannot read one, and the next chore tries anew.
 func (r *Replica) carry() {
+	all, _ := r.logBytes()
 	var slots []slot
-	r.locked(func() { slots = slices.Clone(r.log.slots) })
+	r.locked(func() {
+		if all > maxCarryBytes {
+			r.log.compact(r.note.Checkpoint.Index) // the follower that they were kept for has to copy it
+		}
+		slots = slices.Clone(r.log.slots)
+	})
 	loaded := map[wal.Position][]byte{}
 	for _, s := range slots {
 		data, ok := r.load(s)
