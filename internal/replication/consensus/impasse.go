@@ -24,14 +24,16 @@ const (
 type inventory struct {
 	Sound, Damaged []string
 	Gone           bool // it has been set aside, or its disk is lost
+	Emptied        bool // nothing at all is left of it
 }
 
 func (h *Host) serveInventory(_ string, req accountRequest) (inventory, error) {
 	r := h.Replica(req.Group)
 	if r == nil || r.ID != req.Replica {
-		group := h.group(req.Group)
+		group, m := h.group(req.Group), h.member(req.Group)
 		setAside := slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Replica.ID == req.Replica })
-		return inventory{Gone: setAside || group != nil && h.Disk() != 0 && group.On(h.Disk()) == nil}, nil
+		emptied := !setAside && group != nil && h.Disk() != 0 && (m == nil || m.Replica != req.Replica)
+		return inventory{Gone: setAside || emptied, Emptied: emptied}, nil
 	}
 	if r.readsNothing() {
 		return inventory{}, rpc.Errorf(rpc.Unavailable, "the disk of %s fails as a whole, and its files may be sound", h.Name)
@@ -81,8 +83,7 @@ func (r *Replica) atImpasse() bool {
 		return false
 	}
 	var sound []string
-	var voters []inventory
-	var answered []uint64
+	voters := map[uint64]inventory{} // those that answer
 	for _, m := range group.Members {
 		node := view.Node(m.Node)
 		held, err := rpc.CallJSON[inventory](h.Endpoint, node.Addr, rpc.KindInventory, accountTimeout, accountRequest{r.Group, m.Replica})
@@ -90,10 +91,18 @@ func (r *Replica) atImpasse() bool {
 			return false
 		}
 		if sound = append(sound, held.Sound...); err == nil && slices.Contains(members.voting(), m.Replica) {
-			voters, answered = append(voters, held), append(answered, m.Replica)
+			voters[m.Replica] = held
 		}
 	}
 	unmendable := func(name string) bool { return !slices.Contains(sound, name) }
-	able := func(held inventory) bool { return !held.Gone && !slices.ContainsFunc(held.Damaged, unmendable) }
-	return members.majority(func(id uint64) bool { return slices.Contains(answered, id) }) && !slices.ContainsFunc(voters, able)
+	for _, held := range voters {
+		if !held.Gone && !slices.ContainsFunc(held.Damaged, unmendable) {
+			return false
+		}
+	}
+	// Control rebuilds no group by itself that has an emptied member, so giving up beside one would spoil an absent voter's return.
+	return len(voters) == len(members.voting()) || members.majority(func(id uint64) bool {
+		held, answered := voters[id]
+		return answered && !held.Emptied
+	})
 }

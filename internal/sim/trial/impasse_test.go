@@ -1,0 +1,52 @@
+package trial
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// emptyAndDamage stops the stores once their blocks are in a checkpoint. It empties the first, and garbles the blocks of some others.
+func (r *ruin) emptyAndDamage(damaged ...*host) {
+	r.writeFor(4*shortWindow, 200*time.Millisecond)
+	r.Sleep(70 * time.Second)
+	for _, h := range r.stores {
+		r.takeDown(h, true)
+	}
+	r.stores[0].machine.Disk.Wipe()
+	for _, h := range damaged {
+		for name, size := range h.machine.Disk.Files() {
+			if strings.Contains(name, "/block-") {
+				garble(h.machine.Disk, name, 0, size)
+			}
+		}
+	}
+}
+
+// Control names a successor for the emptied replica only if it has yet to miss the others.
+func TestADamagedReplicaBesideAnEmptiedOneWaitsForItsSoundPeer(test *testing.T) {
+	for _, pause := range []time.Duration{0, 10 * time.Second} {
+		stage(test, shortWindow, false, func(r *ruin) {
+			r.emptyAndDamage(r.stores[1])
+			r.Sleep(pause)
+			r.stores[0].keptDown--
+			r.stores[1].keptDown--
+			r.Sleep(90 * time.Second)
+			r.stores[2].keptDown--
+			r.awaitSurvey("serving everything", nothingLost)
+		})
+	}
+}
+
+func TestTwoDamagedReplicasBesideAnEmptiedOneCanBeRecovered(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.emptyAndDamage(r.stores[1:]...)
+		for _, h := range r.stores {
+			h.keptDown--
+		}
+		r.Sleep(time.Minute)
+		r.rebuild()
+		r.writeOnce()
+		r.awaitSurvey("declaring the loss", func(_, lost int) bool { return lost > 0 })
+	})
+}
