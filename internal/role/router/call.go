@@ -22,8 +22,8 @@ const (
 	// A group that is taken for dead is probed with empty calls of probeTimeout. The router forgets that it is
 	// dead once no request has come for probeFor.
 	probeTimeout, probeFor = 500 * time.Millisecond, 10 * time.Second
-	// A group on slow disks answers no such probe. So one in each probesPerWait gets about as long as a write.
-	probesPerWait, slowProbeTimeout = 4, 3300 * time.Millisecond
+	// A group on slow disks answers no such probe. So beside one in each probesPerWait goes one that gets about as long as a write.
+	probesPerWait, slowProbeTimeout = 7, 3300 * time.Millisecond
 )
 
 var badReply = &failure{point.Unavailable, "the replicas' answer does not count the points that were sent; the point may or may not be stored"}
@@ -214,13 +214,18 @@ func (c *call) settle(outcomes []byte, failed *failure) {
 // probe returns once the group has answered, or has been of no interest for a while.
 func (l *lane) probe() {
 	r := l.router
-	for n := 0; l.down.Load() != nil && r.rt.Elapsed()-time.Duration(r.askedAt.Load()) < probeFor; n++ {
-		round, timeout := r.rt.Elapsed()+probeTimeout, probeTimeout
-		if n%probesPerWait == 1 {
-			timeout = slowProbeTimeout
-		}
+	try := func(timeout time.Duration) {
 		if _, err := l.send(timeout, nil); rpc.CodeOf(err) != rpc.Unavailable {
-			break
+			l.down.Store(nil)
+		}
+	}
+	for n := 0; l.down.Load() != nil && r.rt.Elapsed()-time.Duration(r.askedAt.Load()) < probeFor; n++ {
+		round := r.rt.Elapsed() + probeTimeout
+		if n%probesPerWait == 1 {
+			r.rt.Go(func() { try(slowProbeTimeout) })
+		}
+		if try(probeTimeout); l.down.Load() == nil {
+			return
 		}
 		sched.Sleep(r.rt, round-r.rt.Elapsed())
 	}
