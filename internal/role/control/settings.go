@@ -2,11 +2,9 @@ package control
 
 import (
 	"cmp"
-	"errors"
 	"reflect"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -44,11 +42,11 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 func (l *leader) learn(seen cluster.Sighting) (none, error) {
 	if seen.Claim != "" && l.view().Settings.Unclaimed() {
 		// A router that is cut off from control may have stored points under a name already.
-		if agreed, err := l.agent.Claim(seen.Claim); err == nil {
-			seen.Claim = agreed
-		} else if !errors.Is(err, member.ErrSplit) {
+		agreed, err := l.agent.SettleClaim(seen.Claim)
+		if err != nil {
 			return none{}, err
 		}
+		seen.Claim = agreed
 	}
 	return none{}, l.amend(func(d *draft) error {
 		settings := d.view.Settings

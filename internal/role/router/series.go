@@ -29,7 +29,7 @@ const (
 	// A router that has taken no write for restBeforeAsking may have been paused, and missed a change.
 	restBeforeAsking = time.Second
 
-	unclaimed   = "the cluster has stored no measurement yet, and this router reaches too few stores of group 1 to name the first"
+	unclaimed   = "the cluster has stored no measurement yet, and too few stores answer to name the first"
 	unconfirmed = "this router is not sure that it has the current settings for tags and measurements"
 )
 

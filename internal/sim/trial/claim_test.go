@@ -52,6 +52,44 @@ func TestOneFirstMeasurementIsNamedWithOrWithoutControl(test *testing.T) {
 	}
 }
 
+func TestTheFirstLineIsStoredThoughGroup1HasNoMajority(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := shapedTrial(w, nil, controlApart(6))
+		view, router := t.routersView(), t.with(cluster.Router)[0]
+		lost := t.membersOf(&view.Groups[1])[:2]
+		t.lose(lost...)
+		t.Sleep(5 * time.Second)
+		meter := slices.IndexFunc(t.meters, func(meter string) bool {
+			return !slices.ContainsFunc(t.groupOf(meter).Members, func(m cluster.Member) bool { return m.Node == lost[0].Name })
+		})
+		t.check(router.Name, t.ask(router, func() error { return t.write(router, []line{{entry: t.newPoint(t.meters[meter], t.Now())}}) }))
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestControlThatReachesTwoStoresTakesTheNameThatARouterHasUsed(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := shapedTrial(w, nil, slices.Concat(controlApart(6), nodes(1, cluster.Router)))
+		members, stores, routers := t.with(cluster.Control), t.with(cluster.Store), t.with(cluster.Router)
+		t.sever(routers[:1], members)
+		t.sever(routers[:1], stores[5:])
+		t.Sleep(5 * time.Second)
+		t.await("naming it", 20*time.Second, func() error {
+			return t.ask(routers[0], func() (err error) { _, err = routers[0].node.Agent.Claim("early"); return err })
+		})
+		t.sever(members, stores[:4])
+		t.offerName(routers[1], "late")
+		if names := routers[1].node.Agent.View().Settings.Measurements; !slices.Equal(names, cluster.Names{"early"}) {
+			t.Fail(fmt.Errorf("control has named %v", names))
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
 // raceForTheName has each router offer its own name, at about the moment when the others turn to the stores.
 func (t *trial) raceForTheName(routers []*host) (stored []string) {
 	for i, h := range routers {
