@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -51,6 +52,7 @@ type Node struct {
 
 	cfg     Config
 	control *control.Service
+	peers   *health.Peers // nil on a node that is no store
 	gauges  gauges
 }
 
@@ -103,6 +105,7 @@ func (n *Node) startReplicas() (err error) {
 			return err
 		}
 		n.Host.Salvage = n.Store.Salvage
+		n.peers = health.WatchPeers(n.Agent, n.replicates)
 	}
 	if cfg.Identity.Has(cluster.Control) {
 		n.control = control.New(n.Agent, n.Host, n.identity)
@@ -159,7 +162,7 @@ func (n *Node) report() *cluster.Report {
 		n.Store.Describe(report)
 	}
 	n.measure(report)
-	report.Problems = append(report.Problems, n.Probe.Problems()...)
+	report.Problems = slices.Concat(report.Problems, n.Probe.Problems(), n.peers.Problems())
 	if n.cfg.Problems != nil {
 		report.Problems = append(report.Problems, n.cfg.Problems()...)
 	}
@@ -200,6 +203,11 @@ func (n *Node) caughtUp(group *cluster.Group, m cluster.Member) bool {
 	}
 	r := n.Host.Replica(group.ID)
 	return r != nil && r.ID == m.Replica && r.Report().CaughtUp
+}
+
+// replicates reports whether some replica of a data group has caught up.
+func (n *Node) replicates() bool {
+	return slices.ContainsFunc(n.Host.Replicas(), func(r *consensus.Replica) bool { return r.Group != cluster.ControlGroup && r.Report().CaughtUp })
 }
 
 // Drain hands the leadership of the node's groups to other members, ahead of a planned stop.

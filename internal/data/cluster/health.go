@@ -35,6 +35,7 @@ var Kinds = map[string]Health{
 	"control_waits":       Degraded,
 	"forked":              Degraded,
 	"log_stuck":           Degraded,
+	"store_cut_off":       Degraded,
 	"repair_blocked":      Degraded,
 	"cold_store_failing":  Degraded,
 	"restoring":           Degraded,

@@ -42,7 +42,7 @@ type Node struct {
 	Revision uint64 // when this record last changed
 	Down     bool   // control has not heard from it for a few seconds
 	Full     bool   // its disk has only its reserve left
-	Stuck    bool   `json:",omitempty"` // it cannot write its log
+	Stuck    bool   `json:",omitempty"` // it cannot write its log, or reaches no other store
 	// DownSince is the cluster time at which it came to be Down, so that a new leader need not start that wait again; or 0.
 	DownSince int64 `json:",omitempty"`
 	// MaintenanceUntil is when an operator's leave for it to be away ends.

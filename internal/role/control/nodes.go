@@ -27,7 +27,7 @@ func (l *leader) recordNodes(d *draft) error {
 		case old.Down || !reflect.DeepEqual(old.Identity, n.Identity):
 			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == n.Disk)
 		case old.Full != n.Full || old.Stuck != n.Stuck:
-			l.log.Warn("the state of a node's disk changed", "name", name, "full", n.Full, "stuck", n.Stuck)
+			l.log.Warn("the state of a node's disk or links changed", "name", name, "full", n.Full, "stuck", n.Stuck)
 		default:
 			continue
 		}
@@ -69,7 +69,7 @@ func (l *leader) recordRetired(d *draft) error {
 // recordOf returns the record that follows from a node's report and its old record, which may be nil.
 func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) cluster.Node {
 	n := cluster.Node{Identity: report.Identity, Full: report.Usage.Full(old != nil && old.Full)}
-	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" })
+	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" || p.Kind == "store_cut_off" })
 	if old != nil {
 		n.MaintenanceUntil = old.MaintenanceUntil
 		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one is that has started since it was down.

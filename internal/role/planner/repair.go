@@ -117,7 +117,7 @@ func (r *roster) replaceMissing(t *team) {
 		case h.Serves():
 			done = r.replaceElsewhere(t, h, fmt.Sprintf("store %s lost its disk, and has no room for the copy", h.Name))
 		case p.overdue(r.view, h.Node, p.patience):
-			trouble := "been unable to write"
+			trouble := "been unable to write or to reach its peers"
 			if h.Down {
 				trouble = "been down"
 			}

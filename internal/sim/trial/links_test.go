@@ -330,3 +330,25 @@ func TestANewControlLeaderCallsNoNodeDownThatIsStillLookingForIt(test *testing.T
 		}))
 	})
 }
+
+func TestAStoreThatReachesControlButNoOtherStoreIsReplacedUntilItDoes(test *testing.T) {
+	play(test, controlApart(4), func(t *trial) {
+		stores := t.with(cluster.Store)
+		mend := t.sever(stores[:1], stores)
+		holds := func() bool { return t.routersView().HoldsReplica(stores[0].Name) }
+		t.Sleep(90 * time.Second)
+		for range 30 {
+			if t.Sleep(time.Second); holds() {
+				t.Fail(errors.New("it is a member of a group"))
+			}
+		}
+		t.requireNoRefusal(time.Second)
+		mend()
+		t.await("giving it work again", recoveryLimit, func() error {
+			if !holds() {
+				return errors.New("it has none")
+			}
+			return t.whole()
+		})
+	})
+}
