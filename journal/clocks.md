@@ -41,5 +41,5 @@ Each request with such a line asks control to confirm the present. A node's roun
 
 ## What it gives up
 
-- A jump ahead that lasts over 8 s delays scheme changes, evacuations included, until the time that it showed.
+- A jump ahead on half of the nodes that lasts over 8 s delays scheme changes, evacuations included, until the time that it showed.
 - If all nodes restart *and* the clocks are behind, cluster time lags by the length of the stop, and live points further ahead than `--max-future` of it are refused until the clocks are mended.

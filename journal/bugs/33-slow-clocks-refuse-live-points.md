@@ -11,7 +11,7 @@
 
 **Not taken.** Calling nothing `future` whenever the clocks are behind needs no mark. But a plain jump back would then turn one fast meter into an hour of 503s for its whole batch.
 
-**What is left.** If every clock is slow after a stop, live points get a retryable refusal until the clocks are mended. If the clocks of most nodes, control's among them, come back slow by no more than the stop, that looks like a shorter stop, and live points are `future`.
+**What is left.** If every clock is slow after a stop, live points get a retryable refusal until the clocks are mended.
 The first fix missed such clocks even where most nodes were right. A model that tested the fix showed that, and control now compares its clocks with the others' after a stop.
 That in turn let many fast routers take the horizon a day ahead, as the next tester showed, so most stores must now agree (`TestFastRoutersMoveNoHorizonAfterAStopOfAllNodes`).
 Fast stores could still do so. Control cannot tell those from slow clocks of its own, so it now follows them by a minute at most. Beyond that it neither stores such points nor refuses them for good, and status says why (`TestFastStoresMoveNoHorizonAfterAStopOfAllNodes`).
@@ -20,4 +20,19 @@ Fast stores could still do so. Control cannot tell those from slow clocks of its
 
 **Cost.** A jump ahead that is mended within the hour after a stop keeps the horizon ahead for an hour, or until `accept-clocks`. The clock has a new field from cluster format 2.
 
-`test/known/slow-clocks-after-a-longer-stop-refuse-live-points.py` shows what is left.
+## Clocks that are all slow by less than the stop
+
+To the nodes that is a shorter stop, and live points were `future`. Only the points themselves show it.
+
+**Not taken.** Calling nothing `future` in the hour after a stop would give a 503 to every batch with one fast meter after every power cut, and stock collectors then overflow. That is far likelier than the bug.
+
+**Fix.** The clock is marked `Resumed` from a stop of all nodes until cluster time has followed the clocks. Meanwhile a router answers `scheme_unsure` if most of a request's points are ahead, from three meters or more.
+That alone would still lose part of a repeated batch, once less than half of it was ahead. So the router remembers the latest such stamp, and refuses nothing up to it for good.
+
+**Tests.** `TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood` and `TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted`. Both fail without the fix.
+
+**Cost.** In that hour a collector whose own clock is fast gets 503 in place of 422, and its points are stored once their time has come. It can hold up other senders' batches that have a fast meter, by half a late window at most.
+
+**What is left.** Until a router has seen one such request, it still refuses for good those with one or two meters, or with most points on time.
+
+**Found on the way.** While adrift, the horizon kept a lead that cluster time had since made up, of under a second. A shifted schedule made `TestFastStoresMoveNoHorizonAfterAStopOfAllNodes` fail by it, and that is mended.

@@ -44,6 +44,8 @@ type Clock struct {
 	// Adrift is set from a stop of all nodes for as long as control's clocks are behind Time or most nodes' clocks. They then
 	// do not show how long the stop was, so no point can be called one from the future.
 	Adrift bool `json:",omitempty"`
+	// Resumed is set from a stop of all nodes until Time has followed the clocks. Only they say how long the stop was.
+	Resumed bool `json:",omitempty"`
 }
 
 // Now returns the time that live points are taken to bear. Nothing is deleted or refused as too old by it.

@@ -30,6 +30,8 @@ type clocks struct {
 	carried  bool
 	// crowd has the wall clocks of all nodes, and stores those of the stores, in order.
 	crowd, stores []int64
+	// nodes is how many are up, if the horizon is to need most of their clocks for a jump ahead, and otherwise 0.
+	nodes int
 }
 
 // among returns the clocks of a set of nodes that have all reported.
@@ -39,6 +41,12 @@ func among(readings []int64) clocks { return clocks{readings: readings, members:
 func (c clocks) nearest(t int64) int64 {
 	agreed, _ := c.majority()
 	return min(max(t, agreed), c.present())
+}
+
+// poll reports whether half of the nodes are known to have passed a time, or most known not to have.
+func (c clocks) poll(t int64) (passed, denied bool) {
+	before, _ := slices.BinarySearch(c.crowd, t)
+	return c.nodes == 0 || 2*(len(c.crowd)-before) >= c.nodes, c.nodes != 0 && 2*before > c.nodes
 }
 
 // majority returns the highest time that a majority of all members have reached.
@@ -103,10 +111,15 @@ func (l *leader) advanceClock(d *draft) {
 			members.stores = append(members.stores, h.Clock+int64(now-h.at))
 		}
 	}
+	if d.view.Format >= cluster.Format2 {
+		members.nodes = len(slices.DeleteFunc(slices.Clone(d.view.Nodes), func(n cluster.Node) bool { return n.Down }))
+	}
 	slices.Sort(members.crowd)
 	slices.Sort(members.stores)
 	d.Clock = l.clock.advance(d.Clock, settings, members, now)
-	d.Clock.Adrift = d.Clock.Adrift && d.view.Format >= cluster.Format2
+	if d.view.Format < cluster.Format2 {
+		d.Clock.Adrift, d.Clock.Resumed = false, false
+	}
 }
 
 // nextHorizon returns where the horizon would be now if it had followed the clocks at once. No one clock can move it.
@@ -126,12 +139,19 @@ func (l *leader) present(view *cluster.View) int64 {
 	return l.clock.present(view.Clock, members, l.rt.Elapsed())
 }
 
+func (l *leader) outvoted() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.clock.outvoted
+}
+
 // timekeeper keeps cluster time for one term. Its moments are read from the leader's monotonic clock.
 type timekeeper struct {
 	origin    int64         // cluster time at moment 0
 	began, at time.Duration // its first reading of the clocks, and its last
 	running   bool          // it has had one
 	stopped   bool          // no node had then carried the time
+	outvoted  bool          // the members' clocks have jumped ahead, and most nodes' have not
 	// live is the time that live points bore at moment 0. It follows the clocks back only once they have been
 	// behind it for long, as they have for behindFor.
 	live      int64
@@ -153,7 +173,11 @@ func (k *timekeeper) present(c cluster.Clock, members clocks, now time.Duration)
 	if c.Adrift {
 		return math.MaxInt64 / 2
 	}
-	return max(members.present(), max(k.timeAt(now), members.reckoned)+int64(c.Followed), k.live+int64(now))
+	counted := max(max(k.timeAt(now), members.reckoned)+int64(c.Followed), k.live+int64(now))
+	if k.outvoted {
+		return counted
+	}
+	return max(members.present(), counted)
 }
 
 // followLive takes a new reading of live, after the clocks have been watched for a further while.
@@ -173,7 +197,7 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	if !ok {
 		return c
 	}
-	present := members.present()
+	present, origin := members.present(), k.origin
 	if c.Aged == 0 {
 		k.origin = agreed - int64(now)
 	} else {
@@ -185,6 +209,12 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	jump := time.Duration(members.nearest(max(steady, crowd.nearest(steady+int64(c.Followed)))) - steady)
 	if !k.running {
 		k.running, k.began, k.stopped = true, now, c.Aged != 0 && !members.carried
+		if k.stopped {
+			c.Resumed, c.JumpFor = true, 0
+		}
+	} else if jump >= 0 {
+		// Time that a node has only now accounted for was part of the jump, and must not count twice.
+		c.Followed = max(min(c.Followed, jump), c.Followed-time.Duration(max(0, k.origin-origin)))
 	}
 	// The members' clocks are slow if they are behind cluster time, or so far behind most nodes' that live points would seem early.
 	// Routers alone cannot show the latter, however many they are.
@@ -202,18 +232,10 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	k.at = now
 	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor+watched, jump)
 
-	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
-	followable := jump > c.Followed || jump.Abs() <= jumpNoise
-	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump && (!c.Adrift || jump > c.Followed) {
-		c.Followed = max(jump, 0)
-	}
-	// Clocks behind cluster time are wrong. Otherwise it may be the other nodes' that are, and a horizon cannot be taken back.
-	if c.Adrift && c.JumpFor >= cluster.HorizonPatience && (jump < -jumpNoise || crowdAhead-jump <= maxOverruling) {
-		c.Followed = max(c.Followed, crowdAhead)
-	}
+	c.Followed = k.follow(c, members, jump, crowdAhead, steady)
 	if c.JumpFor >= settings.AgePatience() {
 		k.origin += int64(c.Jump)
-		c.Followed, c.Jump, c.JumpFor, c.Adrift = max(jump-c.Jump, 0), 0, 0, false
+		c.Followed, c.Jump, c.JumpFor, c.Adrift, c.Resumed = max(jump-c.Jump, 0), 0, 0, false, false
 	}
 	k.followLive(k.origin+int64(c.Followed), watched)
 	c.Time = floorMilli(k.timeAt(now))
@@ -222,6 +244,23 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	}
 	c.Horizon = max(c.Horizon+int64(time.Millisecond), floorMilli(c.Now()+int64(settings.Reach())))
 	return c
+}
+
+// follow returns how far ahead of cluster time, which is steady, the horizon is now to take the present.
+func (k *timekeeper) follow(c cluster.Clock, members clocks, jump, crowdAhead time.Duration, steady int64) time.Duration {
+	// With no stop to account for it, a jump ahead needs other nodes' clocks too.
+	shared, denied := members.poll(steady + int64(c.Followed+jump)/2)
+	k.outvoted = denied && !c.Resumed && jump-c.Followed > cluster.SmallJump
+	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
+	followable := jump > c.Followed && (shared || c.Resumed) || jump.Abs() <= jumpNoise
+	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump && (!c.Adrift || jump > c.Followed) {
+		c.Followed = max(jump, 0)
+	}
+	// Clocks behind cluster time are wrong. Otherwise it may be the other nodes' that are, and a horizon cannot be taken back.
+	if c.Adrift && c.JumpFor >= cluster.HorizonPatience && (jump < -jumpNoise || crowdAhead-jump <= maxOverruling) {
+		c.Followed = max(c.Followed, crowdAhead)
+	}
+	return c.Followed
 }
 
 // lasting returns the jump that has held throughout, and for how long, given the one so far and a new reading.

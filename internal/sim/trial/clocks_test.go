@@ -63,7 +63,9 @@ func TestAJumpOfMostClocksCostsNoWriteAndAgesNothing(test *testing.T) {
 		"ahead for seconds, on every node, while control is away": {by: day, length: 6 * time.Second, everyNode: true, controlAway: true},
 		"behind for seconds":                                      {by: -day, length: 6 * time.Second},
 		"behind for minutes, from a restart":                      {by: -day, length: 2 * time.Minute, restart: true},
-		"ahead for minutes":                                       {by: day, length: 2 * time.Minute, delaysSchemes: true},
+		"ahead for minutes":                                       {by: day, length: 2 * time.Minute},
+		"ahead for minutes, from a restart":                       {by: day, length: 2 * time.Minute, restart: true},
+		"ahead for minutes, on every node":                        {by: day, length: 2 * time.Minute, everyNode: true, delaysSchemes: true},
 	} {
 		test.Run(name, func(test *testing.T) {
 			var longest time.Duration

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 func TestControlThatStartsBeforeItsNetworkLearnsHowLongItWasAway(test *testing.T) {
@@ -77,6 +78,85 @@ func TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood(test *tes
 				t.requireNoRefusal(5 * time.Second)
 			})
 		})
+	}
+}
+
+func TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood(test *testing.T) {
+	for _, by := range []time.Duration{15 * time.Second, 9 * time.Minute} {
+		play(test, controlOnStores(3, 1), func(t *trial) {
+			router := t.with(cluster.Router)[0]
+			setClocks(t.hosts, -by)
+			t.restart(t.hosts, by+10*time.Second)
+			t.Sleep(20 * time.Second)
+			// A collector repeats a batch that spans some seconds until it is stored. The trial fails at a refusal for good.
+			var batch []line
+			for i, meter := range t.meters {
+				batch = append(batch, line{entry: t.newPoint(meter, t.Now()-int64(i)*int64(8*time.Second)/int64(len(t.meters)))})
+			}
+			t.await("storing the batch", by+5*time.Second, func() error {
+				t.Sleep(500 * time.Millisecond)
+				return t.ask(router, func() error { return t.write(router, batch) })
+			})
+		})
+	}
+}
+
+func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		t.restart(t.hosts, 30*time.Second)
+		t.Sleep(20 * time.Second)
+		requireFuture := func(right []line, fast []string, want int) {
+			for _, meter := range fast {
+				right = append(right, line{entry: t.newPoint(meter, t.Now()+int64(time.Minute))})
+			}
+			before := t.counts["points future"]
+			_ = t.ask(router, func() error { return t.write(router, right) })
+			if got := t.counts["points future"] - before; got != want {
+				t.Fail(fmt.Errorf("of %d lines %d were refused for good, not %d", len(right), got, want))
+			}
+		}
+		requireFuture(nil, t.meters[:2], 2)
+		requireFuture(t.liveLines(), t.meters[:3], 3)
+		requireFuture(nil, t.meters[:3], 0)
+		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
+		requireFuture(nil, t.meters[:3], 3)
+	})
+}
+
+func TestWhileControlAloneIsAheadSchemesChangeAndAFastMeterIsRefusedForGood(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		router := t.with(cluster.Router)[0]
+		setClocks(t.with(cluster.Control), 24*time.Hour)
+		t.Sleep(20 * time.Second)
+		t.check(router.Name, t.move(router, t.meters[0]))
+		_ = t.ask(router, func() error {
+			return t.write(router, []line{{entry: t.newPoint(t.meters[0], t.Now()+int64(time.Minute))}})
+		})
+		if wait := time.Duration(t.routersView().Timeline.LastThreshold() - t.Now()); wait > t.settings.Lead || t.counts["points future"] != 1 {
+			t.Fail(fmt.Errorf("the scheme waits %v, and the outcomes are %v", wait, t.counts))
+		}
+	})
+}
+
+func TestWhenControlAloneIsMendedLivePointsWaitForTheOtherClocks(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t := plainTrial(w, nil)
+		router := t.with(cluster.Router)[0]
+		setClocks(t.hosts, -time.Minute)
+		t.Sleep(6 * time.Second)
+		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
+		setClocks(t.with(cluster.Control), 0)
+		t.Sleep(15 * time.Second)
+		if t.writeEverywhere() == nil { // The trial fails at a refusal for good.
+			t.Fail(errors.New("the horizon has followed control's clocks alone"))
+		}
+		setClocks(t.hosts, 0)
+		t.Sleep(3 * time.Second)
+		t.requireNoRefusal(time.Second)
+	})
+	if err != nil {
+		test.Fatal(err)
 	}
 }
 
