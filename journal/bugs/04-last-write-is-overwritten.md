@@ -25,5 +25,32 @@ A settlement now names where the tail began. `TestAnOrdinaryTailExcusesNoEchoOfA
 
 **Cost.** A former leader follows about one heartbeat later. A line that was answered `unavailable` can be stored when that store returns, however late. It needs cluster format 2.
 
-**What is left.** With no other sign of a loss, a point of a tail that is cold by then, or that clashes with a stored one, is taken for one that was never acknowledged. Declaring it would turn ordinary crashes into losses.
-`test/known/last-write-is-lost-unseen-once-its-time-is-cold.py` shows it.
+## A last write that cannot be served
+
+**How it showed.** The first fix dropped a point of a tail that was cold by then, or that clashed with a stored one, and reads stayed complete. The fixer (a model) had left that open, since declaring it would have turned every crash of a leader into a possible loss.
+
+**Cause.** All tails were treated as equally doubtful. But a member can forget only while it is stopped, and after most crashes the others have gone on running.
+
+**Fix.** A leadership is **seamless** if all who elected it had followed a leader of its lineage since they started. Votes already carried that, and two bits of the leadership's id now record it. What a seamless leadership replaces was never committed.
+Any other tail may have been acknowledged. What salvage leaves of it, after an exact replay, is declared with just its own times, and the copy stays until the loss is accepted.
+
+Two things followed. Time stays hot for 15 s after a leadership that is not seamless, and while a store repeats an offer, or a tail would race with the cold tier after a long outage. And a gap that lies wholly in cold time no longer keeps later time hot.
+
+**Tests.** `TestALastWriteThatCannotBeServedIsDeclaredAndKept`, for cold time and for a clash. `TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention`, and `TestTheTailOfALeaderThatCrashedAloneIsNoLossHoweverLateItReturns`.
+
+**Cost.** If a majority stops together, and a store with a tail stays away for the hot retention, a few seconds are declared though perhaps nothing was acknowledged. The same goes for a clash. That cannot be avoided: the disks are then bit for bit as after the rollback,
+and only a second round of syncs in every write could tell them apart. The simulator, whose hot retention is seconds, met it in 5 of 150 ordinary seeds. Its operator now accepts a span only if both ends are the times of points that were sent, and every acknowledged point still has to be read.
+
+**A wrong guess.** I first declared the entries past a hole too. But a hole can hide the start of a leadership, so one bad sector looked like a loss. Those entries are offered only once a loss is known.
+
+**Not built.** Keeping that time hot until the store returns would fill the disks. The routers could vouch that they had no acknowledgment, but not after a power cut, which is the usual case.
+
+## Leads on the kept tails
+
+These came from reading, by the testers of the first fix (models).
+
+| Lead | Finding |
+|---|---|
+| Tails pin the log while control is away | Real. One that a seamless leadership replaced no longer waits for control: `TestTheTailOfALeaderThatCrashedAloneNeedsNothingOfControl`. Any other still does, and holds only the files of its own moment |
+| Ordinary tails push real entries out of the 32 that are settled | Real, and gone with the same change. No router can echo an entry that was never committed |
+| A full disk cannot keep a tail | Real. The replica followed no leader, so its group failed reads at the next fault. A full disk now skips a tail that was never committed: `TestAFormerLeaderWithNoRoomForItsTailStillConfirmsReads`. For any other it waits for room |

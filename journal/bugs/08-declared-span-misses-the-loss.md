@@ -12,6 +12,16 @@
 
 **Cost.** After an unseen rollback across an election, the group's whole past is declared.
 
-**What is left.** The span can still begin too late if a router is cut off from before an unseen rollback across an election until after a later rebuilding of the same group.
-Beginning every such span at the start of time would mend that, but would call all history doubtful after a plain `recover` from a stale survivor.
-`test/known/late-echo-misses-a-loss-from-before-a-recovery.py` shows it.
+## A loss from before the rebuilding
+
+**How it showed.** A router was cut off from before an unseen rollback across an election until after a later `recover`. Its echo was put down to that recovery, so the span began too late. The first fixer (a model) had left this open.
+
+**Fix.** Histories can part only at a leadership that is not [seamless](04-last-write-is-overwritten.md#a-last-write-that-cannot-be-served). The span now begins no later than the floor of the first such one.
+
+Beginning every such span at the start of time would have called all history doubtful after a plain `recover`. Putting a time in the echo would have narrowed it further, but on the word of clocks.
+
+**Tests.** `TestALateEchoDeclaresALossFromBeforeTheLastRebuilding`. `TestALateEchoAfterAPlainRebuildingLeavesEarlierHistoryWhole` guards the narrow span.
+
+**Cost.** If the survivor missed an election, the span reaches back to the first time that a majority of the group stopped together, or to the first leadership of an earlier release.
+
+**What is left.** By reading only: a group that has lost every disk has no lineage, and its span begins where the cold history that came back ends. A router that was cut off for the whole hot retention before that could know of an earlier loss.

@@ -224,10 +224,14 @@ func (r *Replica) apply(entry slot) (err error) {
 		}
 	}
 	if entry.kind == entryReign {
-		floor := floorOf(r.machine)
+		begun := reign{Floor: floorOf(r.machine)}
 		r.locked(func() {
-			r.lineage = r.lineage.withFloors(reign{ID: r.lineage.stamp(r.applied + 1).Reign, Floor: floor})
+			begun.ID = r.lineage.stamp(r.applied + 1).Reign
+			r.lineage = r.lineage.withFloors(begun)
 		})
+		if awaiting, ok := r.machine.(interface{ AwaitTails(floor int64) }); ok && begun.Floor > 0 && !begun.seamless() {
+			awaiting.AwaitTails(begun.Floor)
+		}
 	}
 	r.mu.Lock()
 	r.applied, r.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)

@@ -72,9 +72,9 @@ func (r *Replica) judge(echo cluster.Echo) {
 	case err != nil || r.holds(echo.Stamp):
 		r.doubted = cluster.Echo{}
 	default:
-		// The histories part where the echo's reign ends here. If it is unknown here, they may have parted at any
-		// time before it began.
-		from := group.RebuiltFrom
+		// The histories part where the echo's reign ends here. If it is unknown here, they may have parted at a
+		// rebuilding, or wherever else a member may have forgotten.
+		from := min(group.RebuiltFrom, r.lineage.firstSeam())
 		if i := r.lineage.index(echo.Reign); i >= 0 {
 			from = r.lineage[min(i+1, len(r.lineage)-1)].Floor
 		}

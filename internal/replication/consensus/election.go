@@ -19,6 +19,8 @@ type election struct {
 	ballots     int  // writes under way that hold the replica's vote
 	hopeful     bool // it is a candidate, and no one has refused it
 	candidacies int  // since it last knew a leader
+	// unwatched is the last term in which the replica had the vote of a member that may have forgotten entries.
+	unwatched uint64
 }
 
 // clockRuns reports whether the library should count this tick.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -37,9 +38,36 @@ type reign struct {
 // lineage lists the reigns of a log, oldest first. It is never changed in place.
 type lineage []reign
 
-func (h *Host) newReignID() []byte {
-	return binary.LittleEndian.AppendUint64(nil, h.Runtime.Rand()|2)
+// A member can forget only while it is stopped. So a reign is seamless if all who elected it had followed a leader of its lineage
+// since they started: what it replaces was never committed. Two bits of its id say so, and no earlier program draws such an id.
+const seamBits, seamlessBits = 6, 4
+
+func (h *Host) newReignID(seamless bool) []byte {
+	id := h.Runtime.Rand() | 2
+	if seamless {
+		id = id&^seamBits | seamlessBits
+	}
+	return binary.LittleEndian.AppendUint64(nil, id)
 }
+
+func (r reign) seamless() bool { return r.ID&seamBits == seamlessBits }
+
+// disowns reports whether another log's entries after the index at which the two part are known never to have been committed.
+func (l lineage) disowns(parting uint64) bool {
+	next := len(l.upTo(parting))
+	return next < len(l) && l[next].seamless()
+}
+
+// firstSeam returns the floor of the first reign that may have replaced committed entries. The group's very first had none before it.
+func (l lineage) firstSeam() int64 {
+	if i := slices.IndexFunc(l, func(r reign) bool { return !r.seamless() && r.First != 2 }); i >= 0 {
+		return l[i].Floor
+	}
+	return math.MaxInt64
+}
+
+// watched reports whether a member that has last followed some reign has run since before this log's end.
+func (l lineage) watched(following uint64) bool { return l.index(following) >= 0 }
 
 // upTo returns the reigns that began at or before an index.
 func (l lineage) upTo(index uint64) lineage {
@@ -144,7 +172,7 @@ func (l lineage) floorAfter(index uint64) (floor int64) {
 func (r *Replica) beginReign(ready raft.Ready) {
 	term := ready.Entries[len(ready.Entries)-1].GetTerm()
 	e := ready.Entries[slices.IndexFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetTerm() == term })]
-	e.Type, e.Data = pb.EntryType(entryReign).Enum(), r.host.newReignID()
+	e.Type, e.Data = pb.EntryType(entryReign).Enum(), r.host.newReignID(r.unwatched != term && r.lineage.watched(r.following))
 	r.lineage = r.lineage.put(e.GetIndex(), slot{term: e.GetTerm(), kind: entryReign, data: e.Data})
 	r.following = r.lineage.newest().ID
 }
@@ -166,6 +194,9 @@ func (r *Replica) lineageFor(m *pb.Message) lineage {
 // vet reports whether a message may be taken. A replica follows a leader only once it has seen that the leader's
 // log continues its own, and stands aside if it does not, or if that can no longer be told.
 func (r *Replica) vet(m *pb.Message, leader remark) bool {
+	if m.GetType() == pb.MsgVoteResp && !m.GetReject() && !r.lineage.watched(leader.following) {
+		r.unwatched = max(r.unwatched, m.GetTerm())
+	}
 	switch {
 	case !fromLeader(m) || m.GetTerm() < r.hard.Term || leader.following == r.following:
 		return true

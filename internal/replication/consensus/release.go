@@ -93,6 +93,11 @@ func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
 	return group.RebuiltAt == c.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
 }
 
+// suspect reports whether the group has replaced entries of the copy that may have been committed.
+func (c *Copy) suspect(a account) bool {
+	return !a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.parting(a))
+}
+
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
 func (h *Host) superfluous(r *Replica, view *cluster.View) bool {
 	group := h.group(r.Group)
@@ -137,8 +142,10 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	// Even a surplus that is salvaged at once has to be declared, or a router's echo of it would pass for a new loss.
 	declared := accepted || slices.ContainsFunc(group.Gaps, func(gap cluster.Gap) bool { return gap.ID == c.ID })
 	whole := s.state == salvaged && s.leftover.Until == 0 && s.reach >= c.End
-	// Control has to hear of a tail for the same reason, but that needs no gap.
-	unsettled := quiet && whole && view.Format >= cluster.Format2 && !group.HasSettled(c.last())
+	// What is left of a thorough salvage may have been acknowledged, though nothing else shows it.
+	quiet = quiet && (s.state != salvaged || s.quiet || s.leftover.Until == 0)
+	// Control has to hear of a tail that a router may echo, but that needs no gap.
+	unsettled := quiet && whole && c.suspect(a) && view.Format >= cluster.Format2 && !group.HasSettled(c.last())
 	held = held || whole && declared || quiet && s.state == salvaged && !unsettled
 	// Another copy may have closed this one's gap, while that of a rebuilding still needs both.
 	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0)

@@ -252,7 +252,7 @@ type logWriter struct {
 func (w *logWriter) add(e wal.Entry) error {
 	for w.term = max(w.term, e.Term); w.log.last()+1 < e.Index; w.lost++ {
 		if w.lost == 0 {
-			w.write(entryReign, w.host.newReignID())
+			w.write(entryReign, w.host.newReignID(false))
 		} else {
 			w.write(uint8(pb.EntryNormal), nil)
 		}

@@ -74,7 +74,9 @@ func (c *Copy) salvage(a account, quiet bool) {
 	h := c.host
 	h.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
-	if quiet && err == nil && leftover.Until != 0 && c.Tail != nil { // only its own state shows which lines were refused at the time
+	// Only its own state shows which lines were refused at the time. Any other that is left over may be a loss.
+	if quiet && err == nil && (leftover.Until != 0 || reach < c.End) && c.suspect(a) {
+		quiet = false
 		leftover, reach, err = c.offer(a, false)
 	}
 	h.removeGently(workDir)
@@ -90,7 +92,7 @@ func (c *Copy) salvage(a account, quiet bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.salvaging.state, c.salvaging.leftover, c.salvaging.reach = state, leftover, reach
+	c.salvaging.state, c.salvaging.quiet, c.salvaging.leftover, c.salvaging.reach = state, quiet, leftover, reach
 }
 
 // offer returns what the group could not take, and how far the surplus reached with no hole. While all is quiet, it spares itself

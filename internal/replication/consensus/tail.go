@@ -11,9 +11,9 @@ import (
 )
 
 // A replica learns that an entry is committed only after its write has been acknowledged. So the tail of its log, which a new
-// leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. That cannot
-// be told from a tail that never had a majority. Every tail is therefore kept as a copy, and salvaged. Its writes were
-// answered as stored or as unknown, so either may be stored.
+// leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. Unless that
+// leader's reign is seamless, this cannot be told from a tail that never had a majority. A tail is therefore kept as a copy, and
+// salvaged. Its writes were answered as stored or as unknown, so either may be stored.
 
 // mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
 func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
@@ -23,7 +23,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
 	}
 	parting := max(r.lineage.common(leader, last.Index), r.hard.Commit)
 	tail := r.log.slots[parting-r.log.base:]
-	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) ||
+	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) || h.full() && leader.disowns(parting) ||
 		slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Tail != nil && c.last() == last }) {
 		return false
 	}

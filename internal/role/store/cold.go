@@ -53,14 +53,6 @@ func (m *machine) RebuiltAt() int64 { return m.group().RebuiltAt }
 
 func (m *machine) Format() cluster.Format { return m.store.agent.View().Format }
 
-func (m *machine) AwaitedFrom() int64 {
-	from := int64(math.MaxInt64)
-	for _, gap := range m.group().Gaps {
-		from = min(from, gap.From)
-	}
-	return from
-}
-
 func (m *machine) Settings() *cluster.Settings { return &m.store.agent.View().Settings }
 
 func (m *machine) Aged() int64 { return m.store.agent.View().Clock.Aged }

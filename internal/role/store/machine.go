@@ -53,6 +53,7 @@ type machine struct {
 	load           loadMeter
 	gatherer       gatherer
 	backups        backups
+	expected       expected
 	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.
 	downloading *sched.Semaphore
 	downloaded  atomic.Bool

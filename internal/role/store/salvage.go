@@ -332,6 +332,9 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 	for i := range answer {
 		answer[i] = byte(outcomes[i])
 	}
+	if m, ok := r.Machine().(*machine); ok && slices.Contains(outcomes, point.Unavailable) {
+		m.await(slices.Min(points.Times), offerPatience+view.Settings.LateWindow/salvageRetries)
+	}
 	return answer, err
 }
 

@@ -194,17 +194,14 @@ func (r *ruin) auditAll() {
 	}
 }
 
-// leaveTail kills a group's leader with a router's write in its log alone, and waits until it is back and has salvaged that.
+// leaveTail kills the stores with a router's write in the log of a group's leader alone, and waits until that has been salvaged.
 func (r *ruin) leaveTail(group timeline.GroupID, via *host) (leader *host) {
-	leader = r.where(func(h *host) bool {
-		return h.Has(cluster.Store) && h.up() && h.node.Host.Replica(group) != nil && h.node.Host.Replica(group).Leads() != 0
-	})[0]
-	mend := r.cutWhere(func(from, to *host) bool { return from == leader && to.Has(cluster.Store) })
-	via.spawn(func() { _ = r.write(via, r.liveLines()) })
-	r.Sleep(200 * time.Millisecond)
-	leader.process.Kill()
-	r.Sleep(2 * time.Second)
-	mend()
+	leader = r.crashWithTail(group, via)
+	for _, h := range r.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
+		h.process.Kill()
+	}
+	r.Sleep(2 * witnessTime)
+	leader.keptDown--
 	r.Sleep(3 * witnessTime)
 	return leader
 }

@@ -306,3 +306,45 @@ func TestACopyFromBeforeARebuildingCostsNoColdPointAfterASecondLoss(test *testin
 		r.requireServed(since)
 	})
 }
+
+func TestALateEchoDeclaresALossFromBeforeTheLastRebuilding(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeFor(2*shortWindow, time.Second)
+		// Unseen by control, the stores elect a leader, take points, and are put back to before both.
+		reconnect := r.cutWhere(func(from, to *host) bool {
+			return from.Has(cluster.Control) && to.Has(cluster.Store) || from.Has(cluster.Store) && to.Has(cluster.Control)
+		})
+		var images []sim.Image
+		r.whileOff(func(_ int, d *sim.Disk) { images = append(images, d.Copy()) })
+		r.writeOnce()
+		mend := r.isolate([]*host{r.writer})
+		r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
+		r.Sleep(2 * witnessTime)
+		reconnect()
+		r.Sleep(6 * shortWindow)
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		r.rebuild()
+		r.Sleep(2 * witnessTime)
+		mend()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+	})
+}
+
+func TestALateEchoAfterAPlainRebuildingLeavesEarlierHistoryWhole(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeFor(6*shortWindow, time.Second)
+		survivor := r.leaderOf(r.firstGroup()) // it misses the election that its death causes
+		r.takeDown(survivor, true)
+		r.writeFor(2*time.Second, 100*time.Millisecond)
+		for _, h := range r.stores {
+			r.takeDown(h, true)
+		}
+		survivor.keptDown = 0
+		r.rebuild()
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
+		if gaps := r.routersView().Groups[r.firstGroup()].Gaps; len(gaps) == 0 || gaps[0].From <= r.ledger.all[0].time {
+			test.Errorf("the gaps are %+v", gaps)
+		}
+	})
+}

@@ -53,6 +53,8 @@ type trial struct {
 	fickle, sheltered []*host
 	striking          []*int
 	losing            bool
+	// acceptedAt is when the operator last asked to accept a loss.
+	acceptedAt time.Duration
 	// calm ends the faults, and quiet the clients' traffic. While they are resting, clients change nothing.
 	calm, quiet, resting bool
 	calmed               sched.Watch

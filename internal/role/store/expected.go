@@ -1,0 +1,49 @@
+package store
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+// Salvage cannot add to cold time. So time stays hot while it is known to lack points, and briefly while some may be on their way.
+
+// offerPatience is how long a store may take to start with the others and offer its tail, or to repeat an offer.
+const offerPatience = 15 * time.Second
+
+// expected is the time from which points may soon be offered, and the moment up to which that holds.
+type expected struct {
+	mu    sync.Mutex
+	from  int64
+	until time.Duration
+}
+
+// AwaitTails is called by consensus when a leadership begins that may have replaced acknowledged entries.
+func (m *machine) AwaitTails(floor int64) { m.await(floor, offerPatience) }
+
+func (m *machine) await(from int64, patience time.Duration) {
+	a, now := &m.expected, m.store.rt.Elapsed()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now < a.until {
+		from = min(from, a.from)
+	}
+	a.from, a.until = from, max(a.until, now+patience)
+}
+
+// AwaitedFrom implements cold.Group.
+func (m *machine) AwaitedFrom() int64 {
+	from, below := int64(math.MaxInt64), m.Catalog().Below
+	for _, gap := range m.group().Gaps {
+		// What a copy has of cold time cannot be added, however long the rest waits.
+		if gap.Until > below || gap.Shown.Index == 0 {
+			from = min(from, gap.From)
+		}
+	}
+	m.expected.mu.Lock()
+	defer m.expected.mu.Unlock()
+	if m.store.rt.Elapsed() < m.expected.until {
+		from = min(from, m.expected.from)
+	}
+	return from
+}

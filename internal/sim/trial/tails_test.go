@@ -1,0 +1,198 @@
+package trial
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// acceptDoubts is the operator of an ordinary trial. If a majority has stopped together, the last entries of a store that stays away
+// until they are cold, or that clash with later ones, may have been acknowledged for all that the cluster can tell. It declares
+// just their times. Only such a span is accepted, and every point that was acknowledged still has to be read.
+func (t *trial) acceptDoubts() {
+	sent := func(at int64) bool {
+		return slices.ContainsFunc(t.ledger.all, func(e *entry) bool { return e.time == at })
+	}
+	other := func(gap cluster.Gap) bool { return gap.Shown.Index == 0 || !sent(gap.From) || !sent(gap.Until-1) }
+	for _, h := range t.where(func(h *host) bool { return h.Has(cluster.Router) && h.up() }) {
+		var gaps []cluster.Gap
+		for _, g := range h.node.Agent.View().Groups {
+			gaps = append(gaps, g.Gaps...)
+		}
+		if len(gaps) > 0 && !slices.ContainsFunc(gaps, other) && t.Elapsed() > t.acceptedAt+time.Second {
+			t.acceptedAt = t.Elapsed()
+			t.counts["requests to accept last entries that are in doubt"]++
+			h.spawn(func() { _, _ = h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true}) })
+		}
+	}
+}
+
+func (r *ruin) firstGroup() timeline.GroupID {
+	return r.routersView().Timeline.Place([]byte(r.meters[0]), r.Now()).Group
+}
+
+func (r *ruin) leaderOf(group timeline.GroupID) *host {
+	return r.where(func(h *host) bool {
+		return h.Has(cluster.Store) && h.up() && h.node.Host.Replica(group) != nil && h.node.Host.Replica(group).Leads() != 0
+	})[0]
+}
+
+// cutWithTail cuts a group's leader off from the stores, and gives it a router's write that no other log gets.
+func (r *ruin) cutWithTail(group timeline.GroupID, via *host) (leader *host, mend func()) {
+	leader = r.leaderOf(group)
+	mend = r.cutWhere(func(from, to *host) bool { return (from == leader || to == leader) && from.Has(cluster.Store) && to.Has(cluster.Store) })
+	via.spawn(func() { _ = r.write(via, r.liveLines()) })
+	r.Sleep(200 * time.Millisecond)
+	return leader, mend
+}
+
+// crashWithTail takes that leader down.
+func (r *ruin) crashWithTail(group timeline.GroupID, via *host) (leader *host) {
+	leader, mend := r.cutWithTail(group, via)
+	r.takeDown(leader, true)
+	mend()
+	return leader
+}
+
+func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
+	for name, meanwhile := range map[string]func(*ruin, []line){
+		"cold": func(r *ruin, _ []line) { r.writeFor(12*shortWindow, time.Second) },
+		"taken by other values": func(r *ruin, lines []line) {
+			for i := range lines {
+				lines[i].voltage = 1
+			}
+			r.await("taking other values", shortWindow, func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) })
+		},
+	} {
+		test.Run(name, func(test *testing.T) {
+			window := map[bool]time.Duration{true: shortWindow, false: salvageWindow}[name == "cold"]
+			stage(test, window, name == "cold", func(r *ruin) {
+				var lines []line
+				r.writeOnce()
+				r.cold.Failure = 1 // so that no manifest tells of the write
+				whole := r.forgetLastWrite(func() {
+					lines = r.liveLines()
+					r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+				})
+				r.cold.Failure = 0
+				r.forgetEchoes()
+				for _, l := range lines {
+					l.stored, l.winner = never, unknown
+				}
+				r.Sleep(2 * witnessTime)
+				meanwhile(r, lines)
+				r.awaitSurvey("going on without the write", func(_, lost int) bool { return lost == 0 })
+				whole.keptDown--
+				r.Sleep(4 * witnessTime)
+				r.requireDeclared(lines)
+				if r.nothingAside() == nil {
+					test.Error("the copy is gone")
+				}
+				if name == "cold" {
+					r.writeFor(8*shortWindow, time.Second)
+					for _, h := range r.spares {
+						h.keptDown--
+					}
+					r.await("moving later points to the cold tier", recoveryLimit, r.tiered)
+				}
+				_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+				r.check("control", err)
+				r.await("letting the copies go", recoveryLimit, r.nothingAside)
+				r.awaitSurvey("ending the loss", nothingLost)
+			})
+		})
+	}
+}
+
+// requireDeclared waits until reads name each of the lines under lost.
+func (r *ruin) requireDeclared(lines []line) {
+	r.await("declaring the lines", recoveryLimit, func() error {
+		return r.ask(r.writer, func() error {
+			_, lost, err := r.survey()
+			for _, l := range lines {
+				if !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool { return within(s.Keys, l.meter) && s.From <= l.time && l.time < s.Until }) {
+					return fmt.Errorf("%v is not within %v (%v)", l.identity, lost, err)
+				}
+			}
+			return nil
+		})
+	})
+}
+
+func TestTheTailOfALeaderThatCrashedAloneIsNoLossHoweverLateItReturns(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.writeOnce()
+		group := r.firstGroup()
+		leader := r.crashWithTail(group, r.writer)
+		r.writeFor(8*shortWindow, time.Second)
+		leader.keptDown--
+		r.Sleep(4 * witnessTime)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
+			test.Errorf("a gap was declared: %+v", g)
+		}
+	})
+}
+
+func TestTheTailOfALeaderThatCrashedAloneNeedsNothingOfControl(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		group := r.firstGroup()
+		mend := r.isolate(r.with(cluster.Control))
+		leader := r.crashWithTail(group, r.writer)
+		r.Sleep(witnessTime)
+		leader.keptDown--
+		r.Sleep(3 * witnessTime)
+		r.check(leader.Name, r.nothingAside())
+		mend()
+		r.Sleep(2 * witnessTime)
+		if settled := r.routersView().Groups[group].Settled; len(settled) > 0 {
+			test.Errorf("it takes a place among the settled entries: %+v", settled)
+		}
+	})
+}
+
+func TestAFormerLeaderWithNoRoomForItsTailStillConfirmsReads(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		group := r.firstGroup()
+		former, mend := r.cutWithTail(group, r.writer)
+		r.Sleep(witnessTime)
+		former.machine.Disk.Full = true
+		r.Sleep(time.Second)
+		mend()
+		leader := r.leaderOf(group)
+		r.takeDown(r.stores[slices.IndexFunc(r.stores, func(h *host) bool { return h != former && h != leader })], true)
+		r.Sleep(witnessTime)
+		r.check(leader.Name, r.ask(leader, func() error {
+			_, err := leader.node.Host.Replica(group).Read(time.Second)
+			return err
+		}))
+	})
+}
+
+func TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.writeFor(2*shortWindow, time.Second)
+		group := r.firstGroup()
+		leader := r.crashWithTail(group, r.writer)
+		others := slices.DeleteFunc(slices.Clone(r.stores), func(h *host) bool { return h == leader })
+		for _, h := range others {
+			r.takeDown(h, true)
+		}
+		r.Sleep(8 * shortWindow)
+		for _, h := range others {
+			h.keptDown--
+		}
+		r.Sleep(2 * witnessTime)
+		leader.keptDown--
+		r.Sleep(4 * witnessTime)
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
+			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
+		}
+	})
+}
