@@ -66,7 +66,7 @@ func (l *leader) recordCopies(d *draft) error {
 	return l.rebuildStranded(d, reports)
 }
 
-// bounded gives a gap that a copy or an echo shows the end of the rebuilding's gap, if it is part of the same loss.
+// bounded gives a gap that a copy or an echo shows the end of the last rebuilding's gap, if it is part of the same loss.
 // That holds for a member that was given up, and for an echo that comes at once, if the group is known to have
 // stopped before it was rebuilt.
 func bounded(shown cluster.Gap, group timeline.GroupID, replica uint64, view *cluster.View) cluster.Gap {
@@ -76,12 +76,15 @@ func bounded(shown cluster.Gap, group timeline.GroupID, replica uint64, view *cl
 	g := &view.Groups[group]
 	prompt := replica == 0 && view.Clock.Horizon < g.RebuiltAt+int64(promptEcho)
 	for _, gap := range g.Gaps {
-		if gap.Until < g.RebuiltAt && (prompt && len(gap.GivenUp) > 0 || slices.Contains(gap.GivenUp, replica)) {
-			shown.Until = max(shown.Until, gap.Until)
+		if gap.ID == rebuildingGap(g) && gap.Until < g.RebuiltAt && (prompt || slices.Contains(gap.GivenUp, replica)) {
+			shown.Until = gap.Until
 		}
 	}
 	return shown
 }
+
+// rebuildingGap returns the id of the gap that a group's last rebuilding has, if it has one.
+func rebuildingGap(g *cluster.Group) uint64 { return (uint64(g.RebuiltAt)+uint64(g.ID))<<1 | 1 }
 
 // isVoid reports whether the group had no partition in the time of a gap. No operator would hear of that gap.
 func isVoid(gap cluster.Gap, g cluster.Group, view *cluster.View) bool {

@@ -298,7 +298,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].WitnessFrom = w.heir.ID, horizon
 	if gap := w.gap(); gap.Needed > 0 {
-		gap.ID, gap.Until = l.rt.Rand()|1, bound
+		gap.ID, gap.Until = rebuildingGap(&g), bound
 		switch {
 		case len(w.absent) == 0:
 			// It took no point beyond the horizon of the moment when it was last led.

@@ -348,3 +348,23 @@ func TestALateEchoAfterAPlainRebuildingLeavesEarlierHistoryWhole(test *testing.T
 		}
 	})
 }
+
+func TestALossThatStillStandsDoesNotCutShortALaterOne(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeOnce()
+		r.whileOff(func(_ int, d *sim.Disk) { d.Wipe() })
+		r.spares = nil
+		r.rebuild()
+		r.writeFor(8*shortWindow, time.Second)
+		survivor := r.stores[2]
+		r.takeDown(survivor, true)
+		r.writeFor(2*time.Second, 100*time.Millisecond)
+		r.takeDown(r.stores[0], true)
+		r.takeDown(r.stores[1], true)
+		survivor.keptDown--
+		r.Go(r.keepWriting) // so that the echo comes at once
+		r.rebuild()
+		r.Sleep(witnessTime)
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > len(r.meters) })
+	})
+}
