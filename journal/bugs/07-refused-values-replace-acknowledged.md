@@ -13,5 +13,19 @@ Restoring only up to the hole, and ordering the salvage of the rest, was conside
 
 **Cost.** A new call between stores, from cluster format 2. A restoring with a hole asks every store, and waits up to 30 s for one that is up and does not answer.
 
-**What is left.** If no store that answers has the hole's entries, those after it are still applied, since dropping them would lose acknowledged points. A line that conflicted only with a lost one is then stored, inside a declared span.
-`test/known/refused-line-is-stored-past-a-hole-in-the-only-log.py` shows it.
+## A hole that no copy can fill
+
+**How it showed.** With the other stores away, the entries after the hole were still applied, and a line that conflicted only with a lost one was stored. The first fixer (a model) had left this open.
+
+**Cause.** The log held the lines, and not their outcomes.
+
+**Fix.** A leader now logs which lines of an entry were refused as `conflict` or `too_old`, before it says so (`refusals.go`). Restoring leaves those lines out of every entry past a hole, and salvage out of every entry that it replays.
+The list names its entry by index and hash, so a later leader can commit it, and another history ignores it. If it cannot be committed, the lines are answered `unavailable`.
+
+Holding back all entries past the hole would have withheld many acknowledged points for the sake of a few refused ones. A note on each replica's own disk would miss the one that rests, which applies nothing.
+
+**Test.** `TestALineThatWasRefusedStaysSoPastAHoleThatNoCopyCanFill`.
+
+**Cost.** A call with such a line waits for a second, small entry, so it takes twice as long. Other calls do not wait. It is a new kind of entry, from cluster format 2.
+
+**What is left.** The only log can lack the list as well, through a second hole or by ending just before it. The line is then stored, inside a declared span. Nothing that survives knows its outcome.

@@ -120,6 +120,9 @@ func (r *Replica) Deviate() bool {
 	return true
 }
 
+// Applying returns the index of the entry that the machine has been given. Only its Apply may ask.
+func (r *Replica) Applying() uint64 { return r.applied + 1 }
+
 // settling reports whether entries wait for that checkpoint.
 func (r *Replica) settling() bool {
 	return r.applied >= r.deviated && r.note.Checkpoint.Index < r.deviated

@@ -14,7 +14,8 @@ import (
 )
 
 // An entry's outcome depends on all those before it: without one, a line that was refused as a conflict would be stored. So
-// before a copy's log is applied, its holes are filled from the other copies of its history.
+// before a copy's log is applied, its holes are filled from the other copies of its history. Past one that none can fill, the lines
+// that the log itself lists as refused are left out.
 
 const (
 	// fillPatience is how long a store that is up may take to read its copies through.
@@ -94,6 +95,32 @@ func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Ent
 		}
 	}
 	return longest
+}
+
+// Refusals is what a log says of the outcomes of its own entries.
+type Refusals interface {
+	// Note is shown each entry, which it must not keep.
+	Note(entry []byte)
+	// Strike returns an entry without the lines that a later one lists as refused. It may return nothing.
+	Strike(index uint64, entry []byte) []byte
+}
+
+// striker returns a function that takes the refused lines out of an entry of the copy.
+func (c *Copy) striker() (func(wal.Entry) wal.Entry, error) {
+	if c.Replica.Group == cluster.ControlGroup || c.host.NewRefusals == nil {
+		return func(e wal.Entry) wal.Entry { return e }, nil
+	}
+	refusals := c.host.NewRefusals()
+	err := c.entries(c.Replica.Checkpoint.Index, func(e wal.Entry) error {
+		if s := (slot{kind: e.Type}); s.ordinary() {
+			refusals.Note(e.Data)
+		}
+		return nil
+	})
+	return func(e wal.Entry) wal.Entry {
+		e.Data = refusals.Strike(e.Index, e.Data)
+		return e
+	}, err
 }
 
 // filledEntries is entries for all that follow the checkpoint, with those of the holes that other copies have.

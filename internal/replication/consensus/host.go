@@ -49,6 +49,8 @@ type Config struct {
 	// Salvage adds the surplus of a data group's copy to the cluster. After an error it is called again. It is nil
 	// on a node that is no store.
 	Salvage func(Surplus) (Leftover, error)
+	// NewRefusals returns an empty Refusals for a data group's log. It is nil on a node that is no store.
+	NewRefusals func() Refusals
 }
 
 // Host is all the Raft replicas of one node.

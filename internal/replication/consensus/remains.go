@@ -221,7 +221,7 @@ func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
 	}
 	note := c.Replica.inherited(group, m)
 	note.Stream = h.Runtime.Rand()
-	w := logWriter{host: h, stream: note.Stream, log: raftLog{base: note.Checkpoint.Index}}
+	w := logWriter{host: h, source: c, stream: note.Stream, log: raftLog{base: note.Checkpoint.Index}}
 	// The new entries must not be released before a replica holds them.
 	h.restoring.Store(h.wal.Segment())
 	defer h.restoring.Store(0)
@@ -244,18 +244,26 @@ func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
 // first of those on the history is a new one, so that a copy which does hold them is seen to hold more.
 type logWriter struct {
 	host          *Host
+	source        *Copy
 	stream, term  uint64
 	log           raftLog
 	lost, unsaved int
+	strike        func(wal.Entry) wal.Entry // nil before the first of those
 }
 
-func (w *logWriter) add(e wal.Entry) error {
+func (w *logWriter) add(e wal.Entry) (err error) {
 	for w.term = max(w.term, e.Term); w.log.last()+1 < e.Index; w.lost++ {
 		if w.lost == 0 {
 			w.write(entryReign, w.host.newReignID(false))
+			if w.strike, err = w.source.striker(); err != nil {
+				return err
+			}
 		} else {
 			w.write(uint8(pb.EntryNormal), nil)
 		}
+	}
+	if w.strike != nil {
+		e = w.strike(e)
 	}
 	if w.lost > 0 && e.Type == entryReign {
 		w.write(uint8(pb.EntryNormal), nil)

@@ -75,7 +75,7 @@ func (c *Copy) salvage(a account, quiet bool) {
 	h.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
 	// Only its own state shows which lines were refused at the time. Any other that is left over may be a loss.
-	if quiet && err == nil && (leftover.Until != 0 || reach < c.End) && c.suspect(a) {
+	if quiet && err == nil && leftover.Until != 0 && c.suspect(a) {
 		quiet = false
 		leftover, reach, err = c.offer(a, false)
 	}
@@ -103,6 +103,10 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
 	reach, err = parting, errors.Join(h.FS.RemoveAll(workDir), h.FS.MakeDir(workDir))
 	var replayed uint64 // the index up to which the machine has had every entry, or 0
+	strike := func(e wal.Entry) wal.Entry { return e }
+	if err == nil && !quiet {
+		strike, err = c.striker() // the replay may lack an entry or a file
+	}
 	if err == nil && !quiet {
 		entries, reach, replayed, surplus.InCheckpoint = c.filledEntries, max(parting, cp.Index), cp.Index, parting < cp.Index
 		surplus.State, err = c.stage()
@@ -122,7 +126,8 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 			if e.Index == replayed+1 {
 				replayed++
 			}
-			// Past a hole a line may be stored that was refused, which is a price to pay only for a known loss.
+			// Past a hole a line may be stored whose refusal the log does not list, which is a price to pay only for a known loss.
+			e = strike(e)
 			if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 || quiet && e.Index > reach {
 				return nil
 			}

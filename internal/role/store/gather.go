@@ -1,11 +1,13 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -35,6 +37,8 @@ type gatherer struct {
 	rt      sched.Runtime
 	propose func(entry []byte, done func(outcomes []byte, err error)) error
 	onPhase func() // is called first when calls have been held for long enough
+	// record is called at once with the outcomes of an entry that had lines refused. Their calls are answered then.
+	record func(entry, outcomes []byte, then func(recorded bool))
 
 	mu      sync.Mutex
 	calls   []call // not yet proposed
@@ -119,14 +123,15 @@ func (g *gatherer) commit(calls []call) {
 	if len(calls) == 0 {
 		return
 	}
-	answer := func(outcomes []byte, err error) { g.answer(calls, outcomes, err) }
-	if err := g.propose(joinEntries(calls), answer); err != nil {
+	entry := joinEntries(calls)
+	answer := func(outcomes []byte, err error) { g.answer(calls, entry, outcomes, err) }
+	if err := g.propose(entry, answer); err != nil {
 		answer(nil, err)
 	}
 }
 
 // answer gives each call its part of an entry's outcomes, and its credit.
-func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
+func (g *gatherer) answer(calls []call, entry, outcomes []byte, err error) {
 	grants := make([]int, len(calls))
 	g.mu.Lock()
 	if err == nil {
@@ -143,11 +148,34 @@ func (g *gatherer) answer(calls []call, outcomes []byte, err error) {
 		g.tend(0) // this task holds the replica's lock
 	}
 	g.mu.Unlock()
+	var refusing []func()
+	rest := outcomes
 	for i, c := range calls {
-		n := min(c.points, len(outcomes))
-		c.reply(batch.Answer{Points: c.points, Credit: grants[i], Pace: c.pace, Outcomes: outcomes[:n]}.Append(make([]byte, 0, 12+n+cluster.StampBytes)), err)
-		outcomes = outcomes[n:]
+		own := rest[:min(c.points, len(rest))]
+		if rest = rest[len(own):]; slices.ContainsFunc(own, refusedForGood) {
+			refusing = append(refusing, func() { c.answer(grants[i], own, err) })
+		} else {
+			c.answer(grants[i], own, err)
+		}
 	}
+	if refusing == nil {
+		return
+	}
+	g.record(entry, outcomes, func(recorded bool) {
+		for i := 0; !recorded && i < len(outcomes); i++ {
+			if refusedForGood(outcomes[i]) {
+				outcomes[i] = byte(point.Unavailable)
+			}
+		}
+		for _, reply := range refusing {
+			reply()
+		}
+	})
+}
+
+func (c call) answer(credit int, outcomes []byte, err error) {
+	answer := batch.Answer{Points: c.points, Credit: credit, Pace: c.pace, Outcomes: outcomes}
+	c.reply(answer.Append(make([]byte, 0, 12+len(outcomes)+cluster.StampBytes)), err)
 }
 
 func joinEntries(calls []call) []byte {

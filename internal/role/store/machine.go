@@ -22,10 +22,11 @@ import (
 
 // The first byte of an entry in a data group's log says what follows. A new layout takes a new number.
 const (
-	entryPoints = iota + 1 // batch segments
-	entryFloor             // a timestamp
-	entryEdit              // an edit of the catalog
-	entryFlush             // perhaps a timestamp: every replica cuts time there, and takes a checkpoint
+	entryPoints   = iota + 1 // batch segments
+	entryFloor               // a timestamp
+	entryEdit                // an edit of the catalog
+	entryFlush               // perhaps a timestamp: every replica cuts time there, and takes a checkpoint
+	entryRefusals            // which lines of an earlier entry were refused; from cluster format 2
 )
 
 // stateVersion is what is written. Version 1 is also read.
@@ -65,9 +66,10 @@ type machine struct {
 	awaited atomic.Pointer[comparison]
 	changed sched.Watch // of those two and the catalog
 
-	points   batch.Points
-	outcomes []point.Outcome
-	replays  replays
+	points    batch.Points
+	outcomes  []point.Outcome
+	replays   replays
+	refusedAt uint64 // the index of the last entry that had a line refused
 
 	atFlush       bool // the last entry was an entryFlush, and has had no checkpoint
 	unsaved       bool // the state came from a bucket, and has had no checkpoint
@@ -102,7 +104,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	settings := &view.Settings
 	m := &machine{store: s, replica: r, dir: dir, fields: len(settings.Fields), unsaved: restoring}
 	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
-	m.gatherer.rt, m.gatherer.onPhase = s.rt, s.passOn
+	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record = s.rt, s.passOn, m.recordRefusals
 	m.gatherer.propose = func(entry []byte, done func([]byte, error)) error { return r.Propose(entry, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
@@ -134,6 +136,8 @@ func (m *machine) Apply(entry []byte) ([]byte, int, error) {
 		if len(body) == 8 {
 			m.engine.Cut(int64(binary.LittleEndian.Uint64(body)))
 		}
+		return nil, 0, nil
+	case kind == entryRefusals:
 		return nil, 0, nil
 	case kind == entryPoints:
 		return m.applyPoints(body)
@@ -177,6 +181,7 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 		m.replays.remember()
 		return nil, stored, nil
 	}
+	m.refusedAt = m.replica.Applying()
 	return m.replays.spread(m.outcomes), stored, nil
 }
 

@@ -286,14 +286,7 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 		head[0] = fromOwnGroup
 	}
 	var outcomes []byte
-	v.job.Aside(func() {
-		for deadline := sched.After(v.rt, salvageTimeout); ; sched.Sleep(v.rt, salvageTimeout/100) {
-			outcomes, err = v.agent.CallGroup(group, rpc.KindSalvage, salvageTimeout, points.Encode(slices.Clip(head)))
-			if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() <= 0 {
-				return
-			}
-		}
-	})
+	v.job.Aside(func() { outcomes, err = v.callSalvage(group, salvageTimeout, points.Encode(head)) })
 	for i, outcome := range outcomes {
 		switch point.Outcome(outcome) {
 		case point.Repeat, point.Stored:
@@ -306,11 +299,24 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 	return err
 }
 
-// serveSalvage commits an entry of salvaged points, and answers with their outcomes unless all were accepted.
+// callSalvage also waits out a leader that is overloaded.
+func (s *Store) callSalvage(group timeline.GroupID, timeout time.Duration, request []byte) ([]byte, error) {
+	for deadline := sched.After(s.rt, timeout); ; sched.Sleep(s.rt, timeout/100) {
+		answer, err := s.agent.CallGroup(group, rpc.KindSalvage, timeout, request)
+		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() <= 0 {
+			return answer, err
+		}
+	}
+}
+
+// serveSalvage commits an entry of refusals, or one of salvaged points. It answers with their outcomes unless all were accepted.
 func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 	r, body, err := s.leaderFor(req)
 	if err != nil {
 		return nil, err
+	}
+	if len(body) > 1 && body[1] == entryRefusals {
+		return r.Commit(body[1:], commitTimeout)
 	}
 	view := s.agent.View()
 	var points batch.Points

@@ -48,6 +48,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	s.pacer.cores = host.Scheduler.Cores()
+	host.NewRefusals = func() consensus.Refusals { return refusals{len(agent.View().Settings.Fields), map[uint64][]byte{}} }
 	s.startColdSide(openBucket)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)

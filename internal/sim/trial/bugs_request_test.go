@@ -3,8 +3,8 @@ package trial
 // requestBugs break the way of a write or a query.
 var requestBugs = []bug{
 	{"acknowledge before the commit", ordinary, []edit{
-		{"role/store/gather.go", "if err := g.propose(joinEntries(calls), answer); err != nil {\n\t\tanswer(nil, err)\n\t}",
-			"answer(nil, g.propose(joinEntries(calls), func([]byte, error) {}))"},
+		{"role/store/gather.go", "if err := g.propose(entry, answer); err != nil {\n\t\tanswer(nil, err)\n\t}",
+			"answer(nil, g.propose(entry, func([]byte, error) {}))"},
 	}},
 	{"ask a group once for each partition", ordinary, []edit{
 		{"role/query/open.go", "return slices.Compact(groups)", "return groups"},
@@ -18,10 +18,10 @@ var requestBugs = []bug{
 		forgetLaterParcels, {"role/router/result.go", "if counted != points {", "if false {"},
 	}},
 	{"gathered calls all get the first one's outcomes", crowded, []edit{
-		{"role/store/gather.go", "outcomes = outcomes[n:]", ""},
+		{"role/store/gather.go", "rest = rest[len(own):]; ", ""},
 	}},
 	{"only the first gathered call hears of a failure", crowded, []edit{
-		{"role/store/gather.go", "outcomes = outcomes[n:]", "outcomes, err = outcomes[n:], nil"},
+		{"role/store/gather.go", "c.answer(grants[i], own, err)\n\t\t}", "c.answer(grants[i], own, err)\nerr = nil\n}"},
 	}},
 	{"a gathered entry lacks its last call", crowded, []edit{
 		{"role/store/gather.go", "entryPoints)\n\tfor _, c := range calls {", "entryPoints)\n\tfor _, c := range calls[:len(calls)-1] {"},

@@ -162,6 +162,36 @@ func TestALineThatWasRefusedStaysSoWhenEveryLogHasAHole(test *testing.T) {
 	})
 }
 
+func TestALineThatWasRefusedStaysSoPastAHoleThatNoCopyCanFill(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		holed := r.stores[0]
+		r.writeFor(time.Second, 100*time.Millisecond)
+		before := logFiles(holed.machine.Disk)
+		file, lines := slices.Max(slices.Collect(maps.Keys(before))), r.liveLines()
+		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+		r.Sleep(100 * time.Millisecond)
+		end := logFiles(holed.machine.Disk)[file]
+		for i := range lines {
+			lines[i].voltage = 1
+		}
+		// The other lines of that request are stored, and have to stay so.
+		if r.ask(r.writer, func() error { return r.write(r.writer, slices.Concat(r.liveLines(), lines)) }) == nil {
+			test.Error("other values were accepted")
+		}
+		r.writeFor(time.Second, 100*time.Millisecond)
+		r.takeDown(r.stores[1], true)
+		r.takeDown(r.stores[2], true)
+		r.alter(holed, func(d *sim.Disk) { garble(d, file, before[file], end) })
+		r.Sleep(witnessTime)
+		r.rebuild()
+		r.Sleep(2 * witnessTime)
+		r.awaitSurvey("declaring just the hole", func(missing, _ int) bool { return missing == len(lines) })
+		r.stores[1].keptDown--
+		r.stores[2].keptDown--
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
 // loseFrom leaves the first store as the only one with what a function writes, and has the groups go on without it.
 func (r *ruin) loseFrom(write func()) {
 	r.takeDown(r.stores[2], true)
