@@ -44,7 +44,9 @@ func (r *ruin) leaderOf(group timeline.GroupID) *host {
 // cutWithTail cuts a group's leader off from the stores, and gives it a router's write that no other log gets.
 func (r *ruin) cutWithTail(group timeline.GroupID, via *host) (leader *host, mend func()) {
 	leader = r.leaderOf(group)
-	mend = r.cutWhere(func(from, to *host) bool { return (from == leader || to == leader) && from.Has(cluster.Store) && to.Has(cluster.Store) })
+	mend = r.cutWhere(func(from, to *host) bool {
+		return (from == leader || to == leader) && from.Has(cluster.Store) && to.Has(cluster.Store)
+	})
 	via.spawn(func() { _ = r.write(via, r.liveLines()) })
 	r.Sleep(200 * time.Millisecond)
 	return leader, mend
@@ -112,10 +114,10 @@ func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
 func (r *ruin) requireDeclared(lines []line) {
 	r.await("declaring the lines", recoveryLimit, func() error {
 		return r.ask(r.writer, func() error {
-			_, lost, err := r.survey()
+			_, lost, _ := r.survey()
 			for _, l := range lines {
 				if !slices.ContainsFunc(lost, func(s cluster.LostSpan) bool { return within(s.Keys, l.meter) && s.From <= l.time && l.time < s.Until }) {
-					return fmt.Errorf("%v is not within %v (%v)", l.identity, lost, err)
+					return fmt.Errorf("%v is not within %v", l.identity, lost)
 				}
 			}
 			return nil
