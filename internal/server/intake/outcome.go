@@ -105,7 +105,10 @@ func (q *Queue) Ask(ctx context.Context, bytes int, waited time.Duration) Outcom
 	defer q.mu.Unlock()
 	if i := slices.Index(q.askers, a); i >= 0 {
 		q.askers = slices.Delete(q.askers, i, i+1)
-		outcome.Result = q.router.Shed(point.Overloaded, cmp.Or(detail, routerBehind))
+		// Those before it may have been invited and sent nothing.
+		if q.busyAt >= outcome.arrived {
+			outcome.Result = q.router.Shed(point.Overloaded, cmp.Or(detail, routerBehind))
+		}
 	}
 	return outcome
 }
@@ -121,6 +124,9 @@ func (q *Queue) inviteLocked() {
 		q.askers = q.askers[1:]
 	}
 	if len(q.askers) > 0 {
+		if queued > lookEvery || !q.router.Room() {
+			q.busyAt = elapsed()
+		}
 		q.lookLaterLocked()
 	}
 }

@@ -101,6 +101,7 @@ type Queue struct {
 	typicalTurn int64
 	looking     bool // a timer will ask for room again
 	askers      []*asker
+	busyAt      time.Duration // when askers were last left waiting beside a lack of room or a queue
 }
 
 // The lines.
@@ -117,7 +118,7 @@ type line struct {
 
 // NewQueue returns a queue that parses on up to the given number of processors.
 func NewQueue(r Router, cores int) *Queue {
-	q := &Queue{router: r, pace: pace{cores: cores}, shedAt: elapsed()}
+	q := &Queue{router: r, pace: pace{cores: cores}, shedAt: elapsed(), busyAt: elapsed() - maxAskWait}
 	q.lines[usual].maxWorkers, q.lines[large].maxWorkers = cores, max(1, cores/2)
 	return q
 }

@@ -209,3 +209,19 @@ func TestABodyThatBreaksOffIsRetryableAndNoFaultOfTheRouter(t *testing.T) {
 		t.Errorf("the outcome is %+v, and %d requests count as shed", outcome, r.shed)
 	}
 }
+
+func TestAskersThatNeverSendShutNoOneOutOfAnIdleRouter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewQueue(new(slowRouter), 1)
+		var idlers sync.WaitGroup
+		for range 100 {
+			idlers.Go(func() { q.Ask(t.Context(), usualBody, time.Hour) })
+		}
+		synctest.Wait()
+		if outcome := q.Ask(t.Context(), 1<<20, 0); !outcome.Stored() {
+			t.Errorf("the sender gets %+v", outcome.Refused)
+		}
+		idlers.Wait()
+		time.Sleep(lookEvery)
+	})
+}

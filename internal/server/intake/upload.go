@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,11 +15,11 @@ const (
 	// up to maxGranted. So larger uploads always leave room for smaller ones.
 	maxGrantedLarge, maxGranted, maxGrantedSmall = 192 << 20, 256 << 20, 384 << 20
 	// An upload may hold trustFactor times what it has sent. It has stalled if it has not filled that share of its
-	// buffer within stallAfter, and then loses its memory to any upload that needs it.
+	// buffer, or of a usualBody, within stallAfter, and then loses its memory to an upload that needs it.
 	trustFactor = 16
 	stallAfter  = 500 * time.Millisecond
 	// An upload of usual size that waits for memory has not stalled. The excuse ends after maxMemoryWait, since all
-	// that hold some may be waiting for more.
+	// that hold some may be waiting for more. A large one is excused while another large one moves.
 	maxMemoryWait = 4 * time.Second
 )
 
@@ -26,7 +27,9 @@ const (
 type Memory struct {
 	mu      sync.Mutex
 	granted int
-	grants  list.List // of *grant, the one that has gone longest without progress first
+	// grants has the usual ones and the large ones, each with the one that has gone longest without progress first.
+	grants       [2]list.List
+	largeMovedAt atomic.Int64 // when a large upload last made progress
 }
 
 type grant struct {
@@ -41,12 +44,12 @@ func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
-		first := m.grants.Front()
-		if first == g.place {
-			first = first.Next()
+		stalled := m.slowest(large, g)
+		// While other large uploads move, one waits for their memory. A collector on a slow link may look stalled.
+		if stalled == nil || !stalled.hasStalled() && bytes <= usualBody {
+			stalled = m.slowest(usual, g)
 		}
-		stalled := first.Value.(*grant)
-		if elapsed()-stalled.movedAt < stallAfter {
+		if stalled == nil || !stalled.hasStalled() {
 			return false
 		}
 		m.setLocked(stalled, 0)
@@ -56,14 +59,33 @@ func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	return true
 }
 
+// slowest returns the grant of a line, other than g, that has gone longest without progress, or nil.
+func (m *Memory) slowest(line int, g *grant) *grant {
+	for place := m.grants[line].Front(); place != nil; place = place.Next() {
+		if place != g.place {
+			return place.Value.(*grant)
+		}
+	}
+	return nil
+}
+
+func (g *grant) hasStalled() bool { return elapsed()-g.movedAt >= stallAfter }
+
+func (m *Memory) lineOf(g *grant) *list.List {
+	if g.bytes > usualBody {
+		return &m.grants[large]
+	}
+	return &m.grants[usual]
+}
+
 func (m *Memory) setLocked(g *grant, bytes int) {
 	if g.place != nil {
-		m.grants.Remove(g.place)
+		m.lineOf(g).Remove(g.place)
 	}
 	m.granted += bytes - g.bytes
 	g.bytes, g.movedAt, g.place = bytes, elapsed(), nil
 	if bytes > 0 {
-		g.place = m.grants.PushBack(g)
+		g.place = m.lineOf(g).PushBack(g)
 	}
 }
 
@@ -72,7 +94,7 @@ func (m *Memory) moved(g *grant) {
 	defer m.mu.Unlock()
 	if g.place != nil {
 		g.movedAt = elapsed()
-		m.grants.MoveToBack(g.place)
+		m.lineOf(g).MoveToBack(g.place)
 	}
 }
 
@@ -148,7 +170,7 @@ func (u *Upload) reserve(size int) bool {
 	if !u.memory.resize(u.grant, bufferSize(size), limit) {
 		now := elapsed()
 		u.waiting = cmp.Or(u.waiting, now)
-		if size <= usualBody && now-u.waiting < maxMemoryWait {
+		if size <= usualBody && now-u.waiting < maxMemoryWait || size > usualBody && now-time.Duration(u.memory.largeMovedAt.Load()) < stallAfter {
 			u.Excuse(now)
 		}
 		return false
@@ -164,8 +186,10 @@ func (u *Upload) reserve(size int) bool {
 // Filled takes the first n bytes of Space.
 func (u *Upload) Filled(n int) {
 	u.Bytes = u.Bytes[:len(u.Bytes)+n]
-	if u.grant != nil && len(u.Bytes)-u.mark >= cap(u.Bytes)/trustFactor {
-		u.mark = len(u.Bytes)
+	if u.grant != nil && len(u.Bytes)-u.mark >= min(cap(u.Bytes), usualBody)/trustFactor {
+		if u.mark = len(u.Bytes); cap(u.Bytes) > usualBody {
+			u.memory.largeMovedAt.Store(int64(elapsed()))
+		}
 		u.memory.moved(u.grant)
 	}
 }

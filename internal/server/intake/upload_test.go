@@ -59,3 +59,35 @@ func TestAnUploadThatWaitsForMemoryDoesNotCountAsStalled(t *testing.T) {
 		}
 	})
 }
+
+func TestSteadyLargeUploadsDisplaceNeitherASlowCollectorNorEachOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, end := new(Memory), time.Now().Add(20*time.Second)
+		var senders sync.WaitGroup
+		for i := range 10 {
+			senders.Go(func() {
+				for time.Sleep(time.Duration(i) * 300 * time.Millisecond); time.Now().Before(end); {
+					if !receive(m, 20<<20, 2500) {
+						t.Error("a large upload lost its memory")
+					}
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		if !receive(m, 250<<10, 30) {
+			t.Error("the collector lost its memory")
+		}
+		senders.Wait()
+	})
+}
+
+func TestStalledUploadsOfUsualSizeDoNotShutOutALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m Memory
+		for m.Reserve(1<<20, func() {}) != nil {
+		}
+		if start := time.Now(); !receive(&m, 20<<20, 1<<20) || time.Since(start) > 2*stallAfter {
+			t.Errorf("it lost its memory, or took %v", time.Since(start))
+		}
+	})
+}
