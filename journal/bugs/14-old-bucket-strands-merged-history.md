@@ -12,5 +12,8 @@
 
 **Test.** `TestAWindowIsMergedAgainFromABucketThatWasPutBack`.
 
-**What is left.** If the old bucket has only a part of a merged window, all of that window stays unreadable. Replacing it by the part would give up the name of the whole, which a newer copy of the bucket may still have.
-`test/known/old-bucket-with-part-of-a-merged-window.py` is expected to fail.
+**A part of a window** stayed unreadable at first, since replacing the window by the part would give up the name of the whole, which a newer copy of the bucket may still have. The catalog need not change, though. The leader now keeps
+the older manifest's segments in memory as stand-ins. A query reads them if they have all the time that it selects of that window, and otherwise fails as before. No count can vouch for a part. So its manifest must be in the lineage or, if that has forgotten its era, of the only history in the bucket.
+`TestAnOldBucketGivesThePartThatItHasOfAMergedWindow` shows it.
+
+**Not taken.** The old bucket may also have copies of the hot blocks of the window's later days. Salvage can add points to hot time, so nothing shows that they are whole, and they are not read. They stay in the bucket until they expire.

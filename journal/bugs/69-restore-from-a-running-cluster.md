@@ -8,8 +8,14 @@
 
 **Test.** `TestTheBucketOfARunningClusterIsToldFromThatOfALostOne`.
 
-**Cost.** At the defaults, a restore from the cold store starts no sooner than about 6 minutes after the last manifest. A source that is started again later can still delete what has not been copied.
+**Cost.** At the defaults, a restore from the cold store starts no sooner than about 6 minutes after the last manifest.
 
-**Also tried.** I considered following the source's merges. A merged segment can span time that the restored group holds as hot blocks, so the two would have to be cut apart.
+**A source that is started again** merged its segments and deleted the inputs too. Following its merges first seemed to need hot and cold time to be cut apart, but only the borrowed window's own time is wanted, and that is whole buckets.
+The leader finds the wider window in the source's last manifest, copies the rows of that time, counts them, and commits them by an ordinary `join`. No format changed. `TestARestoredClusterFollowsTheMergesOfASourceThatRunsAgain` shows it.
+Reads of that time fail until then, and each window costs one pass over the merged one.
 
-**Open.** `test/known/old-cluster-that-starts-again-takes-a-restores-source-away.py` shows the source that is started again. It is expected to fail.
+**Not taken.** The restored cluster could leave a lease in the source, which would stop every deletion. But a restore promises only to read its source, and its key may allow no more.
+
+**Open.** After a day, the old cluster also deletes what its retentions have passed: history that the restored cluster was given longer to keep, and the copies of hot blocks that it has merged or made cold. What is not copied by then is lost to the restore.
+The first is gone from the source, and a cluster that is told nothing cannot keep it. The same goes for the full resolution of blocks that have gone cold. Merged hot blocks could be followed, which I did not try: they are copied first, within hours.
+`test/known/old-cluster-expires-what-a-restore-has-yet-to-copy.py` is expected to fail.

@@ -68,14 +68,14 @@ func (p *pageSource) ColdSummaries(sel point.Selector) point.Cursor[point.Summar
 	if err := p.admit(); err != nil {
 		return coldBusy[point.Summaries]{err}
 	}
-	return p.tier.Summaries(p.catalog, sel)
+	return p.tier.Summaries(p.machine.keeper.Readable(p.catalog, sel), sel)
 }
 
 func (p *pageSource) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 	if err := p.admit(); err != nil {
 		return coldBusy[point.Series]{err}
 	}
-	return p.tier.Raw(p.catalog, sel)
+	return p.tier.Raw(p.machine.keeper.Readable(p.catalog, sel), sel)
 }
 
 func (p *pageSource) release() {

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/sim"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -96,6 +98,66 @@ func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
 		reports, err := tier.Check(true)
 		s.require(err == nil && slices.ContainsFunc(reports, func(r cold.GroupReport) bool { return len(r.Problems) > 0 }),
 			"the borrowed segments are damaged, and the check gives %+v and %v", reports, err)
+	})
+}
+
+func TestARestoredClusterFollowsTheMergesOfASourceThatRunsAgain(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.mergeEvery(40 * time.Second)
+		s.writeFor(10)
+		s.Sleep(18 * time.Second)
+		var own *guarded
+		images := map[*host]sim.Image{}
+		heir, _ := s.restored(s.cold, func(heir *saver) {
+			own = guard(heir.cold)
+			own.refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
+			for _, h := range s.hosts {
+				images[h] = h.machine.Disk.Copy()
+			}
+		})
+		borrowed, again := named(s.cold.Objects, ".sum."), newSite(s.World, nil)
+		again.cold, again.control, again.realm = s.cold, s.control, "again: "
+		for _, h := range s.hosts {
+			again.addMachine(h.Identity).machine.Disk.Restore(images[h])
+		}
+		s.Sleep(150 * time.Second)
+		s.require(len(borrowed) > 4 && !slices.Contains(named(s.cold.Objects, ".sum."), borrowed[0]), "the source has not deleted any of %v", borrowed)
+		own.refuses = func(string) bool { return false }
+		heir.await("copying the source", time.Minute, heir.independent)
+		s.Sleep(5 * time.Second)
+		s.cold.Failure = 1
+		heir.holdsAll(0)
+	})
+}
+
+// mergeEvery sets the cold retention under which windows of a width are merged, and waits for the next to begin.
+func (s *saver) mergeEvery(width time.Duration) {
+	s.run("setting the retention", func(h *host) error {
+		from := h.node.Agent.View().Settings
+		to := from
+		to.ColdRetention = 10 * width
+		return h.node.Agent.Configure(from, to)
+	})
+	s.Sleep(width - time.Duration(s.Now())%width)
+}
+
+func TestAnOldBucketGivesThePartThatItHasOfAMergedWindow(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.mergeEvery(40 * time.Second)
+		s.writeFor(26)
+		old, early := contentsOf(s.cold.Objects), s.acked[8]
+		s.Sleep(45 * time.Second)
+		newer := contentsOf(s.cold.Objects)
+		s.cold.Objects = old.putInto(membucket.New())
+		s.Sleep(30 * time.Second)
+		stamps, lost := s.readUntil("a", 0, early)
+		s.require(slices.Equal(stamps, s.acked[:8]) && len(lost) == 0, "%d of the first 8 points are read", len(stamps))
+		s.require(s.ask(s.hosts[0], func() error {
+			_, _, err := readStamps(s.hosts[0], point.Selector{Meters: []string{"a"}, To: s.Now()})
+			return err
+		}) != nil, "a read of the whole window is answered")
+		newer.putInto(s.cold.Objects)
+		s.holdsAll(0)
 	})
 }
 

@@ -169,24 +169,31 @@ func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *
 
 // read returns the stamps of a meter from a time on, and the spans that the answer calls lost.
 func (s *saver) read(meter string, from int64) (stamps []int64, lost []cluster.LostSpan) {
-	sel := point.Selector{Meters: []string{meter}, From: from, To: s.Now() + int64(time.Hour)}
-	s.run("reading", func(h *host) error {
-		answer, err := h.reader.Readings(context.Background(), query.Query{Selector: sel})
-		if err != nil {
-			return err
-		}
-		defer answer.Close()
-		stamps, lost = nil, nil
-		rows, err := answer.Next()
-		for ; rows != nil; rows, err = answer.Next() {
-			stamps = append(stamps, rows.Times...)
-		}
-		if short, ok := errors.AsType[*query.LostError](err); ok {
-			lost, err = short.Spans, nil
-		}
+	return s.readUntil(meter, from, s.Now()+int64(time.Hour))
+}
+
+func (s *saver) readUntil(meter string, from, to int64) (stamps []int64, lost []cluster.LostSpan) {
+	s.run("reading", func(h *host) (err error) {
+		stamps, lost, err = readStamps(h, point.Selector{Meters: []string{meter}, From: from, To: to})
 		return err
 	})
 	return stamps, lost
+}
+
+func readStamps(h *host, sel point.Selector) (stamps []int64, lost []cluster.LostSpan, _ error) {
+	answer, err := h.reader.Readings(context.Background(), query.Query{Selector: sel})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer answer.Close()
+	rows, err := answer.Next()
+	for ; rows != nil; rows, err = answer.Next() {
+		stamps = append(stamps, rows.Times...)
+	}
+	if short, ok := errors.AsType[*query.LostError](err); ok {
+		lost, err = short.Spans, nil
+	}
+	return stamps, lost, err
 }
 
 // holdsAll requires whole answers with exactly the acknowledged points from a time on.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -77,7 +78,8 @@ type Keeper struct {
 	scrub      scrubPosition
 	absorbed   absorbed
 	remake     remake
-	remakeDue  time.Duration
+	search     search
+	standIns   atomic.Pointer[[]standIn]
 
 	copiesScrubbed uint64
 	copyScrubDue   time.Duration

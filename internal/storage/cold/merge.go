@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"errors"
 	"io"
 	"math"
 	"slices"
@@ -20,6 +19,9 @@ func (k *Keeper) merge() (bool, error) {
 	merged, sources := k.nextMerge()
 	replaced := sources
 	if k.remake.stands(k.catalog) {
+		if k.remake.wider {
+			return k.withUploadTurn(func() (bool, error) { return true, k.dropBadRemake(k.cutOut(k.remake)) })
+		}
 		merged, sources, replaced = k.remake.next(k.catalog), k.remake.sources, k.remake.window
 	}
 	var inputs []segment
@@ -44,10 +46,7 @@ func (k *Keeper) merge() (bool, error) {
 			}
 			return err
 		})
-		if errors.Is(err, ErrDamaged) && k.remake.stands(k.catalog) {
-			k.remake, k.remakeDue = remake{}, k.tier.rt.Elapsed()+k.ages.sweep
-		}
-		return true, k.blame(err, inputs...)
+		return true, k.blame(k.dropBadRemake(err), inputs...)
 	})
 }
 

@@ -1,7 +1,9 @@
 package cold
 
 import (
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -9,8 +11,19 @@ import (
 // A bucket that is put back may lack a merged window, and still hold what that was made from. The window is then merged again.
 // The old segments cannot be made live instead, since what is dead in one catalog must be dead in all later ones.
 
-// remake is a damaged window, and the segments of an older manifest that have all its points.
-type remake struct{ window, sources []segment }
+// remake is a damaged window, and other segments that have all its points: those of an older manifest or, if the window is
+// borrowed, the wider ones into which its owner has merged it.
+type remake struct {
+	window, sources []segment
+	wider           bool
+}
+
+// search is the state of the search for those.
+type search struct {
+	due     time.Duration
+	damaged int64    // how many segments were damaged at the last
+	failed  []string // windows whose sources have turned out to be damaged too
+}
 
 // stands reports whether the window is still live and damaged.
 func (r remake) stands(c *catalog.Catalog) bool {
@@ -30,45 +43,78 @@ func (r remake) next(c *catalog.Catalog) segment {
 	return next
 }
 
-// findRemake looks now and then for a damaged window that the bucket can give again.
+// findRemake looks now and then for what the buckets can still give of the damaged windows.
 func (k *Keeper) findRemake() (bool, error) {
-	now := k.tier.rt.Elapsed()
-	if k.catalog.Usage().Damaged == 0 || k.remake.stands(k.catalog) || now < k.remakeDue {
+	now, damaged := k.tier.rt.Elapsed(), k.catalog.Usage().Damaged
+	k.search.damaged = min(k.search.damaged, damaged)
+	if damaged == 0 || k.remake.stands(k.catalog) || now < k.search.due && damaged == k.search.damaged {
 		return false, nil
 	}
 	held, err := k.tier.inventoryOf(k.folder)
 	if err != nil {
 		return false, err
 	}
-	k.remakeDue = now + k.ages.sweep
+	var standIns []standIn
+	k.remake = remake{}
 	for _, window := range windowsOf(k.catalog.Segments) {
 		if catalog.UsageOf(window).Damaged == 0 {
 			continue
 		}
-		if sources := k.formerSources(window, &held); sources != nil {
-			k.remake, k.remakeDue = remake{window, sources}, 0
-			break
+		former := k.formerSources(window, &held)
+		if former.window != nil {
+			standIns = append(standIns, former)
+		}
+		switch {
+		case k.remake.window != nil || slices.Contains(k.search.failed, window[0].Name):
+		case former.whole():
+			k.remake = remake{window: window, sources: former.sources}
+		default:
+			wider, failure := k.tier.successorsOf(window)
+			if err = errors.Join(err, failure); wider != nil {
+				k.remake = remake{window, wider, true}
+			}
 		}
 	}
-	return false, nil
+	k.standIns.Store(&standIns)
+	if k.search.due = 0; k.remake.window == nil && err == nil {
+		k.search = search{due: now + k.ages.sweep, damaged: damaged}
+	}
+	return k.remake.window != nil, err
 }
 
-// formerSources returns what the last manifest from before a window had in its time, if that is all there and has all its points.
-func (k *Keeper) formerSources(window []segment, held *inventory) []segment {
-	for _, o := range slices.Backward(held.manifests) {
-		if o.Revision >= window[0].Revision() || !k.catalog.Committed(o.Stamp) && !k.catalog.Forgot(o.Stamp) {
-			continue
-		}
+// dropBadRemake gives the remake up for a while, if the failure of a merge shows that its sources are damaged too.
+func (k *Keeper) dropBadRemake(failure error) error {
+	if errors.Is(failure, ErrDamaged) && k.remake.stands(k.catalog) {
+		k.remake, k.search.failed = remake{}, append(k.search.failed, k.remake.window[0].Name)
+	}
+	return failure
+}
+
+// formerSources returns what the last manifest from before a window had in its time.
+func (k *Keeper) formerSources(window []segment, held *inventory) standIn {
+	earlier := slices.DeleteFunc(slices.Clone(held.manifests), func(o object) bool {
+		return o.Revision >= window[0].Revision() || !k.catalog.Committed(o.Stamp) && !k.catalog.Forgot(o.Stamp)
+	})
+	for _, o := range slices.Backward(earlier) {
 		old, err := k.tier.readManifest(o)
 		if err != nil || !k.catalog.Committed(o.Stamp) && old.Receipt.Site != k.catalog.Receipt.Site {
 			continue
 		}
-		sources := old.SegmentsWithin(window[0])
-		if catalog.UsageOf(sources).Points != catalog.UsageOf(window).Points ||
-			slices.ContainsFunc(sources, func(s segment) bool { return s.Source != "" || held.lacks(s) != nil }) {
-			return nil
+		found := standIn{window: window, below: old.Below, sources: old.SegmentsWithin(window[0])}
+		for i, s := range found.sources {
+			found.sources[i].Damaged = s.Source != "" || held.lacks(s) != nil
 		}
-		return sources
+		// Only the count shows that a manifest of a forgotten era is the group's own, unless the bucket has no other history.
+		own := k.catalog.Committed(o.Stamp) || !slices.ContainsFunc(earlier, func(other object) bool { return !old.Committed(other.Stamp) })
+		if !own && !found.whole() || slices.ContainsFunc(old.Segments, func(s segment) bool { return straddles(s, window[0]) }) {
+			break
+		}
+		return found
 	}
-	return nil
+	return standIn{}
+}
+
+// straddles reports whether a segment has time both in a window and outside it.
+func straddles(s, window segment) bool {
+	return s.From < window.To && window.From < s.To && (s.From < window.From || s.To > window.To)
 }

@@ -1,22 +1,20 @@
 #!/usr/bin/env python3
-"""A cluster that is started again after a restore from its cold URL deletes objects that the restored one has yet to copy.
+"""A cluster that is started again after a restore from its cold URL expires history that the restored one has yet to copy.
 
 Promise: a cluster restored from the cold store has all points before the time that it states.
-Steps: a cluster is stopped shortly before a merge, and another is restored from its bucket, with a slow cold store of its own.
+Steps: a cluster is stopped, and another is restored from its bucket, with a longer retention and a slow cold store of its own.
 The first is then started again (the trigger).
 Expected: the restored cluster serves all those points.
-Got: the first merges its segments and deletes the inputs, and the second fails reads of their time for good.
+Got: the first deletes them at the end of its own retention, and the second fails reads of their time for good.
 """
 from rig import *
 
-FLAGS = "--late-window 3s --hot-retention 6s --cold-bucket 1s --cold-retention 320s --partitions 1 --autopilot=false"
+FLAGS = "--late-window 3s --hot-retention 6s --cold-bucket 1s --cold-retention 60s --partitions 1 --autopilot=false"
 
 
 def case() -> tuple[bool, str]:
     c = Cluster(flags=FLAGS)
     new = Cluster(net=2, form=False)
-    # A merge takes 32 s of time, so this leaves about twenty objects that are soon to be replaced.
-    time.sleep((32 - time.time() % 32) % 32)
     start = now() // S * S
     c.load(20)
     end = now() // S * S
@@ -31,7 +29,7 @@ def case() -> tuple[bool, str]:
     new.cold.kill()
     for n in c.nodes * TRIGGER:
         n.start()
-    time.sleep(110)  # A process that has just started waits 80 s before it deletes what it did not upload.
+    time.sleep(70)
     new.cold.start()
     held = soon(lambda: new.read(start, end)[0] == want, 20)
     return held, f"the restored cluster gives {new.read(start, end)[0]} of {want} points"
