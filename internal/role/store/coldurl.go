@@ -62,6 +62,12 @@ func (c *currentBucket) List(prefix string, visit func(name string, size int64) 
 	return c.call(func(b bucket.Bucket) error { return b.List(prefix, visit) })
 }
 
+func (c *currentBucket) KeepsVersions() bool {
+	b, _ := c.current() // One that does not open keeps none.
+	versioned, ok := b.(bucket.Versioned)
+	return ok && versioned.KeepsVersions()
+}
+
 func (c *currentBucket) Purge(prefix string, chosen func(name string) bool) error {
 	return c.call(func(b bucket.Bucket) error {
 		if versioned, ok := b.(bucket.Versioned); ok {

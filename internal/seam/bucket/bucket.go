@@ -27,6 +27,8 @@ type Bucket interface {
 
 // Versioned is a Bucket that may keep what is deleted from it.
 type Versioned interface {
+	// KeepsVersions reports whether it has given a version to an object that this process put.
+	KeepsVersions() bool
 	// Purge removes for good the deleted objects whose names start with prefix, and that are chosen. Its error says
 	// what keeps them.
 	Purge(prefix string, chosen func(name string) bool) error

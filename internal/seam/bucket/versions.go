@@ -9,6 +9,9 @@ import (
 	"github.com/minio/minio-go/v7"
 )
 
+// KeepsVersions implements Versioned.
+func (s *S3) KeepsVersions() bool { return s.versioning.Load() }
+
 // Purge implements Versioned.
 func (s *S3) Purge(prefix string, chosen func(name string) bool) error {
 	type version struct{ name, id string }

@@ -26,6 +26,8 @@ func (v *versioned) Delete(name string) error {
 	return v.Bucket.Delete(name)
 }
 
+func (*versioned) KeepsVersions() bool { return true }
+
 func (v *versioned) Purge(prefix string, chosen func(string) bool) error {
 	v.hidden = slices.DeleteFunc(v.hidden, func(name string) bool { return strings.HasPrefix(name, prefix) && chosen(name) })
 	return nil

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -19,10 +20,16 @@ type sweeper struct {
 
 	next   *catalog.Catalog // the catalog of the next sweep, or nil
 	nextAt time.Duration
+
+	unconfirmed *deletion
 }
 
-// sweep writes nothing to the bucket, so it frees a full one too.
-func (k *Keeper) sweep() (_ bool, err error) {
+// errPaused lets the other chores have their turn during a long sweep.
+var errPaused = errors.New("the sweep has more to delete")
+
+// sweep needs no room in the bucket, so it frees a full one too.
+func (k *Keeper) sweep() (more bool, err error) {
+	undoing := k.confirmDeletion()
 	s, state, now := &k.sweeper, k.catalog, k.tier.rt.Elapsed()
 	switch {
 	case s.next != nil && now-s.nextAt >= k.ages.grace:
@@ -41,7 +48,10 @@ func (k *Keeper) sweep() (_ bool, err error) {
 	if s.next == nil && (state.Edition > s.swept || state.Edition > 0 && now-s.sweptAt >= k.ages.sweep) {
 		s.next, s.nextAt = k.catalog, now
 	}
-	return false, err
+	if more = errors.Is(err, errPaused); more {
+		err = nil
+	}
+	return more, errors.Join(undoing, err)
 }
 
 // verdict says which objects one sweep deletes.
@@ -115,6 +125,7 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	}
 	// The catalog may forget who made an object only once that is gone.
 	finished = !slices.ContainsFunc(dead, func(o object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
+	pauseAt := k.tier.rt.Elapsed() + k.ages.watch
 	// Segments are listed before manifests.
 	for _, o := range dead {
 		if remaining == 0 && !holdsData(earlier) {
@@ -123,13 +134,15 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		if !v.deletes(o) {
 			continue
 		}
-		if newest.name != "" && o.until > earlier.RetainedFrom {
-			// The bucket may have been rolled back since it was listed.
-			if err := k.tier.bucket.ReadAt(newest.name, make([]byte, 1), 0); err != nil {
-				return false, err
-			}
+		if k.tier.rt.Elapsed() > pauseAt {
+			return false, cmp.Or(k.noteMissing(&held), errPaused)
 		}
-		if err := k.tier.bucket.Delete(o.name); err != nil {
+		if newest.name != "" && o.until > earlier.RetainedFrom {
+			err = k.deleteDead(o, newest)
+		} else {
+			err = k.tier.bucket.Delete(o.name)
+		}
+		if err != nil {
 			return false, err
 		}
 		if !o.manifest {
