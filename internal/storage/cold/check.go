@@ -49,8 +49,8 @@ func (t *Tier) Check(deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
 	for i := 0; i < len(all) && err == nil; i++ {
 		var more []GroupReport
-		if more, err = t.checkHoldings(all[i], deep); err == nil && deep {
-			more, err = t.checkVolumes(all[i].clusterID, more)
+		if more, err = t.checkHoldings(all[i], deep); err == nil {
+			more, err = t.checkVolumes(all[i].clusterID, more, deep)
 		}
 		reports = append(reports, more...)
 	}
@@ -133,8 +133,8 @@ func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(f
 		return nil, err
 	}
 	reports, err := t.checkFolders(folders, func(folder string) (survey, error) { return t.surveyByCatalog(folder, catalogOf) }, deep)
-	if err == nil && deep {
-		reports, err = t.checkVolumes(clusterID, reports)
+	if err == nil {
+		reports, err = t.checkVolumes(clusterID, reports, deep)
 	}
 	if err == nil && !marked {
 		problem := fmt.Sprintf("%v: it lacks the object %s", errWrongBucket, markPrefix+clusterID)

@@ -225,3 +225,41 @@ func TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing(t *testing.T) {
 		t.Errorf("the backup ends as %+v", run)
 	}
 }
+
+func TestADamagedManifestHoldsPruningUpOnlyUntilItsBackupExpires(t *testing.T) {
+	target := &versioned{Bucket: membucket.New()}
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.backUp()
+	tier := NewTier(g, target, 0)
+	manifests, err := tier.listManifests(clusterID + "/1")
+	if err != nil || target.Put(manifests[0].name, strings.NewReader("garbled"), 7) != nil {
+		t.Fatal(err)
+	}
+	g.mayFailToPrune = true
+	if g.backUp(); len(target.deleted) > 0 {
+		t.Errorf("%v are deleted, though the manifest may name them", target.deleted)
+	}
+	g.mayFailToPrune = false
+	if g.backUp(); len(target.deleted) != 3 || !slices.Contains(target.deleted, manifests[0].name) {
+		t.Errorf("once that backup has expired, %v are deleted", target.deleted)
+	}
+}
+
+func TestACheckFindsThatAVolumeOfSchemesIsGone(t *testing.T) {
+	target := membucket.New()
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.backUp()
+	tier, schemes := NewTier(g, target, 0), make([]timeline.Scheme, 2*timeline.FoldStep)
+	for i := range schemes {
+		schemes[i].Version = timeline.Version(i + 1)
+	}
+	if err := tier.KeepSchemes("", clusterID, 2*timeline.FoldStep, func(int64) ([]timeline.Scheme, error) { return schemes, nil }); err != nil {
+		t.Fatal(err)
+	}
+	for gone := range 2 {
+		if reports, err := tier.Check(false); err != nil || len(reports[len(reports)-1].Problems) != gone {
+			t.Errorf("with %d volumes gone, the check gives %+v and %v", gone, reports, err)
+		}
+		_ = target.Delete(clusterID + "/schemes-000000000128-0")
+	}
+}

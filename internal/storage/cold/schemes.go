@@ -23,17 +23,19 @@ type listedVolume struct {
 	effective int64
 }
 
-// listVolumes returns a cluster's volumes, up to the first that is missing.
-func listVolumes(b bucket.Bucket, clusterID string) (volumes []listedVolume, err error) {
+// listVolumes returns a cluster's volumes, up to the first that is missing. They are put in order, so that one was lost if there are later ones.
+func listVolumes(b bucket.Bucket, clusterID string) (volumes []listedVolume, lost bool, err error) {
 	err = b.List(clusterID+volumePrefix, func(name string, size int64) error {
 		v := listedVolume{name: name, size: size}
 		_, err := fmt.Sscanf(name[len(clusterID+volumePrefix):], "%d-%d", &v.last, &v.effective)
-		if err == nil && int(v.last) == (len(volumes)+1)*timeline.FoldStep {
+		if next := (len(volumes) + 1) * timeline.FoldStep; err == nil && int(v.last) == next {
 			volumes = append(volumes, v)
+		} else if err == nil && int(v.last) > next {
+			lost = true
 		}
 		return nil
 	})
-	return volumes, err
+	return volumes, lost, err
 }
 
 // KeepSchemes puts the schemes up to folded that it lacks into the bucket at a URL, or into the Tier's own for "". It calls
@@ -45,7 +47,7 @@ func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since
 			return err
 		}
 	}
-	volumes, err := listVolumes(b, clusterID)
+	volumes, _, err := listVolumes(b, clusterID)
 	var have listedVolume
 	if len(volumes) > 0 {
 		have = volumes[len(volumes)-1]
@@ -71,11 +73,15 @@ func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since
 	return nil
 }
 
-// checkVolumes reads them back, and adds any damage to the reports.
-func (t *Tier) checkVolumes(clusterID string, reports []GroupReport) ([]GroupReport, error) {
+// checkVolumes lists them and, if deep, reads them back. It adds any damage to the reports.
+func (t *Tier) checkVolumes(clusterID string, reports []GroupReport, deep bool) ([]GroupReport, error) {
 	var damaged []string
-	volumes, err := listVolumes(t.bucket, clusterID)
-	for i := 0; i < len(volumes) && err == nil; i++ {
+	volumes, lost, err := listVolumes(t.bucket, clusterID)
+	if lost {
+		damaged = append(damaged, fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could not list its first schemes",
+			ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep))
+	}
+	for i := 0; i < len(volumes) && err == nil && deep; i++ {
 		_, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume)
 		err = t.noteDamage(volumes[i].name, err, &damaged)
 	}
@@ -91,7 +97,7 @@ func (t *Tier) FoldedSchemes(p *Plan) (schemes []timeline.Scheme, err error) {
 	if past == nil {
 		return nil, nil
 	}
-	volumes, err := listVolumes(t.bucket, p.held.clusterID)
+	volumes, _, err := listVolumes(t.bucket, p.held.clusterID)
 	for i := 0; i < len(volumes) && err == nil && volumes[i].last <= past.Version; i++ {
 		var volume *catalog.Volume
 		if volume, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume); err == nil {
