@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A sweep's DELETE that is in flight while the bucket is rolled back removes the last copy of a cold segment.
+"""A sweep's DELETE that arrives after its store has died, and the bucket has been rolled back, removes the last copy of a cold segment.
 
 Points go cold, and the bucket is copied. Segments are merged, and a sweep deletes a merge's input. That DELETE is slow on
 its way, and the bucket is put back to the copy meanwhile. The copy lacks the merge, so the input is all that is left of
-those points. It must still be in the bucket. TRIGGER=0 lets the sweeps end before the bucket is put back.
+those points. It must still be in the bucket. TRIGGER=0 leaves the stores running, and the sweep then puts it back.
 """
 import glob, http.server, threading
 from rig import *
@@ -47,12 +47,10 @@ def proxy(c: Cluster, before: Callable[[str, str], None]) -> str:
 
 
 def case() -> tuple[bool, str]:
-    armed, caught, go, last = set(), threading.Event(), threading.Event(), [0.0]
+    armed, caught, go = set(), threading.Event(), threading.Event()
 
     def hold(method: str, path: str) -> None:
         name = path.split("?")[0]
-        if method == "DELETE":
-            last[0] = time.time()
         if method == "DELETE" and name in armed and not caught.is_set():
             caught.set()
             go.wait()
@@ -66,10 +64,8 @@ def case() -> tuple[bool, str]:
     armed |= {p[len(c.cold.dir + ".old"):] for p in glob.glob(c.cold.dir + ".old/wattshed/*/*/*.sum.*")}
     assert armed, "nothing has gone cold"
     assert soon(lambda: c.write() and caught.is_set(), 120), "no sweep came"
-    if not TRIGGER:
-        go.set()
-        time.sleep(1)
-        assert soon(lambda: time.time() - last[0] > 2, 60), "the sweeps did not end"
+    for n in c.stores * TRIGGER:
+        n.kill()
     c.cold.kill()
     c.cold.put_back()
     c.cold.start()
