@@ -4,12 +4,12 @@
 
 **Cause.** Stores turned to the new address at once, where those objects were not yet.
 
-**Fix.** A query that finds an object missing tries the address that its store used before. The sweep and the scrub do not, so status says `cold_damaged` until the second copy has been made.
+**Fix.** A query that finds an object missing tries the bucket's former address, which the view keeps. The sweep and the scrub do not, so status says `cold_damaged` until the second copy has been made.
 
 **Test.** `TestReadsGoOnWhileTheBucketIsCopiedToANewAddress`.
 
-**Cost.** A store that restarts between the two steps does not know the old address, and fails those reads as before.
+**Cost.** One more key in the view, from cluster format 2 on. A read of an object that is really lost also asks the former address, for good.
 
 **Also tried.** I considered refusing the change while the new bucket lacks a live segment. A cluster with short retentions could then never be moved, and the documented steps would stop working.
 
-**Open.** `test/known/store-that-restarts-while-the-bucket-moves-fails-reads.py` shows the restart, and is expected to fail. A fix would keep the old address in the view.
+**The first fix** kept the old address in each store's memory, so a store that restarted between the two steps failed those reads. The test now cuts the power of all.

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,6 +29,8 @@ type View struct {
 	// Present is set in a view that control has just confirmed: a time that live points had
 	// not passed. The Clock cannot tell that, since it stands still through an outage.
 	Present int64
+	// FormerColdURL is where the bucket was before it last moved, from cluster format 2 on.
+	FormerColdURL string
 
 	extension *extension // this node's own, and nil unless control has fallen silent
 }
@@ -107,6 +110,8 @@ type Update struct {
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
+	// FormerColdURL is empty in an update that leaves it as it is.
+	FormerColdURL string `json:",omitempty"`
 }
 
 // Since returns the update that brings a holder of have up to v.
@@ -118,7 +123,7 @@ func (v *View) Since(have Position) *Update {
 	if have.Revision >= v.Revision {
 		return u
 	}
-	u.Settings, u.Tokens, u.Revoked, u.Bucket = &v.Settings, v.Tokens, v.Revoked, v.Bucket
+	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
 	u.Schemes = v.Timeline.After(have.Version)
 	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
@@ -195,6 +200,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Incarnation: u.Incarnation, Format: u.Format,
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
+		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL),
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

@@ -15,7 +15,6 @@ type currentBucket struct {
 	mu       sync.Mutex
 	openedAt string
 	opened   bucket.Bucket
-	earlier  bucket.Bucket // the one before, if the URL has changed
 }
 
 func (c *currentBucket) current() (bucket.Bucket, error) {
@@ -27,15 +26,9 @@ func (c *currentBucket) current() (bucket.Bucket, error) {
 		if err != nil {
 			return nil, err
 		}
-		c.earlier, c.opened, c.openedAt = c.opened, b, url
+		c.opened, c.openedAt = b, url
 	}
 	return c.opened, nil
-}
-
-func (c *currentBucket) former() bucket.Bucket {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.earlier
 }
 
 func (c *currentBucket) call(use func(bucket.Bucket) error) error {

@@ -272,5 +272,9 @@ func TestReadsGoOnWhileTheBucketIsCopiedToANewAddress(t *testing.T) {
 		})
 		s.Sleep(time.Second)
 		s.holdsAll(0)
+		for _, h := range s.hosts {
+			h.machine.CutPower()
+		}
+		s.holdsAll(0)
 	})
 }

@@ -49,8 +49,8 @@ type Tier struct {
 	// Open reaches other buckets: those of backups, and the one that the cluster was restored from.
 	Open   func(url string) (bucket.Bucket, error)
 	others *block.LRU[string, bucket.Bucket]
-	// Former, if set, returns the bucket that the cluster has moved from, or nil.
-	Former func() bucket.Bucket
+	// Former, if set, returns the URL that the bucket has moved from, or "".
+	Former func() string
 
 	// Site, if set, chooses among the copies of a cluster that have written to the bucket, for a restore.
 	Site *uint64
@@ -99,7 +99,7 @@ type servingBucket struct {
 func (b servingBucket) ReadAt(name string, p []byte, offset int64) error {
 	err := b.Bucket.ReadAt(name, p, offset)
 	if errors.Is(err, bucket.ErrNotFound) && b.tier.Former != nil {
-		if former := b.tier.Former(); former != nil && former.ReadAt(name, p, offset) == nil {
+		if former := b.tier.Former(); former != "" && (borrowedBucket{tier: b.tier, url: former}).ReadAt(name, p, offset) == nil {
 			return nil
 		}
 	}
