@@ -15,5 +15,14 @@ Cutting the file out of the replica's own state was considered and dropped. The 
 
 **Cost.** The group's hot points come back through salvage and from the cold store, and their reads say `lost` meanwhile. That is slow for a large group. It needs cluster format 2, for a new call between stores.
 
-**What is left.** The pages that follow the damage in that file are not salvaged, though they may be sound. They stay in the copies, and declared.
-`test/known/sound-pages-after-damage-on-every-store-are-not-served.py` shows it.
+## The sound pages of that file
+
+**How it showed.** Salvage gave up a whole block, run or roster at its first damaged page. The first fixer (a model) had left this open.
+
+**Fix.** Salvage now walks the index of each file that it has left out, and offers every page whose checksum holds (`remains.go` in `hot`, `block` and `run`). Copies with damage in different pages make up for each other.
+
+**Tests.** `TestAPageThatIsDamagedOnEveryStoreCostsOnlyItsOwnPoints`, for each kind of file, and `TestTheRemainsOfAFileAreItsSoundPages`.
+
+**A slip.** I first made the page's parser the variable of a loop. Go copies that for each turn, so ids pointed into an old copy and came out wrong. The first test caught it.
+
+**What is left.** The file's whole time stays declared. Pages under a damaged index are not found, which for the index at a file's end is all of them, unless another copy has it sound.

@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
@@ -131,6 +132,9 @@ func (v *salvager) offerCheckpoint(from, floor int64) error {
 	}
 	until := max(from, floor)
 	err := v.scan(snap.Scan(point.Selector{From: until, To: math.MaxInt64}))
+	if err == nil {
+		err = v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, max(from, snap.Catalog().Below)) })
+	}
 	starts := []int64{from}
 	for _, b := range snap.Catalog().BlocksIn(from, until) {
 		if !b.Late && b.From > from {
@@ -170,27 +174,28 @@ func (v *salvager) compareCold() error {
 
 // scan offers a cursor's points, and sends them.
 func (v *salvager) scan(cursor point.Cursor[point.Series]) error {
-	defer cursor.Close()
-	values := make([]point.Value, v.fields)
-	for {
-		series, err := cursor.Next()
-		if err != nil {
-			return err
-		}
-		if series == nil {
-			break
-		}
-		for i, stamp := range series.Times {
-			for field := range values {
-				values[field] = series.Values[field][i]
-			}
-			if err := v.offer(series.Meter, stamp, values); err != nil {
-				return err
-			}
-		}
-		v.job.Yield()
+	if err := block.Each(cursor, func(series *point.Series) error { return v.offerSeries(series, math.MinInt64) }); err != nil {
+		return err
 	}
 	return v.sendAll()
+}
+
+// offerSeries offers a meter's points from a time on.
+func (v *salvager) offerSeries(series *point.Series, from int64) error {
+	defer v.job.Yield()
+	values := make([]point.Value, v.fields)
+	for i, stamp := range series.Times {
+		if stamp < from {
+			continue
+		}
+		for field := range values {
+			values[field] = series.Values[field][i]
+		}
+		if err := v.offer(series.Meter, stamp, values); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time,

@@ -57,6 +57,14 @@ func (e *CorruptError) Error() string {
 	return fmt.Sprintf("%s is damaged at byte %d: %s", e.Path, e.Offset, e.Reason)
 }
 
+// UnlessCorrupt returns nil for a CorruptError, and any other error as it is.
+func UnlessCorrupt(err error) error {
+	if _, corrupt := errors.AsType[*CorruptError](err); corrupt {
+		return nil
+	}
+	return err
+}
+
 // Unreadable reports whether an error is a device's or a file system's word that some stored bytes are bad.
 func Unreadable(err error) bool {
 	errno, _ := errors.AsType[syscall.Errno](err)

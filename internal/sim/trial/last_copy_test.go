@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -338,6 +339,28 @@ func TestAFileThatIsDamagedOnEveryStoreCostsOnlyItsOwnTime(test *testing.T) {
 			r.Sleep(4 * witnessTime)
 			r.writeOnce()
 			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 && missing < len(r.ledger.all)/10 })
+		})
+	}
+}
+
+func TestAPageThatIsDamagedOnEveryStoreCostsOnlyItsOwnPoints(test *testing.T) {
+	const points = 8000
+	for kind, window := range map[string]time.Duration{"block-": shortWindow, "run-": salvageWindow, "roster.": salvageWindow} {
+		test.Run(kind, func(test *testing.T) {
+			stage(test, window, false, func(r *ruin) {
+				var lines []line
+				for i := range points {
+					lines = append(lines, line{entry: r.newPoint(fmt.Sprintf("a%05d", i), r.Now())})
+				}
+				r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+				r.Sleep(min(5*window, checkpointLimit))
+				r.whileOff(func(i int, d *sim.Disk) {
+					file := largestFile(r.stores[i], fmt.Sprintf("groups/%d/%s", r.firstGroup(), kind))
+					d.FlipBit(file, d.Files()[file]/10)
+				})
+				r.Sleep(4 * witnessTime)
+				r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 && missing < points/5 })
+			})
 		})
 	}
 }

@@ -73,6 +73,7 @@ type Engine struct {
 	changed sched.Watch  // of closed and calls
 	window  *window.Window
 	shelf   *sealed.Shelf
+	leftOut leftOut
 }
 
 // limits holds the sizes that an engine works by. None of them changes an outcome or an answer.
@@ -99,8 +100,9 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	var out leftOut
 	for _, name := range cfg.Without {
-		saved.leaveOut(name)
+		saved.leaveOut(name, &out)
 	}
 	if cfg.Group == nil {
 		cfg.Group = alone{}
@@ -113,7 +115,7 @@ func open(cfg Config, limits limits, state []byte) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{cfg: cfg}
+	e := &Engine{cfg: cfg, leftOut: out}
 	e.window, err = window.Open(window.Config{
 		Runtime: cfg.Runtime, Scheduler: cfg.Scheduler, FS: cfg.FS, Dir: cfg.Dir, Fields: cfg.Fields, LateWindow: cfg.LateWindow,
 		Limits: limits.window, Shared: &cfg.Shared.windows, Group: cfg.Group, Turn: cfg.Turn, Stopped: e.stopped,

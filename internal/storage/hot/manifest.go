@@ -33,13 +33,17 @@ func (m manifest) encode() ([]byte, error) {
 	return binary.LittleEndian.AppendUint32(text, crc32.ChecksumIEEE(text)), err
 }
 
-// leaveOut drops a file, with the runs that need it. The table of meters only spares look-ups, and always goes.
-func (m *manifest) leaveOut(name string) {
+// leaveOut drops a file, with the runs that need it, and notes those. The table of meters only spares look-ups, and always goes.
+func (m *manifest) leaveOut(name string, out *leftOut) {
+	if slices.Contains(m.Blocks, name) {
+		out.blocks = append(out.blocks, name)
+	}
 	m.Blocks, m.Meters = slices.DeleteFunc(m.Blocks, func(block string) bool { return block == name }), window.Meters{}
 	for i := len(m.Runs) - 1; i >= 0; i-- {
 		if !slices.Contains(m.Runs[i][:], name) {
 			continue
 		}
+		out.runs = append(out.runs, m.Runs[i])
 		if m.Runs = slices.Delete(m.Runs, i, i+1); i < len(m.LateBelow) {
 			m.LateBelow = slices.Delete(m.LateBelow, i, i+1)
 		}
