@@ -18,6 +18,7 @@ func addProcessFlags(cmd *cobra.Command) func() (daemon.Options, error) {
 	flags.StringVar(&options.Dir, "dir", "", "`folder` of this process's data (required)")
 	flags.StringVar(&options.CredentialsDir, "credentials", "", "this host's `folder` from \"wattshed credentials\"; turns on TLS and tokens")
 	flags.BoolVar(&options.Insecure, "insecure", false, "listen beyond loopback without credentials, and let anyone in")
+	flags.StringSliceVar(&options.BrowserHosts, "browser-host", nil, "with --insecure, the domain `names`, with no port, under which a browser may open this process")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "least `level` to log: debug, info, warn or error")
 	format := flags.String("log-format", "text", "text (key=value) or json")
 	cmd.MarkFlagsMutuallyExclusive("credentials", "insecure")

@@ -1,19 +1,26 @@
-# A cluster with --insecure answers under any host name
+# A cluster with --insecure answered a page under any host name
 
-**Found by** the tester of a secure cluster, a model, by reading. **Not fixed.**
+**Found by** the tester of a secure cluster, a model, by reading.
 
 ## How it showed
 
-A write with the `Host` and `Origin` of another site's page is stored. A page whose name is pointed at a router sends those, and so counts as the same origin.
+A write with the `Host` and `Origin` of another site's page was stored. A page whose name is pointed at a router sends those, and so counts as the same origin.
 
 ## Cause
 
-Only a process with neither `--insecure` nor `--credentials` checks `Host`.
+Only a process with neither `--insecure` nor `--credentials` checked `Host`.
 
-## Why it is not fixed
+## Fix
 
-Such a request differs from one through a proxy or a service's name only by the name. Browsers send no `Sec-Fetch` headers over plain HTTP to tell them apart. A fix needs a list of allowed names, and a safe default would refuse every client that reaches such a cluster by name. No patch was tried.
+It was first left open, since a list of allowed names would refuse every client that uses a name. But only browsers need the check, and only over plain HTTP. They show by headers that a page cannot change:
+no `Sec-Fetch-Mode`, and `Origin` or, in a read, `Accept-Language` with `Connection: keep-alive`. Such a request must use an address, a name that no public DNS has, or one from `--browser-host`.
+
+`User-Agent` was not used, since some browsers let a page set it. `Accept-Language` alone was not either, since Grafana may pass on its user's.
 
 ## Tests
 
-`test/known/insecure-cluster-answers-under-any-host-name.py` is expected to fail.
+`TestAnInsecureProcessRefusesOnlyBrowsersUnderANameThatAStrangerCouldOwn` in `internal/server/daemon` fails without the fix. Chromium, with names mapped to a node, was refused under a foreign name, and let in under a listed one and one with no dot. Other browsers were not tried.
+
+## Cost
+
+A console that is opened over plain HTTP under a domain name needs the flag. Behind a proxy that rewrites `Host` or drops `Connection`, a page's reads look like any program's, so that proxy must check the name.

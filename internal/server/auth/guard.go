@@ -37,6 +37,8 @@ type Guard struct {
 	// LoopbackOnly refuses a request addressed to any name but localhost. A web page can point its
 	// own name at 127.0.0.1, and would then count as the same origin.
 	LoopbackOnly bool
+	// BrowserHosts are public names under which a browser may reach a process that has no Credentials.
+	BrowserHosts []string
 }
 
 var crossOrigin = http.NewCrossOriginProtection()
@@ -49,8 +51,12 @@ func (g *Guard) Check(r *http.Request, needed Scope) *Refusal {
 
 // Admit is Check that also says who is asking.
 func (g *Guard) Admit(r *http.Request, needed Scope) (Caller, *Refusal) {
-	if g.LoopbackOnly && !IsLoopback((&url.URL{Host: r.Host}).Hostname()) {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if g.LoopbackOnly && !IsLoopback(host) {
 		return Caller{}, &Refusal{http.StatusForbidden, "this process has no credentials, so it answers only requests addressed to localhost or a loopback address"}
+	}
+	if g.Credentials == nil && g.mayBeRebound(r, host) {
+		return Caller{}, &Refusal{http.StatusForbidden, "this process has no credentials, and cannot tell its name from another site's; open it by its address, or give it that name with --browser-host"}
 	}
 	// Reads count as unsafe too, since a page that cannot see an answer could still start a scan.
 	unsafe := http.Request{Method: http.MethodPost, URL: r.URL, Header: r.Header, Host: r.Host}

@@ -43,8 +43,10 @@ type Options struct {
 	CredentialsDir string
 	// Insecure allows listening beyond loopback without credentials.
 	Insecure bool
-	Version  string
-	Log      *slog.Logger
+	// BrowserHosts are the public names under which a browser may then reach it.
+	BrowserHosts []string
+	Version      string
+	Log          *slog.Logger
 }
 
 type process struct {
@@ -70,6 +72,7 @@ func openProcess(options Options, addresses ...string) (p *process, err error) {
 		}
 	}
 	p.guard.LoopbackOnly = p.guard.Credentials == nil && !options.Insecure
+	p.guard.BrowserHosts = options.BrowserHosts
 	for _, address := range addresses {
 		if p.guard.LoopbackOnly && !auth.IsLoopback(hostOf(address)) {
 			return nil, fmt.Errorf("%s can be reached from other machines; give --credentials (see `wattshed credentials --help`), or --insecure to let anyone in", address)

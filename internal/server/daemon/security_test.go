@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -147,6 +148,34 @@ func TestALoopbackClusterRefusesWebPages(t *testing.T) {
 	expectStatus(t, "localhost", send(t, c, "GET", router+"/v1/schemes", "", "Host", "localhost:8086"), http.StatusOK)
 }
 
+func TestAnInsecureProcessRefusesOnlyBrowsersUnderANameThatAStrangerCouldOwn(t *testing.T) {
+	p, err := openProcess(Options{Dir: t.TempDir(), Log: slog.Default(), Insecure: true, BrowserHosts: []string{"Meters.example.com"}})
+	must(t, err)
+	defer p.lock.Close()
+	for host, foreign := range map[string]bool{
+		"rebound.example:8086": true, "rebound.example.:8086": true, "local.example.com": true, "192.0.2.1.example.com": true, "a.meters.example.com": true,
+		"192.0.2.1:8086": false, "[2001:db8::1]:8086": false, "router:8086": false, "r.db.svc.cluster.local": false, "meters.example.com:8086": false,
+	} {
+		for _, c := range []struct {
+			who, method string
+			header      http.Header
+			page        bool
+		}{
+			{"a page's write", "POST", http.Header{"Origin": {"http://" + host}}, true},
+			{"a page's read", "GET", http.Header{"Accept-Language": {""}, "Connection": {"keep-alive"}, "User-Agent": {"curl"}}, true},
+			{"the console behind HTTPS", "GET", http.Header{"Accept-Language": {"de"}, "Connection": {"keep-alive"}, "Sec-Fetch-Mode": {"cors"}}, false},
+			{"a collector", "POST", http.Header{"Accept-Language": {"en"}, "Connection": {"keep-alive"}}, false},
+			{"a script", "GET", http.Header{"Connection": {"keep-alive"}, "User-Agent": {"Mozilla/5.0"}}, false},
+			{"a dashboard's server", "GET", http.Header{"Accept-Language": {"de"}, "User-Agent": {"Mozilla/5.0"}}, false},
+		} {
+			refusal := p.guard.Check(&http.Request{Method: c.method, Host: host, Header: c.header, URL: &url.URL{Path: "/"}}, auth.Read)
+			if (refusal != nil) != (foreign && c.page) {
+				t.Errorf("%s at %s got %v", c.who, host, refusal)
+			}
+		}
+	}
+}
+
 // No address here is listened on: openProcess only judges them.
 func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {
 	credentials, err := auth.Issue(t.TempDir(), []string{"db1.example"}, auth.Roles...)
@@ -156,7 +185,7 @@ func TestOnlyLoopbackIsAllowedWithoutCredentials(t *testing.T) {
 		":1": false, "0.0.0.0:1": false, "[::]:1": false, "192.0.2.1:1": false, "localhost.example:1": false,
 	} {
 		for _, options := range []Options{{}, {Insecure: true}, {CredentialsDir: credentials}} {
-			allowed := loopback || options != Options{}
+			allowed := loopback || options.Insecure || options.CredentialsDir != ""
 			options.Dir, options.Log = t.TempDir(), slog.Default()
 			p, err := openProcess(options, "127.0.0.1:2", address)
 			if (err == nil) != allowed {
