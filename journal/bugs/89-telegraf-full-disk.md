@@ -15,6 +15,8 @@ It is in Telegraf. A write that finds no room leaves half an entry in its log, l
 - Release 1.38.4 panics likewise. In the source of 1.41.0, the newest that could be fetched, that code and its log library are unchanged in this respect. It needs a newer Go, so it was not run.
 - The disk buffer has no setting for its size, and no input stops taking readings when it is large.
 - The buffer in memory has a limit and cannot be damaged, but loses all that it holds at any restart, which is the more common event.
+- A second look found no later release. In 1.41.0 the new `buffer_strategy_keep` is only for the buffer in memory, and a failed write still leaves its half entry.
+- Inputs with `max_undelivered_messages` or the like do stop when too much waits, which would bound the buffer. But the disk buffer skips such an input's readings after a restart, and expects their source to send them again. A meter that has its 204 does not.
 
 The supplied file says to give the folder ample room, and how to recover.
 
