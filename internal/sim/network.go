@@ -111,6 +111,9 @@ func (n network) Addr() string { return n.machine.Addr }
 
 func (n network) Attach(receiver rpc.Receiver) { n.receiver = receiver }
 
+// Transit is none, since frames arrive whole.
+func (n network) Transit(string) time.Duration { return 0 }
+
 func (n network) Stats() rpc.Stats { return n.stats }
 
 func (n network) Send(to string, header rpc.Header, parts [][]byte) error {

@@ -20,7 +20,7 @@ An answer's pages stay at the size of the first, 192 KiB at most, and double onl
 
 ## Cost
 
-A large answer takes two or three more calls to each group, and keeps to small pages while a store needs over 0.4 s for a full one. A link too slow for all the first pages within 2.7 s still fails.
+A large answer takes two or three more calls to each group, and keeps to small pages while a store needs over 0.4 s for a full one.
 
 ## Tried or considered first
 
@@ -28,5 +28,17 @@ A window for each stream failed about every other time. The stream that was serv
 
 The tester of this fix found that a slow cold store passed for a slow link, and shrank the pages until an export crawled. Letting cold pages always grow made a cold export fail on the slow link, as a last tester showed, and ignoring the slow ones made the other crawl again. Now 0.7 s of a cold page is put down to the bucket, and such a page shrinks none (`TestAColdAnswerFinishesOverASlowLinkToo`, `TestASlowColdStoreShrinksNoPages`). With a bucket that takes over 1.1 s for every page, pages do not grow. The same tester showed that 12 stores still failed at 8 Mbit/s, by their first pages. Those of raw readings now share 1 MiB, and that case passes. It has no test in Go.
 
-**Open.** The tester of the last check showed that cold rows still fail at 4 Mbit/s, since their pages grow and never shrink. Letting them shrink took a slow cold store for a slow link. The router cannot tell the two apart
-until a page says how long its store took. `test/known/cold-export-over-a-slow-link-fails.py` is expected to fail.
+The tester of the last check showed that cold rows still failed at 4 Mbit/s, since their pages grow and never shrink. Letting them shrink took a slow cold store for a slow link.
+
+## The wait ends on silence
+
+No size of page was the cause. An attempt was given up while its page was on the way. Now a link adds up the time in which frames are arriving on it, and that time does not count against a query's call (`rpc/tcp/transit.go`).
+A frame that brings no byte for 3 s stops counting. Counting any traffic as progress was not taken, since other answers on a quick link would then keep a hung call waiting.
+
+`TestAQueryWaitsForAsLongAsPagesKeepArriving` in `internal/seam/rpc/tcp` fails without it, and `TestAQueryEndsWhenItsLinkIsSilentOrHasTimeToSpare` guards the other side.
+
+A store that stops within a page is left up to 3 s later. A call can now outlast its query, so every page is fetched on a task of its own, which adds a handover to a read of one group (not timed). The window stays, to keep small reads quick beside a large one.
+A call that fails after such progress is made again (`TestAPageThatBreaksOffAfterLongProgressIsAskedForAgain` in `internal/role/query`).
+
+The case now passes at 4 and at 2 Mbit/s. **Open:** it fails at 1 Mbit/s for six stores. The likely cause, which was not measured, is that one store's bytes wait behind the others' for a call's whole time, so its own link is silent. Counting every peer's frames would cover that,
+but would keep a busy router from leaving a paused leader. `test/known/cold-export-over-a-slow-link-fails.py` now has that rate, and is expected to fail.

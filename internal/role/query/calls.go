@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// pageTimeout leaves room for an election and a slow cold store.
+	// pageTimeout leaves room for an election and a slow cold store. The time that pages spend on the link does not count.
 	pageTimeout = 8 * time.Second
+	// leastProgress is more than a busy router adds to a wait.
+	leastProgress = time.Second
 	// abandonTimeout is how long a router tries to tell a store that a page is not wanted.
 	abandonTimeout = time.Second
 )
@@ -56,6 +58,11 @@ func (c *calls) page(group timeline.GroupID, request []byte, query sched.Deadlin
 		reply, err := c.agent.CallGroup(group, rpc.KindQuery, timeout, appendEnvelope(nil, call.id, timeout), request)
 		c.silences.returned(askee{group, c.cold}, rpc.CodeOf(err) != rpc.Unavailable)
 		c.end(call)
+		// Only arriving pages let a call outlast its time, so the group has not been silent for all of it.
+		if rpc.CodeOf(err) == rpc.Unavailable && c.rt.Elapsed()-sent > timeout+leastProgress && query.Left() > 0 {
+			patience = sched.After(c.rt, max(patience.Left(), min(pageTimeout, query.Left())))
+			continue
+		}
 		if rpc.CodeOf(err) != rpc.Overloaded {
 			c.gaps.served(l)
 			return reply, err

@@ -116,3 +116,24 @@ func TestAColdAnswerFinishesOverASlowLinkToo(t *testing.T) {
 	stores := manyColdPoints()
 	exportThrough(t, func(rt sched.Runtime) query.Agent { return &slowLink{Cluster: stores, rt: rt} })
 }
+
+// dyingLeader fails its first call, long after the call's time, as when it dies while a page is arriving.
+type dyingLeader struct {
+	*querytest.Cluster
+	rt   sched.Runtime
+	dead bool
+}
+
+func (l *dyingLeader) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if l.dead {
+		return l.Cluster.CallGroup(group, kind, timeout, body...)
+	}
+	l.dead = true
+	sched.Sleep(l.rt, 2*timeout)
+	return nil, rpc.Errorf(rpc.Unavailable, "no connection")
+}
+
+func TestAPageThatBreaksOffAfterLongProgressIsAskedForAgain(t *testing.T) {
+	stores := manyPoints(querytest.Settings(time.Minute))
+	exportThrough(t, func(rt sched.Runtime) query.Agent { return &dyingLeader{Cluster: stores, rt: rt} })
+}

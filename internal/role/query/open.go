@@ -193,12 +193,7 @@ func (a *Answer) firstPages(req request, groups []timeline.GroupID) ([]*stream, 
 		if len(groups) > 1 {
 			s.req.sel = shareOf(group, a.partitions, req.sel, a.grain)
 		}
-		// The caller's own task makes the last call, so a read of one group hands nothing over.
-		if i < len(groups)-1 {
-			s.fetchAhead(1)
-		} else {
-			s.fetchHere()
-		}
+		s.fetchAhead(1)
 	}
 	for _, s := range streams {
 		if _, err := s.receive(); err != nil {

@@ -46,17 +46,11 @@ func (p *pages) claim(depth int) bool {
 	return true
 }
 
-// fetchAhead has that many pages fetched, and does not wait.
+// fetchAhead has that many pages fetched, and does not wait. No caller fetches on its own task, since a call over a slow
+// link can outlast the query.
 func (p *pages) fetchAhead(depth int) {
 	if p.claim(depth) {
 		p.answer.reader.rt.Go(p.fetch)
-	}
-}
-
-// fetchHere fetches the next page on the caller's task, unless it is on its way or there is none.
-func (p *pages) fetchHere() {
-	if p.claim(1) {
-		p.fetch()
 	}
 }
 

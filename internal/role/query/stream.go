@@ -118,7 +118,7 @@ func (s *stream) fork(n int, grain int64) (forks []*stream) {
 func (s *stream) nextRows() (*Rows, error) {
 	for len(s.page.body) == 0 {
 		if s.answer.depth == 0 {
-			s.fetchHere()
+			s.fetchAhead(1)
 		}
 		if some, err := s.receive(); !some || err != nil {
 			return nil, err

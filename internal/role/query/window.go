@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A page must cross the link within one attempt of its call, or it is sent again and again. So an answer's pages start
+// On a slow link a large page holds up those of other answers. So an answer's pages start
 // small, and double while all take under briskPage. They halve when one takes over twice that.
 const (
 	briskPage = 400 * time.Millisecond

@@ -117,10 +117,26 @@ func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[
 	if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
 		e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
 	}
-	if !c.answered.Wait(timeout) {
+	if !e.await(c, timeout) {
 		e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
 	}
 	return c.body, c.err
+}
+
+// await reports whether a call ends in time. A page that is asked for again would only queue behind itself, so a query's time
+// stands still while frames from its peer are arriving.
+func (e *Endpoint) await(c *call, timeout time.Duration) bool {
+	if c.kind != KindQuery {
+		return c.answered.Wait(timeout)
+	}
+	const leastWait = 10 * time.Millisecond
+	idle := func() time.Duration { return e.rt.Elapsed() - e.net.Transit(c.peer) }
+	for end := idle() + timeout; !c.answered.Wait(timeout); timeout = max(timeout, leastWait) {
+		if timeout = end - idle(); timeout <= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (e *Endpoint) send(addr string, header Header, body [][]byte) error {

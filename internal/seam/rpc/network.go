@@ -42,6 +42,8 @@ type Network interface {
 	// Send queues a frame and never blocks. An error means that the frame was dropped. It copies the body of a
 	// Question. The parts of any other body must never change afterwards.
 	Send(to string, header Header, body [][]byte) error
+	// Transit returns how long frames from a peer have so far spent arriving on the bulk lane.
+	Transit(from string) time.Duration
 	Stats() Stats
 }
 

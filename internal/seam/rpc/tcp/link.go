@@ -32,6 +32,7 @@ var encoders = sync.Pool{New: func() any { return new(encoder) }}
 type link struct {
 	network *Network
 	route   route
+	transit transit // of the bulk lane only
 
 	mu sync.Mutex
 	// conns holds the connection to write to, and after it another if both nodes dialled at the same moment.
@@ -216,6 +217,9 @@ func (l *link) read(conn *connection) {
 	n := l.network
 	defer context.AfterFunc(n.life, func() { l.drop(conn, net.ErrClosed) })()
 	d := decoder{source: conn.Conn}
+	if l.route.bulk {
+		d.bodies = timedReader{conn.Conn, &l.transit}
+	}
 	for {
 		header, body, err := d.next()
 		if err != nil {

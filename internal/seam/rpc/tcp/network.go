@@ -108,6 +108,11 @@ func (n *Network) Send(to string, header rpc.Header, body [][]byte) error {
 	return n.link(route{to, header.Kind.Bulk()}).send(header, body)
 }
 
+// Transit implements rpc.Network.
+func (n *Network) Transit(from string) time.Duration {
+	return n.link(route{from, true}).transit.total()
+}
+
 // Stats implements rpc.Network.
 func (n *Network) Stats() rpc.Stats {
 	return rpc.Stats{

@@ -1,6 +1,7 @@
 package tcp
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -141,6 +142,8 @@ func appendHeader(b []byte, f frame) []byte {
 // decoder reads frames from a stream.
 type decoder struct {
 	source io.Reader
+	// bodies, if set, takes the place of source within a frame.
+	bodies io.Reader
 	buffer []byte
 	unread []byte
 	filled bool
@@ -160,7 +163,7 @@ func (d *decoder) next() (rpc.Header, []byte, error) {
 	body := make([]byte, size)
 	n := copy(body, d.unread[headerBytes:])
 	d.unread = d.unread[headerBytes+n:]
-	if _, err := io.ReadFull(d.source, body[n:]); err != nil {
+	if _, err := io.ReadFull(cmp.Or(d.bodies, d.source), body[n:]); err != nil {
 		return rpc.Header{}, nil, err
 	}
 	if crc32.Update(crc32.Checksum(b[:sumOffset], castagnoli), castagnoli, body) != order.Uint32(b[sumOffset:]) {
