@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -131,9 +132,15 @@ func (s *sender) finish(whole bool) {
 	_ = s.send() // there is no one to tell
 }
 
+// send gives each part its own deadline, since a format may add megabytes at once.
 func (s *sender) send() error {
-	s.setDeadline(time.Now().Add(stallTimeout))
-	_, err := s.w.Write(s.bytes)
+	gathered := s.bytes
 	s.bytes, s.begun = s.bytes[:0], true
-	return err
+	for part := range slices.Chunk(gathered, 2*sendBytes) {
+		s.setDeadline(time.Now().Add(stallTimeout))
+		if _, err := s.w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
 }
