@@ -107,7 +107,7 @@ func awaitSilence(cmd *cobra.Command, source *cold.Tier, plan *cold.Plan) error 
 	const lookEvery = 2 * time.Second
 	wait := plan.Silence(time.Now().UnixNano())
 	if wait > 0 {
-		fmt.Fprintf(cmd.ErrOrStderr(), "The source was written a moment ago. Waiting %v to see that its cluster has stopped.\n", wait.Round(time.Second))
+		fmt.Fprintf(cmd.ErrOrStderr(), "The source was written lately. Waiting %v to see that its cluster has stopped.\n", wait.Round(time.Second))
 	}
 	for end := time.Now().Add(wait); ; {
 		select {

@@ -4,11 +4,14 @@
 
 **Cause.** A restored cluster borrows objects by name, and nothing told it that their owner was alive.
 
-**Fix.** A cluster with data puts a manifest at least once a beat. `restore` waits until a beat and a quarter has passed since the newest, and refuses if another appears. It looks once more when the cluster has formed.
+**Fix.** A cluster with data puts a manifest at least once a beat. `restore` watches for a beat and a quarter, and refuses if another appears. It looks once more when the cluster has formed.
 
 **Test.** `TestTheBucketOfARunningClusterIsToldFromThatOfALostOne`.
 
-**Cost.** At the defaults, a restore from the cold store starts no sooner than about 6 minutes after the last manifest.
+**Cost.** At the defaults, a restore from the cold store waits about 6 minutes, unless the last manifest is over a day old.
+
+**The first fix trusted a clock.** It waited only for what was left of that time, by the cluster time in the manifest. A tester of the operator's tools (a model) showed that it so waited not at all for a source that ran without control, whose time stands still.
+A fast clock on the operator's machine would do the same. The wait is now whole, and the day is also counted from the stores' wall clocks (`TestARestoreWatchesItsSourceWhateverTheClocksSay`).
 
 **A source that is started again** merged its segments and deleted the inputs too. Following its merges first seemed to need hot and cold time to be cut apart, but only the borrowed window's own time is wanted, and that is whole buckets.
 The leader finds the wider window in the source's last manifest, copies the rows of that time, counts them, and commits them by an ordinary `join`. No format changed. `TestARestoredClusterFollowsTheMergesOfASourceThatRunsAgain` shows it.

@@ -46,6 +46,7 @@ type Plan struct {
 	tier        *Tier
 	url         string
 	held        *holdings
+	wallClock   int64              // the latest of the stores that wrote the manifests
 	recent      int64              // an older view may be of another history, whatever its revision
 	gathered    cluster.Portrait   // the gaps, the revocations and the times of all the manifests
 	holders     []timeline.GroupID // those with data in the bucket
@@ -166,6 +167,7 @@ func (p *Plan) lack(group timeline.GroupID, name string, from, until int64, reas
 
 func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	all := &p.gathered
+	p.wallClock = max(p.wallClock, m.Receipt.Clock)
 	all.Groups, all.Time = max(all.Groups, int(group)+1), max(all.Time, writtenAt(m))
 	if m.Cluster != nil {
 		if reachOf(m) >= p.recent && (p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision) {
@@ -304,14 +306,15 @@ func (p *Plan) findUnknown() error {
 	return nil
 }
 
-// Silence returns how long after a time the source's cluster would have written another manifest, if it were running.
+// Silence returns how long to watch the source for another manifest, which its cluster would write if it were running. Clocks
+// differ, and cluster time stands still without control, so only a source that has long been silent by every clock needs none.
 func (p *Plan) Silence(now int64) time.Duration {
-	if p.FromBackup {
+	a := agesOf(&p.Portrait.Settings)
+	if p.FromBackup || time.Duration(now-max(p.Portrait.Time, p.wallClock)) > a.wait {
 		return 0
 	}
 	const slack = 2 * time.Second
-	due := agesOf(&p.Portrait.Settings).beat*5/4 + slack
-	return max(0, due-max(0, time.Duration(now-p.Portrait.Time)))
+	return a.beat*5/4 + slack
 }
 
 // ErrSourceRuns refuses a restore from the bucket of a cluster that would delete what the restored one has yet to copy.

@@ -226,3 +226,15 @@ func TestADeepCheckFindsDamageInAnyByteOfABlock(t *testing.T) {
 		t.Errorf("a sound block in the place of another gave %v", err)
 	}
 }
+
+func TestARestoreWatchesItsSourceWhateverTheClocksSay(t *testing.T) {
+	r := newRig(t, time.Hour)
+	a := agesOf(&r.settings)
+	// Its cluster time has stood still since 0, as without control.
+	r.putManifest(1, &catalog.Manifest{Catalog: catalog.Catalog{Format: cluster.Format2, Receipt: catalog.Receipt{Clock: r.now}}})
+	for ahead, watches := range map[time.Duration]bool{0: true, time.Hour: true, a.wait + time.Second: false} {
+		if wait := r.plan().Silence(r.now + int64(ahead)); wait > a.beat != watches {
+			t.Errorf("by a clock that is %v past the last manifest, a restore waits %v", ahead, wait)
+		}
+	}
+}
