@@ -169,6 +169,7 @@ func (c *Catalog) announce(e *Edit) {
 		stored, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.Moves
 		if e.Receipt.Site != c.Receipt.Site {
 			moves++
+			c.Inherited = Inheritance{c.Revision, c.Below}
 		}
 		c.Receipt = e.Receipt
 		c.Receipt.Echo.Stamp, c.Receipt.Moves, c.Receipt.Announced = stored, moves, Stamp{c.Revision, e.Writer}
@@ -341,7 +342,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Revision = max(c.Revision, lost.Revision+1)
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
-	c.Segments, c.Merging, c.RetainedFrom = lost.Segments, lost.Merging, lost.RetainedFrom
+	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored = nil, 0
 	c.strand(lost)

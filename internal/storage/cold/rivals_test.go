@@ -304,3 +304,30 @@ func testLostCopies(t *testing.T, gap bool) {
 		t.Error("the copy outlived the gap")
 	}
 }
+
+func TestACopyDeletesNoHistoryOfAnOriginalThatIsSilentForLong(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 47*time.Second, time.Second)
+	drill := r.clone()
+	drill.site = 1
+	_, kd := drill.newLeader()
+	for range 2 * k.ages.wait / time.Second {
+		drill.mustRun(kd, time.Second, time.Second)
+		for _, s := range r.catalog.Segments {
+			kept := slices.ContainsFunc(r.objects(), func(name string) bool { return strings.HasPrefix(name, s.Name) })
+			if !kept && s.To > drill.catalog.RetainedFrom {
+				t.Fatalf("%s of the original is gone", s.Name)
+			}
+		}
+	}
+	if !slices.ContainsFunc(r.catalog.Segments, func(s segment) bool { return s.To > drill.catalog.RetainedFrom && !drill.catalog.InBucket(s.Name) }) {
+		t.Error("the copy has replaced none of the original's segments")
+	}
+	// A cluster that has only moved still gives back all its space.
+	drill.quietFrom = drill.now
+	if drill.mustRun(kd, 300*time.Second, time.Second); len(r.objects()) > 0 {
+		t.Errorf("%v outlived the retention", r.objects())
+	}
+}

@@ -74,7 +74,12 @@ func (o object) dead(c *catalog.Catalog) bool {
 	if !c.Committed(o.Stamp) {
 		return o.until < c.RetainedFrom
 	}
-	return !c.Uploads(o.Revision) && !c.InBucket(o.owner)
+	return !c.Uploads(o.Revision) && !c.InBucket(o.owner) && !o.inherited(c)
+}
+
+// inherited reports whether an original at another site may still read an object. Only its expiry shows that none does.
+func (o object) inherited(c *catalog.Catalog) bool {
+	return !o.manifest && o.Revision <= c.Inherited.Revision && c.RetainedFrom < o.until && o.until <= c.Inherited.Below
 }
 
 // deletes reports whether an object may go now.

@@ -1,0 +1,16 @@
+# A drill deleted the history of an original that was silent
+
+**Found by** the review of what the manual admits (a model). It had only been reasoned about.
+
+**How it showed.** In the cold tier's rig, a copy of a group ran on the same bucket while the original was stopped. It merged the segments that both had, and after the wait for rivals deleted them. They were the original's only copy.
+
+**Cause.** A copy cannot tell that it is one, and took silence for proof that the cluster had moved.
+
+**Fix.** It does know that its site has changed. The catalog notes the revision and the cold bound of that moment, and segments from before it go only when their own time expires.
+
+**Test.** `TestACopyDeletesNoHistoryOfAnOriginalThatIsSilentForLong`.
+
+**Cost.** A cluster that has moved keeps up to a merge window of segments twice, which is 32 days' worth, until they expire. The catalog has a new key, from cluster format 2.
+
+**What is left.** A copy with a shorter cold retention still expires those segments, or a cluster that has moved could never shorten its own. One at the original's addresses is the original, for all that anyone can tell.
+The original's copies of hot blocks can go too, and it uploads them again.
