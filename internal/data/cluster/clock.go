@@ -77,7 +77,7 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		} else if shared && c.Jump-c.Followed <= SmallJump {
 			kind = "time_lags"
 		}
-		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they stay so for %v more.",
+		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they and most nodes' clocks stay so for %v more.",
 			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
 	}
 	if c.Jump >= -SmallJump && c.Followed-c.Jump > SmallJump {

@@ -49,6 +49,12 @@ func (c clocks) poll(t int64) (passed, denied bool) {
 	return c.nodes == 0 || 2*(len(c.crowd)-before) >= c.nodes, c.nodes != 0 && 2*before > c.nodes
 }
 
+// contradict reports whether the clocks of the nodes at large have not made a large jump from a time.
+func (c clocks) contradict(t int64, jump time.Duration) bool {
+	passed, denied := c.poll(t + int64(jump)/2)
+	return jump > cluster.SmallJump && denied || jump < -cluster.SmallJump && passed && c.nodes != 0
+}
+
 // majority returns the highest time that a majority of all members have reached.
 func (c clocks) majority() (int64, bool) {
 	needed := c.members/2 + 1
@@ -230,7 +236,11 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	// Time in which no clock was read does not show that a jump has lasted.
 	watched := min(now-k.at, 2*settings.Pulse())
 	k.at = now
-	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor+watched, jump)
+	// Cluster time waits for as long as most nodes deny the jump, unless an operator accepts it.
+	if c.Resumed || c.JumpFor < cluster.HorizonPatience || !members.contradict(steady, jump) {
+		c.JumpFor += watched
+	}
+	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor, jump)
 
 	c.Followed = k.follow(c, members, jump, crowdAhead, steady)
 	if c.JumpFor >= settings.AgePatience() {

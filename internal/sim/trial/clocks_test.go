@@ -142,3 +142,24 @@ func TestTheTimeOfAStopOfAllNodesIsBelievedSlowly(test *testing.T) {
 		test.Fatal(err)
 	}
 }
+
+func TestClusterTimeNeverFollowsAJumpThatMostNodesDenyUnlessItIsAccepted(test *testing.T) {
+	for _, by := range []time.Duration{24 * time.Hour, -24 * time.Hour} {
+		test.Run(by.String(), func(test *testing.T) {
+			stage(test, shortWindow, true, func(r *ruin) {
+				r.writeOnce()
+				setClocks(r.with(cluster.Control), by)
+				r.Sleep(3 * r.settings.AgePatience())
+				if c := r.routersView().Clock; c.Aged > r.Now() || time.Duration(c.Time-r.Now()).Abs() > time.Second {
+					r.Fail(fmt.Errorf("cluster time is %s, and ages are judged at %s", clock(c.Time), clock(c.Aged)))
+				}
+				r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, r.liveLines()) }))
+				r.check("control", r.ask(r.console, r.console.node.Agent.AcceptClocks))
+				r.Sleep(witnessTime)
+				if c := r.routersView().Clock; (time.Duration(c.Time-r.Now()) - by).Abs() > time.Second {
+					r.Fail(fmt.Errorf("once the clocks are accepted, cluster time is %s", clock(c.Time)))
+				}
+			})
+		})
+	}
+}
