@@ -6,7 +6,8 @@
 
 **Cause.** The listing of volumes ended at the first that was missing.
 
-**Fix.** Volumes are put in order, so a later one proves a loss, and any check now says so. The last ones may rightly be absent: control may lack them, or the leader may not have put them yet. Their loss is not seen, and the next backup or leader puts them again.
+**Fix.** Volumes are put in order, so a later one proves a loss, and any check now says so. That missed the last ones, as a tester (a model) showed, so a backup's record now counts them.
+In a cluster's own bucket they may rightly be absent: control may lack them, or the leader may not have put them yet. Their loss is not seen there, and the next leader or fold puts them again.
 
 **Test.** `TestACheckFindsThatAVolumeOfSchemesIsGone`.
 

@@ -8,4 +8,7 @@
 
 **Test.** `TestPruningLeavesNoVersions`.
 
-**Cost.** A listing of versions for each group that has deleted something.
+**A purge that failed was never repeated,** as a later tester (a model) showed with an object lock longer than `--keep`. A run now also purges what earlier ones deleted. It cannot tell that from what someone deleted by mistake, so it does this only beside a backup that is `--keep` old, and never for an
+object that a remaining manifest names. `TestVersionsThatALockKeptGoWithALaterBackup` and `TestTheNextBackupLeavesTheVersionsOfABucketThatWasEmptied` show both. A failure still goes only to the store's log.
+
+**Cost.** Two listings of versions for each group and backup.

@@ -107,6 +107,8 @@ type Record struct {
 	Number uint64                                  `json:"number"`
 	Began  int64                                   `json:"began"`
 	Parts  map[timeline.GroupID]cluster.BackupPart `json:"parts"`
+	// Volumes is how many of those the bucket had.
+	Volumes int `json:"volumes,omitempty"`
 }
 
 func (*Record) format() cluster.Format { return cluster.Format2 }

@@ -116,10 +116,15 @@ func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []Grou
 		report.Manifest, report.Rival, report.Began, report.Unfinished = name, "", chosen.Began, chosen.unfinished
 		reports = append(reports, report)
 	}
+	// Only the record shows that the last volumes are gone.
+	volumes, lost, err := listVolumes(t.bucket, h.clusterID)
+	if !lost && len(volumes) < chosen.Volumes {
+		chosen.damaged = append(chosen.damaged, lossAfter(h.clusterID, volumes))
+	}
 	if len(chosen.damaged) > 0 {
 		reports = append(reports, GroupReport{Folder: h.clusterID, Problems: chosen.damaged})
 	}
-	return reports, nil
+	return reports, err
 }
 
 // CheckAgainst is like Check, but holds the bucket against what a running cluster knows that it holds. It calls

@@ -155,6 +155,9 @@ func (k *Keeper) recognize() (marked bool, err error) {
 // claim fails unless the bucket is the cluster's, and has its mark. It comes before each write.
 func (k *Keeper) claim() error {
 	marked, err := k.recognize()
+	if err == nil && !marked && k.group.Bucket() == cluster.BucketMarked {
+		marked, err = k.recognize() // The state has changed while the bucket answered.
+	}
 	if err == nil && !marked {
 		err = Mark(k.tier.bucket, k.clusterID)
 	}

@@ -22,26 +22,40 @@ func (b *Backup) Prune(copied *Backup) error {
 		return nil
 	}
 	b.deleted = map[string]bool{}
-	err := b.prune(copied)
-	if versioned, ok := b.to.bucket.Bucket.(bucket.Versioned); ok && len(b.deleted) > 0 {
+	var needed map[string]bool
+	kept, err := b.pruneRecords()
+	if err == nil {
+		needed, err = b.pruneManifests(kept)
+	}
+	// An earlier run may have left versions, as under an object lock. They go only beside a backup that is Keep old, so those of a bucket
+	// that was emptied by mistake stay for that long.
+	leftOver := func(string) bool { return false }
+	if err == nil && kept.oldest != nil && !kept.lossStands && !kept.unread && len(kept.manifests) > 0 {
+		leftOver = func(name string) bool { return b.outdated(name, kept, needed) }
+	}
+	if err == nil && copied != nil {
+		err = b.pruneObjects(copied, needed)
+	}
+	if versioned, ok := b.to.bucket.Bucket.(bucket.Versioned); ok {
 		for _, prefix := range []string{b.clusterID + recordPrefix, b.folder + "/"} {
-			err = errors.Join(err, versioned.Purge(prefix, func(name string) bool { return b.deleted[name] }))
+			err = errors.Join(err, versioned.Purge(prefix, func(name string) bool { return b.deleted[name] || leftOver(name) }))
 		}
 	}
 	return err
 }
 
-func (b *Backup) prune(copied *Backup) error {
-	kept, err := b.pruneRecords()
-	if err != nil {
-		return err
+// outdated reports whether a name is of a backup from before all that stay.
+func (b *Backup) outdated(name string, kept retention, needed map[string]bool) bool {
+	if record, ok := parseRecordName(b.clusterID, name); ok {
+		return kept.expires(record)
 	}
-	needed, err := b.pruneManifests(kept)
-	if err != nil || copied == nil {
-		return err
-	}
+	o, ok := parseName(name)
+	return ok && (o.manifest && kept.outlives(name) || !o.manifest && !needed[o.owner])
+}
+
+func (b *Backup) pruneObjects(copied *Backup, needed map[string]bool) error {
 	var unneeded []string
-	err = b.to.list(b.folder+"/", func(o object) error {
+	err := b.to.list(b.folder+"/", func(o object) error {
 		if _, known := copied.held.bytes[o.owner]; known && !needed[o.owner] {
 			unneeded = append(unneeded, o.name)
 		}

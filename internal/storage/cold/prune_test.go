@@ -2,6 +2,7 @@ package cold
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -19,6 +20,7 @@ import (
 type versioned struct {
 	bucket.Bucket
 	deleted, hidden []string
+	locked          bool
 }
 
 func (v *versioned) Delete(name string) error {
@@ -29,6 +31,9 @@ func (v *versioned) Delete(name string) error {
 func (*versioned) KeepsVersions() bool { return true }
 
 func (v *versioned) Purge(prefix string, chosen func(string) bool) error {
+	if v.locked {
+		return errors.New("the versions are locked")
+	}
 	v.hidden = slices.DeleteFunc(v.hidden, func(name string) bool { return strings.HasPrefix(name, prefix) && chosen(name) })
 	return nil
 }
@@ -86,6 +91,29 @@ func TestPruningLeavesNoVersions(t *testing.T) {
 	}
 	// Two backups have gone, each with a record, a manifest and a tail.
 	if len(target.deleted) != 6 || len(target.hidden) > 0 {
+		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
+	}
+}
+
+func TestVersionsThatALockKeptGoWithALaterBackup(t *testing.T) {
+	target := &versioned{Bucket: membucket.New(), locked: true}
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.mayFailToPrune = true
+	for range 4 {
+		g.backUp()
+	}
+	target.locked = false
+	if g.backUp(); len(target.deleted) != 9 || len(target.hidden) > 0 {
+		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
+	}
+}
+
+func TestTheNextBackupLeavesTheVersionsOfABucketThatWasEmptied(t *testing.T) {
+	target := &versioned{Bucket: membucket.New()}
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.backUp()
+	_ = target.List(clusterID, func(name string, _ int64) error { return target.Delete(name) })
+	if g.backUp(); len(target.hidden) != 3 {
 		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
 	}
 }
@@ -248,18 +276,18 @@ func TestADamagedManifestHoldsPruningUpOnlyUntilItsBackupExpires(t *testing.T) {
 func TestACheckFindsThatAVolumeOfSchemesIsGone(t *testing.T) {
 	target := membucket.New()
 	g := newRig(t, time.Second).backingUpTo(target)
-	g.backUp()
 	tier, schemes := NewTier(g, target, 0), make([]timeline.Scheme, 2*timeline.FoldStep)
 	for i := range schemes {
 		schemes[i].Version = timeline.Version(i + 1)
 	}
-	if err := tier.KeepSchemes("", clusterID, 2*timeline.FoldStep, func(int64) ([]timeline.Scheme, error) { return schemes, nil }); err != nil {
-		t.Fatal(err)
-	}
-	for gone := range 2 {
-		if reports, err := tier.Check(false); err != nil || len(reports[len(reports)-1].Problems) != gone {
-			t.Errorf("with %d volumes gone, the check gives %+v and %v", gone, reports, err)
+	for _, gone := range []string{"", "000000000128-0", "000000000256-0"} {
+		if err := tier.KeepSchemes("", clusterID, 2*timeline.FoldStep, func(int64) ([]timeline.Scheme, error) { return schemes, nil }); err != nil {
+			t.Fatal(err)
 		}
-		_ = target.Delete(clusterID + "/schemes-000000000128-0")
+		g.backUp()
+		_ = target.Delete(clusterID + volumePrefix + gone)
+		if reports, err := tier.Check(false); err != nil || len(reports[len(reports)-1].Problems) != min(1, len(gone)) {
+			t.Errorf("without volume %q, the check gives %+v and %v", gone, reports, err)
+		}
 	}
 }

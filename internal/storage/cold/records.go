@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -50,12 +51,17 @@ func recordName(clusterID string, r *catalog.Record) string {
 	return clusterID + recordPrefix + fmt.Sprintf(recordStem, r.Number, r.Began, xxhash.Sum64String(r.ID))
 }
 
+func parseRecordName(clusterID, name string) (r rank, ok bool) {
+	stem, ok := strings.CutPrefix(name, clusterID+recordPrefix)
+	_, err := fmt.Sscanf(stem, "%d-%d-", &r.number, &r.began)
+	return r, ok && err == nil
+}
+
 // listRecords returns those of a cluster, oldest first.
 func (t *Tier) listRecords(clusterID string) (records []listedRecord, err error) {
 	err = t.bucket.List(clusterID+recordPrefix, func(name string, size int64) error {
-		o := listedRecord{name: name, size: size}
-		if _, err := fmt.Sscanf(name[len(clusterID+recordPrefix):], "%d-%d-", &o.number, &o.began); err == nil {
-			records = append(records, o)
+		if r, ok := parseRecordName(clusterID, name); ok {
+			records = append(records, listedRecord{name, size, r})
 		}
 		return nil
 	})
@@ -88,6 +94,11 @@ func (t *Tier) Record(b *Backup) error {
 	if err != nil {
 		return err
 	}
+	volumes, _, err := listVolumes(b.to.bucket, b.clusterID)
+	if err != nil {
+		return err
+	}
+	r.Volumes = len(volumes)
 	data := r.Encode()
 	return b.to.bucket.Put(name, bytes.NewReader(data), int64(len(data)))
 }

@@ -161,6 +161,41 @@ func TestABucketSwappedAtAnyCallIsGivenNothingThatIsNeeded(t *testing.T) {
 	}
 }
 
+func TestABucketSwappedForAFewCallsIsGivenNothingThatIsNeeded(t *testing.T) {
+	t.Parallel()
+	for length := 1; length < 12; length++ {
+		r := newMergingRig(t)
+		l, k := r.newLeader()
+		own, calls := r.bucket, 0
+		l.before = func(call string) error {
+			switch {
+			case calls == 0 && call == "put" && k.uploading != 0 && k.published.name != "":
+				r.bucket, calls = membucket.New(), 1
+			case calls == length:
+				r.bucket = own
+			case calls > 0:
+				calls++
+			}
+			return nil
+		}
+		_ = r.run(k, 40*time.Second, time.Second) // The upload fails.
+		r.audit(r.catalog)
+	}
+}
+
+func TestABucketIsNotMarkedOnAStateThatChangedWhileItAnswered(t *testing.T) {
+	r := newMergingRig(t)
+	r.bucket, r.state = membucket.New(), cluster.BucketUnused
+	l, k := r.newLeader()
+	l.before = func(string) error {
+		r.state = cluster.BucketMarked
+		return nil
+	}
+	if err := r.run(k, time.Second, time.Second); !errors.Is(err, errWrongBucket) {
+		t.Errorf("an empty bucket gives %v", err)
+	}
+}
+
 // unsigned turns the group and its bucket into what version 2 would have left.
 func (r *rig) unsigned() {
 	old, renamed := *r.catalog, membucket.New()

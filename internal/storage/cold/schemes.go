@@ -73,13 +73,18 @@ func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since
 	return nil
 }
 
+// lossAfter says that the next volume is gone.
+func lossAfter(clusterID string, volumes []listedVolume) string {
+	return fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could not list its first schemes",
+		ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep)
+}
+
 // checkVolumes lists them and, if deep, reads them back. It adds any damage to the reports.
 func (t *Tier) checkVolumes(clusterID string, reports []GroupReport, deep bool) ([]GroupReport, error) {
 	var damaged []string
 	volumes, lost, err := listVolumes(t.bucket, clusterID)
 	if lost {
-		damaged = append(damaged, fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could not list its first schemes",
-			ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep))
+		damaged = append(damaged, lossAfter(clusterID, volumes))
 	}
 	for i := 0; i < len(volumes) && err == nil && deep; i++ {
 		_, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume)

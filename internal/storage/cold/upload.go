@@ -127,6 +127,12 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *labo
 	if err := k.claim(); err != nil {
 		return err
 	}
+	// It may also have gone again, with a segment that it was given whole.
+	if s := edit.Segment; s != nil {
+		if err := k.tier.bucket.ReadAt(fileOf[point.Summaries](*s).stripe(0), make([]byte, 1), 0); err != nil {
+			return err
+		}
+	}
 	return k.edit(*edit)
 }
 

@@ -1,0 +1,15 @@
+# A bucket that stood in for a moment was given segments
+
+**Found by** the simulator, with its faults aimed at the bucket (seed 107, when this was written), and by reading for that seed's cause.
+
+**How it showed.** A segment was put into an empty bucket that had taken the cluster's place, and its hot blocks were dropped. Once the right bucket was back, those points were gone.
+
+**Cause.** A store that had just restarted read in its old view that no bucket was marked yet. Its look for the mark was slow. By the time that this reached the empty bucket the view was current, but the store marked that bucket on the old state.
+
+**A second way** was my first guess for the seed, and a test proved it too. A bucket that comes before a segment's first object, and goes after it has been read back, passes both looks for the mark.
+
+**Fix.** A leader reads the state again before it marks. After the last look for the mark, it reads one byte of the segment.
+
+**Tests.** `TestABucketIsNotMarkedOnAStateThatChangedWhileItAnswered` and `TestABucketSwappedForAFewCallsIsGivenNothingThatIsNeeded`.
+
+**Cost.** One request for each segment. A leader whose view has never shown the mark can still mark an empty bucket, in the first seconds of a cluster or of its upgrade.
