@@ -199,7 +199,7 @@ func (v *salvager) offerSeries(series *point.Series, from int64) error {
 }
 
 // replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time,
-// unless the replay lacks something. The group then has to judge the conflicts.
+// unless the replay lacks something. The group then has to judge the conflicts, but only once it has taken all that came before them.
 func (v *salvager) replay(surplus consensus.Surplus) error {
 	var points batch.Points
 	var outcomes []point.Outcome
@@ -223,7 +223,7 @@ func (v *salvager) replay(surplus consensus.Surplus) error {
 		outcomes = slices.Grow(outcomes[:0], points.Len())[:points.Len()]
 		err := v.engine.Apply(&points, outcomes)
 		for i := 0; wanted && err == nil && i < len(outcomes); i++ {
-			if outcomes[i] == point.Stored || outcomes[i] == point.Conflict && (!exact || v.damaged) {
+			if outcomes[i] == point.Stored || outcomes[i] == point.Conflict && (!exact || v.damaged) && !v.deferred {
 				err = v.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
 			}
 		}

@@ -1,13 +1,18 @@
 package trial
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // acceptDoubts is the operator of an ordinary trial. If a majority has stopped together, the last entries of a store that stays away
@@ -196,5 +201,35 @@ func TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention(test *testing.T
 		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
 			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
+	})
+}
+
+// The group cannot take the first values yet, and has sealed their time when the replay comes to those that conflict with them.
+func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeFor(3*shortWindow, 200*time.Millisecond)
+		var entries [2]batch.Points
+		for i := range int64(8192) {
+			e := r.newPoint(fmt.Sprintf("a%04d", i), r.Now()-i*int64(2*shortWindow)/8192)
+			e.open[0]++
+			for j := range entries {
+				entries[j].Fields = len(r.settings.Fields)
+				entries[j].Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[j]), point.FromFloat(e.load), point.Missing})
+			}
+		}
+		h, pause := r.stores[0], 2*shortWindow
+		surplus := consensus.Surplus{Group: r.firstGroup(), Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
+			err := apply(entries[0].Encode([]byte{1}), true, false)
+			sched.Sleep(h.node.Agent.Runtime, pause)
+			return cmp.Or(err, apply(entries[1].Encode([]byte{1}), true, false))
+		}}
+		r.await("salvaging", recoveryLimit, func() error {
+			return r.ask(h, func() error {
+				_, err := h.node.Store.Salvage(surplus)
+				pause = 0
+				return err
+			})
+		})
+		r.awaitSurvey("serving the first values", nothingLost)
 	})
 }
