@@ -4,8 +4,18 @@
 
 **Hot reads.** A router counted a group as silent when only its cold pages hung, and then sent none of the hot reads that would have ended the silence. It now keeps the two apart. `TestReadsThatWaitForTheColdStoreHoldUpNoHotOnes` shows it.
 
-**Uploads: open.** Behind a queue of over 4 s the probe calls the cold store hung. Trusting the uploads' progress would not help, since a read needs several round trips within 8 s. It takes pacing of uploads by the delay that the probe sees, which was not tried.
+**Uploads.** Nothing held them back, so they kept the link's buffer full. Behind a queue of over 4 s the probe calls the cold store hung. Trusting the uploads' progress would not help, since a read needs several round trips within 8 s.
+A client now sends one window of bytes, times a `HEAD` that queues behind them, and scales the next window so that the wait stays near 0.4 s (`seam/bucket/pace.go`). All clients see the same queue, so they need no word from each other.
 
-**Handovers: open.** Each leader has an intent and a name of its own, so an upload cannot resume. It costs only time, and was not tried.
+- The probe's own delay comes every 5 s, which is too late for the first burst. So each burst starts from 64 KiB.
+- A service that is slow by itself would have held uploads at the smallest window for good. After three such rounds its wait counts as usual.
+- My first form took the usual time from ordinary reads, and timed a `HEAD` of the bucket. A service that is slow only at the latter would have throttled uploads for good, so both are now the same request.
 
-**Tests.** The two scripts in `test/known/` are expected to fail.
+`TestUploadsUseMostOfALinkAndKeepItsQueueShort` holds the rule against a model of a link, with up to 900 clients, and `TestALargeUploadWaitsForARequestThatQueuesBehindItsFirstBytes` fails without the pacing.
+The script is a race. Before, 1 run of 3 failed 15 of its 26 reads, and the others got through 12 and 13 in the minute. After, 3 of 3 failed none, and got through 37 to 51. It has not run on many machines.
+It costs up to six small requests at the start of a burst, and one for each 64 MiB after that. One process then uploads at most 64 MiB for each round trip.
+
+**Handovers: open.** Each leader has an intent and a name of its own, so an upload cannot resume. I designed a resumption and did not build it. If the next leader kept the name, a deposed leader's late `PUT`
+could replace an object after it had been read back and the hot data dropped, and two versions of the program need not code the same bytes. Only names by content avoid that, which changes the sweep, backups and restores.
+The reading back would also have to resume, or it alone would outlast such a leader. That risks the only copy of cold data, against a bug that costs time and ends when any leader lasts for one upload.
+`test/known/handover-starts-over-with-each-leader.py` is expected to fail.

@@ -49,6 +49,7 @@ type S3 struct {
 	// versioning is set once the service has given a version to an object.
 	versioning atomic.Bool
 	patience   time.Duration // callTimeout, which tests lower
+	pacer      pacer
 }
 
 // OpenS3 prepares a client for http[s]://HOST[:PORT]/BUCKET[/PREFIX] without contacting it. HTTPS trusts
@@ -90,7 +91,9 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
 	}
-	return &S3{core: core, bucket: name, folder: folder, patience: callTimeout}, nil
+	s := &S3{core: core, bucket: name, folder: folder, patience: callTimeout}
+	s.pacer.ping = s.ping
+	return s, nil
 }
 
 func newTransport(roots *x509.CertPool) *http.Transport {
@@ -138,7 +141,7 @@ func (s *S3) Put(name string, data io.Reader, size int64) error {
 			SendContentMd5:       true,
 			DisableContentSha256: true,
 			DisableMultipart:     true,
-			Progress:             uploaded{ctx},
+			Progress:             uploaded{ctx, &s.pacer},
 		})
 		if info.VersionID != "" {
 			s.versioning.Store(true)

@@ -59,10 +59,17 @@ func (t *transfer) fill(p []byte, body io.Reader) error {
 	return nil
 }
 
-// uploaded is a reader that the library reads from as much as it has sent.
-type uploaded struct{ *transfer }
+// uploaded is a reader that the library reads from as much as it is about to send.
+type uploaded struct {
+	*transfer
+	pacer *pacer
+}
 
 func (u uploaded) Read(p []byte) (int, error) {
+	// A small object, such as a manifest, waits for no large one. Its own answer paces it.
+	if u.size > minWindow {
+		u.pacer.admit(len(p))
+	}
 	u.advance(len(p), min(u.size, maxBuffered))
 	return len(p), nil
 }

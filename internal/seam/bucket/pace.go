@@ -1,0 +1,77 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// Uploads that nothing holds back fill every buffer on the way to the service, and the requests of all its readers then wait
+// behind them. So a client sends one window of bytes at a time. It then times a request that queues behind those, and sizes the
+// next window by how much longer than usual that took. A link with room thus costs a round trip for each maxWindow.
+
+const (
+	// queueTarget is the wait that uploads may cause. A cold read takes several round trips, and has seconds for them.
+	queueTarget                       = 400 * time.Millisecond
+	minWindow, firstWindow, maxWindow = 32 << 10, 64 << 10, 64 << 20
+	maxGrowth                         = 4
+	// After a pause of restartAfter, others may have taken the room that the window stood for.
+	restartAfter = 10 * time.Second
+	// A wait that outlasts stubbornRounds of the smallest window is the service's own, and sending less would not end it.
+	stubbornRounds = 3
+	pingTimeout    = 5 * time.Second
+)
+
+// pacer is shared by all the uploads of a client.
+type pacer struct {
+	ping func() time.Duration // times a request with no body
+
+	mu           sync.Mutex
+	usual        time.Duration // the quickest ping; 0 until there has been one
+	window, sent int
+	stubborn     int // rounds in a row
+	last         time.Time
+}
+
+// admit returns once some more bytes may be sent.
+func (p *pacer) admit(bytes int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if time.Since(p.last) > restartAfter {
+		p.window, p.sent, p.stubborn = firstWindow, 0, 0
+		p.queued()
+	}
+	if p.sent >= p.window {
+		p.resize(p.queued())
+	}
+	p.sent, p.last = p.sent+bytes, time.Now()
+}
+
+// queued returns how much longer than usual a request takes now.
+func (p *pacer) queued() time.Duration {
+	took := p.ping()
+	p.usual = min(cmp.Or(p.usual, took), took)
+	return took - p.usual
+}
+
+func (p *pacer) resize(queued time.Duration) {
+	if p.stubborn++; p.window > minWindow || queued <= queueTarget {
+		p.stubborn = 0
+	} else if p.stubborn == stubbornRounds {
+		p.usual, p.stubborn = p.usual+queued, 0
+	}
+	growth := float64(queueTarget) / float64(max(queued, queueTarget/maxGrowth))
+	p.window, p.sent = min(max(int(growth*float64(p.window)), minWindow), maxWindow), 0
+}
+
+// ping asks for an object that does not exist. Any answer will do.
+func (s *S3) ping() time.Duration {
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	defer cancel()
+	began := time.Now()
+	_, _ = s.core.StatObject(ctx, s.bucket, s.folder+"ping", minio.StatObjectOptions{})
+	return time.Since(began)
+}

@@ -1,0 +1,85 @@
+package bucket
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// path is a model of the way to a service, on which several clients send in step.
+type path struct {
+	clients, rate int // the second in bytes a second
+	latency       time.Duration
+}
+
+// send returns the longest wait in the queue and the rate of all the clients, over the last half of some rounds.
+func (way path) send(p *pacer, rounds int) (longest time.Duration, rate float64) {
+	var round, bytes int
+	var total time.Duration
+	p.ping = func() time.Duration {
+		queued := time.Duration(way.clients*p.sent) * time.Second / time.Duration(way.rate)
+		if round++; round > rounds/2 {
+			longest, bytes, total = max(longest, queued), bytes+way.clients*p.sent, total+queued+way.latency
+		}
+		return queued + way.latency
+	}
+	for round < rounds {
+		p.admit(stepBytes)
+	}
+	return longest, float64(bytes) / total.Seconds()
+}
+
+func TestUploadsUseMostOfALinkAndKeepItsQueueShort(t *testing.T) {
+	p := new(pacer)
+	// Each case starts with the window and the usual time that the last has left, unless a pause comes first.
+	for _, c := range []struct {
+		name  string
+		way   path
+		share float64
+		pause bool
+	}{
+		{"a quick link", path{1, 1 << 30, time.Millisecond}, 0.9, false},
+		{"many clients", path{900, 1 << 30, time.Millisecond}, 0.9, false},
+		{"a slow link", path{3, 250_000, time.Millisecond}, 0.9, false},
+		{"a service that has become slow", path{1, 100 << 20, 1500 * time.Millisecond}, 0.15, false},
+		{"a slow link again", path{3, 250_000, time.Millisecond}, 0.9, true},
+	} {
+		if c.pause {
+			p.last = time.Time{}
+		}
+		longest, rate := c.way.send(p, 30)
+		if longest > 3*queueTarget || rate < c.share*float64(c.way.rate) {
+			t.Errorf("%s: requests waited up to %v behind %.0f bytes a second", c.name, longest, rate)
+		}
+	}
+}
+
+func TestALargeUploadWaitsForARequestThatQueuesBehindItsFirstBytes(t *testing.T) {
+	var received, pings, atSecondPing atomic.Int64 // the first comes before any byte
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead && pings.Add(1) == 2 {
+			atSecondPing.Store(received.Load())
+		}
+		for n := int64(1); n > 0; received.Add(n) {
+			n, _ = io.CopyN(io.Discard, r.Body, 1<<10)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b, err := OpenS3(server.URL+"/cold", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const size = 1 << 20
+	if err := b.Put("large", bytes.NewReader(make([]byte, size)), size); err != nil || received.Load() != size {
+		t.Fatalf("%d bytes arrived: %v", received.Load(), err)
+	}
+	if sent := atSecondPing.Load(); pings.Load() < 2 || sent > firstWindow+stepBytes {
+		t.Errorf("of %d such requests, the second came after %d bytes", pings.Load(), sent)
+	}
+}
