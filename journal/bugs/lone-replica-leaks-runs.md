@@ -1,11 +1,17 @@
 # A lone replica with a damaged run opens a file for each retry
 
-**Found by** the tester of the last check (a model). **Open.**
+**Found by** the tester of the last check (a model).
 
 **How it shows.** With `--replicas 1` and one flipped bit in a run, a sender that repeated one of its points left 2,635 open runs in 5 minutes. No write or read failed.
 
 **Cause.** A lone replica takes a checkpoint after each entry that met damage, so that a replay cannot change that entry's outcome. Each checkpoint makes a run, and runs are not merged.
 
-**Why it stays.** The checkpoint mends a replay that replaced acknowledged values, which is worse. No fix was tried. Taking none for an entry that stored nothing may do.
+**Fix.** The leader remembers the points that met damage, and answers their repeats `unavailable` before the log (`unread` in `store/lone.go`). Every 30 s it lets one call through, in case the damage has passed.
 
-**Test.** `test/known/lone-replica-with-a-damaged-run-and-a-retrying-sender.py` is expected to fail.
+Taking no checkpoint for an entry that stored nothing would not do: its replay would meet the damage, which sets the replica aside.
+
+**Test.** `TestRepeatsThatMeetALoneReplicasDamagedRunMakeFewRuns` finds 200 runs without the fix. The tester's script now ends with 4 runs and 29 open files.
+
+**Cost.** One atomic load for each call and each entry. Each new point that meets damage still costs one run.
+
+**Still so.** The damaged run cannot be sealed, so no later one is, and each ordinary flush leaves its run. [That is open](retiring-a-lone-damaged-replica.md).

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""With one replica, a store that has a damaged block does not finish retiring. Its group serves meanwhile.
+"""With one replica, a store with a damaged file that the cold store lacks does not finish retiring. Its group serves meanwhile.
 
 Promise: A retired node's disk can go.
-Steps: flip a bit in a block (the trigger), and retire its store.
+Steps: the cold store is down, so no block has a copy. Flip a bit in a block (the trigger), and retire its store.
 Expected: the store is retired within a minute. Got: its successor cannot copy that block, and it stays retiring.
 """
 import glob
@@ -12,6 +12,7 @@ from rig import *
 
 def case() -> tuple[bool, str]:
     c = Cluster(apart=True, flags="--replicas 1 --late-window 6s --hot-retention 1d")
+    c.cold.kill()
     c.load(25, 0.05)
     partition = c.partitions()[0]
     store = c.by(partition["leader"])

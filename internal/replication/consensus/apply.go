@@ -60,6 +60,7 @@ type applier struct {
 	copying     bool     // files have been copied under the open machine, which stays a view until it is opened again
 	wanted      []string // files that the leader has asked a resting replica to hold
 	deviated    uint64   // see Deviate
+	reopenAt    uint64   // see Reopen; 0 for never
 	finished    bool     // the applying task has ended
 	checkpointer
 	copier
@@ -106,6 +107,25 @@ func (r *Replica) Damage(err error) bool {
 	return true
 }
 
+// Unmendable returns the damaged files of the checkpoint, if there is no other member to mend them from.
+func (r *Replica) Unmendable() []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.damaged) == 0 || !r.alone() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.damaged), func(name string) bool { return !slices.Contains(r.note.Checkpoint.Files, name) })
+}
+
+// Reopen has the machine closed, its damaged files checked anew, and the machine opened again. A checkpoint comes first, which
+// leaves little to replay.
+func (r *Replica) Reopen() {
+	r.locked(func() {
+		r.reopenAt = r.applied
+		r.wantCheckpoint(r.applied)
+	})
+}
+
 // Deviate asks whether the entry that is being applied may have an outcome that a replay would not repeat. It may if its
 // proposer is waiting, so that it was never answered before. No later entry is then applied until a checkpoint covers it.
 func (r *Replica) Deviate() bool {
@@ -138,7 +158,7 @@ func (r *Replica) goesOn() bool {
 // troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
 // with what is undamaged.
 func (r *Replica) troubled() bool {
-	return r.stopped || r.offer != nil || len(r.damaged) > 0 && !r.alone()
+	return r.stopped || r.offer != nil || len(r.damaged) > 0 && !r.alone() || r.reopenAt != 0 && r.note.Checkpoint.Index >= r.reopenAt
 }
 
 // applyUntilTrouble applies committed entries until the machine fails, has to be replaced, or may rest.
@@ -260,7 +280,7 @@ func (r *Replica) credit(tally uint64) {
 func (r *Replica) closeMachine() {
 	machine := r.machine
 	r.locked(func() {
-		r.machine = nil
+		r.machine, r.reopenAt = nil, 0
 		r.failProposals(0)
 	})
 	r.await(sched.Forever, func() bool { return !r.saving })

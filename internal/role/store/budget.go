@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -98,7 +99,7 @@ func (s *Store) describeBudget(report *cluster.Report) {
 	}
 }
 
-// offer proposes a write, less the points of the meters that there is no room for.
+// offer proposes a write, less the points of the meters that there is no room for, and those that are known to meet damage.
 func (s *Store) offer(w *write, view *cluster.View) {
 	c := call{entry: w.entry, points: w.points.Len(), from: w.request.From, reply: w.reply}
 	if w.request.OnBeat() {
@@ -108,8 +109,10 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	if c.pace > 1 {
 		w.replica.ShareRounds()
 	}
+	var refused []int
+	retryFrom := int64(math.MinInt64)
 	if crowding := w.crowding(); crowding >= crowded {
-		refused := w.machine.engine.Strangers(w.points)
+		refused = w.machine.engine.Strangers(w.points)
 		if crowding < overcrowded {
 			refused = slices.DeleteFunc(refused, func(i int) bool { return w.mayHaveMoved(view, i) })
 			refused = s.budget.letTrickle(w, refused, s.rt.Elapsed(), view.Settings.LateWindow)
@@ -118,9 +121,14 @@ func (s *Store) offer(w *write, view *cluster.View) {
 			s.budget.refused.Add(int64(len(refused)))
 			s.budget.refusingUntil.Store(int64(s.rt.Elapsed() + refusingFor))
 		}
-		c = without(c, w.points, refused, view.Clock.Now()-int64(retryShare*float64(view.Settings.LateWindow)))
+		retryFrom = view.Clock.Now() - int64(retryShare*float64(view.Settings.LateWindow))
 	}
-	w.machine.gatherer.offer(c)
+	if m := w.machine; m.unread.any.Load() {
+		if unread := m.unread.among(w.points, m.engine.Floor(), s.rt.Elapsed()); len(unread) > 0 {
+			refused, retryFrom = slices.Compact(slices.Sorted(slices.Values(append(refused, unread...)))), math.MinInt64
+		}
+	}
+	w.machine.gatherer.offer(without(c, w.points, refused, retryFrom))
 }
 
 // letTrickle returns those of the new meters' places that the trickle has no room for. A segment holds points of one

@@ -23,7 +23,10 @@ func (m *machine) startChores() {
 	for _, chore := range []struct {
 		what string
 		step func() (bool, error)
-	}{{"maintain the open window", m.engine.Maintain}, {"seal a block", m.engine.Seal}, {"merge blocks", m.engine.Merge}} {
+	}{
+		{"maintain the open window", m.engine.Maintain}, {"seal a block", m.engine.Seal}, {"merge blocks", m.engine.Merge},
+		{"mend a block", m.mendFromBucket},
+	} {
 		rt.Go(func() { m.repeat(chore.what, m.unlessResting(chore.step), func() time.Duration { return pause }) })
 	}
 	rt.Go(func() {

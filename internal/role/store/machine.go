@@ -69,6 +69,7 @@ type machine struct {
 	points    batch.Points
 	outcomes  []point.Outcome
 	replays   replays
+	unread    unread
 	refusedAt uint64 // the index of the last entry that had a line refused
 
 	atFlush       bool // the last entry was an entryFlush, and has had no checkpoint
@@ -169,8 +170,12 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 		return m.refuse(err)
 	}
 	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
-	if err := m.engine.Apply(&m.points, m.outcomes); err != nil && !m.bears(err) {
+	err := m.engine.Apply(&m.points, m.outcomes)
+	if err != nil && !m.bears(err) {
 		return nil, 0, err
+	}
+	if err != nil || m.unread.any.Load() {
+		m.unread.note(&m.points, m.outcomes, m.store.rt.Elapsed())
 	}
 	m.mu.Lock()
 	m.extents.cover(&m.points, m.engine.Novel())

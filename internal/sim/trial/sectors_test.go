@@ -212,20 +212,12 @@ func TestALoneReplicaSkipsNoAcknowledgedLineInAReplay(test *testing.T) {
 			t, h, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
 			router := t.hosts[0]
 			t.check(router.Name, t.ask(router, func() error { return t.write(router, []line{{entry: t.ledger.all[0], warm: true}}) }))
-			invert := func() error {
-				f, err := h.process.FS().Open(file)
-				if b := make([]byte, 1); err == nil {
-					_, _ = f.ReadAt(b, 20)
-					_, err = f.WriteAt([]byte{^b[0]}, 20)
-				}
-				return err
-			}
-			t.check(h.Name, t.ask(h, invert))
+			t.invert(h, file)
 			h.process.Kill()
 			w.Sleep(1500 * time.Millisecond)
 			clear(t.elected) // If the damage stays, the group starts again, and counts its terms anew.
 			if passes {
-				t.check(h.Name, t.ask(h, invert))
+				t.invert(h, file)
 				t.await("reading", 10*time.Second, t.readAll)
 			}
 			t.await("taking writes", recoveryLimit, t.writeEverywhere)
