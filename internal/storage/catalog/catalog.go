@@ -91,6 +91,9 @@ type Block struct {
 	// Reclaimed marks a block with points that came from the bucket and were never in the log. A replica that lacks it has no
 	// other copy of those.
 	Reclaimed bool `json:"reclaimed,omitempty"`
+	// Amended marks a Reclaimed block of which only some fields were never in the log. Salvage found those, and keeps them until
+	// a checkpoint has the block.
+	Amended bool `json:"amended,omitempty"`
 }
 
 // Segment is all of a group's cold data for one range of time and one range of ids. The segments of one range of
@@ -263,3 +266,6 @@ func checkOrder(segments []Segment, below int64) error {
 	}
 	return nil
 }
+
+// FromBucket reports whether the block has whole points that were never in the group's log.
+func (b Block) FromBucket() bool { return b.Reclaimed && !b.Amended }

@@ -220,6 +220,7 @@ func (c *Catalog) merge(e *Edit, floor int64) error {
 		c.noteAdded(merged.From, floor)
 	}
 	merged.Reclaimed = merged.Reclaimed || slices.ContainsFunc(c.Blocks[first:end], func(b Block) bool { return b.Reclaimed })
+	merged.Amended = merged.Reclaimed && !slices.ContainsFunc(c.Blocks[first:end], Block.FromBucket)
 	c.Blocks = slices.Concat(c.Blocks[:first], []Block{merged}, c.Blocks[end:])
 	return nil
 }

@@ -94,7 +94,7 @@ func (m *Manifest) Restored(origin *cluster.Origin) (*Catalog, error) {
 		c.Segments = append(c.Segments, s)
 	}
 	for _, copied := range m.Taken(origin) {
-		copied.Uncounted, copied.Mixed = copied.From < c.Below, false
+		copied.Uncounted, copied.Mixed, copied.Amended = copied.From < c.Below, false, false
 		c.Blocks = append(c.Blocks, copied.Block)
 	}
 	return c, c.check()

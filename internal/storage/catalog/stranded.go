@@ -77,7 +77,7 @@ func (c *Catalog) reclaim(e *Edit) error {
 	c.Blocks, c.Copies = slices.Clone(c.Blocks), slices.Clone(c.Copies)
 	for _, s := range c.Stranded {
 		if slices.Contains(e.Blocks, s.Block) && c.live(s.Name) < 0 {
-			s.Uncounted, s.Reclaimed = s.Uncounted || s.From < c.Below, c.Format >= cluster.Format2
+			s.Uncounted, s.Reclaimed, s.Amended = s.Uncounted || s.From < c.Below, c.Format >= cluster.Format2, false
 			c.Blocks, c.Copies = append(c.Blocks, s.Block), append(c.Copies, s)
 		}
 	}

@@ -69,3 +69,43 @@ func TestPointsOfSealedTimeAreAddedOnce(t *testing.T) {
 		}
 	}
 }
+
+// A field that salvage has found is in no log. The points of its block are, and salvage offers the field again.
+func TestABlockWithAnAddedFieldIsMadeAgainAfterARestartOfAll(t *testing.T) {
+	for name, later := range map[string]int{
+		"its seal is in no checkpoint":             0,
+		"it is merged with seals that are in none": 12,
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newTrio(t)
+			whole := round(0, 3)[2:]
+			partial := slices.Clone(whole)
+			partial[0].values[1] = point.Missing
+			g.model.apply(partial[0])
+			g.commit(func(m *member) []byte {
+				check(m.apply(partial, point.Stored))
+				return nil
+			})
+			amend := func() {
+				g.work()
+				g.compare(whole)()
+				g.work()
+			}
+			g.write(3)
+			if amend(); !g.leader.Catalog().Blocks[0].Reclaimed {
+				t.Fatalf("the blocks are %+v", g.leader.Catalog().Blocks)
+			}
+			if later > 0 {
+				g.model.rows[whole[0].pointKey] = whole[0]
+				g.write(later)
+				g.work()
+			}
+			g.each((*member).restart)
+			g.leader = g.members[1]
+			g.requireAgreed()
+			amend()
+			g.model.rows[whole[0].pointKey] = whole[0]
+			g.requireAgreed()
+		})
+	}
+}

@@ -54,7 +54,7 @@ func (s *Shelf) planAmend(v *Version, hotFrom int64) *build {
 	for _, b := range stack {
 		bytes += b.Bytes
 	}
-	if from = max(from, c.Below); from < hotFrom || !v.Settled(from, to) || !s.fits(bytes) {
+	if from = max(from, c.Below); from < hotFrom || !v.Settled(from, to) || !s.fits(bytes) || slices.ContainsFunc(stack, s.onlyCopy) {
 		return nil
 	}
 	b := &build{from: from, to: to, amended: true, within: time.Duration(s.cfg.Limits.Spans[0])}

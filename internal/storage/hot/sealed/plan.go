@@ -195,17 +195,19 @@ func (s *Shelf) planAgain(v *Version, lost catalog.Block) *build {
 		return b
 	}
 	b.from, b.to = catalog.StackOf(lost, c.Blocks)
-	b.edit = catalog.Edit{Kind: catalog.Merge, Inputs: catalog.Names(c.BlocksIn(b.from, b.to))}
+	stack := c.BlocksIn(b.from, b.to)
+	b.edit = catalog.Edit{Kind: catalog.Merge, Inputs: catalog.Names(stack)}
 	if len(b.edit.Inputs) > 1 {
 		b.name, b.suffix = "", "-whole"
 	}
 	sources := v.blocksIn(b.from, b.to)
 	within := !slices.ContainsFunc(sources, func(own *Block) bool { return own.Info().From < b.from || own.Info().To > b.to })
+	uncounted := slices.ContainsFunc(stack, func(b catalog.Block) bool { return b.Uncounted })
 	switch {
 	case len(sources) > 0 && within && b.from >= c.Below && b.to <= v.Sealed:
 		b.compact(sources)
-	case v.Lacks(b.from, b.to):
-		return nil // No count would show what it missed.
+	case v.Lacks(b.from, b.to) && slices.ContainsFunc(stack, catalog.Block.FromBucket) && (len(sources) == 0 || uncounted):
+		return nil // It would miss points, or no count would show whether it did.
 	default:
 		b.scan(s.cfg.Scan)
 	}
