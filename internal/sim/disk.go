@@ -25,6 +25,8 @@ type Disk struct {
 	FailReads bool
 	// FailSync makes the next sync of a file fail, and lose some of what it should have kept.
 	FailSync bool
+	// Mounted names a folder that is a file system of its own, whose files cannot be linked.
+	Mounted string
 
 	world *World
 	root  *inode

@@ -100,6 +100,9 @@ func (f fileSystem) Rename(from, to string) error {
 }
 
 func (f fileSystem) Link(from, to string) error {
+	if path.Dir(from) == f.Mounted {
+		return syscall.EXDEV
+	}
 	source, sourceErr := f.entry("link", from, true)
 	target, targetErr := f.entry("link", to, false)
 	if err := errors.Join(sourceErr, targetErr); err != nil {

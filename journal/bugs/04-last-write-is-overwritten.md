@@ -55,3 +55,4 @@ These came from reading, by the testers of the first fix (models).
 | Ordinary tails push real entries out of the 32 that are settled | Real, and gone with the same change. No router can echo an entry that was never committed |
 | A full disk cannot keep a tail | Real. The replica followed no leader, so its group failed reads at the next fault. A full disk now skips a tail that was never committed: `TestAFormerLeaderWithNoRoomForItsTailStillConfirmsReads`. For any other it waits for room |
 | A tail that takes two batches | Real. If the group put off the first and then sealed its time, a conflicting value in the second took the place of the right one. Conflicts now wait for the next attempt: `TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff` |
+| The log's folder is a file system of its own | Real. Its segments could not be linked, so the replica never followed a new leader. A tail has its own entries, and now does without them: `TestAFormerLeaderWhoseLogIsOnAnotherFileSystemKeepsItsTail` |

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -118,8 +119,11 @@ func (r *Replica) record(why doubt) copyRecord {
 func (h *Host) keep(record copyRecord) error {
 	record.ID = h.Runtime.Rand() | 1
 	c := &Copy{copyRecord: record, host: h, dir: cluster.AsideFolder(record.Replica.Group, record.ID)}
-	err := errors.Join(h.FS.RemoveAll(unfinishedDir),
-		h.linkFiles(groupDir(record.Replica.Group), unfinishedDir), h.linkFiles(logDir, path.Join(unfinishedDir, logDir)))
+	err := errors.Join(h.FS.RemoveAll(unfinishedDir), h.linkFiles(groupDir(record.Replica.Group), unfinishedDir))
+	// A tail has its own entries, so it can do without a log that is on another file system.
+	if unlinked := h.linkFiles(logDir, path.Join(unfinishedDir, logDir)); record.Tail == nil || !errors.Is(unlinked, syscall.EXDEV) {
+		err = errors.Join(err, unlinked)
+	}
 	if err == nil {
 		_, err = h.writeSealed(unfinishedDir, recordLabel, jsonNote("", record).Value)
 	}

@@ -233,3 +233,17 @@ func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
 		r.awaitSurvey("serving the first values", nothingLost)
 	})
 }
+
+func TestAFormerLeaderWhoseLogIsOnAnotherFileSystemKeepsItsTail(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		for _, h := range r.stores {
+			h.machine.Disk.Mounted = "wal"
+		}
+		r.writeOnce()
+		group := r.firstGroup()
+		r.leaveTail(group, r.writer)
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
+			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
+		}
+	})
+}
