@@ -4,7 +4,7 @@
 
 **How it showed.** A segment was put into an empty bucket that had taken the cluster's place, and its hot blocks were dropped. Once the right bucket was back, those points were gone.
 
-**Cause.** A store that had just restarted read in its old view that no bucket was marked yet. Its look for the mark was slow. By the time that this reached the empty bucket the view was current, but the store marked that bucket on the old state.
+**Cause.** A store read in its view that no bucket was marked yet. Its look for the mark was slow. By the time that this reached the empty bucket control had recorded the mark, but the store marked that bucket on the old state.
 
 **A second way** was my first guess for the seed, and a test proved it too. A bucket that comes before a segment's first object, and goes after it has been read back, passes both looks for the mark.
 
