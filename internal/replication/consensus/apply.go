@@ -62,6 +62,7 @@ type applier struct {
 	deviated    uint64   // see Deviate
 	reopenAt    uint64   // see Reopen; 0 for never
 	finished    bool     // the applying task has ended
+	dwelling
 	checkpointer
 	copier
 }
@@ -241,7 +242,9 @@ func (r *Replica) apply(entry slot) (err error) {
 			}
 			r.locked(func() { entry = *r.log.at(r.applied + 1) }) // it may have been carried forward
 		}
+		r.inEntry.Store(true)
 		result, count, err = r.machine.Apply(data)
+		r.inEntry.Store(false)
 		if err != nil {
 			return err
 		}

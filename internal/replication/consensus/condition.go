@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -70,4 +71,21 @@ func (r *Replica) CanCommit() bool {
 // paralysed reports whether a leader keeps its majority only by members that are stuck.
 func (r *Replica) paralysed() bool {
 	return !r.conf().majority(r.logs) && slices.ContainsFunc(r.conf().voting(), r.stuck)
+}
+
+// A machine may hang in an entry while the log goes on, as when the disk answers no reads. Its leader steps aside after hangTicks,
+// before it would refuse proposals. A member is no heir after dwellTicks, which is sooner, since the entry itself may be slow.
+const dwellTicks, hangTicks = 2, behindTicks - 3
+
+// dwelling is how long a machine has been in one entry.
+type dwelling struct {
+	inEntry atomic.Bool
+	dweltAt uint64 // what was applied at the last tick
+	dwelt   int    // ticks
+}
+
+func (r *Replica) reviewDwelling() {
+	if r.dwelt++; r.applied != r.dweltAt || !r.inEntry.Load() {
+		r.dweltAt, r.dwelt = r.applied, 0
+	}
 }

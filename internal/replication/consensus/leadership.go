@@ -49,6 +49,7 @@ func (r *Replica) tick(host condition) {
 			r.wake.Notify()
 		}
 		group := r.host.group(r.Group)
+		r.reviewDwelling()
 		r.reviewDuty(group)
 		r.reviewRoom(group)
 		if r.leading {
@@ -117,9 +118,9 @@ func (r *Replica) replaying() bool {
 	return r.applied+caughtUpEntries < r.termStart || r.duty != applying
 }
 
-// holdsUp reports whether the leader's disk has stalled, and the group could commit without it.
+// holdsUp reports whether the leader's disk or its machine has stalled, and the group could commit without it.
 func (r *Replica) holdsUp() bool {
-	return r.condition == stalled && r.conf().majority(func(id uint64) bool { return id != r.ID && r.logs(id) })
+	return (r.condition == stalled || r.dwelt >= hangTicks) && r.conf().majority(func(id uint64) bool { return id != r.ID && r.logs(id) })
 }
 
 // handOver reports whether the leader should give way, and has a member to give way to.

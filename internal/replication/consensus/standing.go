@@ -49,7 +49,7 @@ func (r *Replica) standing() standing {
 	switch {
 	case r.condition == unable || r.brims(r.ID) || r.resting() || r.machine == nil || len(r.damaged) > 0:
 		return unfit
-	case r.lags(r.applied) || r.condition != able:
+	case r.lags(r.applied) || r.condition != able || r.dwelt >= dwellTicks:
 		return behind
 	}
 	return current
