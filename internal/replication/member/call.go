@@ -198,10 +198,10 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 
 // unlessDown returns addr or, if control has lost touch with that member of the group, one that is up.
 // Otherwise each caller would wait out an attempt for each group that the node led, however long ago it fell
-// silent. If the node does still lead, the others redirect to it.
+// silent. If the node does still lead, the others redirect to it. A control that has fallen silent may have only that member left.
 func (a *Agent) unlessDown(group timeline.GroupID, addr string) string {
 	view := a.View()
-	if int(group) >= len(view.Groups) {
+	if int(group) >= len(view.Groups) || group == cluster.ControlGroup && a.overdue() {
 		return addr
 	}
 	down, other := false, addr

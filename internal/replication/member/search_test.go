@@ -1,0 +1,39 @@
+package member
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// Each call has time for one silent member, so the one that was last seen down only ever comes up at the start of a call.
+func TestWithoutControlAMemberThatWasLastSeenDownIsStillTried(t *testing.T) {
+	err := sim.Run(1, func(w *sim.World) {
+		a, view := &Agent{Config: Config{Runtime: w}}, cluster.EmptyView()
+		view.Groups = []cluster.Group{{}}
+		for _, name := range []string{"a", "b", "c"} {
+			view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: name, Addr: name}, Down: name == "b"})
+			view.Groups[0].Members = append(view.Groups[0].Members, cluster.Member{Node: name})
+		}
+		a.view.Store(view)
+		for range 6 {
+			if a.callLeader(cluster.ControlGroup, time.Second, func(addr string, timeout time.Duration) error {
+				if addr == "b" {
+					return nil
+				}
+				w.Sleep(timeout)
+				return rpc.Errorf(rpc.Unavailable, "silent")
+			}) == nil {
+				return
+			}
+		}
+		w.Fail(errors.New("it was never called"))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
