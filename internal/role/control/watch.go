@@ -37,13 +37,14 @@ func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {
 	return moved
 }
 
-// stranded reports whether every member of control is there, and too many have set their replicas aside.
+// stranded reports whether every member of control is there, and too many have set their replicas aside. On a disk
+// that was put back, that may be an earlier replica than the member's.
 func stranded(g cluster.Group, founders []founder) bool {
 	var running []cluster.ReplicaReport
 	for _, m := range g.Members {
 		if i := slices.IndexFunc(founders, func(f founder) bool { return f.Running.Replica == m.Replica }); i >= 0 {
 			running = append(running, founders[i].Running)
-		} else if !slices.ContainsFunc(founders, func(f founder) bool { return slices.Contains(f.Aside, m.Replica) }) {
+		} else if !slices.ContainsFunc(founders, func(f founder) bool { return f.Name == m.Node && len(f.Aside) > 0 }) {
 			return false
 		}
 	}

@@ -66,7 +66,8 @@ func wipeRouter(t *trial, router *host) {
 
 // requireAllGoOn starts every node. None may stop, and all must end up with a scheme.
 func (t *trial) requireAllGoOn(version timeline.Version) {
-	t.onEvent = func(*host) { clear(t.elected) } // Terms recur once a majority has forgotten them.
+	clear(t.elected) // Terms recur once a majority has forgotten them.
+	t.onEvent = func(*host) { clear(t.elected) }
 	for _, h := range t.hosts {
 		h.keptDown = 0
 	}
@@ -86,4 +87,28 @@ func TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft(test *testing.T) {
 		t.await("writing", 15*time.Second, t.writeEverywhere)
 		t.check(router.Name, t.readAll())
 	})
+}
+
+func TestControlOnDisksFromBeforeItsMembersWereReplacedRebuildsItself(test *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		play(test, controlApart(3), func(t *trial) {
+			members, router := t.with(cluster.Control), t.with(cluster.Router)[0]
+			var images []sim.Image
+			for _, h := range members {
+				images = append(images, h.machine.Disk.Copy())
+			}
+			for _, h := range members[:replaced] {
+				t.alter(h, (*sim.Disk).Wipe)
+				t.Sleep(5 * time.Second)
+				t.await("becoming whole", recoveryLimit, t.whole)
+			}
+			t.check(router.Name, t.move(router, t.meters[0]))
+			for i, h := range members {
+				t.takeDown(h, true)
+				h.machine.Disk.Restore(images[i])
+			}
+			t.requireAllGoOn(t.routersView().Timeline.Version())
+			t.check(router.Name, t.readAll())
+		})
+	}
 }
