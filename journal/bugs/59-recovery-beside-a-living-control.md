@@ -14,6 +14,9 @@ If all nodes have the control role and are more than three, any other node must 
 Three nodes with all roles were at first excused, since the last has nobody to ask. It now needs evidence too: another member's machine refuses the connection, so nothing runs there, or a new router or a member on an empty disk is looking for control.
 `TestTheLastOfThreeWithAllRolesRecoversControlOnlyWithEvidence` fails without that. So if both other machines are dead, the operator has to start one node first.
 
+One seed in 30 then refused a rightful recovery. The other survivor had last seen that member down, and its calls, each with time for two silent members, always skipped it. Our first guess, that calls of other kinds took its turn, was wrong.
+A silent control's record of who is down no longer counts (`TestWithoutControlAMemberThatWasLastSeenDownIsStillTried`).
+
 **What is left.** A member that is cut off together with a store and a router, or by a firewall that rejects connections, sees just what it would see after a loss. There the operator's word counts, and the two controls meet when the cut heals (see `57-two-clusters-after-a-cut.md`).
 
 **Test.** `TestAMemberThatIsOnlyCutOffRefusesToRecoverControl` and `TestAMemberThatIsAStoreTooRecoversControlOnlyIfOthersLackIt` in the simulator. Both fail without the fix.

@@ -1,12 +1,11 @@
 # Admitted limits of control that were looked at again
 
-The first three came from the journal and the manual. The last was a lead of the tester who checked the record of requests, a model.
+The first two came from the journal and the manual. The last was a lead of the tester who checked the record of requests, a model.
 
 | Limit | What was tried or found |
 |---|---|
 | Most of control's clocks are wrong for over an hour, and are believed | Cluster time now waits while most nodes deny the jump: see `control-alone-ages-the-data.md`. The limit stays where half of the nodes jump, or after a stop of all. Never believing them would leave a cluster that was formed with wrong clocks, or stopped for a week, wrong for good. From inside, a long stop and a jump ahead are the same. Only a source of time outside the cluster could tell |
 | Most of control's clocks are ahead for over 8 s, and scheme changes then wait for that time | A horizon that a router has shown cannot be taken back, so it now follows such a jump only with half of all nodes' clocks. Otherwise schemes change as usual, and `future` goes by cluster time. If control alone is right, requests that are mostly ahead get a 503, as in `33-slow-clocks-refuse-live-points.md`. `TestWhileControlAloneIsAheadSchemesChangeAndAFastMeterIsRefusedForGood` and two cases of `TestAJumpOfMostClocksCostsNoWriteAndAgesNothing` fail without it. The limit stays where half of the nodes jump, or in the hour after a stop of all. Following only when points need it would not help, since any fast meter would ask for that |
-| A timeline near its limit takes over 1 GB as one JSON text | Not tried. It needs a view file and a checkpoint that are written in parts |
 | Three nodes with all roles refused writes across one cut link | The handovers for stores that routers cannot reach mend this too. `TestThreeNodesWithAllRolesGetByWithOneLinkCut` guards it |
 
-`test/known/long-timeline-takes-a-gigabyte-to-load.py` shows the long timeline, at 1.5 GB. The promises state the two limits of clocks.
+The promises state the two limits of clocks.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -141,6 +142,17 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 		a.install(next)
 	}
 	return err
+}
+
+// ShareTimeline has the view use line in place of its own, if they are the same, so that the node holds only one.
+func (a *Agent) ShareTimeline(line *timeline.Timeline) {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	view := *a.View()
+	if own := view.Timeline; own != line && own.Hash() == line.Hash() && own.Past().Version == line.Past().Version {
+		view.Timeline = line
+		a.view.Store(&view)
+	}
 }
 
 // Following reports whether this process has seen control at work, and not merely replayed its log.

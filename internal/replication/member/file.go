@@ -1,9 +1,8 @@
 package member
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -12,6 +11,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -39,25 +39,54 @@ func loadView(fsys disk.FS) (*cluster.View, error) {
 		return nil, err
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, 1<<62))
-	if disk.Unreadable(err) {
-		err = nil
+	for offset := int64(0); ; {
+		record, err := wholeRecord(file, offset)
+		if record == nil {
+			return view, err
+		}
+		u, err := readUpdate(bufio.NewReader(record))
+		if disk.Unreadable(err) {
+			return view, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if view, err = view.With(u); err != nil {
+			return nil, err
+		}
+		offset += recordHeader + record.Size()
 	}
-	for err == nil && len(data) > recordHeader {
-		end := recordHeader + int(binary.LittleEndian.Uint32(data[4:]))
-		if end <= recordHeader || end > len(data) || crc32.ChecksumIEEE(data[4:end]) != binary.LittleEndian.Uint32(data) {
-			break
-		}
-		if version := data[recordHeader]; version < 1 || version > viewFileVersion {
-			return nil, fmt.Errorf("the view file has version %d, which this program does not know", version)
-		}
-		var u cluster.Update
-		if err = json.Unmarshal(data[recordHeader+1:end], &u); err == nil {
-			view, err = view.With(&u)
-		}
-		data = data[end:]
+}
+
+// wholeRecord returns what follows the header at an offset, or nil if that is cut short, damaged or unreadable.
+func wholeRecord(file disk.File, offset int64) (*io.SectionReader, error) {
+	var header [recordHeader]byte
+	sum := crc32.NewIEEE()
+	_, err := file.ReadAt(header[:], offset)
+	length := int64(binary.LittleEndian.Uint32(header[4:]))
+	if err == nil {
+		_, err = io.CopyN(sum, io.NewSectionReader(file, offset+4, 4+length), 4+length)
 	}
-	return view, err
+	switch {
+	case err != nil && !errors.Is(err, io.EOF) && !disk.Unreadable(err):
+		return nil, err
+	case err != nil || length == 0 || sum.Sum32() != binary.LittleEndian.Uint32(header[:]):
+		return nil, nil
+	}
+	return io.NewSectionReader(file, offset+recordHeader, length), nil
+}
+
+func readUpdate(record *bufio.Reader) (u *cluster.Update, err error) {
+	version, err := record.ReadByte()
+	if err != nil {
+		return nil, err
+	}
+	if version < 1 || version > viewFileVersion {
+		return nil, fmt.Errorf("the view file has version %d, which this program does not know", version)
+	}
+	u = new(cluster.Update)
+	schemes, err := timeline.ReadJSON(record, u)
+	u.Schemes = schemes
+	return u, err
 }
 
 // viewWriter appends to the view file.
@@ -85,15 +114,20 @@ func (w *viewWriter) save(fsys disk.FS, view *cluster.View) (err error) {
 }
 
 func (w *viewWriter) append(view *cluster.View) error {
-	buf := bytes.NewBuffer(append(make([]byte, recordHeader), viewFileVersion))
-	if err := json.NewEncoder(buf).Encode(view.Since(w.saved)); err != nil {
+	u := view.Since(w.saved)
+	schemes := u.Schemes
+	u.Schemes = nil
+	// The checksum begins with the length, and the text may be too long to hold. So it is made twice.
+	length := timeline.JSONBytes(u, schemes)
+	head := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(1+length)), viewFileVersion)
+	sum := crc32.NewIEEE()
+	_, _ = sum.Write(head[4:])
+	if err := timeline.WriteJSON(io.MultiWriter(sum, io.NewOffsetWriter(w.file, w.size+int64(len(head)))), u, schemes); err != nil {
 		return err
 	}
-	record := buf.Bytes()
-	binary.LittleEndian.PutUint32(record[4:], uint32(len(record)-recordHeader))
-	binary.LittleEndian.PutUint32(record, crc32.ChecksumIEEE(record[4:]))
-	n, err := w.file.WriteAt(record, w.size)
-	w.saved, w.size, w.records = view.Position(), w.size+int64(n), w.records+1
+	binary.LittleEndian.PutUint32(head, sum.Sum32())
+	_, err := w.file.WriteAt(head, w.size)
+	w.saved, w.size, w.records = view.Position(), w.size+int64(len(head)+length), w.records+1
 	return errors.Join(err, w.file.Sync())
 }
 

@@ -3,10 +3,13 @@ package member
 import (
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 )
 
@@ -37,4 +40,61 @@ func TestTheViewFileIsReadAsFarAsItIsWhole(t *testing.T) {
 			t.Errorf("with damage at byte %d, loaded %+v, %v; want revision %d", offset, got, err, want)
 		}
 	}
+}
+
+func TestALongTimelineIsStoredAndLoadedWithoutCopiesOfItsText(t *testing.T) {
+	const schemes, reasonBytes = 400, 64 << 10
+	view := cluster.EmptyView()
+	for i := range timeline.PartitionID(schemes) {
+		next := timeline.Scheme{Version: timeline.Version(i + 1), Effective: int64(i) * 1e6, Begins: []timeline.Partition{{ID: i + 1}}, Reason: strings.Repeat("x", reasonBytes)}
+		if i > 0 {
+			next.Ends = []timeline.PartitionID{i}
+		}
+		var err error
+		if view.Timeline, err = view.Timeline.Append(next); err != nil {
+			t.Fatal(err)
+		}
+	}
+	view.Cluster, view.Revision, view.Clock.Version, view.Clock.Hash = "x", 1, schemes, view.Timeline.Hash()
+	fsys := &largestAccess{FS: disk.OS(t.TempDir())}
+	var w viewWriter
+	defer w.close()
+	if err := w.save(fsys, view); err != nil {
+		t.Fatal(err)
+	}
+	got, err := loadView(fsys)
+	if err != nil || !reflect.DeepEqual(got.Timeline.Schemes(), view.Timeline.Schemes()) || fsys.bytes > 4*reasonBytes {
+		t.Errorf("it took a buffer of %d bytes, or came back changed: %v", fsys.bytes, err)
+	}
+}
+
+// largestAccess notes the largest buffer that is read into or written from.
+type largestAccess struct {
+	disk.FS
+	bytes int
+}
+
+type notedFile struct {
+	disk.File
+	largest *int
+}
+
+func (l *largestAccess) Open(name string) (disk.File, error) {
+	file, err := l.FS.Open(name)
+	return notedFile{file, &l.bytes}, err
+}
+
+func (l *largestAccess) Create(name string) (disk.File, error) {
+	file, err := l.FS.Create(name)
+	return notedFile{file, &l.bytes}, err
+}
+
+func (f notedFile) ReadAt(p []byte, offset int64) (int, error) {
+	*f.largest = max(*f.largest, len(p))
+	return f.File.ReadAt(p, offset)
+}
+
+func (f notedFile) WriteAt(p []byte, offset int64) (int, error) {
+	*f.largest = max(*f.largest, len(p))
+	return f.File.WriteAt(p, offset)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -22,10 +23,25 @@ func encode(value any) ([]byte, error) {
 }
 
 func decode(data []byte, value any) error {
+	if err := checkVersion(data); err != nil {
+		return err
+	}
+	return json.Unmarshal(data[1:], value)
+}
+
+// decodeUpdate is decode for a value that holds the update u, whose schemes may be many.
+func decodeUpdate(data []byte, value any, u *cluster.Update) (err error) {
+	if err = checkVersion(data); err == nil {
+		u.Schemes, err = timeline.ReadJSON(bytes.NewReader(data[1:]), value)
+	}
+	return err
+}
+
+func checkVersion(data []byte) error {
 	if data[0] != formatVersion {
 		return fmt.Errorf("control data has version %d: %w", data[0], cluster.ErrTooOld)
 	}
-	return json.Unmarshal(data[1:], value)
+	return nil
 }
 
 // advance is the control state machine. The leader drafts each update against the view that it holds, so
@@ -77,11 +93,20 @@ type state struct {
 	Staged  *cluster.Piece `json:",omitempty"`
 }
 
+// encode spares a long timeline the copies that the plain function would make of its text.
+func (s state) encode() ([]byte, error) {
+	schemes := s.Schemes
+	s.Schemes = nil
+	text := bytes.NewBuffer(append(make([]byte, 0, 1+timeline.JSONBytes(s, schemes)), formatVersion))
+	err := timeline.WriteJSON(text, s, schemes)
+	return text.Bytes(), err
+}
+
 // OpenMachine opens the control group's state machine.
 func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, error) {
 	saved := state{Update: &cluster.Update{}}
 	if len(encoded) > 0 {
-		if err := decode(encoded, &saved); err != nil {
+		if err := decodeUpdate(encoded, &saved, saved.Update); err != nil {
 			return nil, err
 		}
 	}
@@ -103,7 +128,7 @@ func (s *Service) OpenMachine(dir string, encoded []byte) (consensus.Machine, er
 // Apply returns why the update was refused, or nothing.
 func (m *machine) Apply(encoded []byte) ([]byte, int, error) {
 	var e entry
-	if err := decode(encoded, &e); err != nil {
+	if err := decodeUpdate(encoded, &e, &e.Update); err != nil {
 		return nil, 0, m.halt(err)
 	}
 	view := m.view.Load()
@@ -166,7 +191,7 @@ func (f *frozen) Write() (encoded []byte, files []string, err error) {
 		}
 		files = append(files, f.archive[i].File)
 	}
-	encoded, err = encode(state{f.view.Since(cluster.Position{}), f.archive, f.staged})
+	encoded, err = state{f.view.Since(cluster.Position{}), f.archive, f.staged}.encode()
 	return encoded, files, err
 }
 

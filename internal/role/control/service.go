@@ -112,6 +112,7 @@ func (s *Service) publish(view *cluster.View) {
 	if err := s.agent.Adopt(view.Since(s.agent.View().Position())); err != nil {
 		s.log.Error("the committed view does not continue this node's copy", "error", err)
 	}
+	s.agent.ShareTimeline(view.Timeline)
 }
 
 func (s *Service) serveFreshView(_ string, have cluster.Position) (*member.Delivery, error) {

@@ -146,6 +146,9 @@ func ReadSealed(fsys FS, file string, w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if buffer, ok := w.(interface{ Grow(int) }); ok {
+		buffer.Grow(int(size))
+	}
 	return CopySealed(w, f, size, file)
 }
 
