@@ -73,6 +73,7 @@ func TestNoRowIsReadAfterALineThatCouldBeAHeader(t *testing.T) {
 		{"time,load,x / 1801483200,1,7 / Zeit,,Last" + row, Options{}, stops},
 		{"1801483199,1 / 1801483200,1 / Zeit,Spannung / 1801483201,230", Options{Columns: map[string]string{"time": "1", "load": "2"}}, "{load 1} / " + stops},
 		{units + " / s,V,W" + row, Options{}, "refused: line 2 / {load 1} / refused: line 5 / stop: line 6"},
+		{"time,voltage,load / s,V,kW / time,voltage,load / s,V,W" + row, Options{}, "refused: line 2 / refused: line 4 / stop: line 5"},
 		{numbered + " / Zeit,1003,1004" + row, byNumber, stops},
 		{numbered + " / 1001,time,1002 / 230,1801483201,2", byNumber, "{load 1} / stop: line 3"},
 		{"time,1001,1002 / 0,230,1 / 1003,time,1004 / 230,1,2", Options{Columns: byNumber.Columns, Relative: true}, "{load 1} / stop: line 3"},
@@ -84,6 +85,7 @@ func TestALineThatCanMisleadNoRowCostsOnlyItself(t *testing.T) {
 	samples := []sample{
 		{first + " / Total,mean,sum", Options{}, "{load 1} / refused: line 3"},
 		{first + " / Site,north,export / time,voltage,load" + row, Options{}, goesOn},
+		{first + " / Meter,E123,Interval,15 / time,voltage,load" + row, Options{}, goesOn},
 		{first + " / offline,no link,no link" + row, Options{Missing: []string{"no link"}}, goesOn},
 		{"time,1001,1002 / 1801483200,230,1 / ERR,230.5,1.5" + row, Options{Columns: map[string]string{"load": "1002"}}, goesOn},
 		{"time,load,note / 1801483200,1,time / 1801483200,1,a,b,c / 1801483201,2,", Options{}, goesOn},

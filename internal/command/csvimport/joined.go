@@ -181,7 +181,7 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 	return over, likeHeader || r.namesTime([]string{over})
 }
 
-// weigh puts the rows that follow in doubt if a line could be a header, and returns an error if it also names a column.
+// weigh puts the rows that follow in doubt if a line could be a header, and returns an error if it also has the name of the time.
 // One that came under the first header, as a row of units does, may come again.
 func (r *Reader) weigh(line int, cells []string) error {
 	name, could := r.possibleName(cells)
@@ -190,7 +190,7 @@ func (r *Reader) weigh(line int, cells []string) error {
 	case !could || slices.ContainsFunc(r.subheads, func(known []string) bool { return slices.Equal(known, cells) }):
 	case !r.begun && len(r.subheads) < maxTitleLines && (!numbered || !slices.ContainsFunc(cells, looksLikeNumber)):
 		r.subheads = append(r.subheads, slices.Clone(cells))
-	case r.countNames(cells) > 0:
+	case r.hasTimesName(cells):
 		return errOtherHeader
 	case r.doubt == nil && name == "":
 		r.doubt = fmt.Errorf("line %d %w", line, errMayBeHeader)

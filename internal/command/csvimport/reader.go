@@ -74,7 +74,7 @@ type Reader struct {
 	shape    shape
 	// ahead begins with the row that is being read.
 	ahead []record
-	// begun is set once a row has come, and subheads are the lines between the header and that row.
+	// subheads are the lines between the first header and the next row or header, after which begun is set.
 	begun    bool
 	subheads [][]string
 	// doubt is set while the next row may be under another header.
@@ -200,7 +200,7 @@ func (r *Reader) readRecord() {
 	case filled(row.cells) == 0:
 		return
 	case r.repeatsHeader(row.cells):
-		r.Titles, r.doubt = r.Titles+1, nil
+		r.Titles, r.doubt, r.begun = r.Titles+1, nil, r.begun || len(r.subheads) > 0
 		return
 	case r.isOtherHeader(text, row.cells):
 		row.err = errOtherHeader
