@@ -31,6 +31,9 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !read {
+		r.noteWrite()
+	}
 	if !r.leading || group == nil {
 		return r.notLeader()
 	}

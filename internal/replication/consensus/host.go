@@ -75,6 +75,7 @@ type Host struct {
 	Hidden   atomic.Bool
 	stuck    atomic.Bool
 	carrying atomic.Bool
+	calls    atomic.Uint64 // the writes that have come for its groups
 	free     atomic.Int64  // bytes of the disk
 	left     atomic.Uint64 // the disk's room
 	replays  atomic.Int64  // replicas that apply a backlog

@@ -52,6 +52,7 @@ func (r *Replica) tick(host condition) {
 		r.reviewDwelling()
 		r.reviewDuty(group)
 		r.reviewRoom(group)
+		r.reviewCalls(group)
 		if r.leading {
 			r.fitTicks, r.readyTicks = 0, 0
 			r.lead(group)
@@ -81,11 +82,11 @@ func (r *Replica) claim(group *cluster.Group) {
 }
 
 // GiveWay hands the lead to another replica for a while, whichever the group's record prefers.
-func (r *Replica) GiveWay(heir uint64) {
-	r.drive(func() {
-		r.claimAt = r.ticks + givenTicks
-		r.node.TransferLeader(heir)
-	})
+func (r *Replica) GiveWay(heir uint64) { r.drive(func() { r.giveWay(heir) }) }
+
+func (r *Replica) giveWay(heir uint64) {
+	r.claimAt = r.ticks + givenTicks
+	r.node.TransferLeader(heir)
 }
 
 // readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was

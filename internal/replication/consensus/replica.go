@@ -72,6 +72,7 @@ type Replica struct {
 	election
 	leadership
 	succession
+	seeking
 	echoes
 }
 

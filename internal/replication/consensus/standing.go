@@ -31,6 +31,7 @@ type remark struct {
 	room     room     // from a follower, its disk's
 	stuck    bool     // from a follower, its log is
 	crowding Crowding // from a follower
+	sought   bool     // from a follower, a router has just asked it for the leader
 	bulk     uint64   // from a leader, the size of its machine
 	saved    uint64   // the index of the sender's checkpoint
 	tally    uint64   // the sender's, which a resting replica takes as its own
@@ -105,7 +106,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	r.describeBulk(&a)
 	if !r.leading {
-		a.room, a.stuck = r.host.room(), r.host.stuck.Load()
+		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.soughtUntil
 		return a
 	}
 	voters, count, silent := r.conf().Voters, [current + 1]int{}, 0

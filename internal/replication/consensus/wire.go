@@ -84,7 +84,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 
 // word packs what only a leader says with what only a follower does. Format 1 reads only whether it is 1.
 func (a remark) word() uint64 {
-	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | a.bulk<<8
+	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 | a.bulk<<8
 }
 
 func (f *frame) finish(mark cluster.Mark) [][]byte {
@@ -111,7 +111,7 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	a := remark{standing: standing(r.Uint()), cover: standing(r.Uint())}
 	word := r.Uint()
 	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
-	a.crowding, a.bulk = Crowding(word>>4&3), word>>8
+	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>8
 	a.saved, a.tally, a.following = r.Uint(), r.Uint(), r.Uint()
 	for range r.Below(reignsKept + 1) {
 		a.lineage = append(a.lineage, reign{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})

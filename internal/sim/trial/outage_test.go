@@ -34,6 +34,7 @@ var outages = []struct {
 	{"a store hears nothing", 3 * time.Second, func(t *trial, h, _ *host) { t.cutWhere(func(_, to *host) bool { return to == h }) }},
 	{"a store is not heard", 2 * time.Second, func(t *trial, h, _ *host) { t.cutWhere(func(from, _ *host) bool { return from == h }) }},
 	{"a store loses its link to control", 2 * time.Second, func(t *trial, h, _ *host) { t.sever([]*host{h}, t.with(cluster.Control)) }},
+	{"a store loses its link to the routers", 3 * time.Second, func(t *trial, h, _ *host) { t.sever([]*host{h}, t.with(cluster.Router)) }},
 	{"a store's disk is wiped", 2 * time.Second, func(t *trial, h, _ *host) { t.alter(h, (*sim.Disk).Wipe) }},
 	{"the control leader is killed", 100 * time.Millisecond, func(t *trial, _, h *host) { t.takeDown(h, false) }},
 	{"the control leader loses power", 100 * time.Millisecond, func(t *trial, _, h *host) { t.takeDown(h, true) }},
