@@ -50,3 +50,10 @@ The time's own name now counts in any column, which covers a time that moves bes
 `TestNoRowIsReadAfterALineThatCouldBeAHeader` and the generator, which now writes headers with foreign names, fail without it. `TestALineThatCanMisleadNoRowCostsOnlyItself` guards the sound files. One older sample wanted rows to be read after a new row of units, which is this bug, and now wants a stop.
 
 It costs a stop at a line such as `offline,no link,no link`, which names the `--missing` that settles it. `Zeit,1001,1002` under a header of words is still a bad row, since nothing tells it from `Total,230,1`.
+
+The tester of that rule, a model, found two more, and both have a sample in those tests that fails without its mend. A title such as `Meter,E123` above a repeated header stopped the import, since one known name made the stop final. It is now only a doubt, so two older samples stop a line later.
+A new row of units under a repeated header passed for the first, if no row had come yet.
+
+**Open.** Three forms look exactly like lines of files that import rightly, so refusing them would break those.
+A foreign header straight under the first is a row of units. One that runs on from a last cell of text is a note with commas. One whose names are serial numbers of ten digits has a time.
+`test/known/joined-csv-header-passes-for-a-bad-row.py` shows the first two.

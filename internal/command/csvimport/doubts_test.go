@@ -167,8 +167,8 @@ func TestWhatFollowsAHeaderIsToldFromAnother(t *testing.T) {
 		{"time,x,Load (kW)" + row + " / time,x,load" + row, Options{Columns: map[string]string{"load": "Load (kW)"}}, "{load 2} / stop: line 3"},
 		{"time,1001,1002" + row + " / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "{load 1} / stop: line 3"},
 		{"time,1001,1002 / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "stop: line 2"},
-		{",load / 1801483200,1.5 / ,voltage / 1801483201,230", Options{Columns: map[string]string{"time": "1"}}, "{load 1.5} / stop: line 3"},
-		{",load,kvar" + row + " / ,kvar,load" + row, Options{Columns: map[string]string{"time": "1"}}, "{load 1} / stop: line 3"},
+		{",load / 1801483200,1.5 / ,voltage / 1801483201,230", Options{Columns: map[string]string{"time": "1"}}, "{load 1.5} / refused: line 3 / stop: line 4"},
+		{",load,kvar" + row + " / ,kvar,load" + row, Options{Columns: map[string]string{"time": "1"}}, "{load 1} / refused: line 3 / stop: line 4"},
 		{"time,type,load" + row + " / ,TS,2 / ERR,TS,2 / ,TS," + row, Options{}, "{load 2} / refused / refused / refused / {load 2}"},
 	})
 }
