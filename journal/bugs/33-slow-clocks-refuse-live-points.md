@@ -26,13 +26,21 @@ To the nodes that is a shorter stop, and live points were `future`. Only the poi
 
 **Not taken.** Calling nothing `future` in the hour after a stop would give a 503 to every batch with one fast meter after every power cut, and stock collectors then overflow. That is far likelier than the bug.
 
-**Fix.** The clock is marked `Resumed` from a stop of all nodes until cluster time has followed the clocks. Meanwhile a router answers `scheme_unsure` if most of a request's points are ahead, from three meters or more.
-That alone would still lose part of a repeated batch, once less than half of it was ahead. So the router remembers the latest such stamp, and refuses nothing up to it for good.
+**Fix.** The clock is marked `Resumed` from a stop of all nodes until cluster time has followed the clocks. Meanwhile a router answers `scheme_unsure` if over a tenth of a request's points are ahead, from ten meters or more, and status has `clock`.
+That alone would still lose the end of a repeated batch. So the router remembers those meters, and refuses none of their points for good.
+
+A model that tested the first form found three faults.
+
+| Find | Change |
+|---|---|
+| It needed most of a request to be ahead, so a collector's backlog lost its newest points | A tenth is enough |
+| A fast gateway with three meters got 503 on a healthy cluster. The router remembered its latest stamp, which held up other collectors' batches too | It takes ten meters, only those are remembered, and status says so |
+| Stores that started in turn pulled each other's stored views, and took the rising horizons for a working control. That hid the stop | A pulled view counts as no pulse, and the check for peers pulls none (`TestStoresThatStartInTurnDoNotHideAStopOfAllNodes`) |
 
 **Tests.** `TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood` and `TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted`. Both fail without the fix.
 
-**Cost.** In that hour a collector whose own clock is fast gets 503 in place of 422, and its points are stored once their time has come. It can hold up other senders' batches that have a fast meter, by half a late window at most.
+**Cost.** In that hour a collector of ten meters or more whose own clock is fast gets 503 in place of 422, and its points are stored once their time has come.
 
-**What is left.** Until a router has seen one such request, it still refuses for good those with one or two meters, or with most points on time.
+**What is left.** A request with fewer meters or points ahead looks just like one with fast meters, and those are refused for good. `test/known/slow-clocks-after-a-stop-refuse-small-requests.py` shows it.
 
 **Found on the way.** While adrift, the horizon kept a lead that cluster time had since made up, of under a second. A shifted schedule made `TestFastStoresMoveNoHorizonAfterAStopOfAllNodes` fail by it, and that is mended.

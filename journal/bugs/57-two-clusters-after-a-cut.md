@@ -15,6 +15,8 @@ A recovery now gives every group's record a new revision.
 A later fault in the fault run showed a third. Members with no other role went on renewing the horizon beyond the cut, and stopped as forked once the new control had made a scheme below it.
 Such a node places no point, so its horizon no longer counts against a new incarnation. Its view file is written anew then, or it could not have been read back.
 `TestMembersThatOnlyRenewedTheHorizonBeyondACutGoOverToTheRecoveredControl` fails without either change. A member that is also a store or a router still stops, since it may have used that horizon.
+The next run forked a store that started as the cut healed, and took the given-up control's horizon first. A control that hears no store or router, and lacks a member, now holds its horizon still, and for 3 s more
+(`TestAStoreThatMeetsTheGivenUpControlFirstGoesOverToTheRecoveredOne`). Without the second condition, a leader that was merely cut off stopped the horizon for nodes that followed the other members.
 
 **Test.** `TestTwoControlsBecomeOneWhenTheCutHeals` in the simulator. It fails without either change. Its first form passed without the leader's calls, because in the simulator a member was always left polling the lost one.
 
