@@ -10,19 +10,25 @@ import (
 
 // gauges is what a node measures for the autopilot, beyond the use of its machine.
 type gauges struct {
-	lines atomic.Pointer[func() cluster.Lines]
+	router atomic.Pointer[Router]
 	// The time that background work had taken at the last report, and when that was.
 	background, reported time.Duration
 }
 
-// CountLines has the node report its router's lines.
-func (n *Node) CountLines(lines func() cluster.Lines) { n.gauges.lines.Store(&lines) }
+// Router is what a node's router has to tell control.
+type Router interface {
+	Lines() cluster.Lines
+	Problems() []cluster.Problem
+}
+
+// ReportOn has the node report its router's lines and problems.
+func (n *Node) ReportOn(router Router) { n.gauges.router.Store(&router) }
 
 // measure adds the gauges to a report.
 func (n *Node) measure(report *cluster.Report) {
 	g, now := &n.gauges, n.cfg.Runtime.Elapsed()
-	if lines := g.lines.Load(); lines != nil {
-		report.Lines = (*lines)()
+	if router := g.router.Load(); router != nil {
+		report.Lines, report.Problems = (*router).Lines(), append(report.Problems, (*router).Problems()...)
 	}
 	if n.Host == nil || now == g.reported {
 		return

@@ -116,7 +116,10 @@ func (a *Agent) Await(timeout time.Duration, done func(*cluster.View) bool) *clu
 }
 
 // Adopt takes whatever is new in an update, from any source.
-func (a *Agent) Adopt(u *cluster.Update) error {
+func (a *Agent) Adopt(u *cluster.Update) error { return a.adopt(u, true) }
+
+// adopt counts a later horizon as control's pulse only if followed is set. One that is pulled may be a peer's stored one.
+func (a *Agent) adopt(u *cluster.Update, followed bool) error {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
 	old := a.View()
@@ -129,7 +132,7 @@ func (a *Agent) Adopt(u *cluster.Update) error {
 	}
 	if err == nil && next != old {
 		if now := a.Runtime.Elapsed(); next.Clock.Horizon > old.Clock.Horizon {
-			if now-a.renewed >= next.Settings.Pulse()/2 {
+			if followed && now-a.renewed >= next.Settings.Pulse()/2 {
 				a.pulses++
 			}
 			a.renewed = now
@@ -191,7 +194,7 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	if view.Cluster == "" && d.Cluster != "" && d.Site != a.site() {
 		a.enterSite(d.Site)
 	}
-	err = a.receive(addr, d, timeout)
+	err = a.receive(addr, d, timeout, wait > 0)
 	a.stopIfOutcast(err)
 	return err
 }

@@ -96,7 +96,7 @@ func (a *Agent) confirm() error {
 		return err
 	}
 	a.present.Store(confirmed.Present)
-	err = a.receive(leader, confirmed, freshTimeout)
+	err = a.receive(leader, confirmed, freshTimeout, true)
 	if errors.Is(err, cluster.ErrForked) {
 		err = fmt.Errorf("%w (%w)", cluster.ErrSuperseded, err)
 	}

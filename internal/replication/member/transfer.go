@@ -116,9 +116,9 @@ type transfer struct {
 
 // receive adopts a delivery from addr. It waits up to patience for another transfer to end, and then takes as long
 // as its pages keep coming.
-func (a *Agent) receive(addr string, d Delivery, patience time.Duration) error {
+func (a *Agent) receive(addr string, d Delivery, patience time.Duration, followed bool) error {
 	if !d.Paged {
-		return a.Adopt(d.Update)
+		return a.adopt(d.Update, followed)
 	}
 	if !a.transferTurn.Acquire(1, patience) {
 		return rpc.Errorf(rpc.Unavailable, "this node is still fetching the timeline")
@@ -149,7 +149,7 @@ func (a *Agent) receive(addr string, d Delivery, patience time.Duration) error {
 		}
 	}
 	*t = transfer{}
-	return a.Adopt(d.Update)
+	return a.adopt(d.Update, followed)
 }
 
 // add decodes the lines that a page completes.

@@ -30,7 +30,7 @@ type clocks struct {
 	carried  bool
 	// crowd has the wall clocks of all nodes, and stores those of the stores, in order.
 	crowd, stores []int64
-	// nodes is how many are up, if the horizon is to need most of their clocks for a jump ahead, and otherwise 0.
+	// nodes is how many are not retiring, heard or not, if the horizon is to need most of their clocks for a jump ahead, and otherwise 0.
 	nodes int
 }
 
@@ -49,10 +49,10 @@ func (c clocks) poll(t int64) (passed, denied bool) {
 	return c.nodes == 0 || 2*(len(c.crowd)-before) >= c.nodes, c.nodes != 0 && 2*before > c.nodes
 }
 
-// contradict reports whether the clocks of the nodes at large have not made a large jump from a time.
+// contradict reports whether the clocks of the nodes at large are not known to have made a large jump from a time.
 func (c clocks) contradict(t int64, jump time.Duration) bool {
 	passed, denied := c.poll(t + int64(jump)/2)
-	return jump > cluster.SmallJump && denied || jump < -cluster.SmallJump && passed && c.nodes != 0
+	return c.nodes != 0 && (jump > cluster.SmallJump && !passed || jump < -cluster.SmallJump && !denied)
 }
 
 // majority returns the highest time that a majority of all members have reached.
@@ -107,18 +107,26 @@ func (l *leader) advanceClock(d *draft) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := l.rt.Elapsed()
+	now, served := l.rt.Elapsed(), slices.ContainsFunc(d.view.Nodes, func(n cluster.Node) bool { return !n.Down && placesPoints(n.Identity) })
 	for _, h := range l.reports {
 		if now-h.at >= downAfter {
 			continue
 		}
-		members.crowd = append(members.crowd, h.Clock+int64(now-h.at))
+		members.crowd, served = append(members.crowd, h.Clock+int64(now-h.at)), served || placesPoints(h.Identity)
 		if h.Has(cluster.Store) {
 			members.stores = append(members.stores, h.Clock+int64(now-h.at))
 		}
 	}
+	// A control that has lost every store and router, and a member, may have been given up. A node that took its horizon would
+	// stop as forked, so that stands still until there has been time to meet the other control.
+	if !served && slices.ContainsFunc(d.view.Nodes, func(n cluster.Node) bool { return n.Down && !n.Retiring && n.Has(cluster.Control) }) {
+		l.clock.stillUntil = now + downAfter
+	}
+	if now < l.clock.stillUntil {
+		return
+	}
 	if d.view.Format >= cluster.Format2 {
-		members.nodes = len(slices.DeleteFunc(slices.Clone(d.view.Nodes), func(n cluster.Node) bool { return n.Down }))
+		members.nodes = len(slices.DeleteFunc(slices.Clone(d.view.Nodes), func(n cluster.Node) bool { return n.Retiring }))
 	}
 	slices.Sort(members.crowd)
 	slices.Sort(members.stores)
@@ -127,6 +135,8 @@ func (l *leader) advanceClock(d *draft) {
 		d.Clock.Adrift, d.Clock.Resumed = false, false
 	}
 }
+
+func placesPoints(id cluster.Identity) bool { return id.Has(cluster.Store) || id.Has(cluster.Router) }
 
 // nextHorizon returns where the horizon would be now if it had followed the clocks at once. No one clock can move it.
 func (l *leader) nextHorizon() int64 {
@@ -157,7 +167,10 @@ type timekeeper struct {
 	began, at time.Duration // its first reading of the clocks, and its last
 	running   bool          // it has had one
 	stopped   bool          // no node had then carried the time
-	outvoted  bool          // the members' clocks have jumped ahead, and most nodes' have not
+	// outvoted is set if the members' clocks have long been ahead, and most nodes' have not passed crowdOrigin at moment 0.
+	outvoted    bool
+	crowdOrigin int64
+	stillUntil  time.Duration // the clock is not advanced before this
 	// live is the time that live points bore at moment 0. It follows the clocks back only once they have been
 	// behind it for long, as they have for behindFor.
 	live      int64
@@ -181,7 +194,7 @@ func (k *timekeeper) present(c cluster.Clock, members clocks, now time.Duration)
 	}
 	counted := max(max(k.timeAt(now), members.reckoned)+int64(c.Followed), k.live+int64(now))
 	if k.outvoted {
-		return counted
+		return max(counted, k.crowdOrigin+int64(now))
 	}
 	return max(members.present(), counted)
 }
@@ -236,8 +249,8 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	// Time in which no clock was read does not show that a jump has lasted.
 	watched := min(now-k.at, 2*settings.Pulse())
 	k.at = now
-	// Cluster time waits for as long as most nodes deny the jump, unless an operator accepts it.
-	if c.Resumed || c.JumpFor < cluster.HorizonPatience || !members.contradict(steady, jump) {
+	// Cluster time waits for as long as the other nodes do not show the jump, unless an operator accepts it.
+	if c.JumpFor < cluster.HorizonPatience || !members.contradict(steady, jump) {
 		c.JumpFor += watched
 	}
 	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor, jump)
@@ -260,7 +273,10 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 func (k *timekeeper) follow(c cluster.Clock, members clocks, jump, crowdAhead time.Duration, steady int64) time.Duration {
 	// With no stop to account for it, a jump ahead needs other nodes' clocks too.
 	shared, denied := members.poll(steady + int64(c.Followed+jump)/2)
-	k.outvoted = denied && !c.Resumed && jump-c.Followed > cluster.SmallJump
+	k.outvoted = denied && !c.Resumed && jump-c.Followed > cluster.SmallJump && c.JumpFor >= cluster.HorizonPatience
+	if k.outvoted {
+		k.crowdOrigin = members.crowd[members.nodes/2] - int64(k.at)
+	}
 	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
 	followable := jump > c.Followed && (shared || c.Resumed) || jump.Abs() <= jumpNoise
 	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump && (!c.Adrift || jump > c.Followed) {

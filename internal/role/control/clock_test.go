@@ -113,3 +113,20 @@ func TestReportsThatWaitedOutAPauseMakeNoLivePointFuture(t *testing.T) {
 		t.Errorf("clocks that have stayed 5 s back put the present %v back", got)
 	}
 }
+
+// A new leader's cluster time lags by its absence until a node has accounted for that.
+func TestAnOutvotedControlPutsThePresentNoEarlierThanMostNodesClocks(t *testing.T) {
+	const start, lag = int64(1000 * time.Hour), int64(9 * time.Second)
+	settings, c := cluster.DefaultSettings(), cluster.Clock{Time: start, Aged: start}
+	k := newTimekeeper(c, 0)
+	for now := time.Duration(0); now < 20*time.Second; now += settings.Pulse() {
+		right := start + lag + int64(now)
+		wrong := slices.Repeat([]int64{right + int64(24*time.Hour)}, 3)
+		members := clocks{readings: wrong, members: 3, carried: true, crowd: append(slices.Repeat([]int64{right}, 4), wrong...), nodes: 7}
+		members.stores = members.crowd[:3]
+		c = k.advance(c, &settings, members, now)
+		if present := k.present(c, members, now); present < right {
+			t.Fatalf("after %v it is %v too early", now, time.Duration(right-present))
+		}
+	}
+}

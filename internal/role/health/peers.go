@@ -46,7 +46,11 @@ func (p *Peers) reaches(turn int) bool {
 	others := slices.DeleteFunc(slices.Clone(p.agent.View().Nodes), func(n cluster.Node) bool {
 		return !n.Has(cluster.Store) || n.Down || n.Name == p.agent.Identity.Name
 	})
-	return len(others) == 0 || rpc.CodeOf(p.agent.Pull(others[turn%len(others)].Addr, peerPause)) != rpc.Unavailable
+	if len(others) == 0 {
+		return true
+	}
+	_, err := rpc.CallJSON[struct{}](p.agent.Endpoint, others[turn%len(others)].Addr, rpc.KindSite, peerPause, struct{}{})
+	return rpc.CodeOf(err) != rpc.Unavailable // any answer will do, even one that is not believed
 }
 
 // Problems says whether the store is cut off. p may be nil.

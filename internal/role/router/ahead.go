@@ -1,7 +1,9 @@
 package router
 
 import (
+	"maps"
 	"sync"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -11,45 +13,66 @@ import (
 // also show whether control is right when its clocks alone have jumped ahead.
 // A fast meter among right ones must still be refused for good, or its collector would repeat the whole batch.
 
-// crowdMeters is how many meters of a request must be ahead to put cluster time in doubt.
-const crowdMeters = 3
+const (
+	// A request puts cluster time in doubt if crowdMeters of its meters are ahead, with over one in crowdShare of its points.
+	crowdMeters, crowdShare = 10, 10
+	// Once maxDoubted meters have been in such requests, the doubt covers all.
+	maxDoubted = 1 << 14
+	// doubtShownFor is how long after such a request the status names it. That outlasts a collector's pause.
+	doubtShownFor = time.Minute
+)
 
 var crowdAhead = &failure{point.SchemeUnsure, "many meters are ahead of cluster time, which is in doubt since a stop of all nodes or a jump of control's clocks; " +
 	"mend the nodes' clocks, or run `wattshed accept-clocks` if control's are right"}
 
-// doubtedStamps has the latest stamp that has put cluster time in doubt. No point up to there is called one from the future, since
-// in a repeat of its request, or in a backlog, such points may be the few.
-type doubtedStamps struct {
-	mu     sync.Mutex
-	latest int64
+// doubtedMeters are those of such requests. None of their points is called one from the future, since in a repeat of
+// the request fewer are ahead.
+type doubtedMeters struct {
+	mu         sync.Mutex
+	meters     map[string]bool
+	shownUntil time.Duration
 }
 
-// doubtedUntil returns the time up to which the request's held points may be live, though fresh takes them for future ones.
-func (q *request) doubtedUntil(fresh *cluster.View) int64 {
-	if fresh == nil || !fresh.Clock.Resumed && fresh.Clock.Jump-fresh.Clock.Followed <= cluster.SmallJump {
-		return 0
+func (d *doubtedMeters) has(meter []byte) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.meters) >= maxDoubted || d.meters[string(meter)]
+}
+
+func mayBeSlow(c cluster.Clock) bool { return c.Resumed || c.Jump-c.Followed > cluster.SmallJump }
+
+// noteCrowd brings the doubted meters up to date with the request's held points. fresh may be nil.
+func (q *request) noteCrowd(fresh *cluster.View) {
+	if fresh == nil {
+		return
 	}
-	held, newest, meters := &q.unsure, fresh.Newest(), map[string]bool{}
-	var ahead int
-	var latest, latestNear int64
-	for i, time := range held.Times {
-		if time <= newest {
-			continue
-		}
-		if ahead, latest = ahead+1, max(latest, time); len(meters) < crowdMeters {
-			meters[string(held.Meter(i))] = true
-		}
-		// One sender's clock may hold up the other senders' fast meters, but not until their batches are too old.
-		if time-newest < int64(fresh.Settings.LateWindow/2) {
-			latestNear = max(latestNear, time)
+	d, held, newest, doubtful := &q.router.doubted, &q.unsure, fresh.Newest(), mayBeSlow(fresh.Clock)
+	points, meters := 0, map[string]bool{}
+	for i := 0; doubtful && i < held.Len() && len(meters) < maxDoubted; i++ {
+		if held.Times[i] > newest {
+			points, meters[string(held.Meter(i))] = points+1, true
 		}
 	}
-	c := &q.router.doubted
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if 2*ahead <= q.points || len(meters) < crowdMeters {
-		return c.latest
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !doubtful || d.meters == nil {
+		d.meters = map[string]bool{}
 	}
-	c.latest = max(c.latest, latestNear)
-	return latest
+	if len(meters) < crowdMeters || crowdShare*points <= q.points {
+		return
+	}
+	d.shownUntil = q.router.rt.Elapsed() + doubtShownFor
+	if len(d.meters) < maxDoubted {
+		maps.Copy(d.meters, meters)
+	}
+}
+
+// Problems says whether meters have lately put cluster time in doubt.
+func (r *Router) Problems() []cluster.Problem {
+	r.doubted.mu.Lock()
+	defer r.doubted.mu.Unlock()
+	if r.rt.Elapsed() >= r.doubted.shownUntil || !mayBeSlow(r.agent.View().Clock) {
+		return nil
+	}
+	return []cluster.Problem{cluster.Problemf("clock", "Points are refused as scheme_unsure, since %s.", crowdAhead.text)}
 }

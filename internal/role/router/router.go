@@ -72,7 +72,7 @@ type Router struct {
 	strangers atomic.Uint64 // the senders that Write has made up
 	askedAt   atomic.Int64  // when the last request came
 	silentAt  atomic.Int64  // the cluster time at which control last failed to confirm a view
-	doubted   doubtedStamps
+	doubted   doubtedMeters
 
 	parcelBytes, unsureBytes atomic.Int64
 	accepted, shed, calls    atomic.Int64

@@ -158,7 +158,7 @@ func (p *process) nodeRoutes(n *node.Node, roles []cluster.Role, door *door) []a
 	if slices.Contains(roles, cluster.Router) {
 		writer := router.New(n.Agent.Runtime, n.Agent, cores)
 		writer.JoinRelays(n.Agent.Endpoint)
-		n.CountLines(writer.Lines)
+		n.ReportOn(writer)
 		n.Probe.Watch(func() health.Writes { return writesOf(writer.Stats()) })
 		p.collect(func(m metrics) { routerMetrics(m, writer.Stats()) })
 		routes = slices.Concat(routes, door.writeRoutes(writer, ready), p.queries.Track(api.ReadRoutes(newReader(n, writer, cores))), console.Routes())

@@ -119,7 +119,7 @@ func (s *site) boot(h *host) {
 		if h.Has(cluster.Router) {
 			h.router, h.reader = router.New(p, n.Agent, 1), query.NewReader(p, n.Agent)
 			h.router.JoinRelays(n.Agent.Endpoint)
-			n.CountLines(h.router.Lines)
+			n.ReportOn(h.router)
 		}
 	})
 }

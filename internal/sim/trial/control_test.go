@@ -249,6 +249,37 @@ func TestAnIsolatedMemberOfFiveWithAllRolesRefusesToRecoverControl(test *testing
 	})
 }
 
+func TestAStoreThatMeetsTheGivenUpControlFirstGoesOverToTheRecoveredOne(test *testing.T) {
+	play(test, controlApart(4), func(t *trial) {
+		lost, store, router := t.hosts[:2], t.hosts[3], t.with(cluster.Router)[0]
+		t.Sleep(3 * time.Second)
+		t.takeDown(store, true)
+		mend := t.sever(lost, t.where(func(h *host) bool { return h != store && !slices.Contains(lost, h) }))
+		t.Sleep(5 * time.Second)
+		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.await("moving a partition", 20*time.Second, func() error { return t.move(router, t.meters[0]) })
+		t.Sleep(10 * time.Second)
+		mendStore := t.sever([]*host{store}, t.hosts[2:])
+		before := store.process
+		store.keptDown--
+		t.await("starting", time.Second, func() error {
+			if store.process == before || !store.up() {
+				return errors.New("it has not")
+			}
+			return nil
+		})
+		process := store.process
+		t.Sleep(time.Second)
+		t.check(store.Name, t.ask(store, func() error { return store.node.Agent.Pull(lost[0].Addr, time.Second) }))
+		mend()
+		mendStore()
+		t.await("becoming whole", recoveryLimit, t.whole)
+		if !process.Alive() {
+			t.Fail(errors.New("the store has stopped"))
+		}
+	})
+}
+
 func TestTheLastOfThreeWithAllRolesRecoversControlOnlyWithEvidence(test *testing.T) {
 	for name, show := range map[string]func(t *trial, others []*host){
 		"their machines refuse calls": func(t *trial, others []*host) { t.takeDown(others[0], false); t.takeDown(others[1], false) },

@@ -101,6 +101,39 @@ func TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood(test
 	}
 }
 
+// backlog returns a point of each meter for each of the last few seconds.
+func (t *trial) backlog(seconds int) (lines []line) {
+	for i := range seconds {
+		for _, meter := range t.meters {
+			lines = append(lines, line{entry: t.newPoint(meter, t.Now()-int64(i+1)*int64(time.Second))})
+		}
+	}
+	t.Sleep(time.Millisecond)
+	return lines
+}
+
+func TestStoresThatStartInTurnDoNotHideAStopOfAllNodes(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		stores := t.with(cluster.Store)
+		for _, h := range stores {
+			t.takeDown(h, false)
+			t.Sleep(4 * time.Second)
+		}
+		rest := t.where(func(h *host) bool { return !h.Has(cluster.Store) })
+		t.Go(func() { t.restart(rest, 40*time.Second) })
+		t.Sleep(20 * time.Second)
+		for _, h := range stores {
+			h.keptDown--
+			t.Sleep(2 * time.Second)
+			t.check(stores[0].Name, t.ask(stores[0], func() error { return stores[0].node.Agent.Pull(h.Addr, time.Second) }))
+		}
+		t.Sleep(20 * time.Second)
+		if c := t.routersView().Clock; !c.Resumed {
+			t.Fail(fmt.Errorf("the clock is %+v", c))
+		}
+	})
+}
+
 func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted(test *testing.T) {
 	play(test, controlOnStores(3, 1), func(t *trial) {
 		router := t.with(cluster.Router)[0]
@@ -116,11 +149,16 @@ func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAcc
 				t.Fail(fmt.Errorf("of %d lines %d were refused for good, not %d", len(right), got, want))
 			}
 		}
-		requireFuture(nil, t.meters[:2], 2)
-		requireFuture(t.liveLines(), t.meters[:3], 3)
-		requireFuture(nil, t.meters[:3], 0)
+		crowd := t.meters[1:11]
+		requireFuture(nil, crowd[1:], 9)
+		requireFuture(t.backlog(10), crowd, 10)
+		requireFuture(t.backlog(2), crowd, 0)
+		requireFuture(t.liveLines(), t.meters[:2], 1) // only the one that was not among them
+		if cluster.HealthOf(router.router.Problems()) == cluster.OK {
+			t.Fail(errors.New("the router names no problem"))
+		}
 		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
-		requireFuture(nil, t.meters[:3], 3)
+		requireFuture(nil, crowd, 10)
 	})
 }
 
@@ -137,6 +175,33 @@ func TestWhileControlAloneIsAheadSchemesChangeAndAFastMeterIsRefusedForGood(test
 			t.Fail(fmt.Errorf("the scheme waits %v, and the outcomes are %v", wait, t.counts))
 		}
 	})
+}
+
+func TestControlDoesNotTakeSilenceOrAStopForAssentToItsClocks(test *testing.T) {
+	for name, strike := range map[string]func(t *trial){
+		"it reaches only one store": func(t *trial) {
+			mend := t.sever(t.hosts[:3], t.hosts[4:])
+			t.Sleep(time.Minute)
+			mend()
+		},
+		"all nodes stop": func(t *trial) {
+			t.restart(t.hosts, time.Second)
+			t.Sleep(time.Minute)
+		},
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, controlApart(5), func(t *trial) {
+				t.Sleep(5 * time.Second)
+				setClocks(t.with(cluster.Control), 24*time.Hour)
+				strike(t)
+				t.Sleep(5 * time.Second)
+				t.requireRightTime(5 * time.Second)
+				if c := t.routersView().Clock; !c.Resumed && time.Duration(c.Horizon-t.Now()) > t.settings.Lead {
+					t.Fail(fmt.Errorf("the clock is %+v", c))
+				}
+			}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })
+		})
+	}
 }
 
 func TestWhenControlAloneIsMendedLivePointsWaitForTheOtherClocks(test *testing.T) {
