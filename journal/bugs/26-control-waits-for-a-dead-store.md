@@ -7,23 +7,24 @@ A planned restart without a retired store did the same.
 
 **Cause.** Control that has just started waits for the stores, in case its disks are old. Only stores without the control role counted, and every way out of the wait needed one of those.
 
-**Fix.** Control does not wait for a retired node. If all the stores outside control are silent, it goes by a router instead: after 10 s if most stores have answered, and after a minute if any has.
-That router must be outside control, not recorded as down, and have a view that a working control once confirmed, and no node may show a newer view. With no such router control waits, and its message names the way out, `recover --control`.
+**Fix.** Control does not wait for a retired node. If all the stores outside control are silent, it goes by the routers instead: after 10 s if most stores have answered, and after a minute if any has.
+Of the nodes that are only routers and not recorded as down, most must have a view that a working control once confirmed, and no node may show a newer view. Otherwise control waits, and its message names the way out, `recover --control`.
 Where control has nodes of its own, the rule is as it was.
 
 **Two earlier forms were unsafe.** The first went on by time alone, and the second beside any router. Members that a recovery had given up then resumed the old control, and stopped as forked (`TestLostMembersThatStartBeforeTheirLinkGoOverToTheRecoveredControl`).
 A model then compared the second form with the release on real processes. It put the disks of three members back to before a split, and kept the fourth store away for 30 s. The release waited, and took the store's scheme when it came.
 The second form answered a read as complete with half of the points, and the store then stopped as forked, with the only copies of the rest. A router with an empty folder was enough, though its view had come from those very disks.
+The third form took any one router's word, and a tester had one that had stopped before the split vouch while the other was away.
 
 **Not taken.** Serving the groups while only changes wait is not safe: to place a live point is the very act that contradicts a forgotten scheme. Groups whose members all answer do serve, by pledges, as in the release.
 
-**What it costs.** After a stop of all of control, a cluster that has lost every store outside control needs `recover --control` if it has no router with its own folder, or only ones that had stopped earlier.
+**What it costs.** After a stop of all of control, a cluster that has lost every store outside control needs `recover --control` unless most of its routers come back with their folders.
 A report has two more fields, and a router's folder one more file, from cluster format 2. Under format 1 no router counts.
 
 **Seed 101617** of the simulator failed on the release for the same reason: its only store without the control role was lost while control restarted.
 
-**Tests.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores`, with four and six stores, `TestControlOnOldDisksWaitsForTheStoresThatKnowBetter`, with five kinds of false witness, and `TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft`,
+**Tests.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores`, with four and six stores, `TestControlOnOldDisksWaitsForTheStoresThatKnowBetter`, with six kinds of false witness, and `TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft`,
 all in the simulator. Each fails without its fix. The last replaces a test which required that a router with a new name end the wait.
 
-**What is left.** If the folder of the router is put back together with control's disks, and all other stores and routers stay away for the wait, control still goes on from the old state, where the release waited.
+**What is left.** If most routers' folders are put back together with control's disks, or those routers had stopped in between, and all other stores and routers stay away for the wait, control still goes on from the old state, where the release waited.
 Every byte that the running nodes have is then what a power cut would have left, so no rule can serve the one and wait in the other. `test/known/control-and-its-router-put-back-go-on-alone.py` shows it.

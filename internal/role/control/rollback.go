@@ -118,12 +118,12 @@ func (l *leader) mayIssue() error {
 }
 
 // heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A node
-// on a member's own disk is no witness, since it would have been put back too. Where all other stores are silent, a router
-// that was following control stands in for them, unless some view shows that the log is old. Time alone shows nothing.
+// on a member's own disk is no witness, since it would have been put back too. Where all other stores are silent, most of the
+// routers that were following control stand in for them, unless some view shows that the log is old. Time alone shows nothing.
 func (l *leader) heardEnough() bool {
 	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
 	var heard, silent struct{ nodes, stores, witnesses int }
-	vouched := false
+	var routers, vouching int
 	for _, n := range view.Nodes {
 		count := &heard
 		if reports[n.Name] == nil {
@@ -131,8 +131,11 @@ func (l *leader) heardEnough() bool {
 				continue
 			}
 			count = &silent
-		} else if reports[n.Name].Witness && !n.Down && !n.Has(cluster.Control) {
-			vouched = true
+		}
+		if !n.Down && !n.Has(cluster.Store) && !n.Has(cluster.Control) {
+			if routers++; count == &heard && reports[n.Name].Witness {
+				vouching++
+			}
 		}
 		count.nodes++
 		if n.Has(cluster.Store) {
@@ -142,7 +145,7 @@ func (l *leader) heardEnough() bool {
 			count.witnesses++
 		}
 	}
-	vouched = vouched && len(l.newerViews()) == 0
+	vouched := 2*vouching > routers && len(l.newerViews()) == 0
 	return silent.nodes == 0 ||
 		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
 		listened >= fewStoresPatience && (heard.witnesses > 0 || vouched && heard.stores > silent.stores) ||

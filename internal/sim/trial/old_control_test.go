@@ -17,22 +17,33 @@ func TestControlOnOldDisksWaitsForTheStoresThatKnowBetter(test *testing.T) {
 		stores, putBack int
 		// away is what the router does before the change, and back what it does after the power cut.
 		away, back func(t *trial, router *host)
+		// early is set if it stops just after the disks are copied.
+		early bool
 	}{
 		"the router has lost its disk":  {stores: 4, putBack: 3, back: wipeRouter},
 		"most stores are away":          {stores: 6, putBack: 3, back: wipeRouter},
 		"the third member is away":      {stores: 4, putBack: 2, back: wipeRouter},
 		"the router has the newer view": {stores: 4, putBack: 3},
+		"the router stopped early":      {stores: 4, putBack: 3, early: true},
 		"the router was down":           {stores: 4, putBack: 3, away: func(t *trial, router *host) { t.takeDown(router, true); t.Sleep(5 * time.Second) }},
 	} {
 		test.Run(name, func(test *testing.T) {
 			play(test, controlOnStores(c.stores, 2), func(t *trial) {
 				members, router, writer := t.hosts[:c.putBack], t.hosts[c.stores], t.hosts[c.stores+1]
+				t.Sleep(2 * time.Second)
+				if !c.early {
+					t.retireForGood(writer)
+					writer = t.hosts[3]
+				}
 				if c.away != nil {
 					c.away(t, router)
 				}
 				var images []sim.Image
 				for _, h := range members {
 					images = append(images, h.machine.Disk.Copy())
+				}
+				if c.early {
+					t.takeDown(router, true)
 				}
 				t.await("moving a partition", 20*time.Second, func() error { return t.move(writer, t.meters[0]) })
 				t.Sleep(6 * time.Second)
@@ -57,6 +68,13 @@ func TestControlOnOldDisksWaitsForTheStoresThatKnowBetter(test *testing.T) {
 	}
 }
 
+// retireForGood leaves a router out of the count.
+func (t *trial) retireForGood(router *host) {
+	t.retire(router)
+	t.lose(router)
+	t.Sleep(5 * time.Second)
+}
+
 // wipeRouter has it take control's old view, and then start again with that on its disk.
 func wipeRouter(t *trial, router *host) {
 	router.machine.Disk.Wipe()
@@ -72,7 +90,7 @@ func (t *trial) requireAllGoOn(version timeline.Version) {
 		h.keptDown = 0
 	}
 	t.await("becoming whole", recoveryLimit, t.whole)
-	if i := slices.IndexFunc(t.hosts, func(h *host) bool { return h.node.Agent.View().Timeline.Version() < version }); i >= 0 {
+	if i := slices.IndexFunc(t.hosts, func(h *host) bool { return !h.gone && h.node.Agent.View().Timeline.Version() < version }); i >= 0 {
 		t.Fail(fmt.Errorf("%s lacks scheme %d", t.hosts[i].Name, version))
 	}
 }
