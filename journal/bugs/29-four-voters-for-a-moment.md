@@ -29,3 +29,7 @@ The first fix stays for format 1, whose programs pass over the new entries, and 
 `TestADeathAtAnyStepOfARetirementStopsNoGroup` do the like with a restart and a living leaver. `TestVotersAreExchangedInOneStepOnlyFromFormat2` in `consensus` guards the upgrade. The tester's script held on real processes, with its kill aimed at the exchange.
 
 **Cost.** None in rounds of the log: there are two, as before. Two deaths at once still stop a group until either store returns.
+
+**What the second fix first got wrong.** A model that tested it found two things.
+
+- A report gave both sets as one list of voters. With four replicas, three of those five passed for a majority, so `recover` refused a group that could not elect. A report now parts them, and control counts as the group does. `TestHalfwayThroughAnExchangeAnElectionNeedsMostOfBothSets` in `control` shows it.

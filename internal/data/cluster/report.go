@@ -76,6 +76,7 @@ type ReplicaReport struct {
 	Commit              uint64
 	Votes               bool
 	Voters, Learners    []uint64 // as far as it knows, unless it is CaughtUp
+	Outgoing            []uint64 // likewise the former voters, while an exchange needs most of them too
 	Reign               uint64   // that made the end of its log, unless it is CaughtUp
 	Floor               int64    // it holds every point that its group ever accepts below this
 	Meters              int64

@@ -114,13 +114,29 @@ func (g *Gap) code(c *coder) {
 	}
 }
 
+// codeVoters has both sets in one list, parted by a 0, which is no replica's id.
+func (r *ReplicaReport) codeVoters(c *coder) {
+	both := r.Voters
+	if len(r.Outgoing) > 0 {
+		both = slices.Concat(r.Voters, []uint64{0}, r.Outgoing)
+	}
+	list(c, &both, func(id *uint64) { numbers(c, id) })
+	if !c.decoding {
+		return
+	}
+	r.Voters = both
+	if i := slices.Index(both, 0); i > 0 && i < len(both)-1 {
+		r.Voters, r.Outgoing = both[:i:i], both[i+1:]
+	}
+}
+
 func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Group)
 	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision, &r.Tally, &r.Disproves)
 	r.Lacks.code(c)
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.Votes)
-	list(c, &r.Voters, func(id *uint64) { numbers(c, id) })
+	r.codeVoters(c)
 	list(c, &r.Learners, func(id *uint64) { numbers(c, id) })
 	numbers(c, &r.Reign)
 	c.flag(&r.CaughtUp)

@@ -35,16 +35,7 @@ func (c conf) all() []uint64 { return slices.Concat(c.voting(), c.Learners) }
 
 // majority reports whether the members that count are enough for a decision.
 func (c conf) majority(counts func(id uint64) bool) bool {
-	most := func(voters []uint64) bool {
-		n := 0
-		for _, id := range voters {
-			if counts(id) {
-				n++
-			}
-		}
-		return 2*n > len(voters)
-	}
-	return most(c.Voters) && (!c.exchanging() || most(c.Outgoing))
+	return cluster.Majority(c.Voters, c.Outgoing, counts)
 }
 
 // reconcile proposes the next step toward the membership that control wants.

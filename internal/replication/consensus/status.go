@@ -80,7 +80,8 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.undeclared()
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if !report.CaughtUp {
-		report.Voters, report.Learners, report.Reign = r.conf().voting(), r.conf().Learners, r.lineage.stamp(report.LastIndex).Reign
+		report.Voters, report.Outgoing, report.Learners = r.conf().Voters, r.conf().Outgoing, r.conf().Learners
+		report.Reign = r.lineage.stamp(report.LastIndex).Reign
 	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.conf().Revision

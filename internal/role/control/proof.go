@@ -75,7 +75,7 @@ func (w wreck) oneInDoubt() bool {
 		return false
 	}
 	doubtful := map[uint64]bool{}
-	for _, id := range slices.Concat(w.live[i].Voters, w.live[i].Learners) {
+	for _, id := range slices.Concat(w.live[i].Voters, w.live[i].Outgoing, w.live[i].Learners) {
 		if !slices.ContainsFunc(w.group.Members, func(m cluster.Member) bool { return m.Replica == id }) {
 			doubtful[id] = true
 		}

@@ -145,13 +145,9 @@ func cannotElect(running []cluster.ReplicaReport) bool {
 			newest = r
 		}
 	}
-	present := 0
-	for _, r := range running {
-		if slices.Contains(newest.Voters, r.Replica) {
-			present++
-		}
-	}
-	return 2*present <= len(newest.Voters)
+	return !cluster.Majority(newest.Voters, newest.Outgoing, func(id uint64) bool {
+		return slices.ContainsFunc(running, func(r cluster.ReplicaReport) bool { return r.Replica == id })
+	})
 }
 
 // relic is what a node has of a group: a replica that runs, or a copy that is set aside.

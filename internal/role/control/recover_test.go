@@ -80,3 +80,24 @@ func TestAGroupThatIsBeingFoundedHasNotLostItsMajority(t *testing.T) {
 		t.Error("two of its disks are gone, and it counts as starting")
 	}
 }
+
+func TestHalfwayThroughAnExchangeAnElectionNeedsMostOfBothSets(t *testing.T) {
+	for _, c := range []struct {
+		voters, outgoing, running []uint64
+		lost                      bool
+	}{
+		{[]uint64{1, 2, 3, 5}, []uint64{1, 2, 3, 4}, []uint64{3, 4, 5}, true},
+		{[]uint64{1, 2, 4}, []uint64{1, 2, 3}, []uint64{1, 4}, true},
+		{[]uint64{1, 2, 4}, []uint64{1, 2, 3}, []uint64{1, 2}, false},
+		{[]uint64{1, 2, 4}, []uint64{1, 2, 3}, []uint64{1, 3, 4}, false},
+	} {
+		sent := new(cluster.Report)
+		for _, id := range c.running {
+			sent.Replicas = append(sent.Replicas, cluster.ReplicaReport{Replica: id, LastIndex: 9, Voters: c.voters, Outgoing: c.outgoing})
+		}
+		report, err := cluster.DecodeReport(sent.Encode())
+		if err != nil || cannotElect(report.Replicas) != c.lost {
+			t.Errorf("%+v was misjudged (%v)", c, err)
+		}
+	}
+}

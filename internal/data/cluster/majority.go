@@ -1,0 +1,16 @@
+package cluster
+
+// Majority reports whether the replicas that count are enough for a decision: most of the voters and, during an exchange, most
+// of the outgoing ones.
+func Majority(voters, outgoing []uint64, counts func(replica uint64) bool) bool {
+	most := func(ids []uint64) bool {
+		n := 0
+		for _, id := range ids {
+			if counts(id) {
+				n++
+			}
+		}
+		return 2*n > len(ids)
+	}
+	return most(voters) && (len(outgoing) == 0 || most(outgoing))
+}
