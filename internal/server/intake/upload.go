@@ -18,6 +18,9 @@ const (
 	// buffer, or of a usualBody, within stallAfter, and then loses its memory to an upload that needs it.
 	trustFactor = 16
 	stallAfter  = 500 * time.Millisecond
+	// A collector on a slow link may look stalled, so a large upload displaces a usual one that still gets bytes only after
+	// deadAfter. One that will end within its time makes progress more often.
+	deadAfter = 4 * time.Second
 	// An upload of usual size that waits for memory has not stalled. The excuse ends after maxMemoryWait, since all
 	// that hold some may be waiting for more. A large one is excused while another large one moves.
 	maxMemoryWait = 4 * time.Second
@@ -35,6 +38,7 @@ type Memory struct {
 type grant struct {
 	bytes   int
 	movedAt time.Duration
+	fedAt   atomic.Int64 // when its upload last got any byte
 	revoke  func()
 	place   *list.Element // nil while it has no bytes
 }
@@ -44,12 +48,8 @@ func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
-		stalled := m.slowest(large, g)
-		// While other large uploads move, one waits for their memory. A collector on a slow link may look stalled.
-		if stalled == nil || !stalled.hasStalled() && bytes <= usualBody {
-			stalled = m.slowest(usual, g)
-		}
-		if stalled == nil || !stalled.hasStalled() {
+		stalled := cmp.Or(m.stalled(large, g, false), m.stalled(usual, g, bytes > usualBody))
+		if stalled == nil {
 			return false
 		}
 		m.setLocked(stalled, 0)
@@ -59,17 +59,22 @@ func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	return true
 }
 
-// slowest returns the grant of a line, other than g, that has gone longest without progress, or nil.
-func (m *Memory) slowest(line int, g *grant) *grant {
+// stalled returns the stalled grant of a line, other than g, that has gone longest without progress, or nil. If it is to
+// spare the slow, it passes over those that still get bytes.
+func (m *Memory) stalled(line int, g *grant, spareSlow bool) *grant {
+	now := elapsed()
 	for place := m.grants[line].Front(); place != nil; place = place.Next() {
-		if place != g.place {
-			return place.Value.(*grant)
+		other := place.Value.(*grant)
+		switch {
+		case now-other.movedAt < stallAfter:
+			return nil
+		case other == g:
+		case !spareSlow || now-other.movedAt >= deadAfter || now-time.Duration(other.fedAt.Load()) >= stallAfter:
+			return other
 		}
 	}
 	return nil
 }
-
-func (g *grant) hasStalled() bool { return elapsed()-g.movedAt >= stallAfter }
 
 func (m *Memory) lineOf(g *grant) *list.List {
 	if g.bytes > usualBody {
@@ -84,6 +89,7 @@ func (m *Memory) setLocked(g *grant, bytes int) {
 	}
 	m.granted += bytes - g.bytes
 	g.bytes, g.movedAt, g.place = bytes, elapsed(), nil
+	g.fedAt.Store(int64(g.movedAt))
 	if bytes > 0 {
 		g.place = m.lineOf(g).PushBack(g)
 	}
@@ -186,7 +192,11 @@ func (u *Upload) reserve(size int) bool {
 // Filled takes the first n bytes of Space.
 func (u *Upload) Filled(n int) {
 	u.Bytes = u.Bytes[:len(u.Bytes)+n]
-	if u.grant != nil && len(u.Bytes)-u.mark >= min(cap(u.Bytes), usualBody)/trustFactor {
+	if u.grant == nil || n == 0 {
+		return
+	}
+	u.grant.fedAt.Store(int64(elapsed()))
+	if len(u.Bytes)-u.mark >= min(cap(u.Bytes), usualBody)/trustFactor {
 		if u.mark = len(u.Bytes); cap(u.Bytes) > usualBody {
 			u.memory.largeMovedAt.Store(int64(elapsed()))
 		}

@@ -81,13 +81,20 @@ func TestSteadyLargeUploadsDisplaceNeitherASlowCollectorNorEachOther(t *testing.
 	})
 }
 
-func TestStalledUploadsOfUsualSizeDoNotShutOutALargeOne(t *testing.T) {
+func TestStalledUploadsOfUsualSizeDoNotHoldUpLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m Memory
 		for m.Reserve(1<<20, func() {}) != nil {
 		}
-		if start := time.Now(); !receive(&m, 20<<20, 1<<20) || time.Since(start) > 2*stallAfter {
-			t.Errorf("it lost its memory, or took %v", time.Since(start))
+		var senders sync.WaitGroup
+		for range 4 {
+			senders.Go(func() {
+				// Each takes 16 s by itself.
+				if start := time.Now(); !receive(&m, 16<<20, 1<<10) || time.Since(start) > 18*time.Second {
+					t.Errorf("it lost its memory, or took %v", time.Since(start))
+				}
+			})
 		}
+		senders.Wait()
 	})
 }
