@@ -37,7 +37,8 @@ func (b *breaker) lastingFaults() (kinds []kind) {
 		{name: "one cut link", least: fillTime, inject: b.cutOneLink},
 	}
 	if b.Cluster.Controls >= 3 {
-		faults = append(faults, kind{name: "control recovered without its lost members", inject: b.loseControl})
+		faults = append(faults, kind{name: "control recovered without its lost members", inject: b.loseControl},
+			kind{name: "control recovered during a cut that heals", inject: b.strandControl})
 	}
 	if b.SmallDisks {
 		faults = append(faults, kind{name: "a store that stays dead after a power cut", inject: b.loseStoreInPowerCut})
