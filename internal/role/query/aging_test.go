@@ -155,9 +155,10 @@ type bothTiers struct {
 	*agingGroup
 }
 
-func (b bothTiers) Whole(point.Selector) error { return nil }
-func (b bothTiers) ColdBelow() int64           { return b.Catalog().Below }
-func (b bothTiers) RetainedFrom() int64        { return b.Catalog().RetainedFrom }
+func (b bothTiers) Whole(point.Selector) error  { return nil }
+func (b bothTiers) HasCold(point.Selector) bool { return true }
+func (b bothTiers) ColdBelow() int64            { return b.Catalog().Below }
+func (b bothTiers) RetainedFrom() int64         { return b.Catalog().RetainedFrom }
 
 func (b bothTiers) Hot(sel point.Selector) point.Cursor[point.Series] { return b.Scan(sel) }
 

@@ -22,6 +22,8 @@ type Source interface {
 	Blocks(point.Selector) ([]*block.Reader[point.Series], point.Selector)
 	SumOpen(sel point.Selector, share, shares int, into *block.Sums) error
 	OpenFrom() int64
+	// HasCold reports whether the cold tier may have rows of the selection. If not, it is left alone.
+	HasCold(point.Selector) bool
 	// ColdSummaries is given only bounds that are multiples of the bucket.
 	ColdSummaries(point.Selector) point.Cursor[point.Summaries]
 	// ColdRaw is called only if the cluster keeps raw points.

@@ -49,11 +49,12 @@ func (t *tiers) openCold(src Source, req *request, sel point.Selector, await fun
 	case sel.From < src.RetainedFrom():
 		return errShifted
 	case cold.From >= cold.To:
+	case cold.From%grain != 0 || cold.To%grain != 0:
+		return errShifted
+	case !src.HasCold(cold):
 	case grain == 1:
 		t.cold.source = t.points(src.ColdRaw(cold))
 		await(func() { t.cold.more() })
-	case cold.From%grain != 0 || cold.To%grain != 0:
-		return errShifted
 	default:
 		t.cold.source = t.summaries(src.ColdSummaries(cold))
 		await(func() { t.cold.more() })

@@ -53,6 +53,8 @@ type pageSource struct {
 
 func (p *pageSource) Whole(sel point.Selector) error { return p.machine.whole(p.snapshot, sel) }
 
+func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(p.catalog, sel)) > 0 }
+
 func (p *pageSource) admit() (err error) {
 	if p.tier.Hangs() {
 		return rpc.Errorf(rpc.Failed, "%v", cold.ErrHangs)

@@ -19,13 +19,17 @@ type scan[T block.Piece] struct {
 
 func newScan[T block.Piece](t *Tier, c *catalog.Catalog, sel point.Selector) *scan[T] {
 	sel.From = max(sel.From, c.RetainedFrom)
-	var touched []segment
+	return &scan[T]{tier: t, sel: sel, windows: windowsOf(Touched(c, sel))}
+}
+
+// Touched returns the segments that a scan of a selection reads.
+func Touched(c *catalog.Catalog, sel point.Selector) (touched []catalog.Segment) {
 	for _, s := range c.Segments {
 		if sel.Overlaps(s.From, s.To) && sel.Touches(s.Keys()) {
 			touched = append(touched, s)
 		}
 	}
-	return &scan[T]{tier: t, sel: sel, windows: windowsOf(touched)}
+	return touched
 }
 
 // Next implements point.Cursor.

@@ -180,6 +180,8 @@ func (g *group) ColdRaw(sel point.Selector) point.Cursor[point.Series] {
 	return g.scan(sel, sel.To <= g.ColdBelow() && g.settings.KeepRaw)
 }
 
+func (g *group) HasCold(point.Selector) bool { return true }
+
 func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
 	bucket := int64(g.settings.ColdBucket)
 	sel.Newest, sel.Milestones = false, false
