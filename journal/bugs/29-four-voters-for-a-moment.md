@@ -21,7 +21,7 @@ first store then did not restore the majority. No order of single steps avoids b
 
 **Second fix.** From cluster format 2 the newcomer takes the leaver's vote in one exchange, by joint consensus (`consensus/membership.go`). With A and B staying, C leaving and D new, the majorities are then AB, ACD and BCD.
 Every count of a majority asks both sets: for elections and commits the library does, and `conf.majority` for files, full disks, stuck logs and an impasse. Counting only the new voters would have
-withheld entries from a full leaver that the old ones needed. A leader that the exchange votes out hands over before it ends it. Followers hear of a committed change at once, not with the next heartbeat, since control may end the leaver's replica in between.
+withheld entries from a full leaver that the old ones needed. A leader that the exchange votes out hands over before it ends it.
 
 The first fix stays for format 1, whose programs pass over the new entries, and for groups of one or two voters.
 
@@ -33,3 +33,6 @@ The first fix stays for format 1, whose programs pass over the new entries, and 
 **What the second fix first got wrong.** A model that tested it found two things.
 
 - A report gave both sets as one list of voters. With four replicas, three of those five passed for a majority, so `recover` refused a group that could not elect. A report now parts them, and control counts as the group does. `TestHalfwayThroughAnExchangeAnElectionNeedsMostOfBothSets` in `control` shows it.
+- Control ended the leaver's replica on the leader's word that the exchange was over. If that leader then fell silent before its followers knew, they needed a vote that was gone, so one fault stopped the group.
+  I had seen that window, and only tried to narrow it with a message, which another rule then dropped. The leader now reports a removal only once a later entry is committed, since that shows a majority knows of it (`settledRevision`).
+  In a quiet group that costs one more entry. `TestALeaderThatAloneKnowsTheEndOfAnExchangeStopsNoGroup` fails on 4 of its 16 seeds without it.

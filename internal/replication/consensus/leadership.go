@@ -31,6 +31,7 @@ type leadership struct {
 	cramped        atomic.Bool   // the group has no room for points
 	voters         int           // how many there were at the last look
 	confProposed   uint64        // the index of the last change of membership proposed here
+	confirmAt      uint64        // the first index that was logged here after the last removal was committed
 }
 
 // tick advances the replica's clock.
@@ -57,7 +58,7 @@ func (r *Replica) tick(host condition) {
 			r.fitTicks, r.readyTicks = 0, 0
 			r.lead(group)
 		} else {
-			r.confProposed = 0 // another leader may replace that entry
+			r.confProposed, r.confirmAt = 0, 0 // another leader may replace those entries
 			r.claim(group)
 			r.succeed(group)
 		}

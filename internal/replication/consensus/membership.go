@@ -84,11 +84,21 @@ func (r *Replica) nextConfChange(group *cluster.Group) pb.ConfChangeI {
 			return simpleChange(group, pb.ConfChangeRemoveNode, id)
 		}
 	}
-	// Control forgets a leaving member only when no leader could add it again, which takes the new revision.
-	if conf.Revision < group.Revision {
+	// Control forgets a leaving member only when no leader could add it again, which takes the new revision, and no voter
+	// could still need it, which takes an entry after its removal.
+	if conf.Revision < group.Revision || r.log.last() < r.confirmAt {
 		return simpleChange(group, pb.ConfChangeUpdateNode, r.ID)
 	}
 	return nil
+}
+
+// settledRevision returns the membership's revision, or 0 while most voters may not know that a removal is committed. They learn
+// that for good with any later entry, such as a new leader's first.
+func (r *Replica) settledRevision() uint64 {
+	if r.committed < r.confirmAt {
+		return 0
+	}
+	return r.conf().Revision
 }
 
 // outgoing reports whether the exchange that is under way ends a member's vote.
@@ -190,6 +200,9 @@ func (r *Replica) changeConf(index uint64, change *pb.ConfChangeV2) {
 	}
 	state := r.node.ApplyConfChange(change)
 	next := conf{state.Voters, state.Learners, state.VotersOutgoing, revision}
+	if r.leading && len(next.all()) < len(r.conf().all()) {
+		r.confirmAt = r.log.last() + 1
+	}
 	r.confs = append(r.confs, confAt{index, next})
 	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners), "exchanging", next.exchanging())
 }

@@ -167,7 +167,7 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 
 // processReady sends, writes and commits what the library has ready. After an acknowledgment, an empty append
 // only announces the commit index. A data group's followers can wait for the next append or heartbeat to
-// bring it, which saves half of all messages. They hear of new members at once, since they may have to elect a leader among them.
+// bring it, which saves half of all messages.
 func (r *Replica) processReady(afterAck bool) {
 	for !r.stopped && r.node.HasReady() {
 		r.collecting = true
@@ -186,7 +186,7 @@ func (r *Replica) processReady(afterAck bool) {
 				r.persist(m)
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
-			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup && r.committed >= r.confProposed:
+			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
 			case r.needless(m), r.spared(m), r.withheld(m):
 			default:
 				r.send(m)

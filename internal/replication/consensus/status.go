@@ -84,7 +84,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 		report.Reign = r.lineage.stamp(report.LastIndex).Reign
 	}
 	if report.Leads {
-		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.conf().Revision
+		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.settledRevision()
 		report.Tally, report.Disproves = r.tally, r.disproved()
 	}
 	return report

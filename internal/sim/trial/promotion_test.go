@@ -17,12 +17,13 @@ type tripwire struct {
 	words string
 	skip  int // such lines to let pass first
 	act   func()
+	line  []byte // that tripped it, while it acts
 }
 
 func (w *tripwire) Write(line []byte) (int, error) {
 	if act := w.act; act != nil && bytes.Contains(line, []byte(w.words)) {
 		if w.skip--; w.skip < 0 {
-			w.act = nil
+			w.act, w.line = nil, line
 			act()
 		}
 	}
@@ -186,12 +187,44 @@ func TestAnExchangeOfVotersOutlastsARestart(test *testing.T) {
 	})
 }
 
+// replaceThirdStore adds a fourth, retires the third, and returns all four.
+func (t *trial) replaceThirdStore() []*host {
+	t.addHost("", cluster.Store)
+	router, stores := t.with(cluster.Router)[0], t.with(cluster.Store)
+	t.await("retiring a store", formLimit, func() error {
+		return t.ask(router, func() error { return router.node.Agent.Retire(stores[2].Name) })
+	})
+	return stores
+}
+
 func TestADeathAtAnyStepOfARetirementStopsNoGroup(test *testing.T) {
 	eachStep(test, 4, func(t *trial, wire *tripwire, victim int) {
-		router, stores := t.with(cluster.Router)[0], t.with(cluster.Store)
-		stores = append(stores, t.addHost("", cluster.Store))
-		t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(stores[2].Name) }))
+		stores := t.replaceThirdStore()
 		t.killAt(wire, stores[victim])
 		t.awaitService()
 	})
+}
+
+// The others would still need the leaver's vote, so control must not end its replica on that leader's word. Whether a report
+// leaves in time varies with the seed.
+func TestALeaderThatAloneKnowsTheEndOfAnExchangeStopsNoGroup(test *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+breadth.Of[uint64](4, 16); seed++ {
+		err := sim.Run(seed, func(w *sim.World) {
+			wire := &tripwire{words: "learners=0 exchanging=false"}
+			t := shapedTrial(w, wire, controlApart(3))
+			t.check("a router", t.writeEverywhere())
+			stores := t.replaceThirdStore()
+			var leader *host
+			wire.act = func() {
+				leader = t.where(func(h *host) bool { return bytes.Contains(wire.line, []byte(" node="+h.Name+" ")) })[0]
+				t.sever([]*host{leader}, stores)
+			}
+			t.Sleep(20 * time.Second)
+			t.takeDown(leader, true)
+			t.awaitService()
+		})
+		if err != nil {
+			test.Errorf("seed %d: %v", seed, err)
+		}
+	}
 }
