@@ -19,3 +19,6 @@ Expired objects need none of this, nor do the copies of blocks that the stores s
 **Open.** The bytes are only in memory. If the store dies while its DELETE is on the way, or the request lands after the look that follows its timeout, the object is gone. `test/known/delete-that-outlives-its-store-empties-a-restored-bucket.py` is expected to fail.
 One way would close that too: write the object again with a byte more, look for the newest segment, and delete on the condition of the new ETag. Any state with that ETag has the replacement. It was not taken, since it needs a service that honours conditions on DELETE, and
 overwrites objects, so that a write in flight would alter the restored one. It also needs room in a full bucket, which a sweep must be able to free.
+
+**A regression.** The tester of this fix, a model, flipped a byte of a dead object on MinIO, which breaks off such a read. Every sweep then ended at that object, and nothing later was deleted. One that fails in two sweeps now goes unread.
+`TestADeadObjectThatCannotBeReadHoldsUpNoSweep` fails without that.

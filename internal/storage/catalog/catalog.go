@@ -55,15 +55,9 @@ type Catalog struct {
 	// Written is the cluster time of the last manifest.
 	Written int64   `json:"written,omitempty"`
 	Receipt Receipt `json:"receipt,omitzero"`
-	// Inherited is how far the history had come when it last changed its site.
-	Inherited Inheritance `json:"inherited,omitzero"`
-}
-
-// Inheritance stands for the segments up to a revision, which all end at or before Below. If the history was copied and not
-// moved, its original may still need them.
-type Inheritance struct {
-	Revision uint64 `json:"revision"`
-	Below    int64  `json:"below"`
+	// Inherited is the revision at which the history last left a site. If it was copied and not moved, its original may still
+	// need the segments up to that.
+	Inherited uint64 `json:"inherited,omitempty"`
 }
 
 // Receipt says where and when the last manifest was written, and what the group had stored by then.

@@ -164,12 +164,15 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 
 // announce keeps the last entry that stored points, which a leader that has stored none does not know.
 func (c *Catalog) announce(e *Edit) {
+	announced := c.Written != 0
 	c.Written = e.To
 	if c.Format >= cluster.Format2 {
 		stored, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.Moves
 		if e.Receipt.Site != c.Receipt.Site {
 			moves++
-			c.Inherited = Inheritance{c.Revision, c.Below}
+			if announced {
+				c.Inherited = c.Revision
+			}
 		}
 		c.Receipt = e.Receipt
 		c.Receipt.Echo.Stamp, c.Receipt.Moves, c.Receipt.Announced = stored, moves, Stamp{c.Revision, e.Writer}

@@ -170,6 +170,7 @@ type survey struct {
 	copies        []catalog.Copy
 	problems      []string
 	ambiguity     error // of a head
+	orphaned      bool  // the same
 }
 
 // goBy takes the catalogs from a manifest, which may be nil.
@@ -195,7 +196,7 @@ func (t *Tier) surveyByHead(folder string, line *descent, group timeline.GroupID
 		return s, err
 	}
 	last, err := t.headOf(line, group, s.manifests)
-	s.problems, s.ambiguity = last.damaged, last.ambiguity
+	s.problems, s.ambiguity, s.orphaned = last.damaged, last.ambiguity, last.orphaned
 	s.goBy(last.Manifest)
 	return s, err
 }
@@ -234,7 +235,7 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	switch {
 	case len(s.problems) > 0:
 		report.Problems = s.problems
-	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
+	case report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0 || s.orphaned) && s.segments:
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
 	}
 	if s.ambiguity != nil {

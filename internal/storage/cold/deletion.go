@@ -32,9 +32,10 @@ func (k *Keeper) deleteDead(o, newest object) error {
 	// The stores still have the points of a copy whose time is hot.
 	if !strings.Contains(o.name, copySuffix) || o.until <= k.catalog.Below {
 		data = make([]byte, min(o.size, maxManifestBytes))
-		if err := blameBucket(b.ReadAt(o.name, data, 0)); errors.Is(err, ErrDamaged) {
-			data = nil
+		if err := blameBucket(b.ReadAt(o.name, data, 0)); errors.Is(err, ErrDamaged) || err != nil && k.sweeper.unread == o.name {
+			data = nil // Some services break off the read of a rotten object.
 		} else if err != nil {
+			k.sweeper.unread = o.name
 			return err
 		}
 	}

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 func TestADeletionInFlightTakesNothingFromABucketThatIsPutBack(t *testing.T) {
@@ -39,5 +42,37 @@ func TestADeletionInFlightTakesNothingFromABucketThatIsPutBack(t *testing.T) {
 		}
 		_ = r.run(k, 2*time.Minute, time.Second)
 		r.audit(r.catalog)
+	}
+}
+
+// rotten is a bucket in which every read of one object breaks off.
+type rotten struct {
+	bucket.Bucket
+	name string
+}
+
+func (b *rotten) ReadAt(name string, p []byte, off int64) error {
+	if name == b.name {
+		return errors.New("the connection broke off")
+	}
+	return b.Bucket.ReadAt(name, p, off)
+}
+
+func TestADeadObjectThatCannotBeReadHoldsUpNoSweep(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	r.quietFrom = origin + int64(10*time.Second)
+	l, _ := r.newLeader()
+	b := &rotten{Bucket: l}
+	k := NewTier(r, b, 1<<20).NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
+	r.mustRun(k, 28*time.Second, time.Second)
+	first := r.catalog.Segments[0].Name
+	for r.catalog.InBucket(first) {
+		r.mustRun(k, time.Second, time.Second)
+	}
+	b.name = first + ".sum.000000"
+	_ = r.run(k, 2*time.Minute, time.Second) // The first sweep fails.
+	if r.catalog.RetainedFrom > origin || slices.Contains(r.objects(), b.name) {
+		t.Errorf("%s was not swept before it expired", b.name)
 	}
 }

@@ -21,6 +21,8 @@ type head struct {
 	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
 	damaged   []string
 	ambiguity error
+	// orphaned is set if the only manifests are those of a copy that took the group over from the history that counts.
+	orphaned bool
 }
 
 // descent is what the whole bucket shows of the history that counts.
@@ -102,7 +104,10 @@ func (t *Tier) headsOf(manifests []object, disowned func(*catalog.Manifest) bool
 
 // headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
 func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object) (last head, _ error) {
-	heads, damaged, err := t.headsOf(manifests, func(m *catalog.Manifest) bool { return line.disowns(group, m) })
+	heads, damaged, err := t.headsOf(manifests, func(m *catalog.Manifest) bool {
+		last.orphaned = last.orphaned || m.Inherited != 0 && int(group) < line.groups
+		return line.disowns(group, m)
+	})
 	if len(heads) > 0 {
 		last = heads[0]
 		if i := slices.IndexFunc(heads[1:], func(other head) bool { return !last.outranks(&other) }); i >= 0 {

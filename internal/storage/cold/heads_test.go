@@ -73,3 +73,30 @@ func TestARestoreTakesNoGroupAndNoViewOfADrillThatHasEnded(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreDeclaresAGroupOfWhichADrillLeftNoManifest(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	r.view.Groups = 3
+	down := r.clone()
+	down.group, down.quietFrom = 2, math.MaxInt64
+	_, k := r.newLeader()
+	_, kDown := down.newLeader()
+	runBoth(r, k, down, kDown, 47)
+	drill, revived := r.clone(), down.clone()
+	drill.site, revived.site = 1, 1
+	_, kd := drill.newLeader()
+	_, kr := revived.newLeader()
+	for range k.ages.wait/time.Second + 20 {
+		runBoth(drill, kd, revived, kr, 1)
+		r.mustRun(k, time.Second, time.Second)
+	}
+	r.mustRun(k, 15*time.Second, time.Second)
+	tier := NewTier(r, r.bucket, 0)
+	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps[2]) == 0 {
+		t.Errorf("a restore gives %+v and %v", plan, err)
+	}
+	if reports, err := tier.Check(false); err != nil || len(reports) != 2 || len(reports[1].Problems) == 0 {
+		t.Errorf("a check gives %+v and %v", reports, err)
+	}
+}

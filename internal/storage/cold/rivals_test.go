@@ -366,3 +366,23 @@ func TestACopyDeletesNoHistoryOfAnOriginalThatIsSilentForLong(t *testing.T) {
 		t.Errorf("%v outlived the retention", r.objects())
 	}
 }
+
+func TestACopyDeletesNoSegmentThatItsOriginalWasUploading(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Second)
+	l, k := r.newLeader()
+	var drill *rig
+	l.before = func(call string) error {
+		if call == "put" && drill == nil && len(r.catalog.Intents) > 0 {
+			drill = r.clone()
+		}
+		return nil
+	}
+	for len(r.catalog.Segments) == 0 {
+		r.mustRun(k, time.Second, time.Second)
+	}
+	drill.site = 1
+	_, kd := drill.newLeader()
+	drill.mustRun(kd, 2*k.ages.wait, time.Second)
+	r.audit(r.catalog)
+}

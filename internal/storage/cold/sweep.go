@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -22,6 +23,7 @@ type sweeper struct {
 	nextAt time.Duration
 
 	unconfirmed *deletion
+	unread      string // the dead object that the last sweep could not read
 }
 
 // errPaused lets the other chores have their turn during a long sweep.
@@ -77,9 +79,11 @@ func (o object) dead(c *catalog.Catalog) bool {
 	return !c.Uploads(o.Revision) && !c.InBucket(o.owner) && !o.inherited(c)
 }
 
-// inherited reports whether an original at another site may still read an object. Only its expiry shows that none does.
+// inherited reports whether an original at another site may still read an object. Only its expiry shows that none does,
+// so a name that does not tell that is left out.
 func (o object) inherited(c *catalog.Catalog) bool {
-	return !o.manifest && o.Revision <= c.Inherited.Revision && c.RetainedFrom < o.until && o.until <= c.Inherited.Below
+	segment := !o.manifest && !strings.Contains(o.name, copySuffix)
+	return segment && o.Revision <= c.Inherited && c.RetainedFrom < o.until && o.until != math.MaxInt64
 }
 
 // deletes reports whether an object may go now.
