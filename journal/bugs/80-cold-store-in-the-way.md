@@ -19,3 +19,6 @@ It costs up to six small requests at the start of a burst, and one for each 64 M
 could replace an object after it had been read back and the hot data dropped, and two versions of the program need not code the same bytes. Only names by content avoid that, which changes the sweep, backups and restores.
 The reading back would also have to resume, or it alone would outlast such a leader. That risks the only copy of cold data, against a bug that costs time and ends when any leader lasts for one upload.
 `test/known/handover-starts-over-with-each-leader.py` is expected to fail.
+
+The tester of the pacing, a model, showed that a service that is slow on every second request kept the window at its smallest, and a backup crawled on an idle link. A single slow answer now only halves the window
+(`TestAServiceThatIsSlowEverySecondTimeDoesNotThrottleUploads`, which fails without that). Never shrinking by more than half was tried first, and left a link that had become slow full for too long.

@@ -32,7 +32,8 @@ type pacer struct {
 	mu           sync.Mutex
 	usual        time.Duration // the quickest ping; 0 until there has been one
 	window, sent int
-	stubborn     int // rounds in a row
+	stubborn     int  // rounds in a row
+	slow         bool // the last round waited longer than the target
 	last         time.Time
 }
 
@@ -64,6 +65,11 @@ func (p *pacer) resize(queued time.Duration) {
 		p.usual, p.stubborn = p.usual+queued, 0
 	}
 	growth := float64(queueTarget) / float64(max(queued, queueTarget/maxGrowth))
+	// One slow answer may be the service's own. Since the window then shrinks less than it grows, those do not keep it small.
+	if !p.slow {
+		growth = max(growth, 0.5)
+	}
+	p.slow = queued > queueTarget
 	p.window, p.sent = min(max(int(growth*float64(p.window)), minWindow), maxWindow), 0
 }
 

@@ -21,7 +21,7 @@ func (way path) send(p *pacer, rounds int) (longest time.Duration, rate float64)
 	var round, bytes int
 	var total time.Duration
 	p.ping = func() time.Duration {
-		queued := time.Duration(way.clients*p.sent) * time.Second / time.Duration(way.rate)
+		queued := time.Duration(float64(way.clients*p.sent) / float64(way.rate) * float64(time.Second))
 		if round++; round > rounds/2 {
 			longest, bytes, total = max(longest, queued), bytes+way.clients*p.sent, total+queued+way.latency
 		}
@@ -81,5 +81,19 @@ func TestALargeUploadWaitsForARequestThatQueuesBehindItsFirstBytes(t *testing.T)
 	}
 	if sent := atSecondPing.Load(); pings.Load() < 2 || sent > firstWindow+stepBytes {
 		t.Errorf("of %d such requests, the second came after %d bytes", pings.Load(), sent)
+	}
+}
+
+func TestAServiceThatIsSlowEverySecondTimeDoesNotThrottleUploads(t *testing.T) {
+	pings := 0
+	p := &pacer{ping: func() time.Duration {
+		pings++
+		return time.Millisecond + time.Duration(pings%2)*2500*time.Millisecond
+	}}
+	for range (24 << 20) / stepBytes {
+		p.admit(stepBytes)
+	}
+	if pings > 20 {
+		t.Errorf("24 MiB waited for %d requests", pings)
 	}
 }
