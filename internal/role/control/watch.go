@@ -37,18 +37,22 @@ func movedNodes(view *cluster.View, founders []founder) (moved []cluster.Node) {
 	return moved
 }
 
-// stranded reports whether every member of control is there, and too many have set their replicas aside. On a disk
-// that was put back, that may be an earlier replica than the member's.
+// stranded reports whether the node of every member of control is there, and too few run their replicas. Some must have
+// set one aside, since empty disks alone are for an operator to judge. On a disk that was put back, that may be an earlier
+// replica than the member's, and another such disk may have dropped its own as replaced.
 func stranded(g cluster.Group, founders []founder) bool {
 	var running []cluster.ReplicaReport
+	aside := false
 	for _, m := range g.Members {
 		if i := slices.IndexFunc(founders, func(f founder) bool { return f.Running.Replica == m.Replica }); i >= 0 {
 			running = append(running, founders[i].Running)
-		} else if !slices.ContainsFunc(founders, func(f founder) bool { return f.Name == m.Node && len(f.Aside) > 0 }) {
+		} else if i := slices.IndexFunc(founders, func(f founder) bool { return f.Name == m.Node }); i >= 0 {
+			aside = aside || len(founders[i].Aside) > 0
+		} else {
 			return false
 		}
 	}
-	return len(running) < len(g.Members) && cannotElect(running)
+	return aside && cannotElect(running)
 }
 
 // rebuildControl does an operator's recovery, unless a node that could hold a newer scheme does not answer.
