@@ -29,18 +29,19 @@ To the nodes that is a shorter stop, and live points were `future`. Only the poi
 **Fix.** The clock is marked `Resumed` from a stop of all nodes until cluster time has followed the clocks. Meanwhile a router answers `scheme_unsure` if over a tenth of a request's points are ahead, from ten meters or more, and status has `clock`.
 That alone would still lose the end of a repeated batch. So the router remembers those meters, and refuses none of their points for good.
 
-A model that tested the first form found three faults.
+A model that tested the first form found three faults, and the next one a fourth, which was worse than the bug.
 
 | Find | Change |
 |---|---|
 | It needed most of a request to be ahead, so a collector's backlog lost its newest points | A tenth is enough |
 | A fast gateway with three meters got 503 on a healthy cluster. The router remembered its latest stamp, which held up other collectors' batches too | It takes ten meters, only those are remembered, and status says so |
 | Stores that started in turn pulled each other's stored views, and took the rising horizons for a working control. That hid the stop | A pulled view counts as no pulse, and the check for peers pulls none (`TestStoresThatStartInTurnDoNotHideAStopOfAllNodes`) |
+| After any restart, Telegraf with a fifth of its meters an hour fast repeated one batch until the right meters' points behind it were too old | Only points up to a minute ahead are doubted, or a quarter of the late window. A repeat then passes within that time |
 
 **Tests.** `TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood` and `TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted`. Both fail without the fix.
 
-**Cost.** In that hour a collector of ten meters or more whose own clock is fast gets 503 in place of 422, and its points are stored once their time has come.
+**Cost.** In that hour a collector of ten meters or more that are up to a minute fast gets 503 in place of 422, and its points are stored once their time has come.
 
-**What is left.** A request with fewer meters or points ahead looks just like one with fast meters, and those are refused for good. `test/known/slow-clocks-after-a-stop-refuse-small-requests.py` shows it.
+**What is left.** A request with fewer meters or points ahead, or further ahead, looks just like one with fast meters, and those are refused for good. `test/known/slow-clocks-after-a-stop-refuse-small-requests.py` shows it.
 
 **Found on the way.** While adrift, the horizon kept a lead that cluster time had since made up, of under a second. A shifted schedule made `TestFastStoresMoveNoHorizonAfterAStopOfAllNodes` fail by it, and that is mended.

@@ -10,6 +10,6 @@ The first two came from the journal and the manual. The last was a lead of the t
 
 The first form of both counted only the nodes that were up. A model showed that a control which was cut off then believed its own clocks, and expired all history. Silent nodes now count, and not as assent (`TestControlDoesNotTakeSilenceOrAStopForAssentToItsClocks`).
 Two seeds then refused a live point: a new leader that was outvoted went by a cluster time that still lagged. It now waits 8 s, and takes no time earlier than most nodes' clocks (`TestAnOutvotedControlPutsThePresentNoEarlierThanMostNodesClocks`).
-So while over half of the nodes are down and not retired, a true jump waits for `accept-clocks`.
+Counting all silent nodes let old routers, which nobody need retire, keep cluster time behind for good. A node that is down and holds no replica is now left out while some router is up (`TestRoutersThatAreLongGoneDoNotKeepClusterTimeBehind`).
 
 The promises state the two limits of clocks.

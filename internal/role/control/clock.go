@@ -30,7 +30,7 @@ type clocks struct {
 	carried  bool
 	// crowd has the wall clocks of all nodes, and stores those of the stores, in order.
 	crowd, stores []int64
-	// nodes is how many are not retiring, heard or not, if the horizon is to need most of their clocks for a jump ahead, and otherwise 0.
+	// nodes is the electorate, if the horizon is to need most of their clocks for a jump ahead, and otherwise 0.
 	nodes int
 }
 
@@ -126,7 +126,7 @@ func (l *leader) advanceClock(d *draft) {
 		return
 	}
 	if d.view.Format >= cluster.Format2 {
-		members.nodes = len(slices.DeleteFunc(slices.Clone(d.view.Nodes), func(n cluster.Node) bool { return n.Retiring }))
+		members.nodes = electorate(d.view)
 	}
 	slices.Sort(members.crowd)
 	slices.Sort(members.stores)
@@ -134,6 +134,18 @@ func (l *leader) advanceClock(d *draft) {
 	if d.view.Format < cluster.Format2 {
 		d.Clock.Adrift, d.Clock.Resumed = false, false
 	}
+}
+
+// electorate counts the nodes whose clocks have a say. Silent ones count, or a control that is cut off would believe its own.
+// But those that the cluster has gone on without do not, since no one need retire them: they hold no replica, and some router is up.
+func electorate(view *cluster.View) (count int) {
+	routed := slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return !n.Down })
+	for _, n := range view.Nodes {
+		if !n.Retiring && (!n.Down || !routed || view.HoldsReplica(n.Name)) {
+			count++
+		}
+	}
+	return count
 }
 
 func placesPoints(id cluster.Identity) bool { return id.Has(cluster.Store) || id.Has(cluster.Router) }

@@ -16,6 +16,9 @@ import (
 const (
 	// A request puts cluster time in doubt if crowdMeters of its meters are ahead, with over one in crowdShare of its points.
 	crowdMeters, crowdShare = 10, 10
+	// A doubted point holds up its collector until its time has come. So none is doubted that is over maxDoubtedLead ahead, or
+	// over one part in lateShare of the late window.
+	maxDoubtedLead, lateShare = time.Minute, 4
 	// Once maxDoubted meters have been in such requests, the doubt covers all.
 	maxDoubted = 1 << 14
 	// doubtShownFor is how long after such a request the status names it. That outlasts a collector's pause.
@@ -25,8 +28,7 @@ const (
 var crowdAhead = &failure{point.SchemeUnsure, "many meters are ahead of cluster time, which is in doubt since a stop of all nodes or a jump of control's clocks; " +
 	"mend the nodes' clocks, or run `wattshed accept-clocks` if control's are right"}
 
-// doubtedMeters are those of such requests. None of their points is called one from the future, since in a repeat of
-// the request fewer are ahead.
+// doubtedMeters are those of such requests. They are remembered because in a repeat of the request fewer are ahead.
 type doubtedMeters struct {
 	mu         sync.Mutex
 	meters     map[string]bool
@@ -41,15 +43,20 @@ func (d *doubtedMeters) has(meter []byte) bool {
 
 func mayBeSlow(c cluster.Clock) bool { return c.Resumed || c.Jump-c.Followed > cluster.SmallJump }
 
+// doubtedUntil returns the latest stamp that may be doubted.
+func doubtedUntil(fresh *cluster.View) int64 {
+	return fresh.Newest() + int64(min(maxDoubtedLead, fresh.Settings.LateWindow/lateShare))
+}
+
 // noteCrowd brings the doubted meters up to date with the request's held points. fresh may be nil.
 func (q *request) noteCrowd(fresh *cluster.View) {
 	if fresh == nil {
 		return
 	}
 	d, held, newest, doubtful := &q.router.doubted, &q.unsure, fresh.Newest(), mayBeSlow(fresh.Clock)
-	points, meters := 0, map[string]bool{}
+	points, meters, until := 0, map[string]bool{}, doubtedUntil(fresh)
 	for i := 0; doubtful && i < held.Len() && len(meters) < maxDoubted; i++ {
-		if held.Times[i] > newest {
+		if held.Times[i] > newest && held.Times[i] <= until {
 			points, meters[string(held.Meter(i))] = points+1, true
 		}
 	}

@@ -113,7 +113,7 @@ func (q *request) retry(fresh *cluster.View) *cluster.View {
 	q.unsure, p.doubt = heldPoints{}, 0
 	for i, time := range held.Times {
 		switch {
-		case fresh != nil && time > fresh.Newest() && q.router.doubted.has(held.Meter(i)):
+		case fresh != nil && time > fresh.Newest() && time <= doubtedUntil(fresh) && q.router.doubted.has(held.Meter(i)):
 			q.refuse(crowdAhead, held.lines[i:i+1])
 		case fresh != nil && time > fresh.Newest():
 			q.refuseTime(point.Future, held.lines[i], time, fresh)

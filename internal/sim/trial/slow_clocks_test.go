@@ -82,7 +82,7 @@ func TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood(test *tes
 }
 
 func TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood(test *testing.T) {
-	for _, by := range []time.Duration{15 * time.Second, 9 * time.Minute} {
+	for _, by := range []time.Duration{15 * time.Second, time.Minute} {
 		play(test, controlOnStores(3, 1), func(t *trial) {
 			router := t.with(cluster.Router)[0]
 			setClocks(t.hosts, -by)
@@ -139,9 +139,10 @@ func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAcc
 		router := t.with(cluster.Router)[0]
 		t.restart(t.hosts, 30*time.Second)
 		t.Sleep(20 * time.Second)
+		ahead := time.Minute
 		requireFuture := func(right []line, fast []string, want int) {
 			for _, meter := range fast {
-				right = append(right, line{entry: t.newPoint(meter, t.Now()+int64(time.Minute))})
+				right = append(right, line{entry: t.newPoint(meter, t.Now()+int64(ahead))})
 			}
 			before := t.counts["points future"]
 			_ = t.ask(router, func() error { return t.write(router, right) })
@@ -154,6 +155,9 @@ func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAcc
 		requireFuture(t.backlog(10), crowd, 10)
 		requireFuture(t.backlog(2), crowd, 0)
 		requireFuture(t.liveLines(), t.meters[:2], 1) // only the one that was not among them
+		ahead = time.Hour                             // for which no collector can wait
+		requireFuture(t.liveLines(), crowd, 10)
+		ahead = time.Minute
 		if cluster.HealthOf(router.router.Problems()) == cluster.OK {
 			t.Fail(errors.New("the router names no problem"))
 		}
@@ -202,6 +206,16 @@ func TestControlDoesNotTakeSilenceOrAStopForAssentToItsClocks(test *testing.T) {
 			}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })
 		})
 	}
+}
+
+func TestRoutersThatAreLongGoneDoNotKeepClusterTimeBehind(test *testing.T) {
+	play(test, controlOnStores(3, 6), func(t *trial) {
+		t.lose(t.with(cluster.Router)[1:]...)
+		t.Sleep(5 * time.Second)
+		t.restart(t.where(func(*host) bool { return true }), 40*time.Second)
+		t.Sleep(40 * time.Second)
+		t.requireRightTime(2 * time.Second)
+	}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })
 }
 
 func TestWhenControlAloneIsMendedLivePointsWaitForTheOtherClocks(test *testing.T) {
