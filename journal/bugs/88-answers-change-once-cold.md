@@ -15,4 +15,7 @@ Such an answer now says so in `warnings`, which Prometheus's clients hand on, wh
 `TestAnAnswerThatChangesOnceItIsColdWarnsOrIsRefused` in `internal/server/promql` compares the tiers, and fails without that. Two older tests wanted no warning for whole cold buckets, and now want this one.
 The cost is a warning on nearly every answer over cold buckets, also for meters that never report on an edge.
 
+The tester of that change found one silent case: a point within a bucket's last millisecond, in a window that begins at that millisecond, for a plain selector or a function that is no figure of the summary.
+That warns too, also where a later point makes it harmless (`TestASampleThatAWindowLosesAtItsStartWarns`). A review found that the two older tests had come to accept a part of a warning, or any text. They now want the whole list.
+
 The second summary was weighed again and not built. Meters that report on round times would have two cold rows for each bucket, which about doubles their history, and every reader, merge and check of summaries would have to fold the pair.

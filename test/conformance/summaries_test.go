@@ -37,7 +37,8 @@ func TestAnswersOverSummariesAreExactOrSayHowTheyAreNot(t *testing.T) {
 	prom(`voltage < 207`, 1).is(200, value, 150, `"-"`)
 
 	n.await(fmt.Sprintf("/v1/readings?meter=a&precision=s&from=%d&to=%d", begin, begin+4), `{"rows":[{"count":4},{"count":4}]}`)
-	alike(`["*"]`)
+	alike(`["a cold bucket holds its start and not its end, so a point stamped exactly on a window's edge counts in the later window, ` +
+		`unlike a hot one; with offset 1ms, stamps in whole milliseconds count alike in both tiers"]`)
 	prom(`voltage`, 2).is(200, value, 210, `["*"]`)
 	prom(`avg(voltage)`, 2).is(200, value, 210, `["*"]`)
 	for expr, form := range map[string]string{

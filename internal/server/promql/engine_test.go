@@ -203,13 +203,15 @@ func outcome(t *testing.T, engine *Engine, r Request, expr string) (text string)
 }
 
 func TestAnAnswerOverSummariesIsExactOrWarnsOrIsRefused(t *testing.T) {
-	const exact, means = "answered []", "answered [cold data is shown as the mean of each 1m bucket"
-	const edges = "answered [a cold bucket holds its start and not its end"
+	const exact, edges = "answered []", "answered [" + edgesWarning + "]"
+	const meanText = "cold data is shown as the mean of each 1m bucket, which hides dips and peaks; " +
+		"min_over_time, max_over_time, avg_over_time, sum_over_time and count_over_time of whole buckets are exact"
+	const means, both = "answered [" + meanText + "]", "answered [" + edgesWarning + " " + meanText + "]"
 	engine, _ := halfCold()
 	for expr, want := range map[string]string{
 		`voltage`: means, `sum(load) * 1000`: means, `avg by (meter) (-load)`: means, `sum(load) / count(load)`: means,
 		`last_over_time(load[2m])`: means, `avg_over_time(load[5m:1m])`: means, `count(voltage) > 2`: means,
-		`load + 2 * voltage`: means, `max_over_time(load[1m]) and voltage`: "both tiers cold data is shown as the mean",
+		`load + 2 * voltage`: means, `max_over_time(load[1m]) and voltage`: both,
 		`min_over_time(voltage[1m]) < 207`: edges, `topk(3, max_over_time(load[5m]))`: edges, `absent_over_time(load[2m])`: edges,
 		`quantile_over_time(0.5, avg_over_time(load[1m])[10m:1m])`: edges, `voltage{meter="none"} < 207`: exact,
 		`voltage < 207`: `use min_over_time(voltage[1m])`, `253 < voltage offset 1m`: `use max_over_time(voltage[1m] offset 1m)`,

@@ -104,6 +104,21 @@ func TestAFixedTimeWithANegativeOffsetGivesPrometheusOwnAnswer(t *testing.T) {
 	}
 }
 
+// The point is in its bucket's last millisecond, so a hot read rounds it up into the next window.
+func TestASampleThatAWindowLosesAtItsStartWarns(t *testing.T) {
+	points := []querytest.Point{{Meter: "007", Time: 600e9 - 500, Values: querytest.Values(1, 7, 1)}}
+	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), points)
+	cluster.SetTiers(querytest.Tiers{ColdBelow: hour})
+	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
+	for expr, at := range map[string]int64{
+		`last_over_time(load[1m] offset 1ms)`: 660, `changes(load[1m] offset 1ms)`: 660, `load offset 1ms`: 900,
+	} {
+		if got := outcome(t, engine, every(0, 0, at), expr); got != "answered ["+edgesWarning+"]" {
+			t.Errorf("%s: %s", expr, got)
+		}
+	}
+}
+
 // One meter reports on each half minute, and the other once, on an edge.
 func TestAnAnswerThatChangesOnceItIsColdWarnsOrIsRefused(t *testing.T) {
 	points := []querytest.Point{{Meter: "a.b", Time: 600e9, Values: querytest.Values(1, 1, 1)}}

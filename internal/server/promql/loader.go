@@ -274,7 +274,8 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 // checkBucket fails if a summary of the bucket would make the answer false.
 func (l *loader) checkBucket(field int, b bucket) error {
 	at, met := l.grid.meets(b)
-	l.edged = l.edged || l.grid.endsBeside(b) || l.need == needFigures && l.grid.beginsBeside(b)
+	// A window that begins at the last millisecond does not meet the bucket, but had its latest points while they were hot.
+	l.edged = l.edged || l.grid.endsBeside(b) || l.grid.beginsBeside(bucket{b.last, b.last}) || l.need == needFigures && l.grid.beginsBeside(b)
 	switch {
 	case !met:
 	case l.need == needLast:
