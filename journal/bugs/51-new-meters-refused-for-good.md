@@ -35,6 +35,13 @@ A crowded leader now asks the groups that had the range in the last late window 
 
 It costs a call for each write with strangers to a crowded group, for a late window after a move. Health was `degraded` while points were refused. It is now `failing`, with `new_meters_refused`.
 
+## A dead former group made a sound leader look slow
+
+The tester of that fix moved a range out of a dead group. Each write with a moved meter waited its 0.7 s, so control replaced the new leader as slow. That woke a resting replica, overcrowded its store, and known meters were refused.
+
+Once a question goes unanswered, no write waits for that group. It is asked in the background until it answers again. `TestMetersThatLeaveADeadGroupWaitForItOnlyOnce` in `internal/sim/trial` fails without that.
+Skipping the groups whose stores control calls down would have missed a cut link or a stuck group. The cost is that the wait no longer slows a flood while the former group is silent, even if only for an election.
+
 ## Tried or considered first
 
 `overloaded` would have made the Go Writer keep its turn, and so hold up its known meters.

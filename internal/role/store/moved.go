@@ -3,6 +3,7 @@ package store
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -64,14 +65,39 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 		for _, i := range places {
 			asked.Add(w.points.Partitions[i], w.points.Meter(i), w.points.Times[i], w.points.ValuesOf(i))
 		}
-		answer, err := s.agent.CallGroup(group, rpc.KindStrangers, deadline.Left(), asked.Bytes())
-		if err != nil || len(answer) != len(places) {
+		answer := s.askUnlessSilent(group, asked.Bytes(), deadline.Left())
+		if len(answer) != len(places) {
 			continue
 		}
 		for n, i := range places {
 			w.denials[i] += int(answer[n])
 		}
 	}
+}
+
+// askUnlessSilent returns a group's answer, or nil. No write waits for a group that left its last question unanswered, or
+// this leader would pass for slow. Such a group gets one question at a time in the background, until it answers again.
+func (s *Store) askUnlessSilent(group timeline.GroupID, question []byte, wait time.Duration) []byte {
+	ask := func(wait time.Duration) []byte {
+		answer, err := s.agent.CallGroup(group, rpc.KindStrangers, wait, question)
+		if err != nil {
+			s.silent.LoadOrStore(group, new(atomic.Bool))
+			return nil
+		}
+		s.silent.Delete(group)
+		return answer
+	}
+	entry, silent := s.silent.Load(group)
+	if !silent {
+		return ask(wait)
+	}
+	if asking := entry.(*atomic.Bool); !asking.Swap(true) {
+		s.rt.Go(func() {
+			defer asking.Store(false)
+			ask(askWait)
+		})
+	}
+	return nil
 }
 
 // serveStrangers answers with a byte for each point of a batch, which is 1 if the group does not know its meter.

@@ -101,3 +101,51 @@ func TestInventedIdsCostNoMeterThatMovesItsPoints(test *testing.T) {
 		}))
 	}, func(s *cluster.Settings) { s.Autopilot = false })
 }
+
+// The stores are at their limit on meters, so the new group's leader has questions for the dead one.
+func TestMetersThatLeaveADeadGroupWaitForItOnlyOnce(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		for _, h := range t.with(cluster.Store) {
+			h.memory = 12 << 20
+		}
+		t.Sleep(15 * time.Second)
+		via := t.with(cluster.Router)[0]
+		send := func(format string, first, count int) (stored bool) {
+			var body []byte
+			for i := range count {
+				body = fmt.Appendf(body, "reading,meter="+format+" voltage=1 %d\n", first+i, t.Now())
+			}
+			t.check(via.Name, t.ask(via, func() error { stored = via.router.Write(body, time.Nanosecond).Accepted == count; return nil }))
+			return stored
+		}
+		send("z-known-%d", 0, 300)
+		for _, meter := range t.meters {
+			for invented := 0; send(meter+"%0120d", invented, 200); invented += 200 {
+				t.Sleep(100 * time.Millisecond)
+			}
+		}
+		dead := t.membersOf(t.groupOf("z"))[:2]
+		for _, h := range dead {
+			t.takeDown(h, true)
+		}
+		t.Sleep(12 * time.Second)
+		t.check(via.Name, t.move(via, "z"))
+		t.Sleep(15 * time.Second)
+		for i := range 30 {
+			began := t.Elapsed()
+			if stored, took := send("z-known-%d", 10*i, 10), t.Elapsed()-began; !stored || i > 0 && took > 300*time.Millisecond {
+				t.Fail(fmt.Errorf("request %d took %v, and all is stored: %v", i, took, stored))
+			}
+		}
+		// Once the group is back it is asked again, so invented ids get no room.
+		for _, h := range dead {
+			h.keptDown--
+		}
+		t.Sleep(15 * time.Second)
+		send("z-new-%d", 0, 1)
+		t.Sleep(time.Second)
+		if send("z-invented-%0110d", 0, 500) {
+			t.Fail(errors.New("invented ids pass for meters that moved"))
+		}
+	}, func(s *cluster.Settings) { s.Autopilot = false })
+}
