@@ -36,3 +36,7 @@ The first fix stays for format 1, whose programs pass over the new entries, and 
 - Control ended the leaver's replica on the leader's word that the exchange was over. If that leader then fell silent before its followers knew, they needed a vote that was gone, so one fault stopped the group.
   I had seen that window, and only tried to narrow it with a message, which another rule then dropped. The leader now reports a removal only once a later entry is committed, since that shows a majority knows of it (`settledRevision`).
   In a quiet group that costs one more entry. `TestALeaderThatAloneKnowsTheEndOfAnExchangeStopsNoGroup` fails on 4 of its 16 seeds without it.
+
+It raised two more by reading. Recovery took whole copies of the leaver and its successor for half of the group, though the two that stay are a majority without them. It now needs one more copy once the successor is known to have voted
+(`TestALeaverAndASuccessorThatHasVotedProveNothingBetweenThem`). If no copy or replica that is present at the rebuilding shows that vote, the old count stands; that takes most disks lost in the second or two before control forgets the leaver.
+And a leader that an exchange votes out found no heir if all the others were leaving too. It now takes any. That has no test.

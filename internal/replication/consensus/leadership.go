@@ -156,12 +156,13 @@ func (r *Replica) keepsUp(p tracker.Progress) bool {
 	return p.State == tracker.StateReplicate && p.RecentActive && p.Match+caughtUpEntries >= r.hard.Commit
 }
 
-// heir returns the staying voter of the best standing that is furthest along, or 0 if none is fit and keeps up.
+// heir returns the staying voter of the best standing that is furthest along, or 0 if none is fit and keeps up. A leader that
+// an exchange votes out takes a leaving one too, since no other change can follow until another leads.
 func (r *Replica) heir(group *cluster.Group) (heir uint64) {
 	best, match := behind, uint64(0)
 	for id, p := range r.followers() {
 		s := r.standingOf(id)
-		if !p.IsLearner && !r.outgoing(id) && r.keepsUp(p) && (s > best || s == best && p.Match > match) && (group == nil || staying(group, id)) {
+		if !p.IsLearner && !r.outgoing(id) && r.keepsUp(p) && (s > best || s == best && p.Match > match) && (group == nil || staying(group, id) || r.outgoing(r.ID)) {
 			heir, best, match = id, s, p.Match
 		}
 	}

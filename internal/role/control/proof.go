@@ -39,7 +39,21 @@ func (w wreck) gap() cluster.Gap {
 	return gap
 }
 
-func (w wreck) half() int { return (len(w.group.Staying()) + 1) / 2 }
+// half returns how many whole copies prove that. Once a successor has voted, a majority may have done without both it and the
+// member that it replaces, so each such pair takes one more.
+func (w wreck) half() int {
+	half, all := (len(w.group.Staying())+1)/2, slices.Concat(w.running, w.aside)
+	voted := func(m cluster.Member) bool {
+		return slices.ContainsFunc(all, func(r relic) bool { return r.Replica == m.Replica && r.Whole }) ||
+			slices.ContainsFunc(w.live, func(r cluster.ReplicaReport) bool { return slices.Contains(r.Voters, m.Replica) })
+	}
+	for _, leaver := range w.group.Members {
+		if leaver.Leaving && slices.ContainsFunc(w.group.Staying(), func(m cluster.Member) bool { return m.Since == leaver.Since && voted(m) }) {
+			half++
+		}
+	}
+	return half
+}
 
 // holesAreFilled reports whether half the members have copies that are whole, or lack only entries that another has.
 func (w wreck) holesAreFilled() bool {

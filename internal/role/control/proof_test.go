@@ -81,3 +81,24 @@ func TestNoOneWaitsForAMemberThatItsOwnDiskHasForgotten(t *testing.T) {
 		}
 	}
 }
+
+// The two members that stay are a majority of the old voters and of the new.
+func TestALeaverAndASuccessorThatHasVotedProveNothingBetweenThem(t *testing.T) {
+	for _, voted := range []bool{false, true} {
+		group := cluster.Group{ID: 1, Members: []cluster.Member{
+			{Node: "a", Replica: 1}, {Node: "b", Replica: 2}, {Node: "c", Replica: 3, Leaving: true, Since: 9}, {Node: "d", Replica: 4, Since: 9},
+		}}
+		reports := map[string]*cluster.Report{
+			"a": {Aside: []cluster.AsideReport{{ID: 101, Group: 1, Replica: 1, LastIndex: 20}}},
+			"c": {Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 3, LastIndex: 50, Votes: true}}},
+			"d": {Replicas: []cluster.ReplicaReport{{Group: 1, Replica: 4, LastIndex: 49, Votes: voted}}},
+		}
+		for name, report := range reports {
+			report.Name = name
+		}
+		gap := assess(&cluster.View{}, group, reports).gap()
+		if want := map[bool]int64{false: 1, true: 2}[voted]; gap.Needed != want || len(gap.Awaits) > 0 {
+			t.Errorf("the successor has voted: %v; the gap needs %d more copies, or those of %v", voted, gap.Needed, gap.Awaits)
+		}
+	}
+}
