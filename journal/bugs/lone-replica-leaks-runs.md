@@ -12,6 +12,7 @@ Taking no checkpoint for an entry that stored nothing would not do: its replay w
 
 **Test.** `TestRepeatsThatMeetALoneReplicasDamagedRunMakeFewRuns` finds 200 runs without the fix. The tester's script now ends with 4 runs and 29 open files.
 
-**Cost.** One atomic load for each call and each entry. Each new point that meets damage still costs one run.
+**Cost.** One atomic load for each call and each entry.
 
-**Still so.** The damaged run cannot be sealed, so no later one is, and each ordinary flush leaves its run. [That is open](retiring-a-lone-damaged-replica.md).
+**Still open.** Each request with a point that meets the damage for the first time costs one run, as the tester of this fix showed with `test/known/lone-damaged-run-leaks-with-a-backlog.py`. Refusing a whole span of time instead would refuse late points that can be stored.
+The damaged run cannot be sealed, so no later one is, and each ordinary flush leaves its run. [That is open](retiring-a-lone-damaged-replica.md).

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"io"
 	"path"
 	"slices"
 	"time"
@@ -65,10 +66,31 @@ func (h *Host) impasseLoop() {
 				next[r] = agreed[r] + 1
 			}
 			if next[r] == impasseChecks {
-				r.standAside(doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
+				r.giveUp()
 			}
 		}
 		agreed = next
+	}
+}
+
+func (r *Replica) giveUp() {
+	r.standAside(doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
+}
+
+// NoCopy tells a lone voter that nothing has a copy of a damaged file. With one replica it goes on beside that. If its group is to
+// have more, as one has that was rebuilt from it, the others could never copy it, which is an impasse too.
+func (r *Replica) NoCopy(name string) {
+	view, group := r.host.view.Load(), r.host.group(r.Group)
+	// Control starts the group again only while it hears from all its members.
+	if view.Format < cluster.Format2 || group == nil || len(group.Staying()) < 2 ||
+		slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down || !view.Intact(m) }) {
+		return
+	}
+	switch err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), io.Discard); {
+	case err == nil:
+		r.locked(func() { r.damaged = slices.DeleteFunc(r.damaged, func(other string) bool { return other == name }) })
+	case isDamage(err) && !disk.Unreadable(err) && r.Alone():
+		r.giveUp()
 	}
 }
 

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"maps"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,8 +11,10 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
 // A replica with no peers has none to mend a damaged file from, and goes on beside it. This file is what it can do about that.
@@ -19,30 +23,66 @@ import (
 // have one, since the opening might not get past another.
 func (m *machine) mendFromBucket() (more bool, err error) {
 	var copies []catalog.Copy
-	all := m.Catalog().Copies
 	for _, name := range m.replica.Unmendable() {
-		i := slices.IndexFunc(all, func(c catalog.Copy) bool { return c.Name == name })
-		if i < 0 {
+		copied, ok := copyOf(m.Catalog(), name)
+		if !ok {
+			m.replica.NoCopy(name)
 			return false, nil
 		}
-		copies = append(copies, all[i])
+		copies = append(copies, copied)
 	}
 	if len(copies) == 0 {
 		return false, nil
 	}
-	m.downloading.Acquire(1, sched.Forever)
 	for i := 0; i < len(copies) && err == nil; i++ {
-		if err = m.stopped(); err == nil {
-			err = m.store.tier.Source("").Download(copies[i], m.borrower.FS, m.dir, m.store.host.Scheduler, m.stopped)
-		}
+		err = m.replace(copies[i])
 	}
-	m.downloading.Release(1)
 	if err == nil {
-		m.store.log.Info("mended files from the cold store", "group", m.replica.Group, "files", len(copies))
 		m.replica.Reopen()
 		m.changed.Await(m.store.rt, sched.Forever, m.closed.Load)
 	}
 	return false, err
+}
+
+// openEngine gets past the damaged blocks that a lone replica can replace, since one with a damaged index fails the opening.
+func (m *machine) openEngine(cfg hot.Config, saved []byte) (*hot.Engine, error) {
+	for last := ""; ; {
+		engine, err := hot.Open(cfg, saved)
+		corrupt, damaged := errors.AsType[*disk.CorruptError](err)
+		if !damaged || corrupt.Path == last || m.borrower.owes() || !m.replica.Alone() {
+			return engine, err
+		}
+		files, failure := hot.CatalogOf(saved, m.dir)
+		if failure != nil {
+			return nil, err
+		}
+		if copied, ok := copyOf(files, path.Base(corrupt.Path)); !ok || m.replace(copied) != nil {
+			return nil, err
+		}
+		last = corrupt.Path
+	}
+}
+
+func copyOf(files *catalog.Catalog, block string) (_ catalog.Copy, ok bool) {
+	i := slices.IndexFunc(files.Copies, func(c catalog.Copy) bool { return c.Name == block })
+	if i < 0 {
+		return catalog.Copy{}, false
+	}
+	return files.Copies[i], true
+}
+
+// replace downloads a block over its file.
+func (m *machine) replace(copied catalog.Copy) error {
+	m.downloading.Acquire(1, sched.Forever)
+	defer m.downloading.Release(1)
+	err := m.stopped()
+	if err == nil {
+		err = m.store.tier.Source("").Download(copied, m.borrower.FS, m.dir, m.store.host.Scheduler, m.stopped)
+	}
+	if err == nil {
+		m.store.log.Info("mended a file from the cold store", "group", m.replica.Group, "file", copied.Name)
+	}
+	return err
 }
 
 // retrialPause is how often points that met damage are tried again, in case it has passed.

@@ -1,9 +1,13 @@
 package trial
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // emptyAndDamage stops the stores once their blocks are in a checkpoint. It empties the first, and garbles the blocks of some others.
@@ -49,4 +53,34 @@ func TestTwoDamagedReplicasBesideAnEmptiedOneCanBeRecovered(test *testing.T) {
 		r.writeOnce()
 		r.awaitSurvey("declaring the loss", func(_, lost int) bool { return lost > 0 })
 	})
+}
+
+func TestAGroupThatIsRebuiltFromADamagedReplicaStartsAgain(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, late, file := flushedTrial(w, func(*cluster.Settings) {})
+		t.onEvent = func(*host) { clear(t.elected) } // A group that starts again counts its terms anew.
+		w.Sleep(time.Minute)
+		stores := t.with(cluster.Store)
+		for _, h := range stores {
+			t.takeDown(h, true)
+			h.machine.Disk.FlipBit(file, 20)
+		}
+		for _, h := range stores {
+			if h != late {
+				h.keptDown--
+			}
+		}
+		w.Sleep(2 * time.Minute)
+		late.keptDown--
+		w.Sleep(5 * time.Second)
+		t.await("having three voters", 2*recoveryLimit, func() error {
+			if r := late.node.Host.Replica(1); !late.up() || r == nil || t.routersView().Groups[1].RebuiltAt == 0 || len(r.Voters()) != 3 {
+				return errors.New("the group has not")
+			}
+			return t.writeEverywhere()
+		})
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
 }

@@ -10,15 +10,21 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
+// loneTrial has one replica of each group, and blocks that the cold store has copies of. It returns the store of group 1.
+func loneTrial(w *sim.World) (*trial, *host) {
+	t := shapedTrial(w, nil, controlApart(2), func(s *cluster.Settings) { s.Replicas, s.LateWindow = 1, 6*time.Second })
+	for range 100 {
+		t.check("a router", t.writeEverywhere())
+		w.Sleep(100 * time.Millisecond)
+	}
+	w.Sleep(5 * time.Minute)
+	return t, t.where(func(h *host) bool { return h.Has(cluster.Store) && h.node.Host.Replica(1) != nil })[0]
+}
+
 func TestALoneReplicaMendsABlockFromTheColdStoreAndRetires(test *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
-		t := shapedTrial(w, nil, controlApart(2), func(s *cluster.Settings) { s.Replicas, s.LateWindow = 1, 6*time.Second })
-		for range 100 {
-			t.check("a router", t.writeEverywhere())
-			w.Sleep(100 * time.Millisecond)
-		}
-		w.Sleep(5 * time.Minute)
-		store, router := t.where(func(h *host) bool { return h.Has(cluster.Store) && h.node.Host.Replica(1) != nil })[0], t.with(cluster.Router)[0]
+		t, store := loneTrial(w)
+		router := t.with(cluster.Router)[0]
 		store.machine.Disk.FlipBit(largestFile(store, "groups/1/block"), 20)
 		t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(store.Name) }))
 		t.await("retiring", 2*recoveryLimit, func() error {
@@ -73,6 +79,24 @@ func TestRepeatsThatMeetALoneReplicasDamagedRunMakeFewRuns(test *testing.T) {
 		}
 		t.invert(store, file)
 		t.await("taking the repeat once the damage has passed", recoveryLimit, repeat)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestALoneReplicaOpensAfterMendingABlocksIndex(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store := loneTrial(w)
+		t.alter(store, func(d *sim.Disk) {
+			block := largestFile(store, "groups/1/block")
+			d.FlipBit(block, d.Files()[block]-12)
+		})
+		w.Sleep(30 * time.Second)
+		t.check("a router", t.readAll())
+		if aside := store.node.Host.Aside(); len(aside) > 0 {
+			test.Errorf("the store has set aside %+v", aside)
+		}
 	})
 	if err != nil {
 		test.Fatal(err)

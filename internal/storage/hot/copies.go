@@ -44,3 +44,12 @@ func StateOf(c *catalog.Catalog) ([]byte, error) {
 	blocks := sealed.State{Sealed: c.Sealed, Early: c.Early, Blocks: catalog.Names(c.Blocks)}
 	return manifest{openState: openState{Cut: c.Early}, sealedState: blocks, Catalog: c.Encode()}.encode()
 }
+
+// CatalogOf returns the catalog in a state, and opens no file. That of the first release's is empty.
+func CatalogOf(state []byte, dir string) (*catalog.Catalog, error) {
+	saved, err := decodeManifest(state, dir)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Decode(saved.Catalog)
+}
