@@ -43,7 +43,7 @@ func (p *process) vetColdStore(certificate *x509.Certificate) error {
 
 // prepareBucket makes sure that a URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes
 // one that is no other's, and leaves its mark. Any other takes only its own, at a new address. A backup's bucket
-// must be neither the cluster's own nor another's.
+// must be neither the cluster's own nor another's, nor that of this cluster at another site.
 func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, error) {
 	objects, err := p.openBucket(req.URL)
 	if err != nil {
@@ -55,7 +55,7 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, 
 	case req.Backup && strings.TrimSuffix(req.URL, "/") == strings.TrimSuffix(view.Settings.ColdURL, "/"):
 		err = cold.ErrOwnBucket
 	case req.Backup:
-		err = p.claimBucket(view, objects, req.URL, cold.MarkBackup)
+		err = p.claimBucket(view, objects, req.URL, func(b bucket.Bucket, id string) error { return cold.MarkBackup(b, id, p.agent.Site()) })
 	case view.Formed() && view.Settings.ColdURL != "" && view.Bucket != cluster.BucketUnused:
 		err = p.recognizeBucket(view, objects)
 	default:
@@ -67,7 +67,7 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, 
 // final keeps a caller from retrying a refusal.
 func final(err error) error {
 	switch {
-	case errors.Is(err, cold.ErrBackup) || errors.Is(err, cold.ErrOwnBucket):
+	case errors.Is(err, cold.ErrBackup) || errors.Is(err, cold.ErrOwnBucket) || errors.Is(err, cold.ErrOtherSite):
 		return rpc.Errorf(rpc.Conflict, "%v", err)
 	case bucket.Refused(err):
 		return rpc.Errorf(rpc.Conflict, "every store needs a key that may write, read, list and delete in the bucket: %v", err)

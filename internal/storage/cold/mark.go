@@ -20,6 +20,9 @@ const (
 	// A backup has a mark of another name. The cluster must never take it for its own bucket, or it would sweep it.
 	backupPrefix = "wattshed-backup-"
 	backupText   = "This bucket holds a backup of the Wattshed cluster whose id is in this object's name.\n"
+	// Copies of a cluster have its id, so a second mark says which of them backs up there.
+	sitePrefix = "wattshed-site-"
+	siteText   = "Only the copy of the cluster that runs at the site in this object's name may back up here.\n"
 	// glanceObjects is how many objects Occupant looks at for a cluster that has left no mark.
 	glanceObjects = 10_000
 )
@@ -28,6 +31,8 @@ var (
 	// ErrBackup and ErrOwnBucket refuse to use one bucket both as a cluster's own and for its backups.
 	ErrBackup    = errors.New("that bucket holds a backup, which only `wattshed restore` can use")
 	ErrOwnBucket = errors.New("that is the cluster's cold store; a backup needs another bucket or prefix")
+	// ErrOtherSite keeps a drill's backups from replacing those of its original. A cluster that has moved looks the same.
+	ErrOtherSite = errors.New("the bucket has the backups of this cluster at other addresses")
 
 	errWrongBucket = errors.New("the bucket is not the cluster's own")
 	// errUnmarked holds up a group with no cold data, which cannot tell one bucket from another.
@@ -45,9 +50,22 @@ func Mark(b bucket.Bucket, clusterID string) error {
 	return b.Put(markPrefix+clusterID, strings.NewReader(markText), int64(len(markText)))
 }
 
-// MarkBackup makes a bucket one for the cluster's backups.
-func MarkBackup(b bucket.Bucket, clusterID string) error {
+// MarkBackup makes a bucket one for the backups of the cluster at one site.
+func MarkBackup(b bucket.Bucket, clusterID string, site uint64) error {
 	if err := refuse(b, markPrefix+clusterID, ErrOwnBucket); err != nil {
+		return err
+	}
+	own := fmt.Sprintf("%s%s-%d", sitePrefix, clusterID, site)
+	err := b.List(sitePrefix+clusterID+"-", func(name string, _ int64) error {
+		if name == own {
+			return nil
+		}
+		return fmt.Errorf("%w; give another bucket or prefix or, if the cluster has moved here for good, remove the object %s from it", ErrOtherSite, name)
+	})
+	if err == nil {
+		err = b.Put(own, strings.NewReader(siteText), int64(len(siteText)))
+	}
+	if err != nil {
 		return err
 	}
 	return b.Put(backupPrefix+clusterID, strings.NewReader(backupText), int64(len(backupText)))

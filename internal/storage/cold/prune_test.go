@@ -48,7 +48,7 @@ type gapped struct {
 }
 
 func (r *rig) backingUpTo(target bucket.Bucket) *gapped {
-	if err := MarkBackup(target, clusterID); err != nil {
+	if err := MarkBackup(target, clusterID, r.site); err != nil {
 		r.t.Fatal(err)
 	}
 	l, k := r.newLeader()
