@@ -36,8 +36,12 @@ func newCheckColdCommand() *cobra.Command {
 	check := &coldCheck{conn: addConnectionFlags(cmd)}
 	cmd.Flags().StringVar(&check.url, "cold-url", "", "`URL` of the bucket, if not the one in the cluster's settings")
 	cmd.Flags().BoolVar(&check.deep, "deep", false, "read back and decode every byte, instead of comparing sizes")
+	site := cmd.Flags().Uint64("site", 0, "`number` of the copy whose manifests count, if several have written to the cold URL")
 	show := addJSONFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if cmd.Flags().Changed("site") {
+			check.site = site
+		}
 		run := check.againstCluster
 		// The environment or a settings file may name the cluster for every command.
 		router, bucket := cmd.Flag("url"), cmd.Flag("cold-url")
@@ -61,6 +65,7 @@ type coldCheck struct {
 	conn *connection
 	url  string
 	deep bool
+	site *uint64
 }
 
 // openTier reaches the bucket that a flag names.
@@ -83,6 +88,7 @@ func (c *coldCheck) againstManifests(context.Context) ([]cold.GroupReport, error
 	if err != nil {
 		return nil, err
 	}
+	tier.Site = c.site
 	return tier.Check(c.deep)
 }
 

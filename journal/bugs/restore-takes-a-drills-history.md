@@ -16,3 +16,14 @@ Each folder had been judged by itself. Now a site that loses in one folder is le
 **Tests.** `TestARestoreDoesNotTakeADrillForTheOriginalThatItOutlasted` and `TestARestoreTakesNoGroupAndNoViewOfADrillThatHasEnded`.
 
 **Cost.** If a cluster moved on disks that were copied while it ran, a restore needs `--site`. Each folder's last manifest is read twice. A drill at the original's own addresses cannot be told from it, and counts if it outlasts it.
+
+## The old hosts of a moved cluster
+
+**Found by** the tester of that fix, a model. A cluster was moved by copying its disks, and was lost later. Its old hosts came up, took no write, and outlasted it. They had made fewer moves, so `restore` took them, and lacked every point since the move.
+
+**Fix.** The history with fewer moves must also have stored no less. The measure is the index of the last entry with points, which each manifest has, summed over the groups. By folder it would fail, since one idle group would make the moved cluster a rival in all.
+`check-cold` takes `--site` too, as its report had no other cure. `TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved` shows it.
+
+**Not taken.** The time at which a receipt first showed new points. Old hosts report their last points from before the move only when they come up again.
+
+**Cost.** `--site` is needed after a drill that made more entries than its original has since. Old hosts that take writes until their logs are the longer are an original whose drill has ended, and count.

@@ -28,6 +28,8 @@ type head struct {
 // descent is what the whole bucket shows of the history that counts.
 type descent struct {
 	rivalSites []uint64
+	// stored has, for each site, the sum over its groups of the last index at which the log stored points.
+	stored map[uint64]uint64
 	// A manifest whose view had not reached recent is from long before the end. The cluster then had so many groups.
 	recent int64
 	groups int
@@ -63,10 +65,11 @@ func quietOf(m *catalog.Manifest) int64 {
 }
 
 // outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before, and must not be
-// the original of which this one is a copy.
-func (h *head) outranks(other *head) bool {
+// the original of which this one is a copy. Nor may it have stored more, as a cluster does that has moved away from this one's hosts.
+func (l *descent) outranks(h, other *head) bool {
+	own, theirs := h.Receipt, other.Receipt
 	return writtenAt(h.Manifest)-writtenAt(other.Manifest) >= quietOf(h.Manifest) &&
-		(h.Receipt.Site == other.Receipt.Site || h.Receipt.Moves < other.Receipt.Moves)
+		(own.Site == theirs.Site || own.Moves < theirs.Moves && l.stored[own.Site] >= l.stored[theirs.Site])
 }
 
 func (h *head) ambiguityWith(other *head) error {
@@ -76,7 +79,7 @@ func (h *head) ambiguityWith(other *head) error {
 	}
 	until := func(h *head) string { return time.Unix(0, writtenAt(h.Manifest)).UTC().Format(time.RFC3339) }
 	return fmt.Errorf("two copies of the cluster wrote to the bucket, at site %d until %s and at site %d until %s; "+
-		"choose one with restore --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(h), other.Receipt.Site, until(other))
+		"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(h), other.Receipt.Site, until(other))
 }
 
 // headsOf returns the head of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
@@ -110,7 +113,7 @@ func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object)
 	})
 	if len(heads) > 0 {
 		last = heads[0]
-		if i := slices.IndexFunc(heads[1:], func(other head) bool { return !last.outranks(&other) }); i >= 0 {
+		if i := slices.IndexFunc(heads[1:], func(other head) bool { return !line.outranks(&last, &other) }); i >= 0 {
 			last.ambiguity = last.ambiguityWith(&heads[1+i])
 		}
 	}
@@ -122,6 +125,7 @@ func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object)
 func (t *Tier) descentOf(h *holdings) (*descent, error) {
 	var folders [][]head
 	var last *catalog.Manifest
+	line := &descent{stored: map[uint64]uint64{}}
 	for _, group := range h.groups() {
 		heads, _, err := t.headsOf(h.folders[group].manifests, func(*catalog.Manifest) bool { return false })
 		if err != nil {
@@ -134,8 +138,8 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 			}
 		}
 		folders = append(folders, heads)
+		line.count(heads)
 	}
-	line := &descent{}
 	switch {
 	case last == nil && t.Site != nil:
 		return nil, fmt.Errorf("no copy of the cluster ran until its end at site %d", *t.Site)
@@ -146,12 +150,24 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 	for _, heads := range folders {
 		own := slices.IndexFunc(heads, func(h head) bool { return h.Receipt.Site == last.Receipt.Site })
 		for _, other := range heads {
-			if site := other.Receipt.Site; own >= 0 && site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || heads[own].outranks(&other)) {
+			if site := other.Receipt.Site; own >= 0 && site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || line.outranks(&heads[own], &other)) {
 				line.rivalSites = append(line.rivalSites, site)
 			}
 		}
 	}
 	return line, nil
+}
+
+// count adds one folder to stored.
+func (l *descent) count(heads []head) {
+	furthest := map[uint64]uint64{}
+	for _, h := range heads {
+		site, index := h.Receipt.Site, h.Receipt.Echo.Index
+		if index > furthest[site] {
+			l.stored[site] += index - furthest[site]
+			furthest[site] = index
+		}
+	}
 }
 
 // outlineOf leaves out the files and the timeline, which are too large to keep for every folder.

@@ -100,3 +100,42 @@ func TestARestoreDeclaresAGroupOfWhichADrillLeftNoManifest(t *testing.T) {
 		t.Errorf("a check gives %+v and %v", reports, err)
 	}
 }
+
+func TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	r.view.Groups, r.stored.Index = 3, 100
+	idle := r.clone() // a group that stores nothing at either site
+	idle.group = 2
+	_, k := r.newLeader()
+	_, kIdle := idle.newLeader()
+	runBoth(r, k, idle, kIdle, 40)
+	moved, movedIdle := r.clone(), idle.clone()
+	moved.site, movedIdle.site, moved.stored.Index = 1, 1, 200
+	_, km := moved.newLeader()
+	_, kmIdle := movedIdle.newLeader()
+	runBoth(moved, km, movedIdle, kmIdle, 5)
+	r.now, idle.now = moved.now, moved.now
+	runBoth(r, k, idle, kIdle, 15)
+	tier := NewTier(r, r.bucket, 0)
+	if _, err := tier.PlanRestore("", "", math.MaxInt64); err == nil || !strings.Contains(err.Error(), "--site") {
+		t.Fatalf("a restore says %v", err)
+	}
+	requireHistory := func(of *rig) {
+		t.Helper()
+		plan, err := tier.PlanRestore("", "", math.MaxInt64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if o, _ := parseName(plan.Origins[1].Manifest); o.Stamp != of.catalog.Receipt.Announced {
+			t.Errorf("a restore takes %s, which is not the last of site %d", o.name, of.site)
+		}
+	}
+	tier.Site = &moved.site
+	requireHistory(moved)
+
+	// Once the old hosts have stored more, the other was a drill.
+	r.stored.Index, tier.Site = 300, nil
+	runBoth(r, k, idle, kIdle, 3)
+	requireHistory(r)
+}

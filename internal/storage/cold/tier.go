@@ -52,7 +52,7 @@ type Tier struct {
 	// Former, if set, returns the URL that the bucket has moved from, or "".
 	Former func() string
 
-	// Site, if set, chooses among the copies of a cluster that have written to the bucket, for a restore.
+	// Site, if set, chooses among the copies of a cluster that have written to the bucket, for a restore or a check.
 	Site *uint64
 
 	probe     probe
