@@ -45,3 +45,6 @@ The simulator's failures had a second cause, which could be mended. A group with
 the drill seemed to go on from the group's own history. Such a group now commits an edit each beat, as any other does, and the special case is gone (`TestAGroupWithNoPointsDoesNotTakeADrillThatItNeverSawForItsFuture`). That costs an empty group one entry in 5 minutes.
 
 For the case that is left, the simulator's operator accepts a loss only if each gap shows the echo of a drill's last manifest, and that was written while the original was down. Every point is still owed afterwards.
+
+**A drill that fell silent while it ran** (seed 710514 of the simulator). A drill at the original's addresses shortened its retention until two groups had no data, and a group with none wrote no manifests. After 3 beats the original took it for a history
+that had ended, and declared a loss. That wait is only for histories of under 8 beats, so an emptied group now goes on with its manifests for its process's first 11. `TestADrillWhoseDataExpiresAtOnceStillShowsThatItRuns` shows it.

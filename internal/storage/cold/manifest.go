@@ -35,7 +35,9 @@ func (k *Keeper) publish() (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if !holdsData(state) && (unchanged || !slices.ContainsFunc(manifests, func(o object) bool { return state.Committed(o.Stamp) })) {
+	// A copy whose data has expired must not fall silent while its original could take that for the end of a forgotten history.
+	young := now-k.tier.started < (quietBeats+silentBeats)*k.ages.beat
+	if !holdsData(state) && (unchanged && !young || !slices.ContainsFunc(manifests, func(o object) bool { return state.Committed(o.Stamp) })) {
 		// The group still parts from any copy of it, whose first manifest would otherwise seem to go on from the group's own history.
 		if k.editor.Format() >= cluster.Format2 {
 			err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})

@@ -386,3 +386,21 @@ func TestACopyDeletesNoSegmentThatItsOriginalWasUploading(t *testing.T) {
 	drill.mustRun(kd, 2*k.ages.wait, time.Second)
 	r.audit(r.catalog)
 }
+
+func TestADrillWhoseDataExpiresAtOnceStillShowsThatItRuns(t *testing.T) {
+	t.Parallel()
+	r := steadyRig(t)
+	drill := r.clone()
+	drill.stored, drill.quietFrom = cluster.Stamp{Reign: 1, Index: 9}, r.now-int64(2*r.settings.LateWindow)
+	drill.settings.HotRetention, drill.settings.ColdRetention = r.settings.LateWindow, r.settings.LateWindow
+	_, kd := drill.newLeader()
+	drill.mustRun(kd, 2*time.Second, time.Second)
+	if holdsData(drill.catalog) {
+		t.Fatalf("the drill still has %s", drill.catalog.Encode())
+	}
+	r.now = drill.now
+	_, k := r.newLeader()
+	if runBoth(r, k, drill, kd, 20); r.lacked.Index != 0 {
+		t.Errorf("the drill has cost the original %v", r.lacked)
+	}
+}
