@@ -202,6 +202,7 @@ func (t *trial) loseEverything() {
 	heir := t.restoreFrom(plan, source)
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
+			t.acceptDoubts(heir) // A backup that was made while one stood has it still.
 			return t.ask(heir.hosts[0], func() error { return t.read(heir.hosts[0], everything(), summed) })
 		})
 		// The second answer has to do without the source.

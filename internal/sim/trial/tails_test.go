@@ -18,12 +18,12 @@ import (
 // acceptDoubts is the operator of an ordinary trial. If a majority has stopped together, the last entries of a store that stays away
 // until they are cold, or that clash with later ones, may have been acknowledged for all that the cluster can tell. It declares
 // just their times. Only such a span is accepted, and every point that was acknowledged still has to be read.
-func (t *trial) acceptDoubts() {
+func (t *trial) acceptDoubts(s *site) {
 	sent := func(at int64) bool {
 		return slices.ContainsFunc(t.ledger.all, func(e *entry) bool { return e.time == at })
 	}
 	other := func(gap cluster.Gap) bool { return gap.Shown.Index == 0 || !sent(gap.From) || !sent(gap.Until-1) }
-	for _, h := range t.where(func(h *host) bool { return h.Has(cluster.Router) && h.up() }) {
+	for _, h := range s.where(func(h *host) bool { return h.Has(cluster.Router) && h.up() }) {
 		var gaps []cluster.Gap
 		for _, g := range h.node.Agent.View().Groups {
 			gaps = append(gaps, g.Gaps...)
