@@ -29,7 +29,7 @@ To the nodes that is a shorter stop, and live points were `future`. Only the poi
 **Fix.** The clock is marked `Resumed` from a stop of all nodes until cluster time has followed the clocks. Meanwhile a router answers `scheme_unsure` if over a tenth of a request's points are ahead, from ten meters or more, and status has `clock`.
 That alone would still lose the end of a repeated batch. So the router remembers those meters, and refuses none of their points for good.
 
-A model that tested the first form found three faults, and the next one a fourth, which was worse than the bug.
+A model that tested the first form found three faults, and the next one two more. The fourth was worse than the bug.
 
 | Find | Change |
 |---|---|
@@ -37,6 +37,7 @@ A model that tested the first form found three faults, and the next one a fourth
 | A fast gateway with three meters got 503 on a healthy cluster. The router remembered its latest stamp, which held up other collectors' batches too | It takes ten meters, only those are remembered, and status says so |
 | Stores that started in turn pulled each other's stored views, and took the rising horizons for a working control. That hid the stop | A pulled view counts as no pulse, and the check for peers pulls none (`TestStoresThatStartInTurnDoNotHideAStopOfAllNodes`) |
 | After any restart, Telegraf with a fifth of its meters an hour fast repeated one batch until the right meters' points behind it were too old | Only points up to a minute ahead are doubted, or a quarter of the late window. A repeat then passes within that time |
+| Meters stayed doubted for the whole hour, while status said so for a minute | Both end a minute after the last such request |
 
 **Tests.** `TestClocksThatAllComeBackSlowByLessThanTheStopRefuseNoLivePointForGood` and `TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted`. Both fail without the fix.
 

@@ -17,12 +17,10 @@ const (
 	// A request puts cluster time in doubt if crowdMeters of its meters are ahead, with over one in crowdShare of its points.
 	crowdMeters, crowdShare = 10, 10
 	// A doubted point holds up its collector until its time has come. So none is doubted that is over maxDoubtedLead ahead, or
-	// over one part in lateShare of the late window.
+	// over one part in lateShare of the late window. The doubt ends maxDoubtedLead after the last such request.
 	maxDoubtedLead, lateShare = time.Minute, 4
 	// Once maxDoubted meters have been in such requests, the doubt covers all.
 	maxDoubted = 1 << 14
-	// doubtShownFor is how long after such a request the status names it. That outlasts a collector's pause.
-	doubtShownFor = time.Minute
 )
 
 var crowdAhead = &failure{point.SchemeUnsure, "many meters are ahead of cluster time, which is in doubt since a stop of all nodes or a jump of control's clocks; " +
@@ -30,9 +28,9 @@ var crowdAhead = &failure{point.SchemeUnsure, "many meters are ahead of cluster 
 
 // doubtedMeters are those of such requests. They are remembered because in a repeat of the request fewer are ahead.
 type doubtedMeters struct {
-	mu         sync.Mutex
-	meters     map[string]bool
-	shownUntil time.Duration
+	mu     sync.Mutex
+	meters map[string]bool
+	until  time.Duration
 }
 
 func (d *doubtedMeters) has(meter []byte) bool {
@@ -62,13 +60,13 @@ func (q *request) noteCrowd(fresh *cluster.View) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !doubtful || d.meters == nil {
+	if !doubtful || q.router.rt.Elapsed() >= d.until {
 		d.meters = map[string]bool{}
 	}
 	if len(meters) < crowdMeters || crowdShare*points <= q.points {
 		return
 	}
-	d.shownUntil = q.router.rt.Elapsed() + doubtShownFor
+	d.until = q.router.rt.Elapsed() + maxDoubtedLead
 	if len(d.meters) < maxDoubted {
 		maps.Copy(d.meters, meters)
 	}
@@ -78,7 +76,7 @@ func (q *request) noteCrowd(fresh *cluster.View) {
 func (r *Router) Problems() []cluster.Problem {
 	r.doubted.mu.Lock()
 	defer r.doubted.mu.Unlock()
-	if r.rt.Elapsed() >= r.doubted.shownUntil || !mayBeSlow(r.agent.View().Clock) {
+	if r.rt.Elapsed() >= r.doubted.until || !mayBeSlow(r.agent.View().Clock) {
 		return nil
 	}
 	return []cluster.Problem{cluster.Problemf("clock", "Points are refused as scheme_unsure, since %s.", crowdAhead.text)}

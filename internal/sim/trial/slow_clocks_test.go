@@ -161,6 +161,8 @@ func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAcc
 		if cluster.HealthOf(router.router.Problems()) == cluster.OK {
 			t.Fail(errors.New("the router names no problem"))
 		}
+		t.Sleep(time.Minute)
+		requireFuture(t.liveLines(), t.meters[:2], 2)
 		t.check(router.Name, t.ask(router, router.node.Agent.AcceptClocks))
 		requireFuture(nil, crowd, 10)
 	})
