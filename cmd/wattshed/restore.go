@@ -175,6 +175,9 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 		s.ColdRetention = longer
 	}
 	describeUnfinished(out, plan.Unfinished)
+	for _, site := range plan.RivalSites {
+		fmt.Fprintf(out, "Another copy of the cluster wrote to the bucket, and its points are left out. To restore that one, give --site %d.\n", site)
+	}
 	for _, lack := range plan.Lacks {
 		fmt.Fprintln(out, "Not all can be restored:", lack)
 	}

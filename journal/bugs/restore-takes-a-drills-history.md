@@ -27,3 +27,5 @@ Each folder had been judged by itself. Now a site that loses in one folder is le
 **Not taken.** The time at which a receipt first showed new points. Old hosts report their last points from before the move only when they come up again.
 
 **Cost.** `--site` is needed after a drill that made more entries than its original has since. Old hosts that take writes until their logs are the longer are an original whose drill has ended, and count.
+
+Old hosts that outlast a moved cluster and store more than it look just like an original beside a past drill, and are taken. So `restore` names every site that it passes over.

@@ -2,6 +2,7 @@ package cold
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -46,6 +47,9 @@ func TestARestoreDoesNotTakeADrillForTheOriginalThatItOutlasted(t *testing.T) {
 		r.now = drill.now
 		r.mustRun(k, 15*time.Second, time.Second)
 		r.requireOwnPlan(nil)
+		if plan, err := NewTier(r, r.bucket, 0).PlanRestore("", "", math.MaxInt64); err != nil || !slices.Equal(plan.RivalSites, []uint64{drill.site}) {
+			t.Errorf("a restore does not name the site that it passes over: %v", err)
+		}
 	}
 }
 

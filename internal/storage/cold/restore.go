@@ -38,6 +38,8 @@ type Plan struct {
 	Unreadable map[timeline.GroupID][]point.Span
 	// Unfinished is when a later backup began that is not whole, or 0.
 	Unfinished int64
+	// RivalSites are those of the copies of the cluster whose histories are passed over.
+	RivalSites []uint64
 	// LacksRevocations is set if the manifests are of cluster format 1, which kept none.
 	LacksRevocations bool
 	// Borrows are the buckets from which the source was itself restored, and still read some cold segments.
@@ -138,7 +140,7 @@ func (t *Tier) planBucket(p *Plan) error {
 	if err != nil {
 		return err
 	}
-	p.recent = line.recent
+	p.recent, p.RivalSites = line.recent, line.rivalSites
 	for _, group := range p.held.groups() {
 		held, folder := p.held.folders[group], Folder(p.held.clusterID, group)
 		last, err := t.headOf(line, group, held.manifests)
