@@ -29,3 +29,6 @@ Holding back all entries past the hole would have withheld many acknowledged poi
 **Cost.** A call with such a line waits for a second, small entry, so it takes twice as long. Other calls do not wait. It is a new kind of entry, from cluster format 2.
 
 **What is left.** The only log can lack the list as well, through a second hole or by ending just before it. The line is then stored, inside a declared span. Nothing that survives knows its outcome.
+
+**A regression.** The tester of this fix (a model) saw a call with a conflict take a second longer after a leader had fallen silent. The new leader sent its list like any call, first to the leader that it knew, which was the old one.
+It now commits the list itself, and calls another only if that fails. `TestAConflictIsAnsweredWithoutWaitingForAFormerLeader` took 1 s before.

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 // A line's outcome follows from all the entries before it, and a replay that lacks one might store a line that was refused. So the
@@ -46,7 +47,12 @@ func (m *machine) recordRefusals(entry, outcomes []byte, then func(recorded bool
 	}
 	list := refusalsOf(m.refusedAt, entry, outcomes)
 	m.store.rt.Go(func() {
-		_, err := m.store.callSalvage(m.replica.Group, refusalTimeout, append([]byte{fromOwnGroup}, list...))
+		// This store most likely leads, while a call would first try the leader that it last called.
+		deadline := sched.After(m.store.rt, refusalTimeout)
+		_, err := m.replica.Commit(list, refusalTimeout)
+		if err != nil {
+			_, err = m.store.callSalvage(m.replica.Group, deadline.Left(), append([]byte{fromOwnGroup}, list...))
+		}
 		then(err == nil)
 	})
 }
