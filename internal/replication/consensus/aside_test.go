@@ -219,6 +219,24 @@ func TestLineagesShowWhereHistoriesPart(t *testing.T) {
 	}
 }
 
+func TestOnlyALaterSeamlessReignDisownsATail(t *testing.T) {
+	first, seamless := reign{ID: 10, Term: 2, First: 2}, reign{ID: 8 | seamlessBits, Term: 3, First: 50}
+	for name, c := range map[string]struct {
+		leader, tail lineage
+		disowned     bool
+	}{
+		"an ordinary failover":           {lineage{first, seamless}, lineage{first}, true},
+		"a break after that":             {lineage{first, seamless, {ID: 18, Term: 5, First: 51}}, lineage{first}, true},
+		"a break":                        {lineage{first, {ID: 18, Term: 3, First: 50}}, lineage{first}, false},
+		"the tail was made after it":     {lineage{first, seamless, {ID: 18, Term: 5, First: 51}}, lineage{first, {ID: 26, Term: 4, First: 60}}, false},
+		"an earlier leader overwrote it": {lineage{first, {ID: seamless.ID, Term: 5, First: 70}}, lineage{first, {ID: 26, Term: 4, First: 50}}, false},
+	} {
+		if c.leader.disowns(c.tail, 49) != c.disowned {
+			t.Errorf("%s: the tail should be disowned: %v", name, c.disowned)
+		}
+	}
+}
+
 func TestAReignThatIsForgottenProvesNothing(t *testing.T) {
 	var long lineage
 	for i := range uint64(2 * reignsKept) {

@@ -52,10 +52,11 @@ func (h *Host) newReignID(seamless bool) []byte {
 
 func (r reign) seamless() bool { return r.ID&seamBits == seamlessBits }
 
-// disowns reports whether another log's entries after the index at which the two part are known never to have been committed.
-func (l lineage) disowns(parting uint64) bool {
-	next := len(l.upTo(parting))
-	return next < len(l) && l[next].seamless()
+// disowns reports whether another log's entries after the index at which the two part are known never to have been committed. The
+// reign that replaced them can vouch for that only if it was elected after the last of them was made.
+func (l lineage) disowns(other lineage, parting uint64) bool {
+	replacing := l.upTo(parting + 1).newest()
+	return replacing.seamless() && replacing.Term > other.newest().Term
 }
 
 // firstSeam returns the floor of the first reign that may have replaced committed entries. The group's very first had none before it.

@@ -95,7 +95,7 @@ func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
 
 // suspect reports whether the group has replaced entries of the copy that may have been committed.
 func (c *Copy) suspect(a account) bool {
-	return !a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.parting(a))
+	return !a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.Lineage, c.parting(a))
 }
 
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.

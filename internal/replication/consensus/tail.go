@@ -23,7 +23,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
 	}
 	parting := max(r.lineage.common(leader, last.Index), r.hard.Commit)
 	tail := r.log.slots[parting-r.log.base:]
-	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) || h.full() && leader.disowns(parting) ||
+	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) || h.full() && leader.disowns(r.lineage, parting) ||
 		slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Tail != nil && c.last() == last }) {
 		return false
 	}
