@@ -45,6 +45,21 @@ and only a second round of syncs in every write could tell them apart. The simul
 
 **Not built.** Keeping that time hot until the store returns would fill the disks. The routers could vouch that they had no acknowledgment, but not after a power cut, which is the usual case.
 
+## Which leadership can vouch
+
+**Found by** the tester of that fix (a model), by reading.
+
+**Cause.** A tail was excused if the first leadership after the parting was seamless. But that one may have been elected before the tail was written, and have committed nothing, with the real break after it.
+It may also have come after an earlier leader had already written over the tail.
+
+**Fix.** The leadership that made the first entry in the tail's place has to be seamless, and of a later term than all of the tail. Asking that of every later leadership too would have put old tails in doubt for no reason.
+
+**Test.** `TestOnlyALaterSeamlessReignDisownsATail`, on lineages alone. I tried three ways to stage the earlier leader in the simulator. Each time another guard saw the break first: a term that recurred, or a peer's mark of the disk.
+
+**Cost.** The tail of a leader that was elected and lost again before it committed anything is in doubt.
+
+**During an upgrade.** The same tester saw one crash end in a declared loss. The previous release records nothing of its voters, so its leaderships look like those after a rollback, and the doubt is right. The manual now says so.
+
 ## Leads on the kept tails
 
 These came from reading, by the testers of the first fix (models).
@@ -56,3 +71,9 @@ These came from reading, by the testers of the first fix (models).
 | A full disk cannot keep a tail | Real. The replica followed no leader, so its group failed reads at the next fault. A full disk now skips a tail that was never committed: `TestAFormerLeaderWithNoRoomForItsTailStillConfirmsReads`. For any other it waits for room |
 | A tail that takes two batches | Real. If the group put off the first and then sealed its time, a conflicting value in the second took the place of the right one. Conflicts now wait for the next attempt: `TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff` |
 | The log's folder is a file system of its own | Real. Its segments could not be linked, so the replica never followed a new leader. A tail has its own entries, and now does without them: `TestAFormerLeaderWhoseLogIsOnAnotherFileSystemKeepsItsTail` |
+
+## The simulator's operator
+
+It accepted any span whose ends were times of sent points, so a false loss after a single crash would have passed. It now also needs a member that has not got rid of its tail since an unsafe election.
+The test judges that from processes and reports, and not from the lineage (`doubts_test.go`): an election is safe if only the former leader is missing, and all the others have kept up with it and run ever since.
+"Most of the group stopped together" was too narrow a rule, in the manual too. A leader that is cut off while one follower restarts leaves the same doubt.

@@ -15,20 +15,22 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// acceptDoubts is the operator of an ordinary trial. If a majority has stopped together, the last entries of a store that stays away
+// acceptDoubts is the operator of an ordinary trial. After an unsafe election, the last entries of a store that stays away
 // until they are cold, or that clash with later ones, may have been acknowledged for all that the cluster can tell. It declares
 // just their times. Only such a span is accepted, and every point that was acknowledged still has to be read.
 func (t *trial) acceptDoubts(s *site) {
+	s.observeMembers()
 	sent := func(at int64) bool {
 		return slices.ContainsFunc(t.ledger.all, func(e *entry) bool { return e.time == at })
 	}
 	other := func(gap cluster.Gap) bool { return gap.Shown.Index == 0 || !sent(gap.From) || !sent(gap.Until-1) }
 	for _, h := range s.where(func(h *host) bool { return h.Has(cluster.Router) && h.up() }) {
 		var gaps []cluster.Gap
+		excused := true // a restored cluster has only gaps that the original was excused
 		for _, g := range h.node.Agent.View().Groups {
-			gaps = append(gaps, g.Gaps...)
+			gaps, excused = append(gaps, g.Gaps...), excused && (len(g.Gaps) == 0 || s != t.site || s.mayDoubt(g.ID))
 		}
-		if len(gaps) > 0 && !slices.ContainsFunc(gaps, other) && t.Elapsed() > t.acceptedAt+time.Second {
+		if len(gaps) > 0 && excused && !slices.ContainsFunc(gaps, other) && t.Elapsed() > t.acceptedAt+time.Second {
 			t.acceptedAt = t.Elapsed()
 			t.counts["requests to accept last entries that are in doubt"]++
 			h.spawn(func() { _, _ = h.node.Agent.Recover(cluster.RecoverRequest{AcceptLoss: true}) })
