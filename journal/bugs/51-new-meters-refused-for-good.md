@@ -42,6 +42,15 @@ The tester of that fix moved a range out of a dead group. Each write with a move
 Once a question goes unanswered, no write waits for that group. It is asked in the background until it answers again. `TestMetersThatLeaveADeadGroupWaitForItOnlyOnce` in `internal/sim/trial` fails without that.
 Skipping the groups whose stores control calls down would have missed a cut link or a stuck group. The cost is that the wait no longer slows a flood while the former group is silent, even if only for an election.
 
+## A woken replica took the room of meters that move
+
+The same tester's lead held without any fault: `maintenance` of one of three stores at their limit brought another to 66%, and 0 of 300 known meters were stored after a move.
+Between 55% and the 77% that counts resting replicas, a store now takes the meters that a former group says it knows. `TestWokenReplicasLeaveRoomForMetersThatMove` fails without that.
+Simply raising the limit to 77% passed too, but would have given that memory to a flood wherever no group can be asked. The cost is that real moves may now fill 77%, as waking already could.
+
+**Open.** Under cluster format 1 no group is asked, since the release does not know the question. So until a rolling upgrade ends, a flood takes the room of meters that move, as it does in the release, and they are refused.
+The tester showed it with one old store: 0 of 300 were stored. The same holds while the former group is silent, when woken replicas can take that room too. No fix was tried.
+
 ## Tried or considered first
 
 `overloaded` would have made the Go Writer keep its turn, and so hold up its known meters.

@@ -40,5 +40,6 @@ A frame that brings no byte for 3 s stops counting. Counting any traffic as prog
 A store that stops within a page is left up to 3 s later. A call can now outlast its query, so every page is fetched on a task of its own, which adds a handover to a read of one group (not timed). The window stays, to keep small reads quick beside a large one.
 A call that fails after such progress is made again (`TestAPageThatBreaksOffAfterLongProgressIsAskedForAgain` in `internal/role/query`).
 
-The case now passes at 4 and at 2 Mbit/s. **Open:** it fails at 1 Mbit/s for six stores. The likely cause, which was not measured, is that one store's bytes wait behind the others' for a call's whole time, so its own link is silent. Counting every peer's frames would cover that,
+The case now passes at 4 and at 2 Mbit/s. **Open:** it fails at 1 Mbit/s for six stores. Sampling the sockets each second showed why. The shared queue grows to 4 or 5 s, and each store gets through in bursts of 64 KiB, up to 10 s apart, which is beyond the 3 s that count as arriving.
+Attempts are then repeated, and a socket comes to hold over two pages. Counting every peer's frames would cover that,
 but would keep a busy router from leaving a paused leader. `test/known/cold-export-over-a-slow-link-fails.py` now has that rate, and is expected to fail.

@@ -60,11 +60,13 @@ func (s *Store) metersExceed(share float64) bool {
 		float64(s.budget.awake.Load()) >= (share+restingShare)*float64(memory))
 }
 
-// A store is crowded beyond meterShare, and overcrowded beyond movedShare.
+// A store is crowded beyond meterShare, and overcrowded beyond movedShare. Waking its replicas can bring that about, so it is
+// full only beyond the share that includes them. Until then it takes the meters that a former group says it knows.
 const (
 	uncrowded consensus.Crowding = iota
 	crowded
 	overcrowded
+	full
 )
 
 // Crowding tells the leader how much of this store's memory the meters take.
@@ -74,8 +76,10 @@ func (m *machine) Crowding() consensus.Crowding {
 		return uncrowded
 	case !m.store.metersExceed(movedShare):
 		return crowded
+	case float64(max(m.store.shared.MeterBytes(), m.store.budget.awake.Load())) < (movedShare+restingShare)*float64(m.store.budget.memory.Load()):
+		return overcrowded
 	}
-	return overcrowded
+	return full
 }
 
 // Bulk tells the followers what the group's meters take.
@@ -113,9 +117,12 @@ func (s *Store) offer(w *write, view *cluster.View) {
 	retryFrom := int64(math.MinInt64)
 	if crowding := w.crowding(); crowding >= crowded {
 		refused = w.machine.engine.Strangers(w.points)
-		if crowding < overcrowded {
+		switch crowding {
+		case crowded:
 			refused = slices.DeleteFunc(refused, func(i int) bool { return w.mayHaveMoved(view, i) })
 			refused = s.budget.letTrickle(w, refused, s.rt.Elapsed(), view.Settings.LateWindow)
+		case overcrowded:
+			refused = slices.DeleteFunc(refused, func(i int) bool { return w.known[i] })
 		}
 		if len(refused) > 0 {
 			s.budget.refused.Add(int64(len(refused)))

@@ -43,7 +43,7 @@ func (w *write) mayHaveMoved(view *cluster.View, i int) bool {
 
 // questions returns the places of the points that each group should be asked about.
 func (w *write) questions(view *cluster.View) map[timeline.GroupID][]int {
-	if w.crowding() != crowded || view.Format < cluster.Format2 {
+	if c := w.crowding(); c == uncrowded || c == full || view.Format < cluster.Format2 {
 		return nil
 	}
 	places := map[timeline.GroupID][]int{}
@@ -55,10 +55,10 @@ func (w *write) questions(view *cluster.View) map[timeline.GroupID][]int {
 	return places
 }
 
-// askFormerGroups counts, for each point, the groups which say that they do not know its meter.
+// askFormerGroups notes, for each point, what the groups say of its meter.
 func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) {
 	deadline := sched.After(s.rt, askWait)
-	w.denials = map[int]int{}
+	w.denials, w.known = map[int]int{}, map[int]bool{}
 	for _, group := range slices.Sorted(maps.Keys(questions)) {
 		var asked batch.Encoder
 		places := questions[group]
@@ -71,6 +71,7 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 		}
 		for n, i := range places {
 			w.denials[i] += int(answer[n])
+			w.known[i] = w.known[i] || answer[n] == 0
 		}
 	}
 }

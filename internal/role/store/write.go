@@ -31,6 +31,7 @@ type write struct {
 	placed  int // how many of the points are known to belong to the group
 	// denials counts, by a point's place, the former groups of its meter that do not know it.
 	denials map[int]int
+	known   map[int]bool // some former group does know it
 }
 
 // serveWrite proposes the points if all of them belong to the group, and leaves the answer to the log. It works

@@ -102,28 +102,56 @@ func TestInventedIdsCostNoMeterThatMovesItsPoints(test *testing.T) {
 	}, func(s *cluster.Settings) { s.Autopilot = false })
 }
 
+// fillWithMeters stores 300 meters named z-known-N, and brings all stores to their limit on meters.
+func (t *trial) fillWithMeters() (via *host, send func(format string, first, count int) (stored bool)) {
+	for _, h := range t.with(cluster.Store) {
+		h.memory = 12 << 20
+	}
+	t.Sleep(15 * time.Second)
+	via = t.with(cluster.Router)[0]
+	send = func(format string, first, count int) (stored bool) {
+		var body []byte
+		for i := range count {
+			body = fmt.Appendf(body, "reading,meter="+format+" voltage=1 %d\n", first+i, t.Now())
+		}
+		t.check(via.Name, t.ask(via, func() error { stored = via.router.Write(body, time.Nanosecond).Accepted == count; return nil }))
+		return stored
+	}
+	send("z-known-%d", 0, 300)
+	for invented, room := 0, true; room; invented += 20 {
+		room = false
+		for _, meter := range t.meters {
+			room = send(meter+"%0120d", invented, 20) || room
+		}
+		t.Sleep(100 * time.Millisecond)
+	}
+	return via, send
+}
+
+// Maintenance hands a store's groups over, which wakes replicas on the others.
+func TestWokenReplicasLeaveRoomForMetersThatMove(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		via, send := t.fillWithMeters()
+		t.check(via.Name, t.ask(via, func() error {
+			_, err := via.node.Agent.Maintain(cluster.MaintenanceRequest{Nodes: []string{t.with(cluster.Store)[0].Name}, For: time.Minute})
+			return err
+		}))
+		t.Sleep(12 * time.Second)
+		t.check(via.Name, t.move(via, "z"))
+		t.Sleep(15 * time.Second)
+		if send("z-invented-%d", 0, 1) {
+			t.Fail(errors.New("a new meter finds room, so no store is overcrowded"))
+		}
+		if !send("z-known-%d", 0, 300) {
+			t.Fail(errors.New("known meters are refused"))
+		}
+	}, func(s *cluster.Settings) { s.Autopilot = false })
+}
+
 // The stores are at their limit on meters, so the new group's leader has questions for the dead one.
 func TestMetersThatLeaveADeadGroupWaitForItOnlyOnce(test *testing.T) {
 	play(test, controlApart(6), func(t *trial) {
-		for _, h := range t.with(cluster.Store) {
-			h.memory = 12 << 20
-		}
-		t.Sleep(15 * time.Second)
-		via := t.with(cluster.Router)[0]
-		send := func(format string, first, count int) (stored bool) {
-			var body []byte
-			for i := range count {
-				body = fmt.Appendf(body, "reading,meter="+format+" voltage=1 %d\n", first+i, t.Now())
-			}
-			t.check(via.Name, t.ask(via, func() error { stored = via.router.Write(body, time.Nanosecond).Accepted == count; return nil }))
-			return stored
-		}
-		send("z-known-%d", 0, 300)
-		for _, meter := range t.meters {
-			for invented := 0; send(meter+"%0120d", invented, 200); invented += 200 {
-				t.Sleep(100 * time.Millisecond)
-			}
-		}
+		via, send := t.fillWithMeters()
 		dead := t.membersOf(t.groupOf("z"))[:2]
 		for _, h := range dead {
 			t.takeDown(h, true)
