@@ -58,7 +58,19 @@ It may also have come after an earlier leader had already written over the tail.
 
 **Cost.** The tail of a leader that was elected and lost again before it committed anything is in doubt.
 
-**During an upgrade.** The same tester saw one crash end in a declared loss. The previous release records nothing of its voters, so its leaderships look like those after a rollback, and the doubt is right. The manual now says so.
+**During an upgrade.** The same tester saw one crash end in a declared loss. The previous release records nothing of its voters, so its leaderships look like those after a rollback, and the doubt is right. That run had a clash, which no longer counts. The manual says so for cold time.
+
+## A clash is no longer declared by itself
+
+**Found by** another fixer (a model), when the fault run failed once: two spans of 2 ms stayed declared after ordinary faults. Its logs were gone. The run races rival values, and its faults are too short for a tail to go cold, so we inferred a clash.
+
+**Cause.** A majority is killed, a write gets no answer, and another value is then stored for one of its points. That needs no rollback, yet it left a loss for an operator to accept.
+
+**Fix.** That half of the earlier fix is undone. A tail that leaves only clashes over is dropped, unless a gap, a rebuilding or an echo shows that it was committed. It is not settled, so a later echo still declares it.
+`TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut` fails without this. It replaces the case of a clash in `TestALastWriteThatCannotBeServedIsDeclaredAndKept`, which asked for the opposite of the same disks.
+
+**Still open.** After an unseen rollback, with the router restarted too, an acknowledged value gives way to a later one for the same point, and nothing is declared. `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows it.
+Telling the two apart takes a second round of syncs in every write. Cold time is still declared, since there a point may be missing altogether.
 
 ## Leads on the kept tails
 

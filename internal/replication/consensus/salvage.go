@@ -34,14 +34,24 @@ type Surplus struct {
 }
 
 // Leftover is the times, From up to Until, of the points that salvage could not add. It is empty if there are none.
-type Leftover struct{ From, Until int64 }
+type Leftover struct {
+	From, Until int64
+	onlyClashes bool // the group has every one of those points, with another value
+}
 
 // Cover extends l over a stretch of time.
 func (l *Leftover) Cover(from, until int64) {
 	if l.Until == 0 {
 		l.From = from
 	}
-	l.From, l.Until = min(l.From, from), max(l.Until, until)
+	*l = Leftover{From: min(l.From, from), Until: max(l.Until, until)}
+}
+
+// Clash extends l over a point for which the group has another value.
+func (l *Leftover) Clash(at int64) {
+	only := l.Until == 0 || l.onlyClashes
+	l.Cover(at, at+1)
+	l.onlyClashes = only
 }
 
 // NotYet is the error of a salvage that has done what it can for now, and should be repeated after so long.
@@ -76,8 +86,9 @@ func (c *Copy) salvage(a account, quiet bool) {
 	leftover, reach, err := c.offer(a, quiet)
 	// Only its own state shows which lines were refused at the time. Any other that is left over may be a loss.
 	if quiet && err == nil && leftover.Until != 0 && c.suspect(a) {
-		quiet = false
 		leftover, reach, err = c.offer(a, false)
+		// A sender that had no answer may well send another value, so a clash alone is no sign of one.
+		quiet = leftover.onlyClashes
 	}
 	h.removeGently(workDir)
 	h.salvageTurn.Release(1)

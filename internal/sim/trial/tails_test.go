@@ -16,7 +16,7 @@ import (
 )
 
 // acceptDoubts is the operator of an ordinary trial. After an unsafe election, the last entries of a store that stays away
-// until they are cold, or that clash with later ones, may have been acknowledged for all that the cluster can tell. It declares
+// until they are cold may have been acknowledged for all that the cluster can tell. It declares
 // just their times. Only such a span is accepted, and every point that was acknowledged still has to be read.
 func (t *trial) acceptDoubts(s *site) {
 	s.observeMembers()
@@ -68,53 +68,68 @@ func (r *ruin) crashWithTail(group timeline.GroupID, via *host) (leader *host) {
 }
 
 func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
-	for name, meanwhile := range map[string]func(*ruin, []line){
-		"cold": func(r *ruin, _ []line) { r.writeFor(12*shortWindow, time.Second) },
-		"taken by other values": func(r *ruin, lines []line) {
-			for i := range lines {
-				lines[i].voltage = 1
-			}
-			r.await("taking other values", shortWindow, func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) })
-		},
-	} {
-		test.Run(name, func(test *testing.T) {
-			window := map[bool]time.Duration{true: shortWindow, false: salvageWindow}[name == "cold"]
-			stage(test, window, name == "cold", func(r *ruin) {
-				var lines []line
-				r.writeOnce()
-				r.cold.Failure = 1 // so that no manifest tells of the write
-				whole := r.forgetLastWrite(func() {
-					lines = r.liveLines()
-					r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
-				})
-				r.cold.Failure = 0
-				r.forgetEchoes()
-				for _, l := range lines {
-					l.stored, l.winner = never, unknown
-				}
-				r.Sleep(2 * witnessTime)
-				meanwhile(r, lines)
-				r.awaitSurvey("going on without the write", func(_, lost int) bool { return lost == 0 })
-				whole.keptDown--
-				r.Sleep(4 * witnessTime)
-				r.requireDeclared(lines)
-				if r.nothingAside() == nil {
-					test.Error("the copy is gone")
-				}
-				if name == "cold" {
-					r.writeFor(8*shortWindow, time.Second)
-					for _, h := range r.spares {
-						h.keptDown--
-					}
-					r.await("moving later points to the cold tier", recoveryLimit, r.tiered)
-				}
-				_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
-				r.check("control", err)
-				r.await("letting the copies go", recoveryLimit, r.nothingAside)
-				r.awaitSurvey("ending the loss", nothingLost)
-			})
+	stage(test, shortWindow, true, func(r *ruin) {
+		var lines []line
+		r.writeOnce()
+		r.cold.Failure = 1 // so that no manifest tells of the write
+		whole := r.forgetLastWrite(func() {
+			lines = r.liveLines()
+			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
 		})
-	}
+		r.cold.Failure = 0
+		r.forgetEchoes()
+		for _, l := range lines {
+			l.stored, l.winner = never, unknown
+		}
+		r.Sleep(2 * witnessTime)
+		r.writeFor(12*shortWindow, time.Second)
+		r.awaitSurvey("going on without the write", func(_, lost int) bool { return lost == 0 })
+		whole.keptDown--
+		r.Sleep(4 * witnessTime)
+		r.requireDeclared(lines)
+		if r.nothingAside() == nil {
+			test.Error("the copy is gone")
+		}
+		r.writeFor(8*shortWindow, time.Second)
+		for _, h := range r.spares {
+			h.keptDown--
+		}
+		r.await("moving later points to the cold tier", recoveryLimit, r.tiered)
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		r.awaitSurvey("ending the loss", nothingLost)
+	})
+}
+
+func TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.writeOnce()
+		group, lines := r.firstGroup(), []line{{entry: r.newPoint(r.meters[0], r.Now())}}
+		write := func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) }
+		leader := r.leaderOf(group)
+		others := slices.DeleteFunc(slices.Clone(r.stores), func(h *host) bool { return h == leader })
+		for _, h := range others {
+			r.takeDown(h, true)
+		}
+		if write() == nil {
+			test.Error("one store acknowledged the write")
+		}
+		r.takeDown(leader, true)
+		for _, h := range others {
+			h.keptDown--
+		}
+		lines[0].voltage = 1
+		r.await("taking another value", recoveryLimit, write)
+		leader.keptDown--
+		r.Sleep(4 * witnessTime)
+		r.awaitSurvey("serving everything", nothingLost)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		// An echo of that write would show that it was acknowledged, so it must not be excused.
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) > 0 {
+			test.Errorf("a gap was declared, or the tail was settled: %+v", g)
+		}
+	})
 }
 
 // requireDeclared waits until reads name each of the lines under lost.
