@@ -13,3 +13,4 @@ Both fail without the fix.
 
 **Failed attempt.** Sparing only the collector mended its script, whose output then showed that the large senders were still refusing each other.
 The next version let a large upload displace usual ones only while no other large one held memory. Its tester, a model, showed that large ones then went one at a time beside stalled ones (`TestStalledUploadsOfUsualSizeDoNotHoldUpLargeOnes`).
+The mend of that displaced a usual upload after 0.5 s without a byte. A further tester showed that TLS gives bytes 16 KiB at a time, so a secure collector on 192 kbit/s was refused again. Now large uploads displace none while the usual ones hold at most their 64 MiB.

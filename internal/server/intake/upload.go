@@ -28,8 +28,8 @@ const (
 
 // Memory grants room to uploads. The zero Memory is ready for use.
 type Memory struct {
-	mu      sync.Mutex
-	granted int
+	mu                    sync.Mutex
+	granted, grantedLarge int
 	// grants has the usual ones and the large ones, each with the one that has gone longest without progress first.
 	grants       [2]list.List
 	largeMovedAt atomic.Int64 // when a large upload last made progress
@@ -48,7 +48,11 @@ func (m *Memory) resize(g *grant, bytes, limit int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for m.granted-g.bytes+bytes > limit && bytes > g.bytes {
-		stalled := cmp.Or(m.stalled(large, g, false), m.stalled(usual, g, bytes > usualBody))
+		stalled := m.stalled(large, g, false)
+		// A large upload leaves alone the room that is kept for the others.
+		if stalled == nil && (bytes <= usualBody || m.granted-m.grantedLarge > maxGranted-maxGrantedLarge) {
+			stalled = m.stalled(usual, g, bytes > usualBody)
+		}
 		if stalled == nil {
 			return false
 		}
@@ -87,7 +91,12 @@ func (m *Memory) setLocked(g *grant, bytes int) {
 	if g.place != nil {
 		m.lineOf(g).Remove(g.place)
 	}
-	m.granted += bytes - g.bytes
+	if m.granted += bytes - g.bytes; g.bytes > usualBody {
+		m.grantedLarge -= g.bytes
+	}
+	if bytes > usualBody {
+		m.grantedLarge += bytes
+	}
 	g.bytes, g.movedAt, g.place = bytes, elapsed(), nil
 	g.fedAt.Store(int64(g.movedAt))
 	if bytes > 0 {

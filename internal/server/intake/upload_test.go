@@ -9,11 +9,13 @@ import (
 )
 
 // receive takes in a body that arrives at a rate in bytes a millisecond, and reports whether it kept its memory.
-func receive(m *Memory, size, rate int) bool {
+func receive(m *Memory, size, rate int) bool { return receiveEvery(m, size, rate, time.Millisecond) }
+
+func receiveEvery(m *Memory, size, rate int, pause time.Duration) bool {
 	var revoked atomic.Bool
 	u := m.Begin(size, func() { revoked.Store(true) })
 	defer u.End()
-	for ; len(u.Bytes) < size && !revoked.Load(); time.Sleep(time.Millisecond) {
+	for ; len(u.Bytes) < size && !revoked.Load(); time.Sleep(pause) {
 		u.Filled(min(len(u.Space()), rate))
 	}
 	return !revoked.Load()
@@ -62,7 +64,7 @@ func TestAnUploadThatWaitsForMemoryDoesNotCountAsStalled(t *testing.T) {
 
 func TestSteadyLargeUploadsDisplaceNeitherASlowCollectorNorEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, end := new(Memory), time.Now().Add(20*time.Second)
+		m, end := new(Memory), time.Now().Add(30*time.Second)
 		var senders sync.WaitGroup
 		for i := range 10 {
 			senders.Go(func() {
@@ -74,7 +76,8 @@ func TestSteadyLargeUploadsDisplaceNeitherASlowCollectorNorEachOther(t *testing.
 			})
 		}
 		time.Sleep(5 * time.Second)
-		if !receive(m, 250<<10, 30) {
+		// TLS gives bytes a record at a time.
+		if !receive(m, 250<<10, 30) || !receiveEvery(m, 250<<10, 16<<10, 700*time.Millisecond) {
 			t.Error("the collector lost its memory")
 		}
 		senders.Wait()
