@@ -29,3 +29,12 @@ Each folder had been judged by itself. Now a site that loses in one folder is le
 **Cost.** `--site` is needed after a drill that made more entries than its original has since. Old hosts that take writes until their logs are the longer are an original whose drill has ended, and count.
 
 Old hosts that outlast a moved cluster and store more than it look just like an original beside a past drill, and are taken. So `restore` names every site that it passes over.
+
+A further tester, a model, found three gaps.
+
+- With `--site`, a group that had never led at that site was called empty, though the other site's manifests had its data. It is now declared lost (`TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere`).
+- A drill of the upgrade took over a backup bucket of the release, which has no mark of a site. Such a bucket now belongs to site 0 (`TestBackupsOfAnEarlierReleaseBelongToTheFirstSite`).
+- **Open.** Logs grow while a cluster is idle, so old hosts that run for long enough and take one batch count as having stored more. Counting points would only move the border, and always refusing would let any past drill bar a plain restore.
+  `test/known/one-batch-at-the-old-hosts-wins-the-restore.py` shows it.
+
+Both tests fail without their fixes.

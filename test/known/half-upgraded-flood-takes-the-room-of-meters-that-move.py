@@ -4,7 +4,7 @@
 The cluster was made by the release of cluster format 1, and one store still runs it (the trigger; without it, all is new). A sender invents ids
 until the stores are at their limit, and the range of 300 known meters then moves.
 Expected: their points are stored. Got: none is. Under format 1 store/moved.go asks no one, so the flood takes their room.
-The release alone does the same. Needs OLD, the path of its program.
+The release alone does the same. Needs WATTSHED_SECOND_RELEASE, the path of its program.
 """
 from rig import *
 import threading, uuid
@@ -13,7 +13,7 @@ threading.excepthook = lambda _: None
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(start=False, apart=True, binary=os.environ["OLD"] if TRIGGER else BIN)
+    c = Cluster(start=False, apart=True, binary=os.environ["WATTSHED_SECOND_RELEASE"] if TRIGGER else BIN)
     env = {"GOMEMLIMIT": "160MiB"}
     for n in [c.cold, *c.nodes]:
         n.start(env=env if n in c.stores else None)

@@ -21,7 +21,7 @@ type head struct {
 	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
 	damaged   []string
 	ambiguity error
-	// orphaned is set if the only manifests are those of a copy that took the group over from the history that counts.
+	// orphaned is set if the only manifests are of another site, and may have data from before it parted from the history that counts.
 	orphaned bool
 }
 
@@ -33,6 +33,7 @@ type descent struct {
 	// A manifest whose view had not reached recent is from long before the end. The cluster then had so many groups.
 	recent int64
 	groups int
+	moves  uint64 // from site to site
 }
 
 // disowns reports whether a manifest is of some other history.
@@ -108,7 +109,8 @@ func (t *Tier) headsOf(manifests []object, disowned func(*catalog.Manifest) bool
 // headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
 func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object) (last head, _ error) {
 	heads, damaged, err := t.headsOf(manifests, func(m *catalog.Manifest) bool {
-		last.orphaned = last.orphaned || m.Inherited != 0 && int(group) < line.groups
+		shared := m.Inherited != 0 || m.Receipt.Moves < line.moves
+		last.orphaned = last.orphaned || shared && int(group) < line.groups && holdsData(&m.Catalog)
 		return line.disowns(group, m)
 	})
 	if len(heads) > 0 {
@@ -146,7 +148,7 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 	case last == nil || last.Cluster == nil:
 		return line, nil
 	}
-	line.recent, line.groups = reachOf(last)-quietOf(last), last.Cluster.Groups
+	line.recent, line.groups, line.moves = reachOf(last)-quietOf(last), last.Cluster.Groups, last.Receipt.Moves
 	for _, heads := range folders {
 		own := slices.IndexFunc(heads, func(h head) bool { return h.Receipt.Site == last.Receipt.Site })
 		for _, other := range heads {

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
@@ -142,4 +144,36 @@ func TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved(t *testing.T) {
 	r.stored.Index, tier.Site = 300, nil
 	runBoth(r, k, idle, kIdle, 3)
 	requireHistory(r)
+}
+
+func TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere(t *testing.T) {
+	t.Parallel()
+	r := steadyRig(t)
+	r.view.Groups = 3
+	down := r.clone()
+	down.group, down.quietFrom = 2, math.MaxInt64
+	_, k := r.newLeader()
+	_, kDown := down.newLeader()
+	runBoth(r, k, down, kDown, 5)
+	moved := r.clone()
+	moved.site = 1
+	_, km := moved.newLeader()
+	runBoth(r, k, moved, km, 5)
+	tier := NewTier(r, r.bucket, 0)
+	tier.Site = &moved.site
+	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || plan.Origins[2] == nil && len(plan.Portrait.Gaps[2]) == 0 {
+		t.Errorf("a restore neither has group 2 nor declares it: %v", err)
+	}
+}
+
+func TestBackupsOfAnEarlierReleaseBelongToTheFirstSite(t *testing.T) {
+	b := membucket.New()
+	put := func(name string) error { return b.Put(name, strings.NewReader(""), 0) }
+	if err := errors.Join(put(backupPrefix+clusterID), MarkBackup(b, clusterID, 7)); !errors.Is(err, ErrOtherSite) {
+		t.Fatalf("a copy gets %v", err)
+	}
+	own := sitePrefix + clusterID + "-7"
+	if err := errors.Join(put(own), MarkBackup(b, clusterID, 7), b.Delete(own), MarkBackup(b, clusterID, 0)); err != nil {
+		t.Error(err)
+	}
 }

@@ -50,18 +50,35 @@ func Mark(b bucket.Bucket, clusterID string) error {
 	return b.Put(markPrefix+clusterID, strings.NewReader(markText), int64(len(markText)))
 }
 
+// refuseEarlierBackups takes backups with no record, whose release left no mark of a site, for those of site 0.
+func refuseEarlierBackups(b bucket.Bucket, clusterID, siteMark string) error {
+	recorded := false
+	err := b.List(clusterID+recordPrefix, func(string, int64) error {
+		recorded = true
+		return nil
+	})
+	if err != nil || recorded {
+		return err
+	}
+	return refuse(b, backupPrefix+clusterID, fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, siteMark))
+}
+
 // MarkBackup makes a bucket one for the backups of the cluster at one site.
 func MarkBackup(b bucket.Bucket, clusterID string, site uint64) error {
 	if err := refuse(b, markPrefix+clusterID, ErrOwnBucket); err != nil {
 		return err
 	}
 	own := fmt.Sprintf("%s%s-%d", sitePrefix, clusterID, site)
+	claimed := site == 0
 	err := b.List(sitePrefix+clusterID+"-", func(name string, _ int64) error {
-		if name == own {
+		if claimed = true; name == own {
 			return nil
 		}
 		return fmt.Errorf("%w; give another bucket or prefix or, if the cluster has moved here for good, remove the object %s from it", ErrOtherSite, name)
 	})
+	if err == nil && !claimed {
+		err = refuseEarlierBackups(b, clusterID, own)
+	}
 	if err == nil {
 		err = b.Put(own, strings.NewReader(siteText), int64(len(siteText)))
 	}
