@@ -16,7 +16,8 @@ type Bucket interface {
 	// error the object may still appear, even later. Data that is not an io.ReaderAt and an io.Seeker
 	// is held in memory whole.
 	Put(name string, data io.Reader, size int64) error
-	// ReadAt fills p from the offset. An object that ends too soon gives io.ErrUnexpectedEOF.
+	// ReadAt fills p from the offset. An object that ends too soon, or whose bytes the service has lost,
+	// gives io.ErrUnexpectedEOF. A broken connection never does.
 	ReadAt(name string, p []byte, off int64) error
 	// Delete removes an object. Removing one that does not exist succeeds.
 	Delete(name string) error

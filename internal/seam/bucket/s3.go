@@ -170,36 +170,43 @@ func (s *S3) ReadAt(name string, p []byte, off int64) error {
 	}
 	ctx := s.newTransfer(int64(len(p)))
 	defer ctx.end()
-	err := errCut
+	got, err := 0, errCut
 	for attempt := 0; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
-		err = patiently(ctx, func() error { return s.readRange(ctx, name, p, off) })
+		err = patiently(ctx, func() (err error) {
+			got, err = s.readRange(ctx, name, p, off)
+			return err
+		})
+	}
+	if at := off + int64(got); errors.Is(err, errCut) && s.withholds(ctx, name, at) {
+		err = fmt.Errorf("the service gives other objects, and always breaks off at byte %d of this one: %w", at, errShort)
 	}
 	return s.describe("read", name, err)
 }
 
-func (s *S3) readRange(ctx *transfer, name string, p []byte, off int64) error {
+// readRange gives errCut only if the service had begun to answer with the range.
+func (s *S3) readRange(ctx *transfer, name string, p []byte, off int64) (got int, err error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(off, off+int64(len(p))-1); err != nil {
-		return err
+		return 0, err
 	}
 	body, info, header, err := s.core.GetObject(ctx, s.bucket, s.folder+name, options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return errShort
+		return 0, errShort
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer body.Close()
 	if off > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
-		return errors.New("the service ignored the range that was asked for")
+		return 0, errors.New("the service ignored the range that was asked for")
 	}
 	if info.Size >= 0 && info.Size < int64(len(p)) {
-		return errShort
+		return 0, errShort
 	}
-	if err = ctx.fill(p, body); err != nil && ctx.Err() == nil {
-		return errCut
+	if got, err = ctx.fill(p, body); err != nil && ctx.Err() == nil {
+		return got, errCut
 	}
-	return err
+	return got, err
 }
 
 // Delete removes an object, or hides it if the bucket keeps versions.

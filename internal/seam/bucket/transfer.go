@@ -48,15 +48,16 @@ func (t *transfer) advance(bytes int, buffered int64) {
 	}
 }
 
-// fill reads all of p from a body.
-func (t *transfer) fill(p []byte, body io.Reader) error {
+// fill reads all of p from a body, and returns how much came.
+func (t *transfer) fill(p []byte, body io.Reader) (got int, err error) {
 	for step := range slices.Chunk(p, stepBytes) {
-		if _, err := io.ReadFull(body, step); err != nil {
-			return err
+		n, err := io.ReadFull(body, step)
+		if got += n; err != nil {
+			return got, err
 		}
 		t.advance(len(step), 0)
 	}
-	return nil
+	return got, nil
 }
 
 // uploaded is a reader that the library reads from as much as it is about to send.

@@ -21,6 +21,7 @@ const (
 // Server is a running MinIO with no buckets.
 type Server struct {
 	URL    string
+	Dir    string // its disk
 	Client *minio.Client
 	// Environment gives another process the key.
 	Environment []string
@@ -40,8 +41,8 @@ func Start(t testing.TB) Server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)
 	must(listener.Close())
-	address := listener.Addr().String()
-	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, t.TempDir())
+	address, dir := listener.Addr().String(), t.TempDir()
+	server := exec.CommandContext(t.Context(), "minio", "server", "--quiet", "--certs-dir", t.TempDir(), "--address", address, dir)
 	server.Env = append(os.Environ(), "MINIO_ROOT_USER="+KeyID, "MINIO_ROOT_PASSWORD="+Secret, "MINIO_BROWSER=off", "MINIO_UPDATE=off")
 	must(server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
@@ -50,7 +51,7 @@ func Start(t testing.TB) Server {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		if _, err = client.ListBuckets(t.Context()); err == nil || time.Now().After(deadline) {
 			must(err)
-			return Server{"http://" + address, client, []string{"AWS_ACCESS_KEY_ID=" + KeyID, "AWS_SECRET_ACCESS_KEY=" + Secret}}
+			return Server{"http://" + address, dir, client, []string{"AWS_ACCESS_KEY_ID=" + KeyID, "AWS_SECRET_ACCESS_KEY=" + Secret}}
 		}
 	}
 }
