@@ -46,3 +46,6 @@ A model that tested the first form found three faults, and the next one two more
 **What is left.** A request with fewer meters or points ahead, or further ahead, looks just like one with fast meters, and those are refused for good. `test/known/slow-clocks-after-a-stop-refuse-small-requests.py` shows it.
 
 **Found on the way.** While adrift, the horizon kept a lead that cluster time had since made up, of under a second. A shifted schedule made `TestFastStoresMoveNoHorizonAfterAStopOfAllNodes` fail by it, and that is mended.
+
+A third tester, a model, showed that the minute did not bound the wait. With meters that were fast by different amounts, each repeat of a batch found the next ones within it, so the batch waited for its fastest meter, and Telegraf lost the right meters' points behind it.
+A request with any point beyond the minute is now judged without doubt, as in the release. One more case of `TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted` fails without that.

@@ -16,4 +16,4 @@ A flag would stay in the cron job, and be copied with it.
 
 **Cost.** After all nodes have moved at once, backups fail until an operator acts.
 
-**What is left.** A drill at the original's own addresses is a rollback for all that anyone can tell, and is accepted. A bucket of an earlier release has no such mark, and goes to the first site that backs up there.
+**What is left.** A drill at the original's own addresses is a rollback for all that anyone can tell, and is accepted. A bucket of an earlier release has no such mark, and counts as that of site 0 (see `restore-takes-a-drills-history.md`).

@@ -17,3 +17,6 @@ And a group of three that was rebuilt from a damaged replica kept that one voter
 **Still open** with one replica, for a run, or a block that the cold store lacks. The retirement waits, and nothing from that file's time on is sealed or goes cold. `test/known/lone-damaged-replica-never-retires.py` now keeps the cold store down, and shows the first.
 The replica could stand aside by itself, as at an impasse. But that gives up points which it still serves, and makes all its reads wait for salvage, so I left the choice to the operator.
 I tried that way on real processes: with the file moved away and the store restarted, the group was rebuilt, served 41,780 of 42,200 points and declared the rest, and the store retired after `--accept-loss`.
+
+**Open.** A last tester, a model, showed that a block with a damaged index is asked of the cold store only once, when the replica opens. If that is down then, the group is given up, and a loss stays declared although the rows come back.
+No fix was tried. `test/known/lone-index-gives-up-while-the-cold-store-starts.py` shows it.

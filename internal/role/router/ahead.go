@@ -2,6 +2,7 @@ package router
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,15 +47,16 @@ func doubtedUntil(fresh *cluster.View) int64 {
 	return fresh.Newest() + int64(min(maxDoubtedLead, fresh.Settings.LateWindow/lateShare))
 }
 
-// noteCrowd brings the doubted meters up to date with the request's held points. fresh may be nil.
-func (q *request) noteCrowd(fresh *cluster.View) {
-	if fresh == nil {
-		return
+// noteCrowd brings the doubted meters up to date with the request's held points, and reports whether any of those may be
+// doubted. None is beside one that is too far ahead, or each repeat of the request would find further ones. fresh may be nil.
+func (q *request) noteCrowd(fresh *cluster.View) bool {
+	if fresh == nil || slices.Max(q.unsure.Times) > doubtedUntil(fresh) {
+		return false
 	}
 	d, held, newest, doubtful := &q.router.doubted, &q.unsure, fresh.Newest(), mayBeSlow(fresh.Clock)
-	points, meters, until := 0, map[string]bool{}, doubtedUntil(fresh)
+	points, meters := 0, map[string]bool{}
 	for i := 0; doubtful && i < held.Len() && len(meters) < maxDoubted; i++ {
-		if held.Times[i] > newest && held.Times[i] <= until {
+		if held.Times[i] > newest {
 			points, meters[string(held.Meter(i))] = points+1, true
 		}
 	}
@@ -64,12 +66,13 @@ func (q *request) noteCrowd(fresh *cluster.View) {
 		d.meters = map[string]bool{}
 	}
 	if len(meters) < crowdMeters || crowdShare*points <= q.points {
-		return
+		return true
 	}
 	d.until = q.router.rt.Elapsed() + maxDoubtedLead
 	if len(d.meters) < maxDoubted {
 		maps.Copy(d.meters, meters)
 	}
+	return true
 }
 
 // Problems says whether meters have lately put cluster time in doubt.

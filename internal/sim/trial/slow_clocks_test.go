@@ -155,7 +155,9 @@ func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAcc
 		requireFuture(t.backlog(10), crowd, 10)
 		requireFuture(t.backlog(2), crowd, 0)
 		requireFuture(t.liveLines(), t.meters[:2], 1) // only the one that was not among them
-		ahead = time.Hour                             // for which no collector can wait
+		// Each repeat would find further meters within the minute.
+		requireFuture([]line{{entry: t.newPoint(t.meters[0], t.Now()+int64(90*time.Second))}}, crowd, 11)
+		ahead = time.Hour // for which no collector can wait
 		requireFuture(t.liveLines(), crowd, 10)
 		ahead = time.Minute
 		if cluster.HealthOf(router.router.Problems()) == cluster.OK {
