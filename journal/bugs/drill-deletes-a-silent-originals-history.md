@@ -23,3 +23,5 @@ The tester of this fix, a model, found three holes.
 - A restore of a lost original lacks the hot blocks whose copies the drill has deleted, and declares that. Sparing those would keep a moved cluster's full resolution for the whole cold retention. It stays an exception in the promises, as in the release.
 
 Both tests fail without their fixes.
+
+The old hosts of a cluster that has moved have changed no site, so they still delete what they merge, as a further tester showed. That too stays within the release's exception.

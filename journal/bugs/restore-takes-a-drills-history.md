@@ -38,3 +38,5 @@ A further tester, a model, found three gaps.
   `test/known/one-batch-at-the-old-hosts-wins-the-restore.py` shows it.
 
 Both tests fail without their fixes.
+
+Manifests of format 1 name no entry, so beside an upgraded drill such an original counts as having stored less, and `restore` asks for `--site`. That was left, since the old hosts of a moved cluster look the same.
