@@ -147,8 +147,8 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	// Control has to hear of a tail that a router may echo, but that needs no gap.
 	unsettled := quiet && whole && c.suspect(a) && view.Format >= cluster.Format2 && !group.HasSettled(c.last())
 	held = held || whole && declared || quiet && s.state == salvaged && !unsettled
-	// Another copy may have closed this one's gap, while that of a rebuilding still needs both.
-	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0)
+	// Another copy may have closed this one's gap, while that of a rebuilding still needs both. And points that only wait are no loss to accept.
+	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0 || s.putOff)
 	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || again) {
 		s.state, s.quiet = beingSalvaged, quiet
 		c.host.Runtime.Go(func() { c.salvage(a, quiet) })

@@ -66,6 +66,7 @@ type salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
 	quiet    bool  // it offers only a tail, of which nothing shows that it was committed
+	putOff   bool  // the group has said that it will take more of it later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
 }
@@ -93,9 +94,9 @@ func (c *Copy) salvage(a account, quiet bool) {
 	h.removeGently(workDir)
 	h.salvageTurn.Release(1)
 	state := salvaged
+	wait, putOff := errors.AsType[NotYet](err)
 	if err != nil {
 		h.Log.Warn("cannot salvage a copy yet", "folder", c.dir, "error", err)
-		wait, _ := errors.AsType[NotYet](err)
 		sched.Sleep(h.Runtime, max(salvagePause, time.Duration(wait)))
 		state = salvageFailed
 	} else {
@@ -103,6 +104,7 @@ func (c *Copy) salvage(a account, quiet bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.salvaging.putOff = c.salvaging.putOff || putOff
 	c.salvaging.state, c.salvaging.quiet, c.salvaging.leftover, c.salvaging.reach = state, quiet, leftover, reach
 }
 

@@ -1,0 +1,36 @@
+package trial
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/sim"
+)
+
+// A group that starts again takes no closed time from salvage until it has searched the cold store.
+func TestAcceptingALossKeepsACopyWhoseSalvageOnlyWaits(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.cold.Failure = 1
+		r.writeFor(6*shortWindow, 200*time.Millisecond)
+		r.Sleep(checkpointLimit)
+		r.whileOff(func(i int, d *sim.Disk) {
+			d.FlipBit(largestFile(r.stores[i], fmt.Sprintf("groups/%d/block-", r.firstGroup())), 20)
+		})
+		r.Sleep(time.Minute)
+		r.blind = true // reads of an accepted loss count as complete
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		for _, h := range r.spares {
+			h.keptDown--
+		}
+		r.Sleep(time.Minute)
+		if r.nothingAside() == nil {
+			test.Error("the copies are gone")
+		}
+		r.cold.Failure = 0
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing < len(r.ledger.all)/2 })
+	})
+}

@@ -1,0 +1,15 @@
+# Accepting a loss deleted a copy whose salvage was only waiting
+
+**Found by** the tester of the last fixes (a model).
+
+**How it showed.** With the cold store down, a group started again from a damaged survivor. Its sound blocks were declared lost. `recover --accept-loss` deleted the copy, and those points never came back.
+
+**Cause.** Such a group takes no closed time until it has searched the cold store, so salvage was put off. Once the loss was accepted, a salvage that had not ended was not tried again, and the copy went.
+
+**Fix.** A salvage that the group has put off goes on after the loss is accepted, and its copy stays until it ends. Refusing the command instead would have left no way out when the cold store is gone for good.
+
+**Test.** `TestAcceptingALossKeepsACopyWhoseSalvageOnlyWaits`.
+
+**Cost.** The copy takes its room for as long as the cold store is down. Reads count as complete meanwhile, as the operator asked, and gain points later.
+
+**What is left.** Those points are not served while the cold store is down. After a restart of the store, the copy still goes if its first salvage fails in some other way.
