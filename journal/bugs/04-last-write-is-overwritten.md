@@ -69,6 +69,8 @@ It may also have come after an earlier leader had already written over the tail.
 **Fix.** That half of the earlier fix is undone. A tail that leaves only clashes over is dropped, unless a gap, a rebuilding or an echo shows that it was committed. It is not settled, so a later echo still declares it.
 `TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut` fails without this. It replaces the case of a clash in `TestALastWriteThatCannotBeServedIsDeclaredAndKept`, which asked for the opposite of the same disks.
 
+The fault run then passed 24 times of 24. A build that logged what salvage left over showed 13 points in those runs, all clashes.
+
 **Still open.** After an unseen rollback, with the router restarted too, an acknowledged value gives way to a later one for the same point, and nothing is declared. `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows it.
 Telling the two apart takes a second round of syncs in every write. Cold time is still declared, since there a point may be missing altogether.
 

@@ -13,3 +13,4 @@
 **Cost.** The copy takes its room for as long as the cold store is down. Reads count as complete meanwhile, as the operator asked, and gain points later.
 
 **What is left.** Those points are not served while the cold store is down. After a restart of the store, the copy still goes if its first salvage fails in some other way.
+On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
