@@ -177,3 +177,26 @@ func TestBackupsOfAnEarlierReleaseBelongToTheFirstSite(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAPastDrillDoesNotMakeAGroupWhosePointsHaveExpiredLookLost(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	r.view.Groups = 3
+	idle := r.clone()
+	idle.group, idle.quietFrom = 2, origin+int64(5*time.Second)
+	_, k := r.newLeader()
+	_, kIdle := idle.newLeader()
+	runBoth(r, k, idle, kIdle, 70)
+	drill, idleDrill := r.clone(), idle.clone()
+	drill.site, idleDrill.site, idleDrill.quietFrom = 1, 1, idle.quietFrom
+	_, kd := drill.newLeader()
+	_, ki := idleDrill.newLeader()
+	runBoth(drill, kd, idleDrill, ki, 3)
+	runBoth(r, k, idle, kIdle, 20)
+	for range r.settings.ColdRetention / time.Second {
+		runBoth(r, k, idle, kIdle, 1)
+		if plan, err := NewTier(r, r.bucket, 0).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps) > 0 {
+			t.Fatalf("at %v a restore gives %v, or declares a loss", r.Elapsed(), err)
+		}
+	}
+}
