@@ -91,3 +91,5 @@ These came from reading, by the testers of the first fix (models).
 It accepted any span whose ends were times of sent points, so a false loss after a single crash would have passed. It now also needs a member that has not got rid of its tail since an unsafe election.
 The test judges that from processes and reports, and not from the lineage (`doubts_test.go`): an election is safe if only the former leader is missing, and all the others have kept up with it and run ever since.
 "Most of the group stopped together" was too narrow a rule, in the manual too. A leader that is cut off while one follower restarts leaves the same doubt.
+
+`test/known/unanswered-write-that-goes-cold-is-declared-lost.py`, by the tester of the last check (a model), shows the loss that is declared after plain kills.

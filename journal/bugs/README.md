@@ -5,12 +5,13 @@ The [README](../../README.md#known-issues) lists those that are open.
 
 ## What the fixes cost in speed
 
-Several fixes touch the path of a point, so they were timed together: `0e7b62a` and `fb9eee4` in turn, three times each, on a quiet machine of 32 cores, with the two commands under
+Several fixes touch the path of a point, so they were timed together: `0e7b62a` and `b65c570` in turn, three times each, on a quiet machine of 32 cores, with the two commands under
 [Against the first release](../../docs/benchmarks.md#against-the-first-release). Each entry has its own costs in availability.
 
-| Row | Thousands of points a CPU-second: `0e7b62a` | `fb9eee4` | Median wait, ms |
+| Row | Thousands of points a CPU-second: `0e7b62a` | `b65c570` | Median wait, ms |
 |---|--:|--:|--:|
-| `collectors` | 376, 432, 424 | 441, 418, 397 | 37; 38 |
-| `peak` | 914, 897, 987 | 930, 1,009, 887 | 28; 28 |
+| `collectors` | 368, 406, 449 | 425, 414, 370 | 38; 38 |
+| `peak` | 867, 928, 946 | 960, 985, 794 | 29; 28 |
 
-The difference is within the spread of the runs. An earlier comparison, of `b273cad`, gave 7% less for `peak` (915, 961, 971 against 933, 866, 897), and the same for `collectors`. Reads of cold data were not timed.
+The difference is within the spread of the runs. The host was short of CPUs in the last run of `b65c570`. Two earlier comparisons gave the same for `fb9eee4`, and 7% less for `peak` at `b273cad`.
+Reads of cold data, paced uploads and writes with conflicts were not timed.

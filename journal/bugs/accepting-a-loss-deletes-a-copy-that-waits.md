@@ -14,3 +14,5 @@
 
 **What is left.** Those points are not served while the cold store is down. After a restart of the store, the copy still goes if its first salvage fails in some other way.
 On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
+
+`test/known/given-up-survivor-waits-for-the-cold-store.py` shows that those points are not served while the cold store is down.

@@ -40,3 +40,6 @@ A further tester, a model, found three gaps.
 Both tests fail without their fixes.
 
 Manifests of format 1 name no entry, so beside an upgraded drill such an original counts as having stored less, and `restore` asks for `--site`. That was left, since the old hosts of a moved cluster look the same.
+
+Declaring a group that never ran at a site caused a regression, which the same tester found. Once an idle group's points had expired, a past drill's manifests still named them, and the group was declared lost. Now some object of data must be left in the folder
+(`TestAPastDrillDoesNotMakeAGroupWhosePointsHaveExpiredLookLost`, which fails without that). That test also showed that while the drill's last manifests are being swept, one can be taken, and `restore` then lists expired segments as missing. No gap is declared for those, and it was left.

@@ -19,3 +19,4 @@ In 90 simulated cuts no write was refused, and the longest waited 1.7 s. Before,
 **What is left.** A store that the writes of some routers still reach waits for control, as does one whose standby is cut off too. The other routers refuse retryably for 4 to 13 s, as before.
 
 **Other single faults.** A tester's "few `unavailable` at single faults" did not show otherwise. In 300 simulated kills, power cuts, pauses, isolations and stalled disks of random lengths, with the return, none was refused, and the longest wait was 1.7 s.
+`test/known/store-cut-off-from-one-router-refuses-writes.py` shows the first.
