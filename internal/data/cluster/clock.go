@@ -17,6 +17,8 @@ const (
 	// HorizonPatience is how long a larger jump must last before the horizon and the pledges follow it.
 	HorizonPatience = 8 * time.Second
 	maxAgePatience  = time.Hour
+	// A jump that grows by under one part in JumpNoiseShare is still the same one, and keeps its least size.
+	JumpNoiseShare = 4
 )
 
 // AgePatience is how long a jump must last before cluster time follows it.
@@ -80,7 +82,7 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they and most nodes' clocks stay so for %v more.",
 			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
 	}
-	if c.Jump >= -SmallJump && c.Followed-c.Jump > SmallJump {
+	if c.Jump >= -SmallJump && c.Followed-c.Jump > max(SmallJump, c.Jump/JumpNoiseShare) {
 		problems = append(problems, Problemf("clock", "Live points are taken to bear %s, and most control members' clocks have gone back %v from that. If they are right, run `wattshed accept-clocks`.",
 			stamp(c.Now()), (c.Followed-c.Jump).Round(time.Second)))
 	}

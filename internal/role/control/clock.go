@@ -15,9 +15,8 @@ const (
 	reckoningFor = 4 * time.Second
 	// maxOverruling is how far the other nodes' clocks may take the horizon past those of the members, unless these are plainly wrong.
 	maxOverruling = time.Minute
-	// A jump is still the same one while it varies by less than jumpNoise, or one part in jumpNoiseShare.
-	jumpNoise      = time.Second
-	jumpNoiseShare = 4
+	// A jump is still the same one while it varies by less than jumpNoise, or one part in cluster.JumpNoiseShare.
+	jumpNoise = time.Second
 )
 
 // clocks is what the nodes' clocks read now, as far as they have freshly reported.
@@ -304,7 +303,7 @@ func (k *timekeeper) follow(c cluster.Clock, members clocks, jump, crowdAhead ti
 // lasting returns the jump that has held throughout, and for how long, given the one so far and a new reading.
 func lasting(old, lasted, read time.Duration) (jump, held time.Duration) {
 	switch {
-	case (read - old).Abs() > max(jumpNoise, old.Abs()/jumpNoiseShare):
+	case (read - old).Abs() > max(jumpNoise, old.Abs()/cluster.JumpNoiseShare):
 		return read, 0
 	case read.Abs() < old.Abs():
 		return read, lasted
