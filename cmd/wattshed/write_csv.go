@@ -37,6 +37,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f.set.StringVar((*string)(&o.Dash), "dash", "", "CSV: period or offset, if no time in the file shows which 04:00-05:00 is")
 	f.set.StringVar(&f.decimal, "decimal", "", "CSV: the decimal `mark`, . or , if no number in the file shows which")
 	f.set.StringArrayVar(&o.Missing, "missing", nil, "CSV: one more `mark` of a missing value, such as -9999")
+	f.set.BoolVar(&o.OneHeader, "one-header", false, "CSV: no other header follows the first, so a line that only could be one is a bad row")
 	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), or RECORDED=TIME as it prints, and send each row when its time comes")
 	f.set.Float64Var(&f.replay.Speed, "speed", 1, "CSV: with --shift-to, divide the time between rows by this")
 	cmd.Flags().AddFlagSet(f.set)

@@ -54,6 +54,19 @@ It costs a stop at a line such as `offline,no link,no link`, which names the `--
 The tester of that rule, a model, found two more, and both have a sample in those tests that fails without its mend. A title such as `Meter,E123` above a repeated header stopped the import, since one known name made the stop final. It is now only a doubt, so two older samples stop a line later.
 A new row of units under a repeated header passed for the first, if no row had come yet.
 
-**Open.** Three forms look exactly like lines of files that import rightly, so refusing them would break those.
-A foreign header straight under the first is a row of units. One that runs on from a last cell of text is a note with commas. One whose names are serial numbers of ten digits has a time.
-`test/known/joined-csv-header-passes-for-a-bad-row.py` shows the first two.
+## Three forms that could be read in two ways
+
+A foreign header straight under the first looked like a row of units. One that ran on from a last cell of text looked like a note with commas. One whose names were serial numbers of ten digits seemed to have a time.
+They were first left open, since refusing them would refuse sound files too. But a file that can be read in two ways is to stop, and name a flag.
+
+- A line under the first header is a row of units only if it looks like one: each value has a known unit, a name in square brackets or nothing, and volts are under the voltage (`units.go`).
+- Any line with too many cells may run into a header, whatever its last column is. Only an excess of the header's own width counts, since rows under any other would be refused.
+- A whole number outside the time's column no longer shows that a line is a row.
+
+All three put the rows that follow in doubt, and `--one-header` settles that. `TestALineThatIsAHeaderOrSomethingElseStopsUntilAFlagSaysWhich` fails without the change, and `TestUnitsAndNotesNeedNoFlag` guards the sound files.
+One older sample had a note of exactly the header's width, `a,b,c`, which is byte for byte a joined header. It now wants the stop, and one of another width takes its place.
+Of some 190 respelt variants of three files, only those with a foreign word in the row of units gave another result than before.
+
+It costs the flag for a file with an unknown unit, with a second line of names, or with an unquoted note that has as many commas as the header.
+A header that is made only of fitting units, or of short numbers beside a word, is still read as units or as a row of totals. Nothing in the file tells those apart.
+Comparing the values before and after such a line was considered, and is a guess.

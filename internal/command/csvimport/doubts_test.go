@@ -88,7 +88,7 @@ func TestALineThatCanMisleadNoRowCostsOnlyItself(t *testing.T) {
 		{first + " / Meter,E123,Interval,15 / time,voltage,load" + row, Options{}, goesOn},
 		{first + " / offline,no link,no link" + row, Options{Missing: []string{"no link"}}, goesOn},
 		{"time,1001,1002 / 1801483200,230,1 / ERR,230.5,1.5" + row, Options{Columns: map[string]string{"load": "1002"}}, goesOn},
-		{"time,load,note / 1801483200,1,time / 1801483200,1,a,b,c / 1801483201,2,", Options{}, goesOn},
+		{"time,load,note / 1801483200,1,time / 1801483200,1,a,b,c,d / 1801483201,2,", Options{}, goesOn},
 	}
 	for _, line := range []string{
 		"Total,230,1", "offline,,", "ERR,ERR,ERR", "ERR,NA,-", "logger restarted", "# restart, by hand", "2027-02-3x,ERR,1",
@@ -178,4 +178,39 @@ func TestOffsetsThatChangeAreNotTakenForPeriods(t *testing.T) {
 		{"time,load / 2027-01-06T04:00:00-05:00,1 / 2027-01-06T05:00:00-06:00,1", Options{}, "T09:00 / T11:00"},
 		{"time,load / 2026-11-01 01:00:00-04:00,1 / 2026-11-01 01:00:00-05:00,1 / 2026-11-01 02:00:00-05:00,1", Options{}, "T05:00 / T06:00 / T07:00"},
 	})
+}
+
+func TestALineThatIsAHeaderOrSomethingElseStopsUntilAFlagSaysWhich(t *testing.T) {
+	const head, row = "time,voltage,load", " / 1801483201,1,230"
+	const noted, notedRow = "time,voltage,load,status / 1801483200,230,1,ok", row + ",ok"
+	serials := Options{Columns: map[string]string{"load": "1801234568"}}
+	for _, s := range []sample{
+		{head + " / Zeit,Last,Spannung" + row, Options{}, "refused"},
+		{head + " / Zeit,kW,V" + row, Options{}, "refused"},
+		{head + " / s,V,kW / Zeit,Last,Spannung" + row, Options{}, "refused / refused"},
+		{head + " / 1801483200,230,1,Last,Spannung" + row, Options{}, "refused"},
+		{noted + "Zeit,Last,Spannung,Zustand" + notedRow, Options{}, "refused"},
+		{"voltage,load,time / 230,1,1801483200Last,Spannung,Zeit / 1,230,1801483201", Options{}, "refused"},
+		{"time,load,note / 1801483200,1,a,b,c / 1801483201,230,", Options{}, "refused"},
+		{head + " / Zeit,1801234569,1801234570" + row, Options{}, "refused"},
+		{"time,1801234567,1801234568 / 1801483200,230,1 / Zeit,1801234569,1801234570" + row, serials, "{load 1} / refused"},
+	} {
+		settled := sample{s.text, s.options, s.want + " / {load 230}"}
+		settled.options.OneHeader = true
+		s.want += " / --one-header"
+		check(t, []sample{s, settled})
+	}
+}
+
+func TestUnitsAndNotesNeedNoFlag(t *testing.T) {
+	const row, goesOn = " / 1801483201,230,2", "refused / {load 2}"
+	samples := []sample{
+		{"time,voltage,load / TS,Volts,kW / ,Avg,Smp" + row, Options{}, "refused / " + goesOn},
+		{"time,load,note / 1801483200,1,a,b / 1801483201,2,", Options{}, goesOn},
+		{"time,load,note / 1801483200,1,fuses 1,2,3 / 1801483201,2,", Options{}, goesOn},
+	}
+	for _, units := range []string{"s,V,kW", ",[V],[BTU/h]", "Einheit,(kV),MW", "dd.mm.yyyy hh:mm,V AC,%", "UTC,-,W", "string,float64,double", ",in V,in kVA"} {
+		samples = append(samples, sample{"time,voltage,load / " + units + row, Options{}, goesOn})
+	}
+	check(t, samples)
 }

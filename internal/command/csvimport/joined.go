@@ -12,7 +12,7 @@ import (
 
 var (
 	errOtherHeader = errors.New("this is another header, whose columns differ from those above; import the rest as a file of its own")
-	errMayBeHeader = errors.New("could be another header, with other columns or units; import the rest as a file of its own")
+	errMayBeHeader = errors.New("could be another header, with other columns or units; import the rest as a file of its own, or give --one-header if it is none")
 )
 
 // namesFor lists what a header may call a role's column.
@@ -90,11 +90,14 @@ func (r *Reader) gluedHeader(cells []string) []string {
 	if len(cells) <= last+1 {
 		return nil
 	}
+	glued := slices.Concat([]string{strings.TrimLeft(cells[last], "0123456789.,-")}, cells[last+1:])
 	endsInValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == len(h.names)-1 })
-	if endsInValue && r.kindOf(cells[last]) == word {
-		return slices.Concat([]string{strings.TrimLeft(cells[last], "0123456789.,-")}, cells[last+1:])
+	// Text may hold separators of its own. But the rows under a header of another width would be refused.
+	sameWidth := len(glued) >= filled(h.names) && filled(glued) <= r.shape.rowNames+len(h.names)+r.shape.padding
+	if r.endsInHeader(cells) || !sameWidth && (!endsInValue || r.kindOf(cells[last]) != word) {
+		return nil
 	}
-	return nil
+	return glued
 }
 
 // isOtherHeader reports whether a line names two columns, and is not the first header run into by a row.
@@ -147,8 +150,10 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 		cells = cells[r.shape.rowNames:]
 	}
 	isTime := func(cell string) bool {
-		return !slices.Contains(h.names, cell) && (r.holdsTime([]string{cell}) || clockAlone.MatchString(cell))
+		return !slices.Contains(h.names, cell) && r.kindOf(cell) != wholeNumber && (r.holdsTime([]string{cell}) || clockAlone.MatchString(cell))
 	}
+	// A serial number may look like a Unix time.
+	isSerial := func(cell string) bool { return r.kindOf(cell) == wholeNumber && looksLikeTime(cell) }
 	if len(cells) <= r.lastUsed || slices.ContainsFunc(cells, isTime) {
 		return "", false
 	}
@@ -171,7 +176,7 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 	}
 	for _, i := range suspects {
 		// No header calls a value what it calls the time.
-		if i < len(cells) && r.kindOf(cells[i]) == word && cells[i] != over {
+		if i < len(cells) && (r.kindOf(cells[i]) == word || kind == word && isSerial(cells[i])) && cells[i] != over {
 			return cells[i], true
 		}
 	}
@@ -182,20 +187,41 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 }
 
 // weigh puts the rows that follow in doubt if a line could be a header, and returns an error if it also has the name of the time.
-// One that came under the first header, as a row of units does, may come again.
+// A row of units that came under the first header may come again.
 func (r *Reader) weigh(line int, cells []string) error {
 	name, could := r.possibleName(cells)
-	numbered := !r.header.absent && r.header.holdsValue(r.header.names)
 	switch {
 	case !could || slices.ContainsFunc(r.subheads, func(known []string) bool { return slices.Equal(known, cells) }):
-	case !r.begun && len(r.subheads) < maxTitleLines && (!numbered || !slices.ContainsFunc(cells, looksLikeNumber)):
+	case !r.begun && len(r.subheads) < maxTitleLines && r.mayBeSubhead(cells):
 		r.subheads = append(r.subheads, slices.Clone(cells))
 	case r.hasTimesName(cells):
 		return errOtherHeader
-	case r.doubt == nil && name == "":
-		r.doubt = fmt.Errorf("line %d %w", line, errMayBeHeader)
-	case r.doubt == nil:
-		r.doubt = fmt.Errorf("line %d %w, or if it is a row with no reading, give --missing %.60q", line, errMayBeHeader, name)
+	case name == "" || !r.begun:
+		r.doubtFrom(line, "")
+	default:
+		r.doubtFrom(line, fmt.Sprintf(", or --missing %.60q if it is a row with no reading", name))
 	}
 	return nil
+}
+
+// mayBeSubhead reports whether a line under the first header belongs to it. Otherwise that may have been all of an export with no rows.
+func (r *Reader) mayBeSubhead(cells []string) bool {
+	numbered := !r.header.absent && r.header.holdsValue(r.header.names)
+	if numbered && slices.ContainsFunc(cells, looksLikeNumber) {
+		return false
+	}
+	return r.options.OneHeader || r.givesUnits(cells)
+}
+
+// weighGlued puts the rows that follow in doubt if a line could run into a header.
+func (r *Reader) weighGlued(line int, cells []string) {
+	if _, could := r.possibleName(r.gluedHeader(cells)); could {
+		r.doubtFrom(line, "")
+	}
+}
+
+func (r *Reader) doubtFrom(line int, otherRemedy string) {
+	if r.doubt == nil && !r.options.OneHeader {
+		r.doubt = fmt.Errorf("line %d %w%s", line, errMayBeHeader, otherRemedy)
+	}
 }

@@ -3,7 +3,6 @@
 package csvimport
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,6 +37,8 @@ type Options struct {
 	Relative bool
 	// Missing adds to the usual marks of a missing value, such as ? and NA.
 	Missing []string
+	// OneHeader means that the text is not several exports joined, so a line that only could be a header is none.
+	OneHeader bool
 	// Stream means that the text comes as another program writes it, which may pause, or die within a line.
 	Stream bool
 }
@@ -194,9 +195,7 @@ func (r *Reader) readRecord() {
 	case row.err != nil:
 	case r.isRow(text, row.cells):
 		row.err, r.begun = r.doubt, true
-		if glued := r.gluedHeader(row.cells); glued != nil && !r.endsInHeader(row.cells) {
-			row.err = cmp.Or(row.err, r.weigh(row.line, glued))
-		}
+		r.weighGlued(row.line, row.cells)
 	case filled(row.cells) == 0:
 		return
 	case r.repeatsHeader(row.cells):
@@ -206,6 +205,7 @@ func (r *Reader) readRecord() {
 		row.err = errOtherHeader
 	default:
 		row.err = r.weigh(row.line, row.cells)
+		r.weighGlued(row.line, row.cells)
 	}
 	r.ahead, r.cells = append(r.ahead, row), nil
 }
