@@ -38,10 +38,16 @@ func (r *queryRequest) stepsNeedZone() bool {
 		_, offset := t.In(r.zone).Zone()
 		return time.Duration(offset)*time.Second%time.Duration(step) != 0
 	}
-	for t := r.times["from"]; !t.IsZero() && t.Before(r.times["to"]); _, t = t.In(r.zone).ZoneBounds() {
+	for t := r.times["from"]; !t.IsZero() && t.Before(r.times["to"]); {
 		if shifts(t) {
 			return true
 		}
+		_, end := t.In(r.zone).ZoneBounds()
+		if !end.IsZero() && !end.After(t) {
+			// Beyond a zone's listed changes, Go ends a leap year a day early.
+			end = t.Add(time.Hour)
+		}
+		t = end
 	}
 	return shifts(r.times["to"])
 }

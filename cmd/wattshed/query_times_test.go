@@ -29,6 +29,18 @@ func TestASummerBetweenTwoWintersKeepsTheZoneOfDailySteps(t *testing.T) {
 	}
 }
 
+func TestTheWalkOverAZonesChangesPassesTheEndOfALeapYear(t *testing.T) {
+	zone, err := time.LoadLocation("Europe/Berlin")
+	if err != nil {
+		t.Fatal(err)
+	}
+	from := time.Date(2024, 6, 1, 0, 0, 0, 0, zone)
+	r := queryRequest{parameters: url.Values{"step": {"1h"}}, zone: zone, times: map[string]time.Time{"from": from, "to": from.AddDate(80, 0, 0)}}
+	if r.stepsNeedZone() {
+		t.Error("whole hours need a zone of whole hours")
+	}
+}
+
 func TestABareZeroIsNotTakenForNow(t *testing.T) {
 	if got, err := parseWhen("0", time.Now(), time.UTC); err == nil {
 		t.Errorf("got %v", got)
