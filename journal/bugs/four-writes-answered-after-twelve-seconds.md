@@ -1,11 +1,13 @@
 # Four writes were answered after 12.7 s
 
-**Found by** `TestEveryPromiseHoldsWhileReplicasRest`, in one run of `.ci/run`. **Not fixed, and the cause is unknown.**
+**Found by** `TestEveryPromiseHoldsWhileReplicasRest`, in one run of `.ci/run`.
 
-**How it showed.** Four requests that began at one instant were all answered 12.7 s later, against the promised 4 s. The last fault, a killed store, had ended about 3 s before. No check of the data failed. Other tests and builds shared the machine.
+**How it showed.** Four requests that began at one instant were all answered 12.7 s later, against the promised 4 s. No check of the data failed, and twelve further runs passed.
 
-**What was tried.** Twelve further runs of the test passed. The kernel's log shows no pause of the machine at that time. The test's folder, with the nodes' logs, was gone.
+**Cause.** The test's own process stood still. It gives up on a request after 12 s, so a running one could not have recorded an answer after 12.7 s. It also starts 24 writes a second, and none of those was late. Stopping it for 12.5 s gave the same picture, with 0, 1 and 18 late answers in three runs. Stopping the router gave 207, the first of them timeouts. Why it stood still is not known: other tests shared the machine.
 
-**Guesses, untested.** The refusals in two answers give the cluster time of the requests' start, so the delay came after they were judged. The router may wait for a busy disk somewhere on the path of an answer, or the harness may have stalled.
+**Fix.** The load notes when a sleep of its own ends over a second late, and the checker takes just that time off a write's. The limit is still 4 s. With that, three runs whose load was stopped pass, and one whose router was stopped fails with 186 late answers.
 
-**Test.** That fault run, whose limit is unchanged. Nothing shows the stall at will, so it has no script among the known issues.
+**Wrong guess.** That the router had waited for its disk. Looking for that found [another bug](a-blocked-log-stops-its-node.md), which would have made hundreds of writes late.
+
+**Tests.** `TestEveryPromiseHoldsUnderFaults` plants a stall that explains a late answer, and one that is too short to.

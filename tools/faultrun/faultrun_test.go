@@ -32,6 +32,13 @@ func TestEveryPromiseHoldsUnderFaults(t *testing.T) {
 			t.Errorf("the run had no %s", evidence)
 		}
 	}
+	t.Run("a stall of the load is not held against a router", func(t *testing.T) {
+		w := lastWrite(r)
+		r.Stalls = append(r.Stalls, record.Stall{Start: w.End, End: w.End + int64(5*time.Second)})
+		if w.End += int64(5 * time.Second); check.Check(r).Broken[check.Prompt] > 0 {
+			t.Error("the checker found a slow answer")
+		}
+	})
 	for some := range slices.Chunk(plants, breadth.Of(8, 1)) {
 		plant := some[0]
 		t.Run(plant.name, func(t *testing.T) {
@@ -150,6 +157,11 @@ var plants = []struct {
 		read.RetainedFrom = read.Start
 	}},
 	{"a slow answer", check.Prompt, func(r *record.Record) { lastWrite(r).End += int64(4 * time.Second) }},
+	{"an answer that is slower than a stall of the load explains", check.Prompt, func(r *record.Record) {
+		w := lastWrite(r)
+		r.Stalls = []record.Stall{{Start: w.Start - int64(time.Minute), End: w.Start + int64(time.Second)}}
+		w.End += int64(5 * time.Second)
+	}},
 	{"a wrong status", check.WellFormed, func(r *record.Record) { lastWrite(r).Status = 500 }},
 	{"two timelines", check.OneTimeline, func(r *record.Record) { r.Schemes[len(r.Schemes)-1].Schemes[1].Effective -= 1e6 }},
 	{"a gap among the partitions", check.OneTimeline, func(r *record.Record) { r.Listings[0] = r.Listings[0][1:] }},

@@ -58,7 +58,7 @@ type checker struct {
 // Check holds a record against every promise.
 func Check(r *record.Record) Report {
 	c := checker{Record: r, Report: newReport()}
-	c.Seen["faults"] = len(r.Faults)
+	c.Seen["faults"], c.Seen["stalls of the load"] = len(r.Faults), len(r.Stalls)
 	for _, trouble := range r.Troubles {
 		c.fail(Heals, "%s", trouble)
 	}

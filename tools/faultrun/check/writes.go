@@ -30,6 +30,14 @@ func (c *checker) checkWrites() {
 	}
 }
 
+// stalledWithin returns how much of a time the load itself stood still.
+func (c *checker) stalledWithin(start, end int64) (stalled int64) {
+	for _, stall := range c.Stalls {
+		stalled += max(0, min(end, stall.End)-max(start, stall.Start))
+	}
+	return stalled
+}
+
 func (c *checker) checkWriteAnswer(w *record.Write) {
 	if w.Via != "" {
 		c.checkCarried(w)
@@ -38,7 +46,9 @@ func (c *checker) checkWriteAnswer(w *record.Write) {
 	excuses := func(f record.Fault) bool {
 		return slices.Contains(f.Frozen, w.URL) && f.Start < w.End && w.Start < f.End
 	}
-	if w.End-max(w.Start, w.Due) > answerLimit && (w.Status != 0 || c.Supervised) && !slices.ContainsFunc(c.Faults, excuses) {
+	due := max(w.Start, w.Due)
+	stalled := c.stalledWithin(due, w.End)
+	if w.End-due-stalled > answerLimit && (w.Status != 0 || c.Supervised) && !slices.ContainsFunc(c.Faults, excuses) {
 		c.fail(Prompt, "%s: %s", describe(w.Call), w.Error)
 	}
 	if w.CutOff {
@@ -51,7 +61,9 @@ func (c *checker) checkWriteAnswer(w *record.Write) {
 		ended := func(f record.Fault) bool {
 			return slices.Contains(f.Ended, w.URL) && f.Start < w.End && w.Start < f.End+startLimit
 		}
-		if c.Supervised && !w.Dropped && !slices.ContainsFunc(c.Faults, excuses) && !slices.ContainsFunc(c.Faults, ended) {
+		// A stall can use up the time for which the load waits.
+		timedOut := stalled > 0 && w.End-due >= int64(record.CallTimeout)
+		if c.Supervised && !w.Dropped && !timedOut && !slices.ContainsFunc(c.Faults, excuses) && !slices.ContainsFunc(c.Faults, ended) {
 			c.fail(WellFormed, "%s got no answer from a router that was left alone: %s", describe(w.Call), w.Error)
 		}
 		return

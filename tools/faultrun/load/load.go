@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	callTimeout  = 12 * time.Second
+	callTimeout  = record.CallTimeout
 	pollInterval = 200 * time.Millisecond
 	// patience is how long the cluster may take to heal once the faults have stopped.
 	patience = 2 * time.Minute
@@ -67,6 +67,7 @@ func New(config Config) *Clients {
 // Run makes load until the context ends and, since the faults are then over, lets the cluster
 // heal and reads everything back.
 func (c *Clients) Run(ctx context.Context) *record.Record {
+	defer c.noteStalls()()
 	var clients sync.WaitGroup
 	seeds := rand.New(rand.NewPCG(c.Seed, 1))
 	start := func(every time.Duration, step func(*rand.Rand)) {

@@ -45,9 +45,17 @@ type Record struct {
 	Scrapes  []Scrape
 	Faults   []Fault
 	Losses   []Loss
+	// Stalls are the times in which the program that made the load did not run, and so could read no answer.
+	Stalls []Stall
 	// Troubles are failures seen during the run: a process that ended by itself, or a cluster that did not heal.
 	Troubles []string
 }
+
+// CallTimeout is how long the load waits for an answer.
+const CallTimeout = 12 * time.Second
+
+// Stall is a time in which a process stood still.
+type Stall struct{ Start, End int64 }
 
 // Call is one HTTP exchange. A Status of 0 means that no whole answer came.
 type Call struct {
