@@ -25,6 +25,7 @@ func newColdStoreCommand() *cobra.Command {
 		if err = cmp.Or(err, checkAddress("listen", config.Listen)); err != nil {
 			return err
 		}
+		defer config.FlushLog()
 		return daemon.RunColdStore(cmd.Context(), config)
 	}
 	return cmd

@@ -54,6 +54,7 @@ func newNodeCommand() *cobra.Command {
 		if err = cmp.Or(err, rolesErr, reserveErr, checkNode(&config)); err != nil {
 			return err
 		}
+		defer config.FlushLog()
 		return daemon.RunNode(cmd.Context(), config)
 	}
 	return cmd

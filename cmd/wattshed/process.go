@@ -1,9 +1,12 @@
 package main
 
 import (
+	"io"
 	"log/slog"
 	"net"
+	"os/signal"
 	"strconv"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -23,17 +26,21 @@ func addProcessFlags(cmd *cobra.Command) func() (daemon.Options, error) {
 	format := flags.String("log-format", "text", "text (key=value) or json")
 	cmd.MarkFlagsMutuallyExclusive("credentials", "insecure")
 	return func() (daemon.Options, error) {
+		var handler func(io.Writer) slog.Handler
 		switch handling := (&slog.HandlerOptions{Level: level}); *format {
 		case "text":
-			options.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), handling))
+			handler = func(out io.Writer) slog.Handler { return slog.NewTextHandler(out, handling) }
 		case "json":
-			options.Log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), handling))
+			handler = func(out io.Writer) slog.Handler { return slog.NewJSONHandler(out, handling) }
 		default:
 			return options, usagef("--log-format %q is neither text nor json", *format)
 		}
 		if options.Dir == "" {
 			return options, usagef("--dir is missing")
 		}
+		// A server outlives the reader of its log.
+		signal.Ignore(syscall.SIGPIPE)
+		options.Log, options.FlushLog = daemon.NewLog(cmd.ErrOrStderr(), handler)
 		return options, nil
 	}
 }

@@ -46,7 +46,9 @@ type Options struct {
 	// BrowserHosts are the public names under which a browser may then reach it.
 	BrowserHosts []string
 	Version      string
-	Log          *slog.Logger
+	// Log and FlushLog are from NewLog.
+	Log      *slog.Logger
+	FlushLog func()
 }
 
 type process struct {
