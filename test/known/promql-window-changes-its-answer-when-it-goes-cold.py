@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-"""PromQL gives another answer for the same window once it is cold, for a meter that reports on round times.
+"""PromQL gives another answer for a window that an earlier release made cold, for a meter that reports on round times.
 
 Promise: min_over_time and sum_over_time over whole cold buckets are exact.
-Steps: with buckets of 2 s, a meter reports each second on the second (the trigger; without it, half a second later).
-One reading, at the end of the window, is a dip. `min_over_time(voltage[2s])` and `sum_over_time` are asked at that
-end while the data is hot, and again when it is cold.
+Steps: with buckets of 2 s, a meter reports each second on the second. One reading, at the end of the window, is a dip.
+The window is asked for while it is hot. The release of cluster format 1 makes it cold (the trigger; without it, this one
+does), the cluster is upgraded, and it is asked for again. Needs WATTSHED_SECOND_RELEASE, the path of that program.
 Expected: the same answers, or a 422. A meter whose stamps are on no edge is answered exactly.
 Got: 200 with a warning, but the dip is gone, and the window has one from before its start.
 """
@@ -17,10 +17,11 @@ def ask(c: Cluster, expression: str, at: int) -> tuple[int, list[float], dict]:
 
 
 def case() -> tuple[bool, str]:
-    c = Cluster(flags="--late-window 10s --hot-retention 15s --cold-bucket 2s --cold-retention 1h --autopilot=false")
+    c = Cluster(flags="--late-window 10s --hot-retention 15s --cold-bucket 2s --cold-retention 1h --autopilot=false",
+                binary=os.environ["WATTSHED_SECOND_RELEASE"] if TRIGGER else BIN)
     end = now() // (2 * S) * 2 * S - 2 * S
     values = {-3: 230, -2: 260, -1: 230, 0: 180, 1: 230}
-    for meter, shift in ("edge", 0 if TRIGGER else -S // 2), ("plain", -S // 2):
+    for meter, shift in ("edge", 0), ("plain", -S // 2):
         assert c.send("".join(f"r,meter={meter} voltage={v} {end + i * S + shift}\n" for i, v in values.items()))[0] == 204
     questions = [f'{f}_over_time(voltage{{meter="{m}"}}[2s])' for m in ("edge", "plain") for f in ("min", "max", "sum")]
     hot = [ask(c, q, end)[1] for q in questions]
@@ -31,6 +32,12 @@ def case() -> tuple[bool, str]:
         return bool(rows) and all("end" in r for r in rows)
 
     assert soon(is_cold, 60)
+    for n in c.nodes * TRIGGER:
+        n.kill(signal.SIGTERM)
+        n.binary = BIN
+        n.start()
+        time.sleep(2)
+        c.settle(10)
     wrong = []
     for q, before in zip(questions, hot):
         code, after, answer = ask(c, q, end)

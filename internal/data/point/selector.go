@@ -48,6 +48,8 @@ type Selector struct {
 	// Milestones lets a cursor that has read much without a row say how far it has come. It then yields a piece whose only time is
 	// Milestone and whose columns are empty. No row of an earlier meter follows that.
 	Milestones bool
+	// Parts asks for cold buckets as they are stored, with a point that is stamped at the start of one in a row of its own.
+	Parts bool
 }
 
 // Milestone is the time of a piece that has no row.

@@ -136,6 +136,11 @@ func (a *Answer) spend(rows int) {
 // ReadCold reports whether any page so far had a row from the cold tier.
 func (a *Answer) ReadCold() bool { return a.cost.flags&flagCold != 0 }
 
+// ReadWholeBuckets reports whether any page so far had a cold bucket that may hold a point at its start among its others.
+func (a *Answer) ReadWholeBuckets() bool {
+	return a.cost.flags&flagWhole != 0 || !a.sel.Parts && a.ReadCold()
+}
+
 // Unbounded returns an answer that yields a store's own cursor, whatever its times, and closes it.
 func Unbounded(points point.Cursor[point.Series], fields []string) *Answer {
 	return &Answer{

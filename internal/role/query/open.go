@@ -72,6 +72,8 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
 	}
+	// An older store would ignore the request for parts.
+	q.Parts = q.Parts && view.Format >= cluster.Format2
 	known, deadline := edgesOf(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(op, &view.Settings)
 	large := false
@@ -83,7 +85,7 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		a.Widened = a.From != q.From || a.To != q.To
 		a.begin()
 		a.calls.cold = a.From < known.cold
-		a.steps.width = int64(view.Settings.ColdBucket)
+		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
 		streams, err := a.start(request{op: op, sel: q.Selector, large: large}, g, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold

@@ -62,7 +62,8 @@ func (r *Reader) HotFrom() int64 {
 
 // Query chooses the points of an answer.
 type Query struct {
-	// The answer has no columns for the fields in Skip, which must leave at least one.
+	// The answer has no columns for the fields in Skip, which must leave at least one. With Parts, a cold bucket's
+	// row may begin a nanosecond late, and a point at its start then has a row of its own.
 	point.Selector
 	// Timeout bounds the whole answer. Zero stands for DefaultTimeout.
 	Timeout time.Duration

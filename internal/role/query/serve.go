@@ -93,6 +93,9 @@ func (c *Call) Serve(src Source) ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if p.tiers.whole {
+		p.flags |= flagWhole
+	}
 	p.coldBelow, p.retainedFrom = src.ColdBelow(), src.RetainedFrom()
 	return p.encode(), nil
 }

@@ -16,6 +16,10 @@ type steps struct {
 	bounds        []int64
 	// lag, if set, lets steps cut cold buckets. A bucket then counts in the step that holds its start plus lag.
 	lag int64
+	// parts is set if cold rows are stamped as stampParts does it. They then count where they are stamped, with no lag.
+	parts bool
+	// edged makes the first nanosecond of each step of width a step of its own.
+	edged bool
 }
 
 // span returns the step that holds t, which they must cover.
@@ -25,7 +29,14 @@ func (s *steps) span(t int64) (start, end int64) {
 		if start > t {
 			start -= s.width
 		}
-		return start, start + min(s.width, math.MaxInt64-max(0, start))
+		end = start + min(s.width, math.MaxInt64-max(0, start))
+		switch {
+		case !s.edged:
+			return start, end
+		case t == start:
+			return start, start + 1
+		}
+		return start + 1, end
 	}
 	i, exact := slices.BinarySearch(s.bounds, t)
 	if !exact {
@@ -35,7 +46,7 @@ func (s *steps) span(t int64) (start, end int64) {
 }
 
 func (s *steps) lagOf(r *Rows) int64 {
-	if r.Raw() {
+	if r.Raw() || s.parts {
 		return 0
 	}
 	return s.lag

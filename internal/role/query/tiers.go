@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 )
 
 var errShifted = errors.New("the tiers have moved past a bound of the range")
@@ -18,6 +19,8 @@ type tiers struct {
 	hot, cold lookahead
 	closers   []func()
 	skip      point.FieldSet
+	// whole is set once stampParts has met a bucket that is not stored in parts.
+	whole bool
 }
 
 // coldGrain returns the width of the cold rows that the operation reads, or 1 if it reads every point.
@@ -56,7 +59,12 @@ func (t *tiers) openCold(src Source, req *request, sel point.Selector, await fun
 		t.cold.source = t.points(src.ColdRaw(cold))
 		await(func() { t.cold.more() })
 	default:
+		// Steps of whole buckets add up the parts anyway.
+		cold.Parts = sel.Parts || req.op.stepped() && req.steps.lag == 0
 		t.cold.source = t.summaries(src.ColdSummaries(cold))
+		if sel.Parts {
+			t.cold.source = t.stampParts(t.cold.source)
+		}
 		await(func() { t.cold.more() })
 		if req.op == opLastOfSteps && t.cold.more() {
 			return rpc.Errorf(rpc.Invalid, "the range has gone cold; ask again")
@@ -78,6 +86,29 @@ func (t *tiers) points(source point.Cursor[point.Series]) cursor {
 func (t *tiers) summaries(source point.Cursor[point.Summaries]) cursor {
 	t.closers = append(t.closers, source.Close)
 	return adapt(source, t.skip, (*Rows).setSummaries)
+}
+
+// stampParts stamps each stored summary with the first time that its points can have. A whole bucket passes for a rest.
+func (t *tiers) stampParts(source cursor) cursor {
+	var out Rows
+	var times []int64
+	return func() (*Rows, error) {
+		rows, err := source()
+		if rows == nil || rows.Times[0] == point.Milestone {
+			return rows, err
+		}
+		times = times[:0]
+		for _, stored := range rows.Times {
+			start, part := block.PartAt(stored)
+			if part != block.Edge {
+				start++
+			}
+			times, t.whole = append(times, start), t.whole || part == block.Whole
+		}
+		out = *rows
+		out.Times = times
+		return &out, err
+	}
 }
 
 func adapt[T any](source point.Cursor[T], skip point.FieldSet, set func(*Rows, *T, point.FieldSet)) cursor {

@@ -80,6 +80,8 @@ const (
 	flagShifted // the group's tiers no longer allow an exact answer for the range, and the page has no rows
 	flagInOrder // it is a sum over meters that could not be made in any order
 	flagLarge   // it is a sum that a small page cannot make, and has no rows
+	flagParts   // the request is for the parts of cold buckets
+	flagWhole   // it was, and the page has a bucket that was not stored in parts
 )
 
 // page is a store's answer to a request.
@@ -139,6 +141,9 @@ func (r *request) encode() []byte {
 	if r.large {
 		flags |= flagLarge
 	}
+	if r.sel.Parts {
+		flags |= flagParts
+	}
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
@@ -172,7 +177,8 @@ func decodeRequest(body []byte) (*request, error) {
 	if p.Bad || len(p.Rest) > 0 || !r.valid() {
 		return nil, errMalformed
 	}
-	r.sel.Newest = r.op == opNewest
+	r.sel.Newest, r.sel.Parts = r.op == opNewest, flags&flagParts != 0
+	r.steps.parts = r.sel.Parts
 	return r, nil
 }
 

@@ -3,6 +3,7 @@ package promql
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -151,4 +153,59 @@ func TestAnAnswerThatChangesOnceItIsColdWarnsOrIsRefused(t *testing.T) {
 		t.Error("no answer changed")
 	}
 	compare(t, points, querytest.Tiers{ColdBelow: 660e9}, []Request{every(time.Minute, 0, 1200)}, `sum_over_time(load[1m] offset 1ms)`)
+}
+
+// onEdges returns a meter that reports on each quarter minute, one that does so every third minute, one with stamps a few
+// nanoseconds beside the edges, and one whose field is missing on them.
+func onEdges() (points []querytest.Point) {
+	for i := range int64(240) {
+		values := querytest.Values(float64(i*i%23), float64(i*i%17), float64(i))
+		points = append(points, querytest.Point{Meter: "007", Time: i * 15e9, Values: values}, querytest.Point{Meter: "north/1", Time: i*15e9 + i%3, Values: values})
+		if i%12 == 0 {
+			points = append(points, querytest.Point{Meter: "a.b", Time: i * 15e9, Values: values})
+		}
+		if i%4 == 0 {
+			values = []point.Value{values[0], point.Missing, values[2]}
+		}
+		points = append(points, querytest.Point{Meter: "é", Time: i * 15e9, Values: values})
+	}
+	return points
+}
+
+func TestAPointOnABucketsEdgeStaysInItsWindowOnceItIsCold(t *testing.T) {
+	c := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), onEdges())
+	c.Current.Format = cluster.Format2
+	engine := NewEngine(query.NewReader(sched.Real{}, c))
+	evaluate := func(r Request, tiers querytest.Tiers) (samples map[string]float64, warnings []string) {
+		c.SetTiers(tiers)
+		if err := engine.Evaluate(t.Context(), r, func(result parser.Value, n Notes) { samples, warnings = samplesOf(result), n.Warnings }); err != nil {
+			t.Fatalf("%s with %+v: %v", r.Expr, tiers, err)
+		}
+		return samples, warnings
+	}
+	var requests []Request
+	for _, expr := range append([]string{`voltage{meter=~"007|a.b"}`, `max(load{meter=~"007|a.b"}) < 16`, `changes(load{meter="a.b"}[7m])`}, overTime...) {
+		for _, r := range []Request{every(0, 0, 1260), every(time.Minute, 0, 3540), every(3*time.Minute, 0, 3500)} {
+			r.Expr = expr
+			requests = append(requests, r)
+		}
+	}
+	// This window begins at an edge, and ends in a hot bucket.
+	requests = append(requests, Request{Expr: `sum_over_time(load[2807s])`, Start: time.Unix(3407, 0), End: time.Unix(3407, 0)})
+	for _, r := range requests {
+		hot, _ := evaluate(r, querytest.Tiers{})
+		for _, below := range []int64{780e9, 1260e9, 1320e9, 3000e9} {
+			got, warnings := evaluate(r, querytest.Tiers{ColdBelow: below})
+			near := func(a, b float64) bool { return a == b || math.Abs(a-b) <= 1e-12*math.Abs(b) }
+			if len(hot) == 0 || !maps.EqualFunc(got, hot, near) || warnings != nil {
+				t.Errorf("%s by %v was %.300v, and cold below %d is %.300v %q", r.Expr, r.Step, fmt.Sprint(hot), below, fmt.Sprint(got), warnings)
+			}
+		}
+	}
+	for _, expr := range []string{`sum_over_time(load[1m])`, `sum(sum_over_time(load[1m]))`, `count_over_time(load[1261s])`} {
+		r := Request{Expr: expr, Start: time.Unix(1260, 0), End: time.Unix(1260, 0)}
+		if _, warnings := evaluate(r, querytest.Tiers{ColdBelow: hour, Unparted: true}); !slices.Equal(warnings, []string{edgesWarning}) {
+			t.Errorf("%s over whole buckets warns %q", r.Expr, warnings)
+		}
+	}
 }

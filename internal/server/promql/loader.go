@@ -46,8 +46,8 @@ type loader struct {
 	answer *query.Answer
 	// reduced is set if the answer's rows are cells, and not points and cold buckets.
 	reduced bool
-	// edged is set once a window's edge has been that of a cold bucket with points.
-	edged bool
+	// atStart and atEnd are set once a window's edge has been the first or last millisecond of a cold bucket with points.
+	atStart, atEnd bool
 	// meanAt holds, for each field of the current meter, the evaluation that will show a bucket's mean unless a point
 	// comes before it.
 	meanAt []int64
@@ -108,6 +108,7 @@ func (l *loader) load(ctx context.Context) error {
 }
 
 func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
+	place.Parts = true
 	if err := l.open(ctx, query.Query{Selector: place}); err != nil {
 		return err
 	}
@@ -115,8 +116,11 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 	if err := l.addAnswer(place); err != nil {
 		return err
 	}
-	// Cells that the stores make of cold buckets do not show which of those have points.
-	edged := l.edged || l.reduced && l.answer.ReadCold() && !l.settings.KeepRaw
+	if l.reduced && l.answer.ReadCold() && !l.settings.KeepRaw {
+		// Cells that the stores make of cold buckets do not show which of those have points.
+		l.atStart, l.atEnd = true, l.cellEdge%l.settings.ColdBucket.Milliseconds() != 0
+	}
+	edged := l.atEnd || l.atStart && l.answer.ReadWholeBuckets()
 	if edged && (l.need == needFigures || !l.warnedOfMeans) {
 		addOnce(&l.notes.Warnings, edgesWarning)
 	}
@@ -252,7 +256,8 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 			}
 		}
 		var err error
-		if coldRows {
+		// The summary of a bucket's first nanosecond is the point itself.
+		if coldRows && l.answer.End(rows.Times[i]) > rows.Times[i]+1 {
 			err = l.checkBucket(field, bucket{rows.Times[i] / millisecond, t})
 		} else if l.meanAt[field] != never {
 			err = l.replaceMean(field, t, never)
@@ -274,8 +279,9 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 // checkBucket fails if a summary of the bucket would make the answer false.
 func (l *loader) checkBucket(field int, b bucket) error {
 	at, met := l.grid.meets(b)
+	l.atStart = l.atStart || l.grid.endsAt(b.first) || l.need == needFigures && l.grid.beginsAt(b.first)
 	// A window that begins at the last millisecond does not meet the bucket, but had its latest points while they were hot.
-	l.edged = l.edged || l.grid.endsBeside(b) || l.grid.beginsBeside(bucket{b.last, b.last}) || l.need == needFigures && l.grid.beginsBeside(b)
+	l.atEnd = l.atEnd || l.grid.endsAt(b.last) || l.grid.beginsAt(b.last)
 	switch {
 	case !met:
 	case l.need == needLast:

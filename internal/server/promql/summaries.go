@@ -2,7 +2,6 @@ package promql
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -49,27 +48,22 @@ func (g grid) cuts(b bucket) bool {
 	return ends && end < b.last || begins && laterEnd-g.reach < b.last
 }
 
-// endsBeside reports whether a window ends at the bucket's first or last millisecond. A point in that one counts on the
-// other side of the edge once it is cold.
-func (g grid) endsBeside(b bucket) bool {
-	return slices.ContainsFunc([]int64{b.first, b.last}, func(edge int64) bool {
-		t, some := g.after(edge - 1)
-		return some && t == edge
-	})
+// endsAt reports whether a window ends at the millisecond.
+func (g grid) endsAt(edge int64) bool {
+	t, some := g.after(edge - 1)
+	return some && t == edge
 }
 
-// beginsBeside is endsBeside for the start of a window.
-func (g grid) beginsBeside(b bucket) bool {
-	return g.endsBeside(bucket{b.first + g.reach, b.last + g.reach})
-}
+func (g grid) beginsAt(edge int64) bool { return g.endsAt(edge + g.reach) }
 
 func meansWarning(width time.Duration) string {
 	return fmt.Sprintf("cold data is shown as the mean of each %v bucket, which hides dips and peaks; "+
 		"min_over_time, max_over_time, avg_over_time, sum_over_time and count_over_time of whole buckets are exact", model.Duration(width))
 }
 
-const edgesWarning = "a cold bucket holds its start and not its end, so a point stamped exactly on a window's edge counts in the later window, " +
-	"unlike a hot one; with offset 1ms, stamps in whole milliseconds count alike in both tiers"
+const edgesWarning = "a point within a millisecond of a window's edge may count on its other side, unlike a hot one, " +
+	"if it went cold before the upgrade to cluster format 2, or if the edge is a bucket's last millisecond; " +
+	"with offset 1ms, stamps in whole milliseconds count alike in both tiers"
 
 func spellTime(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339Nano) }
 

@@ -17,8 +17,8 @@ import (
 
 const (
 	magic = "WSBK"
-	// Version 1 has no totals and no packed chunks, and is read as it is.
-	version = 2
+	// Version 1 has no totals and no packed chunks, and is read as it is. Only a file with parts of buckets needs version 3.
+	plainVersion, partedVersion = 2, 3
 
 	checksumBytes = 4
 	// trailerBytes is the footer's length, the version and the magic.
@@ -87,7 +87,7 @@ func checkedPayload(page []byte, offset int64) ([]byte, error) {
 	return page[:size], nil
 }
 
-func appendTrailer(dst []byte, footerBytes int) []byte {
+func appendTrailer(dst []byte, footerBytes int, version uint16) []byte {
 	dst = binary.LittleEndian.AppendUint16(dst, uint16(footerBytes))
 	return append(binary.LittleEndian.AppendUint16(dst, version), magic...)
 }
@@ -98,8 +98,8 @@ func parseTail(tail []byte, fileSize int64) (f footer, root span, err error) {
 	if end < 0 || !bytes.HasSuffix(tail, []byte(magic)) {
 		return f, root, errors.New("it does not end as a block does")
 	}
-	if found := binary.LittleEndian.Uint16(tail[end+2:]); found < 1 || found > version {
-		return f, root, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", found, version)
+	if found := binary.LittleEndian.Uint16(tail[end+2:]); found < 1 || found > partedVersion {
+		return f, root, fmt.Errorf("it has format version %d, and this program reads versions 1 to %d", found, partedVersion)
 	}
 	start := end - int(binary.LittleEndian.Uint16(tail[end:]))
 	if start < 0 {

@@ -28,6 +28,10 @@ type shape[T Piece] interface {
 	pageBytes() int
 	// grain is the span of time at whose multiples long chunks end.
 	grain() int64
+	// leads reports whether a row at that time must be in one chunk with the next.
+	leads(t int64) bool
+	// versionOf returns the oldest version of the format that has such a chunk.
+	versionOf(chunk record) uint16
 	header(piece *T) header
 	// reset empties the piece and names it, keeping its memory.
 	reset(piece *T, meter []byte, partition uint32, fields int)
@@ -54,6 +58,10 @@ func (seriesShape) kind() uint8 { return 1 }
 func (seriesShape) pageBytes() int { return 4 << 10 }
 
 func (seriesShape) grain() int64 { return int64(time.Hour) }
+
+func (seriesShape) leads(int64) bool { return false }
+
+func (seriesShape) versionOf(record) uint16 { return plainVersion }
 
 func (seriesShape) header(s *point.Series) header {
 	return header{s.Meter, s.Partition, s.Times, len(s.Values)}
@@ -151,12 +159,4 @@ func (summariesShape) extend(dst, src *point.Summaries, from, to int) {
 		d.Counts, d.Sum = append(d.Counts, f.Counts[from:to]...), append(d.Sum, f.Sum[from:to]...)
 		d.Min, d.Max = append(d.Min, f.Min[from:to]...), append(d.Max, f.Max[from:to]...)
 	}
-}
-
-func (summariesShape) encode(c *column.Codec, dst []byte, s *point.Summaries) []byte {
-	return c.AppendSummaries(dst, s)
-}
-
-func (summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []byte, firstTime int64, _ *point.Selector) error {
-	return c.DecodeSummaries(s, chunk, firstTime)
 }

@@ -13,9 +13,15 @@ func Summarize(source point.Cursor[point.Series], bucket int64) point.Cursor[poi
 	return &summarizer{source: source, bucket: bucket}
 }
 
+// SummarizeParts is Summarize, but gives each bucket as its Edge and its Rest. A bucket must be whole milliseconds.
+func SummarizeParts(source point.Cursor[point.Series], bucket int64) point.Cursor[point.Summaries] {
+	return &summarizer{source: source, bucket: bucket, parted: true}
+}
+
 type summarizer struct {
 	source point.Cursor[point.Series]
 	bucket int64
+	parted bool
 	piece  *point.Series // the source's current piece, if it has rows from index taken on
 	taken  int
 	ended  bool
@@ -31,7 +37,20 @@ func (s *summarizer) Next() (*point.Summaries, error) {
 	summariesShape{}.reset(&s.out, s.piece.Meter, 0, len(s.piece.Values))
 	s.totals = column.Resized(s.totals, len(s.piece.Values))
 	for s.sameMeter() && len(s.out.Times) < column.MaxRows {
-		if err := s.addBucket(); err != nil {
+		next := s.piece.Times[s.taken]
+		start := point.AlignDown(next, s.bucket)
+		at, width := start, s.bucket
+		switch {
+		case !s.parted:
+		case next > start:
+			at += int64(Rest)
+		case len(s.out.Times) == column.MaxRows-1:
+			// The Rest would not fit this piece.
+			return &s.out, nil
+		default:
+			at, width = at+int64(Edge), 1
+		}
+		if err := s.addRow(at, start, width); err != nil {
 			return nil, err
 		}
 	}
@@ -50,13 +69,13 @@ func (s *summarizer) fill() (err error) {
 	return err
 }
 
-// addBucket consumes the points of one bucket, which may span pieces.
-func (s *summarizer) addBucket() error {
-	start, count := point.AlignDown(s.piece.Times[s.taken], s.bucket), 0
+// addRow consumes the points within width of start, which may span pieces, and gives their row the time at.
+func (s *summarizer) addRow(at, start, width int64) error {
+	count := 0
 	clear(s.totals)
-	for s.sameMeter() && s.piece.Times[s.taken]-start < s.bucket {
+	for s.sameMeter() && s.piece.Times[s.taken]-start < width {
 		times, to := s.piece.Times, s.taken
-		for to < len(times) && times[to]-start < s.bucket {
+		for to < len(times) && times[to]-start < width {
 			to++
 		}
 		for f := range s.totals {
@@ -71,7 +90,7 @@ func (s *summarizer) addBucket() error {
 			return err
 		}
 	}
-	s.out.Times, s.out.Counts = append(s.out.Times, start), append(s.out.Counts, int64(count))
+	s.out.Times, s.out.Counts = append(s.out.Times, at), append(s.out.Counts, int64(count))
 	for f := range s.totals {
 		s.totals[f].AppendTo(&s.out.Fields[f])
 	}

@@ -20,6 +20,8 @@ type Writer[T Piece] struct {
 	codec column.Codec
 	info  Info
 	err   error
+	// version is the oldest that has all the chunks so far.
+	version uint16
 
 	pending T     // rows that are not yet a chunk; with no rows, it still names the last meter
 	last    int64 // the time of the last row
@@ -33,7 +35,7 @@ type Writer[T Piece] struct {
 
 // NewWriter starts a file whose pieces have the given number of fields. It writes a page at a time.
 func NewWriter[T Piece](out io.Writer, fields int) *Writer[T] {
-	w := &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, levels: []*pageBuilder{{}, {}}}
+	w := &Writer[T]{out: out, shape: shapeOf[T](), info: Info{Fields: fields}, version: plainVersion, levels: []*pageBuilder{{}, {}}}
 	if _, ofPoints := any(w).(*Writer[point.Series]); ofPoints {
 		w.totals = newTotalsBuilder(fields)
 	}
@@ -75,6 +77,9 @@ const longChunk = 160
 // room returns how many of the coming rows belong in the chunk that has the held ones.
 func (w *Writer[T]) room(held, coming []int64) int {
 	coming = coming[:min(len(coming), column.MaxRows-len(held))]
+	if len(coming) > 0 && len(held)+len(coming) == column.MaxRows && w.shape.leads(coming[len(coming)-1]) {
+		coming = coming[:len(coming)-1]
+	}
 	short := longChunk - len(held)
 	if short >= len(coming) {
 		return len(coming)
@@ -139,6 +144,9 @@ func (w *Writer[T]) keepsTotals() bool {
 }
 
 func (w *Writer[T]) addRecord(level int, r record) {
+	if level == 0 {
+		w.version = max(w.version, w.shape.versionOf(r))
+	}
 	if level == len(w.levels) {
 		w.levels = append(w.levels, &pageBuilder{})
 	}
@@ -194,6 +202,6 @@ func (w *Writer[T]) Close() (Info, error) {
 		TotalsAt: totals.offset, TotalsSize: totals.size,
 	}
 	page.bytes, _ = binary.Append(page.bytes, binary.LittleEndian, f) // It fails only for types of no fixed size.
-	w.write(appendTrailer(nil, int(w.writePage(page).size)))
+	w.write(appendTrailer(nil, int(w.writePage(page).size), w.version))
 	return w.info, w.err
 }

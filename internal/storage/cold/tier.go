@@ -143,7 +143,11 @@ func (t *Tier) Traffic() (reads, writtenBytes int64) {
 // Summaries returns the selected meters' retained buckets that start in the selected time. Nothing is read
 // until the first call of Next. A missing or corrupt object gives ErrDamaged.
 func (t *Tier) Summaries(c *catalog.Catalog, sel point.Selector) point.Cursor[point.Summaries] {
-	return newScan[point.Summaries](t, c, sel)
+	rows := newScan[point.Summaries](t, c, sel)
+	if sel.Parts {
+		return rows
+	}
+	return block.WholeBuckets(rows)
 }
 
 // Raw is like Summaries, for the points that a cluster with keep-raw holds at full resolution.

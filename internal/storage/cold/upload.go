@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -58,7 +59,11 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 func (k *Keeper) uploadHot(l *labour, s *segment, hot Snapshot) error {
 	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
 	points := &countedPoints{Cursor: hot.Scan(sel), job: l.job}
-	summaries := block.Summarize(points, int64(k.settings.ColdBucket))
+	summarize := block.Summarize
+	if k.editor.Format() >= cluster.Format2 {
+		summarize = block.SummarizeParts
+	}
+	summaries := summarize(points, int64(k.settings.ColdBucket))
 	info, err := upload[point.Summaries](k, l, *s, writeAll(summaries, fields))
 	s.Points, s.Rows, s.SummaryBytes = points.count, info.Rows, info.Size
 	if err == nil && k.settings.KeepRaw {

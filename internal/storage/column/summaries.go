@@ -1,6 +1,23 @@
 package column
 
-import "github.com/veltra-grid/wattshed/internal/data/point"
+import (
+	"encoding/binary"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+// AppendHalvedHead begins a chunk of two or more summaries that holds two other chunks. It has the mark of a packed one.
+func AppendHalvedHead(dst []byte, rows int) []byte {
+	return binary.LittleEndian.AppendUint16(dst, packedMark<<rowBits|uint16(rows-1))
+}
+
+// CutHalvedHead returns what follows such a head, if a chunk of summaries has one.
+func CutHalvedHead(chunk []byte) (rest []byte, halved bool) {
+	if !isPacked(chunk) {
+		return nil, false
+	}
+	return chunk[2:], true
+}
 
 // AppendSummaries appends the chunk of s, which has 1 to MaxRows buckets.
 func (c *Codec) AppendSummaries(dst []byte, s *point.Summaries) []byte {

@@ -27,7 +27,11 @@ type Point struct {
 }
 
 // Tiers says where a group's tiers meet.
-type Tiers struct{ ColdBelow, RetainedFrom int64 }
+type Tiers struct {
+	ColdBelow, RetainedFrom int64
+	// Unparted stores whole cold buckets, as cluster format 1 does.
+	Unparted bool
+}
 
 // Cluster implements query.Agent.
 type Cluster struct {
@@ -185,5 +189,12 @@ func (g *group) HasCold(point.Selector) bool { return true }
 func (g *group) ColdSummaries(sel point.Selector) point.Cursor[point.Summaries] {
 	bucket := int64(g.settings.ColdBucket)
 	sel.Newest, sel.Milestones = false, false
-	return block.Summarize(g.scan(sel, sel.To <= g.ColdBelow() && sel.From%bucket == 0 && sel.To%bucket == 0), bucket)
+	points := g.scan(sel, sel.To <= g.ColdBelow() && sel.From%bucket == 0 && sel.To%bucket == 0)
+	switch {
+	case g.Unparted:
+		return block.Summarize(points, bucket)
+	case sel.Parts:
+		return block.SummarizeParts(points, bucket)
+	}
+	return block.WholeBuckets(block.SummarizeParts(points, bucket))
 }
