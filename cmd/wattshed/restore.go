@@ -32,7 +32,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore",
 		Short: "Form a cluster from a backup, or from a lost cluster's bucket",
 		Long: "Restore takes the place of init, on empty nodes at any addresses. It returns once the cluster serves.\n" +
-			"The stores read from the source, which is never written, until they have copied it.",
+			"The stores read from the source until they have copied it. They change nothing that is there.",
 		GroupID: groupRun,
 		Args:    noArguments,
 		Example: "  wattshed restore --from https://s3.example.net/backups/grid --stores 3 --cold-url https://s3.example.net/grid2",

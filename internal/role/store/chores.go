@@ -37,6 +37,7 @@ func (m *machine) startChores() {
 		rt.Go(func() { m.repeat("copy a block from the source", download, func() time.Duration { return pause }) })
 	}
 	m.startKeepers()
+	m.startLoans()
 }
 
 // repeat pauses after a step with no more to do. A change of the catalog ends the pause, as does a read that waits for the cold

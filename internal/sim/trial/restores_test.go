@@ -101,25 +101,54 @@ func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
 	})
 }
 
+// restoredSlowly returns a cluster that is restored from the cold store, and whose own takes no segments. The saver's disks are kept.
+func (s *saver) restoredSlowly() (heir *saver, own *guarded, startAgain func()) {
+	images := map[*host]sim.Image{}
+	heir, _ = s.restored(s.cold, func(heir *saver) {
+		own = guard(heir.cold)
+		own.refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
+		for _, h := range s.hosts {
+			images[h] = h.machine.Disk.Copy()
+		}
+	})
+	return heir, own, func() {
+		again := newSite(s.World, nil)
+		again.cold, again.control, again.realm = s.cold, s.control, "again: "
+		for _, h := range s.hosts {
+			again.addMachine(h.Identity).machine.Disk.Restore(images[h])
+		}
+	}
+}
+
+func TestASourceThatRunsAgainKeepsWhatARestoredClusterHasYetToCopy(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.mergeEvery(10 * time.Second)
+		s.writeFor(10)
+		s.Sleep(18 * time.Second)
+		heir, own, startAgain := s.restoredSlowly()
+		heir.mergeEvery(time.Minute)
+		before := contentsOf(s.cold.Objects)
+		s.Sleep(10 * time.Second)
+		s.require(reflect.DeepEqual(contentsOf(s.cold.Objects), before) && len(named(s.cold.Objects, "/loan-")) == 0, "a source that is still was written")
+		startAgain()
+		s.Sleep(200 * time.Second)
+		own.refuses = func(string) bool { return false }
+		heir.await("copying the source", time.Minute, heir.independent)
+		s.Sleep(5 * time.Second)
+		s.cold.Failure = 1
+		heir.holdsAll(0)
+	})
+}
+
 func TestARestoredClusterFollowsTheMergesOfASourceThatRunsAgain(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
 		s.mergeEvery(40 * time.Second)
 		s.writeFor(10)
 		s.Sleep(18 * time.Second)
-		var own *guarded
-		images := map[*host]sim.Image{}
-		heir, _ := s.restored(s.cold, func(heir *saver) {
-			own = guard(heir.cold)
-			own.refuses = func(name string) bool { return strings.Contains(name, ".sum.") }
-			for _, h := range s.hosts {
-				images[h] = h.machine.Disk.Copy()
-			}
-		})
-		borrowed, again := named(s.cold.Objects, ".sum."), newSite(s.World, nil)
-		again.cold, again.control, again.realm = s.cold, s.control, "again: "
-		for _, h := range s.hosts {
-			again.addMachine(h.Identity).machine.Disk.Restore(images[h])
-		}
+		guard(s.cold).refuses = func(name string) bool { return strings.Contains(name, "/loan-") } // The heir's key may only read.
+		heir, own, startAgain := s.restoredSlowly()
+		borrowed := named(s.cold.Objects, ".sum.")
+		startAgain()
 		s.Sleep(150 * time.Second)
 		s.require(len(borrowed) > 4 && !slices.Contains(named(s.cold.Objects, ".sum."), borrowed[0]), "the source has not deleted any of %v", borrowed)
 		own.refuses = func(string) bool { return false }

@@ -132,6 +132,19 @@ func (v *Volume) Encode() []byte { return wrap(v) }
 // DecodeVolume returns the volume that was encoded.
 func DecodeVolume(encoded []byte) (*Volume, error) { return decodeBody[Volume](encoded) }
 
+// Loan names the segments and copies in a folder that a restored cluster has yet to copy.
+type Loan struct {
+	Objects []string `json:"objects"`
+}
+
+func (*Loan) format() cluster.Format { return cluster.Format2 }
+
+// Encode returns the bytes that DecodeLoan reads.
+func (l *Loan) Encode() []byte { return wrap(l) }
+
+// DecodeLoan returns the loan that was encoded.
+func DecodeLoan(encoded []byte) (*Loan, error) { return decodeBody[Loan](encoded) }
+
 func decodeBody[T any](encoded []byte) (*T, error) {
 	body := new(T)
 	e, err := unwrap(encoded)

@@ -12,7 +12,7 @@ import (
 )
 
 // Prune follows Record. It deletes the backups that a whole one replaced over Request.Keep ago, as far as they are in the
-// group's folder, and then the objects there that no manifest names.
+// group's folder, and then the objects there that no manifest or loan names.
 //
 // It deletes only objects that copied, the work that made the group's part, knew of before it took its snapshot. Those that the
 // snapshot lacks have left the group for good, so no later backup can count on them, however stale this one has become. If
@@ -54,9 +54,13 @@ func (b *Backup) outdated(name string, kept retention, needed map[string]bool) b
 }
 
 func (b *Backup) pruneObjects(copied *Backup, needed map[string]bool) error {
+	lent, err := b.to.lentFrom(b.folder, b.Group.Aged())
+	if err != nil {
+		return err
+	}
 	var unneeded []string
-	err := b.to.list(b.folder+"/", func(o object) error {
-		if _, known := copied.held.bytes[o.owner]; known && !needed[o.owner] {
+	err = b.to.list(b.folder+"/", func(o object) error {
+		if _, known := copied.held.bytes[o.owner]; known && !needed[o.owner] && !lent.keeps(o) {
 			unneeded = append(unneeded, o.name)
 		}
 		return nil

@@ -10,8 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
-// A restored group only reads its source, so the source's cluster knows nothing of it. If that runs again, it may merge a window
-// that is still borrowed, and delete it. The group then cuts the window's time out of the merged one.
+// A restored group can leave no loan in a source that its key may only read. If the source's cluster runs again, it may merge a
+// window that is still borrowed, and delete it. The group then cuts the window's time out of the merged one.
 
 // successorsOf returns the wider window that has taken the place of a damaged, borrowed one in its source, or nil.
 func (t *Tier) successorsOf(window []segment) ([]segment, error) {

@@ -67,6 +67,7 @@ type verdict struct {
 	// folder holds any data.
 	lastManifest       uint64
 	contested, settled bool
+	lent               lent
 	// restorable is the bucket's newest manifest, if that is from before the catalog's last change.
 	restorable *catalog.Manifest
 }
@@ -97,9 +98,9 @@ func (v *verdict) spares(o object) bool {
 	return (!replaced || v.restorable != nil && v.restorable.InBucket(o.owner)) && o.until > v.by.RetainedFrom
 }
 
-// waits reports whether a copy of the cluster may still need an object.
+// waits reports whether a copy of the cluster, or one that was restored from the bucket, may still need an object.
 func (v *verdict) waits(o object) bool {
-	return v.contested || !v.settled && !v.tier.signed(o.Writer)
+	return v.contested || !v.settled && !v.tier.signed(o.Writer) || v.lent.keeps(o)
 }
 
 // sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
@@ -132,6 +133,7 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	k.health.update(func(h *Health) { h.lends = slices.ContainsFunc(dead, v.lent.keeps) })
 	// The catalog may forget who made an object only once that is gone.
 	finished = !slices.ContainsFunc(dead, func(o object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
 	pauseAt := k.tier.rt.Elapsed() + k.ages.watch
@@ -166,7 +168,11 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 	if err := k.noteRivals(held.manifests); err != nil {
 		return nil, err
 	}
-	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled()}
+	lent, err := k.tier.lentFrom(k.folder, k.group.Aged())
+	if err != nil {
+		return nil, err
+	}
+	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled(), lent: lent}
 	for _, s := range k.catalog.Segments {
 		if s.Source == "" && (s.Damaged || held.lacks(s) != nil) {
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
@@ -190,7 +196,6 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 	if newest.name == "" || newest.Revision >= earlier.Edition {
 		return v, nil
 	}
-	var err error
 	if v.restorable, err = k.tier.readManifest(newest); errors.Is(err, ErrDamaged) {
 		v.unsoundFrom, err = math.MaxUint64, nil // A restore would turn to an earlier one.
 	}

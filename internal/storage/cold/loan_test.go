@@ -1,0 +1,103 @@
+package cold
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// borrowFrom restores the rig's group from a bucket. It returns the first catalog, and the step that renews its loans.
+func (r *rig) borrowFrom(source bucket.Bucket) (*catalog.Catalog, func()) {
+	r.t.Helper()
+	l, k := r.newLeader()
+	k.tier.Open = func(string) (bucket.Bucket, error) { return source, nil }
+	plan, err := NewTier(r, source, 0).PlanRestore("source", "", math.MaxInt64)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	image, err := k.tier.OpenImage(plan.Origins[1])
+	if err != nil || len(image.First.Segments) == 0 {
+		r.t.Fatalf("the group borrows no segment: %v", err)
+	}
+	loans := &Loans{Tier: k.tier, Group: l}
+	return image.First, func() {
+		if err := loans.Renew(image.First, "source", image.AllCopies(), plan.Origins[1].Manifest); err != nil {
+			r.t.Fatal(err)
+		}
+	}
+}
+
+// missingFrom returns the segments of a catalog that a bucket lacks.
+func (r *rig) missingFrom(b bucket.Bucket, c *catalog.Catalog) []segment {
+	held, err := NewTier(r, b, 0).inventoryOf(Folder(clusterID, uint32(1)))
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return slices.DeleteFunc(slices.Clone(c.Segments), func(s segment) bool { return held.bytes[s.Name] > 0 })
+}
+
+func TestALoanKeepsExpiredSegmentsForAsLongAsItIsRenewed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, time.Minute)
+	r.quietFrom = origin + int64(time.Hour)
+	_, k := r.newLeader()
+	r.mustRun(k, 3*time.Hour, time.Minute)
+	borrowed, renew := r.borrowFrom(r.bucket)
+	before := r.objects()
+	if renew(); !slices.Equal(r.objects(), before) {
+		t.Error("a source that is still was written")
+	}
+	for range 3 * 24 * 6 {
+		r.mustRun(k, 10*time.Minute, 10*time.Minute)
+		renew()
+	}
+	r.mustRun(k, day-time.Hour, 10*time.Minute)
+	if missing, problems := r.missingFrom(r.bucket, borrowed), k.Health().Problems(); len(missing) > 0 || len(problems) != 1 {
+		t.Errorf("the source has deleted %v, and says %v", missing, problems)
+	}
+	if r.mustRun(k, loanRenewal+3*time.Hour, 10*time.Minute); len(r.objects()) > 0 || len(k.Health().Problems()) > 0 {
+		t.Errorf("%v outlived the loan, and the source says %v", r.objects(), k.Health().Problems())
+	}
+}
+
+func TestADamagedLoanKeepsEverySegment(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	_, k := r.newLeader()
+	r.mustRun(k, 30*time.Second, time.Second)
+	borrowed, renew := r.borrowFrom(r.bucket)
+	r.mustRun(k, time.Second, time.Second)
+	renew()
+	r.put(r.objects()[slices.IndexFunc(r.objects(), func(name string) bool { return strings.Contains(name, loanPrefix) })], []byte("garbled"))
+	if r.mustRun(k, 250*time.Second, time.Second); len(r.missingFrom(r.bucket, borrowed)) > 0 {
+		t.Errorf("the source has deleted %v", r.missingFrom(r.bucket, borrowed))
+	}
+}
+
+func TestPruningKeepsWhatARestoredClusterBorrows(t *testing.T) {
+	t.Parallel()
+	r, target := newMergingRig(t), membucket.New()
+	r.quietFrom = origin + int64(5*time.Second)
+	g := r.backingUpTo(target)
+	r.mustRun(g.keeper, 28*time.Second, time.Second)
+	g.backUp()
+	borrowed, renew := r.borrowFrom(target)
+	r.mustRun(g.keeper, 250*time.Second, time.Second)
+	for range 4 {
+		g.backUp()
+		renew()
+	}
+	if missing := r.missingFrom(target, borrowed); len(missing) > 0 {
+		t.Errorf("pruning has deleted %v", missing)
+	}
+	r.now += int64(loanTerm)
+	if g.backUp(); len(r.missingFrom(target, borrowed)) < len(borrowed.Segments) {
+		t.Error("a segment outlived the loan")
+	}
+}
