@@ -58,6 +58,8 @@ type Catalog struct {
 	// Inherited is the revision at which the history last left a site. If it was copied and not moved, its original may still
 	// need the segments up to that.
 	Inherited uint64 `json:"inherited,omitempty"`
+	// InheritedUntil is where the history's sealed points then ended.
+	InheritedUntil int64 `json:"inherited_until,omitempty"`
 }
 
 // Receipt says where and when the last manifest was written, and what the group had stored by then.
@@ -65,6 +67,8 @@ type Receipt struct {
 	Site  uint64       `json:"site,omitempty,string"`
 	Clock int64        `json:"clock,omitempty"` // the writer's wall clock
 	Echo  cluster.Echo `json:"echo"`
+	// StoredAt is the site at which the Echo's leadership was first announced. No later site of the history has stored points.
+	StoredAt uint64 `json:"stored_at,omitempty,string"`
 	// Moves counts the history's changes of site. A copy has made one more than its original.
 	Moves     uint64 `json:"moves,omitempty"`
 	Announced Stamp  `json:"announced,omitzero"` // the manifest's revision
@@ -150,6 +154,17 @@ func (c *Catalog) BlocksBelow(t int64) []Block {
 		return c.Blocks[:i]
 	}
 	return c.Blocks
+}
+
+// PointsUntil returns a time above all the points of the segments and blocks, or 0 if there are none.
+func (c *Catalog) PointsUntil() (until int64) {
+	for _, s := range c.Segments {
+		until = max(until, s.To)
+	}
+	for _, b := range c.Blocks {
+		until = max(until, b.To)
+	}
+	return until
 }
 
 // InBucket reports whether a segment or a copy is live, or part of an unfinished join.

@@ -167,15 +167,19 @@ func (c *Catalog) announce(e *Edit) {
 	announced := c.Written != 0
 	c.Written = e.To
 	if c.Format >= cluster.Format2 {
-		stored, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.Moves
+		stored, storedAt, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.StoredAt, c.Receipt.Moves
+		// A copy applies its original's last entries again, but no leadership goes on at another site.
+		if stored.Reign != c.Receipt.Echo.Reign {
+			storedAt = e.Receipt.Site
+		}
 		if e.Receipt.Site != c.Receipt.Site {
 			moves++
 			if announced {
-				c.Inherited = c.Revision
+				c.Inherited, c.InheritedUntil = c.Revision, c.PointsUntil()
 			}
 		}
 		c.Receipt = e.Receipt
-		c.Receipt.Echo.Stamp, c.Receipt.Moves, c.Receipt.Announced = stored, moves, Stamp{c.Revision, e.Writer}
+		c.Receipt.Echo.Stamp, c.Receipt.StoredAt, c.Receipt.Moves, c.Receipt.Announced = stored, storedAt, moves, Stamp{c.Revision, e.Writer}
 	}
 }
 
@@ -347,6 +351,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
+	c.Receipt.StoredAt, c.InheritedUntil = lost.Receipt.StoredAt, lost.InheritedUntil
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored = nil, 0
 	c.strand(lost)

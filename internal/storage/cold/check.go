@@ -235,7 +235,7 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	switch {
 	case len(s.problems) > 0:
 		report.Problems = s.problems
-	case s.orphaned && len(s.bytes) > 0 || report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
+	case s.orphaned || report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
 		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
 	}
 	if s.ambiguity != nil {

@@ -21,19 +21,20 @@ type head struct {
 	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
 	damaged   []string
 	ambiguity error
-	// orphaned is set if the only manifests are of another site, and may have data from before it parted from the history that counts.
+	// orphaned is set if the only manifests are of another site, and show unexpired points from before it parted from the history that counts.
 	orphaned bool
 }
 
 // descent is what the whole bucket shows of the history that counts.
 type descent struct {
 	rivalSites []uint64
-	// stored has, for each site, the sum over its groups of the last index at which the log stored points.
-	stored map[uint64]uint64
+	// storedAt has, for each site, the sites at which its groups stored their last points.
+	storedAt map[uint64][]uint64
 	// A manifest whose view had not reached recent is from long before the end. The cluster then had so many groups.
-	recent int64
-	groups int
-	moves  uint64 // from site to site
+	recent   int64
+	groups   int
+	moves    uint64 // from site to site
+	retained int64  // earlier points had expired
 }
 
 // disowns reports whether a manifest is of some other history.
@@ -65,12 +66,12 @@ func quietOf(m *catalog.Manifest) int64 {
 	return int64(quietBeats * agesOf(&m.Cluster.Settings).beat)
 }
 
-// outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before, and must not be
-// the original of which this one is a copy. Nor may it have stored more, as a cluster does that has moved away from this one's hosts.
+// outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before. If it is of
+// another site, it must be a copy that has stored nothing of its own: one that has may be the cluster, after it moved.
 func (l *descent) outranks(h, other *head) bool {
 	own, theirs := h.Receipt, other.Receipt
-	return writtenAt(h.Manifest)-writtenAt(other.Manifest) >= quietOf(h.Manifest) &&
-		(own.Site == theirs.Site || own.Moves < theirs.Moves && l.stored[own.Site] >= l.stored[theirs.Site])
+	idle := !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })
+	return writtenAt(h.Manifest)-writtenAt(other.Manifest) >= quietOf(h.Manifest) && (own.Site == theirs.Site || own.Moves < theirs.Moves && idle)
 }
 
 func (h *head) ambiguityWith(other *head) error {
@@ -109,8 +110,11 @@ func (t *Tier) headsOf(manifests []object, disowned func(*catalog.Manifest) bool
 // headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
 func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object) (last head, _ error) {
 	heads, damaged, err := t.headsOf(manifests, func(m *catalog.Manifest) bool {
-		shared := m.Inherited != 0 || m.Receipt.Moves < line.moves
-		last.orphaned = last.orphaned || shared && int(group) < line.groups && holdsData(&m.Catalog)
+		sharedUntil := m.InheritedUntil
+		if m.Receipt.Moves < line.moves {
+			sharedUntil = m.PointsUntil()
+		}
+		last.orphaned = last.orphaned || int(group) < line.groups && sharedUntil > line.retained
 		return line.disowns(group, m)
 	})
 	if len(heads) > 0 {
@@ -127,7 +131,7 @@ func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object)
 func (t *Tier) descentOf(h *holdings) (*descent, error) {
 	var folders [][]head
 	var last *catalog.Manifest
-	line := &descent{stored: map[uint64]uint64{}}
+	line := &descent{storedAt: map[uint64][]uint64{}}
 	for _, group := range h.groups() {
 		heads, _, err := t.headsOf(h.folders[group].manifests, func(*catalog.Manifest) bool { return false })
 		if err != nil {
@@ -138,9 +142,11 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 			if heads[i].Manifest = m; (t.Site == nil || *t.Site == m.Receipt.Site) && (last == nil || writtenAt(m) > writtenAt(last)) {
 				last = m
 			}
+			if r := m.Receipt; r.Echo.Index != 0 {
+				line.storedAt[r.Site] = append(line.storedAt[r.Site], r.StoredAt)
+			}
 		}
 		folders = append(folders, heads)
-		line.count(heads)
 	}
 	switch {
 	case last == nil && t.Site != nil:
@@ -149,6 +155,7 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 		return line, nil
 	}
 	line.recent, line.groups, line.moves = reachOf(last)-quietOf(last), last.Cluster.Groups, last.Receipt.Moves
+	line.retained = max(last.RetainedFrom, last.Written-int64(last.Cluster.Settings.ColdRetention))
 	for _, heads := range folders {
 		own := slices.IndexFunc(heads, func(h head) bool { return h.Receipt.Site == last.Receipt.Site })
 		for _, other := range heads {
@@ -160,21 +167,9 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 	return line, nil
 }
 
-// count adds one folder to stored.
-func (l *descent) count(heads []head) {
-	furthest := map[uint64]uint64{}
-	for _, h := range heads {
-		site, index := h.Receipt.Site, h.Receipt.Echo.Index
-		if index > furthest[site] {
-			l.stored[site] += index - furthest[site]
-			furthest[site] = index
-		}
-	}
-}
-
 // outlineOf leaves out the files and the timeline, which are too large to keep for every folder.
 func outlineOf(m *catalog.Manifest) *catalog.Manifest {
-	outline := &catalog.Manifest{Catalog: catalog.Catalog{Written: m.Written, Receipt: m.Receipt}}
+	outline := &catalog.Manifest{Catalog: catalog.Catalog{RetainedFrom: m.RetainedFrom, Written: m.Written, Receipt: m.Receipt}}
 	if c := m.Cluster; c != nil {
 		outline.Cluster = &cluster.Portrait{Settings: c.Settings, Groups: c.Groups, Time: c.Time, Horizon: c.Horizon}
 	}

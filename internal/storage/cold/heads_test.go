@@ -110,14 +110,14 @@ func TestARestoreDeclaresAGroupOfWhichADrillLeftNoManifest(t *testing.T) {
 func TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved(t *testing.T) {
 	t.Parallel()
 	r := newMergingRig(t)
-	r.view.Groups, r.stored.Index = 3, 100
+	r.view.Groups, r.stored = 3, cluster.Stamp{Reign: 1, Index: 100}
 	idle := r.clone() // a group that stores nothing at either site
 	idle.group = 2
 	_, k := r.newLeader()
 	_, kIdle := idle.newLeader()
 	runBoth(r, k, idle, kIdle, 40)
 	moved, movedIdle := r.clone(), idle.clone()
-	moved.site, movedIdle.site, moved.stored.Index = 1, 1, 200
+	moved.site, movedIdle.site, moved.stored = 1, 1, cluster.Stamp{Reign: 2, Index: 200}
 	_, km := moved.newLeader()
 	_, kmIdle := movedIdle.newLeader()
 	runBoth(moved, km, movedIdle, kmIdle, 5)
@@ -140,10 +140,47 @@ func TestARestoreDoesNotTakeTheOldHostsOfAClusterThatHasMoved(t *testing.T) {
 	tier.Site = &moved.site
 	requireHistory(moved)
 
-	// Once the old hosts have stored more, the other was a drill.
-	r.stored.Index, tier.Site = 300, nil
+	// However much the old hosts store, the other has points that they lack.
+	r.stored, tier.Site = cluster.Stamp{Reign: 3, Index: 300}, nil
 	runBoth(r, k, idle, kIdle, 3)
+	if _, err := tier.PlanRestore("", "", math.MaxInt64); err == nil || !strings.Contains(err.Error(), "--site") {
+		t.Fatalf("once the old hosts have taken writes, a restore says %v", err)
+	}
+	tier.Site = &r.site
 	requireHistory(r)
+}
+
+func TestARestorePassesOverAPastDrillOnlyIfThatStoredNothing(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		stored  []cluster.Stamp // by each copy, which is made from the one before
+		refused bool
+	}{
+		"it applied no entry with points":         {stored: []cluster.Stamp{{}}},
+		"it applied its original's last again":    {stored: []cluster.Stamp{{Reign: 1, Index: 105}}},
+		"it took one batch":                       {[]cluster.Stamp{{Reign: 2, Index: 110}}, true},
+		"it was copied from a drill that had one": {[]cluster.Stamp{{Reign: 2, Index: 110}, {Reign: 2, Index: 110}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newMergingRig(t)
+			r.stored = cluster.Stamp{Reign: 1, Index: 100}
+			_, k := r.newLeader()
+			r.mustRun(k, 30*time.Second, time.Second)
+			drill := r
+			for _, stored := range c.stored {
+				drill = drill.clone()
+				drill.site, drill.stored = drill.site+1, stored
+				_, kd := drill.newLeader()
+				runBoth(r, k, drill, kd, 3)
+			}
+			r.stored = cluster.Stamp{Reign: 3, Index: 900}
+			r.mustRun(k, 15*time.Second, time.Second)
+			if _, err := NewTier(r, r.bucket, 0).PlanRestore("", "", math.MaxInt64); (err != nil) != c.refused {
+				t.Errorf("a restore says %v", err)
+			}
+			r.requireOwnPlan(&r.site)
+		})
+	}
 }
 
 func TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere(t *testing.T) {
@@ -163,6 +200,17 @@ func TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere(t *testing.T) {
 	tier.Site = &moved.site
 	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || plan.Origins[2] == nil && len(plan.Portrait.Gaps[2]) == 0 {
 		t.Errorf("a restore neither has group 2 nor declares it: %v", err)
+	}
+	for _, name := range r.objects() {
+		if o, _ := parseName(name); !o.manifest && strings.HasPrefix(name, clusterID+"/2/") {
+			_ = r.bucket.Delete(name) // It cannot fail.
+		}
+	}
+	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps[2]) == 0 {
+		t.Errorf("a restore does not declare a group that has lost all its segments too: %v", err)
+	}
+	if reports, err := tier.Check(false); err != nil || len(reports) != 2 || len(reports[1].Problems) == 0 {
+		t.Errorf("a check gives %+v and %v", reports, err)
 	}
 }
 
@@ -198,5 +246,31 @@ func TestAPastDrillDoesNotMakeAGroupWhosePointsHaveExpiredLookLost(t *testing.T)
 		if plan, err := NewTier(r, r.bucket, 0).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps) > 0 {
 			t.Fatalf("at %v a restore gives %v, or declares a loss", r.Elapsed(), err)
 		}
+	}
+}
+
+func TestADrillsOwnPointsDoNotMakeAGroupLookLost(t *testing.T) {
+	t.Parallel()
+	r := newMergingRig(t)
+	r.view.Groups = 3
+	idle := r.clone()
+	idle.group, idle.quietFrom = 2, origin+int64(5*time.Second)
+	_, k := r.newLeader()
+	_, kIdle := idle.newLeader()
+	runBoth(r, k, idle, kIdle, 250)
+	drill, busy := r.clone(), idle.clone()
+	drill.site, busy.site = 1, 1
+	_, kd := drill.newLeader()
+	_, kb := busy.newLeader()
+	runBoth(drill, kd, busy, kb, 1)
+	busy.quietFrom = math.MaxInt64
+	for range 40 {
+		runBoth(drill, kd, busy, kb, 1)
+		runBoth(r, k, idle, kIdle, 1)
+	}
+	tier := NewTier(r, r.bucket, 0)
+	tier.Site = &r.site
+	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Portrait.Gaps) > 0 {
+		t.Errorf("a restore gives %v, or declares a loss", err)
 	}
 }

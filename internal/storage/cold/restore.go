@@ -152,7 +152,7 @@ func (t *Tier) planBucket(p *Plan) error {
 			return last.ambiguity
 		case last.Manifest != nil:
 			p.add(group, last.name, last.Manifest)
-		case held.segments && len(held.manifests) == 0 || last.orphaned && len(held.bytes) > 0 || len(last.damaged) > 0:
+		case held.segments && len(held.manifests) == 0 || last.orphaned || len(last.damaged) > 0:
 			p.lack(group, folder, 0, timeline.Open, fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder))
 		}
 	}
