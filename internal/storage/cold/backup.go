@@ -7,6 +7,7 @@ import (
 	"io"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -40,6 +41,7 @@ type Backup struct {
 	from, to          *Tier
 	clusterID, folder string
 	held              inventory
+	first             bool            // the target had no record
 	sound             map[string]bool // the segments in the target that have been read back
 	lost              map[string]bool // those that neither bucket has whole
 	deleted           map[string]bool // by pruning
@@ -104,6 +106,10 @@ func (b *Backup) survey() error {
 	if err != nil {
 		return err
 	}
+	if b.first = len(records) == 0; b.Editor.Format() >= cluster.Format2 {
+		// Earlier records may be missing for a while, as from a bucket that was emptied by mistake.
+		b.Part.Number = uint64(max(0, b.Request.Began) / int64(time.Second))
+	}
 	for _, o := range records {
 		b.Part.Number = max(b.Part.Number, o.number+1)
 	}
@@ -117,6 +123,9 @@ func (b *Backup) survey() error {
 	}
 	if err != nil {
 		return err
+	}
+	if last.Backup != nil { // It may have begun by a fast clock, and have no record.
+		b.Part.Number = max(b.Part.Number, last.Backup.Number)
 	}
 	for _, s := range last.Segments {
 		b.sound[s.Name] = !s.Damaged
@@ -269,7 +278,7 @@ func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 		return err
 	}
 	portrait.AddGaps(b.GroupID, earlier.Gaps[b.GroupID]...)
-	m.Cluster, m.Backup = portrait, &catalog.Backup{ID: b.Request.ID, Number: b.Part.Number, Began: b.Request.Began, Groups: b.Request.Groups}
+	m.Cluster, m.Backup = portrait, &catalog.Backup{ID: b.Request.ID, Number: b.Part.Number, First: b.first, Began: b.Request.Began, Groups: b.Request.Groups}
 	m.Backup.Tail, err = b.copyWindow(hot, len(portrait.Settings.Fields))
 	if err != nil {
 		return err

@@ -172,7 +172,7 @@ func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err err
 		case err != nil:
 		case m.Backup == nil:
 			err = fmt.Errorf("%s is not of a backup", o.name)
-		case !named && (m.Backup.Number > 0 || !kept.lossStands) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
+		case !named && (m.Backup.Number > 0 && !m.Backup.First || !kept.lossStands) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
 			err = b.delete(o.name)
 		default:
 			for _, name := range catalog.Names(m.Segments) {

@@ -118,6 +118,20 @@ func TestTheNextBackupLeavesTheVersionsOfABucketThatWasEmptied(t *testing.T) {
 	}
 }
 
+func TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack(t *testing.T) {
+	r := newRig(t, time.Second)
+	target, emptied := membucket.New(), membucket.New()
+	g := r.backingUpTo(target)
+	for range 3 {
+		g.backUp()
+	}
+	newest := r.backingUpTo(emptied).backUp()
+	copyInto(t, emptied, target)
+	if plan, err := NewTier(r, emptied, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != newest {
+		t.Errorf("a restore gives %v, or takes an earlier backup", err)
+	}
+}
+
 func TestTheBackupsBeforeALossStayWhileTheLossChanges(t *testing.T) {
 	target := membucket.New()
 	g := newRig(t, time.Second).backingUpTo(target)

@@ -34,14 +34,18 @@ func runBoth(a *rig, ka *Keeper, b *rig, kb *Keeper, seconds int) {
 
 func (r *rig) copyOfBucket() *membucket.Bucket {
 	image := membucket.New()
-	err := r.bucket.List("", func(name string, size int64) error {
+	copyInto(r.t, image, r.bucket)
+	return image
+}
+
+func copyInto(t *testing.T, to, from *membucket.Bucket) {
+	err := from.List("", func(name string, size int64) error {
 		data := make([]byte, size)
-		return errors.Join(r.bucket.ReadAt(name, data, 0), image.Put(name, bytes.NewReader(data), size))
+		return errors.Join(from.ReadAt(name, data, 0), to.Put(name, bytes.NewReader(data), size))
 	})
 	if err != nil {
-		r.t.Fatal(err)
+		t.Fatal(err)
 	}
-	return image
 }
 
 func TestACloneAndItsOriginalBothKeepTheirData(t *testing.T) {
