@@ -259,7 +259,7 @@ func TestADrillsOwnPointsDoNotMakeAGroupLookLost(t *testing.T) {
 	_, kIdle := idle.newLeader()
 	runBoth(r, k, idle, kIdle, 250)
 	drill, busy := r.clone(), idle.clone()
-	drill.site, busy.site = 1, 1
+	drill.site, busy.site, busy.quietFrom = 1, 1, idle.quietFrom
 	_, kd := drill.newLeader()
 	_, kb := busy.newLeader()
 	runBoth(drill, kd, busy, kb, 1)
