@@ -1,6 +1,9 @@
 package main
 
 import (
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +13,9 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/coldstore"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
 
 func TestCheckColdFindsADamagedObject(t *testing.T) {
@@ -40,4 +46,27 @@ func TestCheckColdFindsADamagedObject(t *testing.T) {
 	expect(t, check+" --deep", "", 1, "fails its checksum")
 	localtest.Must(t, os.Remove(object))
 	expect(t, check, "", 1, "is damaged", "restore")
+}
+
+func TestCheckColdGoesByTheSiteThatIsChosen(t *testing.T) {
+	dir := t.TempDir()
+	folder := filepath.Join(dir, "wattshed/00000000000000c1/1")
+	localtest.Must(t, os.MkdirAll(folder, 0o700))
+	// Both sites wrote until the end, and the bucket lacks a segment of site 7's.
+	for site, segments := range map[uint64][]catalog.Segment{0: nil, 7: {{Name: "00000000000000c1/1/000000000001", To: 1, SummaryBytes: 1}}} {
+		m := &catalog.Manifest{Cluster: &cluster.Portrait{Settings: cluster.DefaultSettings(), Groups: 2}}
+		m.Format, m.Revision, m.Below, m.Sealed, m.Segments = cluster.Format2, 2, 1, 1, segments
+		m.Lineage, m.Receipt.Site = []catalog.Era{{Writer: site + 1, First: 1, Last: 2}}, site
+		localtest.Must(t, os.WriteFile(filepath.Join(folder, fmt.Sprintf("manifest-%012d-%016x-1", m.Revision, site+1)), m.Encode(), 0o600))
+	}
+	store, err := coldstore.Open(coldstore.Config{Dir: dir, Log: slog.Default()})
+	localtest.Must(t, err)
+	server := httptest.NewServer(store)
+	t.Cleanup(func() { server.Close(); store.Close() })
+
+	check := "check-cold --cold-url " + server.URL + "/wattshed"
+	expect(t, check, "", 1, "choose one with --site")
+	expect(t, check+" --site 0", "", 0, "A copy of the cluster has written")
+	expect(t, check+" --site 7", "", 1, "has 0 of its 1 bytes")
+	expect(t, check+" --site 8", "", 1, "at site 8")
 }

@@ -51,6 +51,10 @@ func (c *currentBucket) Delete(name string) error {
 	return c.call(func(b bucket.Bucket) error { return b.Delete(name) })
 }
 
+func (c *currentBucket) DeleteBeside(name, witness string) error {
+	return c.call(func(b bucket.Bucket) error { return bucket.DeleteBeside(b, name, witness) })
+}
+
 func (c *currentBucket) List(prefix string, visit func(name string, size int64) error) error {
 	return c.call(func(b bucket.Bucket) error { return b.List(prefix, visit) })
 }

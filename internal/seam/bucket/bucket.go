@@ -26,6 +26,20 @@ type Bucket interface {
 	List(prefix string, visit func(name string, size int64) error) error
 }
 
+// Witnessing is a Bucket whose service may be able to tie a deletion to another object.
+type Witnessing interface {
+	// DeleteBeside is Delete. Such a service refuses it if the witness is not there when the request arrives.
+	DeleteBeside(name, witness string) error
+}
+
+// DeleteBeside uses that method of a bucket that has it, and otherwise Delete.
+func DeleteBeside(b Bucket, name, witness string) error {
+	if witnessing, ok := b.(Witnessing); ok {
+		return witnessing.DeleteBeside(name, witness)
+	}
+	return b.Delete(name)
+}
+
 // Versioned is a Bucket that may keep what is deleted from it.
 type Versioned interface {
 	// KeepsVersions reports whether it has given a version to an object that this process put.

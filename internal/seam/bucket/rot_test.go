@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -78,6 +80,41 @@ func TestOnlyAnswersThatBreakOffAtOneByteOfOneObjectAreDamage(t *testing.T) {
 			}
 			err := b.ReadAt("suspect", make([]byte, size), 0)
 			if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF) != (name == "rot") {
+				t.Errorf("the read gave %v", err)
+			}
+		})
+	}
+}
+
+func TestAnAnswerThatAProxyHasShortenedIsNoDamage(t *testing.T) {
+	const size = 1000
+	for name, c := range map[string]struct {
+		altered int64
+		alter   func(*httptest.ResponseRecorder)
+	}{
+		"one is replaced by a page": {1, func(answer *httptest.ResponseRecorder) {
+			answer.Header().Del("Content-Range")
+			answer.Code, answer.Body = http.StatusOK, bytes.NewBufferString("back soon")
+		}},
+		"each is cut, and given its own length": {math.MaxInt64, func(answer *httptest.ResponseRecorder) { answer.Body.Truncate(min(100, answer.Body.Len())) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var reads atomic.Int64
+			b := coldStoreBehind(t, func(store http.Handler, w http.ResponseWriter, r *http.Request) {
+				if r.Header.Get("Range") == "" || reads.Add(1) > c.altered {
+					store.ServeHTTP(w, r)
+					return
+				}
+				answer := httptest.NewRecorder()
+				store.ServeHTTP(answer, r)
+				c.alter(answer)
+				maps.Copy(w.Header(), answer.Header())
+				w.Header().Set("Content-Length", strconv.Itoa(answer.Body.Len()))
+				w.WriteHeader(answer.Code)
+				_, _ = answer.Body.WriteTo(w)
+			})
+			must(t, b.Put("sound", bytes.NewReader(make([]byte, size)), size))
+			if err := b.ReadAt("sound", make([]byte, size), 0); errors.Is(err, io.ErrUnexpectedEOF) || (err == nil) != (c.altered == 1) {
 				t.Errorf("the read gave %v", err)
 			}
 		})

@@ -86,7 +86,7 @@ func OpenVetted(address string, roots *x509.CertPool, vet Vet) (*S3, error) {
 		Secure:     u.Scheme == "https",
 		Region:     cmp.Or(s3utils.GetRegionFromURL(*u), os.Getenv("AWS_REGION"), "us-east-1"),
 		MaxRetries: maxAttempts,
-		Transport:  checkedListings{vetted{newTransport(roots), vet}},
+		Transport:  checkedListings{witnessed{vetted{newTransport(roots), vet}}},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("cold URL %s: %w", address, err)
@@ -170,12 +170,19 @@ func (s *S3) ReadAt(name string, p []byte, off int64) error {
 	}
 	ctx := s.newTransfer(int64(len(p)))
 	defer ctx.end()
-	got, err := 0, errCut
-	for attempt := 0; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
-		err = patiently(ctx, func() (err error) {
+	var got int
+	read := func() error {
+		return patiently(ctx, func() (err error) {
 			got, err = s.readRange(ctx, name, p, off)
 			return err
 		})
+	}
+	err := read()
+	if errors.Is(err, errShort) {
+		err = read() // One answer may be a proxy's.
+	}
+	for attempt := 1; errors.Is(err, errCut) && attempt < maxAttempts; attempt++ {
+		err = read()
 	}
 	if at := off + int64(got); errors.Is(err, errCut) && s.withholds(ctx, name, at) {
 		err = fmt.Errorf("the service gives other objects, and always breaks off at byte %d of this one: %w", at, errShort)
@@ -200,7 +207,9 @@ func (s *S3) readRange(ctx *transfer, name string, p []byte, off int64) (got int
 	if off > 0 && !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", off)) {
 		return 0, errors.New("the service ignored the range that was asked for")
 	}
-	if info.Size >= 0 && info.Size < int64(len(p)) {
+	// A proxy that has got only some of an answer may give that its own length, but leaves the range.
+	promised := strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-%d/", off, off+int64(len(p))-1))
+	if info.Size >= 0 && info.Size < int64(len(p)) && !promised {
 		return 0, errShort
 	}
 	if got, err = ctx.fill(p, body); err != nil && ctx.Err() == nil {
@@ -215,6 +224,10 @@ func (s *S3) Delete(name string) error { return s.describe("delete", name, s.rem
 func (s *S3) remove(name, version string) error {
 	ctx, cancel := callContext()
 	defer cancel()
+	return s.removeWithin(ctx, name, version)
+}
+
+func (s *S3) removeWithin(ctx context.Context, name, version string) error {
 	return patiently(ctx, func() error {
 		return s.core.RemoveObject(ctx, s.bucket, s.folder+name, minio.RemoveObjectOptions{VersionID: version})
 	})

@@ -26,6 +26,7 @@ var (
 	errBucketName   = refusal(http.StatusBadRequest, "InvalidBucketName", "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens")
 	errKey          = refusal(http.StatusBadRequest, "InvalidArgument", "a key is at most 1,024 bytes of UTF-8, in segments of 1 to 255 bytes other than . and ..")
 	errKeyClash     = refusal(http.StatusConflict, "InvalidArgument", "one key cannot be both an object and a folder of other objects")
+	errNoWitness    = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the bucket lacks the object on which this deletion depends, and may be an older copy")
 	errMaxKeys      = refusal(http.StatusBadRequest, "InvalidArgument", "max-keys must be a positive integer")
 	errBadDigest    = refusal(http.StatusBadRequest, "BadDigest", "the content does not match its Content-MD5")
 	errNoDigest     = refusal(http.StatusBadRequest, "InvalidDigest", "an upload needs a Content-MD5")

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/s3utils"
+
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
 // The first three limits are S3's, and the last is the file system's.
@@ -129,6 +131,9 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 	case r.Method == http.MethodPut:
 		return s.put(w, r, name)
 	case r.Method == http.MethodDelete:
+		if err := s.checkWitness(r, bucket); err != nil {
+			return err
+		}
 		if err := s.dir.remove(name); err != nil {
 			return err
 		}
@@ -136,6 +141,25 @@ func (s *Server) serveObject(w http.ResponseWriter, r *http.Request, bucket, key
 		return nil
 	}
 	return errUnsupported
+}
+
+// checkWitness keeps a deletion that was long on its way out of an older copy of the bucket.
+func (s *Server) checkWitness(r *http.Request, bucketName string) error {
+	key, err := url.QueryUnescape(r.Header.Get(bucket.WitnessHeader))
+	switch {
+	case err == nil && key == "":
+		return nil
+	case err != nil || !validKey(key):
+		return errKey
+	}
+	file, _, err := s.dir.open(bucketName + "/" + key)
+	if errors.Is(err, errNoSuchKey) {
+		return errNoWitness
+	}
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error {

@@ -9,8 +9,8 @@ import (
 )
 
 // A deletion is decided on one state of the bucket, and may be carried out on an older copy that has been put in its place. There the
-// object may be the last of its points. No request can depend on another object, so the Keeper keeps the bytes until it has seen
-// that the bucket still has what replaced them, and otherwise puts them back.
+// object may be the last of its points. A cold-store then refuses it. Other services let no request depend on another object, so the
+// Keeper also keeps the bytes until it has seen that the bucket still has what replaced them, and otherwise puts them back.
 
 var errWentBack = errors.New("the bucket has lost its newest segment, and may be an older copy")
 
@@ -43,10 +43,10 @@ func (k *Keeper) deleteDead(o, newest object) error {
 		return err
 	}
 	if data == nil {
-		return b.Delete(o.name)
+		return bucket.DeleteBeside(b.Bucket, o.name, newest.name)
 	}
 	k.sweeper.unconfirmed = &deletion{o.name, data, newest}
-	if err := b.Delete(o.name); err != nil {
+	if err := bucket.DeleteBeside(b.Bucket, o.name, newest.name); err != nil {
 		return err // It may still take effect, so it is confirmed after the chore's rest.
 	}
 	if versioned, ok := b.Bucket.(bucket.Versioned); ok && versioned.KeepsVersions() {

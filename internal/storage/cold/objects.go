@@ -51,6 +51,15 @@ func fileOf[T block.Piece](s segment) file {
 	return file{s.Name + ".sum", s.SummaryBytes, s.Rows}
 }
 
+// lastObjectOf names the object of a segment that is uploaded last.
+func lastObjectOf(s segment) string {
+	f := fileOf[point.Series](s)
+	if f.size == 0 {
+		f = fileOf[point.Summaries](s)
+	}
+	return f.stripe((f.size - 1) / stripeBytes)
+}
+
 func fileOfCopy(c catalog.Copy) file { return file{name: c.Object + copySuffix, size: c.Bytes} }
 
 // copyTo reads the file an object at a time.

@@ -111,7 +111,7 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	}
 	held := newInventory()
 	var dead []object
-	var newest object // of a live segment: a bucket that lacks a replacement lacks this too
+	var newest object // the last that was uploaded of a live segment: a bucket that lacks some of a replacement lacks this too
 	remaining := 0    // objects of segments and copies
 	err = k.tier.list(k.folder+"/", func(o object) error {
 		held.add(o)
@@ -121,7 +121,7 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 		if !o.manifest {
 			remaining++
 		}
-		if o.Revision > newest.Revision && slices.ContainsFunc(k.catalog.Segments, func(s segment) bool { return s.Name == o.owner && !s.Damaged }) {
+		if o.Revision > newest.Revision && slices.ContainsFunc(k.catalog.Segments, func(s segment) bool { return s.Name == o.owner && !s.Damaged && lastObjectOf(s) == o.name }) {
 			newest = o
 		}
 		return nil

@@ -1,0 +1,31 @@
+package bucket
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+)
+
+// WitnessHeader names, escaped as in a query, the key of an object without which a cold-store refuses a DELETE. S3 has no
+// condition on another object, and other services ignore it.
+const WitnessHeader = "X-Wattshed-Witness"
+
+type witnessKey struct{}
+
+// DeleteBeside implements Witnessing.
+func (s *S3) DeleteBeside(name, witness string) error {
+	ctx, cancel := callContext()
+	defer cancel()
+	return s.describe("delete", name, s.removeWithin(context.WithValue(ctx, witnessKey{}, s.folder+witness), name, ""))
+}
+
+// witnessed adds that header, since the library has no option for it.
+type witnessed struct{ http.RoundTripper }
+
+func (w witnessed) RoundTrip(r *http.Request) (*http.Response, error) {
+	if key, ok := r.Context().Value(witnessKey{}).(string); ok {
+		r = r.Clone(r.Context())
+		r.Header.Set(WitnessHeader, url.QueryEscape(key))
+	}
+	return w.RoundTripper.RoundTrip(r)
+}
