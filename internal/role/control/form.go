@@ -143,7 +143,7 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 		req.Settings.Series = req.Settings.Repeated(view.Settings.Series)
 	}
 	if !reflect.DeepEqual(view.Settings, req.Settings) {
-		if len(view.Groups) > 1 {
+		if len(view.Groups) > 1 && !onlyKeepsLonger(view, req) {
 			return rpc.Errorf(rpc.Conflict, "the cluster was already formed, with other settings")
 		}
 		d.revise()

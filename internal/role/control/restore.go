@@ -45,6 +45,14 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 	return nil
 }
 
+// onlyKeepsLonger reports whether a request repeats an unfinished restore, but for a longer cold retention. The command chooses
+// that by the age of the source's data.
+func onlyKeepsLonger(view *cluster.View, req cluster.InitRequest) bool {
+	longer := view.Settings
+	longer.ColdRetention = max(longer.ColdRetention, req.Settings.ColdRetention)
+	return req.Restore != nil && !view.Formed() && reflect.DeepEqual(longer, req.Settings)
+}
+
 // foundGroups drafts the source's groups, under their own numbers, and its revocations. It is called with l.mu held.
 func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
 	d.revise()

@@ -42,6 +42,33 @@ func TestARestoredClusterKeepsItsSourcesHorizonAndRevocations(t *testing.T) {
 	})
 }
 
+func TestAnInterruptedRestoreGoesOnWithALongerColdRetention(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		s.writeFor(5)
+		s.backUp(0)
+		s.lose()
+		source := s.buckets[backupURL]
+		plan := s.plan(source)
+		heir := &saver{site: newSite(s.World, nil), acked: s.acked}
+		heir.realm, heir.buckets[sourceURL] = "heir: ", source
+		heir.addSavedHosts()
+		steps, err := plan.Steps(nil)
+		s.must(err)
+		heir.run("beginning to restore", func(h *host) error {
+			err := h.node.Agent.Init(cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(heir.hosts), Restore: steps[0]})
+			if len(h.node.Agent.View().Groups) > 1 {
+				return nil
+			}
+			return errors.Join(err, errors.New("the cluster has no groups"))
+		})
+		plan.Portrait.Settings.ColdRetention *= 2
+		heir.formBy(plan, source)
+		heir.holdsAll(0)
+		kept := heir.hosts[0].node.Agent.View().Settings.ColdRetention
+		s.require(kept == plan.Portrait.Settings.ColdRetention, "the cold retention is %v", kept)
+	})
+}
+
 func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 	for _, url := range []string{backupURL, ""} {
 		inSaver(t, 80*time.Second, func(s *saver) {
