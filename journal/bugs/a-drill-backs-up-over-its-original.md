@@ -12,7 +12,7 @@
 **Not taken.** Accepting a cluster whose lineage goes on from the last backup. That lets a moved cluster in unasked, but also a drill that was copied since that backup, after which the original would be the one refused.
 A flag would stay in the cron job, and be copied with it.
 
-**Test.** `TestACopyOfAllDisksTakesOverItsOriginalsBackupsOnlyOnAnOperatorsWord`.
+**Test.** `TestACopyOfAllDisksTakesOverItsOriginalsBackupsOnlyOnAnOperatorsWord`, which fails if the other site's mark is ignored.
 
 **Cost.** After all nodes have moved at once, backups fail until an operator acts.
 

@@ -34,8 +34,7 @@ A further tester, a model, found three gaps.
 
 - With `--site`, a group that had never led at that site was called empty, though the other site's manifests had its data. It is now declared lost (`TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere`).
 - A drill of the upgrade took over a backup bucket of the release, which has no mark of a site. Such a bucket now belongs to site 0 (`TestBackupsOfAnEarlierReleaseBelongToTheFirstSite`).
-- **Open.** Logs grow while a cluster is idle, so old hosts that run for long enough and take one batch count as having stored more. Counting points would only move the border, and always refusing would let any past drill bar a plain restore.
-  `test/known/one-batch-at-the-old-hosts-wins-the-restore.py` shows it.
+- Logs grow while a cluster is idle, so old hosts that ran for long enough and took one batch counted as having stored more. See the last section.
 
 Both tests fail without their fixes.
 
@@ -43,3 +42,17 @@ Manifests of format 1 name no entry, so beside an upgraded drill such an origina
 
 Declaring a group that never ran at a site caused a regression, which the same tester found. Once an idle group's points had expired, a past drill's manifests still named them, and the group was declared lost. Now some object of data must be left in the folder
 (`TestAPastDrillDoesNotMakeAGroupWhosePointsHaveExpiredLookLost`, which fails without that). That test also showed that while the drill's last manifests are being swept, one can be taken, and `restore` then lists expired segments as missing. No gap is declared for those, and it was left.
+
+## No measure tells old hosts from an original
+
+Old hosts that take writes beside a moved cluster leave the same bucket as an original beside a past drill that took writes. Any measure of which stored more only moves the border, so it is gone.
+
+**Fix.** A site is passed over unasked only if it has stored nothing of its own. Its echo does not show that, since a copy applies its original's last entries again. But no leadership goes on at another site. So a receipt keeps the site at which its echo's leadership was first announced.
+`TestARestorePassesOverAPastDrillOnlyIfThatStoredNothing` and the test of the old hosts fail without it. The last step of the latter had required the silent choice, and now requires the refusal.
+
+**Cost.** After a drill that took writes on the cluster's own bucket, `restore` and `check-cold --cold-url` need `--site` until its manifests expire or are removed. So they may after an idle one that applies entries of a leadership which no manifest had named,
+as in a drill of the upgrade: nothing in the bucket shows where those were written. `TestCheckColdGoesByTheSiteThatIsChosen` fails without that flag's effect.
+
+**Two leads on the group that never ran at a site** (from the same tester) were real. One that had also lost every segment was called empty. And one whose points had expired was declared lost, if a later drill wrote to it.
+Both came from judging by which objects were left. The catalog now keeps where its points ended when it left a site, and the group is lost if that time has not expired.
+`TestARestoreOfAChosenSiteDeclaresAGroupThatNeverRanThere` and `TestADrillsOwnPointsDoNotMakeAGroupLookLost` show them.

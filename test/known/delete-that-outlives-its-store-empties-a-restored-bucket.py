@@ -4,46 +4,10 @@
 Points go cold, and the bucket is copied. Segments are merged, and a sweep deletes a merge's input. That DELETE is slow on
 its way, and the bucket is put back to the copy meanwhile. The copy lacks the merge, so the input is all that is left of
 those points. It must still be in the bucket. TRIGGER=0 leaves the stores running, and the sweep then puts it back.
+`wattshed cold-store` refuses such a DELETE, so a proxy takes out the header that other services ignore.
 """
-import glob, http.server, threading
+import glob, threading
 from rig import *
-
-
-def proxy(c: Cluster, before: Callable[[str, str], None]) -> str:
-    """Puts a proxy in front of the cold store. It calls before(method, path), and answers 503 if that returns True."""
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def relay(self) -> None:
-            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            code, headers, data = 503, [("Content-Length", "0")], b""
-            if not before(self.command, self.path):
-                link = http.client.HTTPConnection(c.cold.ip, 7086, timeout=30)
-                link.request(self.command, self.path, body, dict(self.headers))
-                reply = link.getresponse()
-                code, headers, data = reply.status, reply.getheaders(), reply.read()
-                link.close()
-            self.send_response_only(code)
-            for name, value in headers:
-                if name.lower() not in ("transfer-encoding", "connection") and (name.lower() != "content-length" or self.command == "HEAD"):
-                    self.send_header(name, value)
-            if self.command != "HEAD":
-                self.send_header("Content-Length", len(data))
-            self.end_headers()
-            self.wfile.write(data)
-        do_GET = do_PUT = do_POST = do_HEAD = do_DELETE = relay
-
-        def log_message(self, *_: object) -> None:
-            pass
-
-    class Server(http.server.ThreadingHTTPServer):
-        request_queue_size = 128
-
-        def handle_error(self, *_: object) -> None:
-            pass
-    Handler.disable_nagle_algorithm = True
-    threading.Thread(target=Server(("127.0.9.1", 9000), Handler).serve_forever, daemon=True).start()
-    return "http://127.0.9.1:9000"
 
 
 def case() -> tuple[bool, str]:
@@ -57,7 +21,7 @@ def case() -> tuple[bool, str]:
         elif caught.is_set():
             go.wait()
     c = Cluster(form=False)
-    c.cold_url = proxy(c, hold) + "/wattshed"
+    c.cold_url = other_service(c, hold) + "/wattshed"
     c.form("--late-window 4s --hot-retention 12s --cold-bucket 2s --cold-retention 4m --autopilot=false")
     c.load(22)
     snapshot([c.cold])

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""A cluster that is started again after a restore from its cold URL expires history that the restored one has yet to copy.
+"""A cluster that is started again after a restore from its cold URL expires history that the restored one, which may only read there, has yet to copy.
 
 Promise: a cluster restored from the cold store has all points before the time that it states.
 Steps: a cluster is stopped, and another is restored from its bucket, with a longer retention and a slow cold store of its own.
-The first is then started again (the trigger).
+It may not write to that bucket (the trigger). The first is then started again.
 Expected: the restored cluster serves all those points.
 Got: the first deletes them at the end of its own retention, and the second fails reads of their time for good.
 """
@@ -24,10 +24,11 @@ def case() -> tuple[bool, str]:
         n.kill()
     new.cold.kill()
     new.cold.start("--delay", "700ms")
-    code, out = new.cli(f"restore --from {c.cold_url} --stores 3 --cold-url {new.cold_url} --cold-retention 1h --timeout 90s")
+    source = other_service(c, lambda method, _: TRIGGER and method == "PUT") + "/wattshed"
+    code, out = new.cli(f"restore --from {source} --stores 3 --cold-url {new.cold_url} --cold-retention 1h --timeout 90s")
     assert code == 0, out
     new.cold.kill()
-    for n in c.nodes * TRIGGER:
+    for n in c.nodes:
         n.start()
     time.sleep(70)
     new.cold.start()

@@ -1,0 +1,14 @@
+# Backups that were put back outranked the newest
+
+**Found by** the tester of the operator's tools, a model.
+
+**How it showed.** A versioned bucket was emptied by mistake, the next backup ran, and the deletions were undone. `restore` took the last backup from before, and gave 2,100 of 2,800 points. No `--as-of` reached the newest.
+
+**Cause.** Backups are in order of number, since clocks may go back. That was one more than the highest record's, and so began again at 0.
+
+**Fix.** The number is at least the backup's time in seconds. It is also no less than that of the folder's last manifest, so that an unfinished backup by a fast clock outranks no later one for long.
+Pruning had told the backups from before the first record by their number 0, so a manifest now says that.
+
+**Test.** `TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack`, which fails without the fix.
+
+**What is left.** If the clocks have also gone back past the earlier backups, nothing shows the order.
