@@ -93,7 +93,7 @@ func (e *extension) add(v *View, g *Group, pledges map[string]Pledge) {
 		}
 	}
 	if bound != math.MaxInt64 {
-		e.groups[g.ID] = bound
+		e.groups[g.ID] = max(1, bound) // a store that has pledged nothing yet has still answered
 	}
 }
 

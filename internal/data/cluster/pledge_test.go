@@ -46,6 +46,22 @@ func TestPledgesCountOnlyWhenEveryStayingMemberGivesOne(t *testing.T) {
 	}
 }
 
+func TestAStoreThatHasPledgedNothingStillShowsThatItGaveNoFence(t *testing.T) {
+	for name, c := range map[string]struct {
+		b       Pledge
+		unended bool
+	}{
+		"it has no fence": {Pledge{Disk: 2}, true},
+		"it has a fence":  {Pledge{Disk: 2, Fences: []Fence{{150, []timeline.PartitionID{1}}}}, false},
+		"it is silent":    {Pledge{}, false},
+	} {
+		v := twoPartitions(t).WithPledges(map[string]Pledge{"a": {Disk: 1, Below: 300}, "b": c.b})
+		if p := v.Timeline.Partition(1); v.Unended(p, 200) != c.unended || v.Sure(p) != 100 {
+			t.Errorf("%s: unended is %v, and the view is sure below %d", name, !c.unended, v.Sure(p))
+		}
+	}
+}
+
 func TestAHorizonCountsOnlyForItsOwnSchemesAndCluster(t *testing.T) {
 	v := twoPartitions(t)
 	for name, c := range map[string]struct {
