@@ -62,6 +62,7 @@ type Agent struct {
 	sites    sites
 	deputies deputies
 	leaders  leaders
+	detours  detours
 	hearsay  hearsay
 	waits    waits
 	shutOut  shutOut
@@ -91,6 +92,7 @@ func Start(cfg Config) (*Agent, error) {
 	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
+	a.startDetours()
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindSite, a.serveSite)
 	cfg.Endpoint.HandleBlocking(rpc.KindTimeline, a.servePage)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)

@@ -101,9 +101,7 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	attempt := func(addr string, timeout time.Duration) (err error) {
 		head := binary.LittleEndian.AppendUint32(append(request[0][:0], groupCallVersion), uint32(group))
 		request[0] = a.leaders.echo(group, a.View()).Append(head)
-		sent := a.Runtime.Elapsed()
-		reply, err = a.Endpoint.Call(addr, kind, timeout, request...)
-		a.waits.note(addr, kind, a.Runtime.Elapsed()-sent, err)
+		reply, err = a.callStore(addr, kind, timeout, request)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	}

@@ -58,6 +58,7 @@ const (
 	KindInventory   // which of your replica's files are sound?
 	KindClaim       // keep this name for the first measurement, unless you have one
 	KindStrangers   // which of these meters does your group not know?
+	KindDetour      // make this attempt at a write for me
 	kindsEnd
 )
 

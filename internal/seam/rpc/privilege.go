@@ -79,6 +79,7 @@ var rules = [1 << 8]rule{
 	KindLearn:       {callers: Router, answerers: Control},
 	KindClaim:       {callers: Router | Control, answerers: Store},
 	KindRelay:       {callers: Router, answerers: Router},
+	KindDetour:      {callers: Router, answerers: Router},
 	KindPledges:     {callers: Router, answerers: Router},
 	KindRouterReady: {callers: Router, answerers: Router},
 

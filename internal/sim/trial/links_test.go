@@ -352,3 +352,46 @@ func TestAStoreThatReachesControlButNoOtherStoreIsReplacedUntilItDoes(test *test
 		})
 	})
 }
+
+// Each router writes, so every store goes on getting calls, and none can tell by itself that it is missed.
+func TestOneCutLinkFromARouterToAStoreRefusesNoWrite(test *testing.T) {
+	for name, layout := range map[string]shape{
+		"two routers": controlOnStores(5, 2),
+		"six routers": slices.Concat(controlApart(4), nodes(5, cluster.Router)),
+		"all roles":   nodes(3, cluster.Control, cluster.Store, cluster.Router),
+	} {
+		for _, way := range []string{"both ways", "outward", "inward"} {
+			test.Run(name+", "+way, func(test *testing.T) {
+				play(test, layout, func(t *trial) {
+					var longest time.Duration
+					for _, h := range t.with(cluster.Router) {
+						t.Go(func() {
+							for ; ; t.Sleep(250 * time.Millisecond) {
+								lines, due := t.liveLines(), t.Elapsed()
+								h.spawn(func() {
+									t.check(h.Name, t.write(h, lines))
+									longest = max(longest, t.Elapsed()-due)
+								})
+							}
+						})
+						t.Sleep(10 * time.Millisecond)
+					}
+					t.Sleep(15 * time.Second)
+					store := t.leaderOf(t.meters[0])
+					router := t.where(func(h *host) bool { return h.Has(cluster.Router) && h != store })[0]
+					mend := t.cutWhere(func(from, to *host) bool {
+						return way != "inward" && from == router && to == store || way != "outward" && from == store && to == router
+					})
+					t.Sleep(45 * time.Second)
+					if t.leaderOf(t.meters[0]) == store {
+						t.Fail(errors.New("control has not heard of the cut"))
+					}
+					mend()
+					if t.Sleep(10 * time.Second); longest > 3*time.Second {
+						t.Fail(fmt.Errorf("a write waited %v", longest))
+					}
+				})
+			})
+		}
+	}
+}

@@ -1,0 +1,175 @@
+package member
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A leader that only some routers miss keeps its lead until control has heard of that, which takes longer than a write may wait.
+// Meanwhile such a router has another make its attempts. It takes that detour only to a store that answers the other and not itself,
+// so one that is dead or merely slow gets no more calls than before.
+
+const (
+	// scoutTime is how long a store gets to answer by each way. It ends just before a call comes back to a silent store.
+	scoutTime = shunFor - 20*time.Millisecond
+	// scouts is how many other routers are asked at a time.
+	scouts = 3
+	// A detour is forgotten once no write has taken it for detourFor.
+	detourFor = 10 * time.Second
+	// maxPassingBytes bounds the writes that a router holds for others.
+	maxPassingBytes = 64 << 20
+
+	detourVersion = 1
+	detourHead    = 11
+)
+
+// detours has an entry for each store, by address, whose ways are being tried.
+type detours struct {
+	mu    sync.Mutex
+	ways  map[string]*detour
+	turn  int // the place among the other routers of the next to ask
+	spare *sched.Semaphore
+}
+
+type detour struct {
+	via    string // a router's address, or ""
+	usedAt time.Duration
+}
+
+func (a *Agent) startDetours() {
+	a.detours.ways, a.detours.spare = map[string]*detour{}, sched.NewSemaphore(a.Runtime, maxPassingBytes)
+	a.Endpoint.HandleBlocking(rpc.KindDetour, a.serveDetour)
+}
+
+// callStore makes one attempt at a call to a group, and notes how the store's own link served it.
+func (a *Agent) callStore(addr string, kind rpc.Kind, timeout time.Duration, request [][]byte) ([]byte, error) {
+	sent := a.Runtime.Elapsed()
+	if kind == rpc.KindWrite {
+		if via := a.detours.take(addr, sent); via != "" {
+			a.waits.note(addr, kind, 0, errBypassed)
+			return a.callVia(via, addr, timeout, request...)
+		}
+	}
+	reply, err := a.Endpoint.Call(addr, kind, timeout, request...)
+	a.waits.note(addr, kind, a.Runtime.Elapsed()-sent, err)
+	if kind == rpc.KindWrite && rpc.CodeOf(err) == rpc.Unavailable {
+		a.seekDetour(addr)
+	}
+	return reply, err
+}
+
+var errBypassed = rpc.Errorf(rpc.Unavailable, "the store does not answer this router")
+
+func (d *detours) take(addr string, now time.Duration) (via string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	way := d.ways[addr]
+	if way == nil {
+		return ""
+	}
+	way.usedAt = now
+	return way.via
+}
+
+// seekDetour keeps trying the ways to a store in the background, for as long as writes need another than its own.
+func (a *Agent) seekDetour(addr string) {
+	d := &a.detours
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.ways[addr] != nil || a.View().Format < cluster.Format2 {
+		return
+	}
+	way := &detour{usedAt: a.Runtime.Elapsed()}
+	d.ways[addr] = way
+	a.Runtime.Go(func() {
+		for a.scout(addr, way) {
+		}
+	})
+}
+
+// scout tries the ways to a store once, and reports whether the detour goes on.
+func (a *Agent) scout(addr string, way *detour) bool {
+	d, round := &a.detours, sched.After(a.Runtime, scoutTime)
+	routers := append([]string{""}, d.nextScouts(a.View(), a.Endpoint.Addr(), way)...)
+	// A store says at once that it does not lead control as a data group.
+	ping := make([]byte, groupCallHead)
+	ping[0] = groupCallVersion
+	reached := make([]bool, len(routers))
+	_ = sched.Parallel(a.Runtime, len(routers), len(routers), func(i int) (err error) {
+		if i == 0 {
+			_, err = a.Endpoint.Call(addr, rpc.KindProbe, round.Left(), ping)
+		} else {
+			_, err = a.callVia(routers[i], addr, round.Left(), ping)
+		}
+		reached[i] = rpc.CodeOf(err) == rpc.NotLeader
+		return nil
+	})
+	d.mu.Lock()
+	if i := slices.Index(reached, true); i >= 0 {
+		way.via = routers[i]
+	}
+	if a.Runtime.Elapsed()-way.usedAt > detourFor {
+		way.via = ""
+	}
+	over := way.via == ""
+	d.mu.Unlock()
+	// The entry stays for the round, so that calls which fail at once start no more scouts than those that wait.
+	sched.Sleep(a.Runtime, round.Left())
+	if over {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.ways, addr)
+	}
+	return !over
+}
+
+// nextScouts returns the router that a detour goes through, if any, and then others in their turn.
+func (d *detours) nextScouts(view *cluster.View, self string, way *detour) (addrs []string) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if way.via != "" {
+		addrs = append(addrs, way.via)
+	}
+	routers := view.Routers()
+	own := max(0, slices.IndexFunc(routers, func(n *cluster.Node) bool { return n.Addr == self }))
+	for left := len(routers); left > 0 && len(addrs) < scouts; left-- {
+		d.turn++
+		if n := routers[(own+d.turn)%len(routers)]; !n.Down && n.Addr != self && n.Addr != way.via {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
+}
+
+// callVia has another router make one attempt at a write.
+func (a *Agent) callVia(router, store string, timeout time.Duration, request ...[]byte) ([]byte, error) {
+	head := binary.LittleEndian.AppendUint64([]byte{detourVersion}, uint64(max(timeout, 0)))
+	head = append(binary.LittleEndian.AppendUint16(head, uint16(len(store))), store...)
+	return a.Endpoint.Call(router, rpc.KindDetour, timeout, append([][]byte{head}, request...)...)
+}
+
+// serveDetour takes no detour itself, so no write goes round in a circle.
+func (a *Agent) serveDetour(req *rpc.Request) ([]byte, error) {
+	const longest = 10 * time.Second
+	body := req.Body
+	if len(body) < detourHead || body[0] != detourVersion {
+		return nil, rpc.Errorf(rpc.Unavailable, "the other router runs another version")
+	}
+	timeout := time.Duration(min(binary.LittleEndian.Uint64(body[1:]), uint64(longest)))
+	end := min(detourHead+int(binary.LittleEndian.Uint16(body[9:])), len(body))
+	store := string(body[detourHead:end])
+	if !slices.ContainsFunc(a.View().Nodes, func(n cluster.Node) bool { return n.Addr == store && n.Has(cluster.Store) }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "the other router knows no store at that address")
+	}
+	if !a.detours.spare.Acquire(int64(len(body)), 0) {
+		return nil, rpc.Errorf(rpc.Overloaded, "the other router holds as many writes as it may")
+	}
+	defer a.detours.spare.Release(int64(len(body)))
+	return a.Endpoint.Call(store, rpc.KindWrite, timeout, body[end:])
+}
