@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"io"
+	"math"
 	"path"
 	"slices"
 	"time"
@@ -77,21 +78,33 @@ func (r *Replica) giveUp() {
 	r.standAside(doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
 }
 
-// NoCopy tells a lone voter that nothing has a copy of a damaged file. With one replica it goes on beside that. If its group is to
-// have more, as one has that was rebuilt from it, the others could never copy it, which is an impasse too.
-func (r *Replica) NoCopy(name string) {
+// NoCopy tells a lone voter that nothing has a copy of a damaged file. If its group is to have more, as one has that was rebuilt from it,
+// the others could never copy it, which is an impasse too. With one replica it goes on beside the file, until its machine says that this
+// is inTheWay.
+func (r *Replica) NoCopy(name string, inTheWay bool) {
 	view, group := r.host.view.Load(), r.host.group(r.Group)
 	// Control starts the group again only while it hears from all its members.
-	if view.Format < cluster.Format2 || group == nil || len(group.Staying()) < 2 ||
+	if view.Format < cluster.Format2 || group == nil ||
 		slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down || !view.Intact(m) }) {
+		return
+	}
+	if inTheWay = inTheWay && r.canStartAgain(view, group); !inTheWay && len(group.Staying()) < 2 {
 		return
 	}
 	switch err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), io.Discard); {
 	case err == nil:
 		r.locked(func() { r.damaged = slices.DeleteFunc(r.damaged, func(other string) bool { return other == name }) })
-	case isDamage(err) && !disk.Unreadable(err) && r.Alone():
+	case isDamage(err) && (!disk.Unreadable(err) || inTheWay && !r.readsNothing()) && r.Alone():
 		r.giveUp()
 	}
+}
+
+// canStartAgain reports whether the store on which control would start the group has room for all that salvage will give it.
+func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group) bool {
+	if view.Node(r.host.Name).Retiring {
+		return len(group.Members) > 1 // its successor was given the room
+	}
+	return r.host.fits(int(r.sizeOf(r.files())), wholeReserve, math.MaxInt64)
 }
 
 // atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.

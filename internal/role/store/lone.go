@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,25 +15,27 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
-// A replica with no peers has none to mend a damaged file from, and goes on beside it. This file is what it can do about that.
+// A replica with no peers has none to mend a damaged file from, and goes on beside it for a while. This file is what it can do about that.
 
 // mendFromBucket replaces damaged blocks by their copies, and has the machine opened again. It waits until all the damaged files
 // have one, since the opening might not get past another.
 func (m *machine) mendFromBucket() (more bool, err error) {
 	var copies []catalog.Copy
-	for _, name := range m.replica.Unmendable() {
-		copied, ok := copyOf(m.Catalog(), name)
-		if !ok {
-			m.replica.NoCopy(name)
-			return false, nil
+	damaged := m.replica.Unmendable()
+	overdue := m.mayStartAgain(len(damaged) > 0)
+	for _, name := range damaged {
+		if copied, ok := copyOf(m.Catalog(), name); ok {
+			copies = append(copies, copied)
+		} else {
+			m.replica.NoCopy(name, overdue && m.inTheWay(name))
 		}
-		copies = append(copies, copied)
 	}
-	if len(copies) == 0 {
+	if len(copies) == 0 || len(copies) < len(damaged) {
 		return false, nil
 	}
 	for i := 0; i < len(copies) && err == nil; i++ {
@@ -43,6 +47,45 @@ func (m *machine) mendFromBucket() (more bool, err error) {
 	}
 	return false, err
 }
+
+// mayStartAgain reports whether the group has borne its damage for long enough, and could now start again without it, as one does whose
+// replicas all have the same. It says so at most once in damagePatience, unless the damage is costly.
+func (m *machine) mayStartAgain(damaged bool) bool {
+	s, settings := m.store, m.Settings()
+	// Salvage of closed time would wait for the cold store.
+	if !m.unread.overdue(damaged, settings.ColdURL != "" && s.tier.Unreachable() != nil, s.rt.Elapsed()) || settings.Replicas > 1 {
+		return false
+	}
+	_, err := s.agent.Fresh(commitTimeout) // only control can start it
+	return err == nil
+}
+
+// inTheWay reports whether a damaged file keeps other points from being sealed, going cold or moving. One whose points can all still be
+// read does not: it will be sealed or merged, while salvage would have to do without its index in memory.
+func (m *machine) inTheWay(name string) bool {
+	retiring, label := m.store.agent.View().Node(m.store.host.Name).Retiring, disk.LabelOf(name)
+	if isBlock(name) && !retiring && m.Settings().ColdURL == "" {
+		return false
+	}
+	if !isBlock(name) && !strings.HasPrefix(label, "run") && label != "roster" {
+		return retiring // it has no points
+	}
+	snap, err := m.snapshot()
+	if err != nil {
+		return false
+	}
+	defer snap.Release()
+	job := m.store.host.Scheduler.Begin(sched.Upkeep, damagePatience)
+	defer job.End()
+	from, until := m.engine.SpanOf(name)
+	corrupt, found := errors.AsType[*disk.CorruptError](block.Each(snap.Scan(point.Selector{From: from, To: until}), func(*point.Series) error {
+		job.Yield()
+		return m.stopped()
+	}))
+	return found && path.Base(corrupt.Path) == name
+}
+
+func isBlock(name string) bool { return strings.HasPrefix(name, "block-") }
 
 // openEngine gets past the damaged blocks that a lone replica can replace, since one with a damaged index fails the opening.
 func (m *machine) openEngine(cfg hot.Config, saved []byte) (*hot.Engine, error) {
@@ -63,12 +106,13 @@ func (m *machine) openEngine(cfg hot.Config, saved []byte) (*hot.Engine, error) 
 	}
 }
 
-func copyOf(files *catalog.Catalog, block string) (_ catalog.Copy, ok bool) {
-	i := slices.IndexFunc(files.Copies, func(c catalog.Copy) bool { return c.Name == block })
+func copyOf(files *catalog.Catalog, name string) (_ catalog.Copy, ok bool) {
+	copies := slices.Concat(files.Copies, files.Stranded)
+	i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name })
 	if i < 0 {
 		return catalog.Copy{}, false
 	}
-	return files.Copies[i], true
+	return copies[i], true
 }
 
 // replace downloads a block over its file.
@@ -85,8 +129,12 @@ func (m *machine) replace(copied catalog.Copy) error {
 	return err
 }
 
-// retrialPause is how often points that met damage are tried again, in case it has passed.
-const retrialPause = 30 * time.Second
+const (
+	// retrialPause is how often points that met damage are tried again, in case it has passed.
+	retrialPause = 30 * time.Second
+	// Damage is borne for damagePatience, in which it may pass or its file may be replaced, or until it has cost maxForcedRuns.
+	damagePatience, maxForcedRuns = time.Minute, 32
+)
 
 // unread is the points that could not be compared with a damaged file. Each entry with one costs a checkpoint, and so a run, so
 // their repeats are refused before the log.
@@ -97,6 +145,21 @@ type unread struct {
 	points  map[identity]bool
 	floor   int64
 	triedAt time.Duration
+	since   time.Duration // when the replica was first seen to have damage, or 0
+	forced  int           // the entries since then that have cost a run
+}
+
+// overdue is told whether the replica has damage. It reports whether that has cost too many runs or, unless it is told to be patient,
+// has lasted. The count then begins again.
+func (u *unread) overdue(damaged, patient bool, now time.Duration) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.since = cmp.Or(u.since, now)
+	due := damaged && (u.forced >= maxForcedRuns || !patient && now-u.since >= damagePatience)
+	if due || !damaged {
+		u.since, u.forced = 0, 0
+	}
+	return due
 }
 
 type identity struct {
@@ -110,6 +173,9 @@ func (u *unread) note(points *batch.Points, outcomes []point.Outcome, now time.D
 	defer u.mu.Unlock()
 	if len(u.points) == 0 {
 		u.points, u.triedAt = map[identity]bool{}, now
+	}
+	if slices.Contains(outcomes, point.Unavailable) {
+		u.forced++
 	}
 	for i, outcome := range outcomes {
 		if id := (identity{string(points.Meter(i)), points.Times[i]}); outcome == point.Unavailable {

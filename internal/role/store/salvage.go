@@ -18,6 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
@@ -61,14 +62,61 @@ type salvager struct {
 
 // Salvage adds the surplus of a copy to the groups that own its points, and returns the times of those that it cannot.
 func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
-	for damaged := []string(nil); ; {
+	var damaged, fetched []string
+	for awaited := false; ; {
 		leftover, err := s.salvageWithout(damaged, surplus)
 		corrupt, found := errors.AsType[*disk.CorruptError](err)
+		if err == nil && awaited {
+			err = consensus.NotYet(s.agent.View().Settings.LateWindow / salvageRetries)
+		}
 		if !found || path.Dir(corrupt.Path) != surplus.Dir || slices.Contains(damaged, path.Base(corrupt.Path)) {
 			return leftover, err
 		}
-		damaged = append(damaged, path.Base(corrupt.Path))
+		name := path.Base(corrupt.Path)
+		if surplus.InCheckpoint && isBlock(name) && !slices.Contains(fetched, name) {
+			err := s.mendCopy(surplus, name)
+			if fetched = append(fetched, name); err == nil {
+				continue
+			}
+			awaited = awaited || !errors.Is(err, cold.ErrDamaged)
+		}
+		damaged = append(damaged, name)
 	}
+}
+
+// mendCopy replaces a damaged block in the links to a copy by the cold store's. It fails with cold.ErrDamaged if that has none.
+func (s *Store) mendCopy(surplus consensus.Surplus, name string) error {
+	view := s.agent.View()
+	var saved state
+	if view.Settings.ColdURL == "" || json.Unmarshal(surplus.State, &saved) != nil {
+		return cold.ErrDamaged
+	}
+	own, err := hot.CatalogOf(saved.Hot, surplus.Dir)
+	if err != nil {
+		return cold.ErrDamaged
+	}
+	copied, ok := copyOf(own, name)
+	if !ok { // it may have been made after the checkpoint
+		theirs, err := s.groupsCatalog(surplus.Group)
+		if err != nil {
+			return err
+		}
+		if theirs.SurvivedAt(view.Groups[surplus.Group].RebuiltAt) != nil {
+			return errReclaiming
+		}
+		if copied, ok = copyOf(theirs, name); !ok {
+			return cold.ErrDamaged
+		}
+	}
+	return s.tier.Source("").Download(copied, s.host.FS, surplus.Dir, s.host.Scheduler, func() error { return nil })
+}
+
+func (s *Store) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) {
+	encoded, err := s.agent.CallGroup(group, rpc.KindCatalog, salvageTimeout)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Decode(encoded)
 }
 
 func (s *Store) salvageWithout(damaged []string, surplus consensus.Surplus) (consensus.Leftover, error) {
@@ -155,11 +203,7 @@ func (v *salvager) compareCold() error {
 	if v.leftover.Until == 0 || v.leftover.From >= v.catalog.Below {
 		return nil
 	}
-	encoded, err := v.agent.CallGroup(v.group, rpc.KindCatalog, salvageTimeout)
-	if err != nil {
-		return err
-	}
-	theirs, err := catalog.Decode(encoded)
+	theirs, err := v.groupsCatalog(v.group)
 	if err != nil {
 		return err
 	}

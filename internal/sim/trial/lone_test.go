@@ -2,6 +2,7 @@ package trial
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -68,13 +69,7 @@ func TestRepeatsThatMeetALoneReplicasDamagedRunMakeFewRuns(test *testing.T) {
 			t.check("a router", t.writeEverywhere())
 			w.Sleep(200 * time.Millisecond)
 		}
-		runs := 0
-		for name := range store.machine.Disk.Files() {
-			if strings.HasPrefix(name, "groups/1/run") {
-				runs++
-			}
-		}
-		if runs > 10 {
+		if runs := store.runs(); runs > 10 {
 			test.Errorf("the group has %d runs", runs)
 		}
 		t.invert(store, file)
@@ -97,6 +92,118 @@ func TestALoneReplicaOpensAfterMendingABlocksIndex(test *testing.T) {
 		if aside := store.node.Host.Aside(); len(aside) > 0 {
 			test.Errorf("the store has set aside %+v", aside)
 		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func (h *host) runs() (count int) {
+	for name := range h.machine.Disk.Files() {
+		if strings.HasPrefix(name, "groups/1/run") {
+			count++
+		}
+	}
+	return count
+}
+
+// loneRuin lets a group of one replica start again, and holds its reads to what they declare.
+func loneRuin(t *trial) *ruin {
+	t.onEvent = func(*host) { clear(t.elected) } // A group that starts again counts its terms anew.
+	router := t.with(cluster.Router)[0]
+	return &ruin{trial: t, writer: router, console: router}
+}
+
+func TestALoneReplicaThatStartsBeforeTheColdStoreDeclaresNoLossForABlocksIndex(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store := loneTrial(w)
+		r := loneRuin(t)
+		t.cold.Failure = 1
+		t.alter(store, func(d *sim.Disk) {
+			block := largestFile(store, "groups/1/block")
+			d.FlipBit(block, d.Files()[block]-12)
+		})
+		w.Sleep(30 * time.Second)
+		t.requireNoRefusal(time.Minute)
+		t.cold.Failure = 0
+		r.awaitSurvey("serving everything", nothingLost)
+		r.await("letting the copy go", recoveryLimit, r.nothingAside)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestALoneReplicaRetiresWithADamagedFileThatHasNoCopy(test *testing.T) {
+	for name, spoil := range map[string]func(*sim.Disk, string, int){"a flipped bit": (*sim.Disk).FlipBit, "a bad sector": (*sim.Disk).SpoilSector} {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			t, store, _ := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+			r, router := loneRuin(t), t.hosts[0]
+			w.Sleep(15 * time.Minute)
+			spoil(store.machine.Disk, largestFile(store, "groups/1/block"), 20)
+			for range 150 {
+				t.check("a router", t.writeEverywhere())
+				w.Sleep(time.Second)
+			}
+			if t.routersView().Groups[1].RebuiltAt != 0 {
+				w.Fail(errors.New("the group started again for a block that is in nobody's way"))
+			}
+			t.check(router.Name, t.ask(router, func() error { return router.node.Agent.Retire(store.Name) }))
+			w.Sleep(90 * time.Second)
+			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 && missing < len(t.ledger.all)/2 })
+			_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+			r.check("control", err)
+			r.await("letting the copy go", recoveryLimit, r.nothingAside)
+			if t.routersView().HoldsReplica(store.Name) {
+				w.Fail(errors.New("the store still has replicas"))
+			}
+		})
+		if err != nil {
+			test.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestADamagedRunOfALoneReplicaKeepsNoLaterPointFromBeingSealed(test *testing.T) {
+	for name, lost := range map[string]bool{"a page": true, "the index, which is in memory": false} {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+			r, damagedAt := loneRuin(t), store.machine.Disk.Files()[file]-12
+			if lost {
+				damagedAt = 20
+			}
+			store.machine.Disk.FlipBit(file, damagedAt)
+			w.Sleep(2 * time.Minute)
+			for range 150 {
+				t.check("a router", t.writeEverywhere())
+				w.Sleep(10 * time.Second)
+			}
+			if runs := store.runs(); runs > 15 {
+				w.Fail(fmt.Errorf("the group has %d runs", runs))
+			}
+			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 == lost })
+		})
+		if err != nil {
+			test.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestABacklogThatMeetsALoneReplicasDamagedRunMakesFewRunsAndFillsItIn(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		r, router := loneRuin(t), t.hosts[0]
+		t.invert(store, file)
+		for range 2 {
+			for _, e := range t.ledger.all[:300] {
+				_ = t.ask(router, func() error { return t.write(router, []line{{entry: e}}) })
+				_ = t.writeEverywhere()
+				if w.Sleep(100 * time.Millisecond); store.runs() > 50 {
+					w.Fail(fmt.Errorf("the group has %d runs", store.runs()))
+				}
+			}
+		}
+		r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
 	})
 	if err != nil {
 		test.Fatal(err)
