@@ -53,8 +53,9 @@ func (s *site) observeMembers() {
 	for _, h := range s.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
 		for _, group := range h.node.Agent.View().Groups {
 			g, r := s.successions[fmt.Sprint(group.ID)], h.node.Host.Replica(group.ID)
-			if g == nil {
-				continue
+			named := slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Node == h.Name })
+			if g == nil || r == nil && named && h.hasFilesIn(fmt.Sprintf("groups/%d/", group.ID)) {
+				continue // A store that is starting runs no replica yet, and has its tail all the same.
 			}
 			var report cluster.ReplicaReport
 			if r != nil {
@@ -68,15 +69,14 @@ func (s *site) observeMembers() {
 			case !known:
 				g.members[h] = tenure{}
 			}
-			if term, ok := g.exposed[h]; ok && (r == nil || report.LastTerm >= term) && !h.keepsCopyOf(group.ID) {
+			if term, ok := g.exposed[h]; ok && (r == nil || report.LastTerm >= term) && !h.hasFilesIn(fmt.Sprintf("aside/%d-", group.ID)) {
 				delete(g.exposed, h)
 			}
 		}
 	}
 }
 
-func (h *host) keepsCopyOf(group timeline.GroupID) bool {
-	folder := fmt.Sprintf("aside/%d-", group)
+func (h *host) hasFilesIn(folder string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(h.machine.Disk.Files())), func(name string) bool { return strings.HasPrefix(name, folder) })
 }
 
