@@ -14,5 +14,11 @@ Taking no checkpoint for an entry that stored nothing would not do: its replay w
 
 **Cost.** One atomic load for each call and each entry.
 
-**Still open.** Each request with a point that meets the damage for the first time costs one run, as the tester of this fix showed with `test/known/lone-damaged-run-leaks-with-a-backlog.py`. Refusing a whole span of time instead would refuse late points that can be stored.
-The damaged run cannot be sealed, so no later one is, and each ordinary flush leaves its run. [That is open](retiring-a-lone-damaged-replica.md).
+## A backlog of different points
+
+**How it showed.** Each request with a point that met the damage for the first time still cost one run, as the tester of that fix showed. And the damaged run could not be sealed, so no later one was.
+
+**Fix.** After 32 such entries the group [starts again](retiring-a-lone-damaged-replica.md) without the damaged page, as it would have to anyway. The sender's repeats then fill in what that page held.
+Refusing a whole span of time instead would refuse late points that can be stored, and would seal nothing.
+
+**Test.** `TestABacklogThatMeetsALoneReplicasDamagedRunMakesFewRunsAndFillsItIn` fails without the fix. The tester's script ends with 1 run and 21 open files, and 15 of its 329 live writes got a 503 during the new start.

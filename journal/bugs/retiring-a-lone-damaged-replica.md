@@ -14,9 +14,31 @@
 The tester of that fix showed two gaps. A block with a damaged index fails the opening, so it was never fetched, and the group was given up. The opening now fetches it (`TestALoneReplicaOpensAfterMendingABlocksIndex`).
 And a group of three that was rebuilt from a damaged replica kept that one voter for good, since no learner could copy it. Such a voter now stands aside as at an impasse, once a second reading confirms the damage (`TestAGroupThatIsRebuiltFromADamagedReplicaStartsAgain`). Both tests fail without their fix.
 
-**Still open** with one replica, for a run, or a block that the cold store lacks. The retirement waits, and nothing from that file's time on is sealed or goes cold. `test/known/lone-damaged-replica-never-retires.py` now keeps the cold store down, and shows the first.
-The replica could stand aside by itself, as at an impasse. But that gives up points which it still serves, and makes all its reads wait for salvage, so I left the choice to the operator.
-I tried that way on real processes: with the file moved away and the store restarted, the group was rebuilt, served 41,780 of 42,200 points and declared the rest, and the store retired after `--accept-loss`.
+## A file with no copy
 
-**Open.** A last tester, a model, showed that a block with a damaged index is asked of the cold store only once, when the replica opens. If that is down then, the group is given up, and a loss stays declared although the rows come back.
-No fix was tried. `test/known/lone-index-gives-up-while-the-cold-store-starts.py` shows it.
+**How it showed.** With a damaged run, or a block that the cold store lacks, the retirement waited for good, and nothing from that file's time on was sealed or went cold. The first fixer left it to the operator to move the file away.
+
+**Fix.** The replica stands aside by itself, as at an impasse, and salvage gives the new group every sound page. The rest is declared, and the store retires once that is accepted. Since this costs some seconds of writes and a salvage, it waits (`mayStartAgain` and `inTheWay` in `store/lone.go`):
+
+| For | Because |
+|---|---|
+| A minute, and a second reading | The damage may pass, or the file may be replaced |
+| A scan of the file's time to fail on it | My first form went by the file's checksum. But a damaged index is still in memory, so the points are sealed or merged whole, while salvage would find none of them |
+| The file to be in the way | With no cold store, a block holds up nothing until its store retires |
+| Control, the cold store and disk room | Without them the group would not start, or not get its closed time back |
+
+**Tests.** `TestALoneReplicaRetiresWithADamagedFileThatHasNoCopy`, with a flipped bit and a bad sector, and `TestADamagedRunOfALoneReplicaKeepsNoLaterPointFromBeingSealed`. Both fail without the fix, and the second also without the scan.
+On real processes the group served 68,548 of 68,820 points and declared the rest, and the store retired after `--accept-loss`.
+
+**Cost.** The group refuses writes for about 5 s, and its reads say `lost` until salvage has ended, and after that for the file's time. A block whose points can all be read, though its checksum fails, keeps its store `retiring` until it is merged or goes cold. To give it up would lose those points.
+
+## The cold store is down at the opening
+
+**Found by** a last tester, a model. A block with a damaged index was asked of the cold store only when the replica opened. If that was down, the group was given up, and a loss stayed declared although the rows came back.
+
+**Cause.** Salvage declared the time of every damaged file, whatever the cold store had.
+
+**Fix.** Salvage fetches such a block, and tries again later while the cold store is away (`mendCopy` in `store/salvage.go`). That also serves a block that is damaged on all of three replicas.
+Not giving the group up would have refused its writes for as long as the cold store is down.
+
+**Test.** `TestALoneReplicaThatStartsBeforeTheColdStoreDeclaresNoLossForABlocksIndex` fails without the fix. The tester's script gives 15,000 rows of 15,000, and no loss.

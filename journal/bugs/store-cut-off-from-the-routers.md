@@ -16,7 +16,23 @@ In 90 simulated cuts no write was refused, and the longest waited 1.7 s. Before,
 
 **Cost.** One atomic addition for each call, and a spare bit in the remark, which format 1 ignores. If control goes on preferring such a store, it takes the lead back every 30 s, and writes wait 1.6 s each time.
 
-**What is left.** A store that the writes of some routers still reach waits for control, as does one whose standby is cut off too. The other routers refuse retryably for 4 to 13 s, as before.
-
 **Other single faults.** A tester's "few `unavailable` at single faults" did not show otherwise. In 300 simulated kills, power cuts, pauses, isolations and stalled disks of random lengths, with the return, none was refused, and the longest wait was 1.7 s.
-`test/known/store-cut-off-from-one-router-refuses-writes.py` shows the first.
+
+## A store that only some routers miss
+
+**How it showed.** Writes of other routers still came, so the store could not tell that it was missed, and waited for control. The router beyond the cut refused for 4 to 13 s. A node that is both store and router always hears its own.
+
+**Fix.** After an unanswered write, a router pings the store by its own link and through up to three other routers (`member/detour.go`). If only another gets an answer, that one makes its attempts until its own link answers again.
+Each such attempt still counts as unanswered in its report, and its probes go the direct way, so control moves the leads as before.
+
+**Not taken.**
+
+- Giving way whenever a follower is sought. A router that reaches few stores would move every lead, and the heir may be cut off as well.
+- Having a follower pass the write on. A store's certificate would have to allow writes.
+- The routers' relays. They queue a point with their own, so two routers that both miss a group would pass it to and fro.
+- Taking the detour after any timeout. That would double the calls to a store that is merely overloaded.
+
+**Test.** `TestOneCutLinkFromARouterToAStoreRefusesNoWrite`, with two routers, six, and three nodes with all roles, and with the link cut either way. All nine cases fail without the fix. On real processes none of 100 writes was refused.
+
+**Cost.** One lock and look-up for each call of a write, and a new call between routers, from cluster format 2 on. Writes wait about 1.7 s at the cut, and take one more hop until the leads have moved.
+Reads take no detour, since a router would then answer for a store. They wait for control, as do writes when no router reaches the leader or its standby.
