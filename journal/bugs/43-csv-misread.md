@@ -67,6 +67,9 @@ All three put the rows that follow in doubt, and `--one-header` settles that. `T
 One older sample had a note of exactly the header's width, `a,b,c`, which is byte for byte a joined header. It now wants the stop, and one of another width takes its place.
 Of some 190 respelt variants of three files, only those with a foreign word in the row of units gave another result than before.
 
+Its tester, a model, found three more with a generator of files. A header after the separators that end each row was still missed, such separators alone passed for a header, and a rule of dashes or `Celsius` for names.
+All are mended, with samples in those tests, and 4,000 generated files then showed no wrong value and no new stop.
+
 It costs the flag for a file with an unknown unit, with a second line of names, or with an unquoted note that has as many commas as the header.
 A header that is made only of fitting units, or of short numbers beside a word, is still read as units or as a row of totals. Nothing in the file tells those apart.
 Comparing the values before and after such a line was considered, and is a guess.

@@ -191,6 +191,8 @@ func TestALineThatIsAHeaderOrSomethingElseStopsUntilAFlagSaysWhich(t *testing.T)
 		{head + " / 1801483200,230,1,Last,Spannung" + row, Options{}, "refused"},
 		{noted + "Zeit,Last,Spannung,Zustand" + notedRow, Options{}, "refused"},
 		{"voltage,load,time / 230,1,1801483200Last,Spannung,Zeit / 1,230,1801483201", Options{}, "refused"},
+		{head + " / 1801483200,230,1,Zeit,Last,Spannung" + row + ",", Options{Decimal: '.'}, "refused"},
+		{noted + ",, / 1801483200,230,1,ok,,Zeit,Last,Spannung" + notedRow + ",,", Options{Decimal: '.'}, "{load 1} / refused"},
 		{"time,load,note / 1801483200,1,a,b,c / 1801483201,230,", Options{}, "refused"},
 		{head + " / Zeit,1801234569,1801234570" + row, Options{}, "refused"},
 		{"time,1801234567,1801234568 / 1801483200,230,1 / Zeit,1801234569,1801234570" + row, serials, "{load 1} / refused"},
@@ -206,10 +208,15 @@ func TestUnitsAndNotesNeedNoFlag(t *testing.T) {
 	const row, goesOn = " / 1801483201,230,2", "refused / {load 2}"
 	samples := []sample{
 		{"time,voltage,load / TS,Volts,kW / ,Avg,Smp" + row, Options{}, "refused / " + goesOn},
+		{"load;time / 1;2027-01-26T21:46:40Z; / 2;2027-01-26T21:46:55Z;", Options{}, "{load 1} / {load 2}"},
+		{"load;time;status / 1;1801483200;ok;; / 2;1801483201;ok;;", Options{}, "{load 1} / {load 2}"},
+		{"time;load;status / 1;1801483200;1;ok; / 2;1801483201;2;ok;", Options{}, "{load 1} / {load 2}"},
+		{"meter,time,load / 1,a,1801483200,1 / 2,a,1801483201,2", Options{}, "{load 1} / {load 2}"},
+		{"TIMESTAMP,RECORD,load / TS,RN," + row, Options{}, goesOn},
 		{"time,load,note / 1801483200,1,a,b / 1801483201,2,", Options{}, goesOn},
 		{"time,load,note / 1801483200,1,fuses 1,2,3 / 1801483201,2,", Options{}, goesOn},
 	}
-	for _, units := range []string{"s,V,kW", ",[V],[BTU/h]", "Einheit,(kV),MW", "dd.mm.yyyy hh:mm,V AC,%", "UTC,-,W", "string,float64,double", ",in V,in kVA"} {
+	for _, units := range []string{"s,V,kW", ",[V],[BTU/h]", "Einheit,(kV),MW", "dd.mm.yyyy hh:mm,V AC,%", "UTC,-,W", "string,float64,double", ",in V,in kVA", "----,-------,----", "s,V L-N,kW (avg)", "s,Volts,kW·h"} {
 		samples = append(samples, sample{"time,voltage,load / " + units + row, Options{}, goesOn})
 	}
 	check(t, samples)

@@ -82,22 +82,34 @@ func (r *Reader) repeatsHeader(cells []string) bool {
 	return h.absent || !slices.ContainsFunc(h.unused(), func(i int) bool { return !sameName(cells[i], h.names[i]) })
 }
 
-// gluedHeader returns the header into which a row runs, as the last of a file does if it has no line end. The first name
-// shares a cell with the row's last value.
-func (r *Reader) gluedHeader(cells []string) []string {
+// gluedHeaders returns the headers into which a row may run, as the last of a file does if it has no line end. The first name
+// shares a cell with the row's last value, or follows the separators that end each row.
+func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 	h := &r.header
 	last := r.shape.rowNames + len(h.names) - 1
-	if len(cells) <= last+1 {
+	if r.showsRowNames(cells) {
+		last++
+	}
+	if filled(cells) <= last+1 || r.endsInHeader(cells) {
 		return nil
 	}
-	glued := slices.Concat([]string{strings.TrimLeft(cells[last], "0123456789.,-")}, cells[last+1:])
-	endsInValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == len(h.names)-1 })
 	// Text may hold separators of its own. But the rows under a header of another width would be refused.
-	sameWidth := len(glued) >= filled(h.names) && filled(glued) <= r.shape.rowNames+len(h.names)+r.shape.padding
-	if r.endsInHeader(cells) || !sameWidth && (!endsInValue || r.kindOf(cells[last]) != word) {
-		return nil
+	add := func(glued []string, anyWidth bool) {
+		if anyWidth || r.padded || len(glued) >= filled(h.names) && filled(glued) <= r.shape.rowNames+len(h.names) {
+			headers = append(headers, glued)
+		}
 	}
-	return glued
+	endsInValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == len(h.names)-1 })
+	add(slices.Concat([]string{strings.TrimLeft(cells[last], "0123456789.,-")}, cells[last+1:]), endsInValue && r.kindOf(cells[last]) == word)
+	for at := last + 1; (r.padded || !r.begun) && (at == last+1 || cells[at-1] == ""); at++ {
+		add(cells[at:], false)
+	}
+	return headers
+}
+
+// showsRowNames reports whether a line is a row that begins with a name, of which the survey has yet to learn.
+func (r *Reader) showsRowNames(cells []string) bool {
+	return !r.shape.surveyed && len(cells) > len(r.header.names) && r.header.beginsWithRowName(cells)
 }
 
 // isOtherHeader reports whether a line names two columns, and is not the first header run into by a row.
@@ -191,7 +203,7 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 func (r *Reader) weigh(line int, cells []string) error {
 	name, could := r.possibleName(cells)
 	switch {
-	case !could || slices.ContainsFunc(r.subheads, func(known []string) bool { return slices.Equal(known, cells) }):
+	case !could || r.showsRowNames(cells) || slices.ContainsFunc(r.subheads, func(known []string) bool { return slices.Equal(known, cells) }):
 	case !r.begun && len(r.subheads) < maxTitleLines && r.mayBeSubhead(cells):
 		r.subheads = append(r.subheads, slices.Clone(cells))
 	case r.hasTimesName(cells):
@@ -215,8 +227,10 @@ func (r *Reader) mayBeSubhead(cells []string) bool {
 
 // weighGlued puts the rows that follow in doubt if a line could run into a header.
 func (r *Reader) weighGlued(line int, cells []string) {
-	if _, could := r.possibleName(r.gluedHeader(cells)); could {
-		r.doubtFrom(line, "")
+	for _, glued := range r.gluedHeaders(cells) {
+		if _, could := r.possibleName(glued); could {
+			r.doubtFrom(line, "")
+		}
 	}
 }
 

@@ -78,6 +78,8 @@ type Reader struct {
 	// subheads are the lines between the first header and the next row or header, after which begun is set.
 	begun    bool
 	subheads [][]string
+	// padded is set if the last row that fitted the header ended in spare separators.
+	padded bool
 	// doubt is set while the next row may be under another header.
 	doubt error
 	// gaveUp is set if the last look ahead ended because a stream kept it waiting.
@@ -194,8 +196,12 @@ func (r *Reader) readRecord() {
 	switch {
 	case row.err != nil:
 	case r.isRow(text, row.cells):
-		row.err, r.begun = r.doubt, true
+		row.err = r.doubt
 		r.weighGlued(row.line, row.cells)
+		r.begun = true
+		if width := r.shape.rowNames + len(r.header.names); filled(row.cells) <= width {
+			r.padded = len(row.cells) > width
+		}
 	case filled(row.cells) == 0:
 		return
 	case r.repeatsHeader(row.cells):

@@ -4,15 +4,26 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // Loggers write the units of their columns under the header, or how each is sampled, or its type.
+
+// unitPattern matches any of the units, and what may qualify it, as in "V L-N" or "kW (avg)".
+func unitPattern(units string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^(` + units + `)(ac|dc|rms|eff)?([ ./·*(_-].*)?$`)
+}
+
+// quantities holds the units that show which column they belong to, by a part of its field's name.
+var quantities = map[string]*regexp.Regexp{
+	"volt": unitPattern(`(m|k|milli|kilo)?(v|volts?)`),
+	"temp": unitPattern(`([°ºo] ?|deg(rees?)?[. _]*)?(c|f|celsius|fahrenheit)|k|kelvin|℃|℉`),
+}
+
 var (
-	volts    = regexp.MustCompile(`(?i)^(m|k|milli|kilo)?(v|volts?) ?(ac|dc|rms|eff)?$`)
-	nonVolts = regexp.MustCompile(`(?i)^(` +
-		`([mµμukg]|milli|kilo|mega)?(w|watts?|va|vars?|a|amps?|amperes?|hz|hertz|j|pa|bar|ohms?|Ω|l|m|m3|m³|g|s) ?(h|p|ac|dc|rms|eff)?(/\S+)?|` +
-		`%|(°|deg ?)?[cfk]|°|deg|p\.?u\.?|rpm|ppm|psi|dbm?|` +
-		`avg|average|mean|min|max|sum|tot|total|smp|sample|std|inst|rms|` +
+	otherUnits = unitPattern(`([mµμukg]|milli|kilo|mega)?(w|watts?|va|vars?|a|amps?|amperes?|hz|hertz|j|pa|bar|ohms?|Ω|l|m|m3|m³|g|s)[hp]?|` +
+		`%|percent|°|deg(rees?)?|p\.?u|rpm|ppm|psi|dbm?`)
+	samplings = regexp.MustCompile(`(?i)^(avg|average|mean|min|max|sum|tot|total|smp|sample|std|inst|rms|rn|` +
 		`(float|u?int)(8|16|32|64)?|double|real|integer|long|decimal|number|numeric)$`)
 )
 
@@ -22,21 +33,28 @@ func (r *Reader) givesUnits(cells []string) bool {
 	if len(cells) > len(h.names) {
 		cells = cells[r.shape.rowNames:]
 	}
-	isVoltage := func(c fieldColumn) bool { return strings.Contains(strings.ToLower(c.field), "volt") }
+	isBlank := func(cell string) bool {
+		return r.kindOf(cell) == missing || !strings.ContainsFunc(cell, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) || c == '℃' || c == '℉' })
+	}
 	some := false
 	for _, c := range h.fields {
-		switch unit := strings.Trim(strings.TrimPrefix(cells[c.index], "in "), "[]() "); {
-		case r.kindOf(unit) == missing:
-			continue
-		case volts.MatchString(unit):
-			if !isVoltage(c) && (c.field == "load" || slices.ContainsFunc(h.fields, isVoltage)) {
+		if cell := cells[c.index]; !isBlank(cell) {
+			if some = true; !h.suits(c, cell) {
 				return false
 			}
-		case !nonVolts.MatchString(unit) && !strings.HasPrefix(cells[c.index], "["):
-			return false
 		}
-		some = true
 	}
-	// With nothing under the values, only the units of other columns are left to show what the line is.
-	return some || slices.ContainsFunc(cells, nonVolts.MatchString)
+	// With nothing under the values, another column may have a value's name.
+	return some || !slices.ContainsFunc(h.unused(), func(i int) bool { return i < len(cells) && !isBlank(cells[i]) && !h.suits(fieldColumn{}, cells[i]) })
+}
+
+// suits reports whether a cell could be the unit of a column.
+func (h *header) suits(column fieldColumn, cell string) bool {
+	unit := strings.Trim(strings.TrimPrefix(cell, "in "), "[]() ")
+	for name, units := range quantities {
+		if isOf := func(c fieldColumn) bool { return strings.Contains(strings.ToLower(c.field), name) }; units.MatchString(unit) {
+			return isOf(column) || column.field != "load" && !slices.ContainsFunc(h.fields, isOf)
+		}
+	}
+	return otherUnits.MatchString(unit) || samplings.MatchString(unit) || strings.HasPrefix(cell, "[")
 }

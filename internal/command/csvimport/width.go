@@ -35,7 +35,7 @@ func (r *Reader) survey() error {
 	if len(first.cells) <= len(h.names) {
 		return nil
 	}
-	if !looksLikeTime(h.timeText(first.cells)) && looksLikeTime(h.timeText(first.cells[1:])) {
+	if h.beginsWithRowName(first.cells) {
 		r.shape.rowNames = 1
 	}
 	padding, allCut := len(first.cells), h.delimiter == ',' && !r.numbers.stated
@@ -52,6 +52,11 @@ func (r *Reader) survey() error {
 			first.line, first.cells)
 	}
 	return nil
+}
+
+// beginsWithRowName reports whether a row with too many cells has its time one place late.
+func (h *header) beginsWithRowName(cells []string) bool {
+	return !looksLikeTime(h.timeText(cells)) && looksLikeTime(h.timeText(cells[1:]))
 }
 
 // mayBeCut reports whether a value and the cell after it could be one number.
