@@ -267,8 +267,14 @@ func (r *Replica) apply(entry slot) (err error) {
 	}
 	r.unsavedBytes += int64(entry.size) + slotBytes
 	r.answerProposal(r.applied, entry.term, result)
+	r.releaseAnswers()
+	urgent := r.shorthanded && r.needsNotice() // otherwise the last voter has until the next tick
 	r.mu.Unlock()
 	r.changed.Changed()
+	if urgent {
+		r.drive(r.giveNotice)
+		r.host.flush()
+	}
 	return nil
 }
 

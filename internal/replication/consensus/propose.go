@@ -27,6 +27,7 @@ var (
 type proposal struct {
 	index, term uint64
 	size        int64
+	took        int // ticks until it was committed
 	waited      int // ticks since it was committed
 	done        func(result []byte, err error)
 }
@@ -51,9 +52,8 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 			// The answer would wait for the whole replay, even if another member led long before that.
 		case len(r.pending) > 0 && (r.pendingBytes+size > maxPendingBytes || r.pending[0].waited >= behindTicks):
 			err = errBusy
-		case r.node.Propose(data) == nil: // it fails while leadership is being handed over
-			// Every earlier entry is in r.log, since each drive ends by queueing the library's writes.
-			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, 0, done})
+		case r.logProposal(data): // it fails while leadership is being handed over
+			r.pending = append(r.pending, proposal{r.log.last() + 1, r.hard.Term, size, 0, 0, done})
 			r.pendingBytes += size
 			err = nil
 			r.askWanted()
@@ -98,8 +98,12 @@ func (r *Replica) needless(m *pb.Message) bool {
 }
 
 func (r *Replica) ageProposals() {
-	for i := 0; i < len(r.pending) && r.pending[i].index <= r.committed; i++ {
-		r.pending[i].waited++
+	for i := range r.pending {
+		if p := &r.pending[i]; p.index <= r.committed {
+			p.waited++
+		} else {
+			p.took++
+		}
 	}
 }
 
@@ -121,6 +125,7 @@ func (r *Replica) answerProposal(index, term uint64, result []byte) {
 		r.pending[0], r.pending = proposal{}, r.pending[1:]
 		r.pendingBytes -= p.size
 		if p.index == index && p.term == term {
+			r.belated = p.took > belatedTicks
 			p.done(result, nil)
 		} else {
 			p.done(nil, errUncertain)

@@ -65,6 +65,7 @@ type Replica struct {
 	heard       map[uint64]heard     // by member
 
 	proposals
+	anchors
 	reads
 	applier
 	rester
@@ -127,6 +128,7 @@ func (r *Replica) drive(act func()) {
 		r.reconcile(r.host.group(r.Group))
 		r.processReady(false)
 	}
+	r.releaseAnswers()
 }
 
 // step takes a message from a peer.
@@ -281,6 +283,7 @@ func (r *Replica) eager() bool {
 func (r *Replica) stopLocked() {
 	r.stopped, r.leading = true, false
 	r.failProposals(0)
+	r.releaseAnswers()
 	r.wake.Notify()
 	r.changed.Changed()
 }

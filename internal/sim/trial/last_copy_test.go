@@ -57,27 +57,45 @@ func TestAMemberThatMissesManyChangesOfLeaderKeepsItsReplicas(test *testing.T) {
 	})
 }
 
-// forgetLastWrite has two stores go on without what a function writes, and returns the one that has it, which is down.
-func (r *ruin) forgetLastWrite(write func()) (whole *host) {
+// forgetLastWrite has two stores go on without what a function writes, and returns the one that has it, which is down. If all had
+// taken the write, that one does not know that it was committed.
+func (r *ruin) forgetLastWrite(all bool, write func()) (whole *host) {
 	whole, old, away := r.stores[0], r.stores[1], r.stores[2]
-	r.takeDown(away, true)
+	forgetting := []*host{old, away}
+	if !all {
+		forgetting = forgetting[:1]
+		r.takeDown(away, true)
+	}
 	r.writeFor(3*time.Second, time.Second)
 	defer r.isolate(r.with(cluster.Control))()
-	image := old.machine.Disk.Copy()
+	var images []sim.Image
+	for _, h := range forgetting {
+		images = append(images, h.machine.Disk.Copy())
+	}
 	write()
 	r.takeDown(whole, true)
-	r.takeDown(old, true)
-	old.machine.Disk.Restore(image)
+	for i, h := range forgetting {
+		r.takeDown(h, true)
+		h.machine.Disk.Restore(images[i])
+	}
 	old.keptDown--
 	away.keptDown--
 	return whole
 }
 
+// stageLastWrite is stage for both ways of forgetLastWrite.
+func stageLastWrite(test *testing.T, lateWindow time.Duration, cold bool, script func(r *ruin, all bool)) {
+	for _, all := range []bool{false, true} {
+		test.Logf("all stores take the write: %v", all)
+		stage(test, lateWindow, cold, func(r *ruin) { script(r, all) })
+	}
+}
+
 func TestARefusedLineOfALastWriteHidesNoAcknowledgedOne(test *testing.T) {
-	stage(test, salvageWindow, false, func(r *ruin) {
+	stageLastWrite(test, salvageWindow, false, func(r *ruin, all bool) {
 		e := r.newPoint(r.meters[0], r.Now())
 		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e}}) }))
-		whole := r.forgetLastWrite(func() {
+		whole := r.forgetLastWrite(all, func() {
 			_ = r.ask(r.writer, func() error { return r.write(r.writer, []line{{entry: e, voltage: 1}, {entry: e, warm: true}}) })
 		})
 		r.Sleep(witnessTime)
@@ -91,10 +109,10 @@ func TestARefusedLineOfALastWriteHidesNoAcknowledgedOne(test *testing.T) {
 }
 
 func TestAnEchoOfALastWriteThatHasBeenSalvagedDeclaresNothing(test *testing.T) {
-	stage(test, salvageWindow, false, func(r *ruin) {
+	stageLastWrite(test, salvageWindow, false, func(r *ruin, all bool) {
 		var mend func()
 		r.writeOnce()
-		whole := r.forgetLastWrite(func() {
+		whole := r.forgetLastWrite(all, func() {
 			// One of its lines is refused, which must not pass for a point that salvage has left over.
 			lines := append(r.liveLines(), line{entry: r.ledger.all[0], voltage: 1})
 			_ = r.ask(r.writer, func() error { return r.write(r.writer, lines) })
@@ -117,8 +135,8 @@ func TestTheOnlyCopyOfALastWriteIsNotOverwritten(test *testing.T) {
 		away   time.Duration
 	}{"declared": {true, 0}, "unseen": {false, 0}, "unseen, until its time is sealed": {false, 4 * shortWindow}} {
 		test.Run(name, func(test *testing.T) {
-			stage(test, shortWindow+2*witnessTime, false, func(r *ruin) {
-				whole := r.forgetLastWrite(r.writeOnce)
+			stageLastWrite(test, shortWindow+2*witnessTime, false, func(r *ruin, all bool) {
+				whole := r.forgetLastWrite(all, r.writeOnce)
 				if !c.echoes {
 					r.forgetEchoes()
 				}

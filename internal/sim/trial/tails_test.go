@@ -68,11 +68,11 @@ func (r *ruin) crashWithTail(group timeline.GroupID, via *host) (leader *host) {
 }
 
 func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
-	stage(test, shortWindow, true, func(r *ruin) {
+	stageLastWrite(test, shortWindow, true, func(r *ruin, all bool) {
 		var lines []line
 		r.writeOnce()
 		r.cold.Failure = 1 // so that no manifest tells of the write
-		whole := r.forgetLastWrite(func() {
+		whole := r.forgetLastWrite(all, func() {
 			lines = r.liveLines()
 			r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
 		})
@@ -99,6 +99,30 @@ func TestALastWriteThatCannotBeServedIsDeclaredAndKept(test *testing.T) {
 		r.check("control", err)
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
 		r.awaitSurvey("ending the loss", nothingLost)
+	})
+}
+
+func TestAnAcknowledgedWriteThatClashesAfterARollbackIsDeclaredAndKept(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		var lines []line
+		write := func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) }
+		r.writeOnce()
+		whole := r.forgetLastWrite(false, func() {
+			lines = r.liveLines()
+			r.check("the writer", write())
+		})
+		r.forgetEchoes()
+		for i := range lines {
+			lines[i].stored, lines[i].winner, lines[i].voltage = never, unknown, 1
+		}
+		r.Sleep(2 * witnessTime)
+		r.await("taking other values", recoveryLimit, write)
+		whole.keptDown--
+		r.Sleep(4 * witnessTime)
+		r.requireDeclared(lines)
+		if r.nothingAside() == nil {
+			test.Error("the copy is gone")
+		}
 	})
 }
 
