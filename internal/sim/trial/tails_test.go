@@ -156,6 +156,32 @@ func TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut(test *testing.T) {
 	})
 }
 
+func TestAWriteThatItsLeaderGaveUpOnIsNoLossHoweverLateThatReturns(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.writeOnce()
+		group := r.firstGroup()
+		leader := r.leaderOf(group)
+		others := slices.DeleteFunc(slices.Clone(r.stores), func(h *host) bool { return h == leader })
+		for _, h := range others {
+			r.takeDown(h, true)
+		}
+		if r.ask(r.writer, func() error { return r.write(r.writer, r.liveLines()) }) == nil {
+			test.Error("one store acknowledged the write")
+		}
+		r.takeDown(leader, true)
+		for _, h := range others {
+			h.keptDown--
+		}
+		r.writeFor(8*shortWindow, time.Second)
+		leader.keptDown--
+		r.Sleep(4 * witnessTime)
+		r.await("letting the copies go", recoveryLimit, r.nothingAside)
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
+			test.Errorf("a gap was declared: %+v", g)
+		}
+	})
+}
+
 // requireDeclared waits until reads name each of the lines under lost.
 func (r *ruin) requireDeclared(lines []line) {
 	r.await("declaring the lines", recoveryLimit, func() error {
