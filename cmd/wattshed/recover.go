@@ -61,7 +61,7 @@ func newRecoverCommand() *cobra.Command {
 func describeMissing(out io.Writer, lost []cluster.Missing, accepted bool) {
 	switch {
 	case len(lost) == 0 && accepted:
-		fmt.Fprintln(out, "No points are known to be missing, so there was no loss to accept.")
+		fmt.Fprintln(out, "No points are known to be missing, so there was no loss to accept. Any store that a recovery gave up can now be retired.")
 		return
 	case len(lost) == 0:
 		return
@@ -88,7 +88,7 @@ func describeCopies(out io.Writer, copies []cluster.SetAside) {
 	for _, c := range copies {
 		state := "kept for now"
 		if c.Released {
-			state = "released"
+			state = "goes once its group has all that it can take"
 		} else if c.Surplus {
 			state = "holds more than its group"
 		}

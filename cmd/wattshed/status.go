@@ -110,12 +110,15 @@ func newRetireCommand() *cobra.Command {
 	})
 }
 
-// lossHint says why a known loss keeps a store from being retired.
+// lossHint says why a loss keeps a store from being retired.
 func lossHint(status client.Status) string {
 	for _, problem := range status.Problems {
 		if problem.Kind == "points_lost" {
 			return "; its disk may have points that are known to be missing, so start it or see `wattshed recover --dry-run`"
 		}
+	}
+	if status.Settled {
+		return "; if `wattshed recover` gave it up, its disk may have points that no other has, so start it or run `wattshed recover --accept-loss`"
 	}
 	return ""
 }

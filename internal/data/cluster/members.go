@@ -50,6 +50,8 @@ type Node struct {
 	Retiring         bool  // it is to hold no replica; once it holds none it is retired
 	// Retired is set once it has been, so that no later loss waits for its disk.
 	Retired bool `json:",omitempty"`
+	// GivenUp is set when a group is rebuilt without this silent store, until it is heard or an operator accepts a loss.
+	GivenUp bool `json:",omitempty"`
 }
 
 // ControlGroup is the group of the control members. It carries no partition.

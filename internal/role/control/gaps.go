@@ -246,6 +246,12 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 			d.setGroup(g)
 		}
 	}
+	for _, n := range d.view.Nodes {
+		if accept && n.GivenUp {
+			n.GivenUp = false
+			d.setNode(n)
+		}
+	}
 	return lost, aside
 }
 

@@ -24,7 +24,7 @@ func (l *leader) recordNodes(d *draft) error {
 		switch {
 		case old == nil:
 			l.log.Info("a node joined", "name", name)
-		case old.Down || !reflect.DeepEqual(old.Identity, n.Identity):
+		case old.Down || old.GivenUp || !reflect.DeepEqual(old.Identity, n.Identity):
 			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == n.Disk)
 		case old.Full != n.Full || old.Stuck != n.Stuck:
 			l.log.Warn("the state of a node's disk or links changed", "name", name, "full", n.Full, "stuck", n.Stuck)

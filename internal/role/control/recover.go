@@ -304,6 +304,12 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 		}
 		l.declare(&g, gap)
 	}
+	for _, m := range w.absent {
+		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) && d.view.Format >= cluster.Format2 {
+			n.GivenUp = true
+			d.setNode(n)
+		}
+	}
 	d.setGroup(g)
 	return nil
 }

@@ -253,16 +253,6 @@ func TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		agent := r.console.node.Agent
 		retire := func(h *host) { r.check("control", r.ask(r.console, func() error { return agent.Retire(h.Name) })) }
-		require := func(h *host, state cluster.State) {
-			r.Sleep(witnessTime)
-			r.check("control", r.ask(r.console, func() error {
-				status, err := agent.Status()
-				if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == state }) {
-					err = fmt.Errorf("%s is not %s: %+v", h.Name, state, status.Nodes)
-				}
-				return err
-			}))
-		}
 		// One store is retired before any loss.
 		earlier := r.addHost("", cluster.Store)
 		r.Sleep(witnessTime)
@@ -273,11 +263,36 @@ func TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk(test *testing.T) {
 		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { return missing > 0 })
 		r.Sleep(witnessTime)
 		retire(r.stores[0])
-		require(r.stores[0], cluster.Retiring)
-		require(earlier, cluster.Retired)
+		r.requireState(r.stores[0], cluster.Retiring)
+		r.requireState(earlier, cluster.Retired)
 		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
 		r.check("control", err)
-		require(r.stores[0], cluster.Retired)
+		r.requireState(r.stores[0], cluster.Retired)
+	})
+}
+
+func (r *ruin) requireState(h *host, state cluster.State) {
+	r.Sleep(witnessTime)
+	r.check("control", r.ask(r.console, func() error {
+		status, err := r.console.node.Agent.Status()
+		if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == state }) {
+			err = fmt.Errorf("%s is not %s: %+v", h.Name, state, status.Nodes)
+		}
+		return err
+	}))
+}
+
+func TestAStoreThatWasGivenUpIsNotRetiredBeforeAnyLossShows(test *testing.T) {
+	stage(test, salvageWindow, false, func(r *ruin) {
+		r.loseFrom(func() {
+			r.writeOnce()
+			r.forgetEchoes()
+		})
+		r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Retire(r.stores[0].Name) }))
+		r.requireState(r.stores[0], cluster.Retiring)
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		r.requireState(r.stores[0], cluster.Retired)
 	})
 }
 
