@@ -28,6 +28,8 @@ type Report struct {
 	// The rest is sent from cluster format 2 on.
 	Uptime  time.Duration // of its process
 	Witness bool          // it is a router whose view a working control has confirmed, in this process or an earlier one
+	// Forgetful is set by a store that leads a group of which the cold store shows a later history.
+	Forgetful bool
 }
 
 // AsideReport describes a copy of a replica that the node has set aside.

@@ -89,6 +89,7 @@ func (r *Report) code(c *coder, version byte) {
 	if version == longReportVersion {
 		numbers(c, &r.Uptime)
 		c.flag(&r.Witness)
+		c.flag(&r.Forgetful)
 	}
 }
 

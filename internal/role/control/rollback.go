@@ -119,7 +119,7 @@ func (l *leader) mayIssue() error {
 
 // heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A node
 // on a member's own disk is no witness, since it would have been put back too. Where all other stores are silent, most of the
-// routers that were following control stand in for them, unless some view shows that the log is old. Time alone shows nothing.
+// routers that were following control stand in for them, unless some view or the cold store shows that disks are old. Time alone shows nothing.
 func (l *leader) heardEnough() bool {
 	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
 	var heard, silent struct{ nodes, stores, witnesses int }
@@ -145,7 +145,8 @@ func (l *leader) heardEnough() bool {
 			count.witnesses++
 		}
 	}
-	vouched := 2*vouching > routers && len(l.newerViews()) == 0
+	vouched := 2*vouching > routers && len(l.newerViews()) == 0 &&
+		!slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *cluster.Report) bool { return r.Forgetful })
 	return silent.nodes == 0 ||
 		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
 		listened >= fewStoresPatience && (heard.witnesses > 0 || vouched && heard.stores > silent.stores) ||

@@ -134,6 +134,7 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 		problems = append(problems, cluster.Problemf("cold_unreadable", "Reads of cold data fail, and nothing more goes cold: %v", err))
 	}
 	m.describeGap(replica)
+	report.Forgetful = report.Forgetful || health.Doubts
 	if c := m.Catalog(); len(c.Stranded) > 0 || m.searching(c) {
 		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Until this ends, reads of that time fail or say what they lack."))
 	}
