@@ -136,11 +136,20 @@ func (l *leader) advanceClock(d *draft) {
 }
 
 // electorate counts the nodes whose clocks have a say. Silent ones count, or a control that is cut off would believe its own.
-// But those that the cluster has gone on without do not, since no one need retire them: they hold no replica, and some router is up.
+// But those that the cluster has gone on without do not, since no one need retire them: they hold no replica, while some router
+// and most stores are up.
 func electorate(view *cluster.View) (count int) {
 	routed := slices.ContainsFunc(view.Routers(), func(n *cluster.Node) bool { return !n.Down })
+	lead := 0 // of the stores that are up over those that are missed
 	for _, n := range view.Nodes {
-		if !n.Retiring && (!n.Down || !routed || view.HoldsReplica(n.Name)) {
+		if n.Has(cluster.Store) && !n.Down {
+			lead++
+		} else if n.Has(cluster.Store) && view.HoldsReplica(n.Name) {
+			lead--
+		}
+	}
+	for _, n := range view.Nodes {
+		if !n.Retiring && (!n.Down || !routed || lead <= 0 || view.HoldsReplica(n.Name)) {
 			count++
 		}
 	}

@@ -24,6 +24,7 @@ func TestControlOnOldDisksWaitsForTheStoresThatKnowBetter(test *testing.T) {
 		"most stores are away":          {stores: 6, putBack: 3, back: wipeRouter},
 		"the third member is away":      {stores: 4, putBack: 2, back: wipeRouter},
 		"the router has the newer view": {stores: 4, putBack: 3},
+		"the router has lost its view":  {stores: 4, putBack: 3, back: spoilView},
 		"the router stopped early":      {stores: 4, putBack: 3, early: true},
 		"the router was down":           {stores: 4, putBack: 3, away: func(t *trial, router *host) { t.takeDown(router, true); t.Sleep(5 * time.Second) }},
 	} {
@@ -108,6 +109,13 @@ func (t *trial) retireForGood(router *host) {
 // wipeRouter has it take control's old view, and then start again with that on its disk.
 func wipeRouter(t *trial, router *host) {
 	router.machine.Disk.Wipe()
+	t.Sleep(5 * time.Second)
+	t.restart([]*host{router}, time.Second)
+}
+
+// spoilView does the same to a router that keeps the rest of its folder.
+func spoilView(t *trial, router *host) {
+	router.machine.Disk.FlipBit("view", 0)
 	t.Sleep(5 * time.Second)
 	t.restart([]*host{router}, time.Second)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -210,6 +211,19 @@ func TestControlDoesNotTakeSilenceOrAStopForAssentToItsClocks(test *testing.T) {
 			}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })
 		})
 	}
+}
+
+func TestControlThatIsCutOffWithOneRouterDoesNotOutvoteTheOthers(test *testing.T) {
+	play(test, slices.Concat(controlApart(3), nodes(4, cluster.Router)), func(t *trial) {
+		near := append(t.with(cluster.Control), t.with(cluster.Router)[0])
+		t.Sleep(5 * time.Second)
+		mend := t.sever(near, t.where(func(h *host) bool { return !slices.Contains(near, h) }))
+		setClocks(near, 24*time.Hour)
+		t.Sleep(time.Minute)
+		mend()
+		t.Sleep(5 * time.Second)
+		t.requireRightTime(5 * time.Second)
+	}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })
 }
 
 func TestRoutersThatAreLongGoneDoNotKeepClusterTimeBehind(test *testing.T) {
