@@ -71,8 +71,26 @@ It may also have come after an earlier leader had already written over the tail.
 
 The fault run then passed 24 times of 24. A build that logged what salvage left over showed 13 points in those runs, all clashes.
 
-**Still open.** After an unseen rollback, with the router restarted too, an acknowledged value gives way to a later one for the same point, and nothing is declared. `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows it.
-Telling the two apart takes a second round of syncs in every write. Cold time is still declared, since there a point may be missing altogether.
+Cold time is still declared, since there a point may be missing altogether.
+
+## An acknowledgment that one rollback could hide
+
+**How it showed.** After an unseen rollback of one disk, with the router restarted too, an acknowledged value gave way to a later one for the same point, and nothing was declared.
+
+**Cause.** A write was answered while the only disk that would survive did not know that it was committed. We had thought that this takes a second round of syncs in every write. It does so only if a voter lacks the entry.
+
+**Fix.** A write is answered once its entry is **anchored** (`anchor.go`): every voter has it, or a majority has a later entry, which brought them the commit index. In the first case no single rollback can elect a leader that lacks it. In the second,
+the holder that returns sees that a committed entry is gone, and stands aside. If no write follows, the leader proposes an empty entry: at its next tick, or at once if the last one needed that.
+
+**Test.** `TestAnAcknowledgedWriteThatClashesAfterARollbackIsDeclaredAndKept`. The earlier tests of a last write no longer reach a tail by themselves, so each now also runs with two disks put back.
+
+**Cost.** A write waits for the slower follower, for 0.1 s at most. While a voter is away it takes two rounds, which together need as many messages as one of three voters. A leader that steps down answers those that wait as unknown, and the router repeats them.
+
+**Failed attempts.** Anchoring every entry had writes refused on disks with syncs of 0.7 s (`TestGroupsServeOnSlowDisks`). So one that took over half a second to commit is answered at once.
+Writing the commit index without a sync was dropped on paper: it does not outlast a power cut, and a follower hears of it only after the answer.
+
+**What is left.** Those slow disks, and a rollback of all the other voters to just before the same write. No protocol that goes on with a majority can close the second. It must acknowledge without the third disk, which may have logged the entry and no more.
+If the majority is then put back, every disk is as it would be had they died before logging it. `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows it.
 
 ## Leads on the kept tails
 
@@ -92,4 +110,19 @@ It accepted any span whose ends were times of sent points, so a false loss after
 The test judges that from processes and reports, and not from the lineage (`doubts_test.go`): an election is safe if only the former leader is missing, and all the others have kept up with it and run ever since.
 "Most of the group stopped together" was too narrow a rule, in the manual too. A leader that is cut off while one follower restarts leaves the same doubt.
 
-`test/known/unanswered-write-that-goes-cold-is-declared-lost.py`, by the tester of the last check (a model), shows the loss that is declared after plain kills.
+## A write that its own leader gave up on
+
+**Found by** the tester of the last check (a model).
+
+**How it showed.** Two stores were killed, a write got no answer, and the third was killed and stayed away until that time was cold. A loss was declared.
+
+**Cause.** The leader had stepped down, and knew that it had answered nothing above its commit index. Its disk did not say so.
+
+**Fix.** A leader that steps down with open entries notes that (`resign` in `tail.go`). Only a leader answers its own entries, so such a tail is not in doubt. That also covers a leader that is cut off while a follower restarts.
+
+**Test.** `TestAWriteThatItsLeaderGaveUpOnIsNoLossHoweverLateThatReturns`.
+
+**Cost.** One small write to the log at such a step down, from cluster format 2.
+
+**What is left.** A leader that dies with the others, before it steps down, or a follower's tail. The disks are then those of the rollback above, so either this is declared or that drops a last copy in silence. We chose to declare.
+`test/known/unanswered-write-that-goes-cold-is-declared-lost.py` shows it.

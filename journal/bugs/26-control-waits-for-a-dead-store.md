@@ -26,5 +26,19 @@ A report has two more fields, and a router's folder one more file, from cluster 
 **Tests.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores`, with four and six stores, `TestControlOnOldDisksWaitsForTheStoresThatKnowBetter`, with six kinds of false witness, and `TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft`,
 all in the simulator. Each fails without its fix. The last replaces a test which required that a router with a new name end the wait.
 
-**What is left.** If most routers' folders are put back together with control's disks, or those routers had stopped in between, and all other stores and routers stay away for the wait, control still goes on from the old state, where the release waited.
-Every byte that the running nodes have is then what a power cut would have left, so no rule can serve the one and wait in the other. `test/known/control-and-its-router-put-back-go-on-alone.py` shows it.
+## Routers that were put back too
+
+**How it showed.** With most routers' folders put back beside control's disks, control went on from the old state, where the release waited. A store that started late stopped as `forked`.
+
+**Fix.** The cold store is a witness too. A store that leads a group of which the bucket shows a later history says so in its report, and routers then vouch for nothing. Manifests come every few minutes, so that covers any copy of the disks but a very fresh one.
+
+**A router that had lost its view** kept its `witness` file (found by reading, by a model). It took control's old view, and vouched for that after its next start. The file now goes with the view.
+
+**Tests.** `TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter`, and a seventh kind of false witness.
+
+**Cost.** One more flag in a report of cluster format 2.
+
+**Not taken.** Undoing the first fix: a power cut with one dead machine, which is far more common, would again stop the cluster until an operator came. Nor does a forked store rejoin by itself. Where it is most of a group,
+its replicas would go on with points that the timeline places elsewhere, and it is control that should give way. Only an operator can say which history counts, so the manual has both cures.
+
+**What is left.** The cold store may be down or absent, or no manifest may have followed the copy. Every byte that the running nodes can reach is then what a power cut would have left, so no rule can serve the one and wait in the other. `test/known/control-and-its-router-put-back-go-on-alone.py` shows it.

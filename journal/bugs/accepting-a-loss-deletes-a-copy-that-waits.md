@@ -16,3 +16,5 @@
 On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
 
 `test/known/given-up-survivor-waits-for-the-cold-store.py` shows that those points are not served while the cold store is down.
+
+`recover --accept-loss` called such a copy "released". It now says that the copy goes once its group has all that it can take.

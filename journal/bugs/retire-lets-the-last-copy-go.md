@@ -11,3 +11,17 @@
 **Test.** `TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk`.
 
 **Cost.** A dead store cannot be retired until every known loss is mended or accepted. The mark needs cluster format 2.
+
+## Before the loss shows
+
+**Found by** the next tester of those tools (a model).
+
+**How it showed.** The dead stores were retiring already when `recover` ran. Both were called retired at once, and the loss was declared a second later.
+
+**Cause.** With a sound survivor, a gap stands only once an echo or a manifest shows it, which may be never.
+
+**Fix.** A rebuilding marks each silent member's store as `GivenUp`. It stays `retiring` until it is heard, or an operator runs `recover --accept-loss`.
+
+**Test.** `TestAStoreThatWasGivenUpIsNotRetiredBeforeAnyLossShows`.
+
+**Cost.** To retire a dead store after `recover` takes that command, even if no loss is known.

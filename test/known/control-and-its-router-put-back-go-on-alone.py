@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Control's disks and the only router's folder are put back to before a split, and the fourth store starts 30 s late.
 
-To the others that is a power cut with one dead store, so they go on. The store must not stop. TRIGGER=0 leaves the router's folder as it is.
+No manifest has been written since, so to the others that is a power cut with one dead store, and they go on.
+The store must not stop. TRIGGER=0 leaves the router's folder as it is.
 """
 from rig import *
 

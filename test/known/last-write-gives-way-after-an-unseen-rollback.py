@@ -2,8 +2,8 @@
 """The only copy of a last write returns after its points have been given other values. It is dropped, and no loss is declared.
 
 Promise: The first value stands, and no last copy is deleted.
-Steps: s3 is down while s1 and s2 acknowledge one request. They and the router stop at once. s2 returns on a disk from just before it,
-and goes on with s3. The same points are sent with other values (the trigger). s1 returns whole.
+Steps: three stores acknowledge one request. They and the router stop at once. s2 and s3 both return on disks from just before it,
+and go on. The same points are sent with other values (the trigger). s1 returns whole.
 Expected: the first values are read, or a loss is declared. Got: neither, since they look like a write that never had a majority.
 It is a race: in some runs the rollback is noticed.
 """
@@ -16,18 +16,16 @@ def case() -> tuple[bool, str]:
     c.load(2)
     cut(c.stores, [c.cold])  # so that no manifest tells of the write
     time.sleep(1)
-    s3.kill()
-    time.sleep(0.05)
-    snapshot([s2])
+    snapshot([s2, s3])
     at = now()
 
     def send(value: int) -> int:
         return c.send("".join(f"r,meter={m} voltage={value} {at}\n" for m in METERS))[0]
 
     assert send(111) == 204
-    for n in (s1, s2, c.r):
+    for n in (s1, s2, s3, c.r):
         n.kill()
-    s2.put_back()
+    s2.put_back(), s3.put_back()
     heal()
     for n in (s2, s3, c.r):
         n.start()

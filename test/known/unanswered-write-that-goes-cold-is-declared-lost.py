@@ -2,8 +2,9 @@
 """After plain kills, a loss is declared until an operator accepts it, though no acknowledged point is missing.
 
 Promise: the cluster settles by itself.
-Steps: two stores are killed, a write gets no answer, and the third is killed. It stays away until that time is cold (the trigger).
+Steps: all stores are killed during a write, which only one has logged. That one stays away until that time is cold (the trigger).
 """
+import threading
 from rig import *
 
 
@@ -11,9 +12,9 @@ def case() -> tuple[bool, str]:
     c = Cluster(apart=True, flags=SHORT + " --autopilot=false")
     s1, s2, s3 = c.stores
     c.load(2)
-    s2.kill(), s3.kill()
+    s2.pause(), s3.pause()
+    threading.Timer(0.2, lambda: [s.kill() for s in c.stores]).start()
     assert c.write()[0] == 0
-    s1.kill()
     s2.start(), s3.start()
     c.load(40 if TRIGGER else 3)
     s1.start()
