@@ -124,5 +124,7 @@ The test judges that from processes and reports, and not from the lineage (`doub
 
 **Cost.** One small write to the log at such a step down, from cluster format 2.
 
+**An old disk brought back a tail that had been salvaged**, and by then it was cold (seed 2000840012 of the simulator). One that control has settled is no longer in doubt: `TestATailThatAnOldDiskBringsBackAfterItsSalvageIsNoLoss`.
+
 **What is left.** A leader that dies with the others, before it steps down, or a follower's tail. The disks are then those of the rollback above, so either this is declared or that drops a last copy in silence. We chose to declare.
 `test/known/unanswered-write-that-goes-cold-is-declared-lost.py` shows it.

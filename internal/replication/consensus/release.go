@@ -93,9 +93,10 @@ func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
 	return group.RebuiltAt == c.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
 }
 
-// suspect reports whether the group has replaced entries of the copy that may have been acknowledged.
+// suspect reports whether the group has replaced entries of the copy that may have been acknowledged, and control has yet to settle them.
 func (c *Copy) suspect(a account) bool {
-	return !a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.Lineage, c.parting(a)) && !c.unanswered(c.parting(a))
+	return !c.host.group(c.Replica.Group).HasSettled(c.last()) &&
+		!a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.Lineage, c.parting(a)) && !c.unanswered(c.parting(a))
 }
 
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
@@ -145,7 +146,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	// What is left of a thorough salvage may have been acknowledged, though nothing else shows it.
 	quiet = quiet && (s.state != salvaged || s.quiet || s.leftover.Until == 0)
 	// Control has to hear of a tail that a router may echo, but that needs no gap.
-	unsettled := quiet && whole && c.suspect(a) && view.Format >= cluster.Format2 && !group.HasSettled(c.last())
+	unsettled := quiet && whole && c.suspect(a) && view.Format >= cluster.Format2
 	held = held || whole && declared || quiet && s.state == salvaged && !unsettled
 	// Another copy may have closed this one's gap, while that of a rebuilding still needs both. And points that only wait are no loss to accept.
 	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0 || s.putOff)

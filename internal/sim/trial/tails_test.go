@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // acceptDoubts is the operator of an ordinary trial. After an unsafe election, the last entries of a store that stays away
@@ -178,6 +179,26 @@ func TestAWriteThatItsLeaderGaveUpOnIsNoLossHoweverLateThatReturns(test *testing
 		r.await("letting the copies go", recoveryLimit, r.nothingAside)
 		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
 			test.Errorf("a gap was declared: %+v", g)
+		}
+	})
+}
+
+func TestATailThatAnOldDiskBringsBackAfterItsSalvageIsNoLoss(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.writeOnce()
+		group := r.firstGroup()
+		leader := r.crashWithTail(group, r.writer)
+		image := leader.machine.Disk.Copy()
+		for _, h := range r.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
+			h.process.Kill()
+		}
+		r.Sleep(witnessTime)
+		leader.keptDown--
+		r.writeFor(12*shortWindow, time.Second)
+		r.alter(leader, func(d *sim.Disk) { d.Restore(image) })
+		r.Sleep(4 * witnessTime)
+		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 || len(g.Settled) == 0 {
+			test.Errorf("a gap was declared, or the tail was not settled: %+v", g)
 		}
 	})
 }
