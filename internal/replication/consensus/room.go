@@ -55,6 +55,9 @@ func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
 }
 
+// Fits reports whether the disk has room for some bytes of a copy that the machine makes by itself.
+func (r *Replica) Fits(bytes, whole int64) bool { return r.host.fits(int(bytes), wholeReserve, whole) }
+
 func (h *Host) room() room { return room(h.left.Load()) }
 
 // full reports whether the node's disk is down to its reserve.

@@ -149,7 +149,7 @@ func (m *machine) runBackup(b *backup) {
 func (m *machine) attemptBackup(b *backup) error {
 	if !b.closes() {
 		err := m.store.tier.BackUp(&b.Backup)
-		m.replica.Damage(err)
+		m.damage(err)
 		return err
 	}
 	// No point depends on the folded schemes, or on pruning, so neither fails the backup. The next one tries again.

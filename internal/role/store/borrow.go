@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -222,8 +223,9 @@ func (d *downloader) step() (more bool, err error) {
 		}
 		return false, nil
 	}
-	if !d.replica.Obtain(block.Name) {
-		err = d.borrower.source.Download(block.Copy, d.borrower.FS, d.dir, d.store.host.Scheduler, d.stopped)
+	if err = d.roomFor(block.Bytes); err == nil && !d.replica.Obtain(block.Name) {
+		// Other groups fill the disk meanwhile.
+		err = d.borrower.source.Download(block.Copy, d.borrower.FS, d.dir, d.store.host.Scheduler, func() error { return cmp.Or(d.stopped(), d.roomFor(0)) })
 	}
 	d.store.noteSource(d.replica.Group, err)
 	if err == nil {
@@ -233,6 +235,18 @@ func (d *downloader) step() (more bool, err error) {
 		d.failed = block
 	}
 	return true, err
+}
+
+// roomFor keeps the disk's reserve, as the copy of a replica does.
+func (d *downloader) roomFor(bytes int64) error {
+	var whole int64
+	for _, block := range d.borrower.blocks {
+		whole += block.Bytes
+	}
+	if !d.replica.Fits(bytes, whole) {
+		return syscall.ENOSPC
+	}
+	return nil
 }
 
 func (m *machine) stopped() error {

@@ -6,6 +6,7 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -61,12 +62,19 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 	switch {
 	case !failing || s.rt.Elapsed()-trouble.since < sourcePatience:
 	case m != nil && !s.agent.View().Formed(): // Control would end the restore, which this replica does not hold up.
+	case m != nil && !m.closed.Load() && !m.borrower.owes(): // Its blocks have gone cold, or were merged.
+	case errors.Is(trouble.err, syscall.ENOSPC):
+		add(cluster.Problemf("disk_full", "Store %s has no room for the blocks that it has yet to restore, and reads them from the source. "+
+			"Enlarge its disk, or shorten the hot retention.", s.host.Name))
 	case errors.Is(trouble.err, cold.ErrDamaged):
 		add(cluster.Problemf("cold_damaged", "The source of the restore is damaged (%v). Put a sound copy of that object in its place, or restore another backup.", trouble.err))
 	default:
 		add(cluster.Problemf("cold_unreadable", "The source of the restore cannot be read, so reads of what is not copied yet fail. The stores' logs have its answer."))
 	}
 }
+
+// damage has the replica mend the file that an error blames, unless that is only in the source.
+func (m *machine) damage(err error) { m.replica.Damage(m.borrower.blame(err)) }
 
 // blame turns damage in a borrowed block into that of its object.
 func (b *borrower) blame(err error) error {

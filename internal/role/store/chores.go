@@ -49,7 +49,7 @@ func (m *machine) repeat(what string, step func() (more bool, err error), pause 
 		if err != nil && !failing && !m.closed.Load() {
 			m.store.log.Warn("cannot "+what, "group", m.replica.Group, "error", err)
 		}
-		m.replica.Damage(err)
+		m.damage(err)
 		failing = err != nil
 		if failing || !more {
 			// All the chores of a store wake at the same moments, since waking costs more than an idle step.

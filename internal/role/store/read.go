@@ -116,6 +116,7 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 	source := &pageSource{machine: m, snapshot: snap, coldPages: s.coldPages}
 	page, err := call.Serve(source)
 	source.release()
+	err = m.borrower.blame(err)
 	damaged := r.Damage(err)
 	if deposed := confirm(); deposed != nil {
 		return nil, deposed
@@ -147,7 +148,7 @@ func (s *Store) ReplicaScan(id timeline.PartitionID, timeout time.Duration) (poi
 	if p := s.agent.View().Timeline.Partition(id); p != nil && p.From < m.RebuiltAt() {
 		sel = widened(sel, p)
 	}
-	return &partitionCursor{snap.Scan(sel), snap, r, uint32(id)}, nil
+	return &partitionCursor{snap.Scan(sel), snap, m, uint32(id)}, nil
 }
 
 // holder returns this node's replica of a partition.
@@ -182,14 +183,14 @@ func (s *Store) holder(id timeline.PartitionID, timeout time.Duration) (*consens
 type partitionCursor struct {
 	all       point.Cursor[point.Series]
 	snap      *snapshot
-	replica   *consensus.Replica
+	machine   *machine
 	partition uint32
 }
 
 func (c *partitionCursor) Next() (*point.Series, error) {
 	for {
 		series, err := c.all.Next()
-		c.replica.Damage(err)
+		c.machine.damage(err)
 		if series == nil || series.Partition == c.partition {
 			return series, err
 		}

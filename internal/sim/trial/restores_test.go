@@ -2,6 +2,7 @@ package trial
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -100,6 +101,79 @@ func TestAMissingBlockCostsOnlyItsOwnPointsAndReadsSaySo(t *testing.T) {
 			s.require(plan.FromBackup || plan.Until <= lost[0].From, "the stated time is after the missing points")
 		})
 	}
+}
+
+func TestARottenBlockInTheSourceDeposesNoLeader(t *testing.T) {
+	inSaver(t, time.Hour, func(s *saver) {
+		s.writeFor(20)
+		s.Sleep(15 * time.Second)
+		s.backUp(0)
+		source := s.buckets[backupURL]
+		sound := contentsOf(source.Objects)
+		for _, name := range named(source.Objects, ".block") {
+			rotten := slices.Clone(sound[name])
+			rotten[0] ^= 1
+			contents{name: rotten}.putInto(source.Objects)
+		}
+		heir, _ := s.restored(source)
+		s.Sleep(20 * time.Second)
+		for range 100 {
+			s.require(heir.ask(heir.hosts[0], func() error {
+				_, _, err := readStamps(heir.hosts[0], point.Selector{Meters: []string{"a"}, To: s.Now()})
+				return err
+			}) != nil, "a rotten block is read")
+			s.require(heir.hasProblem("cold_damaged") && heir.whole() == nil, "status lacks the damage, or the cluster says %v", heir.whole())
+			s.Sleep(100 * time.Millisecond)
+		}
+		sound.putInto(source.Objects)
+		heir.await("copying the source", time.Minute, heir.independent)
+		heir.holdsAll(0)
+	})
+}
+
+func TestARestoreLeavesSmallDisksTheirReserveAndEndsOnceItsBlocksAreCold(t *testing.T) {
+	inSaver(t, 100*time.Second, func(s *saver) { // too short for blocks to merge
+		const capacity, batch = 6 << 20, 30_000
+		s.writeFor(1)
+		for range 40 {
+			var lines []byte
+			for i := range batch {
+				lines = fmt.Appendf(lines, "r,meter=m%d load=%v %d\n", i%10, s.Random.Float64(), s.Now()+int64(i))
+			}
+			s.run("writing", func(h *host) error {
+				if result := h.router.Write(lines, time.Nanosecond); result.Accepted != batch {
+					return fmt.Errorf("%+v", result)
+				}
+				return nil
+			})
+			s.Sleep(time.Second)
+		}
+		s.Sleep(15 * time.Second)
+		s.backUp(0)
+		heir, _ := s.restored(s.buckets[backupURL], func(heir *saver) {
+			for _, h := range heir.hosts {
+				h.machine.Disk.Capacity = capacity
+			}
+		})
+		s.Sleep(20 * time.Second)
+		used := 0
+		for name, size := range heir.hosts[0].machine.Disk.Files() {
+			if strings.Contains(name, "/block-") {
+				used += size
+			}
+		}
+		s.require(used < capacity*3/4 && heir.hasProblem("disk_full") && !heir.hasProblem("cold_unreadable"), "blocks take %d bytes, or status blames the source", used)
+		heir.run("shortening the hot retention", func(h *host) error {
+			from := h.node.Agent.View().Settings
+			to := from
+			to.HotRetention = 12 * time.Second
+			return h.node.Agent.Configure(from, to)
+		})
+		heir.await("going cold", time.Minute, heir.independent)
+		s.Sleep(5 * time.Second)
+		s.require(!heir.hasProblem("disk_full") && !heir.hasProblem("cold_unreadable"), "status still has the trouble of the restore")
+		heir.holdsAll(0)
+	})
 }
 
 func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
