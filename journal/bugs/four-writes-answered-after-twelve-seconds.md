@@ -8,6 +8,8 @@
 
 **Fix.** The load notes when a sleep of its own ends over a second late, and the checker takes just that time off a write's. The limit is still 4 s. With that, three runs whose load was stopped pass, and one whose router was stopped fails with 186 late answers.
 
+A model that judged this change showed that it hid a router's pause of 6 s behind a stall of 3 s. A stall now counts only if it began within half a second of the write, or ended within that of its answer. A router that is late during such a stall cannot be seen from the load.
+
 **Wrong guess.** That the router had waited for its disk. Looking for that found [another bug](a-blocked-log-stops-its-node.md), which would have made hundreds of writes late.
 
-**Tests.** `TestEveryPromiseHoldsUnderFaults` plants a stall that explains a late answer, and one that is too short to.
+**Tests.** `TestEveryPromiseHoldsUnderFaults` plants a stall that explains a late answer, one that is too short to, and one that ends before the answer.

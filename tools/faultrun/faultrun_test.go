@@ -162,6 +162,11 @@ var plants = []struct {
 		r.Stalls = []record.Stall{{Start: w.Start - int64(time.Minute), End: w.Start + int64(time.Second)}}
 		w.End += int64(5 * time.Second)
 	}},
+	{"an answer that had not come when a stall of the load ended", check.Prompt, func(r *record.Record) {
+		w := lastWrite(r)
+		r.Stalls = []record.Stall{{Start: w.Start + int64(time.Second), End: w.Start + int64(4*time.Second)}}
+		w.End += int64(5 * time.Second)
+	}},
 	{"a wrong status", check.WellFormed, func(r *record.Record) { lastWrite(r).Status = 500 }},
 	{"two timelines", check.OneTimeline, func(r *record.Record) { r.Schemes[len(r.Schemes)-1].Schemes[1].Effective -= 1e6 }},
 	{"a gap among the partitions", check.OneTimeline, func(r *record.Record) { r.Listings[0] = r.Listings[0][1:] }},

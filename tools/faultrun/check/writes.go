@@ -10,6 +10,8 @@ import (
 
 const (
 	answerLimit = int64(4 * time.Second)
+	// stallSlack is how long a running load may take to send a request or read an answer.
+	stallSlack = int64(500 * time.Millisecond)
 	// startLimit is how long a process that was started may take to listen.
 	startLimit = int64(10 * time.Second)
 )
@@ -30,10 +32,12 @@ func (c *checker) checkWrites() {
 	}
 }
 
-// stalledWithin returns how much of a time the load itself stood still.
+// stalledWithin returns how much of a call the load itself stood still, while it may have had yet to send or already had an answer to read.
 func (c *checker) stalledWithin(start, end int64) (stalled int64) {
 	for _, stall := range c.Stalls {
-		stalled += max(0, min(end, stall.End)-max(start, stall.Start))
+		if stall.Start < start+stallSlack || end < stall.End+stallSlack {
+			stalled += max(0, min(end, stall.End)-max(start, stall.Start))
+		}
 	}
 	return stalled
 }
