@@ -23,8 +23,9 @@ type delivery struct {
 	// partial means that the last attempt failed only for the partitions of certain lines, and not for lack of room.
 	partial bool
 	tried   tour
-	// progress, if set, hears of each request that has stored something.
+	// progress, if set, hears of each request that has stored something, and of each that was too slow and is the smallest such.
 	progress func()
+	tooSlow  int64
 }
 
 func (c *Client) newDelivery(body []byte, precision Precision) *delivery {
@@ -68,6 +69,10 @@ func (d *delivery) send(ctx context.Context, p pendingLines) error {
 	if whole || p.count() == 1 {
 		to := d.client.routers.pick(&d.tried)
 		err := d.client.post(ctx, to, p.body, d.precision, d.start)
+		if whole && !fits(d.client.linkLimit.Load()) && (d.tooSlow == 0 || size < d.tooSlow) && d.progress != nil {
+			d.tooSlow = size
+			d.progress()
+		}
 		if answer, ok := errors.AsType[*Error](err); !ok || answer.Status != http.StatusRequestEntityTooLarge {
 			if err = d.settle(p, err); err != nil {
 				d.tried.add(to)

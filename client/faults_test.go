@@ -138,6 +138,12 @@ func TestASlowLinkGetsSmallerBodiesUntilItIsFastAgain(t *testing.T) {
 	}, "router")
 }
 
+func TestAClosedWriterWaitsWhileItsBodiesShrink(t *testing.T) {
+	over(t, func(r *http.Request) (*http.Response, error) {
+		return answerAfter(r, time.Duration(r.ContentLength)*time.Second/1000, 204, "")
+	}, func(t *testing.T, c *Client) { stream(t, c, DefaultBatchLines) }, "router")
+}
+
 func TestWritesGoOnBehindAProxyThatPassesNothingElse(t *testing.T) {
 	var failed atomic.Bool
 	over(t, func(r *http.Request) (*http.Response, error) {

@@ -145,8 +145,12 @@ func (u *upload) sendAll(paths []string) error {
 	if len(paths) == 0 {
 		paths = []string{standardInput}
 	}
-	for _, path := range paths {
-		if err := u.send(path); err != nil {
+	for i, path := range paths {
+		err := u.send(path)
+		if rest := paths[i+1:]; err != nil && len(rest) > 0 {
+			err = fmt.Errorf("%w; these inputs were not read: %s", err, strings.Join(rest, ", "))
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", inputName(path), err)
 		}
 	}

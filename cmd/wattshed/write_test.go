@@ -71,6 +71,17 @@ func TestAWriterThatStopsDoesNotWaitForMoreInput(t *testing.T) {
 	}
 }
 
+func TestAWriteThatFailsNamesTheFilesThatItHasNotRead(t *testing.T) {
+	root, said := newRootCommand(), new(strings.Builder)
+	root.SetArgs([]string{"write", "--retry-for=0", "--url=" + closedURL(t), "-", "b.lp", "c.lp"})
+	root.SetIn(strings.NewReader("m,meter=a load=1 1\n"))
+	root.SetOut(said)
+	root.SetErr(said)
+	if status := execute(t.Context(), root); status != exitFailure || localtest.Contains(said.String(), "not read: b.lp, c.lp") != nil {
+		t.Errorf("write ended with status %d and %q", status, said)
+	}
+}
+
 // closedURL is that of a server which has stopped.
 func closedURL(t *testing.T) string {
 	t.Helper()
