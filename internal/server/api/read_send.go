@@ -16,8 +16,8 @@ const (
 	// sendBytes is how much of an answer is gathered before it is sent. A failure before then still gets its
 	// own status.
 	sendBytes = 256 << 10
-	// stallTimeout is how long a client may leave an answer unread while its query holds memory.
-	stallTimeout = time.Minute
+	// stallTimeout is how long a client may leave stallBytes of an answer unread while its query holds memory.
+	stallTimeout, stallBytes = time.Minute, 64 << 10
 )
 
 // rowFormat spells an answer.
@@ -123,9 +123,9 @@ func (s *sender) finish(whole bool) {
 	if !s.begun && (whole || s.spooling) {
 		s.w.Header().Set("Content-Length", strconv.FormatInt(length, 10))
 	}
-	for at := int64(0); at < s.spool.size; at += sendBytes {
+	for at := int64(0); at < s.spool.size; at += stallBytes {
 		s.setDeadline(time.Now().Add(stallTimeout))
-		if _, err := io.Copy(s.w, io.NewSectionReader(s.spool.file, at, sendBytes)); err != nil {
+		if _, err := io.Copy(s.w, io.NewSectionReader(s.spool.file, at, stallBytes)); err != nil {
 			return
 		}
 	}
@@ -136,7 +136,7 @@ func (s *sender) finish(whole bool) {
 func (s *sender) send() error {
 	gathered := s.bytes
 	s.bytes, s.begun = s.bytes[:0], true
-	for part := range slices.Chunk(gathered, 2*sendBytes) {
+	for part := range slices.Chunk(gathered, stallBytes) {
 		s.setDeadline(time.Now().Add(stallTimeout))
 		if _, err := s.w.Write(part); err != nil {
 			return err

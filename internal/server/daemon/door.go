@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -89,7 +88,7 @@ func (d *door) serve(p *process, n *node.Node, config NodeConfig, routes []api.R
 		n.Agent.Endpoint.Handle(rpc.KindRouterReady, func(*rpc.Request) { server.Redeal() })
 		go d.announce(n, config.Name)
 	}
-	listener, err := net.Listen("tcp", config.HTTP)
+	listener, err := front.Listen(config.HTTP)
 	if err != nil {
 		return err
 	}
