@@ -49,7 +49,7 @@ var (
 		point.TooOld:       {point.TooOld, "the replicas have closed that time; an earlier attempt may have been stored"},
 		point.Future:       {point.Future, "the replicas take the timestamp to be in the future"},
 		point.SchemeUnsure: {point.SchemeUnsure, "the replicas are not yet sure of the scheme at that timestamp"},
-		point.Unavailable:  {point.Unavailable, "the replicas cannot store the point now, as when its meter is new and their store has as many meters as its memory allows; it may or may not be stored"},
+		point.Unavailable:  {point.Unavailable, "the replicas cannot store the point now, as just after a change of leader, or when its meter is new and their store has as many meters as its memory allows; it may or may not be stored"},
 		point.Overloaded:   {point.Overloaded, "the replicas have more to do than they can"},
 	}
 )
