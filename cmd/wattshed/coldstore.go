@@ -25,7 +25,7 @@ func newColdStoreCommand() *cobra.Command {
 		if err = cmp.Or(err, checkAddress("listen", config.Listen)); err != nil {
 			return err
 		}
-		defer config.FlushLog()
+		defer config.LogEnd.Flush()
 		return daemon.RunColdStore(cmd.Context(), config)
 	}
 	return cmd

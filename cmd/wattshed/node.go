@@ -54,7 +54,7 @@ func newNodeCommand() *cobra.Command {
 		if err = cmp.Or(err, rolesErr, reserveErr, checkNode(&config)); err != nil {
 			return err
 		}
-		defer config.FlushLog()
+		defer config.LogEnd.Flush()
 		return daemon.RunNode(cmd.Context(), config)
 	}
 	return cmd

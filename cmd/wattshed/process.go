@@ -40,7 +40,9 @@ func addProcessFlags(cmd *cobra.Command) func() (daemon.Options, error) {
 		}
 		// A server outlives the reader of its log.
 		signal.Ignore(syscall.SIGPIPE)
-		options.Log, options.FlushLog = daemon.NewLog(cmd.ErrOrStderr(), handler)
+		options.Log, options.LogEnd = daemon.NewLog(cmd.ErrOrStderr(), handler)
+		slog.SetDefault(options.Log)
+		cmd.Root().SetErr(options.LogEnd)
 		return options, nil
 	}
 }

@@ -29,11 +29,23 @@ type logLine struct {
 	written chan struct{}
 }
 
-// NewLog returns a logger that never waits for long, and a function that waits for its lines before the process ends.
-func NewLog(out io.Writer, format func(io.Writer) slog.Handler) (log *slog.Logger, flush func()) {
+// LogEnd is how a process that is ending writes to its log.
+type LogEnd struct{ queue *logQueue }
+
+// Write waits for the text and all before it, but not for good.
+func (e LogEnd) Write(text []byte) (int, error) {
+	e.queue.put(slices.Clone(text)).await(lastWords)
+	return len(text), nil
+}
+
+// Flush waits likewise for what has been logged.
+func (e LogEnd) Flush() { _, _ = e.Write(nil) }
+
+// NewLog returns a logger that never waits for long.
+func NewLog(out io.Writer, format func(io.Writer) slog.Handler) (*slog.Logger, LogEnd) {
 	q := &logQueue{lines: make(chan logLine, logBacklog)}
 	go q.drain(out, slog.New(format(out)))
-	return slog.New(format(q)), func() { q.put(nil).await(lastWords) }
+	return slog.New(format(q)), LogEnd{q}
 }
 
 func (q *logQueue) Write(text []byte) (int, error) {

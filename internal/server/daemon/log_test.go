@@ -66,11 +66,11 @@ func TestALogSaysHowManyLinesItLacks(t *testing.T) {
 	t.Parallel()
 	const lines = 2 * logBacklog
 	reader, writer := io.Pipe()
-	log, flush := NewLog(writer, func(out io.Writer) slog.Handler { return slog.NewTextHandler(out, nil) })
+	log, end := NewLog(writer, func(out io.Writer) slog.Handler { return slog.NewTextHandler(out, nil) })
 	for range lines {
 		log.Info("kept")
 	}
-	// Once two lines have been read, the queue has room for flush's mark.
+	// Once two lines have been read, the queue has room for Flush's mark.
 	first := make([]byte, 1024)
 	var text []byte
 	for range 2 {
@@ -78,7 +78,7 @@ func TestALogSaysHowManyLinesItLacks(t *testing.T) {
 		text = append(text, first[:n]...)
 	}
 	go func() {
-		flush()
+		end.Flush()
 		_ = writer.Close()
 	}()
 	rest, err := io.ReadAll(reader)

@@ -133,7 +133,7 @@ func (p *process) startNode(ctx context.Context, config NodeConfig) (*node.Node,
 		OpenBucket: func(url string) (bucket.Bucket, error) { return p.openBucket(url) },
 		Fatal: func(err error) {
 			p.Log.Error("the node cannot go on", "error", err)
-			p.FlushLog()
+			p.LogEnd.Flush()
 			os.Exit(1)
 		},
 	})

@@ -46,9 +46,8 @@ type Options struct {
 	// BrowserHosts are the public names under which a browser may then reach it.
 	BrowserHosts []string
 	Version      string
-	// Log and FlushLog are from NewLog.
-	Log      *slog.Logger
-	FlushLog func()
+	Log          *slog.Logger
+	LogEnd       LogEnd
 }
 
 type process struct {
