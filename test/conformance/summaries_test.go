@@ -26,19 +26,18 @@ func TestAnswersOverSummariesAreExactOrSayHowTheyAreNot(t *testing.T) {
 		return n.get("/api/v1/query?query=%s&time=%d", url.QueryEscape(expr), begin+at)
 	}
 	const value = `{"data":{"result":[{"value":["*","%v"]}]},"warnings":%s}`
-	alike := func(warnings string) {
-		prom(`min_over_time(voltage[2s]) < 207`, 2).is(200, value, 150, warnings)
-		prom(`sum(count_over_time(load[4s]))`, 4).is(200, value, 16, warnings)
+	alike := func() {
+		prom(`min_over_time(voltage[2s]) < 207`, 2).is(200, value, 150, `"-"`)
+		prom(`sum(count_over_time(load[4s]))`, 4).is(200, value, 16, `"-"`)
 		n.get("/v1/aggregate?meter=big&precision=s&from=%d&to=%d", begin, begin+4).is(200, `{"rows":[{"load":{"sum":null}}],"warnings":"-"}`)
 		n.get("/v1/aggregate?prefix=&field=voltage&precision=s&from=%d&to=%d", begin, begin+4).is(200,
 			`{"rows":[{"count":16,"voltage":{"count":8,"min":150,"sum":1760},"load":"-"}]}`)
 	}
-	alike(`"-"`)
+	alike()
 	prom(`voltage < 207`, 1).is(200, value, 150, `"-"`)
 
 	n.await(fmt.Sprintf("/v1/readings?meter=a&precision=s&from=%d&to=%d", begin, begin+4), `{"rows":[{"count":4},{"count":4}]}`)
-	alike(`["a cold bucket holds its start and not its end, so a point stamped exactly on a window's edge counts in the later window, ` +
-		`unlike a hot one; with offset 1ms, stamps in whole milliseconds count alike in both tiers"]`)
+	alike()
 	prom(`voltage`, 2).is(200, value, 210, `["*"]`)
 	prom(`avg(voltage)`, 2).is(200, value, 210, `["*"]`)
 	for expr, form := range map[string]string{
