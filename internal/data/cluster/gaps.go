@@ -81,6 +81,9 @@ func (g *Gap) Tail() (Settlement, bool) {
 	return Settlement{g.Shown, uint64(g.Needed)}, g.From == timeline.Open
 }
 
+// Mending returns how a leader reports that salvage is about to store points from a time on. It travels as a tail of no entries.
+func Mending(from int64) Gap { return Gap{ID: 2, From: timeline.Open, Until: from} }
+
 // HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had its gap.
 func (g *Group) HasSettled(s Stamp) bool {
 	return slices.ContainsFunc(g.Settled, func(done Settlement) bool {

@@ -119,6 +119,8 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.V
 		i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
 		switch tail, isTail := gap.Tail(); {
 		case gap.ID == 0 || g.ID == cluster.ControlGroup || slices.Contains(g.Closed, gap.ID):
+		case gap.ID == cluster.Mending(0).ID:
+			l.mend(g, gap.Until, view)
 		case isTail:
 			noteSettled(g, tail)
 		case len(gap.GivenUp) > 0:
@@ -160,12 +162,16 @@ func (l *leader) noteMended(g *cluster.Group, before []cluster.Gap, view *cluste
 		}) {
 			continue
 		}
-		now := l.nextHorizon()
-		if g.Mended.To < now-int64(view.Settings.HotRetention) {
-			g.Mended.From = old.From
-		}
-		g.Mended = point.Span{From: min(g.Mended.From, old.From), To: now}
+		l.mend(g, old.From, view)
 	}
+}
+
+func (l *leader) mend(g *cluster.Group, from int64, view *cluster.View) {
+	now := l.nextHorizon()
+	if g.Mended.To < now-int64(view.Settings.HotRetention) {
+		g.Mended.From = from
+	}
+	g.Mended = point.Span{From: min(g.Mended.From, from), To: now}
 }
 
 // declare adds a gap, which begins at the floor of the last state that the group still has. If salvage has stored points

@@ -76,6 +76,7 @@ type machine struct {
 	unsaved       bool // the state came from a bucket, and has had no checkpoint
 	flushProposed atomic.Bool
 	undeclared    atomic.Pointer[cluster.Gap] // what a stranded copy has left
+	mending       atomic.Pointer[cluster.Gap] // see announceMending
 }
 
 // OpenMachine opens a data replica's state, and starts its background tasks.

@@ -102,4 +102,7 @@ func (m *machine) describeGap(replica *cluster.ReplicaReport) {
 		replica.Lacks = gaps[0]
 		replica.Lacks.From = below
 	}
+	if notice := m.mending.Load(); notice != nil && replica.Lacks.ID == 0 {
+		replica.Lacks = *notice
+	}
 }

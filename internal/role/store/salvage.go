@@ -35,8 +35,7 @@ const (
 	salvageRetries = 10
 )
 
-// The first byte of a request of salvage says whose copy the points are from. Only the group's own is followed by a gap
-// in that group, which any addition to closed time needs: see cluster.Group.Mended.
+// The first byte of a request of salvage says whose copy the points are from. Only the group's own is followed by a gap in that group.
 const (
 	fromOtherGroup = iota
 	fromOwnGroup
@@ -393,23 +392,4 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 		m.await(slices.Min(points.Times), offerPatience+view.Settings.LateWindow/salvageRetries)
 	}
 	return answer, err
-}
-
-// salvageClosed settles the outcomes of the points that were too old for the log.
-func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcomes []point.Outcome, mayAdd bool) error {
-	m, snap, err := s.current(r, commitTimeout)
-	if err != nil {
-		return err
-	}
-	defer snap.Release()
-	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
-	closed, err := snap.Compare(points, outcomes, job)
-	job.End()
-	if r.Damage(err) || err != nil || !mayAdd {
-		return err
-	}
-	// A layer would make the group give up the mirrored blocks of its time, which may hold more than the copy.
-	c := snap.catalog
-	searching := snap.settings.ColdURL != "" && c.SurvivedAt(m.RebuiltAt()) != nil
-	return closed.Add(searching || len(c.Stranded) > 0)
 }

@@ -10,6 +10,23 @@ import (
 )
 
 // A group that starts again takes no closed time from salvage until it has searched the cold store.
+func TestTheSoundBlocksOfCopiesAreServedWhileTheColdStoreIsDown(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.cold.Failure = 1
+		r.writeFor(6*shortWindow, 200*time.Millisecond)
+		r.Sleep(checkpointLimit)
+		before := len(r.ledger.all)
+		r.whileOff(func(i int, d *sim.Disk) {
+			d.FlipBit(largestFile(r.stores[i], fmt.Sprintf("groups/%d/block-", r.firstGroup())), 20)
+		})
+		r.Sleep(time.Minute)
+		r.awaitSurvey("serving some of that group", func(missing, _ int) bool { return missing < before/len(r.meters) })
+		if r.nothingAside() == nil {
+			test.Error("the copies are gone before the group has searched the cold store")
+		}
+	})
+}
+
 func TestAcceptingALossKeepsACopyWhoseSalvageOnlyWaits(test *testing.T) {
 	stage(test, shortWindow, true, func(r *ruin) {
 		r.cold.Failure = 1

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -24,6 +27,31 @@ func (r *ruin) returnLate() {
 		r.blind = true // until the store is back, perhaps no one knows
 		mend()
 		r.Sleep(r.Between(0, 60*time.Second))
+	})
+}
+
+// The copy has missed a scheme, and no gap stands in the group that now owns its point.
+func TestSalvageAddsClosedPointsToAnotherGroupOnceControlHasNotedThat(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.writeOnce()
+		e, h, owner := r.newPoint(r.meters[0], r.Now()-1), r.stores[0], r.firstGroup()
+		e.open[0]++
+		r.writeFor(4*shortWindow, 200*time.Millisecond)
+		entry := batch.Points{Fields: len(r.settings.Fields)}
+		entry.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
+		surplus := consensus.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
+			return apply(entry.Encode([]byte{1}), true, false)
+		}}
+		var leftover consensus.Leftover
+		r.await("salvaging", recoveryLimit, func() error {
+			return r.ask(h, func() (err error) {
+				leftover, err = h.node.Store.Salvage(surplus)
+				return err
+			})
+		})
+		if mended := r.routersView().Groups[owner].Mended; leftover.Until != 0 || mended.From > e.time || mended.To < e.time {
+			test.Errorf("%+v is left over, and %+v is mended", leftover, mended)
+		}
 	})
 }
 
