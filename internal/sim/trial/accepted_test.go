@@ -2,6 +2,9 @@ package trial
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,7 +12,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
-// A group that starts again takes no closed time from salvage until it has searched the cold store.
 func TestTheSoundBlocksOfCopiesAreServedWhileTheColdStoreIsDown(test *testing.T) {
 	stage(test, shortWindow, true, func(r *ruin) {
 		r.cold.Failure = 1
@@ -27,6 +29,29 @@ func TestTheSoundBlocksOfCopiesAreServedWhileTheColdStoreIsDown(test *testing.T)
 	})
 }
 
+func TestWhatWasSalvagedWithoutTheColdStoreIsServedOnceBesideItsHistory(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.writeFor(6*shortWindow, 200*time.Millisecond)
+		r.cold.Failure = 1
+		r.writeFor(6*shortWindow, 200*time.Millisecond)
+		r.Sleep(checkpointLimit)
+		before, blocks := len(r.ledger.all), fmt.Sprintf("groups/%d/block-", r.firstGroup())
+		r.whileOff(func(i int, d *sim.Disk) { d.FlipBit(largestFile(r.stores[i], blocks), 20) })
+		r.Sleep(time.Minute)
+		if !slices.ContainsFunc(slices.Collect(maps.Keys(r.leaderOf(r.firstGroup()).machine.Disk.Files())), func(name string) bool {
+			return strings.HasPrefix(name, blocks)
+		}) {
+			test.Error("the group has taken no closed time")
+		}
+		r.cold.Failure = 0
+		for range 2 {
+			r.awaitSurvey("serving both", func(missing, _ int) bool { return missing < before/len(r.meters)/4 })
+			r.Sleep(time.Minute)
+		}
+	})
+}
+
+// The copies stay until the group has searched the cold store.
 func TestAcceptingALossKeepsACopyWhoseSalvageOnlyWaits(test *testing.T) {
 	stage(test, shortWindow, true, func(r *ruin) {
 		r.cold.Failure = 1
