@@ -12,9 +12,9 @@
 
 **Cost.** The copy takes its room for as long as the cold store is down. Reads count as complete meanwhile, as the operator asked, and gain points later.
 
-**What is left.** Those points are not served while the cold store is down. After a restart of the store, the copy still goes if its first salvage fails in some other way.
+**What is left.** After a restart of the store, the copy still goes if its first salvage fails in some other way.
 On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
 
-`test/known/given-up-survivor-waits-for-the-cold-store.py` shows that those points are not served while the cold store is down.
+Those points are now [served while the cold store is down](salvage-leaves-closed-points-in-their-copy.md).
 
 `recover --accept-loss` called such a copy "released". It now says that the copy goes once its group has all that it can take.
