@@ -22,3 +22,6 @@ The reading back would also have to resume, or it alone would outlast such a lea
 
 The tester of the pacing, a model, showed that a service that is slow on every second request kept the window at its smallest, and a backup crawled on an idle link. A single slow answer now only halves the window
 (`TestAServiceThatIsSlowEverySecondTimeDoesNotThrottleUploads`, which fails without that). Never shrinking by more than half was tried first, and left a link that had become slow full for too long.
+
+A service that was slow on two requests of three still did, as a tester's lead said. A ping that has no answer after 75 ms is now repeated, up to three times, and the first answer counts. A queue holds them all back, and a slow service only some.
+`TestAServiceThatIsSlowTwoTimesInThreeDoesNotThrottleUploads` fails without that. It costs up to three more small requests in each round on a full or distant link.

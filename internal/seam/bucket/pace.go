@@ -23,6 +23,8 @@ const (
 	// A wait that outlasts stubbornRounds of the smallest window is the service's own, and sending less would not end it.
 	stubbornRounds = 3
 	pingTimeout    = 5 * time.Second
+	// The last try of a ping is early enough to let the window grow.
+	pingTries, pingAgain = 4, 75 * time.Millisecond
 )
 
 // pacer is shared by all the uploads of a client.
@@ -75,9 +77,28 @@ func (p *pacer) resize(queued time.Duration) {
 
 // ping asks for an object that does not exist. Any answer will do.
 func (s *S3) ping() time.Duration {
-	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
-	defer cancel()
-	began := time.Now()
-	_, _ = s.core.StatObject(ctx, s.bucket, s.folder+"ping", minio.StatObjectOptions{})
+	return firstAnswer(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+		defer cancel()
+		_, _ = s.core.StatObject(ctx, s.bucket, s.folder+"ping", minio.StatObjectOptions{})
+	})
+}
+
+// firstAnswer repeats a request that is slow, and returns how long it is until any is answered. A queue on the way holds them all
+// back, and a service that is slow by itself only some.
+func firstAnswer(ask func()) time.Duration {
+	began, answered := time.Now(), make(chan struct{}, pingTries)
+	for range pingTries {
+		go func() {
+			ask()
+			answered <- struct{}{}
+		}()
+		select {
+		case <-answered:
+			return time.Since(began)
+		case <-time.After(pingAgain):
+		}
+	}
+	<-answered
 	return time.Since(began)
 }

@@ -97,3 +97,25 @@ func TestAServiceThatIsSlowEverySecondTimeDoesNotThrottleUploads(t *testing.T) {
 		t.Errorf("24 MiB waited for %d requests", pings)
 	}
 }
+
+func TestAServiceThatIsSlowTwoTimesInThreeDoesNotThrottleUploads(t *testing.T) {
+	var requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodHead && requests.Add(1)%3 != 1 {
+			time.Sleep(2500 * time.Millisecond)
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+	}))
+	defer server.Close()
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b, err := OpenS3(server.URL+"/cold", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const size = 2 << 20
+	began := time.Now()
+	if err := b.Put("large", bytes.NewReader(make([]byte, size)), size); err != nil || time.Since(began) > 15*time.Second {
+		t.Errorf("2 MiB took %v: %v", time.Since(began), err)
+	}
+}
