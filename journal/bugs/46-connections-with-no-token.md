@@ -27,3 +27,8 @@ While long heads fill their pool, a read whose URL is over 16 KiB can be cut onc
 ## Tried or considered first
 
 Keeping the grant in the pool for uploads would have let any large upload cut a long read.
+
+## A lead that did not repeat
+
+Floods of long heads were said to take about 2 GiB. Without TLS, 900 heads of 1 MB in short lines brought a router to a peak of 1,142 MiB, or to about 770 MiB under a `GOMEMLIMIT` of 400 or 768 MiB.
+14,000 heads just too small to be counted took 682 MiB, or 50 kB each, so only the limit on connections bounds those. A write was stored after each. Nothing was changed.

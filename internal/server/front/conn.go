@@ -304,7 +304,7 @@ func (c *conn) lend(seen []byte) {
 	c.state = lent
 	c.mu.Unlock()
 	select {
-	case c.server.returns <- &loan{c.stream, c, seen}:
+	case c.server.returns <- &loan{Conn: c.stream, owner: c, seen: seen}:
 	case <-c.server.closed:
 		c.abort()
 	}

@@ -12,6 +12,7 @@ type loan struct {
 	net.Conn
 	owner *conn
 	seen  []byte
+	early earlyAnswer
 }
 
 func (l *loan) Read(p []byte) (n int, err error) {
@@ -31,6 +32,9 @@ func (l *loan) Read(p []byte) (n int, err error) {
 		// net/http would take what it has of a line for all of it, and answer 400, on which clients drop their batch.
 		l.explainHandshake(err)
 		l.Close()
+	} else if errors.Is(err, io.EOF) && len(p) == 1 {
+		// This is net/http watching for the caller to leave, on which it ends the request.
+		err = l.awaitLeaving()
 	}
 	return 0, err
 }

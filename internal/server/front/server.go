@@ -118,6 +118,7 @@ func New(config Config) (*Server, error) {
 		switch head := &stream.(*loan).owner.longHead; state {
 		case http.StateActive: // before net/http reads on in the background, where it may meet the stream's end
 			head.finish()
+			stream.(*loan).early.reset()
 		case http.StateIdle, http.StateHijacked:
 			head.end()
 		}
