@@ -48,8 +48,33 @@ The same tester's lead held without any fault: `maintenance` of one of three sto
 Between 55% and the 77% that counts resting replicas, a store now takes the meters that a former group says it knows. `TestWokenReplicasLeaveRoomForMetersThatMove` fails without that.
 Simply raising the limit to 77% passed too, but would have given that memory to a flood wherever no group can be asked. The cost is that real moves may now fill 77%, as waking already could.
 
-**Open.** Under cluster format 1 no group is asked, since the release does not know the question. So until a rolling upgrade ends, a flood takes the room of meters that move, as it does in the release, and they are refused.
-The tester showed it with one old store: 0 of 300 were stored. The same holds while the former group is silent, when woken replicas can take that room too. No fix was tried.
+## Any member can answer
+
+Under cluster format 1 no group was asked, since the release does not know the question, and a group with no leader could not answer. A flood then took the room of meters that move: a tester had 0 of 300 stored.
+With no word from the leader, the members that run this program and apply their log are now asked directly. The same case stores all 300 if an upgraded store leads the new group.
+`TestAFloodLeavesRoomForMetersThatLeaveAGroupWithOneMemberLeft` in `internal/sim/trial` fails without it. It costs up to three calls for each such write. Meters that only a silent member has met count as new.
+
+**Failed attempt.** Members could at first only vouch for a meter, and not deny one. The flood then still took the 55%, which with resting replicas is the 77%, so nothing was left to vouch for.
+
+**Open.** A leader of the old release asks no one, which no later program can change. The same holds if no member that is upgraded and awake can answer: the only record of those meters is then out of reach.
+`test/known/half-upgraded-flood-takes-the-room-of-meters-that-move.py` shows the first.
+
+## Tried with Telegraf
+
+Three real Telegrafs on the supplied file, with `buffer_disk_sync = false`, sent for 150 s beside a direct flood, to stores of 160 MiB with a late window of 2 minutes. Each build ran once. The table has the points that were stored in the end.
+
+| Sender | Sent | Final after a quarter of the window | Never final |
+|---|--:|--:|--:|
+| 1,000 known meters, through a Telegraf that also gets invented ids | 100,000 | 100,000 | 58,616 |
+| New meters through that Telegraf | 100 | 49 | 31 |
+| A Telegraf of its own, with one more meter in each round | 5,050 | 5,050 | 5,050 |
+| A Telegraf of its own, with 20,000 new meters at once | 200,000 | 125,756 | 171,169 |
+
+So a refusal that is never final saves a part of a large rollout, and loses two fifths of the known meters' points behind a shared collector. Neither stores all, and the rule stays.
+Making it final only in requests that also have known meters was considered, but a batch of invented ids alone holds up what is behind it just as well.
+
+The tests were also checked by mutation. With every refusal final, `TestInventedIdsEndNoStoreAndCostKnownMetersNothing` and `TestAPointThatFindsNoRoomIsRetryableUntilItWouldHoldUpOthers` fail, and with none final the latter.
+With no trickle the former fails, and with an equal burst for all requests `TestAFewNewMetersGetInBesideAFloodOfThem` does.
 
 ## Tried or considered first
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -19,6 +20,15 @@ import (
 
 // askWait is how long a write may wait for those groups. One that does not answer is taken to know every meter.
 const askWait = 700 * time.Millisecond
+
+// toAnyMember and a group's id take the place of a call's header in a question that is not for the group's leader alone.
+const toAnyMember, anyMemberHead = 0, 5
+
+// An askee is a group's leader or, with an address, one of its members.
+type askee struct {
+	group timeline.GroupID
+	addr  string
+}
 
 func (w *write) crowding() consensus.Crowding {
 	return max(w.machine.Crowding(), w.replica.FollowersCrowding())
@@ -43,7 +53,7 @@ func (w *write) mayHaveMoved(view *cluster.View, i int) bool {
 
 // questions returns the places of the points that each group should be asked about.
 func (w *write) questions(view *cluster.View) map[timeline.GroupID][]int {
-	if c := w.crowding(); c == uncrowded || c == full || view.Format < cluster.Format2 {
+	if c := w.crowding(); c == uncrowded || c == full {
 		return nil
 	}
 	places := map[timeline.GroupID][]int{}
@@ -65,30 +75,58 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 		for _, i := range places {
 			asked.Add(w.points.Partitions[i], w.points.Meter(i), w.points.Times[i], w.points.ValuesOf(i))
 		}
-		answer := s.askUnlessSilent(group, asked.Bytes(), deadline.Left())
-		if len(answer) != len(places) {
-			continue
-		}
-		for n, i := range places {
-			w.denials[i] += int(answer[n])
-			w.known[i] = w.known[i] || answer[n] == 0
+		for n, stranger := range s.askGroup(group, asked.Bytes(), len(places), deadline) {
+			w.denials[places[n]] += int(stranger)
+			w.known[places[n]] = w.known[places[n]] || stranger == 0
 		}
 	}
 }
 
-// askUnlessSilent returns a group's answer, or nil. No write waits for a group that left its last question unanswered, or
-// this leader would pass for slow. Such a group gets one question at a time in the background, until it answers again.
-func (s *Store) askUnlessSilent(group timeline.GroupID, question []byte, wait time.Duration) []byte {
+// askGroup returns a group's answer about so many points, or nil. With no word from its leader, which may be gone or of an older
+// release, it takes that of the members that can answer. One may be behind, so a meter is known if any knows it.
+func (s *Store) askGroup(group timeline.GroupID, question []byte, points int, deadline sched.Deadline) (strangers []byte) {
+	view := s.agent.View()
+	if view.Format >= cluster.Format2 {
+		if answer := s.askUnlessSilent(askee{group: group}, question, deadline.Left()); len(answer) == points {
+			return answer
+		}
+	}
+	for _, m := range view.Groups[group].Members {
+		node := view.Node(m.Node)
+		if node.Format < cluster.Format2 || node.Down || deadline.Left() <= 0 {
+			continue
+		}
+		if answer := s.askUnlessSilent(askee{group, node.Addr}, question, deadline.Left()); len(answer) == points {
+			answer = slices.Clone(answer)
+			for n := range strangers {
+				answer[n] &= strangers[n]
+			}
+			strangers = answer
+		}
+	}
+	return strangers
+}
+
+func (s *Store) askStrangers(who askee, question []byte, wait time.Duration) ([]byte, error) {
+	if who.addr == "" {
+		return s.agent.CallGroup(who.group, rpc.KindStrangers, wait, question)
+	}
+	return s.agent.Endpoint.Call(who.addr, rpc.KindStrangers, wait, binary.LittleEndian.AppendUint32([]byte{toAnyMember}, uint32(who.group)), question)
+}
+
+// askUnlessSilent returns an answer, or nil. No write waits for one who left its last question unanswered, or
+// this leader would pass for slow. That one gets one question at a time in the background, until it answers again.
+func (s *Store) askUnlessSilent(who askee, question []byte, wait time.Duration) []byte {
 	ask := func(wait time.Duration) []byte {
-		answer, err := s.agent.CallGroup(group, rpc.KindStrangers, wait, question)
+		answer, err := s.askStrangers(who, question, wait)
 		if err != nil {
-			s.silent.LoadOrStore(group, new(atomic.Bool))
+			s.silent.LoadOrStore(who, new(atomic.Bool))
 			return nil
 		}
-		s.silent.Delete(group)
+		s.silent.Delete(who)
 		return answer
 	}
-	entry, silent := s.silent.Load(group)
+	entry, silent := s.silent.Load(who)
 	if !silent {
 		return ask(wait)
 	}
@@ -105,7 +143,11 @@ func (s *Store) askUnlessSilent(group timeline.GroupID, question []byte, wait ti
 func (s *Store) serveStrangers(req *rpc.Request) {
 	w := &write{request: req, points: decoded.Get().(*batch.Points)}
 	defer decoded.Put(w.points)
-	if err := s.decode(w); err != nil {
+	decode := s.decode
+	if len(req.Body) >= anyMemberHead && req.Body[0] == toAnyMember {
+		decode = s.decodeAsMember
+	}
+	if err := decode(w); err != nil {
 		req.Reply(nil, err)
 		return
 	}
@@ -114,4 +156,12 @@ func (s *Store) serveStrangers(req *rpc.Request) {
 		answer[i] = 1
 	}
 	req.Reply(answer, nil)
+}
+
+func (s *Store) decodeAsMember(w *write) error {
+	w.machine = s.machine(timeline.GroupID(binary.LittleEndian.Uint32(w.request.Body[1:])))
+	if w.machine == nil || !w.machine.engine.KnowsMeters() {
+		return rpc.Errorf(rpc.Unavailable, "this store has no table of that group's meters")
+	}
+	return w.points.Decode(w.request.Body[anyMemberHead:], w.machine.fields)
 }

@@ -32,7 +32,7 @@ type Store struct {
 	budget    budget
 	pacer     pacer
 	checking  *sched.Semaphore // bytes of writes that wait for a newer view, or for other groups
-	silent    sync.Map         // by former group that does not answer, an *atomic.Bool that is set while it is being asked
+	silent    sync.Map         // by askee that does not answer, an *atomic.Bool that is set while it is being asked
 	pages     *query.Server
 	coldPages *coldPlaces // for the pages that read the cold tier
 }

@@ -177,3 +177,28 @@ func TestMetersThatLeaveADeadGroupWaitForItOnlyOnce(test *testing.T) {
 		}
 	}, func(s *cluster.Settings) { s.Autopilot = false })
 }
+
+func TestAFloodLeavesRoomForMetersThatLeaveAGroupWithOneMemberLeft(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		via, send := t.fillWithMeters()
+		survivor := t.leaderOf("z")
+		for _, h := range t.membersOf(t.groupOf("z")) {
+			if h != survivor {
+				t.takeDown(h, true)
+			}
+		}
+		t.Sleep(12 * time.Second)
+		t.check(via.Name, t.move(via, "z"))
+		t.Sleep(15 * time.Second)
+		for i := range 50 {
+			send("z-invented-%0110d", 500*i, 500)
+			t.Sleep(100 * time.Millisecond)
+		}
+		if !send("z-known-%d", 0, 300) {
+			t.Fail(errors.New("known meters are refused"))
+		}
+		if !send("z-new-%d", 0, 1) {
+			t.Fail(errors.New("an honest new meter is refused"))
+		}
+	}, func(s *cluster.Settings) { s.Autopilot = false })
+}

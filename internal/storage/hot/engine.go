@@ -181,6 +181,9 @@ func (e *Engine) Strangers(pts *batch.Points) []int {
 	return e.window.Strangers(pts)
 }
 
+// KnowsMeters reports whether Strangers can tell, which it cannot before the first Apply.
+func (e *Engine) KnowsMeters() bool { return e.window.Loaded() }
+
 // Era is a span of time of about 18 minutes.
 const Era = window.Era
 

@@ -115,6 +115,9 @@ func (w *Window) Strangers(pts *batch.Points) (places []int) {
 	return places
 }
 
+// Loaded reports whether Strangers can tell.
+func (w *Window) Loaded() bool { return w.loaded.Load() }
+
 // Novel returns the places of some points of the last Apply. Each other point that was not too old has the meter,
 // the partition and the aligned Era of a point that Novel has named since Open.
 func (w *Window) Novel() []int32 { return w.applier.novel }
