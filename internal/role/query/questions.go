@@ -76,13 +76,14 @@ func (s Statistic) Of(f *point.FieldSummaries, i int) float64 {
 	return mean(f, i)
 }
 
-// mean divides a decimal sum with one rounding, so that equal means are the same number.
+// mean divides a decimal sum with one rounding, so that equal means are the same number. That of one value is the value
+// bit for bit, which its sum is not for -0.
 func mean(f *point.FieldSummaries, i int) float64 {
-	if mantissa, scale, ok := f.Sum[i].Decimal(); ok {
-		return float64(mantissa) / (float64(f.Counts[i]) * float64(point.Pow10[scale]))
-	}
 	if f.Min[i] == f.Max[i] {
 		return f.Min[i].Float()
+	}
+	if mantissa, scale, ok := f.Sum[i].Decimal(); ok {
+		return float64(mantissa) / (float64(f.Counts[i]) * float64(point.Pow10[scale]))
 	}
 	return f.Sum[i].Float() / float64(f.Counts[i])
 }

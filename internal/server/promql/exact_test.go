@@ -209,3 +209,31 @@ func TestAPointOnABucketsEdgeStaysInItsWindowOnceItIsCold(t *testing.T) {
 		}
 	}
 }
+
+func TestAPointOnABucketsEdgeKeepsItsBitsOnceItIsCold(t *testing.T) {
+	values := []float64{math.Copysign(0, -1), 0, 0.1, -1e-9, 5e-10, 1.0 / 3, 5e-324, -0x1p-1022, 0x1p46 - 1, 0x1p46, 0x1p53 + 2, 0x1p900, -1e300}
+	var points []querytest.Point
+	for i, v := range values {
+		points = append(points, querytest.Point{Meter: "007", Time: int64(i+1) * 60e9, Values: querytest.Values(v, math.Copysign(math.MaxFloat64, v), 1)})
+	}
+	c := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), points)
+	c.Current.Format = cluster.Format2
+	engine := NewEngine(query.NewReader(sched.Real{}, c))
+	for _, expr := range []string{
+		`voltage`, `load`, `1 / voltage`, `min(voltage)`, `sum(voltage)`, `last_over_time(voltage[1m])`, `quantile_over_time(1, voltage[1m])`,
+		`min_over_time(voltage[1m])`, `max_over_time(voltage[1m])`, `sum_over_time(voltage[1m])`, `avg_over_time(voltage[1m])`,
+	} {
+		r := every(time.Minute, 60, 60*int64(len(values)))
+		r.Expr = expr
+		var hot, cold map[string]float64
+		for i, samples := range []*map[string]float64{&hot, &cold} {
+			c.SetTiers(querytest.Tiers{ColdBelow: int64(i) * hour})
+			if err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { *samples = samplesOf(result) }); err != nil {
+				t.Fatalf("%s: %v", expr, err)
+			}
+		}
+		if len(hot) != len(values) || !maps.EqualFunc(hot, cold, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {
+			t.Errorf("%s was %v, and once cold is %v", expr, hot, cold)
+		}
+	}
+}
