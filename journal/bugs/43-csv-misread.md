@@ -73,3 +73,9 @@ All are mended, with samples in those tests, and 4,000 generated files then show
 It costs the flag for a file with an unknown unit, with a second line of names, or with an unquoted note that has as many commas as the header.
 A header that is made only of fitting units, or of short numbers beside a word, is still read as units or as a row of totals. Nothing in the file tells those apart.
 Comparing the values before and after such a line was considered, and is a guess.
+
+## Names that start with a digit
+
+The tester of the clients, a model, joined an export whose columns had OBIS codes for names, such as `1.7.0`, or whose time was called `15-min interval`. Its rows were stored under the first header's fields.
+A short code passed for a date or a number, and any word that starts with a digit for a damaged time. A code is now a word, and a damaged time needs a value beside it.
+Five samples in `TestNoRowIsReadAfterALineThatCouldBeAHeader` fail without that. It costs a stop at a row with a damaged time and words for all its values. A code that is also a date, such as `1.8.10`, is still taken for one.

@@ -67,6 +67,11 @@ func TestNoRowIsReadAfterALineThatCouldBeAHeader(t *testing.T) {
 	check(t, []sample{
 		{first + " / Zeit,Last,Spannung" + row, Options{}, stops},
 		{first + " / s,V,W" + row, Options{}, stops},
+		{first + " / Timestamp,1.7.0,32.7.0" + row, Options{}, stops},
+		{first + " / 0.9.1,1.7.0,32.7.0" + row, Options{}, stops},
+		{first + " / Clock,1.0.1.7.0.255,1.0.32.7.0.255" + row, Options{}, stops},
+		{first + " / 0-0:1.0.0,1-0:1.7.0,1-0:32.7.0" + row, Options{}, stops},
+		{first + " / 15-min interval,Power,Volts" + row, Options{}, stops},
 		{first + " / ,Last,2" + row, Options{}, stops},
 		{first + "Zeit,Last,Spannung" + row, Options{}, "refused: line 2 / stop: line 3"},
 		{first + " / Zeit,Last,Spannung / 1801483201" + row, Options{}, "{load 1} / refused / refused / stop: line 5: line 3"},

@@ -3,6 +3,7 @@ package csvimport
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -136,13 +137,16 @@ const (
 	word
 )
 
+// obisCode matches the names of a meter's registers that could pass for a number or a date.
+var obisCode = regexp.MustCompile(`^(?:\d{1,3}\.){2}(?:\d|(?:\d{1,3}\.){3}255)$`)
+
 func (r *Reader) kindOf(cell string) cellKind {
 	switch {
 	case isMissingMark(cell) || r.numbers.isGivenMark(cell):
 		return missing
 	case strings.Trim(cell, "0123456789") == "":
 		return wholeNumber
-	case looksLikeNumber(cell):
+	case looksLikeNumber(cell) && !obisCode.MatchString(cell):
 		return otherNumber
 	}
 	return word
@@ -162,7 +166,8 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 		cells = cells[r.shape.rowNames:]
 	}
 	isTime := func(cell string) bool {
-		return !slices.Contains(h.names, cell) && r.kindOf(cell) != wholeNumber && (r.holdsTime([]string{cell}) || clockAlone.MatchString(cell))
+		return !slices.Contains(h.names, cell) && r.kindOf(cell) != wholeNumber && !obisCode.MatchString(cell) &&
+			(r.holdsTime([]string{cell}) || clockAlone.MatchString(cell))
 	}
 	// A serial number may look like a Unix time.
 	isSerial := func(cell string) bool { return r.kindOf(cell) == wholeNumber && looksLikeTime(cell) }
@@ -174,7 +179,11 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 	}
 	at := max(h.time, h.date)
 	over, kind := cells[at], r.kindOf(cells[at])
-	if kind != missing && (kind != word || isDigit(over[0])) {
+	hasValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool {
+		return r.kindOf(cells[c.index]) == wholeNumber || r.kindOf(cells[c.index]) == otherNumber
+	})
+	// Beside a value, a word that starts with a digit is a damaged time.
+	if kind != missing && (kind != word || isDigit(over[0]) && hasValue) {
 		return "", false
 	}
 	var suspects []int
@@ -183,7 +192,7 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 		suspects = append(suspects, c.index)
 		likeHeader = likeHeader && cells[c.index] != over && r.kindOf(cells[c.index]) == r.kindOf(h.names[c.index])
 	}
-	if kind == word && !h.holdsValue(cells) {
+	if kind == word && !hasValue {
 		suspects = append(suspects, h.unused()...)
 	}
 	for _, i := range suspects {

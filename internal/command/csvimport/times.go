@@ -64,7 +64,7 @@ func (r *timeReader) recognises(text string) bool {
 	if text != "" && sameShape(text, r.recognised) {
 		return true
 	}
-	known := looksLikeTime(text) || countTime.MatchString(text) || r.stated && r.format.layout != nil && r.format.layout.MatchString(text)
+	known := looksLikeTime(text) && !obisCode.MatchString(text) || countTime.MatchString(text) || r.stated && r.format.layout != nil && r.format.layout.MatchString(text)
 	if known {
 		r.recognised = text
 	}
