@@ -179,7 +179,7 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 		redirect := rpc.LeaderOf(err)
 		next := cmp.Or(redirect, a.candidateAfter(group, addr))
 		if next == silent && shunned.Left() > 0 {
-			next = a.candidateAfter(group, silent)
+			next = a.insteadOf(group, silent, addr)
 		}
 		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
 		if a.leaders.get(group) == addr || a.leaders.get(group) == "" {
@@ -192,6 +192,16 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 		addr = next
 	}
 	return rpc.Errorf(rpc.Unavailable, "%s cannot serve: %v", groupName(group), failure)
+}
+
+// insteadOf returns the member to ask while a silent one is shunned. Whoever is asked passes on that the leader is missed, which
+// this node's own replica cannot do over the same link. So that is not asked twice in a row.
+func (a *Agent) insteadOf(group timeline.GroupID, silent, asked string) string {
+	next := a.candidateAfter(group, silent)
+	if other := a.candidateAfter(group, next); next == asked && next == a.Endpoint.Addr() && other != silent {
+		return other
+	}
+	return next
 }
 
 // unlessDown returns addr or, if control has lost touch with that member of the group, one that is up.
