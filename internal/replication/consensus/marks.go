@@ -101,14 +101,28 @@ func (h *Host) saveMarks() {
 	m := &h.marks
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var notes []wal.Note
+	h.wal.Write(nil, m.takeUnsaved(), nil)
+}
+
+// writeWithMarks is write, and adds the marks seen so far. So a disk that knows an entry to be committed also knows
+// how far the disks had come that committed it.
+func (h *Host) writeWithMarks(entries []wal.Entry, notes []wal.Note, done func()) []wal.Position {
+	m := &h.marks
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(entries) > 0 {
+		notes = append(notes, m.takeUnsaved()...)
+	}
+	return h.write(entries, notes, done)
+}
+
+// takeUnsaved returns notes, which must reach the log before the lock is released.
+func (m *marks) takeUnsaved() (notes []wal.Note) {
 	for _, id := range slices.Sorted(maps.Keys(m.unsaved)) {
 		notes = append(notes, jsonNote(fmt.Sprint(markKey, id), m.seen[id]))
 	}
-	if len(notes) > 0 {
-		h.wal.Write(nil, notes, nil)
-		clear(m.unsaved)
-	}
+	clear(m.unsaved)
+	return notes
 }
 
 func (h *Host) serveMark(_ string, id uint64) (cluster.Mark, error) {

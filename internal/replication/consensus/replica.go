@@ -222,7 +222,7 @@ func (r *Replica) persist(m *pb.Message) {
 	for i, e := range m.Entries {
 		entries[i] = wal.Entry{Stream: r.note.Stream, Index: e.GetIndex(), Term: e.GetTerm(), Type: uint8(e.GetType()), Data: e.Data}
 	}
-	for i, pos := range r.host.write(entries, notes, r.whenDurable(responses)) {
+	for i, pos := range r.host.writeWithMarks(entries, notes, r.whenDurable(responses)) {
 		e := entries[i]
 		s := slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos, data: e.Data}
 		r.log.put(e.Index, s)
