@@ -49,6 +49,7 @@ type Agent struct {
 	renewed   time.Duration // when control's horizon last rose
 	extended  time.Duration // when the view's own horizon last rose, by pledges or not; 0 until it has
 	pulses    int           // how often that was a while after the time before
+	pulsed    bool          // its last rise came from control at work, and not from some node's disk
 	current   bool          // the horizon has been seen ahead of the present
 	reckoning reckoning
 	pledges   map[string]cluster.Pledge
@@ -137,7 +138,7 @@ func (a *Agent) adopt(u *cluster.Update, followed bool) error {
 			if followed && now-a.renewed >= next.Settings.Pulse()/2 {
 				a.pulses++
 			}
-			a.renewed = now
+			a.renewed, a.pulsed = now, followed
 			a.reckoning.hear(next.Clock, now)
 		}
 		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
@@ -196,7 +197,7 @@ func (a *Agent) poll(addr string, wait, timeout time.Duration) error {
 	if view.Cluster == "" && d.Cluster != "" && d.Site != a.site() {
 		a.enterSite(d.Site)
 	}
-	err = a.receive(addr, d, timeout, wait > 0)
+	err = a.receive(addr, d, timeout, wait > 0 && !d.Stored)
 	a.stopIfOutcast(err)
 	return err
 }
@@ -213,6 +214,9 @@ func (a *Agent) serveView(from string, req viewRequest) (Delivery, error) {
 	})
 	d := Deliver(view, req.Have)
 	d.Expected, d.Site = req.Have.Cluster == "" && a.expects(view, from, req.From), a.site()
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	d.Stored = !a.pulsed
 	return d, nil
 }
 

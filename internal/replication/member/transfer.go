@@ -30,6 +30,8 @@ type Delivery struct {
 	// Expected tells a node with no cluster that it is meant for this one.
 	Expected bool   `json:",omitempty"`
 	Site     uint64 `json:",omitempty"` // the sender's
+	// Stored means that the horizon may come from some node's disk, so it is no sign of a working control.
+	Stored bool `json:",omitempty"`
 	// Present is set by control when it confirms the view.
 	Present int64 `json:",omitempty"`
 }

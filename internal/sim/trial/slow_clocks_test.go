@@ -114,25 +114,34 @@ func (t *trial) backlog(seconds int) (lines []line) {
 }
 
 func TestStoresThatStartInTurnDoNotHideAStopOfAllNodes(test *testing.T) {
-	play(test, controlApart(6), func(t *trial) {
-		stores := t.with(cluster.Store)
-		for _, h := range stores {
-			t.takeDown(h, false)
-			t.Sleep(4 * time.Second)
+	for _, stores := range []int{6, 9, 12} {
+		play(test, controlApart(stores), startStoresInTurn)
+	}
+}
+
+func startStoresInTurn(t *trial) {
+	stores := t.with(cluster.Store)
+	for _, h := range stores {
+		t.takeDown(h, false)
+		t.Sleep(4 * time.Second)
+	}
+	rest := t.where(func(h *host) bool { return !h.Has(cluster.Store) })
+	t.Go(func() { t.restart(rest, time.Duration(28+2*len(stores))*time.Second) })
+	t.Sleep(20 * time.Second)
+	for _, h := range stores {
+		h.keptDown--
+		t.Sleep(2 * time.Second)
+		t.check(stores[0].Name, t.ask(stores[0], func() error { return stores[0].node.Agent.Pull(h.Addr, time.Second) }))
+	}
+	for _, h := range stores {
+		if h.node.Agent.Following() {
+			t.Fail(fmt.Errorf("%s takes stored views for a working control", h.Name))
 		}
-		rest := t.where(func(h *host) bool { return !h.Has(cluster.Store) })
-		t.Go(func() { t.restart(rest, 40*time.Second) })
-		t.Sleep(20 * time.Second)
-		for _, h := range stores {
-			h.keptDown--
-			t.Sleep(2 * time.Second)
-			t.check(stores[0].Name, t.ask(stores[0], func() error { return stores[0].node.Agent.Pull(h.Addr, time.Second) }))
-		}
-		t.Sleep(20 * time.Second)
-		if c := t.routersView().Clock; !c.Resumed {
-			t.Fail(fmt.Errorf("the clock is %+v", c))
-		}
-	})
+	}
+	t.Sleep(20 * time.Second)
+	if c := t.routersView().Clock; !c.Resumed {
+		t.Fail(fmt.Errorf("the clock is %+v", c))
+	}
 }
 
 func TestAfterAStopOfAllNodesFastMetersAreRefusedForGoodIfFewOrIfTheClocksAreAccepted(test *testing.T) {
