@@ -6,7 +6,7 @@
 
 **Cause.** Backups are in order of number, since clocks may go back. That was one more than the highest record's, and so began again at 0.
 
-**Fix.** The number is at least the backup's time in seconds. It is also no less than that of the folder's last manifest, so that an unfinished backup by a fast clock outranks no later one for long.
+**Fix.** The number is at least the backup's time in seconds. [Which time](fast-clocks-and-backups.md) was mended later.
 Pruning had told the backups from before the first record by their number 0, so a manifest now says that.
 
 **Test.** `TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack`, which fails without the fix.

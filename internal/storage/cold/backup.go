@@ -99,6 +99,9 @@ func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) 
 	return use(hot)
 }
 
+// aged is when the backup began, less any jump of the clocks that has yet to last.
+func (b *Backup) aged() int64 { return min(b.Request.Began, b.Group.Aged()) }
+
 // survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
 func (b *Backup) survey() error {
 	b.sound, b.lost, b.Part = map[string]bool{}, map[string]bool{}, cluster.BackupPart{}
@@ -108,7 +111,7 @@ func (b *Backup) survey() error {
 	}
 	if b.first = len(records) == 0; b.Editor.Format() >= cluster.Format2 {
 		// Earlier records may be missing for a while, as from a bucket that was emptied by mistake.
-		b.Part.Number = uint64(max(0, b.Request.Began) / int64(time.Second))
+		b.Part.Number = uint64(max(0, b.aged()) / int64(time.Second))
 	}
 	for _, o := range records {
 		b.Part.Number = max(b.Part.Number, o.number+1)
@@ -123,9 +126,6 @@ func (b *Backup) survey() error {
 	}
 	if err != nil {
 		return err
-	}
-	if last.Backup != nil { // It may have begun by a fast clock, and have no record.
-		b.Part.Number = max(b.Part.Number, last.Backup.Number)
 	}
 	for _, s := range last.Segments {
 		b.sound[s.Name] = !s.Damaged

@@ -91,12 +91,16 @@ func readWhole[T any](t *Tier, name string, size int64, decode func([]byte) (*T,
 		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, name, size)
 	}
 	data := make([]byte, size)
-	if err := t.bucket.ReadAt(name, data, 0); err != nil {
-		return nil, blameBucket(err)
+	var damage error
+	for range 2 { // A garbled read is no damage.
+		if err := t.bucket.ReadAt(name, data, 0); err != nil {
+			return nil, blameBucket(err)
+		}
+		decoded, err := decode(data)
+		if err == nil {
+			return decoded, nil
+		}
+		damage = fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
 	}
-	decoded, err := decode(data)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
-	}
-	return decoded, nil
+	return nil, damage
 }

@@ -54,7 +54,7 @@ func (b *Backup) outdated(name string, kept retention, needed map[string]bool) b
 }
 
 func (b *Backup) pruneObjects(copied *Backup, needed map[string]bool) error {
-	lent, err := b.to.lentFrom(b.folder, b.Group.Aged())
+	lent, err := b.to.lentFrom(b.folder, b.Group)
 	if err != nil {
 		return err
 	}
@@ -111,7 +111,7 @@ func (b *Backup) pruneRecords() (kept retention, err error) {
 		return kept, errors.New("the bucket does not list the backup's record")
 	}
 	for _, o := range listed[:at] {
-		if time.Duration(own.Began-o.began) >= b.Request.Keep {
+		if time.Duration(b.aged()-o.began) >= b.Request.Keep {
 			kept.oldest = &o.rank
 		}
 	}

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -45,6 +46,7 @@ type gapped struct {
 	gaps   []cluster.Gap
 
 	mayFailToPrune bool
+	keep           time.Duration // a second, if it is 0
 }
 
 func (r *rig) backingUpTo(target bucket.Bucket) *gapped {
@@ -61,7 +63,7 @@ func (g *gapped) backUp() int64 {
 	g.t.Helper()
 	g.now += int64(time.Minute)
 	b := &Backup{GroupID: 1, Group: g.leader, Editor: g.keeper.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
-	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now, Groups: []timeline.GroupID{1}, Keep: time.Second}
+	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now + g.ahead, Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
 	b.Portrait = func() (*cluster.Portrait, error) {
 		p := &cluster.Portrait{Settings: g.settings}
 		p.AddGaps(1, g.gaps...)
@@ -129,6 +131,58 @@ func TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack(t *testi
 	copyInto(t, emptied, target)
 	if plan, err := NewTier(r, emptied, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != newest {
 		t.Errorf("a restore gives %v, or takes an earlier backup", err)
+	}
+}
+
+func TestAJumpOfTheClocksPrunesNoYoungBackup(t *testing.T) {
+	target := &versioned{Bucket: membucket.New()}
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.keep = 7 * day
+	for range 3 {
+		g.backUp()
+	}
+	g.ahead = int64(month)
+	if g.backUp(); len(target.deleted) > 0 {
+		t.Errorf("%v are deleted", target.deleted)
+	}
+}
+
+func TestAnUnrecordedBackupByFastClocksHoldsUpNoPruning(t *testing.T) {
+	target := membucket.New()
+	g := newRig(t, time.Second).backingUpTo(target)
+	tier := NewTier(g, target, 0)
+	g.ahead = int64(month)
+	g.backUp()
+	records, err := tier.listRecords(clusterID)
+	if err != nil || target.Delete(records[0].name) != nil {
+		t.Fatal(err)
+	}
+	g.ahead = 0
+	for range 4 {
+		g.backUp()
+	}
+	records, err = tier.listRecords(clusterID)
+	if manifests, _ := tier.listManifests(clusterID + "/1"); err != nil || len(manifests) != 2 || int64(records[0].number) > g.now/int64(time.Second) {
+		t.Errorf("the bucket has %v and %v: %v", records, manifests, err)
+	}
+}
+
+func TestOneGarbledReadCostsARestoreNothing(t *testing.T) {
+	target := &garbling{membucket.New(), func(string) bool { return false }}
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.backUp()
+	for _, kind := range []string{"/backup-", "/manifest-"} {
+		reads := 0
+		target.hits = func(name string) bool {
+			if strings.Contains(name, kind) {
+				reads++
+				return reads == 1
+			}
+			return false
+		}
+		if plan, err := NewTier(g, target, 0).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Lacks) > 0 {
+			t.Errorf("with one garbled read of %s, a restore gives %+v and %v", kind, plan, err)
+		}
 	}
 }
 

@@ -106,6 +106,8 @@ type leader struct {
 	before func(call string) error
 	full   bool // the bucket takes nothing more
 
+	ahead int64 // how far its clocks have jumped, which cluster time has not followed
+
 	added, clashAt int64       // see AddClosed
 	asked          cluster.Gap // the last that was to be declared
 	declares       bool
@@ -141,7 +143,7 @@ type snapshot struct {
 }
 
 func (l *leader) Receipt() catalog.Receipt {
-	return catalog.Receipt{Site: l.site, Clock: l.now, Echo: cluster.Echo{Stamp: l.stored}}
+	return catalog.Receipt{Site: l.site, Clock: l.now + l.ahead, Echo: cluster.Echo{Stamp: l.stored}}
 }
 
 func (l *leader) Accounts(echo cluster.Echo) bool {
