@@ -16,6 +16,7 @@ import (
 func (r *rig) borrowFrom(source bucket.Bucket) (*catalog.Catalog, func()) {
 	r.t.Helper()
 	l, k := r.newLeader()
+	l.ahead = int64(month) // A borrower's fast clock makes no loan longer.
 	k.tier.Open = func(string) (bucket.Bucket, error) { return source, nil }
 	plan, err := NewTier(r, source, 0).PlanRestore("source", "", math.MaxInt64)
 	if err != nil {
