@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -59,4 +61,28 @@ func TestSettingsForOtherCommandsMisleadNeitherACheckNorARestore(t *testing.T) {
 		t.Fatal("a folder with a cluster was resumed in the place of a restore")
 	}
 	localtest.Must(t, localtest.Contains(err.Error(), "nothing can be restored there"))
+}
+
+func TestUpDoesNotForgetARestoreThatHasNotFinished(t *testing.T) {
+	source := localtest.Start(t, local.Config{Stores: 1, Settings: []string{"--late-window=3s"}})
+	reading := client.Point{Meter: "a", Time: time.Now().Add(time.Second), Values: []client.Value{{Field: "load", Value: 1.5}}}
+	_, err := localtest.Client(t, source).Write(t.Context(), []client.Point{reading})
+	localtest.Must(t, err)
+	store, dir := source.Process(local.ColdStore), t.TempDir()
+	localtest.Eventually(t, func() error {
+		manifests, _ := filepath.Glob(filepath.Join(store.Dir(), "wattshed/*/*/manifest-*"))
+		return localtest.Contains(strings.Join(manifests, " "), "manifest-")
+	})
+	_, port, _ := strings.Cut(source.Process("r1").HTTP, ":")
+	// Up starts its nodes from its own program, so it cannot run within the test's.
+	up := exec.CommandContext(t.Context(), localtest.Binary(t), "up", "--stores=1", "--http=127.0.0.3:"+port, "--dir", dir, "--site=8", "--restore-from", store.URL()+"/wattshed")
+	output, _ := up.CombinedOutput()
+	localtest.Must(t, localtest.Contains(string(output), "at site 8"))
+
+	empty, err := local.Start(t.Context(), local.Config{Dir: dir, Binary: localtest.Binary(t)})
+	if err == nil {
+		empty.Close()
+		t.Fatal("an empty cluster was formed in the place of the restore")
+	}
+	localtest.Must(t, localtest.Contains(err.Error(), "unfinished restore"))
 }

@@ -137,6 +137,8 @@ func (c *Cluster) makePlan(context.Context) (err error) {
 		return fmt.Errorf("the cluster in %s has no credentials; a secure one needs another --dir", c.config.Dir)
 	}
 	switch {
+	case !c.plan.Formed && c.plan.RestoredFrom != "" && c.config.RestoreFrom == "":
+		return fmt.Errorf("%s holds an unfinished restore; go on with --restore-from %s, or give another --dir", c.config.Dir, c.plan.RestoredFrom)
 	case !c.plan.Formed:
 		c.plan.Settings, c.plan.RestoredFrom = c.config.Settings, c.config.RestoreFrom
 	case c.config.RestoreFrom != "" && c.config.RestoreFrom != c.plan.RestoredFrom:
