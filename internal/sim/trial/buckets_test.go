@@ -139,6 +139,11 @@ func (t *trial) drill(*host) {
 	t.shelterAll()
 	clone := newSite(t.World, nil)
 	clone.cold, clone.control, clone.realm = t.cold, t.control, fmt.Sprint("drill at ", t.Elapsed(), ": ")
+	suffix := "" // of its addresses
+	if t.moving {
+		suffix = fmt.Sprint("+", t.counts["fault: drill at other addresses"])
+		clone.control = suffixed(t.control, suffix)
+	}
 	originals := t.where(func(*host) bool { return true })
 	var before, unseen map[string]*catalog.Manifest // those when the original went down, and when it was back
 	if t.Chance(0.5) {
@@ -158,7 +163,9 @@ func (t *trial) drill(*host) {
 		})
 	}
 	for _, h := range originals {
-		clone.addMachine(h.Identity).machine.Disk.Restore(h.machine.Disk.Copy())
+		id := h.Identity
+		id.Addr += suffix
+		clone.addMachine(id).machine.Disk.Restore(h.machine.Disk.Copy())
 	}
 	clone.exercise(t.meters, t.Chance(0.7), t.Between(4*time.Second, 20*time.Second))
 	for _, h := range clone.hosts {
@@ -167,7 +174,9 @@ func (t *trial) drill(*host) {
 	}
 	t.disaster.drilled = t.Elapsed()
 	maps.DeleteFunc(unseen, func(name string, _ *catalog.Manifest) bool { return before[name] != nil })
-	t.acceptAsRollback(unseen)
+	if !t.moving {
+		t.acceptAsRollback(unseen)
+	}
 }
 
 // acceptAsRollback has an operator accept one kind of declared loss. A group's drill that wrote its last manifest while the original was

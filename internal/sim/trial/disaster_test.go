@@ -12,7 +12,6 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -39,6 +38,7 @@ type disaster struct {
 	backedUp time.Duration
 	// drilled is when the last drill ended, or 0.
 	drilled time.Duration
+	lags    []lag
 	// Once it has struck, answers owe only the points that the restore has claimed.
 	struck  bool
 	claimed func(*entry) bool
@@ -55,6 +55,9 @@ func (d *disaster) owes(e *entry) bool { return d.claimed == nil || d.claimed(e)
 
 func (t *trial) foreseeDisaster() {
 	t.disaster.kind = pick(t.World, noDisaster, noDisaster, noDisaster, noDisaster, keptBucket, keptBackup)
+	if t.moving {
+		t.disaster.kind = keptBucket
+	}
 	if t.disaster.kind != keptBackup {
 		return
 	}
@@ -137,15 +140,28 @@ func (t *trial) backedUpAnOldBucket() bool {
 	return true
 }
 
-// lagOf returns how far behind the true time the manifests of the last late window are. Cluster time follows a stop of all
-// nodes only after some seconds.
-func (t *trial) lagOf(b bucket.Bucket) (lag time.Duration) {
-	for _, m := range contentsOf(b).manifests() {
-		if m.Receipt.Clock > t.ago(t.settings.LateWindow) {
-			lag = max(lag, time.Duration(m.Receipt.Clock-m.Cluster.Time))
+// lag is how far a store's cluster time was behind the true time at some moment. It follows a stop of all nodes only after a while.
+type lag struct{ at, length time.Duration }
+
+// observeLags keeps those of the last late window.
+func (t *trial) observeLags() {
+	d := &t.disaster
+	for len(d.lags) > 0 && d.lags[0].at < t.Elapsed()-t.settings.LateWindow {
+		d.lags = d.lags[1:]
+	}
+	for _, h := range t.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
+		if view := h.node.Agent.View(); view.Formed() {
+			d.lags = append(d.lags, lag{t.Elapsed(), time.Duration(t.Now() - view.Clock.Time)})
 		}
 	}
-	return lag
+}
+
+// longestLag excuses no more than a stop could explain.
+func (d *disaster) longestLag() (longest time.Duration) {
+	for _, l := range d.lags {
+		longest = max(longest, l.length)
+	}
+	return min(longest, stormLength)
 }
 
 func (t *trial) loseEverything() {
@@ -167,13 +183,20 @@ func (t *trial) loseEverything() {
 		return errors.New("the bucket has none")
 	})
 	t.log.Warn("FAULT every disk is lost")
+	site := t.where((*host).up)[0].node.Agent.Site()
 	for _, h := range t.hosts {
 		h.gone = true
 		h.machine.CutPower()
 	}
-	plan, err := cold.NewTier(t, source.Objects, 0).PlanRestore(sourceURL, "", math.MaxInt64)
+	tier := cold.NewTier(t, source.Objects, 0)
+	plan, err := tier.PlanRestore(sourceURL, "", math.MaxInt64)
+	if t.disaster.drilled > 0 && err != nil && strings.Contains(err.Error(), "choose one with --site") {
+		t.counts["restores of a chosen site"]++
+		tier.Site = &site
+		plan, err = tier.PlanRestore(sourceURL, "", math.MaxInt64)
+	}
 	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose.
-	lately := t.disaster.drilled > 0 && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
+	lately := t.disaster.drilled > 0 && t.Elapsed()-t.disaster.longestLag()-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
 	if lately && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
 		return
 	}
@@ -202,6 +225,7 @@ func (t *trial) loseEverything() {
 	heir := t.restoreFrom(plan, source)
 	for _, summed := range []bool{false, true} {
 		t.await("reading the restored cluster", recoveryLimit, func() error {
+			t.check("the restored cluster", t.gapsOnlyOf(heir))
 			t.acceptDoubts(heir) // A backup that was made while one stood has it still.
 			return t.ask(heir.hosts[0], func() error { return t.read(heir.hosts[0], everything(), summed) })
 		})

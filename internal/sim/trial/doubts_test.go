@@ -52,6 +52,9 @@ func (s *site) noteSuccession(winner *host, group, term string) {
 func (s *site) observeMembers() {
 	for _, h := range s.where(func(h *host) bool { return h.Has(cluster.Store) && h.up() }) {
 		for _, group := range h.node.Agent.View().Groups {
+			for _, gap := range group.Gaps {
+				s.declared[declaration{group.ID, gap.From, gap.Until}] = true
+			}
 			g, r := s.successions[fmt.Sprint(group.ID)], h.node.Host.Replica(group.ID)
 			named := slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Node == h.Name })
 			if g == nil || r == nil && named && h.hasFilesIn(fmt.Sprintf("groups/%d/", group.ID)) {
@@ -84,4 +87,24 @@ func (h *host) hasFilesIn(folder string) bool {
 func (s *site) mayDoubt(group timeline.GroupID) bool {
 	g := s.successions[fmt.Sprint(group)]
 	return g != nil && len(g.exposed) > 0
+}
+
+// declaration is the time of a gap in a group.
+type declaration struct {
+	group       timeline.GroupID
+	from, until int64
+}
+
+// gapsOnlyOf fails if a cluster that was restored from this one has a gap that no store here was seen to know of.
+func (s *site) gapsOnlyOf(heir *site) error {
+	for _, h := range heir.where((*host).up) {
+		for _, group := range h.node.Agent.View().Groups {
+			for _, gap := range group.Gaps {
+				if !s.declared[declaration{group.ID, gap.From, gap.Until}] {
+					return fmt.Errorf("lost: group %d declares %s to %s, which its original never did", group.ID, clock(gap.From), clock(gap.Until))
+				}
+			}
+		}
+	}
+	return nil
 }

@@ -175,6 +175,7 @@ func (t *trial) keepObserving() {
 	const pause, maxMessages = 100 * time.Millisecond, 5000
 	for sent := map[*sim.Process]int64{}; ; t.Sleep(pause) {
 		t.observeViews()
+		t.observeLags()
 		t.acceptDoubts(t.site)
 		for _, h := range t.where(func(h *host) bool { return h.process != nil }) {
 			total := h.process.Network().Stats().MessagesSent

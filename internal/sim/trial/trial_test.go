@@ -38,6 +38,7 @@ type trial struct {
 	restful     bool
 	crowded     bool
 	sluggish    bool
+	moving      bool
 	// merging trials mostly have hot retentions under which blocks merge.
 	merging bool
 
@@ -75,6 +76,7 @@ func runTrial(seed uint64, log io.Writer) outcome {
 		t := &trial{site: newSite(w, log), counts: result.Counts, crowded: seed >= firstCrowdedSeed}
 		t.restful = seed >= firstRestfulSeed && !t.crowded
 		t.sluggish = seed >= firstSluggishSeed && seed < firstRestfulSeed
+		t.moving = seed >= firstMovingSeed && seed < firstSluggishSeed
 		defer func() { result.Fingerprint = w.Fingerprint() }()
 		if seed >= firstRuinousSeed {
 			t.runRuin(seed)
@@ -192,7 +194,11 @@ func (t *trial) storm() {
 		t.Go(t.keepSlowing)
 	}
 	t.losing = true
-	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, t.keepLosing} {
+	lasting := t.keepLosing
+	if t.moving {
+		lasting = t.keepMoving
+	}
+	for _, task := range []func(){t.keepWriting, t.keepReading, t.keepChanging, lasting} {
 		t.Go(task)
 	}
 	t.foreseeDisaster()
