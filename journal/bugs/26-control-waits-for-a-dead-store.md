@@ -22,6 +22,9 @@ The third form took any one router's word, and a tester had one that had stopped
 A report has two more fields, and a router's folder one more file, from cluster format 2. Under format 1 no router counts.
 
 **Seed 101617** of the simulator failed on the release for the same reason: its only store without the control role was lost while control restarted.
+So did seed 920085, after the fix: every router there is a control member, and all three restarted before the store was recorded as down. Its replacement has no view to vouch with.
+That is byte for byte a rollback of control whose one witness is away, so the wait stands. The trial's operator now does what status says, but only if every node that control waits for is lost for good, and the limit of a minute is unchanged
+(`TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered`).
 
 **Tests.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores`, with four and six stores, `TestControlOnOldDisksWaitsForTheStoresThatKnowBetter`, with six kinds of false witness, and `TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft`,
 all in the simulator. Each fails without its fix. The last replaces a test which required that a router with a new name end the wait.

@@ -212,6 +212,9 @@ func (t *trial) storm() {
 func (t *trial) recover() {
 	t.log.Warn("FAULTS ARE OVER")
 	start := t.Elapsed()
+	if slices.ContainsFunc(t.hosts, func(h *host) bool { return h.up() && t.lacksWitnesses(h.node.Agent.View()) }) {
+		t.Go(t.endWaitForLostWitnesses)
+	}
 	t.await("taking writes", recoveryLimit, t.writeEverywhere)
 	t.counts[fmt.Sprintf("runs that took writes again within %2d s", 1<<bits.Len(uint((t.Elapsed()-start)/time.Second)))]++
 	t.await("becoming whole", recoveryLimit, t.whole)

@@ -1,0 +1,53 @@
+package trial
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+)
+
+// lacksWitnesses reports whether control has nodes outside it to wait for, and all of those are lost for good.
+func (t *trial) lacksWitnesses(view *cluster.View) bool {
+	awaited := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Has(cluster.Control) || n.Down || n.Retiring })
+	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool {
+		return len(t.where(func(h *host) bool { return h.Name == n.Name })) > 0
+	})
+}
+
+// endWaitForLostWitnesses is the operator of a cluster whose control restarted before it had noticed the loss of its last witness.
+// Control cannot tell that from a rollback of its disks. It has to say so, and one `recover --control` has to end its wait.
+func (t *trial) endWaitForLostWitnesses() {
+	h := t.with(cluster.Router)[0]
+	waits := func() bool {
+		return h.up() && t.lacksWitnesses(h.node.Agent.View()) && t.ask(h, func() error {
+			status, _ := h.node.Agent.Status()
+			if !slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool { return p.Kind == "control_waits" }) {
+				return errors.New("it does not wait")
+			}
+			return nil
+		}) == nil
+	}
+	if t.Sleep(recoveryLimit / 2); waits() {
+		t.counts["waits for a lost witness that an operator ended"]++
+		t.check(h.Name, t.askRecovery(h, cluster.ControlGroup))
+	}
+}
+
+func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *testing.T) {
+	play(test, slices.Concat(nodes(3, cluster.Control, cluster.Store, cluster.Router), nodes(1, cluster.Store)), func(t *trial) {
+		if t.lacksWitnesses(t.routersView()) {
+			t.Fail(errors.New("a store that runs is taken for lost"))
+		}
+		t.loseStore(t.hosts[3])
+		t.restart(t.hosts[:3], time.Second)
+		t.endWaitForLostWitnesses()
+		if t.counts["waits for a lost witness that an operator ended"] == 0 {
+			t.Fail(errors.New("control does not say that it waits"))
+		}
+		t.await("writing", 15*time.Second, t.writeEverywhere)
+		t.check("the first router", t.readAll())
+	})
+}
