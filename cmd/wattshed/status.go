@@ -118,7 +118,7 @@ func lossHint(status client.Status) string {
 		}
 	}
 	if status.Settled {
-		return "; if `wattshed recover` gave it up, its disk may have points that no other has, so start it or run `wattshed recover --accept-loss`"
+		return "; if `wattshed recover` gave it up, its disk may have points that no other has, so start it on that disk or run `wattshed recover --accept-loss`"
 	}
 	return ""
 }

@@ -143,18 +143,20 @@ func (n *Node) identity() cluster.Identity {
 	return id
 }
 
-// report returns nil until the disk is cleared.
+// report returns nil until the disk is cleared and its replicas are listed.
 func (n *Node) report() *cluster.Report {
 	report := &cluster.Report{
 		Identity: n.identity(), Clock: n.cfg.Runtime.Now(),
 		Usage: n.cfg.Usage(), Ready: n.Ready() == nil,
 	}
 	if n.Host != nil {
-		if report.Disk == 0 {
+		if report.Disk == 0 || !n.Host.Started() {
 			return nil
 		}
+		// In this order, a replica that is being set aside is in at least one of the lists.
+		replicas := n.Host.Replicas()
 		report.Mark, report.Aside, report.Problems = n.Host.Mark(), n.Host.Aside(), n.Host.Problems()
-		for _, r := range n.Host.Replicas() {
+		for _, r := range replicas {
 			report.Replicas = append(report.Replicas, r.Report())
 		}
 	}

@@ -25,3 +25,17 @@
 **Test.** `TestAStoreThatWasGivenUpIsNotRetiredBeforeAnyLossShows`.
 
 **Cost.** To retire a dead store after `recover` takes that command, even if no loss is known.
+
+## A store that returns for a moment
+
+**Found by** the tester of that fix (a model).
+
+**How it showed.** The store started once, on its own disk or an empty folder, and died before its copy had been held against its group. It was then called retired, with no loss declared.
+
+**Cause.** Its first report cleared the mark.
+
+**Fix.** The mark names the disk. It goes only when a report from that disk has no copy, and no replica that its group has dropped. Two races could have made such a report, so a node now sends none before its replicas are listed, and lists them before its copies.
+
+**Test.** `TestAStoreThatWasGivenUpIsNotRetiredUntilItsCopiesAreGone`. It does not reach the two races, which I found by reading.
+
+**Cost.** A store that came back on a new disk also needs `recover --accept-loss` once before it can be retired.

@@ -50,8 +50,9 @@ type Node struct {
 	Retiring         bool  // it is to hold no replica; once it holds none it is retired
 	// Retired is set once it has been, so that no later loss waits for its disk.
 	Retired bool `json:",omitempty"`
-	// GivenUp is set when a group is rebuilt without this silent store, until it is heard or an operator accepts a loss.
-	GivenUp bool `json:",omitempty"`
+	// GivenUp is the disk that this store had when a group was rebuilt in its absence. It is 0 again once the groups have all
+	// that was on that disk, or an operator has accepted a loss.
+	GivenUp uint64 `json:",omitempty"`
 }
 
 // ControlGroup is the group of the control members. It carries no partition.

@@ -66,6 +66,7 @@ type Host struct {
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
+	started   atomic.Bool
 	aside     atomic.Pointer[[]*Copy]
 	moved     atomic.Pointer[[]cluster.Node] // see Relocate
 	copyKept  sched.Signal
@@ -163,12 +164,16 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	}
 	h.launch(h.stored...)
 	h.stored = nil
+	h.started.Store(true)
 	h.Runtime.Go(h.spaceLoop)
 	h.Runtime.Go(h.tickLoop)
 	h.Runtime.Go(h.scrubLoop)
 	h.Runtime.Go(h.reviewLoop)
 	h.Runtime.Go(h.impasseLoop)
 }
+
+// Started reports whether the replicas that were on the disk are running, or have been set aside.
+func (h *Host) Started() bool { return h.started.Load() }
 
 // Replicas returns the running replicas in order of group.
 func (h *Host) Replicas() []*Replica { return *h.replicas.Load() }

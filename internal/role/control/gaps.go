@@ -253,8 +253,8 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 		}
 	}
 	for _, n := range d.view.Nodes {
-		if accept && n.GivenUp {
-			n.GivenUp = false
+		if accept && n.GivenUp != 0 {
+			n.GivenUp = 0
 			d.setNode(n)
 		}
 	}

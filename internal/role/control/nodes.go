@@ -21,14 +21,15 @@ func (l *leader) recordNodes(d *draft) error {
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		old := d.view.Node(name)
 		n := recordOf(reports[name], old, d.view)
+		n.GivenUp = stillGivenUp(n.GivenUp, reports[name], d.view)
 		switch {
 		case old == nil:
 			l.log.Info("a node joined", "name", name)
-		case old.Down || old.GivenUp || !reflect.DeepEqual(old.Identity, n.Identity):
+		case old.Down || !reflect.DeepEqual(old.Identity, n.Identity):
 			l.log.Info("a node is back", "name", name, "same_disk", old.Disk == n.Disk)
 		case old.Full != n.Full || old.Stuck != n.Stuck:
 			l.log.Warn("the state of a node's disk or links changed", "name", name, "full", n.Full, "stuck", n.Stuck)
-		default:
+		case old.GivenUp == n.GivenUp:
 			continue
 		}
 		d.setNode(n)
@@ -71,7 +72,7 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 	n := cluster.Node{Identity: report.Identity, Full: report.Usage.Full(old != nil && old.Full)}
 	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" || p.Kind == "store_cut_off" })
 	if old != nil {
-		n.MaintenanceUntil = old.MaintenanceUntil
+		n.MaintenanceUntil, n.GivenUp = old.MaintenanceUntil, old.GivenUp
 		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one is that has started since it was down.
 		paused := report.Reckoned != 0 || old.DownSince != 0 && report.Uptime > time.Duration(view.Clock.Time-old.DownSince)
 		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down || paused)
@@ -79,6 +80,21 @@ func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) clu
 		n.Retired = n.Retiring && old.Retired
 	}
 	return n
+}
+
+// stillGivenUp returns the identity that a disk which was given up now has, or 0 once its groups have let go of all that it held.
+func stillGivenUp(disk uint64, report *cluster.Report, view *cluster.View) uint64 {
+	former := func(r cluster.ReplicaReport) bool {
+		return int(r.Group) >= len(view.Groups) || !slices.ContainsFunc(view.Groups[r.Group].Members, func(m cluster.Member) bool { return m.Replica == r.Replica })
+	}
+	switch {
+	case disk == 0:
+	case slices.ContainsFunc(report.Aside, func(a cluster.AsideReport) bool { return a.Disk == disk }):
+		return report.Disk
+	case report.Disk == disk && len(report.Aside) == 0 && !slices.ContainsFunc(report.Replicas, former):
+		return 0
+	}
+	return disk
 }
 
 // raiseFormat lets the cluster use the newest format that every node supports.

@@ -306,7 +306,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	}
 	for _, m := range w.absent {
 		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) && d.view.Format >= cluster.Format2 {
-			n.GivenUp = true
+			n.GivenUp = m.Disk
 			d.setNode(n)
 		}
 	}

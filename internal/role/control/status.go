@@ -113,10 +113,13 @@ func replicaOf(report *cluster.Report, m cluster.Member) cluster.ReplicaReport {
 // mayKeepCopy reports whether a node that holds no replica may have one on its disk, which may be the last. A silent store
 // may have any point that is known to be missing, and one that was given up may have points that nobody has missed yet.
 func mayKeepCopy(view *cluster.View, n cluster.Node, report *cluster.Report) bool {
-	if report != nil {
+	switch {
+	case n.GivenUp != 0:
+		return true
+	case report != nil:
 		return len(report.Replicas)+len(report.Aside) > 0
 	}
-	return n.GivenUp || n.Has(cluster.Store) && !n.Retired && slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return len(g.Gaps) > 0 })
+	return n.Has(cluster.Store) && !n.Retired && slices.ContainsFunc(view.Groups, func(g cluster.Group) bool { return len(g.Gaps) > 0 })
 }
 
 func stateOf(view *cluster.View, n cluster.Node, report *cluster.Report, holding, behind bool) cluster.State {

@@ -282,6 +282,39 @@ func (r *ruin) requireState(h *host, state cluster.State) {
 	}))
 }
 
+func TestAStoreThatWasGivenUpIsNotRetiredUntilItsCopiesAreGone(test *testing.T) {
+	for _, empty := range []bool{false, true} {
+		stage(test, salvageWindow, false, func(r *ruin) {
+			r.loseFrom(func() {
+				r.writeOnce()
+				r.forgetEchoes()
+			})
+			h := r.stores[0]
+			image := h.machine.Disk.Copy()
+			if empty {
+				h.machine.Disk.Wipe()
+			}
+			// Control hears it, but no group does.
+			mend := r.cutWhere(func(from, to *host) bool { return from == h && to.Has(cluster.Store) || from.Has(cluster.Store) && to == h })
+			h.keptDown = 0
+			r.Sleep(witnessTime)
+			r.takeDown(h, true)
+			mend()
+			retire := func() { r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Retire(h.Name) })) }
+			retire()
+			r.requireState(h, cluster.Retiring)
+			h.machine.Disk.Restore(image)
+			h.keptDown = 0
+			r.awaitSurvey("salvaging", func(missing, lost int) bool { return missing+lost == 0 })
+			r.await("letting the copies go", recoveryLimit, r.nothingAside)
+			retire()
+			r.Sleep(witnessTime)
+			r.takeDown(h, true)
+			r.requireState(h, cluster.Retired)
+		})
+	}
+}
+
 func TestAStoreThatWasGivenUpIsNotRetiredBeforeAnyLossShows(test *testing.T) {
 	stage(test, salvageWindow, false, func(r *ruin) {
 		r.loseFrom(func() {
