@@ -90,7 +90,8 @@ the holder that returns sees that a committed entry is gone, and stands aside. I
 Writing the commit index without a sync was dropped on paper: it does not outlast a power cut, and a follower hears of it only after the answer.
 
 **What is left.** Those slow disks, and a rollback of all the other voters to just before the same write. No protocol that goes on with a majority can close the second. It must acknowledge without the third disk, which may have logged the entry and no more.
-If the majority is then put back, every disk is as it would be had they died before logging it. `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows it.
+If the majority is then put back, every disk is as it would be had they died before logging it.
+On slow disks it is a choice between two promises: a second round makes up to five syncs of a write, which at 0.8 s each miss its 4 s. A later limit than half a second would only move the edge. `test/known/last-write-gives-way-after-an-unseen-rollback.py` shows it.
 
 ## Leads on the kept tails
 

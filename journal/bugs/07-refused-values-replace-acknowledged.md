@@ -29,6 +29,9 @@ Holding back all entries past the hole would have withheld many acknowledged poi
 **Cost.** A call with such a line waits for a second, small entry, so it takes twice as long. Other calls do not wait. It is a new kind of entry, from cluster format 2.
 
 **What is left.** The only log can lack the list as well, through a second hole or by ending just before it. The line is then stored, inside a declared span. Nothing that survives knows its outcome.
+Take two histories: in one the first hole had the same points, and the line was refused; in the other it had other meters, and the line was acknowledged. With the log cut after that line, the same bytes are left of both.
+So any rule serves a refused value in the first, or withholds an acknowledged one in the second. More copies of the list would only need more holes. The two would differ if every write logged its outcome before the answer,
+which is a second round for all of them, and the same cut would then have to withhold the line. `test/known/two-holes-in-the-only-log-store-a-refused-value.py` shows it.
 
 **A regression.** The tester of this fix (a model) saw a call with a conflict take a second longer after a leader had fallen silent. The new leader sent its list like any call, first to the leader that it knew, which was the old one.
 It now commits the list itself, and calls another only if that fails. `TestAConflictIsAnsweredWithoutWaitingForAFormerLeader` took 1 s before.

@@ -24,4 +24,21 @@ Beginning every such span at the start of time would have called all history dou
 
 **Cost.** If the survivor missed an election, the span reaches back to the first time that a majority of the group stopped together, or to the first leadership of an earlier release.
 
-**What is left.** By reading only: a group that has lost every disk has no lineage, and its span begins where the cold history that came back ends. A router that was cut off for the whole hot retention before that could know of an earlier loss.
+## After the loss of every disk
+
+**Found by** a fixer (a model), by reading, and then on real processes.
+
+Such a group has no lineage, and its span begins where the cold history that came back ends. A router that has not called the group for the whole hot retention can know of an earlier loss.
+
+**An echo that comes after that history** was covered only by chance, until the next salvage reset `Mended`. `RebuiltFrom` is no longer raised, so it declares the whole past: `TestColdHistoryThatComesBackBoundsNoLaterEcho`.
+
+**What is left.** The span of an echo that comes before that history is narrowed with the rebuilding's, so the earlier loss goes undeclared. `test/known/late-echo-after-a-total-loss-declares-too-little.py` shows it.
+An echo has no time, and only the lost logs could have told it from that of an idle router.
+
+| Attempt | Why it failed |
+|---|---|
+| Narrow no echo's span | Every total loss has echoes, so all history is called lost again. `TestColdHistoryThatHasComeBackWholeIsNotCalledLost` fails |
+| On paper: narrow only those of the manifest's leadership, or beyond its entry | The same, whenever one router has been idle since an election |
+| On paper: keep the first seam in the manifest | The same, back to the first power cut or upgrade |
+
+The whole lineage in each manifest would tell them apart. That changes the catalog's format, and was not built.

@@ -149,9 +149,6 @@ func raiseRebuildingGap(g *cluster.Group, raised cluster.Gap, shown []cluster.Ga
 			g.Gaps[i].From = min(raised.From, gap.Until-1)
 		}
 	}
-	if g.RebuiltFrom == from {
-		g.RebuiltFrom = raised.From
-	}
 }
 
 // noteMended remembers the gaps that have ended or shrunk, in which salvage may have stored points.

@@ -49,6 +49,16 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	}
 }
 
+// The lineage went with the disks, so an echo that comes later may be of any earlier loss.
+func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
+	gap := cluster.Gap{ID: 1, Until: 100, GivenUp: []uint64{3}}
+	g := cluster.Group{Gaps: []cluster.Gap{gap}}
+	gap.From = 50
+	if raiseRebuildingGap(&g, gap, nil); g.Gaps[0].From != 50 || g.RebuiltFrom != 0 {
+		t.Errorf("the record is %+v", g)
+	}
+}
+
 func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
 	long := relic{AsideReport: cluster.AsideReport{LastTerm: 3, Reign: 7, LastIndex: 900, Commit: 899, Floor: 100}}
 	for name, c := range map[string]struct {
