@@ -295,12 +295,16 @@ func TestAStoreThatWasGivenUpIsNotRetiredUntilItsCopiesAreGone(test *testing.T) 
 				h.machine.Disk.Wipe()
 			}
 			// Control hears it, but no group does.
-			mend := r.cutWhere(func(from, to *host) bool { return from == h && to.Has(cluster.Store) || from.Has(cluster.Store) && to == h })
+			mend := r.cutWhere(func(from, to *host) bool {
+				return from == h && to.Has(cluster.Store) || from.Has(cluster.Store) && to == h
+			})
 			h.keptDown = 0
 			r.Sleep(witnessTime)
 			r.takeDown(h, true)
 			mend()
-			retire := func() { r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Retire(h.Name) })) }
+			retire := func() {
+				r.check("control", r.ask(r.console, func() error { return r.console.node.Agent.Retire(h.Name) }))
+			}
 			retire()
 			r.requireState(h, cluster.Retiring)
 			h.machine.Disk.Restore(image)
