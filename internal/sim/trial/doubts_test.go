@@ -57,7 +57,7 @@ func (s *site) observeMembers() {
 			}
 			g, r := s.successions[fmt.Sprint(group.ID)], h.node.Host.Replica(group.ID)
 			named := slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return m.Node == h.Name })
-			if g == nil || r == nil && named && h.hasFilesIn(fmt.Sprintf("groups/%d/", group.ID)) {
+			if g == nil || r == nil && named && (!h.node.Host.Started() || h.hasFilesIn(fmt.Sprintf("groups/%d/", group.ID))) {
 				continue // A store that is starting runs no replica yet, and has its tail all the same.
 			}
 			var report cluster.ReplicaReport
