@@ -186,6 +186,9 @@ func (d *Disk) SpoilSector(file string, offset int) {
 	n.bad = append(n.bad, offset)
 }
 
+// MendSectors lets a file be read again, under all of its names.
+func (d *Disk) MendSectors(file string) { d.find(file).bad = nil }
+
 // Image is a copy of all of a disk's files.
 type Image struct{ root *inode }
 

@@ -103,10 +103,12 @@ func (r *Replica) dropOutdated(cp checkpoint) error {
 	return err
 }
 
+func (r *Replica) sizeOf(names []string) int64 { return r.host.sizeOf(r.dir, names) }
+
 // sizeOf adds up those of some files that it can open.
-func (r *Replica) sizeOf(names []string) (total int64) {
+func (h *Host) sizeOf(dir string, names []string) (total int64) {
 	for _, name := range names {
-		if file, err := r.host.FS.Open(path.Join(r.dir, name)); err == nil {
+		if file, err := h.FS.Open(path.Join(dir, name)); err == nil {
 			size, _ := file.Size()
 			total, _ = total+size, file.Close()
 		}

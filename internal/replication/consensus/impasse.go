@@ -20,6 +20,8 @@ const (
 	impassePause = time.Second
 	// impasseChecks in a row must agree, since a file may yet read back.
 	impasseChecks = 3
+	// Salvaged points take up to salvageGrowth times the room of their files, while they are in the log too and are being merged.
+	salvageGrowth = 4
 )
 
 // inventory is the files of a replica's checkpoint.
@@ -104,7 +106,19 @@ func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group) bool {
 	if view.Node(r.host.Name).Retiring {
 		return len(group.Members) > 1 // its successor was given the room
 	}
-	return r.host.fits(int(r.sizeOf(r.files())), wholeReserve, math.MaxInt64)
+	// Any other replica with damage may start again too, or has done so. In this order none is missed.
+	h, files := r.host, int64(0)
+	for _, other := range h.Replicas() {
+		var damaged bool
+		other.locked(func() { damaged = len(other.damaged) > 0 })
+		if damaged {
+			files += other.sizeOf(other.files())
+		}
+	}
+	for _, c := range h.copies() {
+		files += h.sizeOf(c.dir, c.Replica.Checkpoint.Files)
+	}
+	return h.fits(int(salvageGrowth*files), wholeReserve, math.MaxInt64)
 }
 
 // atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.

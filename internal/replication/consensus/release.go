@@ -21,6 +21,8 @@ import (
 const (
 	reviewPause    = 500 * time.Millisecond
 	accountTimeout = time.Second
+	// A file that salvage could not read is tried once in so many reviews, and before its copy goes.
+	rereadReviews = 60
 )
 
 // verdict is what the last review of a copy found.
@@ -111,14 +113,15 @@ func (h *Host) superfluous(r *Replica, view *cluster.View) bool {
 }
 
 func (h *Host) reviewLoop() {
-	for {
+	for round := 1; ; round++ {
 		for len(h.copies()) == 0 {
 			h.copyKept.Wait(sched.Forever)
 		}
 		sched.Sleep(h.Runtime, reviewPause)
 		for _, c := range h.copies() {
 			view := h.view.Load()
-			if int(c.Replica.Group) < len(view.Groups) && c.review(view, &view.Groups[c.Replica.Group]) {
+			mayGo := int(c.Replica.Group) < len(view.Groups) && c.review(view, &view.Groups[c.Replica.Group])
+			if again := (mayGo || round%rereadReviews == 0) && c.reread(); mayGo && !again {
 				h.release(c)
 			}
 		}

@@ -3,7 +3,9 @@ package consensus
 import (
 	"bytes"
 	"errors"
+	"io"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -28,6 +30,8 @@ type Surplus struct {
 	InCheckpoint bool
 	From         int64
 	Floor        int64 // the group's, below which its log takes no point
+	// LeaveOut is told of each damaged file that the salvage does without.
+	LeaveOut func(*disk.CorruptError)
 	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
 	// It is exact if State and the entries so far are all that came before it, so that its lines have the outcomes that they had.
 	Replay func(apply func(entry []byte, surplus, exact bool) error) error
@@ -66,9 +70,11 @@ type salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
 	quiet    bool  // it offers only a tail, of which nothing shows that it was committed
-	putOff   bool  // the group has said that it will take more of it later
+	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
+	// unread has the files that were left out because the device refused them, which may pass.
+	unread []string
 }
 
 type salvageState int
@@ -94,7 +100,7 @@ func (c *Copy) salvage(a account, quiet bool) {
 	h.removeGently(workDir)
 	h.salvageTurn.Release(1)
 	state := salvaged
-	wait, putOff := errors.AsType[NotYet](err)
+	wait, _ := errors.AsType[NotYet](err)
 	if err != nil {
 		h.Log.Warn("cannot salvage a copy yet", "folder", c.dir, "error", err)
 		sched.Sleep(h.Runtime, max(salvagePause, time.Duration(wait)))
@@ -104,15 +110,40 @@ func (c *Copy) salvage(a account, quiet bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.salvaging.putOff = c.salvaging.putOff || putOff
+	c.salvaging.putOff = c.salvaging.putOff || err != nil && !isDamage(err)
 	c.salvaging.state, c.salvaging.quiet, c.salvaging.leftover, c.salvaging.reach = state, quiet, leftover, reach
+}
+
+func (c *Copy) leaveOut(damage *disk.CorruptError) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if name := path.Base(damage.Path); disk.Unreadable(damage) && !slices.Contains(c.salvaging.unread, name) {
+		c.salvaging.unread = append(c.salvaging.unread, name)
+	}
+}
+
+// reread reports whether a file that a finished salvage could not read is whole after all. The salvage then begins again.
+// Only the task that reviews copies may call it, since no other starts one.
+func (c *Copy) reread() bool {
+	c.mu.Lock()
+	s := c.salvaging
+	c.mu.Unlock()
+	if s.state != salvaged || !slices.ContainsFunc(s.unread, func(name string) bool {
+		return disk.ReadSealed(c.host.FS, path.Join(c.dir, name), io.Discard) == nil
+	}) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.salvaging = salvaging{into: s.into}
+	return true
 }
 
 // offer returns what the group could not take, and how far the surplus reached with no hole. While all is quiet, it spares itself
 // the replay of the copy's own state, and leaves it to the group to refuse what was refused.
 func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, err error) {
 	h, cp, parting := c.host, c.Replica.Checkpoint, c.parting(a)
-	surplus := Surplus{Group: c.Replica.Group, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor}
+	surplus := Surplus{Group: c.Replica.Group, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor, LeaveOut: c.leaveOut}
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
 	reach, err = parting, errors.Join(h.FS.RemoveAll(workDir), h.FS.MakeDir(workDir))
 	var replayed uint64 // the index up to which the machine has had every entry, or 0
@@ -124,7 +155,8 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 		entries, reach, replayed, surplus.InCheckpoint = c.filledEntries, max(parting, cp.Index), cp.Index, parting < cp.Index
 		surplus.State, err = c.stage()
 	}
-	if isDamage(err) { // the log is all that can be had
+	if corrupt, damaged := errors.AsType[*disk.CorruptError](err); damaged { // the log is all that can be had
+		c.leaveOut(corrupt)
 		h.Log.Warn("cannot read the checkpoint of a copy", "folder", c.dir, "error", err)
 		surplus.State, surplus.InCheckpoint, reach, replayed, err = nil, false, parting, 0, nil
 	}

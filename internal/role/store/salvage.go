@@ -80,6 +80,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 			awaited = awaited || !errors.Is(err, cold.ErrDamaged)
 		}
 		damaged = append(damaged, name)
+		surplus.LeaveOut(corrupt)
 	}
 }
 

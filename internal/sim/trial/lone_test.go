@@ -3,6 +3,7 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 	"testing"
 	"time"
@@ -204,6 +205,86 @@ func TestABacklogThatMeetsALoneReplicasDamagedRunMakesFewRunsAndFillsItIn(test *
 			}
 		}
 		r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestPointsThatSalvageCouldNotReadComeBackOnceTheErrorPasses(test *testing.T) {
+	for name, accept := range map[string]bool{"by itself": false, "though the loss is accepted": true} {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+			r := loneRuin(t)
+			store.machine.Disk.SpoilSector(file, 20)
+			w.Sleep(3 * time.Minute)
+			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 })
+			store.machine.Disk.MendSectors(path.Join(cluster.AsideFolder(1, store.node.Host.Aside()[0].ID), path.Base(file)))
+			if r.blind = accept; accept {
+				_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+				r.check("control", err)
+			}
+			r.awaitSurvey("serving everything", nothingLost)
+			r.await("letting the copy go", recoveryLimit, r.nothingAside)
+		})
+		if err != nil {
+			test.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestALoneReplicaStartsAgainOnlyWithRoomToSpare(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		loneRuin(t)
+		d, needed := store.machine.Disk, 0
+		for name, size := range d.Files() {
+			if strings.HasPrefix(name, "groups/1/") {
+				needed += size
+			}
+		}
+		d.FlipBit(file, 20)
+		for range 1800 {
+			d.Capacity = 1 << 30
+			t.check(store.Name, t.ask(store, func() error {
+				free, total, err := store.process.FS().Space()
+				d.Capacity = (int(total-free) + 2*needed) * 4 / 3 // A quarter is the reserve.
+				return err
+			}))
+			w.Sleep(100 * time.Millisecond)
+		}
+		if t.routersView().Groups[1].RebuiltAt != 0 {
+			w.Fail(errors.New("the group started again with little more room than its files take"))
+		}
+		d.Capacity = 0
+		if w.Sleep(3 * time.Minute); t.routersView().Groups[1].RebuiltAt == 0 {
+			w.Fail(errors.New("the group has not started again"))
+		}
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestAcceptingALossKeepsACopyWhosePointsWaitForRoom(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		r := loneRuin(t)
+		for range 100 {
+			t.check("a router", t.writeEverywhere())
+		}
+		t.crowdOut(store, 12<<20)
+		t.alter(store, func(d *sim.Disk) { d.FlipBit(file, d.Files()[file]-12) })
+		w.Sleep(time.Minute)
+		var before int
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { before = missing; return missing > 0 })
+		r.blind = true
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		w.Sleep(time.Minute)
+		store.machine.Disk.Capacity = 0
+		r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing < before })
+		r.await("letting the copy go", recoveryLimit, r.nothingAside)
 	})
 	if err != nil {
 		test.Fatal(err)
