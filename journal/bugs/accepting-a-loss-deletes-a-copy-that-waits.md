@@ -12,9 +12,22 @@
 
 **Cost.** The copy takes its room for as long as the cold store is down. Reads count as complete meanwhile, as the operator asked, and gain points later.
 
-**What is left.** After a restart of the store, the copy still goes if its first salvage fails in some other way.
-On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
+**What is left.** On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
 
 Those points are now [served while the cold store is down](salvage-leaves-closed-points-in-their-copy.md).
 
 `recover --accept-loss` called such a copy "released". It now says that the copy goes once its group has all that it can take.
+
+## Any other wait
+
+**Found by** the tester of that fix (a model).
+
+**How it showed.** Salvage had stopped for want of disk room. `recover --accept-loss` deleted the copy, with 1.8 of its 2 million sound points.
+
+**Cause.** Only one error counted as a wait.
+
+**Fix.** Every failure does, but damage to the copy itself. A leader also refuses salvage as soon as it knows of a full disk, as it does writes. It had waited for control to say so.
+
+**Test.** `TestAcceptingALossKeepsACopyWhosePointsWaitForRoom`. The leader's earlier refusal has none of its own.
+
+**Cost.** The command frees no disk that a waiting copy fills. The disk has to grow, or the group to move.

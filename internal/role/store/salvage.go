@@ -374,7 +374,7 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 	if len(body) < 2 || body[1] != entryPoints || points.Decode(body[2:], len(view.Settings.Fields)) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
-	if !view.HasRoom(&view.Groups[r.Group]) {
+	if !r.HasRoom() || !view.HasRoom(&view.Groups[r.Group]) {
 		return nil, errNoRoom
 	}
 	answer, err := r.Commit(body[1:], commitTimeout)

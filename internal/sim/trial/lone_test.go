@@ -244,7 +244,7 @@ func TestALoneReplicaStartsAgainOnlyWithRoomToSpare(test *testing.T) {
 			}
 		}
 		d.FlipBit(file, 20)
-		for range 1800 {
+		for range 3600 {
 			d.Capacity = 1 << 30
 			t.check(store.Name, t.ask(store, func() error {
 				free, total, err := store.process.FS().Space()
