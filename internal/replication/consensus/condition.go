@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// A disk is slow for slowTicks after a write has waited slowAfter. That is well below stallAfter, so that a leader does
-	// not step aside for a member whose disk is much like its own.
+	// A disk is slow for slowTicks after a write has waited slowAfter, and until a sync is quicker. That is well below stallAfter, so that
+	// a leader does not step aside for a member whose disk is much like its own.
 	slowAfter = 500 * time.Millisecond
 	slowTicks = 20
 	// stallAfter is how long a write may wait before the node's leaders step aside for members that do better.
@@ -43,7 +43,7 @@ func (e *examiner) examine(h *Host) condition {
 		return unable
 	case waiting > stallAfter:
 		return stalled
-	case e.slowFor > 0:
+	case e.slowFor > 0 || h.wal.LastSync() > slowAfter:
 		return slow
 	}
 	return able

@@ -91,6 +91,7 @@ type Log struct {
 	writes     uint64
 	// progressed is when the writer last got a sync done.
 	progressed time.Duration
+	lastSync   atomic.Int64
 	// Segments below released may go, but not those from durable on: it has the newest synced copy of the notes.
 	released, durable uint64
 	closed            bool
@@ -237,6 +238,9 @@ func (l *Log) Stalled() time.Duration {
 	}
 	return max(0, l.cfg.Runtime.Elapsed()-max(l.queue[0].due, l.progressed))
 }
+
+// LastSync returns how long the last batch took to write and sync.
+func (l *Log) LastSync() time.Duration { return time.Duration(l.lastSync.Load()) }
 
 // Bytes returns the space that the log takes on disk.
 func (l *Log) Bytes() (total int64) {

@@ -77,7 +77,7 @@ func (w *writer) store(b *batch) bool {
 	if b.next != nil && !w.create(b.next) {
 		return false
 	}
-	blocks, file := w.encode(b), b.segment.file
+	blocks, file, began := w.encode(b), b.segment.file, w.cfg.Runtime.Elapsed()
 	written := w.retry(func() error {
 		_, err := file.WriteAt(blocks, int64(b.offset))
 		return err
@@ -85,6 +85,7 @@ func (w *writer) store(b *batch) bool {
 	if !written || !w.survive(file.Sync()) {
 		return false
 	}
+	w.lastSync.Store(int64(w.cfg.Runtime.Elapsed() - began))
 	if b.next != nil {
 		// A finished segment is read by followers that catch up, and those reads gain from read-ahead.
 		disk.SetDirect(file, false)
