@@ -48,10 +48,12 @@ func (c clocks) poll(t int64) (passed, denied bool) {
 	return c.nodes == 0 || 2*(len(c.crowd)-before) >= c.nodes, c.nodes != 0 && 2*before > c.nodes
 }
 
-// contradict reports whether the clocks of the nodes at large are not known to have made a large jump from a time.
-func (c clocks) contradict(t int64, jump time.Duration) bool {
-	passed, denied := c.poll(t + int64(jump)/2)
-	return c.nodes != 0 && (jump > cluster.SmallJump && !passed || jump < -cluster.SmallJump && !denied)
+// contradict reports whether the clocks of the nodes at large are not known to have made a large jump ahead from a time, or a
+// step back from where the horizon has followed them. Even a small one of those would leave live points ahead of the horizon.
+func (c clocks) contradict(t int64, jump, followed time.Duration) bool {
+	passed, _ := c.poll(t + int64(jump)/2)
+	_, denied := c.poll(t + int64(followed+jump)/2)
+	return c.nodes != 0 && (jump > cluster.SmallJump && !passed || jump < followed-jumpNoise && !denied)
 }
 
 // majority returns the highest time that a majority of all members have reached.
@@ -270,7 +272,7 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	watched := min(now-k.at, 2*settings.Pulse())
 	k.at = now
 	// Cluster time waits for as long as the other nodes do not show the jump, unless an operator accepts it.
-	if c.JumpFor < cluster.HorizonPatience || !members.contradict(steady, jump) {
+	if c.JumpFor < cluster.HorizonPatience || !members.contradict(steady, jump, c.Followed) {
 		c.JumpFor += watched
 	}
 	c.Jump, c.JumpFor = lasting(c.Jump, c.JumpFor, jump)
@@ -298,8 +300,11 @@ func (k *timekeeper) follow(c cluster.Clock, members clocks, jump, crowdAhead ti
 		k.crowdOrigin = members.crowd[members.nodes/2] - int64(k.at)
 	}
 	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
-	followable := jump > c.Followed && (shared || c.Resumed) || jump.Abs() <= jumpNoise
-	if c.JumpFor >= cluster.HorizonPatience && followable || (jump-c.Followed).Abs() <= cluster.SmallJump && (!c.Adrift || jump > c.Followed) {
+	// After a stop cluster time is itself behind, so that holds for a small step too, and for a return that other nodes do not share.
+	back := c.Resumed && jump < c.Followed-jumpNoise
+	followable := jump > c.Followed && (shared || c.Resumed) || jump.Abs() <= jumpNoise && (!back || !shared)
+	small := (jump-c.Followed).Abs() <= cluster.SmallJump && !back && (!c.Adrift || jump > c.Followed)
+	if c.JumpFor >= cluster.HorizonPatience && followable || small {
 		c.Followed = max(jump, 0)
 	}
 	// Clocks behind cluster time are wrong. Otherwise it may be the other nodes' that are, and a horizon cannot be taken back.

@@ -51,6 +51,28 @@ func TestSlowClocksInTheHourAfterAStopOfAllNodesRefuseNoLivePoint(test *testing.
 	}
 }
 
+func TestASmallStepBackOfControlsClocksRefusesNoLivePoint(test *testing.T) {
+	for _, stop := range []time.Duration{0, 4 * time.Second, 15 * time.Second} {
+		test.Run(fmt.Sprint("after a stop of ", stop), func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				if stop > 0 {
+					t.restart(t.hosts, stop)
+					t.Sleep(12 * time.Second)
+				}
+				// After the short stop the step takes the clocks back to cluster time.
+				view := t.routersView()
+				setClocks(t.with(cluster.Control), -max(5*time.Second, view.Clock.Followed%cluster.SmallJump))
+				t.requireNoRefusal(view.Settings.AgePatience() + 20*time.Second)
+				setClocks(t.hosts, 0)
+				t.requireNoRefusal(view.Settings.AgePatience() + 20*time.Second)
+				t.requireRightTime(2 * time.Second)
+			}, func(s *cluster.Settings) {
+				s.LateWindow, s.HotRetention, s.ColdBucket = 30*time.Second, 40*time.Second, 10*time.Second
+			})
+		})
+	}
+}
+
 // The trial fails any write whose live point is refused for good.
 func TestClocksThatComeBackSlowFromAStopOfAllNodesRefuseNothingForGood(test *testing.T) {
 	for name, c := range map[string]struct {
