@@ -12,6 +12,22 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 )
 
+func TestARollingRestartThatStopsLeavesNoNodeInMaintenance(t *testing.T) {
+	t.Parallel()
+	need(t, "curl")
+	c := localtest.Start(t, local.Config{})
+	url, dir := c.Process("s1").URL(), t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "ssh"), []byte("#!/bin/sh\necho no route; exit 255\n"), 0o700))
+	script := exec.Command("./rolling-restart.sh", url)
+	script.Env = append(os.Environ(), "PATH="+strings.Join([]string{dir, filepath.Dir(localtest.Binary(t)), os.Getenv("PATH")}, ":"))
+	if said, err := script.CombinedOutput(); err == nil || !strings.Contains(string(said), "no route") {
+		t.Fatalf("the script ended with %v: %s", err, said)
+	}
+	localtest.Eventually(t, func() error {
+		return exec.Command(localtest.Binary(t), "maintenance", "s2", "--for", "1m", "--url", url).Run()
+	})
+}
+
 func TestARollingRestartStopsAtANodeThatMaintenanceRefuses(t *testing.T) {
 	t.Parallel()
 	need(t, "curl")

@@ -18,7 +18,15 @@ ask=(curl --silent --fail --output /dev/null ${WATTSHED_CA:+--cacert "$WATTSHED_
 # ended their connections, which last up to 20 s. Until then they have no room for the next one's load.
 rebalance=25 balanced_at=0
 
-for url in "$@"; do
+# A node that stayed in maintenance would hold up the next run.
+excused=
+end_maintenance() {
+  [ -z "$excused" ] || wattshed maintenance --self --url "$excused" --for 0 >/dev/null
+  excused=
+}
+trap end_maintenance EXIT
+
+for url in "${@%/}"; do
   host=${url#*://}
   host=${host%:*}
   router=false
@@ -39,6 +47,7 @@ for url in "$@"; do
     fi
     sleep 1
   done
+  excused=$url
   echo "Restarting $url"
   ssh "${host//[][]/}" sudo systemctl restart wattshed
   # Control can lag a quick restart by a second, so the node itself must say that it is ready.
@@ -46,7 +55,7 @@ for url in "$@"; do
     echo "$url is not ready after $patience s; no other node was restarted after it" >&2
     exit 1
   }
-  wattshed maintenance --self --url "$url" --for 0 >/dev/null
+  end_maintenance
   if $router; then balanced_at=$((SECONDS + rebalance)); fi
 done
 wattshed status --url "$1" --wait "${patience}s"
