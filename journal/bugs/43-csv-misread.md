@@ -78,4 +78,4 @@ Comparing the values before and after such a line was considered, and is a guess
 
 The tester of the clients, a model, joined an export whose columns had OBIS codes for names, such as `1.7.0`, or whose time was called `15-min interval`. Its rows were stored under the first header's fields.
 A short code passed for a date or a number, and any word that starts with a digit for a damaged time. A code is now a word, and a damaged time needs a value beside it.
-Five samples in `TestNoRowIsReadAfterALineThatCouldBeAHeader` fail without that. It costs a stop at a row with a damaged time and words for all its values. A code that is also a date, such as `1.8.10`, is still taken for one.
+Six samples in `TestNoRowIsReadAfterALineThatCouldBeAHeader` fail without that. It costs a stop at a row with a damaged time and words for all its values. The first version left out codes that could be a date, such as `1.8.10`, and the same tester showed that they did the same harm.

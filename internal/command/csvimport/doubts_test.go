@@ -68,6 +68,7 @@ func TestNoRowIsReadAfterALineThatCouldBeAHeader(t *testing.T) {
 		{first + " / Zeit,Last,Spannung" + row, Options{}, stops},
 		{first + " / s,V,W" + row, Options{}, stops},
 		{first + " / Timestamp,1.7.0,32.7.0" + row, Options{}, stops},
+		{first + " / Timestamp,1.8.10,32.7.00" + row, Options{}, stops},
 		{first + " / 0.9.1,1.7.0,32.7.0" + row, Options{}, stops},
 		{first + " / Clock,1.0.1.7.0.255,1.0.32.7.0.255" + row, Options{}, stops},
 		{first + " / 0-0:1.0.0,1-0:1.7.0,1-0:32.7.0" + row, Options{}, stops},

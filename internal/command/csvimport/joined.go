@@ -138,7 +138,7 @@ const (
 )
 
 // obisCode matches the names of a meter's registers that could pass for a number or a date.
-var obisCode = regexp.MustCompile(`^(?:\d{1,3}\.){2}(?:\d|(?:\d{1,3}\.){3}255)$`)
+var obisCode = regexp.MustCompile(`^(?:\d{1,3}\.){2}(?:\d\d?|(?:\d{1,3}\.){3}255)$`)
 
 func (r *Reader) kindOf(cell string) cellKind {
 	switch {
