@@ -45,3 +45,9 @@ all in the simulator. Each fails without its fix. The last replaces a test which
 its replicas would go on with points that the timeline places elsewhere, and it is control that should give way. Only an operator can say which history counts, so the manual has both cures.
 
 **What is left.** The cold store may be down or absent, or no manifest may have followed the copy. Every byte that the running nodes can reach is then what a power cut would have left, so no rule can serve the one and wait in the other. `test/known/control-and-its-router-put-back-go-on-alone.py` shows it.
+
+## A witness that was put back too
+
+The tester of the fixes to recovery, a model, put back four stores of five. The fourth is outside control, so it counted as a witness although the bucket showed later history, and the fifth stopped as `forked`.
+While any report says so, control now waits for every silent store outside it. The case with five stores in `TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter` fails without that.
+It costs a `recover --control` if such a store is lost for good. Where most stores outside control were put back, control may still go on before any has looked at the bucket.

@@ -145,8 +145,11 @@ func (l *leader) heardEnough() bool {
 			count.witnesses++
 		}
 	}
-	vouched := 2*vouching > routers && len(l.newerViews()) == 0 &&
-		!slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *cluster.Report) bool { return r.Forgetful })
+	forgetful := slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *cluster.Report) bool { return r.Forgetful })
+	if forgetful && silent.witnesses > 0 {
+		return false // those that have answered may have been put back too
+	}
+	vouched := 2*vouching > routers && len(l.newerViews()) == 0
 	return silent.nodes == 0 ||
 		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
 		listened >= fewStoresPatience && (heard.witnesses > 0 || vouched && heard.stores > silent.stores) ||

@@ -70,33 +70,38 @@ func TestControlOnOldDisksWaitsForTheStoresThatKnowBetter(test *testing.T) {
 }
 
 func TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter(test *testing.T) {
-	play(test, controlOnStores(4, 1), func(t *trial) {
-		old := slices.Concat(t.hosts[:3], t.hosts[4:])
-		t.Sleep(2 * time.Second)
-		var images []sim.Image
-		for _, h := range old {
-			images = append(images, h.machine.Disk.Copy())
-		}
-		t.await("moving a partition", 20*time.Second, func() error { return t.move(t.hosts[4], t.meters[0]) })
-		for range 30 {
-			t.await("writing", 15*time.Second, t.writeEverywhere)
-			t.Sleep(time.Second)
-		}
-		version, cut := t.routersView().Timeline.Version(), t.Now()
-		for _, h := range t.hosts {
-			t.takeDown(h, true)
-		}
-		for i, h := range old {
-			h.machine.Disk.Restore(images[i])
-			h.keptDown = 0
-		}
-		clear(t.elected) // Terms recur once a majority has forgotten them.
-		t.Sleep(80 * time.Second)
-		if t.hosts[0].node.Agent.View().Clock.Horizon > cut {
-			t.Fail(errors.New("control has gone on"))
-		}
-		t.requireAllGoOn(version)
-	}, func(s *cluster.Settings) { s.LateWindow = 10 * time.Second })
+	// A fifth store is outside control, and no witness if it was put back too.
+	for _, stores := range []int{4, 5} {
+		play(test, controlOnStores(stores, 1), putBackAllButTheFourth, func(s *cluster.Settings) { s.LateWindow = 10 * time.Second })
+	}
+}
+
+func putBackAllButTheFourth(t *trial) {
+	old := slices.Concat(t.hosts[:3], t.hosts[4:])
+	t.Sleep(2 * time.Second)
+	var images []sim.Image
+	for _, h := range old {
+		images = append(images, h.machine.Disk.Copy())
+	}
+	t.await("moving a partition", 20*time.Second, func() error { return t.move(t.with(cluster.Router)[0], t.meters[0]) })
+	for range 30 {
+		t.await("writing", 15*time.Second, t.writeEverywhere)
+		t.Sleep(time.Second)
+	}
+	version, cut := t.routersView().Timeline.Version(), t.Now()
+	for _, h := range t.hosts {
+		t.takeDown(h, true)
+	}
+	for i, h := range old {
+		h.machine.Disk.Restore(images[i])
+		h.keptDown = 0
+	}
+	clear(t.elected) // Terms recur once a majority has forgotten them.
+	t.Sleep(80 * time.Second)
+	if t.hosts[0].node.Agent.View().Clock.Horizon > cut {
+		t.Fail(errors.New("control has gone on"))
+	}
+	t.requireAllGoOn(version)
 }
 
 // retireForGood leaves a router out of the count.
