@@ -264,9 +264,23 @@ func TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk(test *testing.T) {
 		r.Sleep(witnessTime)
 		retire(r.stores[0])
 		r.requireState(r.stores[0], cluster.Retiring)
+		// This one was not given up, so only the loss keeps it.
+		later := r.addHost("", cluster.Store)
+		r.Sleep(4 * witnessTime)
+		r.takeDown(later, true)
+		r.Sleep(witnessTime)
+		retire(later)
+		r.await("replacing its replicas", recoveryLimit, func() error {
+			if r.routersView().HoldsReplica(later.Name) {
+				return fmt.Errorf("%s still has some", later.Name)
+			}
+			return nil
+		})
+		r.requireState(later, cluster.Retiring)
 		r.requireState(earlier, cluster.Retired)
 		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
 		r.check("control", err)
+		r.requireState(later, cluster.Retired)
 		r.requireState(r.stores[0], cluster.Retired)
 	})
 }
