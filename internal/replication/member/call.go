@@ -107,6 +107,8 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	}
 	if kind == rpc.KindWrite {
 		attempt = a.patiently(group, timeout, attempt)
+	} else if kind == rpc.KindQuery && a.View().Settings.Replicas >= 5 {
+		attempt = a.warily(attempt)
 	}
 	err := a.callLeader(group, timeout, attempt)
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {

@@ -93,19 +93,23 @@ func (a *Agent) seekDetour(addr string) {
 	})
 }
 
+// ping returns a call that any store refuses at once, since it does not lead control as a data group.
+func ping() []byte {
+	call := make([]byte, groupCallHead)
+	call[0] = groupCallVersion
+	return call
+}
+
 // scout tries the ways to a store once, and reports whether the detour goes on.
 func (a *Agent) scout(addr string, way *detour) bool {
 	d, round := &a.detours, sched.After(a.Runtime, scoutTime)
 	routers := append([]string{""}, d.nextScouts(a.View(), a.Endpoint.Addr(), way)...)
-	// A store says at once that it does not lead control as a data group.
-	ping := make([]byte, groupCallHead)
-	ping[0] = groupCallVersion
 	reached := make([]bool, len(routers))
 	_ = sched.Parallel(a.Runtime, len(routers), len(routers), func(i int) (err error) {
 		if i == 0 {
-			_, err = a.Endpoint.Call(addr, rpc.KindProbe, round.Left(), ping)
+			_, err = a.Endpoint.Call(addr, rpc.KindProbe, round.Left(), ping())
 		} else {
-			_, err = a.callVia(routers[i], addr, round.Left(), ping)
+			_, err = a.callVia(routers[i], addr, round.Left(), ping())
 		}
 		reached[i] = rpc.CodeOf(err) == rpc.NotLeader
 		return nil

@@ -55,5 +55,24 @@ func (a *Agent) patiently(group timeline.GroupID, timeout time.Duration, attempt
 	}
 }
 
+// warily wraps the attempts of one read, which are long, in a group that can do without two members. Once one has been
+// silent, any other must answer a ping before it gets an attempt. A shorter attempt would also end a slow page.
+func (a *Agent) warily(attempt attemptFunc) attemptFunc {
+	silent := ""
+	return func(addr string, timeout time.Duration) error {
+		allowed := sched.After(a.Runtime, timeout)
+		if silent != "" && addr != silent {
+			if _, err := a.Endpoint.Call(addr, rpc.KindProbe, min(timeout, minAttempt/2), ping()); rpc.CodeOf(err) == rpc.Unavailable {
+				return err
+			}
+		}
+		err := attempt(addr, allowed.Left())
+		if rpc.CodeOf(err) == rpc.Unavailable && allowed.Left() <= 0 {
+			silent = addr
+		}
+		return err
+	}
+}
+
 // attemptFunc tries a call at one member.
 type attemptFunc func(addr string, timeout time.Duration) error
