@@ -98,7 +98,8 @@ func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
 	for end := time.Unix(0, math.MaxInt64); len(bounds) < 2 || bounds[len(bounds)-1] < to; {
 		start := DayStart(year, month, day, zone)
 		if start.After(end) {
-			return steps{bounds: append(bounds, math.MaxInt64)}
+			bounds = append(bounds, math.MaxInt64)
+			break
 		}
 		if period == Month {
 			month++

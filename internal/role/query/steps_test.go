@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -28,6 +29,19 @@ func TestCalendarStepsBeginWhereTheLocalDateFirstChanges(t *testing.T) {
 			if !got.covers(from.UnixNano(), to.UnixNano()-1) || !slices.Equal(got.bounds[1:len(got.bounds)-1], want) {
 				t.Errorf("%s by %s: the %d bounds differ from the %d changes of date", name, layout, len(got.bounds), len(want))
 			}
+		}
+	}
+}
+
+func TestASkippedDayIsNoStepOfARangeWithNoEnd(t *testing.T) {
+	zone, err := time.LoadLocation("Pacific/Apia")
+	if err != nil {
+		t.Fatal(err)
+	}
+	bounds := calendarSteps(Day, zone, time.Date(2011, 1, 1, 0, 0, 0, 0, zone).UnixNano(), math.MaxInt64).bounds
+	for i := 1; i < len(bounds); i++ {
+		if bounds[i] <= bounds[i-1] {
+			t.Errorf("the step at %v is empty", time.Unix(0, bounds[i]).In(zone))
 		}
 	}
 }
