@@ -13,3 +13,12 @@
 **Cost.** The work of a caller that has left ends a round trip later. One whose stream ends after the answer has begun still counts as gone.
 
 **Considered first.** Ignoring the end, or an early one, would have had an overloaded router work through requests whose callers had long left.
+
+## What the tester of this fix found
+
+A `100 Continue` passed for the answer's beginning, so such a request was still ended. It no longer does, and the same test fails without that.
+
+**Open.** Two cases are left where no byte can be sent ahead, and `test/known/half-closed-client-is-misjudged.py` shows both.
+
+- A stream that ends once the answer has begun ends the read, which says that it is cut. Waiting for the answer's next bytes was considered. But every interrupted export looks the same, and a sparse one would then scan on for minutes.
+- A client that half-closes, reads all seven early bytes and then leaves is noticed only at the answer's first write or its timeout. That is new with the fix, and is kept as the lesser fault: it costs what a client that stayed would.

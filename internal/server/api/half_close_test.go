@@ -48,6 +48,14 @@ func TestARequestEndsWhenItsCallerLeavesAndNotWhenThatHasFinishedSending(t *test
 			w.Close()
 		}
 		w := r.dial()
+		w.send("POST / HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: 10\r\n\r\n")
+		w.expect(http.StatusContinue, "")
+		w.send("takes=20ms")
+		w.closeWrite()
+		<-began
+		w.expect(http.StatusOK, "whole")
+		w.Close()
+		w = r.dial()
 		w.send("GET /?takes=1h HTTP/1.1\r\nHost: x\r\n\r\n")
 		<-began
 		w.Close()

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"bytes"
 	"io"
 	"sync"
 	"time"
@@ -13,6 +14,8 @@ import (
 
 const (
 	answerStart = "HTTP/1."
+	// interimStart begins the line that asks for a body. The answer is still to come.
+	interimStart = "HTTP/1.1 100 "
 	// A proxy may need one byte to learn that its client has left, and another to say so.
 	probeEvery = 250 * time.Millisecond
 )
@@ -46,7 +49,7 @@ func (e *earlyAnswer) probe(stream io.Writer) bool {
 func (l *loan) Write(p []byte) (int, error) {
 	l.early.mu.Lock()
 	skip := min(l.early.sent, len(p))
-	l.early.sent, l.early.begun = l.early.sent-skip, true
+	l.early.sent, l.early.begun = l.early.sent-skip, !bytes.HasPrefix(p, []byte(interimStart))
 	l.early.mu.Unlock()
 	n, err := l.Conn.Write(p[skip:])
 	return skip + n, err
