@@ -114,6 +114,9 @@ func (n network) Attach(receiver rpc.Receiver) { n.receiver = receiver }
 // Transit is none, since frames arrive whole.
 func (n network) Transit(string) time.Duration { return 0 }
 
+// Congested is none too.
+func (n network) Congested() time.Duration { return 0 }
+
 func (n network) Stats() rpc.Stats { return n.stats }
 
 func (n network) Send(to string, header rpc.Header, parts [][]byte) error {

@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,4 +137,36 @@ func (l *dyingLeader) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout t
 func TestAPageThatBreaksOffAfterLongProgressIsAskedForAgain(t *testing.T) {
 	stores := manyPoints(querytest.Settings(time.Minute))
 	exportThrough(t, func(rt sched.Runtime) query.Agent { return &dyingLeader{Cluster: stores, rt: rt} })
+}
+
+// fullLink carries 80 kB a second, and reports its slow pages.
+type fullLink struct {
+	*querytest.Cluster
+	rt        sched.Runtime
+	congested time.Duration
+	pages     []int
+}
+
+func (l *fullLink) Congested() time.Duration { return l.congested }
+
+func (l *fullLink) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	page, err := l.Cluster.CallGroup(group, kind, timeout, body...)
+	took := time.Duration(len(page)) * time.Second / 80_000
+	sched.Sleep(l.rt, took)
+	if took > time.Second/2 {
+		l.congested += took - time.Second/2
+	}
+	l.pages = append(l.pages, len(page))
+	return page, err
+}
+
+func TestColdPagesShrinkOnALinkThatIsFull(t *testing.T) {
+	link := &fullLink{Cluster: manyColdPoints()}
+	exportThrough(t, func(rt sched.Runtime) query.Agent {
+		link.rt = rt
+		return link
+	})
+	if late := slices.Max(link.pages[len(link.pages)/2:]); late > 80_000 {
+		t.Errorf("a late page has %d bytes, and fills the link for over a second", late)
+	}
 }

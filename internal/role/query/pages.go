@@ -79,15 +79,15 @@ func (p *pages) call() (page, error) {
 	}
 	req.large = a.calls.large.Load()
 	req.pageBytes = min(req.pageBytes, a.calls.window.limit())
-	asked := a.reader.rt.Elapsed()
+	asked, congested := a.reader.rt.Elapsed(), a.reader.agent.Congested()
 	reply, err := a.calls.page(p.group, req.encode(), a.deadline)
 	var next page
 	if err == nil {
 		next, err = decodePage(reply)
 	}
 	now := a.reader.rt.Elapsed()
-	if next.flags&flagCold != 0 {
-		asked = min(now, max(asked+bucketAllowance, now-2*briskPage)) // such a page shrinks none
+	if next.flags&flagCold != 0 && a.reader.agent.Congested() == congested {
+		asked = min(now, max(asked+bucketAllowance, now-2*briskPage)) // such a page shrinks none, unless the link was slow
 	}
 	a.calls.window.observe(req.pageBytes, len(reply), asked, now)
 	if err == nil && req.large && next.flags&flagLarge != 0 {

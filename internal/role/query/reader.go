@@ -24,6 +24,8 @@ type Agent interface {
 	Covering(sel point.Selector, timeout time.Duration) (*cluster.View, error)
 	History(line *timeline.Timeline, from, to int64) (timeline.Volume, error)
 	CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error)
+	// Congested returns for how long so far pages have been reaching this node slowly.
+	Congested() time.Duration
 }
 
 // Reader answers queries on a router. An error with the code rpc.Invalid blames the query; any other may

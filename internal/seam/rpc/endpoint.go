@@ -85,6 +85,9 @@ func (e *Endpoint) Beat() *Beat { return e.beat }
 // Stats counts the traffic with other nodes.
 func (e *Endpoint) Stats() Stats { return e.net.Stats() }
 
+// Congested returns for how long so far slow frames have been arriving from any peer.
+func (e *Endpoint) Congested() time.Duration { return e.net.Congested() }
+
 // Handle sets the handler for a kind. The handler runs on the connection's reader, or on the caller's task if
 // the node calls itself, and must not block. Calls of a kind that has no handler fail as Unavailable.
 func (e *Endpoint) Handle(kind Kind, handler func(*Request)) {

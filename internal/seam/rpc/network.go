@@ -44,6 +44,8 @@ type Network interface {
 	Send(to string, header Header, body [][]byte) error
 	// Transit returns how long frames from a peer have so far spent arriving on the bulk lane.
 	Transit(from string) time.Duration
+	// Congested returns how long slow frames from any peer have.
+	Congested() time.Duration
 	Stats() Stats
 }
 

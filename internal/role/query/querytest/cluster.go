@@ -121,6 +121,9 @@ func (c *Cluster) History(*timeline.Timeline, int64, int64) (timeline.Volume, er
 	return c.Folded, nil
 }
 
+// Congested implements query.Agent.
+func (c *Cluster) Congested() time.Duration { return 0 }
+
 // CallGroup implements query.Agent.
 func (c *Cluster) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration, body ...[]byte) (_ []byte, err error) {
 	c.mu.Lock()

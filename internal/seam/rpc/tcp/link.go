@@ -218,7 +218,7 @@ func (l *link) read(conn *connection) {
 	defer context.AfterFunc(n.life, func() { l.drop(conn, net.ErrClosed) })()
 	d := decoder{source: conn.Conn}
 	if l.route.bulk {
-		d.bodies = timedReader{conn.Conn, &l.transit}
+		d.bodies = &timedReader{Reader: conn.Conn, transit: &l.transit, congestion: &n.congestion}
 	}
 	for {
 		header, body, err := d.next()

@@ -46,6 +46,7 @@ type Network struct {
 	life       context.Context
 	end        context.CancelFunc
 	strangers  strangers
+	congestion congestion
 	complaints sync.Map    // when each was last logged
 	called     atomic.Bool // a peer has dialled this node
 
@@ -112,6 +113,9 @@ func (n *Network) Send(to string, header rpc.Header, body [][]byte) error {
 func (n *Network) Transit(from string) time.Duration {
 	return n.link(route{from, true}).transit.total()
 }
+
+// Congested implements rpc.Network.
+func (n *Network) Congested() time.Duration { return n.congestion.total() }
 
 // Stats implements rpc.Network.
 func (n *Network) Stats() rpc.Stats {

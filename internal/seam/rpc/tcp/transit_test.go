@@ -84,3 +84,31 @@ func TestAQueryEndsWhenItsLinkIsSilentOrHasTimeToSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFramesThatArriveSlowlyShowCongestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		var slow congestion
+		reader := &timedReader{Reader: near, transit: new(transit), congestion: &slow}
+		receive := func(pieces int) time.Duration {
+			go func() {
+				for range pieces {
+					time.Sleep(100 * time.Millisecond)
+					_, _ = far.Write([]byte{0})
+				}
+			}()
+			if _, err := io.ReadFull(reader, make([]byte, pieces)); err != nil {
+				t.Fatal(err)
+			}
+			return slow.total()
+		}
+		for range 10 {
+			if got := receive(4); got != 0 {
+				t.Fatalf("frames of 0.4 s count for %v", got)
+			}
+		}
+		if got := receive(20); got != 2*time.Second-slowFrame {
+			t.Errorf("a frame of 2 s counts for %v", got)
+		}
+	})
+}
