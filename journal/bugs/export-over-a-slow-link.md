@@ -40,6 +40,23 @@ A frame that brings no byte for 3 s stops counting. Counting any traffic as prog
 A store that stops within a page is left up to 3 s later. A call can now outlast its query, so every page is fetched on a task of its own, which adds a handover to a read of one group (not timed). The window stays, to keep small reads quick beside a large one.
 A call that fails after such progress is made again (`TestAPageThatBreaksOffAfterLongProgressIsAskedForAgain` in `internal/role/query`).
 
-The case now passes at 4 and at 2 Mbit/s. **Open:** it fails at 1 Mbit/s for six stores. Sampling the sockets each second showed why. The shared queue grows to 4 or 5 s, and each store gets through in bursts of 64 KiB, up to 10 s apart, which is beyond the 3 s that count as arriving.
-Attempts are then repeated, and a socket comes to hold over two pages. Counting every peer's frames would cover that,
-but would keep a busy router from leaving a paused leader. `test/known/cold-export-over-a-slow-link-fails.py` now has that rate, and is expected to fail.
+The case then passed at 4 and at 2 Mbit/s, and failed at 1 Mbit/s for six stores. Sampling the sockets each second showed why. The shared queue grows to 4 or 5 s, and each store gets through in bursts of 64 KiB, up to 10 s apart, which is beyond the 3 s that count as arriving.
+Attempts are then repeated, and a socket comes to hold over two pages.
+
+## A full link is told from a slow bucket
+
+A node now adds up the time in which frames that take over 0.5 s are arriving from any peer. A cold page that took long meanwhile shrinks the next, as a hot one does. No wait has changed.
+`TestColdPagesShrinkOnALinkThatIsFull` in `internal/role/query` fails without it, and `TestOnlyFramesThatArriveSlowlyShowCongestion` in `internal/seam/rpc/tcp` covers the count. It costs a look at the clock for each read of a bulk frame.
+
+Each run of the case makes up to three tries, and a whole answer takes about 90 s at 1 Mbit/s.
+
+| Version | Runs at 1 Mbit/s that passed on the first try | Within three | Outcome |
+|---|--:|--:|---|
+| Before | 0 of 1 | 0 | |
+| Cold pages shrink | 3 of 4 | 4 | Kept |
+| A call that breaks off is made again for the smallest page | 0 of 3 | 1 | Dropped |
+| Both | 4 of 4 | 4 | Dropped: too few runs to show a gain, and it fails at 0.5 Mbit/s too |
+| Both, and other peers' slow frames stop a call's clock for up to 30 s | 1 of 1 | 1 | Dropped in review: beside a slow export, any read would wait 30 s more for a paused leader, and minutes for a dead group |
+
+**Open.** At 0.5 Mbit/s the queue still outlasts an attempt, and a store that gets no share passes for silent. Only the last version passed there, on its third try.
+`test/known/cold-export-over-a-slow-link-fails.py` now has that rate, and is expected to fail.

@@ -11,3 +11,6 @@
 **Cost.** Large answers take more system calls. The port no longer offers Multipath TCP. Nothing changes for a write.
 
 **Test.** `TestAWriteGoesOnOnceItsClientHasReadALittle` in `internal/server/front` fails without the option. Its first form passed without it: a new write tries at once, and only a blocked one waits for the third.
+
+**After a fast start.** The tester of the fixes to reads, a model, found that a client which first reads quickly needs more, presumably since its kernel's buffer and steps have grown. At 5 kB a second 3 of 3 were cut, at 7 kB 1 of 9, and at 12 kB none of 9.
+The manual said 5 kB, and now says 12. The server is unchanged, and the cut is reported.

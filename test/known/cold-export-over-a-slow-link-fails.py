@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """An answer whose pages keep arriving must finish, in either tier.
 
-600,000 raw points are cold, on 6 stores whose link to the router carries 1 Mbit/s. Nothing is down.
+600,000 raw points are cold, on 6 stores whose link to the router carries 512 kbit/s. Nothing is down.
 Expected: whole. Got: a store that gets no share of the link for a while counts as silent.
 TRIGGER=0: the link carries 4 Mbit/s. STORES and RATE override. Needs tc.
 """
@@ -20,7 +20,7 @@ def case() -> tuple[bool, str]:
     assert c.read()[0] == 600_000
     subprocess.run(["nft", "-f", "-"], check=True, text=True, input=f"""table ip slow {{ chain out {{ type filter hook output priority 0;
         meta skgid {{ {",".join(str(n.gid) for n in c.stores)} }} tcp sport 7086 meta length > 1000 meta priority set "1:2"; }}; }}""")
-    for command in ["ip link set lo mtu 1500", "tc qdisc add dev lo root handle 1: htb", f"tc class add dev lo parent 1: classid 1:2 htb rate {os.environ.get('RATE', '1mbit' if TRIGGER else '4mbit')}"]:
+    for command in ["ip link set lo mtu 1500", "tc qdisc add dev lo root handle 1: htb", f"tc class add dev lo parent 1: classid 1:2 htb rate {os.environ.get('RATE', '512kbit' if TRIGGER else '4mbit')}"]:
         subprocess.run(command.split(), check=True, capture_output=True)
     seen = [f"{len({p['group'] for p in c.partitions()})} groups"]
     for _ in range(3):
