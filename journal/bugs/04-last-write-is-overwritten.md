@@ -119,13 +119,10 @@ The test judges that from processes and reports, and not from the lineage (`doub
 
 **Cause.** The leader had stepped down, and knew that it had answered nothing above its commit index. Its disk did not say so.
 
-**Fix.** A leader that steps down with open entries notes that (`resign` in `tail.go`). Only a leader answers its own entries, so such a tail is not in doubt. That also covers a leader that is cut off while a follower restarts.
-
-**Test.** `TestAWriteThatItsLeaderGaveUpOnIsNoLossHoweverLateThatReturns`.
-
-**Cost.** One small write to the log at such a step down, from cluster format 2.
+**Tried, and undone.** A leader that stepped down with open entries noted that, and its tail was then not in doubt, since only a leader answers its own entries. But a router repeats the same points, and the next leader acknowledges them.
+The tester of that fix, a model, rolled the other two disks back, and the tail was deleted as the last copy, in silence. That is worse than a false declaration. `TestAWriteThatItsLeaderGaveUpOnMayStillBeTheLastCopy` fails with the note.
 
 **An old disk brought back a tail that had been salvaged**, and by then it was cold (seed 2000840012 of the simulator). One that control has settled is no longer in doubt: `TestATailThatAnOldDiskBringsBackAfterItsSalvageIsNoLoss`.
 
-**What is left.** A leader that dies with the others, before it steps down, or a follower's tail. The disks are then those of the rollback above, so either this is declared or that drops a last copy in silence. We chose to declare.
+**What is left.** Any other tail that returns once it is cold. The disks are then those of a rollback, so either this is declared or that drops a last copy in silence. We chose to declare.
 `test/known/unanswered-write-that-goes-cold-is-declared-lost.py` shows it.

@@ -47,8 +47,6 @@ type copyRecord struct {
 	HoleEnd               uint64 // as in cluster.AsideReport
 	// Tail is set if the replica went on, and replaced these entries above Hard.Commit in the log that the copy shares.
 	Tail []wal.Entry `json:",omitempty"`
-	// Resigned is the last reign that the replica gave up with entries open, and the index above which it acknowledged nothing.
-	Resigned cluster.Stamp `json:",omitzero"`
 }
 
 // Copy is what remains of a replica that was set aside.
@@ -113,7 +111,7 @@ func (r *Replica) record(why doubt) copyRecord {
 	term, _ := r.log.term(last)
 	return copyRecord{
 		doubt: why, Disk: r.host.marks.disk(), Replica: r.note, Hard: r.hard, Lineage: r.lineage, Reach: last, ReachTerm: term, End: last,
-		Whole: why.Sound && r.isVoter(r.ID), Resigned: r.resigned,
+		Whole: why.Sound && r.isVoter(r.ID),
 	}
 }
 

@@ -97,7 +97,6 @@ func (r *Replica) changeRole(ready raft.Ready) {
 	if was && !r.leading {
 		r.logger.Info("no longer leading")
 		r.failProposals(r.hard.Commit)
-		r.resign()
 	}
 	r.changed.Changed()
 }

@@ -19,11 +19,10 @@ const (
 	selfKey     = "self"
 	rosterKey   = "roster"
 	barredKey   = "barred"
-	replicaKey  = "replica/"  // and a group
-	hardKey     = "hard/"     // and a group
-	resignedKey = "resigned/" // and a group
-	markKey     = "mark/"     // and a disk
-	callerKey   = "node/"     // and a name given to SaveNote
+	replicaKey  = "replica/" // and a group
+	hardKey     = "hard/"    // and a group
+	markKey     = "mark/"    // and a disk
+	callerKey   = "node/"    // and a name given to SaveNote
 	noteVersion = 1
 )
 
@@ -155,7 +154,6 @@ func (h *Host) recoverLog() (err error) {
 			h.wal.Close()
 			return err
 		}
-		n.read(r.resignedKey(), &r.resigned)
 		r.finished = true // until it is launched
 		h.stored = append(h.stored, r)
 	}

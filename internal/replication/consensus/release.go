@@ -95,10 +95,10 @@ func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
 	return group.RebuiltAt == c.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
 }
 
-// suspect reports whether the group has replaced entries of the copy that may have been acknowledged, and control has yet to settle them.
+// suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to settle them.
 func (c *Copy) suspect(a account) bool {
 	return !c.host.group(c.Replica.Group).HasSettled(c.last()) &&
-		!a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.Lineage, c.parting(a)) && !c.unanswered(c.parting(a))
+		!a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.Lineage, c.parting(a))
 }
 
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.

@@ -47,10 +47,9 @@ type Replica struct {
 	mu          sync.Mutex
 	node        *raft.RawNode
 	log         *raftLog
-	lineage     lineage       // of the log
-	following   uint64        // the id of the last reign that the replica led or vetted
-	keepingTail bool          // it follows no new leader until that is done
-	resigned    cluster.Stamp // see resign
+	lineage     lineage // of the log
+	following   uint64  // the id of the last reign that the replica led or vetted
+	keepingTail bool    // it follows no new leader until that is done
 	hard        hardState
 	note        replicaNote
 	confs       []confAt // the membership at the checkpoint, and each change since

@@ -145,7 +145,7 @@ func (h *Host) launch(replicas ...*Replica) {
 func (h *Host) drop(replicas []*Replica, notes ...wal.Note) {
 	for _, r := range replicas {
 		r.stop()
-		notes = append(notes, wal.Note{Key: fmt.Sprint(replicaKey, r.Group)}, wal.Note{Key: r.hardKey}, wal.Note{Key: r.resignedKey()})
+		notes = append(notes, wal.Note{Key: fmt.Sprint(replicaKey, r.Group)}, wal.Note{Key: r.hardKey})
 	}
 	if len(notes) > 0 {
 		h.writeAndWait(append(notes, jsonNote(rosterKey, h.revision))...)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -15,23 +14,6 @@ import (
 // leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. Unless that
 // leader's reign is seamless, this cannot be told from a tail that never had a majority. A tail is therefore kept as a copy, and
 // salvaged. Its writes were answered as stored or as unknown, so either may be stored.
-
-// resign notes that a leader has stopped leading with entries that it has not acknowledged, and now never will. No other can.
-func (r *Replica) resign() {
-	if r.Group == cluster.ControlGroup || r.log.last() <= r.hard.Commit || r.host.view.Load().Format < cluster.Format2 {
-		return
-	}
-	r.resigned = cluster.Stamp{Reign: r.lineage.newest().ID, Index: r.hard.Commit}
-	r.host.write(nil, []wal.Note{r.hard.note(r.hardKey), jsonNote(r.resignedKey(), r.resigned)}, func() {})
-}
-
-func (r *Replica) resignedKey() string { return fmt.Sprint(resignedKey, r.Group) }
-
-// unanswered reports whether the copy's entries above an index are all such.
-func (c *copyRecord) unanswered(above uint64) bool {
-	own := c.Resigned.Reign
-	return own != 0 && above >= c.Resigned.Index && c.Lineage.stamp(above+1).Reign == own && c.last().Reign == own
-}
 
 // mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
 func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
@@ -52,7 +34,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
 	_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
 	record := copyRecord{
 		doubt: doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
-		Replica: r.note, Hard: hardState{Commit: parting}, Reach: last.Index, End: last.Index, Resigned: r.resigned,
+		Replica: r.note, Hard: hardState{Commit: parting}, Reach: last.Index, End: last.Index,
 	}
 	record.Replica.ID = 0 // control must not take it for the member
 	r.keepingTail, tail = true, slices.Clone(tail)

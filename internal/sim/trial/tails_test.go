@@ -157,29 +157,32 @@ func TestAnUnansweredWriteThatClashesIsNoLossAfterAPowerCut(test *testing.T) {
 	})
 }
 
-func TestAWriteThatItsLeaderGaveUpOnIsNoLossHoweverLateThatReturns(test *testing.T) {
+// The next leader acknowledges the router's retry, and forgets it with the third store.
+func TestAWriteThatItsLeaderGaveUpOnMayStillBeTheLastCopy(test *testing.T) {
 	stage(test, shortWindow, true, func(r *ruin) {
 		r.writeOnce()
-		group := r.firstGroup()
-		leader := r.leaderOf(group)
+		r.cold.Failure = 1 // so that no manifest tells of the write
+		leader := r.leaderOf(r.firstGroup())
 		others := slices.DeleteFunc(slices.Clone(r.stores), func(h *host) bool { return h == leader })
-		for _, h := range others {
-			r.takeDown(h, true)
-		}
-		if r.ask(r.writer, func() error { return r.write(r.writer, r.liveLines()) }) == nil {
-			test.Error("one store acknowledged the write")
-		}
+		mend, mendControl := r.sever([]*host{leader}, others), r.isolate(r.with(cluster.Control))
+		images := []sim.Image{others[0].machine.Disk.Copy(), others[1].machine.Disk.Copy()}
+		lines := r.liveLines()[:1]
+		r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+		r.Sleep(time.Second)
 		r.takeDown(leader, true)
-		for _, h := range others {
+		for i, h := range others {
+			r.takeDown(h, true)
+			h.machine.Disk.Restore(images[i])
 			h.keptDown--
 		}
+		mend()
+		mendControl()
+		r.forgetEchoes()
+		r.cold.Failure = 0
 		r.writeFor(8*shortWindow, time.Second)
 		leader.keptDown--
 		r.Sleep(4 * witnessTime)
-		r.await("letting the copies go", recoveryLimit, r.nothingAside)
-		if g := r.routersView().Groups[group]; g.ReckonedAt != 0 {
-			test.Errorf("a gap was declared: %+v", g)
-		}
+		r.requireDeclared(lines)
 	})
 }
 
