@@ -12,42 +12,52 @@ import (
 // An attempt is cut short so that a call can outlive a leader that falls silent. On slow disks no write is stored in that
 // time, however often it is sent. So a member that a write comes back to, and that is silent again, gets all the time of later ones.
 
-// patience has, for each group, the member that gets such time.
+// A write takes one sync at least and four at most, so its attempt may take paceSlack times as long as the group's last.
+const paceSlack = 5
+
+type pace struct {
+	slow string        // the member that gets all the time
+	took time.Duration // by the last attempt that succeeded
+}
+
 type patience struct {
-	mu   sync.Mutex
-	slow map[timeline.GroupID]string
+	mu    sync.Mutex
+	paces map[timeline.GroupID]pace
 }
 
-func (p *patience) get(group timeline.GroupID) string {
+func (p *patience) get(group timeline.GroupID) pace {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.slow[group]
+	return p.paces[group]
 }
 
-func (p *patience) set(group timeline.GroupID, addr string) {
+func (p *patience) change(group timeline.GroupID, edit func(pace) pace) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.slow == nil {
-		p.slow = map[timeline.GroupID]string{}
+	if p.paces == nil {
+		p.paces = map[timeline.GroupID]pace{}
 	}
-	p.slow[group] = addr
+	p.paces[group] = edit(p.paces[group])
 }
 
 // patiently wraps the attempts of one write, which has a timeout. A quick answer ends the patience.
 func (a *Agent) patiently(group timeline.GroupID, timeout time.Duration, attempt attemptFunc) attemptFunc {
 	deadline, silent := sched.After(a.Runtime, timeout), ""
 	return func(addr string, allowed time.Duration) error {
-		slow, began := a.leaders.patience.get(group), a.Runtime.Elapsed()
-		if addr == slow {
+		last, began := a.leaders.patience.get(group), a.Runtime.Elapsed()
+		allowed = max(allowed, min(paceSlack*last.took, deadline.Left()))
+		if addr == last.slow {
 			allowed = deadline.Left()
 		}
 		err := attempt(addr, allowed)
 		switch took := a.Runtime.Elapsed() - began; {
-		case err == nil && slow != "" && took < minAttempt/2:
-			a.leaders.patience.set(group, "")
+		case err == nil && took < minAttempt/2:
+			a.leaders.patience.change(group, func(pace) pace { return pace{took: took} })
+		case err == nil:
+			a.leaders.patience.change(group, func(p pace) pace { return pace{p.slow, took} })
 		case rpc.CodeOf(err) != rpc.Unavailable || took < allowed:
 		case addr == silent:
-			a.leaders.patience.set(group, addr)
+			a.leaders.patience.change(group, func(p pace) pace { return pace{addr, p.took} })
 		default:
 			silent = addr
 		}

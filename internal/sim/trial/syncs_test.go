@@ -2,6 +2,7 @@ package trial
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,4 +77,46 @@ func TestGroupsServeOnSlowDisks(test *testing.T) {
 			}
 		})
 	}
+}
+
+// With a voter away a write takes two rounds, and each may first wait for a sync that is under way.
+func TestWritesOfTwoRoundsOutlastAnAttemptAndAreStillStored(test *testing.T) {
+	for sync := 200 * time.Millisecond; sync <= 600*time.Millisecond; sync += 40 * time.Millisecond {
+		play(test, controlApart(3), func(t *trial) {
+			stores := t.with(cluster.Store)
+			t.takeDown(stores[2], false)
+			t.Sleep(6 * time.Second)
+			slowSyncs(sync, stores...)
+			var longest time.Duration
+			var refusals int
+			for range 3 {
+				t.Go(func() { t.probe(&longest, &refusals) })
+				t.Sleep(90 * time.Millisecond)
+			}
+			t.Sleep(10 * time.Second)
+			refusals = 0
+			if t.Sleep(20 * time.Second); refusals > 0 {
+				test.Errorf("with syncs of %v, %d writes were refused", sync, refusals)
+			}
+		})
+	}
+}
+
+// Control has one entry under way at a time, so its followers' disks rest while the leader's stalls.
+func TestASlowDiskThatRestsDoesNotPassForAQuickOne(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		slowSyncs(700*time.Millisecond, t.hosts...)
+		t.Sleep(5 * time.Second)
+		members := t.with(cluster.Control)
+		term := func(h *host) uint64 { return h.node.Host.Replica(cluster.ControlGroup).Leads() }
+		leader := members[slices.IndexFunc(members, func(h *host) bool { return term(h) != 0 })]
+		before := term(leader)
+		for range 5 {
+			leader.machine.Disk.Stall(3500 * time.Millisecond)
+			t.Sleep(10 * time.Second)
+		}
+		if term(leader) != before {
+			t.Fail(fmt.Errorf("%s has given way to a member that is as slow", leader.Name))
+		}
+	})
 }
