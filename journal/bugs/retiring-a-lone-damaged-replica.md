@@ -52,5 +52,5 @@ Not giving the group up would have refused its writes for as long as the cold st
 | A sector failed for 90 s. Its 1,024 points stayed lost after it read again, and `--accept-loss` deleted the whole file | A salvage that had ended was final | A file that the device refused is read again every 30 s, and before its copy goes. If it is whole, salvage begins again. That holds for any number of replicas | `TestPointsThatSalvageCouldNotReadComeBackOnceTheErrorPasses` |
 | Two groups on one disk started again together. Salvage filled the disk, and all writes were refused | Each asked only for room for its own files, once over | The room must do for all damaged replicas and all copies of the store, four times over. Two groups of 98 MB took 1.7 times that, in samples 20 s apart | `TestALoneReplicaStartsAgainOnlyWithRoomToSpare`, for one group. The tester's script has two, and holds |
 
-**Cost.** With less room the group goes on beside the file, as before the first fix: reads of its time fail, and nothing later is sealed, until the disk grows or the store is retired.
+**Cost.** With less room the group goes on beside the file, as before the first fix: reads of its time fail, and nothing later is sealed, until the disk grows or the store is retired. `test/known/lone-damaged-replica-waits-for-room.py` shows it.
 A read error in a copy's log is still tried again only at a restart.
