@@ -6,10 +6,12 @@
 
 **Cause.** Such a write takes up to four syncs, which was just over an attempt's 1.1 s. The router sent it again, and a conflict after an unanswered attempt is `unavailable`. The [rule for slow leaders](72-slow-syncs-elect-no-leader.md) began only after a write had failed, and ended at the next quick answer.
 
-**Fix.** An attempt may take five times as long as the group's last successful one, within the write's own time.
+**Fix.** An attempt may take five times as long as the group's last successful one, within the write's own time. Beyond its usual time, the store must say every 0.2 s that it still leads and would take a write.
 
 **Tried.** A cap of twice the usual time, to leave some for another leader, refused writes at 480 ms that had passed before. Answering without the second round would have given up safety for time.
 
-**Cost.** If a group's last write took over 0.45 s and its leader then falls silent, writes may be refused until control has noticed, for about 3 s.
+The first version asked the store nothing. Its tester, a model, showed that one slow sync, however long ago, then let a paused store take all of a write's time (`TestOneSlowWriteBuysAStoreThatThenFreezesNoTime`).
+
+**Cost.** After a slow write, a silent leader holds the next up to 0.2 s longer. A write with conflicts that is under way when syncs turn slow can still get a 503.
 
 **Test.** `TestWritesOfTwoRoundsOutlastAnAttemptAndAreStillStored` fails without the fix at syncs of 280, 320 and 360 ms.

@@ -98,15 +98,15 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
 	doubt := false
-	attempt := func(addr string, timeout time.Duration) (err error) {
-		head := binary.LittleEndian.AppendUint32(append(request[0][:0], groupCallVersion), uint32(group))
-		request[0] = a.leaders.echo(group, a.View()).Append(head)
-		reply, err = a.callStore(addr, kind, timeout, request)
+	try := func(addr string, timeout time.Duration, more func() time.Duration) (err error) {
+		request[0] = a.appendHead(request[0][:0], group)
+		reply, err = a.callStore(addr, kind, timeout, more, request)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	}
+	attempt := func(addr string, timeout time.Duration) error { return try(addr, timeout, nil) }
 	if kind == rpc.KindWrite {
-		attempt = a.patiently(group, timeout, attempt)
+		attempt = a.patiently(group, timeout, try)
 	} else if kind == rpc.KindQuery && a.View().Settings.Replicas >= 5 {
 		attempt = a.warily(attempt)
 	}
@@ -119,6 +119,10 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 		return Doubted(reply, err)
 	}
 	return reply, err
+}
+
+func (a *Agent) appendHead(to []byte, group timeline.GroupID) []byte {
+	return a.leaders.echo(group, a.View()).Append(binary.LittleEndian.AppendUint32(append(to, groupCallVersion), uint32(group)))
 }
 
 // Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have

@@ -48,7 +48,7 @@ func (a *Agent) startDetours() {
 }
 
 // callStore makes one attempt at a call to a group, and notes how the store's own link served it.
-func (a *Agent) callStore(addr string, kind rpc.Kind, timeout time.Duration, request [][]byte) ([]byte, error) {
+func (a *Agent) callStore(addr string, kind rpc.Kind, timeout time.Duration, more func() time.Duration, request [][]byte) ([]byte, error) {
 	sent := a.Runtime.Elapsed()
 	if kind == rpc.KindWrite {
 		if via := a.detours.take(addr, sent); via != "" {
@@ -56,7 +56,7 @@ func (a *Agent) callStore(addr string, kind rpc.Kind, timeout time.Duration, req
 			return a.callVia(via, addr, timeout, request...)
 		}
 	}
-	reply, err := a.Endpoint.Call(addr, kind, timeout, request...)
+	reply, err := a.Endpoint.CallLonger(addr, kind, timeout, more, request...)
 	a.waits.note(addr, kind, a.Runtime.Elapsed()-sent, err)
 	if kind == rpc.KindWrite && rpc.CodeOf(err) == rpc.Unavailable {
 		a.seekDetour(addr)

@@ -12,8 +12,12 @@ import (
 // An attempt is cut short so that a call can outlive a leader that falls silent. On slow disks no write is stored in that
 // time, however often it is sent. So a member that a write comes back to, and that is silent again, gets all the time of later ones.
 
-// A write takes one sync at least and four at most, so its attempt may take paceSlack times as long as the group's last.
-const paceSlack = 5
+const (
+	// A write takes one sync at least and four at most, so its attempt may take paceSlack times as long as the group's last.
+	paceSlack = 5
+	// Beyond its usual time, that holds only while the member says within vouchTime, again and again, that it would take a write.
+	vouchTime = 200 * time.Millisecond
+)
 
 type pace struct {
 	slow string        // the member that gets all the time
@@ -41,15 +45,23 @@ func (p *patience) change(group timeline.GroupID, edit func(pace) pace) {
 }
 
 // patiently wraps the attempts of one write, which has a timeout. A quick answer ends the patience.
-func (a *Agent) patiently(group timeline.GroupID, timeout time.Duration, attempt attemptFunc) attemptFunc {
+func (a *Agent) patiently(group timeline.GroupID, timeout time.Duration, try func(string, time.Duration, func() time.Duration) error) attemptFunc {
 	deadline, silent := sched.After(a.Runtime, timeout), ""
 	return func(addr string, allowed time.Duration) error {
 		last, began := a.leaders.patience.get(group), a.Runtime.Elapsed()
-		allowed = max(allowed, min(paceSlack*last.took, deadline.Left()))
+		longest := sched.After(a.Runtime, min(paceSlack*last.took, deadline.Left()))
 		if addr == last.slow {
 			allowed = deadline.Left()
 		}
-		err := attempt(addr, allowed)
+		err := try(addr, allowed, func() time.Duration {
+			if longest.Left() <= 0 {
+				return 0
+			}
+			if _, err := a.Endpoint.Call(addr, rpc.KindProbe, min(vouchTime, longest.Left()), a.appendHead(nil, group)); err != nil {
+				return 0
+			}
+			return min(vouchTime, longest.Left())
+		})
 		switch took := a.Runtime.Elapsed() - began; {
 		case err == nil && took < minAttempt/2:
 			a.leaders.patience.change(group, func(pace) pace { return pace{took: took} })

@@ -110,6 +110,11 @@ func (e *Endpoint) Send(addr string, kind Kind, body ...[]byte) {
 // Call sends a request and waits for the reply. Every error is an *Error. The body is the caller's again once
 // Call has returned.
 func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	return e.CallLonger(addr, kind, timeout, nil, body...)
+}
+
+// CallLonger is Call. Whenever its time is up it asks more, if that is set, how much longer to wait.
+func (e *Endpoint) CallLonger(addr string, kind Kind, timeout time.Duration, more func() time.Duration, body ...[]byte) ([]byte, error) {
 	c := &call{peer: addr, kind: kind, answered: e.rt.NewSignal()}
 	e.mu.Lock()
 	e.lastCall++
@@ -120,8 +125,14 @@ func (e *Endpoint) Call(addr string, kind Kind, timeout time.Duration, body ...[
 	if err := e.send(addr, Header{Kind: kind, Role: Question, Call: id}, body); err != nil {
 		e.finish(id, nil, nil, &Error{CodeOf(err), err.Error()})
 	}
-	if !e.await(c, timeout) {
-		e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
+	for wait := timeout; !e.await(c, wait); timeout += wait {
+		if wait = 0; more != nil {
+			wait = more()
+		}
+		if wait <= 0 {
+			e.finish(id, nil, nil, Errorf(Unavailable, "%s did not answer within %v", addr, timeout.Round(time.Millisecond)))
+			break
+		}
 	}
 	return c.body, c.err
 }

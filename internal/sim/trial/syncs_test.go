@@ -102,6 +102,20 @@ func TestWritesOfTwoRoundsOutlastAnAttemptAndAreStillStored(test *testing.T) {
 	}
 }
 
+func TestOneSlowWriteBuysAStoreThatThenFreezesNoTime(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		stores := t.with(cluster.Store)
+		t.Sleep(5 * time.Second)
+		mend := t.slowDown(0, stores[:1])
+		slowSyncs(700*time.Millisecond, stores[0])
+		t.check("a router", t.writeEverywhere())
+		mend()
+		t.Sleep(15 * time.Second)
+		stores[0].process.Pause()
+		t.check("a router", t.writeEverywhere())
+	})
+}
+
 // Control has one entry under way at a time, so its followers' disks rest while the leader's stalls.
 func TestASlowDiskThatRestsDoesNotPassForAQuickOne(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
