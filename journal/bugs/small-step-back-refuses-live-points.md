@@ -9,6 +9,9 @@ The test for this then showed a second case, with no stop: after an hour, cluste
 
 **Fix.** After a stop, the horizon follows no step back of over a second. Cluster time follows one only if most nodes' clocks show it, or after `accept-clocks`.
 
-**Cost.** If clocks come back from a stop up to 10 s fast and are then mended, scheme changes take that much longer for an hour.
+The tester of that fix, a model, found two more. A step of 2 s kept cluster time from ever making up for the stop, with no alarm, so the nodes' clocks now overrule a step that status does not name.
+And a step by the very length of the stop passed for clocks that had been mended (`TestAStepBackOfAllClocksByTheLengthOfAStopRefusesNoLivePoint`). After a stop nothing does now.
+
+**Cost.** If clocks come back from a stop fast and are then mended, scheme changes take that much longer for an hour, or until `accept-clocks`.
 
 **Test.** All three cases of `TestASmallStepBackOfControlsClocksRefusesNoLivePoint` fail without the fix.

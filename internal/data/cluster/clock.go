@@ -53,6 +53,11 @@ type Clock struct {
 // Now returns the time that live points are taken to bear. Nothing is deleted or refused as too old by it.
 func (c Clock) Now() int64 { return c.Time + int64(c.Followed) }
 
+// FallsShort reports whether clocks that show a jump have plainly gone back from what the horizon has followed.
+func (c Clock) FallsShort(jump time.Duration) bool {
+	return c.Followed-jump > max(SmallJump, jump/JumpNoiseShare)
+}
+
 // WithClock returns v with the clock c, or v itself if c is no newer or is not for v's schemes.
 func (v *View) WithClock(c Clock) *View {
 	if c.Version != v.Clock.Version || c.Hash != v.Clock.Hash || c.Horizon <= v.Clock.Horizon {
@@ -82,7 +87,7 @@ func (v *View) ClockProblems(shared bool) (problems []Problem) {
 		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they and most nodes' clocks stay so for %v more.",
 			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
 	}
-	if c.Jump >= -SmallJump && c.Followed-c.Jump > max(SmallJump, c.Jump/JumpNoiseShare) {
+	if c.Jump >= -SmallJump && c.FallsShort(c.Jump) {
 		problems = append(problems, Problemf("clock", "Live points are taken to bear %s, and most control members' clocks have gone back %v from that. If they are right, run `wattshed accept-clocks`.",
 			stamp(c.Now()), (c.Followed-c.Jump).Round(time.Second)))
 	}

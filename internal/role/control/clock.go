@@ -268,6 +268,10 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 		c.Adrift, c.JumpFor = true, 0
 	}
 	c.Adrift = c.Adrift && (slow || k.reckons(now)) // a new leader has yet to hear most nodes
+	// A step back that is too small for status to name must not keep cluster time from making up for a stop, so the nodes overrule it.
+	if passed, _ := members.poll(steady + int64(c.Followed+jump)/2); c.Resumed && passed && jump < c.Followed-jumpNoise && !c.FallsShort(jump) {
+		jump = c.Followed
+	}
 	// Time in which no clock was read does not show that a jump has lasted.
 	watched := min(now-k.at, 2*settings.Pulse())
 	k.at = now
@@ -300,9 +304,9 @@ func (k *timekeeper) follow(c cluster.Clock, members clocks, jump, crowdAhead ti
 		k.crowdOrigin = members.crowd[members.nodes/2] - int64(k.at)
 	}
 	// Clocks that return to cluster time have been mended. Any other step back is a jump of its own, and live points go on as they were.
-	// After a stop cluster time is itself behind, so that holds for a small step too, and for a return that other nodes do not share.
+	// After a stop cluster time is itself behind, so that holds for a return to it too, and for a small step.
 	back := c.Resumed && jump < c.Followed-jumpNoise
-	followable := jump > c.Followed && (shared || c.Resumed) || jump.Abs() <= jumpNoise && (!back || !shared)
+	followable := jump > c.Followed && (shared || c.Resumed) || jump.Abs() <= jumpNoise && !back
 	small := (jump-c.Followed).Abs() <= cluster.SmallJump && !back && (!c.Adrift || jump > c.Followed)
 	if c.JumpFor >= cluster.HorizonPatience && followable || small {
 		c.Followed = max(jump, 0)

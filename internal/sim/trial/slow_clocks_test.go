@@ -62,15 +62,25 @@ func TestASmallStepBackOfControlsClocksRefusesNoLivePoint(test *testing.T) {
 				// After the short stop the step takes the clocks back to cluster time.
 				view := t.routersView()
 				setClocks(t.with(cluster.Control), -max(5*time.Second, view.Clock.Followed%cluster.SmallJump))
-				t.requireNoRefusal(view.Settings.AgePatience() + 20*time.Second)
+				t.requireNoRefusal(2*view.Settings.AgePatience() + 20*time.Second)
+				t.requireRightTime(8 * time.Second) // ages follow the step, and no longer lag by the stop
 				setClocks(t.hosts, 0)
-				t.requireNoRefusal(view.Settings.AgePatience() + 20*time.Second)
+				t.requireNoRefusal(10 * time.Second)
 				t.requireRightTime(2 * time.Second)
 			}, func(s *cluster.Settings) {
 				s.LateWindow, s.HotRetention, s.ColdBucket = 30*time.Second, 40*time.Second, 10*time.Second
 			})
 		})
 	}
+}
+
+func TestAStepBackOfAllClocksByTheLengthOfAStopRefusesNoLivePoint(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.restart(t.hosts, 15*time.Second)
+		t.Sleep(15 * time.Second)
+		setClocks(t.hosts, -t.routersView().Clock.Followed)
+		t.requireNoRefusal(30 * time.Second)
+	})
 }
 
 // The trial fails any write whose live point is refused for good.
