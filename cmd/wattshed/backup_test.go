@@ -4,9 +4,17 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
@@ -24,4 +32,35 @@ func TestABackupGivesUpOnlyWhenFailuresGoOn(t *testing.T) {
 		expect(t, "backup --patience 500ms --to http://bucket/backups --url "+router.URL, "", status)
 		router.Close()
 	}
+}
+
+func TestABackupFreesAFullBucketOfOutdatedOnes(t *testing.T) {
+	source := localtest.Start(t, local.Config{Stores: 1})
+	reading := client.Point{Meter: "a", Time: time.Now(), Values: []client.Value{{Field: "load", Value: 1.5}}}
+	_, err := localtest.Client(t, source).Write(t.Context(), []client.Point{reading})
+	localtest.Must(t, err)
+	store := source.Process(local.ColdStore)
+	records := func() int {
+		names, _ := filepath.Glob(filepath.Join(store.Dir(), "backups/*/backup-*"))
+		return len(names)
+	}
+	const room = 4
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store.HTTP})
+	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.HasPrefix(strings.TrimSuffix(r.URL.Path, "/"), "/backups/") && records() >= room {
+			w.WriteHeader(http.StatusInsufficientStorage)
+			return
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	defer vault.Close()
+	backUp := "backup --url " + source.RouterURLs()[0] + " --to " + vault.URL + "/backups"
+	for range room {
+		expect(t, backUp, "", 0)
+	}
+	if expect(t, backUp+" --patience 1ms", "", 1); records() != room {
+		t.Errorf("%d of the young backups are left", records())
+	}
+	expect(t, backUp+" --keep 1ms", "", 0, "is whole")
+	expect(t, "check-cold --deep --cold-url "+vault.URL+"/backups", "", 0)
 }

@@ -92,11 +92,21 @@ func Refused(err error) bool {
 	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusUnauthorized
 }
 
+// MayBeFull reports whether Prove has failed at its write, and not for the key.
+func MayBeFull(err error) bool {
+	_, failed := errors.AsType[trialWriteError](err)
+	return failed && !Refused(err)
+}
+
+type trialWriteError struct{ error }
+
+func (e trialWriteError) Unwrap() error { return e.error }
+
 // Prove writes, reads, lists and deletes a small object, whose name is the caller's alone.
 func (s *S3) Prove(caller string) error {
 	name, text := TrialPrefix+caller, rand.Text()
 	if err := s.Put(name, strings.NewReader(text), int64(len(text))); err != nil {
-		return err
+		return trialWriteError{err}
 	}
 	back, listed := make([]byte, len(text)), false
 	err := s.ReadAt(name, back, 0)

@@ -100,6 +100,9 @@ func (p *process) claimBucket(view *cluster.View, objects *bucket.S3, url string
 	if err == nil {
 		err = p.prove(objects)
 	}
+	if bucket.MayBeFull(err) && cold.HoldsBackups(objects, view.Cluster) {
+		err = nil // A backup makes room, or fails by itself.
+	}
 	if err != nil {
 		return err
 	}

@@ -272,3 +272,26 @@ func TestASavedBackupRestores(t *testing.T) {
 		return heir.ask(heir.hosts[0], func() error { return checkSavedPoints(heir.hosts[0]) })
 	})
 }
+
+func TestABackupThatIsRefusedPrunesAsTheLastWholeOneWould(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		var whole *cold.Run
+		for range 4 {
+			s.writeFor(10)
+			whole = s.backUp(time.Hour)
+		}
+		owed, objects := s.acked, named(s.vault, ".block.")
+		s.writeFor(10)
+		s.vault.refuses = func(string) bool { return true }
+		s.vault.changed = func() {
+			s.require(len(problemsIn(s.vault.Bucket)) == 0, "the backup has %v", problemsIn(s.vault.Bucket))
+		}
+		_, err := s.runBackup(time.Second, 5*time.Second)
+		records, left := named(s.vault, "/backup-"), named(s.vault, ".block.")
+		s.require(err != nil && len(records) == 2 && len(left) < len(objects), "after %v there are %v, and %d of %d blocks", err, records, len(left), len(objects))
+		s.acked, s.vault.changed = owed, func() {}
+		heir, plan := s.restored(s.buckets[backupURL])
+		s.require(plan.Until == whole.Began, "the plan is %+v", plan)
+		heir.holdsAll(0)
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type Backup struct {
 	sound             map[string]bool // the segments in the target that have been read back
 	lost              map[string]bool // those that neither bucket has whole
 	deleted           map[string]bool // by pruning
+	released          map[string]bool // the segments and copies that the pruned manifests named
+	madeRoom          bool
 }
 
 var errReclaiming = errors.New("a group that was rebuilt is still taking its data back from the cold store")
@@ -54,6 +57,10 @@ func (t *Tier) BackUp(b *Backup) error {
 	if err := b.reach(t); err != nil {
 		return err
 	}
+	return b.makeRoom(b.copyPart())
+}
+
+func (b *Backup) copyPart() error {
 	if err := b.survey(); err != nil {
 		return err
 	}
@@ -284,8 +291,14 @@ func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 		return err
 	}
 	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = manifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)
-	data := m.Encode()
-	return b.to.bucket.Put(b.Part.Manifest, bytes.NewReader(data), int64(len(data)))
+	return b.put(b.Part.Manifest, m.Encode())
+}
+
+func (b *Backup) put(name string, data []byte) error {
+	if err := b.to.bucket.Put(name, bytes.NewReader(data), int64(len(data))); err != nil {
+		return fmt.Errorf("%w: %w", errNotPut, err)
+	}
+	return nil
 }
 
 // lacksOf returns the times of a group's gaps and lost segments.

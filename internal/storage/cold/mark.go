@@ -80,12 +80,20 @@ func MarkBackup(b bucket.Bucket, clusterID string, site uint64) error {
 		err = refuseEarlierBackups(b, clusterID, own)
 	}
 	if err == nil {
-		err = b.Put(own, strings.NewReader(siteText), int64(len(siteText)))
+		err = putMark(b, own, siteText)
 	}
 	if err != nil {
 		return err
 	}
-	return b.Put(backupPrefix+clusterID, strings.NewReader(backupText), int64(len(backupText)))
+	return putMark(b, backupPrefix+clusterID, backupText)
+}
+
+// putMark needs no room if the mark is there.
+func putMark(b bucket.Bucket, mark, text string) error {
+	if there, err := has(b, mark); there || err != nil {
+		return err
+	}
+	return b.Put(mark, strings.NewReader(text), int64(len(text)))
 }
 
 // refuse returns refusal if the bucket has a mark.
@@ -124,6 +132,12 @@ func Holds(b bucket.Bucket, clusterID string) (bool, error) {
 		return true, nil
 	}
 	return marked, err
+}
+
+// HoldsBackups reports whether a bucket is known to have the mark of a cluster's backups.
+func HoldsBackups(b bucket.Bucket, clusterID string) bool {
+	marked, _ := has(b, backupPrefix+clusterID)
+	return marked
 }
 
 // Occupant returns the id of a cluster, other than the given one, that uses the bucket, or "".

@@ -18,12 +18,44 @@ import (
 // snapshot lacks have left the group for good, so no later backup can count on them, however stale this one has become. If
 // another leader did that work, copied is nil, and the objects wait for the next backup.
 func (b *Backup) Prune(copied *Backup) error {
+	if copied == nil {
+		return b.prune(b.record(), nil)
+	}
+	return b.prune(b.record(), func(owner string) bool {
+		_, known := copied.held.bytes[owner]
+		return known
+	})
+}
+
+// makeRoom returns the failure of a step. If the bucket has refused an object it may be full, so the last whole backup prunes again,
+// at the present time. Only what the pruned manifests named goes, since this backup may count on anything else.
+func (b *Backup) makeRoom(failure error) error {
+	if !errors.Is(failure, errNotPut) || b.madeRoom {
+		return failure
+	}
+	portrait, err := b.Portrait()
+	if err != nil || len(portrait.Gaps) > 0 { // The last record may not know of the loss.
+		return failure
+	}
+	listed, err := b.to.listRecords(b.clusterID)
+	if err != nil || len(listed) == 0 {
+		return failure
+	}
+	last, err := b.to.readRecord(listed[len(listed)-1])
+	b.madeRoom = err == nil && b.prune(last, func(owner string) bool { return b.released[owner] }) == nil
+	return failure
+}
+
+// prune deletes what a whole backup has outdated. Of the segments and copies that are not needed, it deletes the chosen.
+func (b *Backup) prune(whole *catalog.Record, chosen func(owner string) bool) error {
 	if b.Request.Keep <= 0 {
 		return nil
 	}
-	b.deleted = map[string]bool{}
+	if b.deleted == nil {
+		b.deleted, b.released = map[string]bool{}, map[string]bool{}
+	}
 	var needed map[string]bool
-	kept, err := b.pruneRecords()
+	kept, err := b.pruneRecords(whole)
 	if err == nil {
 		needed, err = b.pruneManifests(kept)
 	}
@@ -33,8 +65,8 @@ func (b *Backup) Prune(copied *Backup) error {
 	if err == nil && kept.oldest != nil && !kept.lossStands && !kept.unread && len(kept.manifests) > 0 {
 		leftOver = func(name string) bool { return b.outdated(name, kept, needed) }
 	}
-	if err == nil && copied != nil {
-		err = b.pruneObjects(copied, needed)
+	if err == nil && chosen != nil {
+		err = b.pruneObjects(chosen, needed)
 	}
 	if versioned, ok := b.to.bucket.Bucket.(bucket.Versioned); ok {
 		for _, prefix := range []string{b.clusterID + recordPrefix, b.folder + "/"} {
@@ -53,14 +85,14 @@ func (b *Backup) outdated(name string, kept retention, needed map[string]bool) b
 	return ok && (o.manifest && kept.outlives(name) || !o.manifest && !needed[o.owner])
 }
 
-func (b *Backup) pruneObjects(copied *Backup, needed map[string]bool) error {
+func (b *Backup) pruneObjects(chosen func(owner string) bool, needed map[string]bool) error {
 	lent, err := b.to.lentFrom(b.folder, b.Group)
 	if err != nil {
 		return err
 	}
 	var unneeded []string
 	err = b.to.list(b.folder+"/", func(o object) error {
-		if _, known := copied.held.bytes[o.owner]; known && !needed[o.owner] && !lent.keeps(o) {
+		if chosen(o.owner) && !needed[o.owner] && !lent.keeps(o) {
 			unneeded = append(unneeded, o.name)
 		}
 		return nil
@@ -100,8 +132,7 @@ func (r *retention) outlives(manifest string) bool {
 }
 
 // pruneRecords comes first, so that no record names what is gone.
-func (b *Backup) pruneRecords() (kept retention, err error) {
-	own := b.record()
+func (b *Backup) pruneRecords(own *catalog.Record) (kept retention, err error) {
 	listed, err := b.to.listRecords(b.clusterID)
 	if err != nil {
 		return kept, err
@@ -173,18 +204,23 @@ func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err err
 		case m.Backup == nil:
 			err = fmt.Errorf("%s is not of a backup", o.name)
 		case !named && (m.Backup.Number > 0 && !m.Backup.First || !kept.lossStands) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
+			noteNeeds(b.released, m)
 			err = b.delete(o.name)
 		default:
-			for _, name := range catalog.Names(m.Segments) {
-				needed[name] = true
-			}
-			for _, copied := range m.AllCopies() {
-				needed[copied.Object] = true
-			}
+			noteNeeds(needed, m)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
 	return needed, nil
+}
+
+func noteNeeds(needed map[string]bool, m *catalog.Manifest) {
+	for _, name := range catalog.Names(m.Segments) {
+		needed[name] = true
+	}
+	for _, copied := range m.AllCopies() {
+		needed[copied.Object] = true
+	}
 }

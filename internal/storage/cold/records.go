@@ -1,7 +1,6 @@
 package cold
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -99,8 +98,7 @@ func (t *Tier) Record(b *Backup) error {
 		return err
 	}
 	r.Volumes = len(volumes)
-	data := r.Encode()
-	return b.to.bucket.Put(name, bytes.NewReader(data), int64(len(data)))
+	return b.makeRoom(b.put(name, r.Encode()))
 }
 
 func (b *Backup) record() *catalog.Record {

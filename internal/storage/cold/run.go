@@ -66,6 +66,7 @@ func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 	asked, request := r.Pending, r.BackupRequest
 	request.Parts, request.Keep = nil, 0 // A store of format 1 would prune at once.
 	if recording {
+		request.Keep = r.Keep
 		asked, r.FinishedBytes = slices.DeleteFunc(slices.Clone(r.Groups), func(g timeline.GroupID) bool { return r.Parts[g].Manifest != "" }), 0
 		for _, part := range r.Parts {
 			r.FinishedBytes += part.Bytes
