@@ -74,6 +74,11 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := source.Borrow(plan, time.Now().UnixNano()); errors.Is(err, cold.ErrPruned) {
+			return err
+		} else if err != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "The source takes no loan, so let no backup run there until all is copied: %v\n", err)
+		}
 		if err := awaitSilence(cmd, source, plan); err != nil {
 			return err
 		}

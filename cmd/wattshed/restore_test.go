@@ -86,3 +86,17 @@ func TestUpDoesNotForgetARestoreThatHasNotFinished(t *testing.T) {
 	}
 	localtest.Must(t, localtest.Contains(err.Error(), "unfinished restore"))
 }
+
+func TestNoBackupPrunesTheOneThatARestoreHasChosen(t *testing.T) {
+	source := localtest.Start(t, local.Config{Stores: 1})
+	router, vault := " --url "+source.RouterURLs()[0], source.Process(local.ColdStore).URL()+"/backups"
+	_, began, _ := strings.Cut(expect(t, "backup --to "+vault+router, "", 0), "before ")
+	time.Sleep(2 * time.Second)
+	expect(t, "backup --to "+vault+router, "", 0)
+	// It gets as far as asking nodes to form.
+	restore := "restore --stores 1 --cold-url " + vault + "2 --from " + vault + " --as-of " + strings.TrimSuffix(began, ".\n") + router
+	refusal := expect(t, restore, "", 1, "needs empty ones")
+	time.Sleep(2 * time.Second)
+	expect(t, "backup --keep 1ms --to "+vault+router, "", 0)
+	expect(t, restore, "", 1, refusal)
+}

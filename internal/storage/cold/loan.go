@@ -106,6 +106,33 @@ func putLoan(source bucket.Bucket, folder string, until int64, borrower string, 
 	return source.Put(fmt.Sprintf("%s%s%d-%s", folder, loanPrefix, until, borrower), bytes.NewReader(data), int64(len(data)))
 }
 
+// ErrPruned refuses a restore of a backup that is being deleted.
+var ErrPruned = errors.New("a later backup has just pruned that one; give a later --as-of")
+
+// Borrow keeps a backup that has been replaced from being pruned before the restored groups have opened. Each loan names a manifest,
+// which keeps all that it needs.
+func (t *Tier) Borrow(p *Plan, now int64) error {
+	if !p.replaced {
+		return nil
+	}
+	for _, group := range slices.Sorted(maps.Keys(p.Origins)) {
+		manifest := p.Origins[group].Manifest
+		borrower := fmt.Sprintf("%016x", t.rt.Rand()) // The cluster has no id yet.
+		if err := putLoan(t.bucket, path.Dir(manifest), now+int64(loanTerm), borrower, &catalog.Loan{Objects: []string{manifest}}); err != nil {
+			return err
+		}
+	}
+	if p.record == "" {
+		return nil
+	}
+	// Pruning deletes the record before it reads the loans.
+	there, err := has(t.bucket, p.record)
+	if err == nil && !there {
+		err = ErrPruned
+	}
+	return err
+}
+
 // lent is what the loans in a folder keep.
 type lent struct {
 	owners map[string]bool

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"strings"
@@ -100,5 +101,39 @@ func TestPruningKeepsWhatARestoredClusterBorrows(t *testing.T) {
 	r.now += int64(loanTerm)
 	if g.backUp(); len(r.missingFrom(target, borrowed)) < len(borrowed.Segments) {
 		t.Error("a segment outlived the loan")
+	}
+}
+
+func TestARestoreOfAnEarlierBackupKeepsItOrIsRefused(t *testing.T) {
+	target := membucket.New()
+	g := newRig(t, time.Second).backingUpTo(target)
+	tier, first := NewTier(g, target, 0), g.backUp()
+	plan := func(asOf int64) *Plan {
+		t.Helper()
+		p, err := tier.PlanRestore("", "", asOf)
+		if err != nil || p.Until != asOf || len(p.Lacks) > 0 {
+			t.Fatalf("the backup is not whole: %v", err)
+		}
+		return p
+	}
+	if err := tier.Borrow(plan(first), g.now); err != nil {
+		t.Fatal(err)
+	}
+	second := g.backUp()
+	tooSlow := plan(first)
+	g.backUp()
+	if err := tier.Borrow(plan(second), g.now); err != nil {
+		t.Fatal(err)
+	}
+	if err := tier.Borrow(tooSlow, g.now); !errors.Is(err, ErrPruned) {
+		t.Errorf("a restore of a backup that was pruned gives %v", err)
+	}
+	g.backUp()
+	g.backUp()
+	plan(second)
+	g.now += int64(loanTerm)
+	g.backUp()
+	if _, err := tier.PlanRestore("", "", second); !errors.Is(err, errTooLate) {
+		t.Errorf("after the loan, a restore gives %v", err)
 	}
 }

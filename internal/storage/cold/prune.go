@@ -193,9 +193,13 @@ func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err err
 			return nil, fmt.Errorf("%w: %s is not listed", ErrDamaged, name)
 		}
 	}
+	lent, err := b.to.lentFrom(b.folder, b.Group)
+	if err != nil {
+		return nil, err
+	}
 	needed = map[string]bool{}
 	for _, o := range listed {
-		named := slices.Contains(kept.manifests, o.name)
+		named := slices.Contains(kept.manifests, o.name) || lent.owners[o.name]
 		m, err := b.to.readManifest(o)
 		switch {
 		case errors.Is(err, ErrDamaged) && kept.outlives(o.name):
