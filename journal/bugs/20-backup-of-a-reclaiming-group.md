@@ -9,3 +9,7 @@
 **Test.** `TestABackupWaitsForAGroupThatReclaims`, `TestAnOldBackupOfAGroupThatMayHaveBeenReclaimingIsCalledShort`.
 
 **Cost.** No backup succeeds while a group reclaims. A backup that the release made within a hot retention of `recover` is called short even if it is whole.
+
+**Open: that whole backup.** The tester of the operator's tools, a model, showed the cost on real processes: every point is served, and reads say `lost`. The release cleared the stranded copies and `mirrored` from its manifest, so a whole one and a short one differ only in their blocks.
+Declaring only the times with no block was considered. The time before the first block is always such a time, as is each pause of the meters, so a read of everything would still say `lost`. The time since the rebuilding proves nothing, since reclaiming waits for the cold store. Nothing was changed.
+`test/known/whole-old-backup-after-a-rebuild-is-called-short.py` is expected to fail.
