@@ -11,3 +11,11 @@
 On real processes the first case now reads 2,000 rows of 2,000.
 
 **Cost.** Mirrored blocks of time that was salvaged first come back point by point, and not as files. An addition with no gap waits for control. The notice is a new use of a report's gap, from cluster format 2. Format 1 behaves as before.
+
+## A regression
+
+**Found by** the tester of that fix (a model). A former leader returned while the cold store was down. A value in its log that had never been acknowledged was salvaged first, and displaced the acknowledged one that the bucket had.
+
+**Fix.** Only a checkpoint's points are taken early, since they were committed. A flag in the request says so, from cluster format 2. `TestAnUnansweredValueDoesNotDisplaceOneThatOnlyTheColdStoreHas`.
+
+**Cost.** Closed points that are only in a copy's log still wait for the cold store.

@@ -17,8 +17,8 @@ import (
 // mendingTimeout outlasts a report, and control's round of chores.
 const mendingTimeout = 3 * time.Second
 
-// salvageClosed settles the outcomes of the points that were too old for the log. own is set if they are from a copy of this group.
-func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcomes []point.Outcome, own bool) error {
+// salvageClosed settles the outcomes of the points that were too old for the log.
+func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcomes []point.Outcome, source byte) error {
 	m, snap, err := s.current(r, commitTimeout)
 	if err != nil {
 		return err
@@ -32,7 +32,7 @@ func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcom
 	}
 	// Mirrored blocks may hold more than the copy, and come back most cheaply where the group has no layer. Format 1 would give them up.
 	c, searching := snap.catalog, m.searching(snap.catalog)
-	heldBack := searching || len(c.Stranded) > 0
+	heldBack, own := searching || len(c.Stranded) > 0, source&fromOwnGroup != 0
 	if m.Format() < cluster.Format2 {
 		if !own {
 			return nil
@@ -45,9 +45,9 @@ func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcom
 			from = min(from, points.Times[i])
 		}
 	}
-	// While the cold store is away the points are served all the same. But the search may yet show that their time is cold, so
-	// their copy has to offer them again.
-	provisional := searching && s.tier.Unreachable() != nil
+	// While the cold store is away a checkpoint's points are served all the same. Those of a log may never have been acknowledged,
+	// and would displace values that were. The search may yet show that their time is cold, so the copy has to offer them again.
+	provisional := searching && source&fromCheckpoint != 0 && s.tier.Unreachable() != nil
 	inferred := own && len(m.group().Gaps) > 0
 	err = closed.Add(heldBack && !provisional || from != math.MaxInt64 && !inferred && !m.announceMending(from))
 	for i, outcome := range outcomes {

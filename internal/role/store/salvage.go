@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
@@ -35,10 +36,10 @@ const (
 	salvageRetries = 10
 )
 
-// The first byte of a request of salvage says whose copy the points are from. Only the group's own is followed by a gap in that group.
+// The first byte of a request of salvage has flags that say where the points are from.
 const (
-	fromOtherGroup = iota
-	fromOwnGroup
+	fromOwnGroup   = 1 << iota // only such a copy is followed by a gap in this group
+	fromCheckpoint             // so they were committed; from cluster format 2
 )
 
 // Floor tells consensus from when on a history that parts here can differ.
@@ -57,6 +58,8 @@ type salvager struct {
 	group    timeline.GroupID // the copy's
 	damaged  bool             // the engine lacks some of the copy's files
 	deferred bool             // some have to be offered again
+	// committed is set while the points that wait are the checkpoint's.
+	committed bool
 }
 
 // Salvage adds the surplus of a copy to the groups that own its points, and returns the times of those that it cannot.
@@ -172,6 +175,8 @@ func (v *salvager) leaveOver(files []string) {
 func (v *salvager) offerCheckpoint(from, floor int64) error {
 	snap := v.engine.Snapshot()
 	defer snap.Release()
+	v.committed = true
+	defer func() { v.committed = false }()
 	from = snap.Catalog().ChangedFrom(from)
 	for _, segment := range snap.Catalog().Segments {
 		if segment.To > from {
@@ -330,9 +335,12 @@ func (v *salvager) sendAll() (err error) {
 func (v *salvager) send(group timeline.GroupID) (err error) {
 	points := v.waiting[group]
 	delete(v.waiting, group)
-	head := []byte{fromOtherGroup, entryPoints}
+	head := []byte{0, entryPoints}
 	if group == v.group {
-		head[0] = fromOwnGroup
+		head[0] |= fromOwnGroup
+	}
+	if v.committed && v.agent.View().Format >= cluster.Format2 {
+		head[0] |= fromCheckpoint
 	}
 	var outcomes []byte
 	v.job.Aside(func() { outcomes, err = v.callSalvage(group, salvageTimeout, points.Encode(head)) })
@@ -385,7 +393,7 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 	for i := range answer {
 		outcomes[i] = point.Outcome(answer[i])
 	}
-	err = s.salvageClosed(r, &points, outcomes, body[0] == fromOwnGroup)
+	err = s.salvageClosed(r, &points, outcomes, body[0])
 	for i := range answer {
 		answer[i] = byte(outcomes[i])
 	}

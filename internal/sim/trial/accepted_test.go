@@ -51,6 +51,38 @@ func TestWhatWasSalvagedWithoutTheColdStoreIsServedOnceBesideItsHistory(test *te
 	})
 }
 
+func TestAnUnansweredValueDoesNotDisplaceOneThatOnlyTheColdStoreHas(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = time.Hour })
+		r.writeOnce()
+		leader, lines := r.leaderOf(r.firstGroup()), []line{{entry: r.newPoint(r.meters[0], r.Now()+int64(3*time.Second))}}
+		write := func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) }
+		others := slices.DeleteFunc(slices.Clone(r.stores), func(h *host) bool { return h == leader })
+		for _, h := range others {
+			r.takeDown(h, true)
+		}
+		if write() == nil {
+			test.Error("one store acknowledged the write")
+		}
+		r.takeDown(leader, true)
+		for _, h := range others {
+			h.keptDown--
+		}
+		lines[0].voltage = 1
+		r.await("taking another value", recoveryLimit, write)
+		r.Sleep(5 * time.Minute)
+		r.cold.Failure = 1
+		for _, h := range others {
+			r.takeDown(h, true)
+		}
+		r.rebuild()
+		leader.keptDown--
+		r.Sleep(time.Minute)
+		r.cold.Failure = 0
+		r.awaitSurvey("taking the history back", func(missing, _ int) bool { return missing == 0 })
+	})
+}
+
 // The copies stay until the group has searched the cold store.
 func TestAcceptingALossKeepsACopyWhoseSalvageOnlyWaits(test *testing.T) {
 	stage(test, shortWindow, true, func(r *ruin) {
