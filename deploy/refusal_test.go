@@ -1,6 +1,8 @@
 package deploy
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,13 +18,16 @@ func TestARollingRestartThatStopsLeavesNoNodeInMaintenance(t *testing.T) {
 	t.Parallel()
 	need(t, "curl")
 	c := localtest.Start(t, local.Config{})
-	url, dir := c.Process("s1").URL(), t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "ssh"), []byte("#!/bin/sh\necho no route; exit 255\n"), 0o700))
-	script := exec.Command("./rolling-restart.sh", url)
+	node, url, dir := c.Process("s1"), c.Process("s2").URL(), t.TempDir()
+	systemd := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { node.Stop() }))
+	defer systemd.Close()
+	must(t, os.WriteFile(filepath.Join(dir, "ssh"), []byte("#!/bin/sh\ncurl --silent "+systemd.URL+"\necho no start; exit 1\n"), 0o700))
+	script := exec.Command("./rolling-restart.sh", node.URL(), url)
 	script.Env = append(os.Environ(), "PATH="+strings.Join([]string{dir, filepath.Dir(localtest.Binary(t)), os.Getenv("PATH")}, ":"))
-	if said, err := script.CombinedOutput(); err == nil || !strings.Contains(string(said), "no route") {
+	if said, err := script.CombinedOutput(); err == nil || !strings.Contains(string(said), "no start") {
 		t.Fatalf("the script ended with %v: %s", err, said)
 	}
+	must(t, node.Start())
 	localtest.Eventually(t, func() error {
 		return exec.Command(localtest.Binary(t), "maintenance", "s2", "--for", "1m", "--url", url).Run()
 	})

@@ -18,15 +18,21 @@ ask=(curl --silent --fail --output /dev/null ${WATTSHED_CA:+--cacert "$WATTSHED_
 # ended their connections, which last up to 20 s. Until then they have no room for the next one's load.
 rebalance=25 balanced_at=0
 
-# A node that stayed in maintenance would hold up the next run.
-excused=
+urls=("${@%/}") excused=
+# A node that stayed in maintenance would hold up the next run. It may be down, so any node is asked.
 end_maintenance() {
-  [ -z "$excused" ] || wattshed maintenance --self --url "$excused" --for 0 >/dev/null
-  excused=
+  local via
+  for via in "${urls[@]}"; do
+    if [ -z "$excused" ] || wattshed maintenance "$excused" --url "$via" --for 0 >/dev/null; then
+      excused=
+      return 0
+    fi
+  done
+  return 1
 }
 trap end_maintenance EXIT
 
-for url in "${@%/}"; do
+for url in "${urls[@]}"; do
   host=${url#*://}
   host=${host%:*}
   router=false
@@ -36,18 +42,18 @@ for url in "${@%/}"; do
   fi
   wattshed status --url "$url" --wait "${patience}s" >/dev/null
   deadline=$((SECONDS + patience))
-  until refusal=$(wattshed maintenance --self --url "$url" --for "${patience}s" 2>&1); do
+  until answer=$(wattshed maintenance --self --url "$url" --for "${patience}s" 2>&1); do
     # Where no restart could keep a majority, as with one control member, no other node is lacking.
-    if [[ $refusal == *"would lose its majority"* && $refusal != *"since it lacks"* ]]; then
-      echo "$refusal; $url is restarted all the same" >&2
+    if [[ $answer == *"would lose its majority"* && $answer != *"since it lacks"* ]]; then
+      echo "$answer; $url is restarted all the same" >&2
       break
     elif ((SECONDS >= deadline)); then
-      echo "$refusal; neither $url nor any node after it was restarted" >&2
+      echo "$answer; neither $url nor any node after it was restarted" >&2
       exit 1
     fi
     sleep 1
   done
-  excused=$url
+  if [[ $answer =~ ([^[:space:]]+)" can stop now" ]]; then excused=${BASH_REMATCH[1]}; fi
   echo "Restarting $url"
   ssh "${host//[][]/}" sudo systemctl restart wattshed
   # Control can lag a quick restart by a second, so the node itself must say that it is ready.

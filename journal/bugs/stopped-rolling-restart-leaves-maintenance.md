@@ -6,6 +6,6 @@
 
 **Cause.** The script ended a node's maintenance only after a restart that worked.
 
-**Fix.** It ends it on any exit. It also drops a URL's last slash, since `//ready` is answered with a redirect that passed for ready. That was only read, and has no test.
+**Fix.** It ends it on any exit, through any of the nodes. The first version asked only the node itself, and its tester, a model, showed that this is down when a start has failed. It also drops a URL's last slash, since `//ready` is answered with a redirect that passed for ready. That was only read, and has no test.
 
 **Test.** `TestARollingRestartThatStopsLeavesNoNodeInMaintenance` in `deploy` fails without the fix.
