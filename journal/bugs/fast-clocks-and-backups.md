@@ -6,9 +6,11 @@
 
 **Cause.** Ages and numbers went by the backup's `began`. That is the time that live points bear, which follows a jump after 8 s. A group also carried the number of its last manifest on, while the record has the lowest of all parts.
 
-**Fix.** Both go by the time by which data ages, which follows a jump only once it has lasted. No number is carried on from a manifest.
+**Fix.** Numbers go by cluster time, and ages by the time by which data ages. Both follow a jump ahead only once it has lasted. A manifest's number is carried on only up to the backup's own `began`.
 
 **Tests.** `TestAJumpOfTheClocksPrunesNoYoungBackup` and `TestAnUnrecordedBackupByFastClocksHoldsUpNoPruning`, which fail without the fix.
+
+**A regression.** The first fix numbered by the time by which data ages, which falls with the clocks at once, and carried nothing on. The tester of that fix, a model, set control's clocks back 10 minutes after a backup that left no record. `restore` took that one for the newest, and gave 1,000 of 5,300 points. `TestAnUnrecordedBackupOutranksNoLaterOneWhenTimeGoesBack` fails with the first fix, also where disks are put back.
 
 **Cost.** For an hour after a stop of all nodes, pruning lags by the length of the stop.
 

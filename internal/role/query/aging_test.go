@@ -135,6 +135,7 @@ func (g *agingGroup) Format() cluster.Format       { return cluster.NewestFormat
 func (g *agingGroup) RebuiltAt() int64             { return 0 }
 func (g *agingGroup) AwaitedFrom() int64           { return math.MaxInt64 }
 func (g *agingGroup) Settings() *cluster.Settings  { return &g.Current.Settings }
+func (g *agingGroup) Time() int64                  { return g.Current.Clock.Time }
 func (g *agingGroup) Aged() int64                  { return g.Current.Clock.Time }
 func (g *agingGroup) Leading() bool                { return true }
 func (g *agingGroup) Obtain(string) bool           { return false }

@@ -55,6 +55,8 @@ func (m *machine) Format() cluster.Format { return m.store.agent.View().Format }
 
 func (m *machine) Settings() *cluster.Settings { return &m.store.agent.View().Settings }
 
+func (m *machine) Time() int64 { return m.store.agent.View().Clock.Time }
+
 func (m *machine) Aged() int64 { return m.store.agent.View().Clock.Aged }
 
 func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() != 0 }

@@ -106,8 +106,7 @@ func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) 
 	return use(hot)
 }
 
-// aged is when the backup began, less any jump of the clocks that has yet to last.
-func (b *Backup) aged() int64 { return min(b.Request.Began, b.Group.Aged()) }
+func numberAt(t int64) uint64 { return uint64(max(0, t) / int64(time.Second)) }
 
 // survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
 func (b *Backup) survey() error {
@@ -118,7 +117,7 @@ func (b *Backup) survey() error {
 	}
 	if b.first = len(records) == 0; b.Editor.Format() >= cluster.Format2 {
 		// Earlier records may be missing for a while, as from a bucket that was emptied by mistake.
-		b.Part.Number = uint64(max(0, b.aged()) / int64(time.Second))
+		b.Part.Number = numberAt(min(b.Request.Began, b.Group.Time()))
 	}
 	for _, o := range records {
 		b.Part.Number = max(b.Part.Number, o.number+1)
@@ -133,6 +132,9 @@ func (b *Backup) survey() error {
 	}
 	if err != nil {
 		return err
+	}
+	if last.Backup != nil && b.Editor.Format() >= cluster.Format2 { // It may have no record, and be from before the disks were put back.
+		b.Part.Number = max(b.Part.Number, min(last.Backup.Number, numberAt(b.Request.Began)))
 	}
 	for _, s := range last.Segments {
 		b.sound[s.Name] = !s.Damaged

@@ -24,7 +24,8 @@ type Group interface {
 	// AwaitedFrom is the first time for which lost points may still be salvaged; math.MaxInt64 if there is none.
 	AwaitedFrom() int64
 	Settings() *cluster.Settings
-	// Aged is the time by which retention is judged.
+	// Time is cluster time. Aged, by which retention is judged, is earlier while the clocks are behind that.
+	Time() int64
 	Aged() int64
 	// Portrait is of the replica's view.
 	Portrait() *cluster.Portrait

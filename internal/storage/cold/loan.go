@@ -91,15 +91,13 @@ func (l *Loans) renew(from *lender, url, folder, manifest string, names []string
 		return nil
 	}
 	borrower, _ := l.Group.ID()
-	if err := putLoan(source, folder, termFrom(l.Group), borrower, &catalog.Loan{Objects: names}); err != nil {
+	until := max(l.Group.Aged(), l.Group.Receipt().Clock) + int64(loanTerm)
+	if err := putLoan(source, folder, until, borrower, &catalog.Loan{Objects: names}); err != nil {
 		return err
 	}
 	from.due = rt.Elapsed() + loanRenewal
 	return nil
 }
-
-// termFrom returns the end of a loan that begins now. Cluster time lags after a stop, and a store's clock may be slow.
-func termFrom(g Group) int64 { return max(g.Aged(), g.Receipt().Clock) + int64(loanTerm) }
 
 func putLoan(source bucket.Bucket, folder string, until int64, borrower string, loan *catalog.Loan) error {
 	data := loan.Encode()
@@ -141,13 +139,12 @@ type lent struct {
 
 func (l lent) keeps(o object) bool { return !o.manifest && (l.all || l.owners[o.owner]) }
 
-// lentFrom reads the loans in a folder of the group's, and removes those that have lapsed. One that a fast clock has dated is
-// replaced by one for a term from now.
-func (t *Tier) lentFrom(folder string, g Group) (lent, error) {
-	kept, now, longest := lent{owners: map[string]bool{}}, g.Aged(), termFrom(g)
+// lentFrom reads a folder's loans, and removes those that have lapsed by a time.
+func (t *Tier) lentFrom(folder string, now int64) (lent, error) {
+	kept := lent{owners: map[string]bool{}}
 	var lapsed []string
 	err := t.bucket.List(folder+loanPrefix, func(name string, size int64) error {
-		digits, borrower, _ := strings.Cut(strings.TrimPrefix(name, folder+loanPrefix), "-")
+		digits, _, _ := strings.Cut(strings.TrimPrefix(name, folder+loanPrefix), "-")
 		until, err := strconv.ParseInt(digits, 10, 64)
 		if err == nil && until <= now {
 			lapsed = append(lapsed, name)
@@ -160,10 +157,6 @@ func (t *Tier) lentFrom(folder string, g Group) (lent, error) {
 		}
 		for i := 0; err == nil && i < len(loan.Objects); i++ {
 			kept.owners[loan.Objects[i]] = true
-		}
-		// A full bucket takes no replacement, and must still be swept.
-		if err == nil && until > longest+int64(loanRenewal) && putLoan(t.bucket, folder, longest, borrower, loan) == nil {
-			lapsed = append(lapsed, name)
 		}
 		return err
 	})

@@ -17,7 +17,6 @@ import (
 func (r *rig) borrowFrom(source bucket.Bucket) (*catalog.Catalog, func()) {
 	r.t.Helper()
 	l, k := r.newLeader()
-	l.ahead = int64(month) // A borrower's fast clock makes no loan longer.
 	k.tier.Open = func(string) (bucket.Bucket, error) { return source, nil }
 	plan, err := NewTier(r, source, 0).PlanRestore("source", "", math.MaxInt64)
 	if err != nil {
@@ -101,6 +100,26 @@ func TestPruningKeepsWhatARestoredClusterBorrows(t *testing.T) {
 	r.now += int64(loanTerm)
 	if g.backUp(); len(r.missingFrom(target, borrowed)) < len(borrowed.Segments) {
 		t.Error("a segment outlived the loan")
+	}
+}
+
+func TestASourcesSlowClocksEndNoLoan(t *testing.T) {
+	t.Parallel()
+	r, target := newMergingRig(t), membucket.New()
+	r.quietFrom = origin + int64(5*time.Second)
+	g := r.backingUpTo(target)
+	r.mustRun(g.keeper, 28*time.Second, time.Second)
+	g.backUp()
+	borrowed, renew := r.borrowFrom(target)
+	r.mustRun(g.keeper, 250*time.Second, time.Second)
+	g.backUp()
+	renew()
+	for _, ahead := range []time.Duration{-2 * day, 0, 0} {
+		g.ahead = int64(ahead)
+		g.backUp()
+	}
+	if missing := r.missingFrom(target, borrowed); len(missing) > 0 {
+		t.Errorf("pruning has deleted %v", missing)
 	}
 }
 

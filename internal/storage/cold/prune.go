@@ -86,7 +86,7 @@ func (b *Backup) outdated(name string, kept retention, needed map[string]bool) b
 }
 
 func (b *Backup) pruneObjects(chosen func(owner string) bool, needed map[string]bool) error {
-	lent, err := b.to.lentFrom(b.folder, b.Group)
+	lent, err := b.to.lentFrom(b.folder, b.Group.Aged())
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (b *Backup) pruneRecords(own *catalog.Record) (kept retention, err error) {
 		return kept, errors.New("the bucket does not list the backup's record")
 	}
 	for _, o := range listed[:at] {
-		if time.Duration(b.aged()-o.began) >= b.Request.Keep {
+		if time.Duration(min(b.Request.Began, b.Group.Aged())-o.began) >= b.Request.Keep {
 			kept.oldest = &o.rank
 		}
 	}
@@ -193,7 +193,7 @@ func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err err
 			return nil, fmt.Errorf("%w: %s is not listed", ErrDamaged, name)
 		}
 	}
-	lent, err := b.to.lentFrom(b.folder, b.Group)
+	lent, err := b.to.lentFrom(b.folder, b.Group.Aged())
 	if err != nil {
 		return nil, err
 	}

@@ -63,7 +63,7 @@ func (g *gapped) backUp() int64 {
 	g.t.Helper()
 	g.now += int64(time.Minute)
 	b := &Backup{GroupID: 1, Group: g.leader, Editor: g.keeper.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
-	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now + g.ahead, Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
+	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now + max(0, g.ahead), Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
 	b.Portrait = func() (*cluster.Portrait, error) {
 		p := &cluster.Portrait{Settings: g.settings}
 		p.AddGaps(1, g.gaps...)
@@ -164,6 +164,26 @@ func TestAnUnrecordedBackupByFastClocksHoldsUpNoPruning(t *testing.T) {
 	records, err = tier.listRecords(clusterID)
 	if manifests, _ := tier.listManifests(clusterID + "/1"); err != nil || len(manifests) != 2 || int64(records[0].number) > g.now/int64(time.Second) {
 		t.Errorf("the bucket has %v and %v: %v", records, manifests, err)
+	}
+}
+
+func TestAnUnrecordedBackupOutranksNoLaterOneWhenTimeGoesBack(t *testing.T) {
+	for name, goBack := range map[string]func(*gapped){
+		"slow clocks": func(g *gapped) { g.ahead = -int64(time.Hour) },
+		"old disks":   func(g *gapped) { g.now, g.ahead = g.now-int64(time.Hour), int64(time.Hour) },
+	} {
+		target := membucket.New()
+		g := newRig(t, time.Second).backingUpTo(target)
+		tier, earlier := NewTier(g, target, 0), g.backUp()
+		records, err := tier.listRecords(clusterID)
+		if err != nil || target.Delete(records[0].name) != nil {
+			t.Fatal(err)
+		}
+		goBack(g)
+		g.backUp()
+		if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until <= earlier {
+			t.Errorf("after %s, a restore gives %v, or takes the earlier backup", name, err)
+		}
 	}
 }
 

@@ -106,7 +106,7 @@ type leader struct {
 	before func(call string) error
 	full   bool // the bucket takes nothing more
 
-	ahead int64 // how far its clocks have jumped, which cluster time has not followed
+	ahead int64 // how far its clocks have jumped, which cluster time has not followed; it may be negative
 
 	added, clashAt int64       // see AddClosed
 	asked          cluster.Gap // the last that was to be declared
@@ -126,7 +126,8 @@ func (l *leader) RebuiltAt() int64            { return l.rebuiltAt }
 func (l *leader) Format() cluster.Format      { return cmp.Or(l.format, cluster.NewestFormat) }
 func (l *leader) Bucket() cluster.BucketState { return l.state }
 func (l *leader) Settings() *cluster.Settings { return &l.settings }
-func (l *leader) Aged() int64                 { return l.now }
+func (l *leader) Aged() int64                 { return l.now + min(0, l.ahead) }
+func (l *leader) Time() int64                 { return l.now }
 func (l *leader) Leading() bool               { return true }
 
 func (l *leader) Catalog() *catalog.Catalog {

@@ -168,7 +168,7 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 	if err := k.noteRivals(held.manifests); err != nil {
 		return nil, err
 	}
-	lent, err := k.tier.lentFrom(k.folder, k.group)
+	lent, err := k.tier.lentFrom(k.folder, k.group.Aged())
 	if err != nil {
 		return nil, err
 	}
