@@ -76,7 +76,7 @@ func (w *witness) servePledge(from string, wanted int64) (cluster.Pledge, error)
 	settings := &w.agent.View().Settings
 	below, step := min(wanted, w.agent.PledgeLimit()), int64(settings.Pulse())
 	unseconded := from == w.agent.Endpoint.Addr() && settings.Replicas > 1
-	if pledge := w.pledge(); unseconded || below < pledge.Below+step {
+	if pledge := w.pledge(); unseconded || below < pledge.Below+step || w.mayBeOld() {
 		return pledge, nil
 	}
 	return w.revise(func(p *cluster.Pledge) bool {
@@ -85,6 +85,14 @@ func (w *witness) servePledge(from string, wanted int64) (cluster.Pledge, error)
 		}
 		p.Below = below - below%int64(time.Millisecond)
 		return true
+	})
+}
+
+// mayBeOld reports whether the bucket shows a later history of a group that the store leads. Its disk may then have forgotten a fence too.
+func (w *witness) mayBeOld() bool {
+	return slices.ContainsFunc(w.host.Replicas(), func(r *consensus.Replica) bool {
+		m, ok := r.Machine().(*machine)
+		return ok && m.coldHealth().Doubts
 	})
 }
 

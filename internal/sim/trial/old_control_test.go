@@ -83,7 +83,13 @@ func putBackAllButTheFourth(t *trial) {
 	for _, h := range old {
 		images = append(images, h.machine.Disk.Copy())
 	}
-	t.await("moving a partition", 20*time.Second, func() error { return t.move(t.with(cluster.Router)[0], t.meters[0]) })
+	// This meter leaves a group that will forget it on all its disks.
+	router, view := t.with(cluster.Router)[0], t.routersView()
+	meter := t.meters[slices.IndexFunc(t.meters, func(meter string) bool {
+		members := view.Groups[view.Timeline.Place([]byte(meter), t.Now()).Group].Members
+		return !slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Node == t.hosts[3].Name })
+	})]
+	t.await("moving a partition", 20*time.Second, func() error { return t.move(router, meter) })
 	for range 30 {
 		t.await("writing", 15*time.Second, t.writeEverywhere)
 		t.Sleep(time.Second)
@@ -97,7 +103,12 @@ func putBackAllButTheFourth(t *trial) {
 		h.keptDown = 0
 	}
 	clear(t.elected) // Terms recur once a majority has forgotten them.
-	t.Sleep(80 * time.Second)
+	t.Sleep(2 * time.Second)
+	for end := t.Elapsed() + 78*time.Second; t.Elapsed() < end; t.Sleep(250 * time.Millisecond) {
+		if t.ask(router, func() error { return t.write(router, []line{{entry: t.newPoint(meter, t.Now())}}) }) == nil {
+			t.Fail(errors.New("misplaced: a point was acknowledged in a partition that has ended"))
+		}
+	}
 	if t.hosts[0].node.Agent.View().Clock.Horizon > cut {
 		t.Fail(errors.New("control has gone on"))
 	}
