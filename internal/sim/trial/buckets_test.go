@@ -132,8 +132,8 @@ func (c contents) summaries(chosen func(object string) bool) (rows []identity) {
 	return rows
 }
 
-// drill starts copies of all the disks on a network of their own, with the same bucket. The copy takes other
-// points, and often keeps far less. The original is silent for no longer than a restart.
+// drill starts copies of all the disks on a network of their own, with the same bucket. The copy takes other points and often
+// keeps far less, but one at other addresses may also stand idle. The original is silent for no longer than a restart.
 func (t *trial) drill(*host) {
 	t.Sleep(t.Between(0, 15*time.Second))
 	t.shelterAll()
@@ -145,6 +145,7 @@ func (t *trial) drill(*host) {
 		clone.control = suffixed(t.control, suffix)
 	}
 	originals := t.where(func(*host) bool { return true })
+	site := originals[0].node.Agent.Site()
 	var before, unseen map[string]*catalog.Manifest // those when the original went down, and when it was back
 	if t.Chance(0.5) {
 		before = contentsOf(t.cold.Objects).manifests()
@@ -167,7 +168,12 @@ func (t *trial) drill(*host) {
 		id.Addr += suffix
 		clone.addMachine(id).machine.Disk.Restore(h.machine.Disk.Copy())
 	}
-	clone.exercise(t.meters, t.Chance(0.7), t.Between(4*time.Second, 20*time.Second))
+	if t.moving && t.Chance(0.5) {
+		t.standIdle(site)
+	} else {
+		t.disaster.rivalled = t.moving
+		clone.exercise(t.meters, t.Chance(0.7), t.Between(4*time.Second, 20*time.Second))
+	}
 	for _, h := range clone.hosts {
 		h.gone = true
 		h.machine.CutPower()
@@ -176,6 +182,21 @@ func (t *trial) drill(*host) {
 	maps.DeleteFunc(unseen, func(name string, _ *catalog.Manifest) bool { return before[name] != nil })
 	if !t.moving {
 		t.acceptAsRollback(unseen)
+	}
+}
+
+// standIdle lets a drill run with no writes. If it is the first to announce a leadership under which the original at a site
+// stored points, the bucket cannot show whose they are.
+func (t *trial) standIdle(site uint64) {
+	announced := map[uint64]bool{}
+	for _, m := range contentsOf(t.cold.Objects).manifests() {
+		announced[m.Receipt.Echo.Reign] = true
+	}
+	t.Sleep(t.Between(4*time.Second, 20*time.Second))
+	for _, m := range contentsOf(t.cold.Objects).manifests() {
+		if r := m.Receipt; r.Site != site && r.Echo.Index != 0 && !announced[r.Echo.Reign] {
+			t.disaster.rivalled = true
+		}
 	}
 }
 

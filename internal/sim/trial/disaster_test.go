@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -38,7 +39,9 @@ type disaster struct {
 	backedUp time.Duration
 	// drilled is when the last drill ended, or 0.
 	drilled time.Duration
-	lags    []lag
+	// rivalled is set once a drill at other addresses has been sent points, or has announced some as its own.
+	rivalled bool
+	lags     []lag
 	// Once it has struck, answers owe only the points that the restore has claimed.
 	struck  bool
 	claimed func(*entry) bool
@@ -156,13 +159,23 @@ func (t *trial) observeLags() {
 	}
 }
 
-// longestLag excuses no more than a stop could explain.
-func (d *disaster) longestLag() (longest time.Duration) {
-	for _, l := range d.lags {
-		longest = max(longest, l.length)
+// lagOf returns how far behind the true time the manifests of the last late window are. A writer's fast clock makes that seem
+// more, so it counts only as far as some view was seen to lag, and as a stop could explain.
+func (t *trial) lagOf(b bucket.Bucket) time.Duration {
+	var shown, seen time.Duration
+	for _, m := range contentsOf(b).manifests() {
+		if m.Receipt.Clock > t.ago(t.settings.LateWindow) {
+			shown = max(shown, time.Duration(m.Receipt.Clock-m.Cluster.Time))
+		}
 	}
-	return min(longest, stormLength)
+	for _, l := range t.disaster.lags {
+		seen = max(seen, l.length)
+	}
+	return min(shown, seen, stormLength)
 }
+
+// quietTime is how long before its original a drill must have ended for a restore to pass over it.
+func (t *trial) quietTime() time.Duration { return 4 * max(t.settings.LateWindow, 3*time.Second) }
 
 func (t *trial) loseEverything() {
 	source := t.cold
@@ -182,6 +195,9 @@ func (t *trial) loseEverything() {
 		}
 		return errors.New("the bucket has none")
 	})
+	if t.moving && !t.disaster.rivalled && t.counts["fault: move"] == 0 && t.settings.ColdRetention > 3*t.quietTime() {
+		t.Sleep(t.Between(0, 2*t.quietTime())) // Some idle drills then ended long ago, and not all points have expired.
+	}
 	t.log.Warn("FAULT every disk is lost")
 	site := t.where((*host).up)[0].node.Agent.Site()
 	for _, h := range t.hosts {
@@ -190,14 +206,20 @@ func (t *trial) loseEverything() {
 	}
 	tier := cold.NewTier(t, source.Objects, 0)
 	plan, err := tier.PlanRestore(sourceURL, "", math.MaxInt64)
-	if t.disaster.drilled > 0 && err != nil && strings.Contains(err.Error(), "choose one with --site") {
+	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose. So has one with a
+	// drill at other addresses that could be the cluster after a move: it took points, or the cluster has moved too.
+	drilled := t.disaster.drilled > 0
+	lately := drilled && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < t.quietTime()
+	unclear := t.moving && (lately || t.disaster.rivalled || drilled && t.counts["fault: move"] > 0)
+	if drilled && t.moving && !unclear {
+		t.counts["restores that must pass over an idle drill"]++
+	}
+	if unclear && err != nil && strings.Contains(err.Error(), "choose one with --site") {
 		t.counts["restores of a chosen site"]++
 		tier.Site = &site
 		plan, err = tier.PlanRestore(sourceURL, "", math.MaxInt64)
 	}
-	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose.
-	lately := t.disaster.drilled > 0 && t.Elapsed()-t.disaster.longestLag()-t.disaster.drilled < 4*max(t.settings.LateWindow, 3*time.Second)
-	if lately && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
+	if lately && !t.moving && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
 		return
 	}
 	if err != nil {
