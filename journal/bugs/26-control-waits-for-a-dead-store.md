@@ -29,6 +29,9 @@ That is byte for byte a rollback of control whose one witness is away, so the wa
 **Tests.** `TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores`, with four and six stores, `TestControlOnOldDisksWaitsForTheStoresThatKnowBetter`, with six kinds of false witness, and `TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft`,
 all in the simulator. Each fails without its fix. The last replaces a test which required that a router with a new name end the wait.
 
+**Still open.** Such a cluster refuses writes until an operator acts, which the promises do not allow. `test/known/control-waits-for-its-only-lost-store.py` shows it.
+No new fix was written. Going on by time alone was the first unsafe form above, and the cold store can show that disks are old but never that they are new.
+
 ## Routers that were put back too
 
 **How it showed.** With most routers' folders put back beside control's disks, control went on from the old state, where the release waited. A store that started late stopped as `forked`.
