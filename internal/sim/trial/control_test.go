@@ -61,6 +61,10 @@ func (t *trial) lose(hosts ...*host) {
 
 func (t *trial) askRecovery(via *host, groups ...timeline.GroupID) error {
 	t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
+	return t.awaitRecovery(via, groups...)
+}
+
+func (t *trial) awaitRecovery(via *host, groups ...timeline.GroupID) error {
 	err, done := errors.New("no answer"), t.NewSignal()
 	via.spawn(func() {
 		_, err = via.node.Agent.Recover(cluster.RecoverRequest{Groups: groups})

@@ -2,7 +2,10 @@ package trial
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +27,9 @@ func (t *trial) endWaitForLostWitnesses() {
 	waits := func() bool {
 		return h.up() && t.lacksWitnesses(h.node.Agent.View()) && t.ask(h, func() error {
 			status, _ := h.node.Agent.Status()
-			if !slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool { return p.Kind == "control_waits" }) {
+			if !slices.ContainsFunc(status.Problems, func(p cluster.Problem) bool {
+				return p.Kind == "control_waits" && strings.Contains(p.Message, "recover --control")
+			}) {
 				return errors.New("it does not wait")
 			}
 			return nil
@@ -32,7 +37,10 @@ func (t *trial) endWaitForLostWitnesses() {
 	}
 	if t.Sleep(recoveryLimit / 2); waits() {
 		t.counts["waits for a lost witness that an operator ended"]++
-		t.check(h.Name, t.askRecovery(h, cluster.ControlGroup))
+		t.onEvent = func(*host) { // A rebuilt control group counts its terms anew.
+			maps.DeleteFunc(t.elected, func(key [2]string, _ string) bool { return key[0] == fmt.Sprint(cluster.ControlGroup) })
+		}
+		t.check(h.Name, t.awaitRecovery(h, cluster.ControlGroup))
 	}
 }
 
