@@ -204,29 +204,9 @@ func (t *trial) loseEverything() {
 		h.gone = true
 		h.machine.CutPower()
 	}
-	tier := cold.NewTier(t, source.Objects, 0)
-	plan, err := tier.PlanRestore(sourceURL, "", math.MaxInt64)
-	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose. So has one with a
-	// drill at other addresses that could be the cluster after a move: it took points, or the cluster has moved too.
-	drilled := t.disaster.drilled > 0
-	lately := drilled && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < t.quietTime()
-	unclear := t.moving && (lately || t.disaster.rivalled || drilled && t.counts["fault: move"] > 0)
-	if drilled && t.moving && !unclear {
-		t.counts["restores that must pass over an idle drill"]++
-	}
-	if unclear && err != nil && strings.Contains(err.Error(), "choose one with --site") {
-		t.counts["restores of a chosen site"]++
-		tier.Site = &site
-		plan, err = tier.PlanRestore(sourceURL, "", math.MaxInt64)
-	}
-	if lately && !t.moving && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
+	plan := t.planRestore(source, site)
+	if plan == nil {
 		return
-	}
-	if err != nil {
-		t.Fail(fmt.Errorf("lost: the bucket cannot be restored from: %w", err))
-	}
-	if len(plan.Lacks) > 0 {
-		t.Fail(fmt.Errorf("lost: the bucket's manifests name what it lacks: %v", plan.Lacks))
 	}
 	t.disaster.struck = true
 	if t.disaster.kind == keptBucket {
@@ -259,6 +239,35 @@ func (t *trial) loseEverything() {
 		}
 	}
 	t.counts["clusters restored"]++
+}
+
+// planRestore returns nil if the bucket may rightly be refused. The cluster was last at site.
+func (t *trial) planRestore(source *sim.Bucket, site uint64) *cold.Plan {
+	tier := cold.NewTier(t, source.Objects, 0)
+	plan, err := tier.PlanRestore(sourceURL, "", math.MaxInt64)
+	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose. So has one with a
+	// drill at other addresses that could be the cluster after a move: it took points, or the cluster has moved too.
+	drilled := t.disaster.drilled > 0
+	lately := drilled && t.Elapsed()-t.lagOf(source.Objects)-t.disaster.drilled < t.quietTime()
+	unclear := t.moving && (lately || t.disaster.rivalled || drilled && t.counts["fault: move"] > 0)
+	if drilled && t.moving && !unclear {
+		t.counts["restores that must pass over an idle drill"]++
+	}
+	if unclear && err != nil && strings.Contains(err.Error(), "choose one with --site") {
+		t.counts["restores of a chosen site"]++
+		tier.Site = &site
+		plan, err = tier.PlanRestore(sourceURL, "", math.MaxInt64)
+	}
+	if lately && !t.moving && err != nil && strings.Contains(err.Error(), "two copies of the cluster") {
+		return nil
+	}
+	if err != nil {
+		t.Fail(fmt.Errorf("lost: the bucket cannot be restored from: %w", err))
+	}
+	if len(plan.Lacks) > 0 {
+		t.Fail(fmt.Errorf("lost: the bucket's manifests name what it lacks: %v", plan.Lacks))
+	}
+	return plan
 }
 
 // independent returns nil once the cluster is whole, and no longer reads from its source.
