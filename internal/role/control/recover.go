@@ -305,7 +305,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 		l.declare(&g, gap)
 	}
 	for _, m := range w.absent {
-		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) && d.view.Format >= cluster.Format2 {
+		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) {
 			n.GivenUp = m.Disk
 			d.setNode(n)
 		}

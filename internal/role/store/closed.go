@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -9,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
 
 // A gap begins at the floor of the state that survived. So control has to know of every addition to closed time, which a later
@@ -24,9 +26,7 @@ func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcom
 		return err
 	}
 	defer snap.Release()
-	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
-	closed, err := snap.Compare(points, outcomes, job)
-	job.End()
+	closed, err := s.compare(snap, points, outcomes)
 	if r.Damage(err) || err != nil {
 		return err
 	}
@@ -56,6 +56,33 @@ func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcom
 		}
 	}
 	return err
+}
+
+// compareOnly answers salvage for a group with no room, if none of the points needs any. A copy that it holds can then still go.
+func (s *Store) compareOnly(r *consensus.Replica, points *batch.Points) ([]byte, error) {
+	m, snap, err := s.current(r, commitTimeout)
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Release()
+	outcomes := slices.Repeat([]point.Outcome{point.TooOld}, points.Len())
+	if _, err := s.compare(snap, points, outcomes); r.Damage(err) || err != nil {
+		return nil, err
+	}
+	answer, searching := make([]byte, len(outcomes)), m.searching(snap.catalog)
+	for i, outcome := range outcomes {
+		if searching || outcome == point.TooOld && points.Times[i] >= snap.catalog.Below {
+			return nil, errNoRoom
+		}
+		answer[i] = byte(outcome)
+	}
+	return answer, nil
+}
+
+func (s *Store) compare(snap *snapshot, points *batch.Points, outcomes []point.Outcome) (*hot.Closed, error) {
+	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
+	defer job.End()
+	return snap.Compare(points, outcomes, job)
 }
 
 // announceMending reports whether control has noted that the group stores points from a time on, which is below its floor.

@@ -383,7 +383,7 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
 	if !r.HasRoom() || !view.HasRoom(&view.Groups[r.Group]) {
-		return nil, errNoRoom
+		return s.compareOnly(r, &points)
 	}
 	answer, err := r.Commit(body[1:], commitTimeout)
 	if err != nil || len(answer) != points.Len() || !slices.Contains(answer, byte(point.TooOld)) {

@@ -290,3 +290,28 @@ func TestAcceptingALossKeepsACopyWhosePointsWaitForRoom(test *testing.T) {
 		test.Fatal(err)
 	}
 }
+
+func TestACopyThatHasBeenSalvagedLeavesAFullDiskAfterARestart(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		r := loneRuin(t)
+		for range 100 {
+			t.check("a router", t.writeEverywhere())
+		}
+		t.alter(store, func(d *sim.Disk) { d.FlipBit(file, d.Files()[file]-12) })
+		w.Sleep(time.Minute)
+		var before int
+		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { before = missing; return missing > 0 })
+		t.crowdOut(store, 12<<20)
+		t.alter(store, func(*sim.Disk) {})
+		w.Sleep(30 * time.Second)
+		r.blind = true
+		_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+		r.check("control", err)
+		r.await("letting the copy go", recoveryLimit, r.nothingAside)
+		r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing == before })
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
