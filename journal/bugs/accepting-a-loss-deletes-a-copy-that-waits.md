@@ -31,3 +31,6 @@ Those points are now [served while the cold store is down](salvage-leaves-closed
 **Test.** `TestAcceptingALossKeepsACopyWhosePointsWaitForRoom`. The leader's earlier refusal has none of its own.
 
 **Cost.** The command frees no disk that a waiting copy fills. The disk has to grow, or the group to move.
+
+**A regression**, found by the tester of that fix (a model). How far a salvage has come is only in memory. After a restart on a full disk, a copy that had been salvaged to its end waited for room that only its own removal could give.
+A leader with no room now compares the points without logging them, and refuses only if it lacks one (`compareOnly`). `TestACopyThatHasBeenSalvagedLeavesAFullDiskAfterARestart`.

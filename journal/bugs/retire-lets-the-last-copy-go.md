@@ -39,3 +39,9 @@
 **Test.** `TestAStoreThatWasGivenUpIsNotRetiredUntilItsCopiesAreGone`. It does not reach the two races, which I found by reading.
 
 **Cost.** A store that came back on a new disk also needs `recover --accept-loss` once before it can be retired.
+
+## During an upgrade
+
+**Found by** a tester of upgrades (a model). The mark waited for cluster format 2, so with one old store left, `retire` let the last copy go.
+
+**Fix.** It is an optional key, and is now written at once. `TestAStoreIsMarkedAsGivenUpDuringAnUpgradeToo`. A control leader that still runs `0e7b62a` has the old bug, and can drop the mark.

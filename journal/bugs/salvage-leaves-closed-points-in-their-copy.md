@@ -19,3 +19,7 @@ On real processes the first case now reads 2,000 rows of 2,000.
 **Fix.** Only a checkpoint's points are taken early, since they were committed. A flag in the request says so, from cluster format 2. `TestAnUnansweredValueDoesNotDisplaceOneThatOnlyTheColdStoreHas`.
 
 **Cost.** Closed points that are only in a copy's log still wait for the cold store.
+
+## A lead that is open
+
+The same tester saw a sole survivor with a damaged block given up just as the cold store returned, so that its group was rebuilt twice. Points that the bucket held then stayed declared as lost. There was no time to find the cause.

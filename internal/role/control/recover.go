@@ -304,14 +304,19 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 		}
 		l.declare(&g, gap)
 	}
+	w.markGivenUp(d)
+	d.setGroup(g)
+	return nil
+}
+
+// markGivenUp drafts that for the stores of the silent members. A program of format 1 ignores it.
+func (w wreck) markGivenUp(d *draft) {
 	for _, m := range w.absent {
 		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) {
 			n.GivenUp = m.Disk
 			d.setNode(n)
 		}
 	}
-	d.setGroup(g)
-	return nil
 }
 
 // successor returns the record of the group once it is rebuilt, as yet with no member.

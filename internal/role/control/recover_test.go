@@ -59,6 +59,15 @@ func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
 	}
 }
 
+func TestAStoreIsMarkedAsGivenUpDuringAnUpgradeToo(t *testing.T) {
+	view := &cluster.View{Nodes: []cluster.Node{{Identity: cluster.Identity{Name: "s1", Disk: 7}}}}
+	view.Format = cluster.Format2 - 1
+	d := &draft{&cluster.Update{}, view}
+	if (wreck{absent: []cluster.Member{{Node: "s1", Disk: 7}}}).markGivenUp(d); len(d.Nodes) != 1 || d.Nodes[0].GivenUp != 7 {
+		t.Errorf("the draft has %+v", d.Nodes)
+	}
+}
+
 func TestOfTwoHistoriesTheLaterGoesOn(t *testing.T) {
 	long := relic{AsideReport: cluster.AsideReport{LastTerm: 3, Reign: 7, LastIndex: 900, Commit: 899, Floor: 100}}
 	for name, c := range map[string]struct {
