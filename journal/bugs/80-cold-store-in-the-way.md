@@ -18,7 +18,12 @@ It costs up to six small requests at the start of a burst, and one for each 64 M
 **Handovers: open.** Each leader has an intent and a name of its own, so an upload cannot resume. I designed a resumption and did not build it. If the next leader kept the name, a deposed leader's late `PUT`
 could replace an object after it had been read back and the hot data dropped, and two versions of the program need not code the same bytes. Only names by content avoid that, which changes the sweep, backups and restores.
 The reading back would also have to resume, or it alone would outlast such a leader. That risks the only copy of cold data, against a bug that costs time and ends when any leader lasts for one upload.
-`test/known/handover-starts-over-with-each-leader.py` is expected to fail.
+
+**Smaller handovers in place of resuming.** A handover may end at any bucket, so a leader that finds another's unfinished one takes half of its time, and doubles after each success. No format or name changes, and each piece is read back as before.
+`TestHandoversFinishUnderLeadersThatNeverLast` fails without that. On real processes, with a handover of 73 s and a restart every 50 s, the points were still hot after 301 s before, and cold after 187 s afterwards (one run each).
+It costs a few more segments for an interrupted day, until they are merged. The unfinished intent ends at a new leader's first edit, so one that seals a block first, or has to wait for its turn to upload, tries the whole rest again.
+
+**Still open:** a leader must last for its first looks, a manifest and one small upload. With 1.5 s for each request, 26 s was too short. `test/known/handover-starts-over-with-each-leader.py` gives each 14 s, and is expected to fail.
 
 The tester of the pacing, a model, showed that a service that is slow on every second request kept the window at its smallest, and a backup crawled on an idle link. A single slow answer now only halves the window
 (`TestAServiceThatIsSlowEverySecondTimeDoesNotThrottleUploads`, which fails without that). Never shrinking by more than half was tried first, and left a link that had become slow full for too long.

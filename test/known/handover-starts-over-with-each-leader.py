@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""Data never goes cold while a group's leaders each last less than one segment's upload.
+"""Data never goes cold while a group's leaders each last less than the requests of the smallest handover.
 
 Promise: Points go cold promptly after the hot retention.
 Steps: one handover's worth of points makes a segment of about 8 objects, and the cold store takes 1.5 s for each request.
-From when it is due, the group's leader is restarted with SIGTERM every 14 s (the trigger), which is time for about half of them.
-Expected: the points are cold within 150 s, which is about five times what the handover takes with one leader.
-Got: every leader starts again at object 0. They stay hot, and the bucket gains the beginnings of ten segments.
+From when it is due, the group's leader is restarted with SIGTERM every 14 s (the trigger).
+Expected: the points are cold within 150 s, which is about twice what the handover takes with one leader.
+Got: no leader gets past its first looks at the bucket and its manifest. They stay hot.
 """
 import glob
 import random

@@ -71,6 +71,7 @@ type Keeper struct {
 
 	chores     []chore
 	uploading  uint64 // the intent of the upload under way
+	intended   uint64 // the last of its intents
 	published  publication
 	rivals     rivals
 	watchDue   time.Duration
@@ -117,7 +118,7 @@ func (t *Tier) NewKeeper(g Group, editor *catalog.Editor, scheduler *sched.Sched
 func (t *Tier) newKeeper(g Group, editor *catalog.Editor, scheduler *sched.Scheduler, task catalog.Task) *Keeper {
 	k := &Keeper{tier: t, group: g, editor: editor, scheduler: scheduler, task: task, rivals: rivals{latest: map[uint64]sighting{}}}
 	k.clusterID, k.folder = g.ID()
-	k.chores = []chore{{name: "tidying", run: func() (bool, error) { return false, editor.Tidy(task) }}}
+	k.chores = []chore{{name: "tidying", run: k.tidy}}
 	return k
 }
 

@@ -121,6 +121,47 @@ func TestMergesFinishUnderLeadersThatNeverLast(t *testing.T) {
 	r.auditBucket()
 }
 
+// Each leader here lasts for a fifth of a day's points, and some for no upload at all.
+func TestHandoversFinishUnderLeadersThatNeverLast(t *testing.T) {
+	r := newRig(t, time.Second)
+	r.settings, r.interval = cluster.DefaultSettings(), int64(5*time.Minute)
+	r.settings.Fields = []string{"load"}
+	for i := range 12 * 48 {
+		l, k := r.newLeader()
+		left := int64(day / 5)
+		l.before = func(call string) error {
+			if in := r.catalog.Intent(catalog.Uploading); call == "put" && in != nil && in.Until > r.catalog.Below {
+				left -= in.Until - max(r.catalog.Below, origin)
+			}
+			if left < 0 || i%4 == 0 && call != "commit" {
+				return errors.New("deposed")
+			}
+			return nil
+		}
+		k.editor.Log = mortal{l, &left}
+		_ = r.run(k, 30*time.Minute, 30*time.Minute) // A deposed leader fails.
+		if oldest := time.Duration(r.now - max(r.catalog.Below, origin)); oldest > 8*day+12*time.Hour {
+			t.Fatalf("at %v, %v is hot", r.Elapsed(), oldest)
+		}
+	}
+	r.audit(r.catalog)
+	_, k := r.newLeader()
+	r.mustRun(k, 2*day, time.Hour)
+	if last := r.catalog.Segments[len(r.catalog.Segments)-1]; last.To-last.From != int64(day) {
+		t.Errorf("a leader that lasts hands over %+v", last)
+	}
+	r.settle(k)
+	r.auditBucket()
+}
+
+// mortal leads until it has nothing left.
+type mortal struct {
+	*leader
+	left *int64
+}
+
+func (m mortal) Leading() bool { return *m.left >= 0 }
+
 func TestMergedWindowsMergeAgain(t *testing.T) {
 	t.Parallel()
 	r := newMergingRig(t)

@@ -50,10 +50,42 @@ func (k *Keeper) nextHandover() (edit catalog.Edit, due bool) {
 	}
 	if blocks := c.BlocksBelow(edit.To); len(blocks) > 0 {
 		start := point.AlignDown(max(blocks[0].From, c.Below), width)
-		edit.To, edit.Segment = start+width, &segment{From: max(start, c.Below), To: start + width}
+		edit.To = k.endOfPiece(start, max(blocks[0].From, c.Below))
+		edit.Segment = &segment{From: max(start, c.Below), To: edit.To}
 		edit.Inputs = catalog.Names(c.BlocksBelow(edit.To))
 	}
 	return edit, true
+}
+
+// endOfPiece returns how much of the width from start to hand over, whose first hot point is at first. An upload cannot resume, so a
+// leader takes half of what the one before did not finish, and then twice as much each time.
+func (k *Keeper) endOfPiece(start, first int64) int64 {
+	c, bucket, length := k.catalog, int64(k.settings.ColdBucket), k.ages.widths[0]
+	first = point.AlignDown(first, bucket)
+	if until := k.interrupted(); until > first {
+		length = (until - first) / 2
+	} else if n := len(c.Segments); n > 0 && c.Segments[n-1].From >= start {
+		length = 2 * (c.Segments[n-1].To - c.Segments[n-1].From)
+	}
+	return min(start+k.ages.widths[0], first+max(bucket, point.AlignDown(length, bucket)))
+}
+
+// interrupted returns the end of the handover that another leader has left unfinished, or 0.
+func (k *Keeper) interrupted() int64 {
+	if in := k.catalog.Intent(catalog.Uploading); in != nil && in.Revision != k.intended && in.Until > k.catalog.Below {
+		return in.Until
+	}
+	return 0
+}
+
+// tidy leaves the intent of an interrupted handover for the next to replace, however many leaders that takes.
+func (k *Keeper) tidy() (bool, error) {
+	if k.task == catalog.Uploading && k.interrupted() != 0 {
+		if _, due := k.nextHandover(); due {
+			return false, nil
+		}
+	}
+	return false, k.editor.Tidy(k.task)
 }
 
 func (k *Keeper) uploadHot(l *labour, s *segment, hot Snapshot) error {
@@ -120,7 +152,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *labo
 	if edit.Intent, err = k.commit(catalog.Edit{Kind: catalog.Intend, Task: k.task, To: edit.To}); err != nil {
 		return err
 	}
-	k.uploading = edit.Intent
+	k.uploading, k.intended = edit.Intent, edit.Intent
 	defer func() { k.uploading = 0 }()
 	name := segmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
 	err = k.labour(time.Duration(k.ages.widths[0]), func(l *labour) error { return upload(l, name) })
