@@ -12,4 +12,4 @@
 
 **Cost.** That backup stays for 30 hours, and each pruning has one more listing.
 
-**What is left.** A key that may only read puts no loan, and `restore` says so. The newest backup gets none until its groups have opened: it goes only after two more backups, and `--keep` after the first of them.
+**What is left.** A key that may only read puts no loan, and `restore` says so. This fix left out [the newest backup](the-newest-backup-is-pruned-while-its-restore-forms.md).

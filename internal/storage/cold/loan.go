@@ -17,7 +17,7 @@ import (
 
 // A restored group borrows objects from a bucket whose own cluster may run again, and then deletes what it no longer needs. So a
 // group that sees that cluster at work leaves a loan in its folder, which names what must stay. The loan lapses unless it is
-// renewed, since the restored cluster may be thrown away. A source in which nothing stirs is only read.
+// renewed, since the restored cluster may be thrown away. A cluster's own bucket in which nothing stirs is only read.
 
 const (
 	loanPrefix = "/loan-"
@@ -105,12 +105,12 @@ func putLoan(source bucket.Bucket, folder string, until int64, borrower string, 
 }
 
 // ErrPruned refuses a restore of a backup that is being deleted.
-var ErrPruned = errors.New("a later backup has just pruned that one; give a later --as-of")
+var ErrPruned = errors.New("a later backup has just pruned that one; run the command again, with a later --as-of or none")
 
-// Borrow keeps a backup that has been replaced from being pruned before the restored groups have opened. Each loan names a manifest,
+// Borrow keeps a backup from being pruned before the restored groups have opened, which may take any time. Each loan names a manifest,
 // which keeps all that it needs.
 func (t *Tier) Borrow(p *Plan, now int64) error {
-	if !p.replaced {
+	if !p.FromBackup {
 		return nil
 	}
 	for _, group := range slices.Sorted(maps.Keys(p.Origins)) {

@@ -135,9 +135,6 @@ func TestARestoreOfAnEarlierBackupKeepsItOrIsRefused(t *testing.T) {
 		}
 		return p
 	}
-	if err := tier.Borrow(plan(first), g.now); err != nil {
-		t.Fatal(err)
-	}
 	second := g.backUp()
 	tooSlow := plan(first)
 	g.backUp()
@@ -154,5 +151,29 @@ func TestARestoreOfAnEarlierBackupKeepsItOrIsRefused(t *testing.T) {
 	g.backUp()
 	if _, err := tier.PlanRestore("", "", second); !errors.Is(err, errTooLate) {
 		t.Errorf("after the loan, a restore gives %v", err)
+	}
+}
+
+func TestARestoreOfTheNewestBackupKeepsItOrIsRefused(t *testing.T) {
+	for _, inTime := range []bool{true, false} {
+		target := membucket.New()
+		g := newRig(t, time.Second).backingUpTo(target)
+		tier, began := NewTier(g, target, 0), g.backUp()
+		plan, err := tier.PlanRestore("", "", math.MaxInt64)
+		if err == nil && inTime {
+			err = tier.Borrow(plan, g.now)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		g.backUp()
+		g.backUp()
+		if !inTime {
+			if err := tier.Borrow(plan, g.now); !errors.Is(err, ErrPruned) {
+				t.Errorf("a restore of a backup that was pruned gives %v", err)
+			}
+		} else if left, err := tier.PlanRestore("", "", began); err != nil || len(left.Lacks) > 0 {
+			t.Errorf("the backup that is being restored gives %+v and %v", left, err)
+		}
 	}
 }

@@ -114,8 +114,6 @@ type choice struct {
 	*catalog.Record
 	// unfinished is when the last of the later backups began, which are not whole, or 0.
 	unfinished int64
-	// replaced is set if a later one is whole.
-	replaced bool
 	// damaged are the records and manifests that could not be read on the way, and may be of a later one.
 	damaged []string
 }
@@ -146,8 +144,8 @@ func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 	whole, unfinished := assemble(loose)
 	all := slices.Concat(whole, records)
 	late := func(r *catalog.Record) bool { return r.Began > asOf }
-	c.replaced = slices.ContainsFunc(all, late)
-	if all = slices.DeleteFunc(all, late); len(all) == 0 && c.replaced {
+	anyLate := slices.ContainsFunc(all, late)
+	if all = slices.DeleteFunc(all, late); len(all) == 0 && anyLate {
 		return c, errTooLate
 	}
 	if len(all) == 0 {

@@ -49,7 +49,6 @@ type Plan struct {
 	url         string
 	held        *holdings
 	record      string             // the backup's, if it has one
-	replaced    bool               // by a later backup
 	wallClock   int64              // the latest of the stores that wrote the manifests
 	recent      int64              // an older view may be of another history, whatever its revision
 	gathered    cluster.Portrait   // the gaps, the revocations and the times of all the manifests
@@ -106,7 +105,7 @@ func (t *Tier) planBackup(p *Plan, asOf int64) error {
 
 func (t *Tier) planParts(p *Plan, chosen choice) error {
 	p.FromBackup, p.Unfinished, p.Lacks = true, chosen.unfinished, chosen.damaged
-	if p.replaced = chosen.replaced; chosen.ID != "" {
+	if chosen.ID != "" {
 		p.record = recordName(p.held.clusterID, chosen.Record)
 	}
 	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
