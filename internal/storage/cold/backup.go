@@ -293,7 +293,10 @@ func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 		return err
 	}
 	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = manifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)
-	return b.put(b.Part.Manifest, m.Encode())
+	if err = b.put(b.Part.Manifest, m.Encode()); err == nil {
+		b.DoneBytes.Store(b.Part.Bytes)
+	}
+	return err
 }
 
 func (b *Backup) put(name string, data []byte) error {
@@ -320,11 +323,13 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err error) {
 	sealed := hot.Catalog().Sealed
 	name := segmentName(b.folder, catalog.Stamp{Writer: b.from.rt.Rand()}, sealed)
+	// Each attempt makes a new block, which may be larger. So its last object is progress only once the part is whole.
+	proceed, _ := b.counting(math.MaxInt64)
 	err = b.labour(func(l *labour) error {
 		var info block.Info
 		points := &countedPoints{Cursor: hot.Scan(point.Selector{From: sealed, To: math.MaxInt64}), job: l.job}
-		err := l.putFile(fileOfCopy(catalog.Copy{Object: name}), b.Stopped, func(w io.Writer) (err error) {
-			info, err = writeAll(points, fields)(io.MultiWriter(w, tailProgress{b}))
+		err := l.putFile(fileOfCopy(catalog.Copy{Object: name}), proceed, func(w io.Writer) (err error) {
+			info, err = writeAll(points, fields)(io.MultiWriter(w, tailSize{b}))
 			if err == nil && info.Rows == 0 {
 				err = errNoRows
 			}
@@ -342,11 +347,10 @@ func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err e
 	return tail, err
 }
 
-// tailProgress counts the bytes of the open window as they are made, since their total is not known before.
-type tailProgress struct{ backup *Backup }
+// tailSize adds the bytes of the open window to the total as they are made, since they are not known before.
+type tailSize struct{ backup *Backup }
 
-func (p tailProgress) Write(data []byte) (int, error) {
+func (p tailSize) Write(data []byte) (int, error) {
 	p.backup.TotalBytes.Add(int64(len(data)))
-	p.backup.DoneBytes.Add(int64(len(data)))
 	return len(data), nil
 }

@@ -58,9 +58,8 @@ func (r *rig) backingUpTo(target bucket.Bucket) *gapped {
 	return &gapped{leader: l, keeper: k}
 }
 
-// backUp takes all the steps of a backup of the one group, a minute after the last, and returns when it began.
-func (g *gapped) backUp() int64 {
-	g.t.Helper()
+// nextBackup returns the work for a backup of the one group, a minute after the last.
+func (g *gapped) nextBackup() *Backup {
 	g.now += int64(time.Minute)
 	b := &Backup{GroupID: 1, Group: g.leader, Editor: g.keeper.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
 	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now + max(0, g.ahead), Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
@@ -69,6 +68,13 @@ func (g *gapped) backUp() int64 {
 		p.AddGaps(1, g.gaps...)
 		return p, nil
 	}
+	return b
+}
+
+// backUp takes all the steps of the next backup, and returns when it began.
+func (g *gapped) backUp() int64 {
+	g.t.Helper()
+	b := g.nextBackup()
 	err := g.keeper.tier.BackUp(b)
 	b.Request.Parts = map[timeline.GroupID]cluster.BackupPart{1: b.Part}
 	if err == nil {
