@@ -84,6 +84,17 @@ func (g *Gap) Tail() (Settlement, bool) {
 // Mending returns how a leader reports that salvage is about to store points from a time on. It travels as a tail of no entries.
 func Mending(from int64) Gap { return Gap{ID: 2, From: timeline.Open, Until: from} }
 
+// Strayed returns the gap of a group that may have taken points beyond the ends of its partitions, from a threshold on. Reads look for
+// those points in other groups. No copy can close it, which its Needed says.
+func Strayed(threshold, until int64) Gap {
+	return Gap{ID: uint64(threshold) << 1, From: threshold, Until: until, Needed: -1}
+}
+
+// Knows reports whether a gap stands, or has lately been closed.
+func (g *Group) Knows(gap uint64) bool {
+	return slices.Contains(g.Closed, gap) || slices.ContainsFunc(g.Gaps, func(other Gap) bool { return other.ID == gap })
+}
+
 // HasSettled reports whether an entry that the group's log lacks has been salvaged, or has had its gap.
 func (g *Group) HasSettled(s Stamp) bool {
 	return slices.ContainsFunc(g.Settled, func(done Settlement) bool {
@@ -150,10 +161,14 @@ func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 		// Members that were given up, and still took writes, never heard of the schemes since the rebuilding.
 		reach := within
 		reach.From = min(within.From, cmp.Or(g.RebuiltAt, within.From))
+		strayed := gap.Needed < 0
+		if strayed {
+			reach.From = min(reach.From, gap.From-1)
+		}
 		reach.To = max(within.To, reach.From+1)
 		for _, p := range v.Timeline.Touching(reach) {
 			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To)}
-			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && gap.From <= g.RebuiltAt {
+			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && gap.From <= g.RebuiltAt || strayed && p.Until >= gap.From {
 				span.Until = within.To
 			}
 			if p.Group == g.ID && span.From < span.Until {

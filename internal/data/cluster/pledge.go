@@ -32,6 +32,8 @@ type PledgeAnswer struct {
 	Pledge
 	// Horizon is control's, in the store's view. It shows an asker that has lost touch with control who has not.
 	Horizon int64 `json:",omitempty"`
+	// Confirmed is set by a store that knows its disk to be no old copy.
+	Confirmed bool `json:",omitempty"`
 }
 
 // FenceRequest asks the store on a disk for a fence. The reply is its Pledge, which lists the fence if it

@@ -103,6 +103,9 @@ func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) clus
 		a.borrowFrom(addr)
 	}
 	a.catchUp(addr, answer.Revision, deadline)
+	if answer.Confirmed && answer.Revision <= a.View().Revision {
+		a.startup.vouched.Store(true)
+	}
 	return answer.Pledge
 }
 

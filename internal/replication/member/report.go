@@ -34,7 +34,9 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			pause = eagerPause
 		}
 		next := sched.After(a.Runtime, pause)
-		if report != nil {
+		if report == nil {
+			a.waitAnew()
+		} else {
 			view := a.View()
 			report.Position, report.Hash, report.Horizon = view.Position(), view.Timeline.Hash(), view.Clock.Horizon
 			if a.Following() {
@@ -47,6 +49,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			report.Slow, report.Silent = a.waits.takeSlow()
 			err := a.report(section.deputy, report.Encode())
 			if err == nil {
+				a.waitAnew()
 				a.borrowFrom("")
 			}
 			a.stopIfOutcast(err)

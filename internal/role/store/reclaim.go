@@ -79,19 +79,14 @@ func (m *machine) Heed(echo cluster.Echo) { _ = m.replica.Admit(echo, false) }
 // Declare implements cold.Group. The node's reports take the gap to control.
 func (m *machine) Declare(gap cluster.Gap) bool {
 	m.undeclared.Store(&gap)
-	return m.knows(&gap)
-}
-
-func (m *machine) knows(gap *cluster.Gap) bool {
-	g := m.group()
-	return slices.Contains(g.Closed, gap.ID) || slices.ContainsFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
+	return m.group().Knows(gap.ID)
 }
 
 // describeGap adds to a leader's report the gap that waits to be declared, if the log has none of its own to show.
 func (m *machine) describeGap(replica *cluster.ReplicaReport) {
 	switch gap := m.undeclared.Load(); {
 	case gap == nil:
-	case m.knows(gap):
+	case m.group().Knows(gap.ID):
 		m.undeclared.CompareAndSwap(gap, nil)
 	case replica.Lacks.ID == 0:
 		replica.Lacks = *gap

@@ -96,6 +96,9 @@ func (s *Store) Describe(report *cluster.Report) {
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		s.describeSource(report, r.Group)
+		if r.Lacks.ID == 0 {
+			r.Lacks = s.agent.Strays(r.Group)
+		}
 		if m := s.machine(r.Group); m != nil {
 			stats := m.engine.Stats()
 			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()

@@ -36,7 +36,7 @@ func startWitness(agent *member.Agent, host *consensus.Host) (*witness, error) {
 	}
 	rpc.HandleJSON(agent.Endpoint, rpc.KindPledge, func(from string, wanted int64) (cluster.PledgeAnswer, error) {
 		pledge, err := w.servePledge(from, wanted)
-		return cluster.PledgeAnswer{Pledge: pledge, Horizon: agent.View().Clock.Horizon}, err
+		return cluster.PledgeAnswer{Pledge: pledge, Horizon: agent.View().Clock.Horizon, Confirmed: agent.Confirmed()}, err
 	})
 	rpc.HandleJSON(agent.Endpoint, rpc.KindFence, w.serveFence)
 	rpc.HandleJSON(agent.Endpoint, rpc.KindClaim, w.serveClaim)
@@ -76,7 +76,7 @@ func (w *witness) servePledge(from string, wanted int64) (cluster.Pledge, error)
 	settings := &w.agent.View().Settings
 	below, step := min(wanted, w.agent.PledgeLimit()), int64(settings.Pulse())
 	unseconded := from == w.agent.Endpoint.Addr() && settings.Replicas > 1
-	if pledge := w.pledge(); unseconded || below < pledge.Below+step || w.mayBeOld() {
+	if pledge := w.pledge(); unseconded || below < pledge.Below+step || !w.agent.MayPledge() || w.mayBeOld() {
 		return pledge, nil
 	}
 	return w.revise(func(p *cluster.Pledge) bool {

@@ -78,41 +78,60 @@ func TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter(test *testing.T) {
 
 func putBackAllButTheFourth(t *trial) {
 	old := slices.Concat(t.hosts[:3], t.hosts[4:])
+	meter, version := t.forgetMove(old, t.hosts[3], 30)
+	cut := t.Now()
+	for _, h := range old {
+		h.keptDown = 0
+	}
+	t.requireNoWriteFor(78*time.Second, meter)
+	if t.hosts[0].node.Agent.View().Clock.Horizon > cut {
+		t.Fail(errors.New("control has gone on"))
+	}
+	t.requireAllGoOn(version)
+}
+
+// forgetMove moves a meter out of a group that has no replica on witness, and writes for some seconds. It then stops all nodes, and puts
+// back the disks of old from before the move. It returns the meter and the scheme.
+func (t *trial) forgetMove(old []*host, witness *host, seconds int) (string, timeline.Version) {
 	t.Sleep(2 * time.Second)
 	var images []sim.Image
 	for _, h := range old {
 		images = append(images, h.machine.Disk.Copy())
 	}
-	// This meter leaves a group that will forget it on all its disks.
 	router, view := t.with(cluster.Router)[0], t.routersView()
 	meter := t.meters[slices.IndexFunc(t.meters, func(meter string) bool {
 		members := view.Groups[view.Timeline.Place([]byte(meter), t.Now()).Group].Members
-		return !slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Node == t.hosts[3].Name })
+		return !slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Node == witness.Name })
 	})]
 	t.await("moving a partition", 20*time.Second, func() error { return t.move(router, meter) })
-	for range 30 {
+	for range seconds {
 		t.await("writing", 15*time.Second, t.writeEverywhere)
 		t.Sleep(time.Second)
 	}
-	version, cut := t.routersView().Timeline.Version(), t.Now()
+	version := t.routersView().Timeline.Version()
 	for _, h := range t.hosts {
 		t.takeDown(h, true)
 	}
 	for i, h := range old {
 		h.machine.Disk.Restore(images[i])
-		h.keptDown = 0
 	}
 	clear(t.elected) // Terms recur once a majority has forgotten them.
+	return meter, version
+}
+
+// writeLive writes a meter's point of this moment.
+func (t *trial) writeLive(meter string) error {
+	router := t.with(cluster.Router)[0]
+	return t.ask(router, func() error { return t.write(router, []line{{entry: t.newPoint(meter, t.Now())}}) })
+}
+
+func (t *trial) requireNoWriteFor(span time.Duration, meter string) {
 	t.Sleep(2 * time.Second)
-	for end := t.Elapsed() + 78*time.Second; t.Elapsed() < end; t.Sleep(250 * time.Millisecond) {
-		if t.ask(router, func() error { return t.write(router, []line{{entry: t.newPoint(meter, t.Now())}}) }) == nil {
+	for end := t.Elapsed() + span; t.Elapsed() < end; t.Sleep(250 * time.Millisecond) {
+		if t.writeLive(meter) == nil {
 			t.Fail(errors.New("misplaced: a point was acknowledged in a partition that has ended"))
 		}
 	}
-	if t.hosts[0].node.Agent.View().Clock.Horizon > cut {
-		t.Fail(errors.New("control has gone on"))
-	}
-	t.requireAllGoOn(version)
 }
 
 // retireForGood leaves a router out of the count.
