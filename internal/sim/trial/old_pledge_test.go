@@ -23,7 +23,7 @@ func TestStoresOnOldDisksPledgeNothingWhileControlWaits(test *testing.T) {
 					h.keptDown = 0
 					t.Sleep(stagger)
 				}
-				t.requireNoWriteFor(4*time.Second+4*stagger, meter)
+				t.requireNoWriteFor(9*time.Second+4*stagger, meter)
 				t.requireAllGoOn(version)
 				t.await("writing", 15*time.Second, t.writeEverywhere)
 			})
