@@ -1,18 +1,29 @@
 # Old disks pledged past a move that they had forgotten
 
-**Found by** the tester of the fixes to the core, a model.
+**Found by** the tester of the fixes to the core, a model. `0e7b62a` has it too.
 
-**How it showed.** All disks but one store's were put back to before a move, and that store started late. Control [waited](26-control-waits-for-a-dead-store.md) for it, but the groups without it acknowledged points under the old scheme.
-Control then took the later timeline. Those points lay in partitions that had ended, no read returned them, and reads said complete. With five stores control had gone on before, and the late store had stopped as `forked`, so the fix to that had made a loud case silent.
+**How it showed.** All disks but one store's were put back to before a move, and that store started 9 s late. Control [waited](26-control-waits-for-a-dead-store.md) for it, but the groups without it acknowledged points under the old scheme.
+Control then took the later timeline. Those points lay in partitions that had ended, no read returned them, and reads said complete.
 
-**Cause.** Writes go on without control by the pledges of all of a group's stores. One of them had given a fence for the move, and had forgotten it with the rest.
+**Cause.** Writes go on without control by the pledges of all of a group's stores. One of them had given a fence for the move, and had forgotten it with the rest. Control doubted its own disks after a start, and the stores did not.
 
-**Fix.** A store raises no pledge while the bucket shows a later history of a group that it leads.
+**Fix.**
 
-**Considered.** Stopping a node whose pledges a new scheme undercuts would be loud only until it restarts. Setting the group aside and salvaging it would bring the points back, but a replica knows its partitions' times only roughly, so it needs a scan first. Neither was built.
+- A store that has just started raises no pledge while control is starting or waiting. It begins once it follows control, or a peer that did has no newer view, or control has had no leader for 4 s.
+- It raises none while the bucket shows a later history of a group that it leads.
+- A store that learns of a scheme below its group's pledges has a gap declared, which reaches past the ends of the partitions.
 
-**Cost.** While control is away, such a store's groups refuse live points.
+**Failed attempts.**
 
-**Test.** `TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter` now writes while control waits, and fails without the fix.
+- The rule about the bucket came first. With default settings the bucket knows nothing for minutes, and the same tester showed the loss again.
+- The 4 s first counted from the start of the process. A store whose peers are away takes longer than that to check its disk, so they now count from its first report.
+- A wait at the group's leader, in place of each store, ends too early when the nodes are started one by one.
 
-**What is left.** With no word from the bucket, the stores cannot tell this from a power cut while control is away, through which they must take writes.
+**Cost.** After a stop of all nodes, no group takes live points while control waits for a silent store. Before, the groups without that store did. With control down, they begin 4 s after their stores are ready.
+
+**Tests.** `TestStoresOnOldDisksPledgeNothingWhileControlWaits`, `TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter` and `TestPointsPledgedPastAForgottenMoveAreDeclared` each fail without their part.
+`TestAStoreThatRestartsWithoutControlTakesItsPeersWord` bounds the cost.
+
+**Still open.** If control is down too, the stores cannot tell this from a power cut with control away, through which they must take writes. The loss is then declared, but not mended: `test/known/old-disks-without-control-write-past-a-move.py`.
+Writing the points again in their right group would double them, since no entry removes a point from a log, and reads do not deduplicate. Stopping the stores as `forked` would be loud only until they restart.
+The evidence is in memory, so the loss goes undeclared if all of the group's stores restart again before they learn of the scheme.
