@@ -18,7 +18,9 @@ type record struct {
 	cells []string
 	// garbled lists the cells that have text after their closing quote. They keep their quotes.
 	garbled []int
-	err     error
+	// opensQuoted is set if the first cell is in quotes.
+	opensQuoted bool
+	err         error
 	// pass says which instant is meant by a time that came twice.
 	pass pass
 }
@@ -68,6 +70,7 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 				closed = false
 			case strings.TrimSpace(cell[end+1:]) == "":
 				cell = strings.TrimSpace(strings.ReplaceAll(cell[1:end], `""`, `"`))
+				row.opensQuoted = row.opensQuoted || len(row.cells) == 0
 			default:
 				row.garbled = append(row.garbled, len(row.cells))
 			}

@@ -29,6 +29,8 @@ type header struct {
 	// names are the columns' positions if the header is absent.
 	names  []string
 	absent bool
+	// opensQuoted is set if the first name is in quotes.
+	opensQuoted bool
 	// byName is set unless every column was chosen by its position.
 	byName bool
 

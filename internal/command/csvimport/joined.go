@@ -110,7 +110,7 @@ func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 
 // showsRowNames reports whether a line is a row that begins with a name, of which the survey has yet to learn.
 func (r *Reader) showsRowNames(cells []string) bool {
-	return !r.shape.surveyed && len(cells) > len(r.header.names) && r.header.beginsWithRowName(cells)
+	return !r.shape.surveyed && len(cells) > len(r.header.names) && r.header.timeIsLate(cells)
 }
 
 // isOtherHeader reports whether a line names two columns, and is not the first header run into by a row.

@@ -124,6 +124,8 @@ func (r *Reader) begin(s start) error {
 		return fmt.Errorf("line %d: %w", first.number, s.problem)
 	}
 	r.header, r.lastUsed = s.header, slices.Max(s.used())
+	names, _ := r.text.peekRecord(s.at, nil, s.delimiter, r.holdsTime)
+	r.header.opensQuoted = names.opensQuoted
 	for at := range s.at {
 		line := r.text.peek(at)
 		row, _ := split(strings.TrimPrefix(line.text, "\ufeff"), s.delimiter, nil)

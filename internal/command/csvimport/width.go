@@ -25,6 +25,8 @@ type shape struct {
 // cutNumber matches two cells that may be one number with a comma in it.
 var cutNumber = regexp.MustCompile(`^[-+]?(\d+,\d+|\d{1,3},\d{3}\.\d+)$`)
 
+var rowNumber = regexp.MustCompile(`^\d+$`)
+
 // survey learns the shape at the first row that is more than a title.
 func (r *Reader) survey() error {
 	h, first := &r.header, *r.peek(0)
@@ -35,7 +37,7 @@ func (r *Reader) survey() error {
 	if len(first.cells) <= len(h.names) {
 		return nil
 	}
-	if h.beginsWithRowName(first.cells) {
+	if r.beginsWithRowName(first) {
 		r.shape.rowNames = 1
 	}
 	padding, allCut := len(first.cells), h.delimiter == ',' && !r.numbers.stated
@@ -54,8 +56,17 @@ func (r *Reader) survey() error {
 	return nil
 }
 
-// beginsWithRowName reports whether a row with too many cells has its time one place late.
-func (h *header) beginsWithRowName(cells []string) bool {
+// beginsWithRowName reports whether a row with too many cells begins with a name, and no cut cell explains it as well.
+// R quotes both the name and the header, or writes a bare number.
+func (r *Reader) beginsWithRowName(row record) bool {
+	h, cells := &r.header, row.cells
+	cut := h.delimiter == ',' && h.mayBeCut(cells[:max(h.time, h.date)+1]) && r.numbers.mark != '.'
+	numbered := rowNumber.MatchString(cells[0]) && filled(cells) > len(h.names) && !cut
+	return h.timeIsLate(cells) && (row.opensQuoted && h.opensQuoted || numbered)
+}
+
+// timeIsLate reports whether a row with too many cells has its time one place late.
+func (h *header) timeIsLate(cells []string) bool {
 	return !looksLikeTime(h.timeText(cells)) && looksLikeTime(h.timeText(cells[1:]))
 }
 
