@@ -17,7 +17,8 @@ Control then took the later timeline. Those points lay in partitions that had en
 
 - The rule about the bucket came first. With default settings the bucket knows nothing for minutes, and the same tester showed the loss again.
 - The 4 s first counted from the start of the process. A store whose peers are away takes longer than that to check its disk, so they now count from its first report.
-- A wait at the group's leader, in place of each store, ends too early when the nodes are started one by one.
+- New nodes waited too, so a cluster that lost control in its first seconds stalled. `TestRoutersShareOutThePledgesAndCoverForOneThatStops` caught that.
+- A wait at the group's leader, in place of each store, was only considered. It would end too early when the nodes are started one by one.
 
 **Cost.** After a stop of all nodes, no group takes live points while control waits for a silent store. Before, the groups without that store did. With control down, they begin 4 s after their stores are ready.
 

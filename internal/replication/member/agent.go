@@ -93,6 +93,7 @@ func Start(cfg Config) (*Agent, error) {
 		return nil, err
 	}
 	a.transferTurn = sched.NewSemaphore(cfg.Runtime, 1)
+	a.startup.waited.Store(!view.Formed()) // a new node has nothing to forget
 	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
