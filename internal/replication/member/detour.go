@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// A leader that only some routers miss keeps its lead until control has heard of that, which takes longer than a write may wait.
+// A leader that only some routers miss keeps its lead until control has heard of that, which takes longer than a call may wait, and control hears nothing of reads.
 // Meanwhile such a router has another make its attempts. It takes that detour only to a store that answers the other and not itself,
 // so one that is dead or merely slow gets no more calls than before.
 
@@ -20,10 +20,10 @@ const (
 	scoutTime = shunFor - 20*time.Millisecond
 	// scouts is how many other routers are asked at a time.
 	scouts = 3
-	// A detour is forgotten once no write has taken it for detourFor.
+	// A detour is forgotten once no call has taken it for detourFor.
 	detourFor = 10 * time.Second
-	// maxPassingBytes bounds the writes that a router holds for others.
-	maxPassingBytes = 64 << 20
+	// maxPassingBytes bounds the writes that a router holds for others, and maxPassingPages the pages, of a megabyte at most.
+	maxPassingBytes, maxPassingPages = 64 << 20, 64
 
 	detourVersion = 1
 	detourHead    = 11
@@ -35,6 +35,7 @@ type detours struct {
 	ways  map[string]*detour
 	turn  int // the place among the other routers of the next to ask
 	spare *sched.Semaphore
+	pages *sched.Semaphore
 }
 
 type detour struct {
@@ -44,21 +45,36 @@ type detour struct {
 
 func (a *Agent) startDetours() {
 	a.detours.ways, a.detours.spare = map[string]*detour{}, sched.NewSemaphore(a.Runtime, maxPassingBytes)
-	a.Endpoint.HandleBlocking(rpc.KindDetour, a.serveDetour)
+	a.detours.pages = sched.NewSemaphore(a.Runtime, maxPassingPages)
+	a.Endpoint.HandleBlocking(rpc.KindDetour, func(req *rpc.Request) ([]byte, error) {
+		return a.serveDetour(req.Body, rpc.KindWrite, a.detours.spare, int64(len(req.Body)))
+	})
+	a.Endpoint.HandleBlocking(rpc.KindReadDetour, func(req *rpc.Request) ([]byte, error) {
+		return a.serveDetour(req.Body, rpc.KindQuery, a.detours.pages, 1)
+	})
+}
+
+// detourOf returns the kind in which another router passes on a call, if one does.
+func detourOf(kind rpc.Kind) (_ rpc.Kind, ok bool) {
+	if kind == rpc.KindQuery {
+		return rpc.KindReadDetour, true
+	}
+	return rpc.KindDetour, kind == rpc.KindWrite
 }
 
 // callStore makes one attempt at a call to a group, and notes how the store's own link served it.
 func (a *Agent) callStore(addr string, kind rpc.Kind, timeout time.Duration, more func() time.Duration, request [][]byte) ([]byte, error) {
 	sent := a.Runtime.Elapsed()
-	if kind == rpc.KindWrite {
+	passed, passable := detourOf(kind)
+	if passable {
 		if via := a.detours.take(addr, sent); via != "" {
 			a.waits.note(addr, kind, 0, errBypassed)
-			return a.callVia(via, addr, timeout, request...)
+			return a.callVia(via, addr, passed, timeout, request...)
 		}
 	}
 	reply, err := a.Endpoint.CallLonger(addr, kind, timeout, more, request...)
 	a.waits.note(addr, kind, a.Runtime.Elapsed()-sent, err)
-	if kind == rpc.KindWrite && rpc.CodeOf(err) == rpc.Unavailable {
+	if passable && rpc.CodeOf(err) == rpc.Unavailable {
 		a.seekDetour(addr)
 	}
 	return reply, err
@@ -77,7 +93,7 @@ func (d *detours) take(addr string, now time.Duration) (via string) {
 	return way.via
 }
 
-// seekDetour keeps trying the ways to a store in the background, for as long as writes need another than its own.
+// seekDetour keeps trying the ways to a store in the background, for as long as calls need another than its own.
 func (a *Agent) seekDetour(addr string) {
 	d := &a.detours
 	d.mu.Lock()
@@ -109,7 +125,7 @@ func (a *Agent) scout(addr string, way *detour) bool {
 		if i == 0 {
 			_, err = a.Endpoint.Call(addr, rpc.KindProbe, round.Left(), ping())
 		} else {
-			_, err = a.callVia(routers[i], addr, round.Left(), ping())
+			_, err = a.callVia(routers[i], addr, rpc.KindDetour, round.Left(), ping())
 		}
 		reached[i] = rpc.CodeOf(err) == rpc.NotLeader
 		return nil
@@ -151,17 +167,16 @@ func (d *detours) nextScouts(view *cluster.View, self string, way *detour) (addr
 	return addrs
 }
 
-// callVia has another router make one attempt at a write.
-func (a *Agent) callVia(router, store string, timeout time.Duration, request ...[]byte) ([]byte, error) {
+// callVia has another router make one attempt at a call.
+func (a *Agent) callVia(router, store string, kind rpc.Kind, timeout time.Duration, request ...[]byte) ([]byte, error) {
 	head := binary.LittleEndian.AppendUint64([]byte{detourVersion}, uint64(max(timeout, 0)))
 	head = append(binary.LittleEndian.AppendUint16(head, uint16(len(store))), store...)
-	return a.Endpoint.Call(router, rpc.KindDetour, timeout, append([][]byte{head}, request...)...)
+	return a.Endpoint.Call(router, kind, timeout, append([][]byte{head}, request...)...)
 }
 
-// serveDetour takes no detour itself, so no write goes round in a circle.
-func (a *Agent) serveDetour(req *rpc.Request) ([]byte, error) {
+// serveDetour takes no detour itself, so no call goes round in a circle. The call holds a share of room meanwhile.
+func (a *Agent) serveDetour(body []byte, kind rpc.Kind, room *sched.Semaphore, share int64) ([]byte, error) {
 	const longest = 10 * time.Second
-	body := req.Body
 	if len(body) < detourHead || body[0] != detourVersion {
 		return nil, rpc.Errorf(rpc.Unavailable, "the other router runs another version")
 	}
@@ -171,9 +186,9 @@ func (a *Agent) serveDetour(req *rpc.Request) ([]byte, error) {
 	if !slices.ContainsFunc(a.View().Nodes, func(n cluster.Node) bool { return n.Addr == store && n.Has(cluster.Store) }) {
 		return nil, rpc.Errorf(rpc.Unavailable, "the other router knows no store at that address")
 	}
-	if !a.detours.spare.Acquire(int64(len(body)), 0) {
-		return nil, rpc.Errorf(rpc.Overloaded, "the other router holds as many writes as it may")
+	if !room.Acquire(share, 0) {
+		return nil, rpc.Errorf(rpc.Overloaded, "the other router holds as many calls as it may")
 	}
-	defer a.detours.spare.Release(int64(len(body)))
-	return a.Endpoint.Call(store, rpc.KindWrite, timeout, body[end:])
+	defer room.Release(share)
+	return a.Endpoint.Call(store, kind, timeout, body[end:])
 }

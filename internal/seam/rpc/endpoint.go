@@ -140,7 +140,7 @@ func (e *Endpoint) CallLonger(addr string, kind Kind, timeout time.Duration, mor
 // await reports whether a call ends in time. A page that is asked for again would only queue behind itself, so a query's time
 // stands still while frames from its peer are arriving.
 func (e *Endpoint) await(c *call, timeout time.Duration) bool {
-	if c.kind != KindQuery {
+	if !c.kind.isPage() {
 		return c.answered.Wait(timeout)
 	}
 	const leastWait = 10 * time.Millisecond

@@ -59,14 +59,17 @@ const (
 	KindClaim       // keep this name for the first measurement, unless you have one
 	KindStrangers   // which of these meters does your group not know?
 	KindDetour      // make this attempt at a write for me
+	KindReadDetour  // or at a page
 	kindsEnd
 )
 
 // Bulk reports whether the kind's messages can be large and are in no hurry. They travel on a connection of
 // their own, so that writes and heartbeats never queue behind them.
 func (k Kind) Bulk() bool {
-	return k == KindFile || k == KindQuery || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole
+	return k == KindFile || k.isPage() || k == KindHistory || k == KindTimeline || k == KindLoad || k == KindHole
 }
+
+func (k Kind) isPage() bool { return k == KindQuery || k == KindReadDetour }
 
 // Code sorts the ways in which a call fails.
 type Code uint8

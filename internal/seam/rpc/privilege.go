@@ -80,6 +80,7 @@ var rules = [1 << 8]rule{
 	KindClaim:       {callers: Router | Control, answerers: Store},
 	KindRelay:       {callers: Router, answerers: Router},
 	KindDetour:      {callers: Router, answerers: Router},
+	KindReadDetour:  {callers: Router, answerers: Router},
 	KindPledges:     {callers: Router, answerers: Router},
 	KindRouterReady: {callers: Router, answerers: Router},
 

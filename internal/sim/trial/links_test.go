@@ -395,3 +395,28 @@ func TestOneCutLinkFromARouterToAStoreRefusesNoWrite(test *testing.T) {
 		}
 	}
 }
+
+func TestOneCutLinkFromARouterToAStoreFailsNoRead(test *testing.T) {
+	for name, layout := range map[string]shape{
+		"many groups": slices.Concat(controlApart(12), nodes(2, cluster.Router)),
+		"all roles":   nodes(3, cluster.Control, cluster.Store, cluster.Router),
+	} {
+		test.Run(name, func(test *testing.T) {
+			play(test, layout, func(t *trial) {
+				t.Sleep(10 * time.Second)
+				router := t.with(cluster.Router)[0]
+				for _, store := range t.where(func(h *host) bool { return h.Has(cluster.Store) && h != router }) {
+					mend := t.sever([]*host{router}, []*host{store})
+					for range 3 {
+						began := t.Elapsed()
+						if t.check(router.Name, t.readAll()); t.Elapsed()-began > 5*time.Second {
+							t.Fail(fmt.Errorf("a read took %v", t.Elapsed()-began))
+						}
+					}
+					mend()
+					t.Sleep(5 * time.Second)
+				}
+			})
+		})
+	}
+}

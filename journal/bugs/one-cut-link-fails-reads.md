@@ -1,0 +1,13 @@
+# One cut link failed a router's reads
+
+**Found by** the tester of the core, a model. `0e7b62a` has it too.
+
+**How it showed.** A router lost its link to one leader. On three nodes, 15 of 80 reads got a 503 until control had moved the leads. With twelve stores, a router that sent no writes failed every such read for as long as the cut lasted, and health was `ok`.
+
+**Cause.** Only writes took [the way through another router](store-cut-off-from-the-routers.md). Control hears only of failed writes and probes, and each router probes just a share of the groups.
+
+**Fix.** A page takes the same detour. It has a kind of its own, so that it travels on the connection for large messages, and a limit of its own, so that it takes no room from writes.
+
+**Cost.** A new kind of call, from cluster format 2. A router may hold 64 pages for others. The first read after the cut still waits out one attempt, under 3 s.
+
+**Test.** `TestOneCutLinkFromARouterToAStoreFailsNoRead`. Both cases fail without the fix.
