@@ -65,14 +65,28 @@ func (a *Agent) horizons() (reckoned, byWall int64) {
 func (a *Agent) NextHorizon() int64 { return max(a.horizons()) }
 
 // PledgeLimit is NextHorizon for a pledge, which cannot be taken back. Like the horizon, it follows a large jump of
-// the wall clock only once that has lasted.
+// the wall clock only once that has lasted. A store that has just started cannot know that it has, but a pledge can show it.
 func (a *Agent) PledgeLimit() int64 {
 	reckoned, byWall := a.horizons()
-	if time.Duration(byWall-reckoned) > cluster.SmallJump && a.wallSteadyFor() < cluster.HorizonPatience {
+	if time.Duration(byWall-reckoned) > cluster.SmallJump && a.wallSteadyFor() < cluster.HorizonPatience && !a.pledgedNear(byWall) {
 		return reckoned
 	}
 	return max(reckoned, byWall)
 }
+
+// pledgedNear reports whether some store is known to have pledged to within a small jump of a time.
+func (a *Agent) pledgedNear(t int64) bool {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	for _, pledge := range a.pledges {
+		if near(pledge.Below, t) {
+			return true
+		}
+	}
+	return false
+}
+
+func near(a, b int64) bool { return time.Duration(a-b).Abs() <= cluster.SmallJump }
 
 // wallSteadyFor looks at the wall clock, and returns for how long it has run without a jump.
 func (a *Agent) wallSteadyFor() time.Duration {
