@@ -11,20 +11,21 @@ Control then took the later timeline. Those points lay in partitions that had en
 
 - A store that has just started raises no pledge while control is starting or waiting. It begins once it follows control, or a peer that did has no newer view, or control has had no leader for 4 s.
 - It raises none while the bucket shows a later history of a group that it leads.
-- A store that learns of a scheme below its group's pledges has a gap declared, which reaches past the ends of the partitions.
+- Each replica keeps the last timestamp of each partition. If that lies beyond the partition's end, its leader has a gap declared, which reaches past that end.
 
 **Failed attempts.**
 
 - The rule about the bucket came first. With default settings the bucket knows nothing for minutes, and the same tester showed the loss again.
 - The 4 s first counted from the start of the process. A store whose peers are away takes longer than that to check its disk, so they now count from its first report.
+- The gap first came from a scheme that arrived below the pledges in memory. Its tester, a model, stopped the old stores before starting the others, and the loss was silent again. The points themselves are now the evidence.
 - New nodes waited too, so a cluster that lost control in its first seconds stalled. `TestRoutersShareOutThePledgesAndCoverForOneThatStops` caught that.
 - A wait at the group's leader, in place of each store, was only considered. It would end too early when the nodes are started one by one.
 
-**Cost.** After a stop of all nodes, no group takes live points while control waits for a silent store. Before, the groups without that store did. With control down, they begin 4 s after their stores are ready.
+**Cost.** After a stop of all nodes, no group takes live points while control waits for a silent store. Before, the groups without that store did. With control down, they begin 4 s after their stores are ready. A replica makes one more pass over each entry's timestamps.
 
 **Tests.** `TestStoresOnOldDisksPledgeNothingWhileControlWaits`, `TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter` and `TestPointsPledgedPastAForgottenMoveAreDeclared` each fail without their part.
 `TestAStoreThatRestartsWithoutControlTakesItsPeersWord` bounds the cost.
 
 **Still open.** If control is down too, the stores cannot tell this from a power cut with control away, through which they must take writes. The loss is then declared, but not mended: `test/known/old-disks-without-control-write-past-a-move.py`.
 Writing the points again in their right group would double them, since no entry removes a point from a log, and reads do not deduplicate. Stopping the stores as `forked` would be loud only until they restart.
-The evidence is in memory, so the loss goes undeclared if all of the group's stores restart again before they learn of the scheme.
+Only control declares a gap, so reads say complete until it is back.

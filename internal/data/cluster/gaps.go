@@ -84,10 +84,10 @@ func (g *Gap) Tail() (Settlement, bool) {
 // Mending returns how a leader reports that salvage is about to store points from a time on. It travels as a tail of no entries.
 func Mending(from int64) Gap { return Gap{ID: 2, From: timeline.Open, Until: from} }
 
-// Strayed returns the gap of a group that may have taken points beyond the ends of its partitions, from a threshold on. Reads look for
+// Strayed returns the gap of a group that has taken points beyond the ends of its partitions, from a threshold on. Reads look for
 // those points in other groups. No copy can close it, which its Needed says.
-func Strayed(threshold, until int64) Gap {
-	return Gap{ID: uint64(threshold) << 1, From: threshold, Until: until, Needed: -1}
+func Strayed(threshold int64) Gap {
+	return Gap{ID: uint64(threshold) << 1, From: threshold, Needed: -1}
 }
 
 // Knows reports whether a gap stands, or has lately been closed.

@@ -53,7 +53,6 @@ type Agent struct {
 	current   bool          // the horizon has been seen ahead of the present
 	reckoning reckoning
 	pledges   map[string]cluster.Pledge
-	strays    map[timeline.GroupID]int64 // the earliest threshold that a group has pledged past
 
 	transferTurn *sched.Semaphore
 	transfer     transfer // guarded by transferTurn
@@ -84,7 +83,7 @@ type viewRequest struct {
 
 // Start loads the node's stored copy of the view, and keeps it fresh from then on.
 func Start(cfg Config) (*Agent, error) {
-	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}, strays: map[timeline.GroupID]int64{}}
+	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}}
 	a.waitAnew()
 	a.Admin = a.As("")
 	a.hearsay = hearsay{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
@@ -148,7 +147,6 @@ func (a *Agent) adopt(u *cluster.Update, followed bool) error {
 		if version := next.Timeline.Version(); version > old.Timeline.Version() && a.Identity.Has(cluster.Router) {
 			a.Log.Info("learned a scheme", "version", version)
 		}
-		a.noteStrays(old, next)
 		a.join(next)
 		a.install(next)
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -13,6 +14,8 @@ type extent struct {
 	Partition       uint32
 	Lowest, Highest string
 	Oldest, Newest  int64
+	// Latest is the very timestamp that Newest rounds up.
+	Latest int64 `json:",omitempty"`
 
 	lowest, highest lead // of those ids
 }
@@ -56,6 +59,38 @@ func (x *extents) cover(points *batch.Points, places []int32) {
 			e.Highest, e.highest = string(meter), leadOfBound(string(meter))
 		}
 		e.Oldest, e.Newest = min(e.Oldest, oldest), max(e.Newest, newest)
+	}
+}
+
+// reach raises Latest by all the points.
+func (x extents) reach(points *batch.Points) {
+	for i, time := range points.Times[:points.Len()] {
+		if e := x.get(points.Partitions[i]); e != nil && time > e.Latest {
+			e.Latest = time
+		}
+	}
+}
+
+// describeStrays shows control a gap if the group holds points beyond a partition's end. Its stores had then forgotten a fence.
+func (m *machine) describeStrays(report *cluster.ReplicaReport) {
+	view, until := m.store.agent.View(), m.store.agent.NextHorizon() // control's own may lag after a stop
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	var gap cluster.Gap
+	for _, e := range m.extents {
+		if e == nil {
+			continue
+		}
+		if p := view.Timeline.Partition(timeline.PartitionID(e.Partition)); p != nil && e.Latest >= p.Until {
+			until = max(until, e.Latest+1)
+			if shown := cluster.Strayed(p.Until); !view.Groups[report.Group].Knows(shown.ID) {
+				gap = shown
+			}
+		}
+	}
+	if gap.ID != 0 && report.Lacks.ID == 0 {
+		gap.Until = until
+		report.Lacks = gap
 	}
 }
 

@@ -180,6 +180,7 @@ func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
 	}
 	m.mu.Lock()
 	m.extents.cover(&m.points, m.engine.Novel())
+	m.extents.reach(&m.points)
 	m.mu.Unlock()
 	outcomes := unsafe.Slice((*byte)(unsafe.SliceData(m.outcomes)), len(m.outcomes))
 	stored := bytes.Count(outcomes, []byte{byte(point.Stored)})

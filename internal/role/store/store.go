@@ -96,9 +96,6 @@ func (s *Store) Describe(report *cluster.Report) {
 	for i := range report.Replicas {
 		r := &report.Replicas[i]
 		s.describeSource(report, r.Group)
-		if r.Lacks.ID == 0 {
-			r.Lacks = s.agent.Strays(r.Group)
-		}
 		if m := s.machine(r.Group); m != nil {
 			stats := m.engine.Stats()
 			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
@@ -106,6 +103,7 @@ func (s *Store) Describe(report *cluster.Report) {
 				load.Thin(len(s.agent.View().Groups))
 				r.Load = load
 				m.describeCold(report, r)
+				m.describeStrays(r)
 			}
 		}
 	}
