@@ -19,6 +19,8 @@ type BackupRequest struct {
 	// A group that is sent no Parts copies its own. One that is sent them all closes the backup: it writes the record
 	// if there is none, and then prunes its folder.
 	Parts map[timeline.GroupID]BackupPart `json:"parts,omitempty"`
+	// MakeRoom asks a group whose part is whole to prune as if the bucket had refused its own object.
+	MakeRoom bool `json:"make_room,omitempty"`
 }
 
 // BackupPart is what one group has put into a backup.
@@ -50,4 +52,6 @@ type BackupProgress struct {
 type BackupAnswer struct {
 	BackupProgress
 	Part *BackupPart `json:"part,omitempty"`
+	// Refused is set if the Trouble is that the bucket did not take an object.
+	Refused bool `json:"refused,omitempty"`
 }

@@ -20,9 +20,28 @@ const (
 	backupYields = 3 * time.Second
 	// backupRetry is the pause after a failed attempt, and backupWait how long a request waits for the end.
 	backupRetry, backupWait = time.Second, 200 * time.Millisecond
-	// backupsKept bounds a leader's memory of work that has ended. Each backup takes two places.
-	backupsKept = 8
+	// backupsKept bounds a leader's memory of work that has ended. Each backup takes a place for each step.
+	backupsKept = 12
 )
+
+// backupStep is what a request asks of a group.
+type backupStep int
+
+const (
+	copyPart backupStep = iota
+	makeRoom
+	closeBackup
+)
+
+func stepOf(request *cluster.BackupRequest) backupStep {
+	switch {
+	case request.Parts != nil:
+		return closeBackup
+	case request.MakeRoom:
+		return makeRoom
+	}
+	return copyPart
+}
 
 var errBackupLeft = errors.New("no one waits for the backup any more")
 
@@ -33,9 +52,9 @@ type backups struct {
 	ended  sched.Watch
 }
 
-// find returns the work that copies the group's part of a backup, or closes that backup, or nil.
-func (all *backups) find(id string, closing bool) *backup {
-	if i := slices.IndexFunc(all.latest, func(b *backup) bool { return b.Request.ID == id && b.closes() == closing }); i >= 0 {
+// find returns the work for one step of a backup, or nil.
+func (all *backups) find(id string, step backupStep) *backup {
+	if i := slices.IndexFunc(all.latest, func(b *backup) bool { return b.Request.ID == id && b.step() == step }); i >= 0 {
 		return all.latest[i]
 	}
 	return nil
@@ -53,7 +72,7 @@ type backup struct {
 	troubled error
 }
 
-func (b *backup) closes() bool { return b.Request.Parts != nil }
+func (b *backup) step() backupStep { return stepOf(&b.Request) }
 
 func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 	r, body, err := s.leaderFor(req)
@@ -77,13 +96,13 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 		m.backups.mu.Lock()
 		defer m.backups.mu.Unlock()
 		progress.DoneBytes, progress.TotalBytes, progress.Whole = b.DoneBytes.Load(), b.TotalBytes.Load(), b.whole
-		if b.whole && !b.closes() {
+		if b.whole && b.step() == copyPart {
 			progress.Part = &b.Part
 		}
 		if b.whole {
-			progress.Trouble = ""
+			progress.Trouble, progress.Refused = "", false
 		} else if b.troubled != nil {
-			progress.Trouble, b.troubled = b.troubled.Error(), nil
+			progress.Trouble, progress.Refused, b.troubled = b.troubled.Error(), errors.Is(b.troubled, cold.ErrNotPut), nil
 		}
 		return b.whole
 	})
@@ -93,18 +112,18 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 // backUp renews the lease of some work, which it starts if need be. It returns nil while another part is being copied whose
 // caller is still asking.
 func (m *machine) backUp(request cluster.BackupRequest) *backup {
-	rt, all, closing := m.store.rt, &m.backups, request.Parts != nil
+	rt, all, step := m.store.rt, &m.backups, stepOf(&request)
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	b := all.find(request.ID, closing)
+	b := all.find(request.ID, step)
 	if b == nil || !b.running && !b.whole {
-		rival := func(other *backup) bool { return !closing && !other.closes() && other.running }
+		rival := func(other *backup) bool { return step == copyPart && other.step() == copyPart && other.running }
 		if slices.ContainsFunc(all.latest, func(other *backup) bool { return rival(other) && other.lease.Left() > backupLease-backupYields }) {
 			return nil
 		}
 		all.latest = slices.DeleteFunc(all.latest, func(other *backup) bool { return other == b || rival(other) })
 		b = &backup{running: true}
-		if part := all.find(request.ID, false); closing && part != nil && part.whole {
+		if part := all.find(request.ID, copyPart); step == closeBackup && part != nil && part.whole {
 			b.copied = &part.Backup
 		}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
@@ -147,7 +166,10 @@ func (m *machine) runBackup(b *backup) {
 }
 
 func (m *machine) attemptBackup(b *backup) error {
-	if !b.closes() {
+	if b.step() == makeRoom {
+		return m.store.tier.MakeRoom(&b.Backup)
+	}
+	if b.step() == copyPart {
 		err := m.store.tier.BackUp(&b.Backup)
 		m.damage(err)
 		return err

@@ -295,3 +295,27 @@ func TestABackupThatIsRefusedPrunesAsTheLastWholeOneWould(t *testing.T) {
 		heir.holdsAll(0)
 	})
 }
+
+func TestAGroupThatIsNotRefusedMakesRoomForOneThatIs(t *testing.T) {
+	inSaver(t, 12*time.Second, func(s *saver) {
+		for range 4 {
+			s.writeFor(10)
+			s.backUp(time.Hour)
+		}
+		s.writeFor(1)
+		// The room is in the folder of group 1, whose own part fits.
+		manifests, blocks := named(s.vault, "/1/manifest-"), named(s.vault, "/1/000000000000-")
+		left := func(names []string) int {
+			return len(slices.DeleteFunc(named(s.vault, "/1/"), func(name string) bool { return !slices.Contains(names, name) }))
+		}
+		s.vault.refuses = func(name string) bool {
+			return strings.Contains(name, "/2/") && (left(manifests) > 2 || left(blocks) == len(blocks))
+		}
+		s.vault.changed = func() {
+			s.require(len(problemsIn(s.vault.Bucket)) == 0, "the backup has %v", problemsIn(s.vault.Bucket))
+		}
+		s.backUp(time.Second)
+		heir, _ := s.restored(s.buckets[backupURL])
+		heir.holdsAll(0)
+	})
+}

@@ -301,7 +301,7 @@ func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 
 func (b *Backup) put(name string, data []byte) error {
 	if err := b.to.bucket.Put(name, bytes.NewReader(data), int64(len(data))); err != nil {
-		return fmt.Errorf("%w: %w", errNotPut, err)
+		return fmt.Errorf("%w: %w", ErrNotPut, err)
 	}
 	return nil
 }

@@ -143,7 +143,7 @@ func (k *Keeper) Step() (worked bool, err error) {
 			}
 			err = errors.Join(err, fmt.Errorf("cold %s: %w", c.name, failure))
 		}
-		worked, c.refused = worked || did && failure == nil, errors.Is(failure, errNotPut)
+		worked, c.refused = worked || did && failure == nil, errors.Is(failure, ErrNotPut)
 	}
 	k.health.update(func(h *Health) { h.Refused = slices.ContainsFunc(k.chores, func(c chore) bool { return c.refused }) })
 	return worked, err

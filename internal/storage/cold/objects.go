@@ -24,7 +24,8 @@ const copySuffix = ".block"
 // *disk.CorruptError, since no replica's own files are at fault.
 var ErrDamaged = errors.New("the cold tier is damaged")
 
-var errNotPut = errors.New("the bucket did not take an object")
+// ErrNotPut marks a failed upload, as to a bucket that is full.
+var ErrNotPut = errors.New("the bucket did not take an object")
 
 func blameBucket(err error) error {
 	_, corrupt := errors.AsType[*disk.CorruptError](err)
@@ -139,7 +140,7 @@ func (w *stripeWriter) flush() error {
 			return err
 		}
 		if err := w.labour.bucket.Put(w.file.stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending))); err != nil {
-			return fmt.Errorf("%w: %w", errNotPut, err)
+			return fmt.Errorf("%w: %w", ErrNotPut, err)
 		}
 		return nil
 	})

@@ -27,23 +27,44 @@ func (b *Backup) Prune(copied *Backup) error {
 	})
 }
 
-// makeRoom returns the failure of a step. If the bucket has refused an object it may be full, so the last whole backup prunes again,
-// at the present time. Only what the pruned manifests named goes, since this backup may count on anything else.
+// makeRoom returns the failure of a step. If the bucket has refused an object it may be full, so the group prunes, once.
 func (b *Backup) makeRoom(failure error) error {
-	if !errors.Is(failure, errNotPut) || b.madeRoom {
-		return failure
+	if errors.Is(failure, ErrNotPut) && !b.madeRoom {
+		b.madeRoom = b.pruneEarly() == nil
+	}
+	return failure
+}
+
+// MakeRoom prunes for another group, whose object the bucket has refused. After an error it may be called again.
+func (t *Tier) MakeRoom(b *Backup) error {
+	if err := b.reach(t); err != nil {
+		return err
+	}
+	return b.pruneEarly()
+}
+
+// pruneEarly has the last whole backup prune again, at the present time. Only what the pruned manifests named goes, since
+// this backup may count on anything else.
+func (b *Backup) pruneEarly() error {
+	if b.Request.Keep <= 0 {
+		return nil
 	}
 	portrait, err := b.Portrait()
-	if err != nil || len(portrait.Gaps) > 0 { // The last record may not know of the loss.
-		return failure
+	if err != nil {
+		return err
+	}
+	if len(portrait.Gaps) > 0 {
+		return errors.New("the last whole backup may not know of the cluster's loss")
 	}
 	listed, err := b.to.listRecords(b.clusterID)
 	if err != nil || len(listed) == 0 {
-		return failure
+		return err
 	}
 	last, err := b.to.readRecord(listed[len(listed)-1])
-	b.madeRoom = err == nil && b.prune(last, func(owner string) bool { return b.released[owner] }) == nil
-	return failure
+	if err != nil {
+		return err
+	}
+	return b.prune(last, func(owner string) bool { return b.released[owner] })
 }
 
 // prune deletes what a whole backup has outdated. Of the segments and copies that are not needed, it deletes the chosen.

@@ -3,6 +3,7 @@ package cold
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
@@ -42,7 +43,9 @@ func (r *Run) Advance(rt sched.Runtime, format cluster.Format, call GroupCall) {
 	r.DoneBytes, r.TotalBytes = r.FinishedBytes, r.FinishedBytes
 	if !r.Recorded {
 		// One group is enough. It stays the same until it is in trouble, since its work may take some rounds.
-		answer := ask(rt, r.Groups[:1], r.BackupRequest, call)[0]
+		answers := ask(rt, r.Groups[:1], r.BackupRequest, call)
+		r.shareRoom(rt, answers, call)
+		answer := answers[0]
 		if r.Trouble = answer.Trouble; r.Trouble != "" {
 			r.Groups = slices.Concat(r.Groups[1:], r.Groups[:1])
 		}
@@ -64,7 +67,7 @@ func (r *Run) Advance(rt sched.Runtime, format cluster.Format, call GroupCall) {
 
 func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 	asked, request := r.Pending, r.BackupRequest
-	request.Parts, request.Keep = nil, 0 // A store of format 1 would prune at once.
+	request.Parts, request.MakeRoom, request.Keep = nil, false, 0 // A store of format 1 would prune at once.
 	if recording {
 		request.Keep = r.Keep
 		asked, r.FinishedBytes = slices.DeleteFunc(slices.Clone(r.Groups), func(g timeline.GroupID) bool { return r.Parts[g].Manifest != "" }), 0
@@ -76,7 +79,8 @@ func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 		r.Parts = map[timeline.GroupID]cluster.BackupPart{}
 	}
 	r.Pending, r.DoneBytes, r.TotalBytes = []timeline.GroupID{}, r.FinishedBytes, r.FinishedBytes
-	for i, answer := range ask(rt, asked, request, call) {
+	answers := ask(rt, asked, request, call)
+	for i, answer := range answers {
 		r.DoneBytes, r.TotalBytes, r.Trouble = r.DoneBytes+answer.DoneBytes, r.TotalBytes+answer.TotalBytes, cmp.Or(r.Trouble, answer.Trouble)
 		if !answer.Whole || recording && answer.Part == nil {
 			r.Pending = append(r.Pending, asked[i])
@@ -87,6 +91,19 @@ func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 		if recording || answer.Part != nil && len(answer.Part.Lacks) > 0 {
 			r.Parts[asked[i]] = *answer.Part
 		}
+	}
+	if recording {
+		r.shareRoom(rt, answers, call)
+	}
+}
+
+// shareRoom has the groups whose parts are whole prune too if the bucket has refused an object, since the room may be in their
+// folders. The group that was refused tries again by itself, so their answers do not matter.
+func (r *Run) shareRoom(rt sched.Runtime, answers []cluster.BackupAnswer, call GroupCall) {
+	if slices.ContainsFunc(answers, func(a cluster.BackupAnswer) bool { return a.Refused }) {
+		request := r.BackupRequest
+		request.Parts, request.MakeRoom = nil, true
+		ask(rt, slices.Sorted(maps.Keys(r.Parts)), request, call)
 	}
 }
 
