@@ -308,8 +308,10 @@ func (b *Backup) put(name string, data []byte) error {
 
 // lacksOf returns the times of a group's gaps and lost segments.
 func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack) {
-	for _, gap := range m.Cluster.Gaps[group] {
-		lacks = append(lacks, cluster.Lack{ID: gap.ID, From: gap.From, Until: gap.Until})
+	if m.Cluster != nil {
+		for _, gap := range m.Cluster.Gaps[group] {
+			lacks = append(lacks, cluster.Lack{ID: gap.ID, From: gap.From, Until: gap.Until})
+		}
 	}
 	for _, s := range m.Segments {
 		if s.Damaged {

@@ -3,10 +3,13 @@ package cold
 import (
 	"errors"
 	"io"
+	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 )
@@ -39,5 +42,83 @@ func TestAttemptsThatFailAreNoProgressThoughTheOpenWindowGrows(t *testing.T) {
 		if err := g.keeper.tier.BackUp(b); err != nil || b.Part.Bytes == 0 || b.DoneBytes.Load() != b.Part.Bytes {
 			t.Errorf("the last attempt gives %v, and has done %d of %d bytes", err, b.DoneBytes.Load(), b.Part.Bytes)
 		}
+	}
+}
+
+// backUpInFormat1 makes the parts of some of two groups, with no record, and returns when the backup began.
+func (g *gapped) backUpInFormat1(groups ...timeline.GroupID) int64 {
+	g.t.Helper()
+	request := g.nextBackup().Request
+	request.Groups, request.Keep, g.format = []timeline.GroupID{1, 2}, 0, 1
+	for _, g.group = range groups {
+		b := g.nextBackup()
+		b.GroupID, b.Request = g.group, request
+		if err := g.keeper.tier.BackUp(b); err != nil {
+			g.t.Fatal(err)
+		}
+	}
+	g.group, g.format = 1, 0
+	return request.Began
+}
+
+func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
+	for name, c := range map[string]struct {
+		keep          time.Duration
+		lossAtTheLast bool
+		recorded      int
+		pruned        int
+	}{
+		"outdated":        {keep: time.Second, pruned: 2},
+		"with one record": {keep: time.Second, recorded: 1, pruned: 3},
+		"young":           {keep: day},
+		"before a loss":   {keep: time.Second, lossAtTheLast: true},
+	} {
+		objects := &versioned{Bucket: membucket.New()}
+		target := &refusing{Bucket: objects}
+		g := newRig(t, time.Second).backingUpTo(target)
+		var whole []int64
+		for i := range 4 {
+			if i == 3 && c.lossAtTheLast {
+				g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
+			}
+			whole = append(whole, g.backUpInFormat1(1, 2))
+		}
+		g.gaps, g.keep = nil, c.keep
+		// These are not whole, so they replace none.
+		g.backUpInFormat1(1)
+		g.backUpInFormat1(1)
+		for range c.recorded {
+			g.backUp()
+		}
+		target.text = "/"
+		if err := g.keeper.tier.BackUp(g.nextBackup()); !errors.Is(err, ErrNotPut) || len(objects.deleted) != 2*c.pruned {
+			t.Errorf("%s: the backup gives %v, and has deleted %v", name, err, objects.deleted)
+		}
+		for _, began := range whole[c.pruned:] {
+			if plan, err := NewTier(g, objects, 0).PlanRestore("", "", began); err != nil || plan.Until != began || len(plan.Lacks) > 0 {
+				t.Errorf("%s: a backup that should stay gives %v, or is not whole", name, err)
+			}
+		}
+	}
+}
+
+func TestAFullBucketFromBeforeTheMarksOfSitesGetsOneWithItsFirstRecord(t *testing.T) {
+	target := &refusing{Bucket: membucket.New()}
+	g := newRig(t, time.Second).backingUpTo(target)
+	g.backUpInFormat1(1, 2)
+	if err := target.Delete(sitePrefix + clusterID + "-0"); err != nil {
+		t.Fatal(err)
+	}
+	target.text = sitePrefix
+	if err := MarkBackup(target, clusterID, 0); err != nil {
+		t.Errorf("no backup begins that could make room: %v", err)
+	}
+	target.text = ""
+	began := g.backUp()
+	if err := MarkBackup(target, clusterID, 7); !errors.Is(err, ErrOtherSite) {
+		t.Errorf("a copy of the cluster is told %v", err)
+	}
+	if plan, err := NewTier(g, target, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != began {
+		t.Errorf("a restore gives %v, or takes the earlier backup", err)
 	}
 }

@@ -51,7 +51,7 @@ func Mark(b bucket.Bucket, clusterID string) error {
 }
 
 // refuseEarlierBackups takes backups with no record, whose release left no mark of a site, for those of site 0.
-func refuseEarlierBackups(b bucket.Bucket, clusterID, siteMark string) error {
+func refuseEarlierBackups(b bucket.Bucket, clusterID, mark string) error {
 	recorded := false
 	err := b.List(clusterID+recordPrefix, func(string, int64) error {
 		recorded = true
@@ -60,7 +60,7 @@ func refuseEarlierBackups(b bucket.Bucket, clusterID, siteMark string) error {
 	if err != nil || recorded {
 		return err
 	}
-	return refuse(b, backupPrefix+clusterID, fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, siteMark))
+	return refuse(b, backupPrefix+clusterID, fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, mark))
 }
 
 // MarkBackup makes a bucket one for the backups of the cluster at one site.
@@ -68,7 +68,7 @@ func MarkBackup(b bucket.Bucket, clusterID string, site uint64) error {
 	if err := refuse(b, markPrefix+clusterID, ErrOwnBucket); err != nil {
 		return err
 	}
-	own := fmt.Sprintf("%s%s-%d", sitePrefix, clusterID, site)
+	own := siteMark(clusterID, site)
 	claimed := site == 0
 	err := b.List(sitePrefix+clusterID+"-", func(name string, _ int64) error {
 		if claimed = true; name == own {
@@ -81,11 +81,19 @@ func MarkBackup(b bucket.Bucket, clusterID string, site uint64) error {
 	}
 	if err == nil {
 		err = putMark(b, own, siteText)
+		// Backups with no record and no such mark are of site 0 already. They may fill the bucket, and Record puts the mark once there is room.
+		if err != nil && site == 0 && !bucket.Refused(err) && HoldsBackups(b, clusterID) {
+			err = nil
+		}
 	}
 	if err != nil {
 		return err
 	}
 	return putMark(b, backupPrefix+clusterID, backupText)
+}
+
+func siteMark(clusterID string, site uint64) string {
+	return fmt.Sprintf("%s%s-%d", sitePrefix, clusterID, site)
 }
 
 // putMark needs no room if the mark is there.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -19,9 +20,9 @@ import (
 // another leader did that work, copied is nil, and the objects wait for the next backup.
 func (b *Backup) Prune(copied *Backup) error {
 	if copied == nil {
-		return b.prune(b.record(), nil)
+		return b.prune(b.record(), nil, nil)
 	}
-	return b.prune(b.record(), func(owner string) bool {
+	return b.prune(b.record(), nil, func(owner string) bool {
 		_, known := copied.held.bytes[owner]
 		return known
 	})
@@ -56,19 +57,43 @@ func (b *Backup) pruneEarly() error {
 	if len(portrait.Gaps) > 0 {
 		return errors.New("the last whole backup may not know of the cluster's loss")
 	}
-	listed, err := b.to.listRecords(b.clusterID)
-	if err != nil || len(listed) == 0 {
-		return err
-	}
-	last, err := b.to.readRecord(listed[len(listed)-1])
+	unrecorded, err := b.ofFormat1()
 	if err != nil {
 		return err
 	}
-	return b.prune(last, func(owner string) bool { return b.released[owner] })
+	listed, err := b.to.listRecords(b.clusterID)
+	var last *catalog.Record
+	switch {
+	case err != nil:
+	case len(listed) > 0:
+		last, err = b.to.readRecord(listed[len(listed)-1])
+	case len(unrecorded) > 0:
+		last = unrecorded[len(unrecorded)-1]
+	}
+	if err != nil || last == nil {
+		return err
+	}
+	return b.prune(last, unrecorded, func(owner string) bool { return b.released[owner] })
+}
+
+// ofFormat1 returns the whole backups of cluster format 1 in order, if the group's folder still begins with such a part. They
+// have no records and no numbers, so it reads the other folders too.
+func (b *Backup) ofFormat1() ([]*catalog.Record, error) {
+	own, err := b.to.listManifests(b.folder)
+	if err != nil || len(own) == 0 {
+		return nil, err
+	}
+	if m, err := b.to.readManifest(own[0]); err == nil && m.Backup != nil && m.Backup.Number > 0 {
+		return nil, nil
+	}
+	_, loose, err := b.to.readBackups(&holdings{clusterID: b.clusterID}, new([]string))
+	whole, _ := assemble(slices.DeleteFunc(loose, func(p loosePart) bool { return p.Number > 0 }))
+	return whole, err
 }
 
 // prune deletes what a whole backup has outdated. Of the segments and copies that are not needed, it deletes the chosen.
-func (b *Backup) prune(whole *catalog.Record, chosen func(owner string) bool) error {
+// The unrecorded backups count as whole too.
+func (b *Backup) prune(whole *catalog.Record, unrecorded []*catalog.Record, chosen func(owner string) bool) error {
 	if b.Request.Keep <= 0 {
 		return nil
 	}
@@ -76,7 +101,7 @@ func (b *Backup) prune(whole *catalog.Record, chosen func(owner string) bool) er
 		b.deleted, b.released = map[string]bool{}, map[string]bool{}
 	}
 	var needed map[string]bool
-	kept, err := b.pruneRecords(whole)
+	kept, err := b.pruneRecords(whole, unrecorded)
 	if err == nil {
 		needed, err = b.pruneManifests(kept)
 	}
@@ -136,11 +161,17 @@ func (b *Backup) delete(name string) error {
 type retention struct {
 	// oldest is the newest whole backup that is Keep old, if there is one. It stays, and all that rank after it.
 	oldest    *rank
-	manifests []string // the group's, of the records that stay
+	manifests []string // the group's, of the backups that stay
 	// lossStands also keeps the backups from before the first record, as of format 1, which may be from before the loss.
 	lossStands bool
 	// unread is set if a record that stays could not be read. Its manifests stay by their own rank.
 	unread bool
+}
+
+func (r *retention) keep(backup *catalog.Record, group timeline.GroupID) {
+	if part, ok := backup.Parts[group]; ok {
+		r.manifests = append(r.manifests, part.Manifest)
+	}
 }
 
 func (r *retention) expires(backup rank) bool {
@@ -153,18 +184,31 @@ func (r *retention) outlives(manifest string) bool {
 }
 
 // pruneRecords comes first, so that no record names what is gone.
-func (b *Backup) pruneRecords(own *catalog.Record) (kept retention, err error) {
+func (b *Backup) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record) (kept retention, err error) {
 	listed, err := b.to.listRecords(b.clusterID)
 	if err != nil {
 		return kept, err
 	}
 	at := slices.IndexFunc(listed, func(o listedRecord) bool { return o.name == recordName(b.clusterID, own) })
-	if at < 0 {
+	if at < 0 && !slices.Contains(unrecorded, own) {
 		return kept, errors.New("the bucket does not list the backup's record")
 	}
-	for _, o := range listed[:at] {
-		if time.Duration(min(b.Request.Began, b.Group.Aged())-o.began) >= b.Request.Keep {
-			kept.oldest = &o.rank
+	consider := func(earlier rank) {
+		if time.Duration(min(b.Request.Began, b.Group.Aged())-earlier.began) >= b.Request.Keep && !kept.expires(earlier) {
+			kept.oldest = &earlier
+		}
+	}
+	for _, o := range listed[:max(at, 0)] {
+		consider(o.rank)
+	}
+	for _, r := range unrecorded {
+		if rankOf(r).compare(rankOf(own)) < 0 {
+			consider(rankOf(r))
+		}
+	}
+	for _, r := range unrecorded {
+		if !kept.expires(rankOf(r)) {
+			kept.keep(r, b.GroupID)
 		}
 	}
 	kept.lossStands = predatesLoss(new(catalog.Record), own)
@@ -179,9 +223,7 @@ func (b *Backup) pruneRecords(own *catalog.Record) (kept retention, err error) {
 		case kept.expires(o.rank) && !predatesLoss(r, own):
 			err = b.delete(o.name)
 		default:
-			if part, ok := r.Parts[b.GroupID]; ok {
-				kept.manifests = append(kept.manifests, part.Manifest)
-			}
+			kept.keep(r, b.GroupID)
 		}
 		if err != nil {
 			return kept, err

@@ -18,7 +18,8 @@ import (
 )
 
 // A backup is whole once each of its groups has a manifest of it. Its record, which is written then, names those. Pruning goes
-// only by records. A restore and a check also count a backup that has all its manifests and no record, as under cluster format 1.
+// by records. A restore and a check also count a backup that has all its manifests and no record, and so does the pruning of
+// a full bucket if that backup is of cluster format 1.
 
 const (
 	recordPrefix = "/backup-"
@@ -98,6 +99,11 @@ func (t *Tier) Record(b *Backup) error {
 		return err
 	}
 	r.Volumes = len(volumes)
+	if b.Group.Receipt().Site == 0 { // MarkBackup may have had no room.
+		if err := putMark(b.to.bucket, siteMark(b.clusterID, 0), siteText); err != nil {
+			return b.makeRoom(fmt.Errorf("%w: %w", ErrNotPut, err))
+		}
+	}
 	return b.makeRoom(b.put(name, r.Encode()))
 }
 
@@ -125,19 +131,7 @@ var (
 
 // chooseBackup returns the newest whole backup that began by a time, and renews h.
 func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
-	records, err := t.readRecords(h.clusterID, &c.damaged)
-	if err != nil {
-		return c, err
-	}
-	// A record comes after all that it names, so the folders are listed after the records.
-	again, err := t.listHoldings(h.clusterID + "/")
-	if err != nil {
-		return c, err
-	}
-	if len(again) > 0 {
-		*h = *again[0]
-	}
-	loose, err := t.looseParts(h, records, &c.damaged)
+	records, loose, err := t.readBackups(h, &c.damaged)
 	if err != nil {
 		return c, err
 	}
@@ -159,6 +153,24 @@ func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 		}
 	}
 	return c, nil
+}
+
+// readBackups returns the records and the parts that have none, and renews h.
+func (t *Tier) readBackups(h *holdings, damaged *[]string) ([]*catalog.Record, []loosePart, error) {
+	records, err := t.readRecords(h.clusterID, damaged)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A record comes after all that it names, so the folders are listed after the records.
+	again, err := t.listHoldings(h.clusterID + "/")
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(again) > 0 {
+		*h = *again[0]
+	}
+	loose, err := t.looseParts(h, records, damaged)
+	return records, loose, err
 }
 
 // readRecords returns those that are sound. A record that is pruned meanwhile has a later one, whose manifests the caller will list.
@@ -221,7 +233,12 @@ func (c choice) same(h *holdings, earlier choice, seen *holdings) bool {
 type loosePart struct {
 	group    timeline.GroupID
 	manifest string
+	lacks    []cluster.Lack
 	*catalog.Backup
+}
+
+func (p loosePart) part() cluster.BackupPart {
+	return cluster.BackupPart{Manifest: p.manifest, Lacks: p.lacks}
 }
 
 // looseParts returns each group's in order of revision.
@@ -238,7 +255,7 @@ func (t *Tier) looseParts(h *holdings, records []*catalog.Record, damaged *[]str
 	_ = sched.Parallel(t.rt, len(parts), manifestsAtOnce, func(i int) error {
 		var m *catalog.Manifest
 		if m, failures[i] = t.readManifest(objects[i]); m != nil {
-			parts[i].Backup = m.Backup
+			parts[i].Backup, parts[i].lacks = m.Backup, lacksOf(m, parts[i].group)
 		}
 		return nil
 	})
@@ -259,7 +276,7 @@ func assemble(loose []loosePart) (whole, unfinished []*catalog.Record) {
 	needs := map[int64][]timeline.GroupID{}
 	for _, p := range loose {
 		r := cmp.Or(byTime[p.Began], &catalog.Record{Number: p.Number, Began: p.Began, Parts: map[timeline.GroupID]cluster.BackupPart{}})
-		r.Number, r.Parts[p.group] = min(r.Number, p.Number), cluster.BackupPart{Manifest: p.manifest}
+		r.Number, r.Parts[p.group] = min(r.Number, p.Number), p.part()
 		byTime[p.Began], needs[p.Began] = r, p.Groups
 	}
 	slices.SortStableFunc(loose, func(a, b loosePart) int { return cmp.Compare(a.Began, b.Began) })
@@ -272,7 +289,7 @@ func assemble(loose []loosePart) (whole, unfinished []*catalog.Record) {
 			// A store of format 1 deleted its manifest once it had a later one, whether or not that backup became whole.
 			i := slices.IndexFunc(loose, func(p loosePart) bool { return p.group == group && p.ID == "" && p.Began > began })
 			if lacking = lacking || i < 0; i >= 0 {
-				r.Parts[group] = cluster.BackupPart{Manifest: loose[i].manifest}
+				r.Parts[group] = loose[i].part()
 			}
 		}
 		if lacking {
