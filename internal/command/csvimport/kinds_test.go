@@ -137,6 +137,8 @@ func TestABrokenRowCostsOnlyItself(t *testing.T) {
 		{"time,load,note / " + at + ",1,\"a / " + at + ",2,b\" / " + at + ",3,\"c", Options{}, "refused: line 2 / {load 2} / refused: line 4"},
 		{"time,\"long / note\",load / " + at + ",\"two, / lines\",1 / " + at + ",1/2\" pipe,2 / " + at + ",\"big\" one,3 / x,,4", Options{},
 			"{load 1} / {load 2} / {load 3} / refused: line 7"},
+		{at + ",\"seal / broken\",1234567890,1 / " + at + ",ok,1234567891,2", Options{Columns: map[string]string{"time": "1", "meter": "3", "load": "4"}},
+			"refused: line 1: a quote / 1234567891"},
 		{"time,load / " + strings.Repeat("x", 3<<20) + " / " + at + ",1", Options{}, "refused: line 2: the line is longer / {load 1}"},
 	})
 }

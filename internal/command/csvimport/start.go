@@ -128,8 +128,10 @@ func (r *Reader) begin(s start) error {
 	r.header.opensQuoted = names.opensQuoted
 	for at := range s.at {
 		line := r.text.peek(at)
-		row, _ := split(strings.TrimPrefix(line.text, "\ufeff"), s.delimiter, nil)
+		row, closed := split(strings.TrimPrefix(line.text, "\ufeff"), s.delimiter, nil)
 		switch {
+		case !closed && s.isRow && slices.ContainsFunc(row.cells, r.times.recognises):
+			r.ahead = append(r.ahead, record{line: line.number, err: errOpenQuote})
 		case len(row.cells) > r.lastUsed && s.holdsValue(row.cells) && (r.options.timeByPosition() || r.times.recognises(s.timeText(row.cells))):
 			r.ahead = append(r.ahead, record{line: line.number, err: errBeforeHeader})
 		case filled(row.cells) > 0:
