@@ -133,6 +133,9 @@ func (r *Replica) adopt(cp checkpoint) (previous checkpoint) {
 	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.withFloors(cp.Lineage...)
 	r.confs = r.confs[r.confIndexAt(cp.Index):]
 	r.earlier = append(r.earlier[max(0, len(r.earlier)+1-checkpointsHeld):], previous.Index)
+	if r.alone() { // Any other finds this out when it reopens.
+		r.damaged = slices.DeleteFunc(r.damaged, func(name string) bool { return !slices.Contains(cp.Files, name) })
+	}
 	return previous
 }
 
