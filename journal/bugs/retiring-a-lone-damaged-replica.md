@@ -53,4 +53,14 @@ Not giving the group up would have refused its writes for as long as the cold st
 | Two groups on one disk started again together. Salvage filled the disk, and all writes were refused | Each asked only for room for its own files, once over | The room must do for all damaged replicas and all copies of the store, four times over. Two groups of 98 MB took 1.7 times that, in samples 20 s apart | `TestALoneReplicaStartsAgainOnlyWithRoomToSpare`, for one group. The tester's script has two, and holds |
 
 **Cost.** With less room the group goes on beside the file, as before the first fix: reads of its time fail, and nothing later is sealed, until the disk grows or the store is retired. `test/known/lone-damaged-replica-waits-for-room.py` shows it.
-A read error in a copy's log is still tried again only at a restart.
+A read error in a copy's log has [its own entry](read-error-in-a-kept-log.md).
+
+## The wait for room had no name
+
+**Found by** the tester of those fixes (a model). Reads failed for good, while status was only `degraded`, with `replicas_short`, whose cure is to wait.
+
+**Cause.** The store decided that it had no room, and told nobody.
+
+**Fix.** It reports `damage_waits`, with the room that it needs, and health is `failing`. That begins with its first attempt, a minute after the damage is found. The wait itself stays open.
+
+**Test.** `TestALoneReplicaStartsAgainOnlyWithRoomToSpare` fails without the fix.

@@ -30,6 +30,7 @@ var Kinds = map[string]Health{
 	"points_lost":         Failing,
 	"cold_unreadable":     Failing,
 	"cold_damaged":        Failing,
+	"damage_waits":        Failing,
 	"wrong_bucket":        Failing,
 	"reclaiming":          Failing,
 	"control_waits":       Degraded,

@@ -62,6 +62,7 @@ type applier struct {
 	deviated    uint64   // see Deviate
 	reopenAt    uint64   // see Reopen; 0 for never
 	finished    bool     // the applying task has ended
+	roomWait    roomWait
 	dwelling
 	checkpointer
 	copier

@@ -191,12 +191,15 @@ func (h *Host) Replica(group timeline.GroupID) *Replica {
 func (h *Host) LogBytes() int64 { return h.wal.Bytes() }
 
 // Problems says what keeps the node from doing its part in its groups.
-func (h *Host) Problems() []cluster.Problem {
+func (h *Host) Problems() (problems []cluster.Problem) {
+	for _, r := range h.Replicas() {
+		problems = append(problems, r.roomProblems()...)
+	}
 	if !h.stuck.Load() {
-		return nil
+		return problems
 	}
 	message := fmt.Sprintf("The log of %s has taken no write for %v: its disk is full, read-only or stalled.", h.Name, h.wal.Stalled().Round(time.Second))
-	return []cluster.Problem{{Kind: "log_stuck", Message: message}}
+	return append(problems, cluster.Problem{Kind: "log_stuck", Message: message})
 }
 
 // Mending returns how many replicas are copying files from their peers.

@@ -90,7 +90,7 @@ func (r *Replica) NoCopy(name string, inTheWay bool) {
 		slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down || !view.Intact(m) }) {
 		return
 	}
-	if inTheWay = inTheWay && r.canStartAgain(view, group); !inTheWay && len(group.Staying()) < 2 {
+	if inTheWay = inTheWay && r.canStartAgain(view, group, name); !inTheWay && len(group.Staying()) < 2 {
 		return
 	}
 	switch err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), io.Discard); {
@@ -102,7 +102,7 @@ func (r *Replica) NoCopy(name string, inTheWay bool) {
 }
 
 // canStartAgain reports whether the store on which control would start the group has room for all that salvage will give it.
-func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group) bool {
+func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group, without string) bool {
 	if view.Node(r.host.Name).Retiring {
 		return len(group.Members) > 1 // its successor was given the room
 	}
@@ -118,7 +118,29 @@ func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group) bool {
 	for _, c := range h.copies() {
 		files += h.sizeOf(c.dir, c.Replica.Checkpoint.Files)
 	}
-	return h.fits(int(salvageGrowth*files), wholeReserve, math.MaxInt64)
+	wait := roomWait{without, salvageGrowth * files}
+	if h.fits(int(wait.bytes), wholeReserve, math.MaxInt64) {
+		wait = roomWait{}
+	}
+	r.locked(func() { r.roomWait = wait })
+	return wait == roomWait{}
+}
+
+// roomWait is the damaged file that a group last had no room to start again without, and the bytes that this takes.
+type roomWait struct {
+	file  string
+	bytes int64
+}
+
+func (r *Replica) roomProblems() []cluster.Problem {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.damaged, r.roomWait.file) {
+		return nil
+	}
+	return []cluster.Problem{cluster.Problemf("damage_waits",
+		"Group %d has a damaged file with no copy, and reads of its time fail. To start again without it, store %s needs room for %d MiB beyond its reserve. "+
+			"Enlarge its disk, or retire it.", r.Group, r.host.Name, r.roomWait.bytes>>20+1)}
 }
 
 // atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.
