@@ -20,6 +20,6 @@ On real processes the first case now reads 2,000 rows of 2,000.
 
 **Cost.** Closed points that are only in a copy's log still wait for the cold store.
 
-## A lead that is open
+## A lead
 
-The same tester saw a sole survivor with a damaged block given up just as the cold store returned, so that its group was rebuilt twice. Points that the bucket held then stayed declared as lost. There was no time to find the cause.
+The same tester saw a sole survivor with a damaged block given up just as the cold store returned, so that its group was rebuilt twice. Points that the bucket held then stayed declared as lost. That has [its own entry](survivor-forgets-the-copy-of-a-damaged-block.md).

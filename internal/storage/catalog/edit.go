@@ -356,6 +356,9 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Copies, c.Mirrored = nil, 0
 	c.strand(lost)
 	c.raiseBelow(lost.Below)
+	if c.Format >= cluster.Format2 {
+		c.inheritCopies()
+	}
 	return nil
 }
 

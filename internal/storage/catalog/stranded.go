@@ -17,6 +17,19 @@ func (c *Catalog) strand(lost *Catalog) {
 	slices.SortStableFunc(c.Stranded, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
 }
 
+// inheritCopies makes the stranded copies of live blocks the group's own, since a block may be damaged and have no other. It stops
+// at the first block that has none: a restore counts on copies being made in order.
+func (c *Catalog) inheritCopies() {
+	for next := c.NextToMirror(); next != nil; next = c.NextToMirror() {
+		i := slices.IndexFunc(c.Stranded, func(s Copy) bool { return s.Name == next.Name })
+		if i < 0 {
+			break
+		}
+		c.Copies = append(c.Copies, Copy{*next, c.Stranded[i].Object})
+	}
+	slices.SortStableFunc(c.Copies, func(a, b Copy) int { return compareBlocks(a.Block, b.Block) })
+}
+
 // settleStranded lets go of the copies whose time is cold, and those of live blocks. Format 1 gives up any that overlaps a block.
 func (c *Catalog) settleStranded() {
 	if len(c.Stranded) > 0 {

@@ -41,3 +41,26 @@ func TestAGroupThatIsMadeAgainReclaimsTheMirroredTimeThatItLacks(t *testing.T) {
 		t.Fatalf("absorbing it gave %v, in %+v", err, log.catalog)
 	}
 }
+
+func TestASurvivorKeepsTheLostHistorysCopiesOfItsBlocksInOrder(t *testing.T) {
+	for merged, want := range map[int]int{-1: 3, 0: 0, 1: 1} {
+		log, ed := newGroup(t)
+		survivor := log.catalog
+		for next := log.catalog.NextToMirror(); next != nil; next = log.catalog.NextToMirror() {
+			if err := ed.make(Mirroring, Edit{Kind: Mirror, Copy: &Copy{Block: *next, Object: "copy of " + next.Name}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		lost := log.catalog
+		if merged >= 0 {
+			lost.Copies[merged].Name = "another"
+		}
+		log.catalog, log.rebuiltAt = survivor, 1
+		if _, err := NewEditor(log, 4).Propose(Edit{Kind: Resume, Lost: lost}); err != nil {
+			t.Fatal(err)
+		}
+		if !slices.Equal(log.catalog.Copies, lost.Copies[:want]) {
+			t.Errorf("with another block in place %d, the copies are %+v", merged, log.catalog.Copies)
+		}
+	}
+}
