@@ -54,6 +54,9 @@ type Copy struct {
 	copyRecord
 	host *Host
 	dir  string
+	// sifted is set once keepRest has read the log, but for the refused segments.
+	sifted  bool
+	refused []string
 
 	mu sync.Mutex
 	verdict
@@ -117,11 +120,15 @@ func (r *Replica) record(why doubt) copyRecord {
 
 // keep makes the folder of a copy, which appears whole or not at all.
 func (h *Host) keep(record copyRecord) error {
+	return h.keepFrom(groupDir(record.Replica.Group), logDir, record)
+}
+
+func (h *Host) keepFrom(files, log string, record copyRecord) error {
 	record.ID = h.Runtime.Rand() | 1
 	c := &Copy{copyRecord: record, host: h, dir: cluster.AsideFolder(record.Replica.Group, record.ID)}
-	err := errors.Join(h.FS.RemoveAll(unfinishedDir), h.linkFiles(groupDir(record.Replica.Group), unfinishedDir))
+	err := errors.Join(h.FS.RemoveAll(unfinishedDir), h.linkFiles(files, unfinishedDir))
 	// A tail has its own entries, so it can do without a log that is on another file system.
-	if unlinked := h.linkFiles(logDir, path.Join(unfinishedDir, logDir)); record.Tail == nil || !errors.Is(unlinked, syscall.EXDEV) {
+	if unlinked := h.linkFiles(log, path.Join(unfinishedDir, logDir)); record.Tail == nil || !errors.Is(unlinked, syscall.EXDEV) {
 		err = errors.Join(err, unlinked)
 	}
 	if err == nil {

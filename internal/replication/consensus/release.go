@@ -120,8 +120,15 @@ func (h *Host) reviewLoop() {
 		sched.Sleep(h.Runtime, reviewPause)
 		for _, c := range h.copies() {
 			view := h.view.Load()
-			mayGo := int(c.Replica.Group) < len(view.Groups) && c.review(view, &view.Groups[c.Replica.Group])
-			if again := (mayGo || round%rereadReviews == 0) && c.reread(); mayGo && !again {
+			if int(c.Replica.Group) >= len(view.Groups) {
+				continue
+			}
+			group := &view.Groups[c.Replica.Group]
+			mayGo := c.review(view, group)
+			if !mayGo && round%rereadReviews != 0 {
+				continue
+			}
+			if kept, again := c.keepRest(group), c.reread(); mayGo && kept && !again {
 				h.release(c)
 			}
 		}

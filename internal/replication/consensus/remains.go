@@ -14,6 +14,8 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
@@ -44,7 +46,7 @@ func (r *remains) cutAll() {
 	}
 }
 
-func (h *Host) siftLog(dir string) (*remains, error) {
+func (h *Host) siftLog(dir string, refused func(segment string)) (*remains, error) {
 	streams := map[uint64]*fragment{}
 	r := &remains{streams: streams}
 	values, err := wal.Sift(h.FS, dir, func(e wal.Entry, pos wal.Position) {
@@ -52,7 +54,7 @@ func (h *Host) siftLog(dir string) (*remains, error) {
 		kept, _ := slices.BinarySearch(f.indexes, e.Index)
 		f.indexes, f.slots, f.cut = append(f.indexes[:kept], e.Index), append(f.slots[:kept], storedSlot(e, pos)), false
 		streams[e.Stream] = f
-	}, r.cutAll)
+	}, r.cutAll, refused)
 	r.notes = &notes{values: values}
 	return r, err
 }
@@ -89,7 +91,7 @@ func (f *fragment) record(note replicaNote, hard hardState, reason string) copyR
 
 // setAsideLog keeps all that a damaged log still holds, and then removes it.
 func (h *Host) setAsideLog(damage error) error {
-	log, err := h.siftLog(logDir)
+	log, err := h.siftLog(logDir, func(string) {})
 	if err != nil {
 		return err
 	}
@@ -186,7 +188,8 @@ func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
 // logged is entries for those in the copy's segments of the log, up to an index.
 func (c *Copy) logged(above, last uint64, visit func(wal.Entry) error) error {
 	dir := path.Join(c.dir, logDir)
-	log, err := c.host.siftLog(dir)
+	refused := func(segment string) { c.noteUnread(path.Join(logDir, segment)) }
+	log, err := c.host.siftLog(dir, refused)
 	f := log.streams[c.Replica.Stream]
 	if err != nil || f == nil {
 		return err
@@ -197,8 +200,39 @@ func (c *Copy) logged(above, last uint64, visit func(wal.Entry) error) error {
 		if failure == nil && e.Stream == c.Replica.Stream && e.Index > above && e.Index <= last && found && f.slots[i].pos == pos {
 			failure = visit(e)
 		}
-	}, func() {})
+	}, func() {}, refused)
 	return cmp.Or(failure, err)
+}
+
+// keepRest looks whether the log of a copy goes on past its record, as it does once a read error at its end has passed. If its
+// group was rebuilt without those entries, they make a further copy. It reports false if the copy must stay for another attempt.
+// Only the task that reviews copies may call it.
+func (c *Copy) keepRest(group *cluster.Group) bool {
+	if c.Sound || c.Tail != nil || group.ID == cluster.ControlGroup || group.RebuiltAt == c.Replica.RebuiltAt ||
+		c.sifted && !slices.ContainsFunc(c.refused, c.readsWhole) {
+		return true
+	}
+	h, dir := c.host, path.Join(c.dir, logDir)
+	var refused []string
+	log, err := h.siftLog(dir, func(segment string) { refused = append(refused, path.Join(logDir, segment)) })
+	if err != nil {
+		return !disk.Exhausted(err)
+	}
+	log.cutAll() // It stays in doubt.
+	record := log.streams[c.Replica.Stream].record(c.Replica, c.Hard, c.Reason)
+	record.Disk = c.Disk
+	if !slices.ContainsFunc(h.copies(), func(other *Copy) bool {
+		return other.Tail == nil && other.Replica.Stream == c.Replica.Stream && other.End >= record.End
+	}) {
+		h.roster.Acquire(1, sched.Forever)
+		err = h.keepFrom(c.dir, dir, record)
+		h.roster.Release(1)
+	}
+	if err != nil {
+		return false
+	}
+	c.sifted, c.refused = true, refused
+	return true
 }
 
 // copyFor returns the copy that a member of a rebuilt group inherits, or nil.

@@ -73,7 +73,7 @@ type salvaging struct {
 	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
-	// unread has the files that were left out because the device refused them, which may pass.
+	// unread has the files and segments of the log that the device refused, which may pass.
 	unread []string
 }
 
@@ -115,11 +115,25 @@ func (c *Copy) salvage(a account, quiet bool) {
 }
 
 func (c *Copy) leaveOut(damage *disk.CorruptError) {
+	if disk.Unreadable(damage) {
+		c.noteUnread(path.Base(damage.Path))
+	}
+}
+
+func (c *Copy) noteUnread(name string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if name := path.Base(damage.Path); disk.Unreadable(damage) && !slices.Contains(c.salvaging.unread, name) {
+	if !slices.Contains(c.salvaging.unread, name) {
 		c.salvaging.unread = append(c.salvaging.unread, name)
 	}
+}
+
+// readsWhole reports whether the device now gives all of a file of the copy, or of a segment of its log.
+func (c *Copy) readsWhole(name string) bool {
+	if path.Dir(name) == logDir {
+		return wal.Readable(c.host.FS, path.Join(c.dir, logDir), path.Base(name))
+	}
+	return disk.ReadSealed(c.host.FS, path.Join(c.dir, name), io.Discard) == nil
 }
 
 // reread reports whether a file that a finished salvage could not read is whole after all. The salvage then begins again.
@@ -128,9 +142,7 @@ func (c *Copy) reread() bool {
 	c.mu.Lock()
 	s := c.salvaging
 	c.mu.Unlock()
-	if s.state != salvaged || !slices.ContainsFunc(s.unread, func(name string) bool {
-		return disk.ReadSealed(c.host.FS, path.Join(c.dir, name), io.Discard) == nil
-	}) {
+	if s.state != salvaged || !slices.ContainsFunc(s.unread, c.readsWhole) {
 		return false
 	}
 	c.mu.Lock()

@@ -8,20 +8,20 @@ import (
 )
 
 // Sift reads every intact record of the log in dir, which may be damaged, and changes nothing. It calls replay as
-// Open does, and damage at each place where records may be missing. It returns the newest readable notes.
-func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func()) (map[string][]byte, error) {
+// Open does, damage at each place where records may be missing, and refused with each segment that has a sector which the device
+// does not give. It returns the newest readable notes.
+func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func(), refused func(segment string)) (map[string][]byte, error) {
 	r := recovery{Log: &Log{cfg: Config{FS: fs, Dir: dir}, notes: map[string][]byte{}}, replay: replay}
 	_, found, err := r.list()
 	if err != nil {
 		return nil, err
 	}
 	for i, s := range found {
-		err := r.load(s)
-		if s.file != nil {
-			_ = s.file.Close()
-		}
-		if err != nil {
+		if err := r.loadAndClose(s); err != nil {
 			return nil, err
+		}
+		if len(r.bad) > 0 {
+			refused(s.name())
 		}
 		last := i == len(found)-1
 		if continued := r.sift(s, last, damage); continued && (last || found[i+1].number != s.number+1) {
@@ -29,6 +29,21 @@ func Sift(fs disk.FS, dir string, replay func(Entry, Position), damage func()) (
 		}
 	}
 	return r.notes, nil
+}
+
+// Readable reports whether the device gives all of a segment, when it is read as Sift reads it.
+func Readable(fs disk.FS, dir, name string) bool {
+	r := recovery{Log: &Log{cfg: Config{FS: fs, Dir: dir}}}
+	_, found, _ := r.list()
+	return slices.ContainsFunc(found, func(s *segment) bool { return s.name() == name && r.loadAndClose(s) == nil && len(r.bad) == 0 })
+}
+
+func (r *recovery) loadAndClose(s *segment) error {
+	err := r.load(s)
+	if s.file != nil {
+		_ = s.file.Close()
+	}
+	return err
 }
 
 // sift replays the loaded segment, and reports whether it ended with a final batch. What follows the last batch of

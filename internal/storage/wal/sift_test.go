@@ -26,7 +26,7 @@ func TestDamageCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 			var found []wal.Position
 			damaged := 0
 			process := r.Boot()
-			_, err := wal.Sift(process.FS(), "wal", func(_ wal.Entry, p wal.Position) { found = append(found, p) }, func() { damaged++ })
+			_, err := wal.Sift(process.FS(), "wal", func(_ wal.Entry, p wal.Position) { found = append(found, p) }, func() { damaged++ }, func(string) {})
 			process.Kill()
 			if want := slices.Delete(slices.Clone(written), i, i+1); err != nil || damaged == 0 || !slices.Equal(found, want) {
 				t.Errorf("with entry %d damaged, %d of %d were found, and damage %d times: %v", i, len(found), len(written), damaged, err)
@@ -47,7 +47,7 @@ func TestASegmentWithAnotherNameIsNeverWrittenOver(t *testing.T) {
 			t.Fatal("cannot link the segment")
 		}
 		count := func() (entries int) {
-			_, _ = wal.Sift(p.FS(), "kept", func(wal.Entry, wal.Position) { entries++ }, func() {})
+			_, _ = wal.Sift(p.FS(), "kept", func(wal.Entry, wal.Position) { entries++ }, func() {}, func(string) {})
 			return entries
 		}
 		before := count()
