@@ -28,7 +28,7 @@ Those points are now [served while the cold store is down](salvage-leaves-closed
 
 **Fix.** Every failure does, but damage to the copy itself. A leader also refuses salvage as soon as it knows of a full disk, as it does writes. It had waited for control to say so.
 
-**Test.** `TestAcceptingALossKeepsACopyWhosePointsWaitForRoom`. The leader's earlier refusal has none of its own.
+**Test.** `TestAcceptingALossKeepsACopyWhosePointsWaitForRoom`, and `TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt` for the leader's earlier refusal.
 
 **Cost.** The command frees no disk that a waiting copy fills. The disk has to grow, or the group to move.
 

@@ -3,12 +3,16 @@ package trial
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -135,6 +139,54 @@ func TestALoneReplicaThatStartsBeforeTheColdStoreDeclaresNoLossForABlocksIndex(t
 	}
 }
 
+// withheld is a bucket whose reads of one length fail.
+type withheld struct {
+	bucket.Bucket
+	length int
+}
+
+func (b withheld) ReadAt(name string, p []byte, offset int64) error {
+	if len(p) == b.length {
+		return errors.New("the read timed out")
+	}
+	return b.Bucket.ReadAt(name, p, offset)
+}
+
+func TestASoleSurvivorMendsABlockFromTheCopyThatItsLostHistoryKept(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = time.Hour })
+		r.writeFor(2*shortWindow, 200*time.Millisecond)
+		r.Sleep(5 * time.Minute)
+		survivor, group := r.leaderOf(r.firstGroup()), r.firstGroup()
+		r.takeDown(survivor, true)
+		r.writeFor(shortWindow, 200*time.Millisecond)
+		r.Sleep(time.Minute)
+		r.cold.Failure = 1
+		for _, h := range r.stores {
+			if h != survivor {
+				r.takeDown(h, true)
+			}
+		}
+		block := largestFile(survivor, fmt.Sprintf("groups/%d/block-", group))
+		survivor.machine.Disk.FlipBit(block, 20)
+		survivor.keptDown--
+		r.Sleep(witnessTime)
+		r.rebuild()
+		r.Sleep(30 * time.Second)
+		rebuiltAt := r.routersView().Groups[group].RebuiltAt
+		// The search of the bucket ends before the block has been fetched.
+		objects := r.cold.Objects
+		r.cold.Objects, r.cold.Failure = withheld{objects, survivor.machine.Disk.Files()[block]}, 0
+		r.Sleep(3 * time.Minute)
+		r.cold.Objects = objects
+		r.Sleep(time.Minute)
+		if rebuiltAt == 0 || r.routersView().Groups[group].RebuiltAt != rebuiltAt {
+			test.Error("the group was not rebuilt just once")
+		}
+		r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
+	})
+}
+
 func TestALoneReplicaRetiresWithADamagedFileThatHasNoCopy(test *testing.T) {
 	for name, spoil := range map[string]func(*sim.Disk, string, int){"a flipped bit": (*sim.Disk).FlipBit, "a bad sector": (*sim.Disk).SpoilSector} {
 		err := sim.Run(*firstSeed, func(w *sim.World) {
@@ -190,6 +242,24 @@ func TestADamagedRunOfALoneReplicaKeepsNoLaterPointFromBeingSealed(test *testing
 	}
 }
 
+func TestALoneReplicaIsWholeOnceItsDamagedRunHasBeenSealed(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		store.machine.Disk.FlipBit(file, store.machine.Disk.Files()[file]-12) // the index, which is in memory
+		if w.Sleep(30 * time.Second); store.node.Host.Replica(1).Report().CaughtUp {
+			w.Fail(errors.New("the scrub has not found the damage"))
+		}
+		if w.Sleep(20 * time.Minute); store.machine.Disk.Files()[file] != 0 {
+			w.Fail(errors.New("the run is still there"))
+		}
+		t.await("becoming whole", recoveryLimit, t.whole)
+		t.check("a router", t.readAll())
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
 func TestABacklogThatMeetsALoneReplicasDamagedRunMakesFewRunsAndFillsItIn(test *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
@@ -233,6 +303,44 @@ func TestPointsThatSalvageCouldNotReadComeBackOnceTheErrorPasses(test *testing.T
 	}
 }
 
+func TestPointsInALogComeBackOnceItsReadErrorPasses(test *testing.T) {
+	for _, c := range []struct{ accept, atEnd bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		err := sim.Run(*firstSeed, func(w *sim.World) {
+			t, store, _ := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+			r := loneRuin(t)
+			for range 20 {
+				t.check("a router", t.writeEverywhere())
+			}
+			var segment string
+			t.alter(store, func(d *sim.Disk) {
+				segment = slices.Max(slices.Collect(maps.Keys(logFiles(d))))
+				end := d.Files()[segment] - 1
+				if !c.atEnd {
+					end -= 8 * disk.BlockBytes
+				}
+				for i := range 4 {
+					d.SpoilSector(segment, end-i*disk.BlockBytes)
+				}
+			})
+			w.Sleep(time.Minute)
+			r.awaitSurvey("serving the rest", func(missing, _ int) bool { return missing > 0 })
+			store.machine.Disk.MendSectors(path.Join(cluster.AsideFolder(1, store.node.Host.Aside()[0].ID), segment))
+			if r.blind = c.accept; c.accept {
+				_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+				r.check("control", err)
+			}
+			r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
+			_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+			r.check("control", err)
+			r.await("letting the copies go", recoveryLimit, r.nothingAside)
+			r.awaitSurvey("declaring nothing", nothingLost)
+		})
+		if err != nil {
+			test.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
 func TestALoneReplicaStartsAgainOnlyWithRoomToSpare(test *testing.T) {
 	err := sim.Run(*firstSeed, func(w *sim.World) {
 		t, store, file := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
@@ -256,9 +364,16 @@ func TestALoneReplicaStartsAgainOnlyWithRoomToSpare(test *testing.T) {
 		if t.routersView().Groups[1].RebuiltAt != 0 {
 			w.Fail(errors.New("the group started again with little more room than its files take"))
 		}
+		status := &saver{site: t.site}
+		if !status.hasProblem("damage_waits") {
+			w.Fail(errors.New("status does not name the wait"))
+		}
 		d.Capacity = 0
 		if w.Sleep(3 * time.Minute); t.routersView().Groups[1].RebuiltAt == 0 {
 			w.Fail(errors.New("the group has not started again"))
+		}
+		if status.hasProblem("damage_waits") {
+			w.Fail(errors.New("status still names the wait"))
 		}
 	})
 	if err != nil {

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -148,6 +151,37 @@ func TestANearlyFullStoreStillCopiesWhatIsSmall(test *testing.T) {
 		}
 		t.takeDown(stores[1], false)
 		t.await("reading", 10*time.Second, t.readAll)
+	})
+	if err != nil {
+		test.Fatal(err)
+	}
+}
+
+func TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt(test *testing.T) {
+	err := sim.Run(*firstSeed, func(w *sim.World) {
+		t, store, _ := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
+		entry := batch.Points{Fields: len(t.settings.Fields)}
+		entry.Add(0, []byte("a"), t.Now()-int64(time.Minute), []point.Value{point.FromFloat(1), point.Missing, point.Missing})
+		surplus := consensus.Surplus{Group: 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
+			return apply(entry.Encode([]byte{1}), true, false)
+		}}
+		salvage := func() error {
+			return t.ask(store, func() error {
+				_, err := store.node.Store.Salvage(surplus)
+				return err
+			})
+		}
+		t.takeDown(t.hosts[0], false)
+		t.crowdOut(store, 12<<20)
+		w.Sleep(time.Second)
+		before := store.node.Host.Tally()
+		if err := salvage(); err == nil || store.node.Host.Tally() != before {
+			test.Errorf("the full disk took %d points: %v", store.node.Host.Tally()-before, err)
+		}
+		store.machine.Disk.Capacity = 0
+		if t.await("salvaging", recoveryLimit, salvage); store.node.Host.Tally() != before+1 {
+			test.Error("the point is not stored once there is room")
+		}
 	})
 	if err != nil {
 		test.Fatal(err)
