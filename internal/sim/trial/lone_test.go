@@ -330,8 +330,10 @@ func TestPointsInALogComeBackOnceItsReadErrorPasses(test *testing.T) {
 				r.check("control", err)
 			}
 			r.awaitSurvey("serving everything", func(missing, _ int) bool { return missing == 0 })
-			_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
-			r.check("control", err)
+			if !c.accept {
+				_, err := r.recover(cluster.RecoverRequest{AcceptLoss: true})
+				r.check("control", err)
+			}
 			r.await("letting the copies go", recoveryLimit, r.nothingAside)
 			r.awaitSurvey("declaring nothing", nothingLost)
 		})
