@@ -74,19 +74,25 @@ func (a *Agent) PledgeLimit() int64 {
 	return max(reckoned, byWall)
 }
 
+// aheadOfControl reports whether control's horizon has yet to follow a jump, while the pledges keep up with this node's
+// clock. That is so when control is the last to return from a stop of all nodes.
+func (a *Agent) aheadOfControl() bool {
+	c := a.View().Clock
+	_, byWall := a.horizons()
+	return c.Jump-c.Followed > cluster.SmallJump && c.JumpFor < cluster.HorizonPatience && a.pledgedNear(byWall)
+}
+
 // pledgedNear reports whether some store is known to have pledged to within a small jump of a time.
 func (a *Agent) pledgedNear(t int64) bool {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
 	for _, pledge := range a.pledges {
-		if near(pledge.Below, t) {
+		if time.Duration(pledge.Below-t).Abs() <= cluster.SmallJump {
 			return true
 		}
 	}
 	return false
 }
-
-func near(a, b int64) bool { return time.Duration(a-b).Abs() <= cluster.SmallJump }
 
 // wallSteadyFor looks at the wall clock, and returns for how long it has run without a jump.
 func (a *Agent) wallSteadyFor() time.Duration {

@@ -26,15 +26,15 @@ func (a *Agent) overdue() bool {
 	return a.Runtime.Elapsed()-a.renewed > overduePulses*a.View().Settings.Pulse()
 }
 
-// pledgeLoop carries the view past a horizon that control has stopped renewing. While control is up, it sends
-// nothing.
+// pledgeLoop carries the view past a horizon that control has stopped renewing, until that has caught up.
+// Otherwise it sends nothing.
 func (a *Agent) pledgeLoop() {
 	for sleep := a.Runtime.NewSignal(); ; {
 		view := a.View()
 		pulse := view.Settings.Pulse()
 		next := sched.After(a.Runtime, pulse)
 		a.wallSteadyFor()
-		if view.Formed() && a.overdue() {
+		if view.Formed() && (a.overdue() || a.aheadOfControl()) {
 			a.keepPledges(a.renewPledges(view, next))
 		} else {
 			a.hearsay.forget()

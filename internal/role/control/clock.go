@@ -251,7 +251,7 @@ func (k *timekeeper) advance(c cluster.Clock, settings *cluster.Settings, member
 	if !k.running {
 		k.running, k.began, k.stopped = true, now, c.Aged != 0 && !members.carried
 		if k.stopped {
-			c.Resumed, c.JumpFor = true, 0
+			c.Resumed, c.Jump, c.JumpFor = true, jump, 0
 		}
 	} else if jump >= 0 {
 		// Time that a node has only now accounted for was part of the jump, and must not count twice.

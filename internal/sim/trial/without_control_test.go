@@ -36,9 +36,43 @@ func TestAStoreRestartsWithoutARefusalWhileControlIsLongAway(test *testing.T) {
 func TestStoresThatRestartWithFastClocksStillWaitBeforeTheyPledgeByThem(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		t.loseControlForLong()
-		t.restart(t.with(cluster.Store), 200*time.Millisecond)
+		t.restart(t.with(cluster.Store)[:2], 200*time.Millisecond)
 		setClocks(t.hosts, time.Hour)
 		t.Sleep(cluster.HorizonPatience - time.Second)
 		t.requireNoPledgeBeyond(t.settings.Lead)
+	})
+}
+
+// stopAllAndKeepControlAway leaves no node that has carried cluster time, so control will take its absence for a jump.
+func (t *trial) stopAllAndKeepControlAway(away time.Duration) {
+	t.Go(func() { t.restart(t.with(cluster.Control), away) })
+	t.restart(t.where(func(h *host) bool { return !h.Has(cluster.Control) }), time.Second)
+	t.Sleep(away - 2*time.Second)
+}
+
+func TestControlsLateReturnAfterAStopOfAllNodesRefusesNoWrite(test *testing.T) {
+	for _, earlierStop := range []time.Duration{0, 10 * time.Minute} {
+		test.Run(earlierStop.String(), func(test *testing.T) {
+			play(test, controlApart(3), func(t *trial) {
+				if earlierStop > 0 {
+					t.restart(t.hosts, earlierStop)
+					t.Sleep(2 * cluster.HorizonPatience)
+				}
+				t.stopAllAndKeepControlAway(20 * time.Second)
+				t.requireNoRefusal(2 * cluster.HorizonPatience)
+				if view := t.routersView(); view.Clock.Horizon < t.Now() || view.Horizon() > view.Clock.Horizon {
+					t.Fail(fmt.Errorf("control has not taken over from the pledges: %+v", view.Clock))
+				}
+			})
+		})
+	}
+}
+
+func TestStoresWithFastClocksPledgeNothingByThemWhileControlWaitsOutAStop(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.stopAllAndKeepControlAway(20 * time.Second)
+		setClocks(t.with(cluster.Store), time.Hour)
+		t.Sleep(2 * cluster.HorizonPatience)
+		t.requireNoPledgeBeyond(2 * time.Minute)
 	})
 }
