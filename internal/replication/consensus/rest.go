@@ -24,7 +24,7 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 		in.leader.bereaved = true // an election is no reason to wake
 	}
 	in.spare, in.full = group != nil && r.spare(group), r.host.full()
-	in.called = group != nil && group.Leader == r.host.Name && r.leader != 0 && !r.silent(r.leader)
+	in.called = (group != nil && group.Leader == r.host.Name || r.heard[r.leader].sought) && r.leader != 0 && !r.silent(r.leader)
 	if m, ok := r.machine.(interface{ Borrows() bool }); ok {
 		in.borrows = m.Borrows()
 	}

@@ -15,10 +15,11 @@ const (
 )
 
 type seeking struct {
-	soughtUntil uint64 // in ticks
-	calls       uint64 // the node's, at the last tick
-	uncalled    int    // ticks
-	missed      int    // ticks in a row in which a follower was sought
+	soughtUntil   uint64 // in ticks
+	heirlessUntil uint64 // the same
+	calls         uint64 // the node's, at the last tick
+	uncalled      int    // ticks
+	missed        int    // ticks in a row in which a follower was sought
 }
 
 // noteWrite needs the lock.
@@ -38,10 +39,12 @@ func (r *Replica) reviewCalls(group *cluster.Group) {
 	if r.uncalled == 0 || !r.followerSought() {
 		r.missed = 0
 	}
-	if r.uncalled < uncalledTicks || r.missed < missedTicks || r.ticks < r.claimAt {
+	if r.uncalled < uncalledTicks || r.missed < missedTicks {
 		return
 	}
-	if heir := r.heir(group); heir != 0 && r.standingOf(heir) == current {
+	if heir := r.heir(group); heir == 0 {
+		r.heirlessUntil = r.ticks + soughtTicks // which rouses the spare
+	} else if r.standingOf(heir) == current && r.ticks >= r.claimAt {
 		r.logger.Warn("callers do not reach this store")
 		r.giveWay(heir)
 	}

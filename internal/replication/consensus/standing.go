@@ -31,7 +31,7 @@ type remark struct {
 	room     room     // from a follower, its disk's
 	stuck    bool     // from a follower, its log is
 	crowding Crowding // from a follower
-	sought   bool     // from a follower, a router has just asked it for the leader
+	sought   bool     // from a follower, a router has just asked it for the leader; from a leader, it is missed and has no heir
 	bulk     uint64   // from a leader, the size of its machine
 	saved    uint64   // the index of the sender's checkpoint
 	tally    uint64   // the sender's, which a resting replica takes as its own
@@ -109,6 +109,7 @@ func (r *Replica) remarkFor(m *pb.Message) remark {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.soughtUntil
 		return a
 	}
+	a.sought = r.ticks < r.heirlessUntil
 	voters, count, silent := r.conf().Voters, [current + 1]int{}, 0
 	for _, id := range voters {
 		if id == m.GetTo() {

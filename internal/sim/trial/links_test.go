@@ -420,3 +420,17 @@ func TestOneCutLinkFromARouterToAStoreFailsNoRead(test *testing.T) {
 		})
 	}
 }
+
+func TestALeaderThatReachesOnlyItsSpareGivesWay(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		t.keepProbing()
+		t.Sleep(25 * time.Second)
+		g, leader := t.groupOf(t.meters[0]), t.leaderOf(t.meters[0])
+		if len(t.where(func(h *host) bool { return h.rests(g.ID) })) != 1 {
+			t.Fail(errors.New("the group has no resting spare"))
+		}
+		t.sever([]*host{leader}, t.where(func(h *host) bool { return !h.rests(g.ID) }))
+		t.await("writing", 6*time.Second, t.writeEverywhere)
+		t.check("the router", t.readAll())
+	})
+}

@@ -1,0 +1,15 @@
+# A leader that reached only its spare stopped its group
+
+**Found by** the tester of the core, a model. `0e7b62a` has it too.
+
+**How it showed.** A store lost every link but the one to its group's resting spare. The group refused all writes and reads for as long as that lasted, though its other two stores reached each other, control and the routers.
+
+**Cause.** The spare's vote kept the leader in office. A leader that routers miss hands over only to a member that is current, and a spare does not wake for a member that is merely silent.
+
+**Fix.** A missed leader with no heir says so in its messages, and the spare wakes. The leader then hands over as before.
+
+**Considered.** Handing the lead to the resting spare at once: a leader cannot tell it from a damaged replica. Waking a spare whenever a write comes to it: every failover would do that.
+
+**Cost.** One more bit in a leader's word. The group waits for the spare's replay, which is long under heavy load. Reads alone do not start a handover.
+
+**Test.** `TestALeaderThatReachesOnlyItsSpareGivesWay`, which fails without the fix. The tester's script now has no write refused.
