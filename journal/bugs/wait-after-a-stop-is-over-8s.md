@@ -4,11 +4,11 @@
 
 **Found by** the tester of the fixes to the core, a model, who measured 9.1 s. The tester is right.
 
-**How it showed.** One run of each, on real processes with default settings:
+**How it showed.** On real processes with default settings, one run each unless stated:
 
 | The stop, and who starts | First write stored, after the stores start |
 |---|---|
-| 15 s, all nodes together | 9.0 s |
+| 15 s, all nodes together | 9.0 s; 10.7 to 10.9 s in six runs of the script |
 | 15 s, control 5 s after the others | 14.2 s |
 | 15 s, all but one of the two stores outside control | 21.9 s |
 | 1 s, all but control | 8.6 s |
