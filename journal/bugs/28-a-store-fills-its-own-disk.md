@@ -21,4 +21,6 @@ and one death then stopped all reads. The same befell a member of control. A cop
 
 **Cost.** While a returning replica has dropped its outdated files and not finished its copy, it is no use as a survivor. That happens only where the copy could not otherwise fit.
 
-**Not covered.** A store that was left out, and is then needed because another dies, is sent its whole backlog, and can still reach its last byte.
+**Open.** A store that was left out, and is then needed because another dies, is sent its whole backlog, and can still reach its last byte.
+On real processes it did in 4 runs of 4 with 1 to 4 MiB free, beside other files. In the three that went on, it was still `log_stuck` after two minutes. With 10 or 20 MiB and a longer backlog it did not. `test/known/needed-store-fills-its-last-byte.py` shows it.
+No fix was tried: to withhold the entries would keep the group from its majority, and so from serving reads.

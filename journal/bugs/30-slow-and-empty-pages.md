@@ -12,4 +12,4 @@
 
 **Tests.** `TestASlowPageThatEndsBetweenTwoAttemptsIsNotReadAgain` and `TestALongStretchOfMetersWithNoRowEndsAPageAndTheReadFinishes`.
 
-**What is left.** The first rounds of a page must still arrive within 8 s, which takes about 12 Mbit/s.
+**What that left.** The first rounds of a page had to arrive within 8 s, which took about 12 Mbit/s. [Later fixes](export-over-a-slow-link.md) have lowered that, and say what is open.

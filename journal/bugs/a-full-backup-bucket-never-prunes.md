@@ -13,4 +13,7 @@ The requests for parts now carry `keep`, from cluster format 2. A mark that is t
 
 **Cost.** A run that fails can now delete backups that are past `--keep`. A run against a bucket that takes no writes fails after its `--patience`, and not at once.
 
-**What is left.** A bucket that has no room for a third backup needs more room. So does one whose service answers 403 when it is full, since that is taken for a bad key.
+**What is left.** A bucket that has no room for a third backup needs more room.
+
+**Open.** So does one whose service answers 403 when it is full, since that is taken for a bad key. `test/known/full-backup-bucket-that-answers-403-is-never-freed.py` shows it.
+Taking every 403 for a full bucket was considered. A key that may not write would then prune, and be named only after `--patience`.

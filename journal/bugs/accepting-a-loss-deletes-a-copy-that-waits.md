@@ -13,6 +13,7 @@
 **Cost.** The copy takes its room for as long as the cold store is down. Reads count as complete meanwhile, as the operator asked, and gain points later.
 
 **What is left.** On real processes the points came back within seconds of the cold store, or after about 45 s. The tester's script gives up at 40 s, so it still fails in some runs. With 95 s it held in 6 of 6. I did not find what that wait is for.
+The promises set no time for it. By the code, a chore of the cold tier that has failed rests for up to a minute (`retry` in `cold/ages.go`), which would explain it. That was not confirmed.
 
 Those points are now [served while the cold store is down](salvage-leaves-closed-points-in-their-copy.md).
 

@@ -12,6 +12,6 @@ I did not catch the library's panics and restart the replica. That would also hi
 **Tests.** `TestAFalseMessageEndsNoNode` in `internal/replication/consensus`: seven of its cases failed without the fix. `TestAnEntryThatMakesNoSenseStopsNoReplica` has its unknown kind back.
 `TestAnEntryOfALaterProgramEndsTheNode` now raises the cluster's format, as a later program would have, and also requires that the entry is not skipped while control is away.
 
-**Still so.** A member that lies consistently, such as with a well-made change that removes every voter, can still mislead its group or end its nodes. Raft assumes honest members.
+**Still so.** A member that lies consistently, such as with a well-made change that removes every voter, can still mislead its group or end its nodes. Raft assumes honest members, and [the manual](../../docs/security.md#limits) says that stores are trusted with the whole cluster.
 
 **Cost.** A few comparisons for each message and entry.

@@ -18,6 +18,7 @@ That every attempt ends at the same byte would not be enough: a proxy that cuts 
 - If the bucket's first 16 objects are all rotten, or a proxy turns the cut into an error of its own, the read still fails as an outage.
 - A cache that fetches whole objects and can never finish one would look like rot. A segment's mark goes when it reads back.
 - A rotten hot block in a backup still holds up its restore, as a corrupt one does on any service: `restore` now names it and asks for a sound copy. The tester's script wants the rest restored at once, as for a missing block, so that case of it still fails. Removing the object and restoring on empty nodes gives that.
+  An object that the cold store damages is outside the promises, and [the manual](../../docs/backup.md) has that cure.
 
 **One answer of a proxy passed for damage** (a lead of a tester of this fix, a model). The test for rot needs 13 answers, and was sound. But any answer that was shorter than the range counted as an object that ends too soon: a proxy's own page, or part of a body with a length to match.
 Now a second answer must say the same, and one whose `Content-Range` promises all the bytes is a broken connection. `TestAnAnswerThatAProxyHasShortenedIsNoDamage` fails without either. A read of a short or empty object costs one more request.

@@ -14,3 +14,4 @@ Control then treats it as it does a store with a hung disk: it is replaced after
 **Test.** `TestAStoreThatReachesControlButNoOtherStoreIsReplacedUntilItDoes` in the simulator. It fails without the fix.
 
 **Cost.** One small call a second from a store that has no working replica. A store that reaches some stores but not the leader of one of its groups is still not replaced in that group.
+On real processes, two groups stayed on two copies for all 330 s of such a cut, with `replicas_short`. No write was refused and no point was missing, so no promise is broken. [Autopilot](../../docs/autopilot.md#groups-replicas-and-leaders) says which stores are replaced.

@@ -13,5 +13,6 @@
 The first version asked the store nothing. Its tester, a model, showed that one slow sync, however long ago, then let a paused store take all of a write's time (`TestOneSlowWriteBuysAStoreThatThenFreezesNoTime`).
 
 **Cost.** After a slow write, a silent leader holds the next up to 0.2 s longer. A write with conflicts that is under way when syncs turn slow can still get a 503.
+That is a retryable outcome, and the promise to refuse no write covers only one failed node or a rolling restart.
 
 **Test.** `TestWritesOfTwoRoundsOutlastAnAttemptAndAreStillStored` fails without the fix at syncs of 280, 320 and 360 ms.
