@@ -11,3 +11,13 @@
 **Test.** `TestAttemptsThatFailAreNoProgressThoughTheOpenWindowGrows`, which fails without the fix. The tester's script passes.
 
 **Cost.** The window's progress shows in steps of 8 MiB.
+
+## With the cold store down
+
+The tester of the operator's tools, a model, showed the same with the cluster's own bucket away. Each attempt first copied the blocks that were sealed since the last, and then failed where that had.
+
+**Fix.** What the files have grown by since the first attempt is left out of the bytes that are done. So an attempt is progress only if it has less left to copy.
+
+**Test.** `TestCopyingOnlyWhatCameSinceTheLastFailureIsNoProgress`, which fails without the fix. The tester's script passes.
+
+**Cost.** After a failed attempt the command shows fewer bytes than are there, until that group's part is whole.

@@ -14,4 +14,6 @@
 
 **Rejected.** The refused leader could prune all folders, but it does not know what another's unfinished part counts on. Pruning early in every backup would let any failing run delete.
 
-**What is left.** If a window of over 8 MiB is refused halfway, its first objects stay until a backup is whole.
+**The same effect, found by reading.** An open window of over 8 MiB that was refused halfway left its first objects, so each attempt could use up the room that had been made. They are now deleted at once. `TestAWindowThatIsRefusedHalfwayTakesNoRoom` fails without that.
+
+**What is left.** The parts that a failed run did finish stay until a later backup has replaced them. In a versioned bucket, so may the versions of a refused window.

@@ -48,6 +48,10 @@ type Backup struct {
 	deleted           map[string]bool // by pruning
 	released          map[string]bool // the segments and copies that the pruned manifests named
 	madeRoom          bool
+	// firstSize is that of the files at the first attempt, and grown is how much larger they are at this one.
+	firstSize *int64
+	grown     int64
+	copied    int64 // the bytes that the target has of them
 }
 
 var errReclaiming = errors.New("a group that was rebuilt is still taking its data back from the cold store")
@@ -66,6 +70,9 @@ func (b *Backup) copyPart() error {
 	}
 	// The first pass has the bulk, so that the second holds the open window only briefly.
 	err := b.withSnapshot(b.Group.SealedSnapshot, func(hot Snapshot) error {
+		size := sizeOf(hot.Catalog())
+		b.firstSize = cmp.Or(b.firstSize, &size)
+		b.grown = max(0, size-*b.firstSize)
 		_, err := b.copyFiles(hot)
 		return err
 	})
@@ -91,6 +98,9 @@ func (b *Backup) reach(from *Tier) error {
 	}
 	b.clusterID, b.folder = b.Group.ID()
 	b.from, b.to = from, NewTier(from.rt, target, 0)
+	if b.deleted == nil {
+		b.deleted, b.released = map[string]bool{}, map[string]bool{}
+	}
 	return nil
 }
 
@@ -142,18 +152,28 @@ func (b *Backup) survey() error {
 	return nil
 }
 
+func sizeOf(c *catalog.Catalog) int64 {
+	size := c.Usage().SummaryBytes + c.Usage().RawBytes
+	for _, hotBlock := range c.Closed() {
+		size += hotBlock.Bytes
+	}
+	return size
+}
+
+// setCopied leaves out of DoneBytes what has come since the first attempt. One that only keeps up with that is no nearer its end.
+func (b *Backup) setCopied(size int64) {
+	b.copied = size
+	b.DoneBytes.Store(max(0, size-b.grown))
+}
+
 // copyFiles returns the manifest of the snapshot's files as the target has them.
 func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
 	m.Blocks, m.Early = c.Closed(), 0 // the tail has the points of the early blocks
-	total := c.Usage().SummaryBytes + c.Usage().RawBytes
-	for _, hotBlock := range m.Blocks {
-		total += hotBlock.Bytes
-	}
-	b.DoneBytes.Store(0)
-	b.TotalBytes.Store(total)
+	b.setCopied(0)
+	b.TotalBytes.Store(sizeOf(c))
 	for _, hotBlock := range m.Blocks {
 		copied := catalog.Copy{Block: hotBlock, Object: b.nameOf(hotBlock.Name, hotBlock.To)}
 		if err := b.copyBlock(hot, copied); err != nil {
@@ -187,12 +207,12 @@ func (b *Backup) labour(work func(*labour) error) error {
 
 // counting has DoneBytes follow the objects of some files. proceed is called before each, and done after the last.
 func (b *Backup) counting(size int64) (proceed func() error, done func()) {
-	before, sent := b.DoneBytes.Load(), int64(0)
+	before, sent := b.copied, int64(0)
 	return func() error {
-		b.DoneBytes.Store(before + min(sent, size))
+		b.setCopied(before + min(sent, size))
 		sent += stripeBytes
 		return b.Stopped()
-	}, func() { b.DoneBytes.Store(before + size) }
+	}, func() { b.setCopied(before + size) }
 }
 
 func (b *Backup) copyBlock(hot Snapshot, copied catalog.Copy) (err error) {
@@ -345,6 +365,9 @@ func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err e
 	})
 	if errors.Is(err, errNoRows) {
 		return nil, nil
+	}
+	if errors.Is(err, ErrNotPut) { // Nothing names its first objects, and they would take the room of the next attempt.
+		_ = b.deleteAll(name+copySuffix, func(object) bool { return true })
 	}
 	return tail, err
 }

@@ -1,6 +1,7 @@
 package cold
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -42,6 +43,32 @@ func TestAttemptsThatFailAreNoProgressThoughTheOpenWindowGrows(t *testing.T) {
 		if err := g.keeper.tier.BackUp(b); err != nil || b.Part.Bytes == 0 || b.DoneBytes.Load() != b.Part.Bytes {
 			t.Errorf("the last attempt gives %v, and has done %d of %d bytes", err, b.DoneBytes.Load(), b.Part.Bytes)
 		}
+	}
+}
+
+func TestCopyingOnlyWhatCameSinceTheLastFailureIsNoProgress(t *testing.T) {
+	r, target := newRig(t, time.Second), &refusing{membucket.New(), manifestPrefix}
+	r.settings.ColdRetention = time.Hour
+	g := r.backingUpTo(target)
+	r.mustRun(g.keeper, 2*time.Minute, time.Second)
+	b, first := g.nextBackup(), int64(0)
+	for range 4 {
+		err := g.keeper.tier.BackUp(b)
+		if first = cmp.Or(first, b.DoneBytes.Load()); !errors.Is(err, ErrNotPut) || first == 0 || b.DoneBytes.Load() > first {
+			t.Errorf("an attempt gives %v with %d bytes done, and the first did %d", err, b.DoneBytes.Load(), first)
+		}
+		r.mustRun(g.keeper, time.Minute, time.Second)
+	}
+}
+
+func TestAWindowThatIsRefusedHalfwayTakesNoRoom(t *testing.T) {
+	r, objects := newRig(t, time.Second), membucket.New()
+	r.meters, r.interval = 60, int64(time.Millisecond)
+	g := r.backingUpTo(&refusing{objects, copySuffix + ".000001"})
+	err := g.keeper.tier.BackUp(g.nextBackup())
+	left, _ := NewTier(g, objects, 0).inventoryOf(Folder(clusterID, uint32(1)))
+	if !errors.Is(err, ErrNotPut) || len(left.bytes) > 0 {
+		t.Errorf("the attempt gives %v, and leaves %v", err, left.bytes)
 	}
 }
 

@@ -97,9 +97,6 @@ func (b *Backup) prune(whole *catalog.Record, unrecorded []*catalog.Record, chos
 	if b.Request.Keep <= 0 {
 		return nil
 	}
-	if b.deleted == nil {
-		b.deleted, b.released = map[string]bool{}, map[string]bool{}
-	}
 	var needed map[string]bool
 	kept, err := b.pruneRecords(whole, unrecorded)
 	if err == nil {
@@ -136,9 +133,13 @@ func (b *Backup) pruneObjects(chosen func(owner string) bool, needed map[string]
 	if err != nil {
 		return err
 	}
+	return b.deleteAll(b.folder+"/", func(o object) bool { return chosen(o.owner) && !needed[o.owner] && !lent.keeps(o) })
+}
+
+func (b *Backup) deleteAll(prefix string, chosen func(object) bool) error {
 	var unneeded []string
-	err = b.to.list(b.folder+"/", func(o object) error {
-		if chosen(o.owner) && !needed[o.owner] && !lent.keeps(o) {
+	err := b.to.list(prefix, func(o object) error {
+		if chosen(o) {
 			unneeded = append(unneeded, o.name)
 		}
 		return nil
