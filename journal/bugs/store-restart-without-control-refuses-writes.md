@@ -15,5 +15,6 @@ An old disk gives no pledge until it is cleared against its peers, and raises no
 
 **Test.** `TestAStoreRestartsWithoutARefusalWhileControlIsLongAway` in the simulator fails without the fix. `TestStoresThatRestartWithFastClocksStillWaitBeforeTheyPledgeByThem` fails if any pledge is taken for such proof.
 
-**Still open.** If no peer has followed control since it started, the restarted store sits out [the wait that guards against old disks](old-disks-pledge-past-a-forgotten-move.md), and writes are refused from 3.9 to 8.3 s: `test/known/store-restart-before-control-has-run-refuses-writes.py`.
+**Still open.** The store [checks its disk for 4 s](store-restart-without-control-fails-reads.md), which fails reads and can cost a few writes.
+If no peer has followed control since it started, the restarted store sits out [the wait that guards against old disks](old-disks-pledge-past-a-forgotten-move.md), and writes are refused from 3.9 to 8.3 s: `test/known/store-restart-before-control-has-run-refuses-writes.py`.
 Taking the word of a peer that has only waited was not built. Stores on old disks that start one by one would then vouch for each other while control waits, and lose points.
