@@ -11,4 +11,4 @@
 **Test.** `TestARestoreLeavesSmallDisksTheirReserveAndEndsOnceItsBlocksAreCold`, which fails without either part.
 
 **Open.** The open window cannot be borrowed. A disk that cannot hold both its runs and the block that they become stays full until it is enlarged, as status says. The tester's script meets that when its backup is made before most points are sealed.
-`test/known/restore-of-an-open-window-stays-full.py` shows it with a disk of 1.8 times the backup. One of 2.4 times drained. No fix was tried.
+`test/known/restore-of-an-open-window-stays-full.py` shows it with a disk of 1.8 times the backup. One of 2.4 times drained. At the end of one run of two, status had only `unreachable`. No fix was tried.
