@@ -26,3 +26,4 @@ Cutting the file out of the replica's own state was considered and dropped. The 
 **A slip.** I first made the page's parser the variable of a loop. Go copies that for each turn, so ids pointed into an old copy and came out wrong. The first test caught it.
 
 **What is left.** The file's whole time stays declared. Pages under a damaged index are not found, which for the index at a file's end is all of them, unless another copy has it sound.
+`test/known/damaged-index-costs-a-files-sound-pages.py` shows it.

@@ -10,3 +10,4 @@ The first now asks for the far future, which only open partitions reach. The sec
 **Test.** `TestOldSchemesLeaveMemoryButNotTheRecord` checks all three on real processes, and fails without the fixes.
 
 **What is left.** An id of a folded scheme that is used again for other changes is not refused. A control that was recovered has no archive, and answers the repeat with a 409.
+`test/known/request-id-of-a-folded-scheme-is-forgotten.py` shows both.

@@ -20,3 +20,4 @@ The tester of this fix then rehearsed `recover` on a copy at another site. The o
 **Cost.** With several histories in the bucket, the search waits 3 beats.
 
 **What is left.** A drill at the original's addresses that outlives the group by 8 beats, and stops before `recover`, is taken for its history.
+`test/known/recover-takes-up-a-drill-at-the-same-addresses.py` shows it: the drill's points are read, and the group's own are not. That time is declared.

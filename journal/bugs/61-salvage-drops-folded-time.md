@@ -11,3 +11,4 @@
 **Test.** `TestSalvagePlacesPointsWhoseSchemeHasBeenFolded`.
 
 **Cost.** Such a salvage needs control. If control was itself recovered and lost those schemes, the points still stay declared.
+`test/known/recovered-control-cannot-salvage-folded-time.py` shows it.

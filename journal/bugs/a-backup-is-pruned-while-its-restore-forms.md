@@ -13,3 +13,4 @@
 **Cost.** That backup stays for 30 hours, and each pruning has one more listing.
 
 **What is left.** A key that may only read puts no loan, and `restore` says so. This fix left out [the newest backup](the-newest-backup-is-pruned-while-its-restore-forms.md).
+With such a key, pruning can still take what the new cluster has yet to copy, as `test/known/backup-is-pruned-under-a-read-only-restore.py` shows. The source cannot know of a reader that may not write.

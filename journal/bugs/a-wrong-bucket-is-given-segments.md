@@ -13,3 +13,4 @@
 **Tests.** `TestABucketIsNotMarkedOnAStateThatChangedWhileItAnswered` and `TestABucketSwappedForAFewCallsIsGivenNothingThatIsNeeded`.
 
 **Cost.** One request for each segment. A leader whose view has never shown the mark can still mark an empty bucket, in the first seconds of a cluster or of its upgrade.
+`test/known/empty-bucket-just-after-init-is-given-segments.py` shows it after `init`. Control could record the mark as it forms the cluster, but its request does not say that one was left. That was not tried.

@@ -13,3 +13,4 @@
 **Cost.** In CSV and Parquet, the mean of values that are all -0 is now -0.
 
 **Left as it is.** Of a window that has both 0 and -0, the minimum is -0 and the maximum 0, where Prometheus gives whichever came first. They are equal as numbers, and a summary keeps no order.
+Hot windows do so too, as `test/known/promql-orders-the-two-zeros.py` shows. The API also spells that value `-0.0`, where Prometheus has `-0`.

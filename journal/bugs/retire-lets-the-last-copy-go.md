@@ -45,3 +45,4 @@
 **Found by** a tester of upgrades (a model). The mark waited for cluster format 2, so with one old store left, `retire` let the last copy go.
 
 **Fix.** It is an optional key, and is now written at once. `TestAStoreIsMarkedAsGivenUpDuringAnUpgradeToo`. A control leader that still runs `0e7b62a` has the old bug, and can drop the mark.
+`test/known/old-control-leader-retires-the-last-copy.py` shows that old bug. A dropped mark did not show on real processes: the one old member led for about a second after `recover`, and the store stayed `retiring`. The loss was known by then.

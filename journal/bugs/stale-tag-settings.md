@@ -25,3 +25,8 @@ The first write after a second's rest waits for one call to control, or for 0.4 
 ## Tried or considered first
 
 Asking even while pledges showed control to be away broke the promise that writes stay prompt then, as an existing test showed.
+
+## What is left
+
+`test/known/router-paused-without-control-uses-old-tags.py` shows the router that fell asleep while control was away. It takes the pledges in its old view to mean that control still is, and does not ask.
+Telling a pause from a rest needs a new timer, which was not tried. Two other ways did not show it: a router that woke after control had been killed, and one that was cut off from control alone. Both used the new setting.

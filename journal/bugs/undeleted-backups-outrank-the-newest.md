@@ -11,4 +11,5 @@ Pruning had told the backups from before the first record by their number 0, so 
 
 **Test.** `TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack`, which fails without the fix.
 
-**What is left.** If the clocks have also gone back past the earlier backups, nothing shows the order.
+**What is left.** If all disks have also been put back, cluster time goes back with them, and nothing shows the order. That takes no wrong clock: `test/known/older-backup-outranks-one-by-old-disks.py` shows it.
+Numbering by `began` would mend it, and bring back [the bug with fast clocks](fast-clocks-and-backups.md). Clocks that go back 10 minutes, by a rolling restart or in a stop of all nodes, no longer do it: on real processes, `restore` gave all 1,500 points both times.
