@@ -11,3 +11,11 @@
 **Cost.** A new kind of call, from cluster format 2. A router may hold 64 pages for others. The first read after the cut still waits out one attempt, under 3 s.
 
 **Test.** `TestOneCutLinkFromARouterToAStoreFailsNoRead`. Both cases fail without the fix.
+
+## Reads past the horizon
+
+The same tester then cut a router from the store that led control, at a time when that member would not give way. Every read with an open end failed there, for up to ten minutes.
+Such a read needs control's leader, or a pledge from each store, that one included. The call for a pledge now takes the detour too, in another new kind.
+`TestARouterCutOffFromTheStoreThatLeadsControlReadsPastTheHorizon` fails without that. The first such read takes 2 s, and later ones 0.2 s more than usual.
+
+Having a follower of control pass the question on was considered. It would have slowed every election of control, in which followers should redirect at once.

@@ -2,6 +2,8 @@ package member
 
 import (
 	"encoding/binary"
+	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -52,6 +54,9 @@ func (a *Agent) startDetours() {
 	a.Endpoint.HandleBlocking(rpc.KindReadDetour, func(req *rpc.Request) ([]byte, error) {
 		return a.serveDetour(req.Body, rpc.KindQuery, a.detours.pages, 1)
 	})
+	a.Endpoint.HandleBlocking(rpc.KindPledgeDetour, func(req *rpc.Request) ([]byte, error) {
+		return a.serveDetour(req.Body, rpc.KindPledge, a.detours.spare, int64(len(req.Body)))
+	})
 }
 
 // detourOf returns the kind in which another router passes on a call, if one does.
@@ -78,6 +83,25 @@ func (a *Agent) callStore(addr string, kind rpc.Kind, timeout time.Duration, mor
 		a.seekDetour(addr)
 	}
 	return reply, err
+}
+
+// askPledgeAnyWay is askPledge for a read, which needs no higher pledge than the store has.
+func (a *Agent) askPledgeAnyWay(addr string, wanted int64, timeout time.Duration) (pledge cluster.Pledge) {
+	if via := a.detours.take(addr, a.Runtime.Elapsed()); via != "" {
+		if answer, err := a.callVia(via, addr, rpc.KindPledgeDetour, timeout, []byte("0")); err != nil || json.Unmarshal(answer, &pledge) != nil {
+			return cluster.Pledge{}
+		}
+	} else if pledge = a.askPledge(addr, wanted, timeout); pledge.Disk == 0 {
+		a.seekDetour(addr)
+	}
+	return pledge
+}
+
+// any reports whether some store is reached through another router.
+func (d *detours) any() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(d.ways)), func(way *detour) bool { return way.via != "" })
 }
 
 var errBypassed = rpc.Errorf(rpc.Unavailable, "the store does not answer this router")

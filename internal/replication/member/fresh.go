@@ -119,6 +119,15 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 	if view := a.coveringByPledges(sel, min(pledgePatience, deadline.Left())); view != nil {
 		return view, nil
 	}
+	// Meanwhile another way may be found to a store that was silent.
+	if view, err := a.Fresh(min(2*scoutTime, deadline.Left())); err == nil && view.Formed() {
+		return view, nil
+	}
+	if a.detours.any() {
+		if view := a.coveringByPledges(sel, min(pledgePatience/2, deadline.Left())); view != nil {
+			return view, nil
+		}
+	}
 	view, err := a.Fresh(deadline.Left())
 	if !view.Formed() {
 		err = ErrNotFormed
@@ -138,7 +147,7 @@ func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cl
 		return partitions, groups
 	}
 	_, groups := doubtful(a.View())
-	pledges := a.gather(a.View(), witnesses(groups), timeout)
+	pledges := a.gather(a.View(), witnesses(groups), timeout, a.askPledgeAnyWay)
 	view := a.View()
 	partitions, _ := doubtful(view)
 	pledged := view.WithPledges(pledges)

@@ -50,7 +50,7 @@ func (a *Agent) renewPledges(view *cluster.View, next sched.Deadline) map[string
 	if routers, self := a.sharers(view, len(stores)); routers != nil {
 		return a.gatherShared(view, stores, routers, self, next)
 	}
-	return a.gather(view, stores, pledgeTimeout(view))
+	return a.gather(view, stores, pledgeTimeout(view), a.askPledge)
 }
 
 func pledgeTimeout(view *cluster.View) time.Duration {
@@ -77,11 +77,11 @@ func witnesses(groups []cluster.Group) (names []string) {
 }
 
 // gather asks the stores for their pledges. A group with a silent member simply gets no bound.
-func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duration) map[string]cluster.Pledge {
+func (a *Agent) gather(view *cluster.View, stores []string, timeout time.Duration, ask func(string, int64, time.Duration) cluster.Pledge) map[string]cluster.Pledge {
 	wanted := a.NextHorizon()
 	deadline, answers := sched.After(a.Runtime, timeout), make([]cluster.Pledge, len(stores))
 	_ = sched.Parallel(a.Runtime, len(stores), pledgeWidth, func(i int) error {
-		answers[i] = a.askPledge(view.Node(stores[i]).Addr, wanted, deadline.Left())
+		answers[i] = ask(view.Node(stores[i]).Addr, wanted, deadline.Left())
 		return nil
 	})
 	pledges := map[string]cluster.Pledge{}

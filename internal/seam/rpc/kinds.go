@@ -43,23 +43,24 @@ const (
 	KindTimeline   // a page of a long stretch of the timeline
 	KindMaintain
 	KindAcceptClocks
-	KindSalvage     // points from a copy that was set aside
-	KindRouterReady // a router has become ready, and wants its share of the connections
-	KindProbe       // would you take a write for this group?
-	KindBackup      // copy your group to this bucket; how far are you?
-	KindLoad        // what load have you seen?
-	KindLearn       // a router has met these names
-	KindBegin       // make the first view, so that stores can join
-	KindBucket      // make this bucket ready for the cluster
-	KindRevoke      // shut out these hosts and tokens
-	KindQueries     // what queries do you run? Stop this one
-	KindSite        // which copy of which cluster are you part of?
-	KindHole        // which of these entries do your copies have?
-	KindInventory   // which of your replica's files are sound?
-	KindClaim       // keep this name for the first measurement, unless you have one
-	KindStrangers   // which of these meters does your group not know?
-	KindDetour      // make this attempt at a write for me
-	KindReadDetour  // or at a page
+	KindSalvage      // points from a copy that was set aside
+	KindRouterReady  // a router has become ready, and wants its share of the connections
+	KindProbe        // would you take a write for this group?
+	KindBackup       // copy your group to this bucket; how far are you?
+	KindLoad         // what load have you seen?
+	KindLearn        // a router has met these names
+	KindBegin        // make the first view, so that stores can join
+	KindBucket       // make this bucket ready for the cluster
+	KindRevoke       // shut out these hosts and tokens
+	KindQueries      // what queries do you run? Stop this one
+	KindSite         // which copy of which cluster are you part of?
+	KindHole         // which of these entries do your copies have?
+	KindInventory    // which of your replica's files are sound?
+	KindClaim        // keep this name for the first measurement, unless you have one
+	KindStrangers    // which of these meters does your group not know?
+	KindDetour       // make this attempt at a write for me
+	KindReadDetour   // or at a page
+	KindPledgeDetour // or at a store's standing pledge
 	kindsEnd
 )
 

@@ -434,3 +434,18 @@ func TestALeaderThatReachesOnlyItsSpareGivesWay(test *testing.T) {
 		t.check("the router", t.readAll())
 	})
 }
+
+func TestARouterCutOffFromTheStoreThatLeadsControlReadsPastTheHorizon(test *testing.T) {
+	play(test, controlOnStores(3, 3), func(t *trial) {
+		t.Sleep(15 * time.Second)
+		// A member gives way only once in a while, so the later cuts last.
+		for range 4 {
+			mend := t.sever(t.with(cluster.Router)[:1], []*host{t.controlLeader()})
+			for end := t.Elapsed() + 20*time.Second; t.Elapsed() < end; t.Sleep(time.Second) {
+				t.check("the router", t.readAll())
+			}
+			mend()
+			t.Sleep(15 * time.Second)
+		}
+	})
+}
