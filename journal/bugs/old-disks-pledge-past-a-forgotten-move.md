@@ -15,15 +15,16 @@ Control then took the later timeline. Those points lay in partitions that had en
 
 **Failed attempts.**
 
-- The rule about the bucket came first. With default settings the bucket knows nothing for minutes, and the same tester showed the loss again.
+- The rule about the bucket came first. With default settings the bucket knows nothing for minutes, and the same tester showed the loss again. The tester of the operator's tools did too, by starting the stores in turn: the rule holds only once a store leads.
 - The 4 s first counted from the start of the process. A store whose peers are away takes longer than that to check its disk, so they now count from its first report.
 - The gap first came from a scheme that arrived below the pledges in memory. Its tester, a model, stopped the old stores before starting the others, and the loss was silent again. The points themselves are now the evidence.
+- A gap for each threshold could not be accepted once there were over 32, since a group remembers only that many. There is now one, and `TestStraysMakeOneGapUntilALossIsAccepted` checks that.
 - New nodes waited too, so a cluster that lost control in its first seconds stalled. `TestRoutersShareOutThePledgesAndCoverForOneThatStops` caught that.
 - A wait at the group's leader, in place of each store, was only considered. It would end too early when the nodes are started one by one.
 
 **Cost.** After a stop of all nodes, no group takes live points while control waits for a silent store. Before, the groups without that store did. With control down, they begin 4 s after their stores are ready. A replica makes one more pass over each entry's timestamps.
 
-**Tests.** `TestStoresOnOldDisksPledgeNothingWhileControlWaits`, `TestControlOnOldDisksWaitsIfOnlyTheColdStoreKnowsBetter` and `TestPointsPledgedPastAForgottenMoveAreDeclared` each fail without their part.
+**Tests.** `TestStoresOnOldDisksPledgeNothingWhileControlWaits`, `TestStoresOnOldDisksPledgeNothingWithoutControlIfTheColdStoreKnowsBetter` and `TestPointsPledgedPastAForgottenMoveAreDeclared` each fail without their part.
 `TestAStoreThatRestartsWithoutControlTakesItsPeersWord` bounds the cost.
 
 **Still open.** If control is down too, the stores cannot tell this from a power cut with control away, through which they must take writes. The loss is then declared, but not mended: `test/known/old-disks-without-control-write-past-a-move.py`.

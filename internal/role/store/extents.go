@@ -71,25 +71,31 @@ func (x extents) reach(points *batch.Points) {
 	}
 }
 
-// describeStrays shows control a gap if the group holds points beyond a partition's end. Its stores had then forgotten a fence.
-func (m *machine) describeStrays(report *cluster.ReplicaReport) {
-	view, until := m.store.agent.View(), m.store.agent.NextHorizon() // control's own may lag after a stop
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	var gap cluster.Gap
-	for _, e := range m.extents {
-		if e == nil {
+// strays returns the gap for points that lie beyond the end of their partition, or one with no ID. The group's stores had then
+// forgotten a fence. It leaves out those from before an operator accepted a loss.
+func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (gap cluster.Gap) {
+	from, until := int64(timeline.Open), int64(0)
+	for _, e := range x {
+		if e == nil || e.Latest < acceptedAt {
 			continue
 		}
-		if p := view.Timeline.Partition(timeline.PartitionID(e.Partition)); p != nil && e.Latest >= p.Until {
-			until = max(until, e.Latest+1)
-			if shown := cluster.Strayed(p.Until); !view.Groups[report.Group].Knows(shown.ID) {
-				gap = shown
-			}
+		if p := line.Partition(timeline.PartitionID(e.Partition)); p != nil && e.Latest >= p.Until {
+			from, until = min(from, p.Until), max(until, e.Latest+1)
 		}
 	}
-	if gap.ID != 0 && report.Lacks.ID == 0 {
-		gap.Until = until
+	if until != 0 {
+		gap = cluster.Strayed(from, until)
+	}
+	return gap
+}
+
+// describeStrays adds that gap to a leader's report, until control has declared it.
+func (m *machine) describeStrays(report *cluster.ReplicaReport) {
+	m.mu.Lock()
+	gap := m.extents.strays(m.store.agent.View().Timeline, m.group().AcceptedAt)
+	m.mu.Unlock()
+	if gap.ID != 0 && report.Lacks.ID == 0 && !m.group().Knows(gap.ID) {
+		gap.Until = max(gap.Until, m.store.agent.NextHorizon()) // some may still be on their way
 		report.Lacks = gap
 	}
 }

@@ -61,6 +61,19 @@ func TestPointsPledgedPastAForgottenMoveAreDeclared(test *testing.T) {
 	}
 }
 
+func TestStoresOnOldDisksPledgeNothingWithoutControlIfTheColdStoreKnowsBetter(test *testing.T) {
+	play(test, controlApart(4), func(t *trial) {
+		stores := t.with(cluster.Store)
+		old := append(slices.Clone(stores[:3]), t.with(cluster.Router)...)
+		meter, version := t.forgetMove(old, stores[3], 30)
+		for _, h := range old {
+			h.keptDown = 0
+		}
+		t.requireNoWriteFor(40*time.Second, meter)
+		t.requireAllGoOn(version)
+	}, func(s *cluster.Settings) { s.LateWindow = 10 * time.Second })
+}
+
 func TestAStoreThatRestartsWithoutControlTakesItsPeersWord(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		t.Sleep(3 * time.Second)
