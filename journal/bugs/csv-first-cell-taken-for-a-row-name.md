@@ -6,10 +6,11 @@
 
 **Cause.** Any first row with a cell too many, and its time one place late, was taken to begin with a row's name.
 
-**Fix.** That cell and the header's first must both be in quotes, as R writes them. Or it is a bare number, the last cell is filled, and no value before the time can be a number cut at a comma. Other such rows are refused for their width.
+**Fix.** No value before the time may be a number cut at a comma. And that cell and the header's first must both be in quotes, as R writes them, or it is a bare 1 and the last cell is filled. Other such rows are refused for their width.
 
-**Failed attempt.** Looking for a cut number in every column refused sound files, since a Unix time and the value after it look like one.
+**Failed attempts.** The first form took any bare number, and any quoted cell. Its tester, a model, got wrong ids from `4711,Smith, John` and from `"m1",230,5`.
+Looking for a cut number in every column refused sound files, since a Unix time and the value after it look like one.
 
-**Cost.** Bare names that are not numbers are refused. An unquoted id such as `12,m1` still reads as a row's number and an id, since nothing in the file tells the two apart.
+**Cost.** Bare names are refused if the first is not 1, or its row ends in an empty cell. A first row of meter `1` with an unquoted comma before its time is byte for byte what R writes, and is read so.
 
 **Test.** `TestAFirstCellIsARowsNameOnlyAsRWritesIt`.

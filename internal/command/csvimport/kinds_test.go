@@ -148,12 +148,14 @@ func TestAFirstCellIsARowsNameOnlyAsRWritesIt(t *testing.T) {
 	check(t, []sample{
 		{"meter,load,time / a,1,25," + at, Options{}, "refused: line 2"},
 		{"meter,load,time / \"a\",1,25," + at, Options{}, "refused: line 2"},
-		{"meter,load,time / 7,1,25," + at, Options{}, "refused: line 2"},
+		{"meter,load,time / 1,1,25," + at, Options{}, "refused: line 2"},
 		{"meter,time,load / north,m1," + at + ",1", Options{}, "refused: line 2"},
 		{"time;meter;load;voltage / 0;1234567890;5;230;", Options{}, "refused: line 2"},
-		{"meter,load,time / 7,1,25," + at, Options{Decimal: '.'}, "1 2027-02-01T12:00:00Z [{load 25}]"},
-		{"meter,time,load / 17,a," + at + ",1", Options{}, "a 2027-02-01T12:00:00Z [{load 1}]"},
-		{"\"meter\",\"load\",\"time\" / \"x\",1,25," + at, Options{}, "1 2027-02-01T12:00:00Z [{load 25}]"},
+		{"meter,load,time / 1,1,25," + at, Options{Decimal: '.'}, "1 2027-02-01T12:00:00Z [{load 25}]"},
+		{"meter,time,load / 1,a," + at + ",1", Options{}, "a 2027-02-01T12:00:00Z [{load 1}]"},
+		{"\"meter\",\"load\",\"time\" / \"x\",1,25," + at, Options{}, "refused: line 2"},
+		{"\"meter\",\"load\",\"time\" / \"x\",\"a\",25," + at, Options{}, "a 2027-02-01T12:00:00Z [{load 25}]"},
+		{"meter,owner,time,load / 4711,Smith, John," + at + ",1", Options{}, "refused: line 2"},
 	})
 }
 

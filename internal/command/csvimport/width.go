@@ -25,8 +25,6 @@ type shape struct {
 // cutNumber matches two cells that may be one number with a comma in it.
 var cutNumber = regexp.MustCompile(`^[-+]?(\d+,\d+|\d{1,3},\d{3}\.\d+)$`)
 
-var rowNumber = regexp.MustCompile(`^\d+$`)
-
 // survey learns the shape at the first row that is more than a title.
 func (r *Reader) survey() error {
 	h, first := &r.header, *r.peek(0)
@@ -57,12 +55,12 @@ func (r *Reader) survey() error {
 }
 
 // beginsWithRowName reports whether a row with too many cells begins with a name, and no cut cell explains it as well.
-// R quotes both the name and the header, or writes a bare number.
+// R quotes both the name and the header, or counts from 1.
 func (r *Reader) beginsWithRowName(row record) bool {
 	h, cells := &r.header, row.cells
 	cut := h.delimiter == ',' && h.mayBeCut(cells[:max(h.time, h.date)+1]) && r.numbers.mark != '.'
-	numbered := rowNumber.MatchString(cells[0]) && filled(cells) > len(h.names) && !cut
-	return h.timeIsLate(cells) && (row.opensQuoted && h.opensQuoted || numbered)
+	numbered := cells[0] == "1" && filled(cells) > len(h.names)
+	return h.timeIsLate(cells) && !cut && (row.opensQuoted && h.opensQuoted || numbered)
 }
 
 // timeIsLate reports whether a row with too many cells has its time one place late.
