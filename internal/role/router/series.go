@@ -39,7 +39,7 @@ var outdatedRules = &failure{point.SchemeUnsure, unconfirmed}
 type seriesState struct {
 	confirmedUntil atomic.Int64 // in elapsed time
 	awakeUntil     atomic.Int64 // likewise; until then it has not been paused for long
-	askedInVain    atomic.Int64 // the horizon at which control last failed to answer catchUp
+	askedInVain    atomic.Int64 // the horizon, or the furthest pledge, at which control last failed to answer catchUp
 	reporting      atomic.Bool
 	agreed         atomic.Pointer[string] // the first measurement, if the stores have named it and control has yet to
 	invalid        [lineproto.Faults]atomic.Int64
@@ -76,24 +76,35 @@ func (r *Router) claimAtStores(name string) {
 }
 
 // catchUp asks control for its view after a rest. A process that wakes from a pause meets the writes that have
-// queued up before it meets a newer view. If control does not answer, or pledges show that it is away, writes go on by
-// the view that there is.
+// queued up before it meets a newer view. If control does not answer, or recent pledges show that it is away, writes go
+// on by the view that there is.
 func (r *Router) catchUp() {
 	now, view := r.rt.Elapsed(), r.agent.View()
 	until := time.Duration(r.series.awakeUntil.Load())
-	pledged := func(g cluster.Group) bool { return view.Pledged(g.ID) > view.Clock.Horizon }
-	if now >= until && view.Formed() && !slices.ContainsFunc(view.Groups, pledged) {
-		patience := confirmPatience
-		if r.series.askedInVain.Load() == view.Clock.Horizon {
-			patience = silentPatience
-		}
-		if _, err := r.agent.Fresh(patience); err != nil {
-			r.series.askedInVain.Store(view.Clock.Horizon)
-		}
+	if now >= until && view.Formed() {
+		r.askUnlessAway(view)
 	}
 	// Renewing it seldom keeps processors from contending for it.
 	if until-now < restBeforeAsking*9/10 {
 		r.series.awakeUntil.Store(int64(now + restBeforeAsking))
+	}
+}
+
+// askUnlessAway judges pledges by their age, since those from before a pause do not show that control is still away.
+func (r *Router) askUnlessAway(view *cluster.View) {
+	bound := view.Clock.Horizon
+	for _, g := range view.Groups {
+		bound = max(bound, view.Pledged(g.ID))
+	}
+	if bound > view.Clock.Horizon && time.Duration(r.agent.NextHorizon()-bound) < view.Settings.Pulse()+restBeforeAsking {
+		return
+	}
+	patience := confirmPatience
+	if r.series.askedInVain.Load() == bound {
+		patience = silentPatience
+	}
+	if _, err := r.agent.Fresh(patience); err != nil {
+		r.series.askedInVain.Store(bound)
 	}
 }
 

@@ -38,3 +38,16 @@ func TestHeldPointsAreNotStoredByRulesThatHaveChangedSince(t *testing.T) {
 		r.expect(r.phased(0), "0 scheme_unsure[1]", time.Second)
 	})
 }
+
+func TestPledgesFromBeforeAPauseDoNotShowThatControlIsStillAway(t *testing.T) {
+	simulate(t, 1, func(r *rig) {
+		r.missChangeOfTags()
+		r.cluster.ControlDown = true
+		r.Sleep(2 * time.Second)
+		r.write("")
+		r.cluster.Pledge(1, 2, 3)
+		r.Sleep(2 * time.Second)
+		r.cluster.ControlDown, r.cluster.ControlDelay = false, confirmPatience/2
+		r.expect(r.phased(0), "0 invalid[1]", time.Second)
+	})
+}

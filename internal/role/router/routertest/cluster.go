@@ -24,6 +24,8 @@ type Cluster struct {
 	Credit, Pace int
 	// CutOff keeps new views from the router unless it asks for one, and ControlDown keeps them even then.
 	CutOff, ControlDown bool
+	// ControlDelay is how long control takes to give a view.
+	ControlDelay time.Duration
 	// Floor is the time below which the groups refuse every point as too old, even one that they hold.
 	Floor int64
 	// Uncounted is how many points of each call the groups leave out of their answers.
@@ -144,9 +146,12 @@ func (c *Cluster) Await(timeout time.Duration, done func(*cluster.View) bool) *c
 
 // Fresh implements router.Agent.
 func (c *Cluster) Fresh(timeout time.Duration) (*cluster.View, error) {
-	if c.ControlDown {
+	if c.ControlDown || timeout < c.ControlDelay {
 		sched.Sleep(c.rt, timeout)
 		return c.View(), rpc.Errorf(rpc.Unavailable, "control is down")
+	}
+	if c.ControlDelay > 0 {
+		sched.Sleep(c.rt, c.ControlDelay)
 	}
 	c.known.Store(c.truth.Load())
 	return c.View(), nil
