@@ -35,3 +35,9 @@ func TestNumbersArePrintedAsTheLibraryPrintsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestNegativeZeroIsSpeltAsPrometheusSpellsIt(t *testing.T) {
+	if got := string(appendPromSample(nil, 1000, math.Copysign(0, -1))); got != `[1,"-0"]` {
+		t.Errorf("got %s", got)
+	}
+}

@@ -237,3 +237,20 @@ func TestAPointOnABucketsEdgeKeepsItsBitsOnceItIsCold(t *testing.T) {
 		}
 	}
 }
+
+func TestTheExtremeOfAShortWindowIsTheFirstOfTwoZeros(t *testing.T) {
+	for _, first := range []float64{0, math.Copysign(0, -1)} {
+		c := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), []querytest.Point{
+			{Meter: "007", Time: 50e9, Values: querytest.Values(first, 1, 1)},
+			{Meter: "007", Time: 51e9, Values: querytest.Values(-first, 1, 1)},
+		})
+		engine, r := NewEngine(query.NewReader(sched.Real{}, c)), every(time.Minute, 60, 60)
+		for _, r.Expr = range []string{`min_over_time(voltage[30s])`, `max_over_time(voltage[30s])`} {
+			var got []float64
+			err := engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = slices.Collect(maps.Values(samplesOf(result))) })
+			if err != nil || len(got) != 1 || math.Float64bits(got[0]) != math.Float64bits(first) {
+				t.Errorf("%s is %v (%v), and not %v", r.Expr, got, err, first)
+			}
+		}
+	}
+}

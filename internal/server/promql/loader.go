@@ -330,6 +330,9 @@ func (l *loader) sample(rows *query.Rows, field, i int) (t int64, value float64,
 }
 
 func (l *loader) fold(earlier, later float64) float64 {
+	if earlier == later && (l.statistic == query.Min || l.statistic == query.Max) {
+		return earlier // Prometheus keeps the first of 0 and -0
+	}
 	switch l.statistic {
 	case query.Min:
 		return min(earlier, later)
