@@ -11,21 +11,21 @@ import (
 // missChangeOfTags lets the router take the tag phase, and then has control withdraw that without its hearing.
 func (r *rig) missChangeOfTags() {
 	r.cluster.Settings().IgnoreTags = cluster.Names{"phase"}
-	r.expect(r.phased(0), "1", time.Second)
+	r.expect(r.phased(), "1", time.Second)
 	r.cluster.CutOff = true
 	r.cluster.Pulse()
 	r.cluster.Settings().IgnoreTags = nil
 }
 
-func (r *rig) phased(ahead time.Duration) string {
-	return fmt.Sprintf("r,meter=a,phase=L1 load=1 %d\n", r.Now()+int64(ahead))
+func (r *rig) phased() string {
+	return fmt.Sprintf("r,meter=a,phase=L1 load=1 %d\n", r.Now())
 }
 
 func TestARouterThatHasStoodStillAsksForTheSettingsBeforeItParses(t *testing.T) {
 	simulate(t, 1, func(r *rig) {
 		r.missChangeOfTags()
 		r.Sleep(2 * time.Second)
-		r.expect(r.phased(0), "0 invalid[1]", time.Second)
+		r.expect(r.phased(), "0 invalid[1]", time.Second)
 	})
 }
 
@@ -35,7 +35,7 @@ func TestHeldPointsAreNotStoredByRulesThatHaveChangedSince(t *testing.T) {
 		for end := r.Elapsed() + 2*r.cluster.Settings().Lead; r.Elapsed() < end; r.Sleep(restBeforeAsking / 2) {
 			r.write("")
 		}
-		r.expect(r.phased(0), "0 scheme_unsure[1]", time.Second)
+		r.expect(r.phased(), "0 scheme_unsure[1]", time.Second)
 	})
 }
 
@@ -48,6 +48,6 @@ func TestPledgesFromBeforeAPauseDoNotShowThatControlIsStillAway(t *testing.T) {
 		r.cluster.Pledge(1, 2, 3)
 		r.Sleep(2 * time.Second)
 		r.cluster.ControlDown, r.cluster.ControlDelay = false, confirmPatience/2
-		r.expect(r.phased(0), "0 invalid[1]", time.Second)
+		r.expect(r.phased(), "0 invalid[1]", time.Second)
 	})
 }
