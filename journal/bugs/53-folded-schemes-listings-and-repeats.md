@@ -11,3 +11,6 @@ The first now asks for the far future, which only open partitions reach. The sec
 
 **What is left.** An id of a folded scheme that is used again for other changes is not refused. A control that was recovered has no archive, and answers the repeat with a 409.
 `test/known/request-id-of-a-folded-scheme-is-forgotten.py` shows both.
+
+**Tried.** A build that searches the archive for every request refused the reused id in that script, and still answered the repeat with a 409. It was not kept: every request has an id, so each change would read the whole archive, and one unreadable volume would fail it.
+The repeat needs the ids to outlive control's disks, and the stores hold only the folded map. That is a change of format.

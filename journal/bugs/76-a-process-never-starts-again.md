@@ -10,7 +10,8 @@
 
 My first design took every failed read of the log for a bad sector. A disk that failed for a moment during a start would then have had its whole log set aside as unreadable, on several stores at once if they share the cause.
 So a sector counts as bad only if it fails again after another has been read, and a segment with over 256 such blocks still fails the start.
-That is **open**, and `test/known/unreadable-segment-fails-every-start.py` shows it. The other stores serve meanwhile. No further fix was tried.
+That is **open**, and `test/known/unreadable-segment-fails-every-start.py` shows it. The other stores serve meanwhile.
+A build with neither the limit nor the readable sector passed that script, but it is the first design again, and was not kept. A safe fix needs a read of another file as its witness, and a bound on the time: a failing disk can take seconds to refuse each of a segment's thousands of blocks.
 
 **Tests.** `TestAStoreStartsWithAnUnreadableSectorInItsLogOrItsView` in `internal/sim/trial` and `TestAStartNeedsNoRoomOnTheDisk` in `internal/server/coldstore` fail without their fixes.
 `TestAPowerCutLeavesAWrittenFileWhole` in `internal/seam/disk` covers the new function. That `up` uses it was shown only on real processes, with XFS and ext4 shut down without a flush.

@@ -20,13 +20,17 @@ A router that has taken no write for a second, or has just started, asks control
 
 ## Cost
 
-The first write after a second's rest waits for one call to control, or for 0.4 s if control has only just gone. If that call fails, or the router fell asleep while control was away, points below its old horizon are still read by the old settings.
+The first write after a second's rest waits for one call to control, or for 0.4 s if control has only just gone. If that call fails, points below its old horizon are still read by the old settings.
 
 ## Tried or considered first
 
 Asking even while pledges showed control to be away broke the promise that writes stay prompt then, as an existing test showed.
 
-## What is left
+## A router that fell asleep while control was away
 
-`test/known/router-paused-without-control-uses-old-tags.py` shows the router that fell asleep while control was away. It takes the pledges in its old view to mean that control still is, and does not ask.
-Telling a pause from a rest needs a new timer, which was not tried. Two other ways did not show it: a router that woke after control had been killed, and one that was cut off from control alone. Both used the new setting.
+It took the pledges in its old view to mean that control still was, and did not ask. Pledges now excuse the call only while they are under a pulse and a second old, by where the horizon would be now. So no timer is needed to tell a pause from a rest.
+`TestPledgesFromBeforeAPauseDoNotShowThatControlIsStillAway` fails without that, and so did a script on real processes, which now passes.
+
+While control is away, a router whose pledges lag, as when its own clock is over a second fast, waits up to 0.4 s at each write that follows a second's rest.
+
+Two other ways did not show the bug: a router that woke after control had been killed, and one that was cut off from control alone. Both used the new setting.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Of a window that has both 0 and -0, PromQL's minimum is -0 and its maximum 0. Prometheus gives whichever came first.
+"""Of a long window that has both 0 and -0, PromQL's minimum is -0 and its maximum 0. Prometheus gives whichever came first.
 
 Promise: the Prometheus API gives Prometheus's own answers over hot data.
 TRIGGER=0 gives both readings of a meter the same sign.
