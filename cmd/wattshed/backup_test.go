@@ -35,6 +35,12 @@ func TestABackupGivesUpOnlyWhenFailuresGoOn(t *testing.T) {
 }
 
 func TestABackupFreesAFullBucketOfOutdatedOnes(t *testing.T) {
+	for _, status := range []int{http.StatusInsufficientStorage, http.StatusForbidden} {
+		t.Run(http.StatusText(status), func(t *testing.T) { freeAFullBucket(t, status) })
+	}
+}
+
+func freeAFullBucket(t *testing.T, status int) {
 	source := localtest.Start(t, local.Config{Stores: 1})
 	reading := client.Point{Meter: "a", Time: time.Now(), Values: []client.Value{{Field: "load", Value: 1.5}}}
 	_, err := localtest.Client(t, source).Write(t.Context(), []client.Point{reading})
@@ -48,7 +54,7 @@ func TestABackupFreesAFullBucketOfOutdatedOnes(t *testing.T) {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: store.HTTP})
 	vault := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPut && strings.HasPrefix(strings.TrimSuffix(r.URL.Path, "/"), "/backups/") && records() >= room {
-			w.WriteHeader(http.StatusInsufficientStorage)
+			w.WriteHeader(status)
 			return
 		}
 		proxy.ServeHTTP(w, r)

@@ -92,10 +92,10 @@ func Refused(err error) bool {
 	return answer.StatusCode == http.StatusForbidden || answer.StatusCode == http.StatusUnauthorized
 }
 
-// MayBeFull reports whether Prove has failed at its write, and not for the key.
+// MayBeFull reports whether Prove has failed at its write. Some services answer for a full bucket as for a bad key.
 func MayBeFull(err error) bool {
 	_, failed := errors.AsType[trialWriteError](err)
-	return failed && !Refused(err)
+	return failed
 }
 
 type trialWriteError struct{ error }

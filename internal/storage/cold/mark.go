@@ -82,7 +82,7 @@ func MarkBackup(b bucket.Bucket, clusterID string, site uint64) error {
 	if err == nil {
 		err = putMark(b, own, siteText)
 		// Backups with no record and no such mark are of site 0 already. They may fill the bucket, and Record puts the mark once there is room.
-		if err != nil && site == 0 && !bucket.Refused(err) && HoldsBackups(b, clusterID) {
+		if err != nil && site == 0 && HoldsBackups(b, clusterID) {
 			err = nil
 		}
 	}
