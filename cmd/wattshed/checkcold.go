@@ -129,7 +129,7 @@ func describeCold(out io.Writer, reports []cold.GroupReport) {
 	}
 	if r := reports[0]; r.Began != 0 {
 		fmt.Fprintf(out, "The newest whole backup began at %s.\n", instant(r.Began))
-		describeUnfinished(out, r.Unfinished)
+		describePassedOver(out, r.Unfinished, r.Outranked)
 	}
 	fmt.Fprintln(out, "CLUSTER/GROUP\tSEGMENTS\tPOINTS\tSUMMARIES\tSIZE\tHOT COPIES\tUNLISTED\tPROBLEMS")
 	for _, r := range reports {

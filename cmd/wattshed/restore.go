@@ -179,7 +179,7 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 			(*duration)(&s.ColdRetention), (*duration)(&longer))
 		s.ColdRetention = longer
 	}
-	describeUnfinished(out, plan.Unfinished)
+	describePassedOver(out, plan.Unfinished, plan.Outranked)
 	for _, site := range plan.RivalSites {
 		fmt.Fprintf(out, "Another copy of the cluster wrote to the bucket, and its points are left out. To restore that one, give --site %d.\n", site)
 	}
@@ -192,9 +192,12 @@ func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.
 	return request, nil
 }
 
-func describeUnfinished(out io.Writer, began int64) {
-	if began != 0 {
-		fmt.Fprintf(out, "A later backup, which began at %s, is not finished, and is passed over.\n", instant(began))
+func describePassedOver(out io.Writer, unfinished, outranked int64) {
+	if unfinished != 0 {
+		fmt.Fprintf(out, "A later backup, which began at %s, is not finished, and is passed over.\n", instant(unfinished))
+	}
+	if outranked != 0 {
+		fmt.Fprintf(out, "Another whole backup bears a later time, and is passed over. If the clocks were right, it is the newer: restore it with --as-of %s.\n", instant(outranked))
 	}
 }
 

@@ -16,10 +16,11 @@ import (
 type GroupReport struct {
 	Folder string `json:"folder"`
 	// Manifest is the newest one, or empty if the group has none. In a backup's bucket it is that of the newest whole backup,
-	// which Began then. Unfinished is when a later one began.
+	// which Began then. Unfinished is when a later one began, and Outranked is as in a Plan.
 	Manifest   string `json:"manifest"`
 	Began      int64  `json:"backup_began,omitempty"`
 	Unfinished int64  `json:"unfinished_backup_began,omitempty"`
+	Outranked  int64  `json:"outranked_backup_began,omitempty"`
 	catalog.Usage
 	// HotBytes are those of the copies of hot blocks.
 	HotBytes int64 `json:"hot_bytes"`
@@ -113,7 +114,7 @@ func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []Grou
 		if err != nil {
 			return nil, err
 		}
-		report.Manifest, report.Rival, report.Began, report.Unfinished = name, "", chosen.Began, chosen.unfinished
+		report.Manifest, report.Rival, report.Began, report.Unfinished, report.Outranked = name, "", chosen.Began, chosen.unfinished, chosen.outranked
 		reports = append(reports, report)
 	}
 	// Only the record shows that the last volumes are gone.

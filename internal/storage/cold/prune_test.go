@@ -140,6 +140,31 @@ func TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack(t *testi
 	}
 }
 
+func TestABackupThatIsOutrankedByAnEarlierTimeIsNamedAndCanBeChosen(t *testing.T) {
+	target, emptied := membucket.New(), membucket.New()
+	r := newRig(t, time.Second)
+	older := r.backingUpTo(target).backUp()
+	if plan, err := NewTier(r, target, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Outranked != 0 {
+		t.Fatalf("a lone backup gives %+v and %v", plan, err)
+	}
+	// Cluster time has gone back with the disks, and the clocks have not.
+	r = newRig(t, time.Second)
+	r.now = older - int64(time.Hour)
+	g := r.backingUpTo(emptied)
+	g.ahead = int64(2 * time.Hour)
+	newer := g.backUp() + g.ahead
+	copyInto(t, emptied, target)
+	tier := NewTier(r, emptied, 0)
+	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != older || plan.Outranked != newer {
+		t.Errorf("a restore does not name the backup that it passes over: %v", err)
+	}
+	for _, began := range []int64{older, newer} {
+		if plan, err := tier.PlanRestore("", "", began+int64(time.Second)-1); err != nil || plan.Until != began || plan.Outranked != 0 {
+			t.Errorf("the backup of %d cannot be chosen by its time: %v", began, err)
+		}
+	}
+}
+
 func TestAJumpOfTheClocksPrunesNoYoungBackup(t *testing.T) {
 	target := &versioned{Bucket: membucket.New()}
 	g := newRig(t, time.Second).backingUpTo(target)

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -120,6 +121,9 @@ type choice struct {
 	*catalog.Record
 	// unfinished is when the last of the later backups began, which are not whole, or 0.
 	unfinished int64
+	// outranked is the latest time of a whole backup that ranks lower and bears a later one, or 0. Either the clocks were
+	// wrong, or it is the newer, and was numbered by a cluster time that had gone back, with no record in sight.
+	outranked int64
 	// damaged are the records and manifests that could not be read on the way, and may be of a later one.
 	damaged []string
 }
@@ -147,6 +151,16 @@ func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 	}
 	slices.SortStableFunc(all, func(a, b *catalog.Record) int { return rankOf(a).compare(rankOf(b)) })
 	c.Record = all[len(all)-1]
+	for _, r := range all {
+		if r.Began > asOf-int64(time.Second) { // Its own time reaches a backup, whatever its rank.
+			c.Record = r
+		}
+	}
+	for _, r := range all {
+		if r.Began-c.Began >= int64(time.Second) {
+			c.outranked = max(c.outranked, r.Began)
+		}
+	}
 	for _, r := range unfinished {
 		if !late(r) && rankOf(r).compare(rankOf(c.Record)) > 0 {
 			c.unfinished = r.Began

@@ -38,6 +38,8 @@ type Plan struct {
 	Unreadable map[timeline.GroupID][]point.Span
 	// Unfinished is when a later backup began that is not whole, or 0.
 	Unfinished int64
+	// Outranked is the latest time of a whole backup that counts as older and yet bears a later one, or 0.
+	Outranked int64
 	// RivalSites are those of the copies of the cluster whose histories are passed over.
 	RivalSites []uint64
 	// LacksRevocations is set if the manifests are of cluster format 1, which kept none.
@@ -104,7 +106,7 @@ func (t *Tier) planBackup(p *Plan, asOf int64) error {
 }
 
 func (t *Tier) planParts(p *Plan, chosen choice) error {
-	p.FromBackup, p.Unfinished, p.Lacks = true, chosen.unfinished, chosen.damaged
+	p.FromBackup, p.Unfinished, p.Outranked, p.Lacks = true, chosen.unfinished, chosen.outranked, chosen.damaged
 	if chosen.ID != "" {
 		p.record = recordName(p.held.clusterID, chosen.Record)
 	}
