@@ -15,5 +15,7 @@ The requests for parts now carry `keep`, from cluster format 2. A mark that is t
 
 **What is left.** A bucket that has no room for a third backup needs more room.
 
-**Open.** So does one whose service answers 403 when it is full, since that is taken for a bad key. `test/known/full-backup-bucket-that-answers-403-is-never-freed.py` shows it.
-Taking every 403 for a full bucket was considered. A key that may not write would then prune, and be named only after `--patience`.
+**A service that answers 403 when it is full** was still taken for one that refuses the key, at the trial's write. Now any failure of that write lets the run begin, if the key can list the bucket and read the mark of this cluster's backups.
+This adds no way to delete: leaders already pruned on any refused object, and keep the last two whole backups and all within `--keep`.
+The first test now runs with 403 too, and fails there without the fix. The script that showed it passes.
+The cost is that a key which may delete and not write prunes as a full bucket does, and that the service's refusal ends the run only after `--patience`.

@@ -13,4 +13,10 @@
 **Tests.** `TestABucketIsNotMarkedOnAStateThatChangedWhileItAnswered` and `TestABucketSwappedForAFewCallsIsGivenNothingThatIsNeeded`.
 
 **Cost.** One request for each segment. A leader whose view has never shown the mark can still mark an empty bucket, in the first seconds of a cluster or of its upgrade.
-`test/known/empty-bucket-just-after-init-is-given-segments.py` shows it after `init`. Control could record the mark as it forms the cluster, but its request does not say that one was left. That was not tried.
+`test/known/empty-bucket-just-after-init-is-given-segments.py` shows a third way, which is open.
+
+**The third way.** `init` repeats its request until the cluster has formed, and each repeat marks whichever bucket the URL leads to. In the script it marked the right one once and the empty one three times. With the swap just after `init` had returned, one run left the empty bucket alone.
+
+**Tried.** The router prepared the bucket only while control lacked its URL, and control recorded the mark as it formed the cluster. The script then passed.
+But after an `init` that gave up waiting for stores, and a bucket that was then removed, a second `init` formed a cluster with no bucket. Today it makes the bucket again. That is the likelier case, so the change was dropped.
+The router cannot tell a repeat from a new command. A fix needs the request to say which it is.

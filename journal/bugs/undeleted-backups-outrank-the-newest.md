@@ -13,3 +13,8 @@ Pruning had told the backups from before the first record by their number 0, so 
 
 **What is left.** If all disks have also been put back, cluster time goes back with them, and nothing shows the order. That takes no wrong clock: `test/known/older-backup-outranks-one-by-old-disks.py` shows it.
 Numbering by `began` would mend it, and bring back [the bug with fast clocks](fast-clocks-and-backups.md). Clocks that go back 10 minutes, by a rolling restart or in a stop of all nodes, no longer do it: on real processes, `restore` gave all 1,500 points both times.
+
+**Tried.** Numbering by `began` only in a bucket with no record fails `TestAnUnrecordedBackupByFastClocksHoldsUpNoPruning`. The bucket looks the same whether the clocks were fast or cluster time was behind.
+
+**No longer silent.** `restore` and `check-cold` name a whole backup that ranks lower and bears a later time, and `--as-of` with that time now reaches it. `TestABackupThatIsOutrankedByAnEarlierTimeIsNamedAndCanBeChosen` fails without that.
+They also name one that was made by fast clocks, for as long as it is kept. The default is still the older backup, so the bug stays open.

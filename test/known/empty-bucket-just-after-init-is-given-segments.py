@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""An empty bucket that takes the place of the cluster's just after `init` is marked, and is given segments.
+"""An empty bucket that takes the place of the cluster's while `init` runs is marked, and is given segments.
 
 Promise: a query that begins after the acknowledgment returns the point, in either tier.
-Steps: the cold URL leads to an empty bucket from the moment that `init` has left its mark (the trigger; without it, from 15 s
+Steps: the cold URL leads to an empty bucket from the moment that `init` first leaves its mark (the trigger; without it, from 15 s
 later). Points are written and age, and the right bucket comes back.
 Expected: the empty one is left alone, and all points are read.
 Got: the cluster takes it for its own, and reads of the time that went cold there fail.
