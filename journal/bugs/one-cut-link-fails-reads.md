@@ -19,3 +19,6 @@ Such a read needs control's leader, or a pledge from each store, that one includ
 `TestARouterCutOffFromTheStoreThatLeadsControlReadsPastTheHorizon` fails without that. The first such read takes 2 s, and later ones 0.2 s more than usual.
 
 Having a follower of control pass the question on was considered. It would have slowed every election of control, in which followers should redirect at once.
+
+The first form stopped waiting for control while it tried the detour, and then asked anew. Its tester, a model, showed that a router with a round trip of 0.6 s then failed reads whenever a store was silent.
+It now goes on waiting for the same answer. `TestReadsPastTheHorizonWaitForAFarControlWhileAStoreIsSilent` fails with the first form.

@@ -34,7 +34,8 @@ type rounds struct {
 	nextStart             time.Duration // used only by the task that runs the rounds
 }
 
-func (r *rounds) join(rt sched.Runtime, timeout, gap time.Duration, call func() error) error {
+// enter asks for a round, and returns what waits for it.
+func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) func(timeout time.Duration) error {
 	r.mu.Lock()
 	round, idle := r.started+1, r.wanted == r.done
 	r.wanted = round
@@ -42,16 +43,18 @@ func (r *rounds) join(rt sched.Runtime, timeout, gap time.Duration, call func() 
 	if idle {
 		rt.Go(func() { r.run(rt, gap, call) })
 	}
-	err := rpc.Errorf(rpc.Unavailable, "the control group did not confirm the timeline in time")
-	r.finished.Await(rt, timeout, func() bool {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		if r.done >= round {
-			err = r.err
-		}
-		return r.done >= round
-	})
-	return err
+	return func(timeout time.Duration) error {
+		err := rpc.Errorf(rpc.Unavailable, "the control group did not confirm the timeline in time")
+		r.finished.Await(rt, timeout, func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if r.done >= round {
+				err = r.err
+			}
+			return r.done >= round
+		})
+		return err
+	}
 }
 
 func (r *rounds) run(rt sched.Runtime, gap time.Duration, call func() error) {
@@ -72,8 +75,15 @@ func (r *rounds) run(rt sched.Runtime, gap time.Duration, call func() error) {
 
 // Fresh returns a view that has all that control had committed when the call began.
 func (a *Agent) Fresh(timeout time.Duration) (*cluster.View, error) {
-	gap := min(maxRoundGap, roundGapPerNode*time.Duration(len(a.View().Nodes)))
-	err := a.fresh.join(a.Runtime, timeout, gap, a.confirm)
+	return a.viewAfter(a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)(timeout))
+}
+
+func (a *Agent) roundGap() time.Duration {
+	return min(maxRoundGap, roundGapPerNode*time.Duration(len(a.View().Nodes)))
+}
+
+// viewAfter returns the view with the outcome of a round.
+func (a *Agent) viewAfter(err error) (*cluster.View, error) {
 	view := *a.View()
 	view.Present = a.present.Load()
 	return &view, err
@@ -119,16 +129,14 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 	if view := a.coveringByPledges(sel, min(pledgePatience, deadline.Left())); view != nil {
 		return view, nil
 	}
-	// Meanwhile another way may be found to a store that was silent.
-	if view, err := a.Fresh(min(2*scoutTime, deadline.Left())); err == nil && view.Formed() {
-		return view, nil
-	}
-	if a.detours.any() {
+	// While control is asked, another way may be found to a store that was silent.
+	confirmed := a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
+	if confirmed(min(2*scoutTime, deadline.Left())) != nil && a.detours.any() {
 		if view := a.coveringByPledges(sel, min(pledgePatience/2, deadline.Left())); view != nil {
 			return view, nil
 		}
 	}
-	view, err := a.Fresh(deadline.Left())
+	view, err := a.viewAfter(confirmed(deadline.Left()))
 	if !view.Formed() {
 		err = ErrNotFormed
 	}
