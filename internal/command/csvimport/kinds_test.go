@@ -155,6 +155,7 @@ func TestAFirstCellIsARowsNameOnlyAsRWritesIt(t *testing.T) {
 		{"meter,time,load / 1,a," + at + ",1", Options{}, "a 2027-02-01T12:00:00Z [{load 1}]"},
 		{"\"meter\",\"load\",\"time\" / \"x\",1,25," + at, Options{}, "refused: line 2"},
 		{"\"meter\",\"load\",\"time\" / \"x\",\"a\",25," + at, Options{}, "a 2027-02-01T12:00:00Z [{load 25}]"},
+		{"\"meter\",\"voltage\",\"load\",\"time\" / \"1\",\"a\",230,5," + at, Options{}, "a 2027-02-01T12:00:00Z [{voltage 230} {load 5}]"},
 		{"meter,owner,time,load / 4711,Smith, John," + at + ",1", Options{}, "refused: line 2"},
 	})
 }
