@@ -19,6 +19,7 @@ Control then took the later timeline. Those points lay in partitions that had en
 - The 4 s first counted from the start of the process. A store whose peers are away takes longer than that to check its disk, so they now count from its first report.
 - The gap first came from a scheme that arrived below the pledges in memory. Its tester, a model, stopped the old stores before starting the others, and the loss was silent again. The points themselves are now the evidence.
 - A gap for each threshold could not be accepted once there were over 32, since a group remembers only that many. There is now one, and `TestStraysMakeOneGapUntilALossIsAccepted` checks that.
+- That gap was named by its threshold alone, so the same loss a second time was silent, as another tester showed. Its id now changes with each accepted loss, and a standing one grows.
 - New nodes waited too, so a cluster that lost control in its first seconds stalled. `TestRoutersShareOutThePledgesAndCoverForOneThatStops` caught that.
 - A wait at the group's leader, in place of each store, was only considered. It would end too early when the nodes are started one by one.
 

@@ -86,8 +86,9 @@ func Mending(from int64) Gap { return Gap{ID: 2, From: timeline.Open, Until: fro
 
 // Strayed returns the gap of a group that has taken points beyond the ends of its partitions, from a threshold on. Reads look for
 // those points in other groups. No copy can close it, which its Needed says.
-func Strayed(threshold, until int64) Gap {
-	return Gap{ID: uint64(threshold) << 1, From: threshold, Until: until, Needed: -1}
+// One that follows an accepted loss has another id.
+func Strayed(threshold, until, acceptedAt int64) Gap {
+	return Gap{ID: uint64(threshold+acceptedAt) << 1, From: threshold, Until: until, Needed: -1}
 }
 
 // Knows reports whether a gap stands, or has lately been closed.

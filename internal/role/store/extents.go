@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -84,7 +86,7 @@ func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (gap cluster.
 		}
 	}
 	if until != 0 {
-		gap = cluster.Strayed(from, until)
+		gap = cluster.Strayed(from, until, acceptedAt)
 	}
 	return gap
 }
@@ -94,7 +96,8 @@ func (m *machine) describeStrays(report *cluster.ReplicaReport) {
 	m.mu.Lock()
 	gap := m.extents.strays(m.store.agent.View().Timeline, m.group().AcceptedAt)
 	m.mu.Unlock()
-	if gap.ID != 0 && report.Lacks.ID == 0 && !m.group().Knows(gap.ID) {
+	covers := func(other cluster.Gap) bool { return other.ID == gap.ID && other.Until >= gap.Until }
+	if gap.ID != 0 && report.Lacks.ID == 0 && !slices.ContainsFunc(m.group().Gaps, covers) {
 		gap.Until = max(gap.Until, m.store.agent.NextHorizon()) // some may still be on their way
 		report.Lacks = gap
 	}

@@ -27,6 +27,8 @@ func TestStraysMakeOneGapUntilALossIsAccepted(t *testing.T) {
 		x.restore([]extent{{Partition: 1, Latest: c.first}, {Partition: 2, Latest: c.second}})
 		if gap := x.strays(line, c.acceptedAt); gap.From != c.from || gap.Until != c.until || (gap.ID == 0) != (c.until == 0) {
 			t.Errorf("%+v gave %+v", c, gap)
+		} else if gap.ID != 0 && gap.ID == x.strays(line, 1).ID {
+			t.Errorf("%+v: the id of an accepted gap comes again", c)
 		}
 	}
 }
