@@ -10,6 +10,11 @@
 
 **Considered.** Handing the lead to the resting spare at once: a leader cannot tell it from a damaged replica. Waking a spare whenever a write comes to it: every failover would do that.
 
-**Cost.** One more bit in a leader's word. The group waits for the spare's replay, which is long under heavy load. Reads alone do not start a handover.
+**Cost.** One more bit in a leader's word. The group waits for the spare's replay, which is long under heavy load.
 
 **Test.** `TestALeaderThatReachesOnlyItsSpareGivesWay`, which fails without the fix. The tester's script now has no write refused.
+
+## With no writes
+
+Reads alone start no handover, so the same tester found an idle group unreadable for good. Control saw that the leader was unheard, but tried only the standby, which was cut off from it too.
+It now takes any member that has a leader. `TestAQuietLeaderThatReachesOnlyItsSpareIsReplaced` fails without that. Reads still fail until control acts.

@@ -449,3 +449,31 @@ func TestARouterCutOffFromTheStoreThatLeadsControlReadsPastTheHorizon(test *test
 		}
 	})
 }
+
+func TestAQuietLeaderThatReachesOnlyItsSpareIsReplaced(test *testing.T) {
+	play(test, controlApart(6), func(t *trial) {
+		t.Sleep(25 * time.Second)
+		g, leader := t.groupOf(t.meters[0]), t.leaderOf(t.meters[0])
+		if len(t.where(func(h *host) bool { return h.rests(g.ID) })) != 1 {
+			t.Fail(errors.New("the group has no resting spare"))
+		}
+		t.sever([]*host{leader}, t.where(func(h *host) bool { return !h.rests(g.ID) }))
+		t.await("reading", 30*time.Second, t.readAll)
+	})
+}
+
+func TestReadsPastTheHorizonWaitForAFarControlWhileAStoreIsSilent(test *testing.T) {
+	play(test, controlApart(3), func(t *trial) {
+		t.with(cluster.Store)[0].process.Pause()
+		t.Sleep(8 * time.Second)
+		t.Weather.MinDelay, t.Weather.MaxDelay = 200*time.Millisecond, 200*time.Millisecond
+		router := t.with(cluster.Router)[0]
+		for range 100 {
+			router.spawn(func() {
+				_, err := router.node.Agent.Covering(everything(), 3*time.Second)
+				t.check(router.Name, err)
+			})
+			t.Sleep(170 * time.Millisecond)
+		}
+	})
+}
