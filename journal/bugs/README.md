@@ -5,13 +5,14 @@ The [README](../../README.md#known-issues) lists those that are open.
 
 ## What the fixes cost in speed
 
-Several fixes touch the path of a point, so they were timed together: `0e7b62a` and `b65c570` in turn, three times each, on a quiet machine of 32 cores, with the two commands under
+Several fixes touch the path of a point, so they were timed together: `0e7b62a` and `714bd72` in turn, three times each, on a quiet machine of 32 cores, with the two commands under
 [Against the first release](../../docs/benchmarks.md#against-the-first-release). Each entry has its own costs in availability.
 
-| Row | Thousands of points a CPU-second: `0e7b62a` | `b65c570` | Median wait, ms |
+| Row | Thousands of points a CPU-second: `0e7b62a` | `714bd72` | Median wait, ms |
 |---|--:|--:|--:|
-| `collectors` | 368, 406, 449 | 425, 414, 370 | 38; 38 |
-| `peak` | 867, 928, 946 | 960, 985, 794 | 29; 28 |
+| `collectors` | 382, 419, 362 | 413, 397, 400 | 38; 38 |
+| `peak` | 889, 903, 877 | 940, 847, 972 | 29; 28 |
 
-The difference is within the spread of the runs. The host was short of CPUs in the last run of `b65c570`. Two earlier comparisons gave the same for `fb9eee4`, and 7% less for `peak` at `b273cad`.
+The difference is within the spread of the runs. The host was short of CPUs in the last run of `0e7b62a`.
+Earlier comparisons gave the same for `fb9eee4`, `b65c570` and `c91693f`, 7% less for `peak` at `b273cad`, and medians 6% and 10% lower at `e9fe5bc`, with ranges that overlap.
 Reads of cold data, paced uploads and writes with conflicts were not timed.

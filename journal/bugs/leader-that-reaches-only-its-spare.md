@@ -18,3 +18,6 @@
 
 Reads alone start no handover, so the same tester found an idle group unreadable for good. Control saw that the leader was unheard, but tried only the standby, which was cut off from it too.
 It now takes any member that has a leader. `TestAQuietLeaderThatReachesOnlyItsSpareIsReplaced` fails without that. Reads still fail until control acts.
+
+**Still open.** Control takes some seconds, in which reads fail: `test/known/quiet-leader-that-reaches-only-its-spare-fails-reads.py`. So do the other routers' writes, if the leader's own node is a router that
+clients still write to: `test/known/half-cut-leaders-own-router-keeps-it-leading.py`. Those were refused for up to 17 s before the second fix, and until 7 s after it. Leaving a node's own router out of its count of calls was not tried.

@@ -30,4 +30,4 @@ Control then took the later timeline. Those points lay in partitions that had en
 
 **Still open.** If control is down too, the stores cannot tell this from a power cut with control away, through which they must take writes. The loss is then declared, but not mended: `test/known/old-disks-without-control-write-past-a-move.py`.
 Writing the points again in their right group would double them, since no entry removes a point from a log, and reads do not deduplicate. Stopping the stores as `forked` would be loud only until they restart.
-A point that is sent again is stored a second time, and a wide read has both, also after `--accept-loss`. Only control declares a gap, so reads say complete until it is back.
+A point that is sent again is stored a second time, and a wide read has both, also after `--accept-loss`. By the code, such points are not declared if all are stamped before a loss that was accepted in their group. Only control declares a gap, so reads say complete until it is back.

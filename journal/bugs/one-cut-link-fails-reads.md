@@ -22,3 +22,5 @@ Having a follower of control pass the question on was considered. It would have 
 
 The first form stopped waiting for control while it tried the detour, and then asked anew. Its tester, a model, showed that a router with a round trip of 0.6 s then failed reads whenever a store was silent.
 It now goes on waiting for the same answer. `TestReadsPastTheHorizonWaitForAFarControlWhileAStoreIsSilent` fails with the first form.
+
+**Still open.** Over a detour, a page's time runs while the other router receives it. So an export fails if that store's link carries 400 kbit/s: `test/known/export-over-a-detour-and-a-slow-link-fails.py`. No fix was tried.
