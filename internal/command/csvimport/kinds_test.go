@@ -155,7 +155,8 @@ func TestAFirstCellIsARowsNameOnlyAsRWritesIt(t *testing.T) {
 		{"meter,time,load / 1,a," + at + ",1", Options{}, "a 2027-02-01T12:00:00Z [{load 1}]"},
 		{"\"meter\",\"load\",\"time\" / \"x\",1,25," + at, Options{}, "refused: line 2"},
 		{"\"meter\",\"load\",\"time\" / \"x\",\"a\",25," + at, Options{}, "a 2027-02-01T12:00:00Z [{load 25}]"},
-		{"\"meter\",\"voltage\",\"load\",\"time\" / \"1\",\"a\",230,5," + at, Options{}, "a 2027-02-01T12:00:00Z [{voltage 230} {load 5}]"},
+		{"\"meter\",\"voltage\",\"load\",\"time\" / \"1\",\"a\",230,5," + at, Options{Decimal: '.'}, "a 2027-02-01T12:00:00Z [{voltage 230} {load 5}]"},
+		{"\"meter\",\"voltage\",\"status\",\"load\",\"time\" / \"a\",230,5,\"ok\",12," + at, Options{}, "refused: line 2"},
 		{"meter,owner,time,load / 4711,Smith, John," + at + ",1", Options{}, "refused: line 2"},
 	})
 }

@@ -58,8 +58,7 @@ func (r *Reader) survey() error {
 // R quotes both the name and the header, or counts from 1.
 func (r *Reader) beginsWithRowName(row record) bool {
 	h, cells := &r.header, row.cells
-	cut := h.delimiter == ',' && h.mayBeCut(cells[:max(h.time, h.date)+1]) && r.numbers.mark != '.' &&
-		!slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index < max(h.time, h.date) && r.kindOf(cells[c.index]) == word })
+	cut := h.delimiter == ',' && h.mayBeCut(cells[:max(h.time, h.date)+1]) && r.numbers.mark != '.'
 	numbered := cells[0] == "1" && filled(cells) > len(h.names)
 	return h.timeIsLate(cells) && !cut && (row.opensQuoted && h.opensQuoted || numbered)
 }
