@@ -14,10 +14,11 @@
 
 **Test.** `TestALeaderThatReachesOnlyItsSpareGivesWay`, which fails without the fix. The tester's script now has no write refused.
 
-## With no writes
+## Still open
 
-Reads alone start no handover, so the same tester found an idle group unreadable for good. Control saw that the leader was unheard, but tried only the standby, which was cut off from it too.
-It now takes any member that has a leader. `TestAQuietLeaderThatReachesOnlyItsSpareIsReplaced` fails without that. Reads still fail until control acts.
+Reads alone start no handover, so the same tester found an idle group unreadable for as long as the cut lasted: `test/known/quiet-leader-that-reaches-only-its-spare-fails-reads.py`.
+Control sees that the leader is unheard, but tries only the standby, which is cut off from it too.
+The other routers' writes are refused for up to 17 s if the leader's own node is a router that clients still write to: `test/known/half-cut-leaders-own-router-keeps-it-leading.py`.
 
-**Still open.** Control takes some seconds, in which reads fail: `test/known/quiet-leader-that-reaches-only-its-spare-fails-reads.py`. So do the other routers' writes, if the leader's own node is a router that
-clients still write to: `test/known/half-cut-leaders-own-router-keeps-it-leading.py`. Those were refused for up to 17 s before the second fix, and until 7 s after it. Leaving a node's own router out of its count of calls was not tried.
+**Tried, and undone.** Control took any member that had a leader. With six stores that ended both cases within some seconds. But with three or four, its tester showed one group still unreadable,
+and `TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention` failed with a false loss. Leaving a node's own router out of its count of calls was not tried.

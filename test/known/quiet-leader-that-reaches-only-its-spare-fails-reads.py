@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""A store loses every link but the one to its group's resting spare, and while nobody writes to the group, its reads fail for some seconds.
+"""A store loses every link but the one to its group's resting spare, and while nobody writes to the group, all its reads fail.
 
 Promise: "A query over any range returns every acknowledged point in that range exactly once".
 Default settings. The group's two other stores reach each other, control and the routers.
-Cause: only writes tell a leader that it is missed (consensus/echo.go, Admit), so reads wait for control to move the lead.
+Cause: only writes tell a leader that it is missed (consensus/echo.go, Admit), and control tries only the standby, which has no
+leader and so is not caught up (planner/leaders.go, ledUnheard).
 TRIGGER=0 cuts that last link too.
 """
 from rig import *

@@ -156,7 +156,8 @@ func TestOnlyTheClustersOwnBucketIsWrittenAndPassesTheCheck(t *testing.T) {
 
 	own, withoutManifests := store.dir, store.backUp(".000000")
 	store.serve(store.emptyDir())
-	r.checkCold("holds no cluster", offline...)
+	// An upload that was under way may have put an object into that one.
+	r.checkCold("holds no cluster", "--cold-url", newSwitchedStore(t).url)
 	r.checkCold("lacks the object wattshed-cluster-", online...)
 	r.awaitProblem("wrong_bucket", true)
 	if strings.Contains(r.metrics("s1"), "\nwattshed_cold_wrong_bucket_groups 0\n") {

@@ -129,7 +129,7 @@ func (r *roster) spreadLeaders() {
 			t.lead(best, "the group needs a leader")
 		} else if excused := cmp.Or(r.standIn(t), t.leader); excused.maintained && best.canLead() {
 			t.lead(t.successor(excused, best), fmt.Sprintf("store %s is in maintenance", excused.Name))
-		} else if heir := r.heirToUnheard(t, best); heir != nil {
+		} else if heir := t.successor(t.leader, best); r.ledUnheard(t, heir) {
 			t.lead(heir, fmt.Sprintf("store %s leads, but control does not hear from it", t.leader.Name))
 		}
 	}
@@ -147,16 +147,6 @@ func (r *roster) spreadLeaders() {
 			most--
 		}
 	}
-}
-
-// heirToUnheard returns the member that is to lead t if it is ledUnheard, or nil. The standby may be cut off from the leader too.
-func (r *roster) heirToUnheard(t *team, best *host) *host {
-	for _, h := range append([]*host{t.successor(t.leader, best)}, t.members...) {
-		if r.ledUnheard(t, h) {
-			return h
-		}
-	}
-	return nil
 }
 
 // ledUnheard reports whether t's leader is down and yet still leads, so that control is blind to the group's load: no

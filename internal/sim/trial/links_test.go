@@ -450,18 +450,6 @@ func TestARouterCutOffFromTheStoreThatLeadsControlReadsPastTheHorizon(test *test
 	})
 }
 
-func TestAQuietLeaderThatReachesOnlyItsSpareIsReplaced(test *testing.T) {
-	play(test, controlApart(6), func(t *trial) {
-		t.Sleep(25 * time.Second)
-		g, leader := t.groupOf(t.meters[0]), t.leaderOf(t.meters[0])
-		if len(t.where(func(h *host) bool { return h.rests(g.ID) })) != 1 {
-			t.Fail(errors.New("the group has no resting spare"))
-		}
-		t.sever([]*host{leader}, t.where(func(h *host) bool { return !h.rests(g.ID) }))
-		t.await("reading", 30*time.Second, t.readAll)
-	})
-}
-
 func TestReadsPastTheHorizonWaitForAFarControlWhileAStoreIsSilent(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		t.with(cluster.Store)[0].process.Pause()
