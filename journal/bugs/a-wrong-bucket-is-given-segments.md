@@ -20,3 +20,5 @@
 **Tried.** The router prepared the bucket only while control lacked its URL, and control recorded the mark as it formed the cluster. The script then passed.
 But after an `init` that gave up waiting for stores, and a bucket that was then removed, a second `init` formed a cluster with no bucket. Today it makes the bucket again. That is the likelier case, so the change was dropped.
 The router cannot tell a repeat from a new command. A fix needs the request to say which it is.
+
+The simulator met this too, in one of 22,000 seeds (2001114099 at `a19f23b`). The empty bucket was marked five times in the 3 s after the swap, while the cluster was new.

@@ -18,7 +18,7 @@
 
 Reads alone start no handover, so the same tester found an idle group unreadable for as long as the cut lasted: `test/known/quiet-leader-that-reaches-only-its-spare-fails-reads.py`.
 Control sees that the leader is unheard, but tries only the standby, which is cut off from it too.
-The other routers' writes are refused for up to 17 s if the leader's own node is a router that clients still write to: `test/known/half-cut-leaders-own-router-keeps-it-leading.py`.
+The other routers' writes are refused, for 11 to 17 s in three runs, if the leader's own node is a router that clients still write to: `test/known/half-cut-leaders-own-router-keeps-it-leading.py`.
 
 **Tried, and undone.** Control took any member that had a leader. With six stores that ended both cases within some seconds. But with three or four, its tester showed one group still unreadable,
-and `TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention` failed with a false loss. Leaving a node's own router out of its count of calls was not tried.
+and `TestATailIsSalvagedAfterAnOutageThatOutlastsTheHotRetention` failed with a declared loss. Why that change of leader led to it was not found. Leaving a node's own router out of its count of calls was not tried.

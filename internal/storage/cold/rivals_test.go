@@ -159,6 +159,12 @@ func TestABucketSwappedAtAnyCallIsGivenNothingThatIsNeeded(t *testing.T) {
 		if err := r.run(k, 30*time.Second, time.Second); !errors.Is(err, errWrongBucket) || !k.Health().WrongBucket() {
 			t.Fatalf("a swap at call %d gave %v", swapAt, err)
 		}
+		r.bucket = membucket.New() // No upload is under way between steps.
+		_ = r.run(k, 30*time.Second, time.Second)
+		_ = r.bucket.List("", func(name string, _ int64) error {
+			t.Errorf("a bucket without the mark was given %s", name)
+			return nil
+		})
 		r.bucket = own
 		_ = r.run(k, 30*time.Second, time.Second) // A segment may be marked until it has been read again.
 		r.audit(r.catalog)
