@@ -134,7 +134,7 @@ func (r *Replica) Deviate() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	index := r.applied + 1
-	if len(r.pending) == 0 || r.pending[0].index != index {
+	if !r.acks.IsNext(index) {
 		return false
 	}
 	r.deviated = index
@@ -267,9 +267,9 @@ func (r *Replica) apply(entry slot) (err error) {
 		r.stored.Store(new(r.lineage.stamp(r.applied)))
 	}
 	r.unsavedBytes += int64(entry.size) + slotBytes
-	r.answerProposal(r.applied, entry.term, result)
+	r.acks.Answer(r.applied, entry.term, result)
 	r.releaseAnswers()
-	urgent := r.shorthanded && r.needsNotice() // otherwise the last voter has until the next tick
+	urgent := r.acks.NeedsNoticeNow()
 	r.mu.Unlock()
 	r.changed.Changed()
 	if urgent {
@@ -291,7 +291,7 @@ func (r *Replica) closeMachine() {
 	machine := r.machine
 	r.locked(func() {
 		r.machine, r.reopenAt = nil, 0
-		r.failProposals(0)
+		r.acks.Fail(0)
 	})
 	r.await(sched.Forever, func() bool { return !r.saving })
 	machine.Close()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/replication/acks"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -31,11 +32,11 @@ func TestManyGroupsThatHangWithAllTheyMayProposeAreCarried(t *testing.T) {
 		first := h.wal.Segment()
 		var holds []hold
 		for range groups {
-			holds = append(holds, hold{&Replica{log: &raftLog{slots: []slot{{size: maxPendingBytes}}}}, first})
+			holds = append(holds, hold{&Replica{log: &raftLog{slots: []slot{{size: acks.MaxPendingBytes}}}}, first})
 		}
 		g.processes[1].Kill()
 		g.processes[2].Kill()
-		g.pad(0, 2*groups*maxPendingBytes/megabyte+8)
+		g.pad(0, 2*groups*acks.MaxPendingBytes/megabyte+8)
 		h.left.Store(uint64(full)) // which takes less of a gain, and so less padding
 		if cheap := h.worthCarrying(append(holds, hold{segment: h.wal.Segment()})); len(cheap) != groups {
 			t.Errorf("%d of %d groups are carried", len(cheap), groups)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/replication/acks"
 )
 
 const (
@@ -75,7 +77,7 @@ func (r *Replica) paralysed() bool {
 
 // A machine may hang in an entry while the log goes on, as when the disk answers no reads. Its leader steps aside after hangTicks,
 // before it would refuse proposals. A member is no heir after dwellTicks, which is sooner, since the entry itself may be slow.
-const dwellTicks, hangTicks = 2, behindTicks - 3
+const dwellTicks, hangTicks = 2, acks.BehindTicks - 3
 
 // dwelling is how long a machine has been in one entry.
 type dwelling struct {

@@ -91,12 +91,13 @@ func (r *Replica) changeRole(ready raft.Ready) {
 	}
 	if r.leading && !was {
 		r.logger.Info("leading", "term", r.hard.Term)
-		r.termStart, r.ledAt, r.notices = 0, r.ticks, nil
+		r.termStart, r.ledAt = 0, r.ticks
+		r.acks.BeginLeading()
 		r.beginReign(ready)
 	}
 	if was && !r.leading {
 		r.logger.Info("no longer leading")
-		r.failProposals(r.hard.Commit)
+		r.acks.Fail(r.hard.Commit)
 	}
 	r.changed.Changed()
 }

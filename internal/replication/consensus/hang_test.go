@@ -3,13 +3,15 @@ package consensus
 import (
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/replication/acks"
 )
 
 func TestALeaderThatHangsInAnEntryHandsOverBeforeItRefusesAny(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.write(5 * time.Second)
 		g.drag[0] = time.Minute
-		if longest := g.write(10 * time.Second); longest >= behindTicks*tickInterval || g.replica(1).Leads() == 0 {
+		if longest := g.write(10 * time.Second); longest >= acks.BehindTicks*tickInterval || g.replica(1).Leads() == 0 {
 			t.Errorf("writes stopped for %v, and b leads in term %d", longest, g.replica(1).Leads())
 		}
 	})

@@ -44,7 +44,7 @@ func (r *Replica) tick(host condition) {
 		}
 		r.processReady(false)
 		r.retryReads()
-		r.ageProposals()
+		r.acks.Tick(r.committed)
 		r.giveNotice()
 		// A checkpoint can fall due with nothing to apply.
 		if r.committed > r.applied && !r.resting() || r.ticks%ticksPerChore == 0 {
@@ -174,7 +174,7 @@ func (r *Replica) heir(group *cluster.Group) (heir uint64) {
 func (r *Replica) hasHeir() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.leading && len(r.conf().Voters) > 1 || len(r.pending)+len(r.held) > 0
+	return r.leading && len(r.conf().Voters) > 1 || !r.acks.Empty()
 }
 
 func staying(group *cluster.Group, replica uint64) bool {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/acks"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -63,9 +64,9 @@ type Replica struct {
 	commits     [lagTicks + 1]uint64 // groupCommit at each of the last ticks
 	condition   condition            // the node's
 	heard       map[uint64]heard     // by member
+	ackedAt     map[uint64]uint64    // by follower, the tick in which it last acknowledged entries
+	acks        acks.Queue
 
-	proposals
-	anchors
 	reads
 	applier
 	rester
@@ -282,7 +283,7 @@ func (r *Replica) eager() bool {
 
 func (r *Replica) stopLocked() {
 	r.stopped, r.leading = true, false
-	r.failProposals(0)
+	r.acks.Fail(0)
 	r.releaseAnswers()
 	r.wake.Notify()
 	r.changed.Changed()
