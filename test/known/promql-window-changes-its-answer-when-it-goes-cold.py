@@ -4,7 +4,7 @@
 Promise: min_over_time and sum_over_time over whole cold buckets are exact.
 Steps: with buckets of 2 s, a meter reports each second on the second. One reading, at the end of the window, is a dip.
 The window is asked for while it is hot. The release of cluster format 1 makes it cold (the trigger; without it, this one
-does), the cluster is upgraded, and it is asked for again. Needs WATTSHED_SECOND_RELEASE, the path of that program.
+does), the cluster is upgraded, and it is asked for again. Needs WATTSHED_RELEASES, as .ci/releases fills it.
 Expected: the same answers, or a 422. A meter whose stamps are on no edge is answered exactly.
 Got: 200 with a warning, but the dip is gone, and the window has one from before its start.
 """
@@ -18,7 +18,7 @@ def ask(c: Cluster, expression: str, at: int) -> tuple[int, list[float], dict]:
 
 def case() -> tuple[bool, str]:
     c = Cluster(flags="--late-window 10s --hot-retention 15s --cold-bucket 2s --cold-retention 1h --autopilot=false",
-                binary=os.environ["WATTSHED_SECOND_RELEASE"] if TRIGGER else BIN)
+                binary=os.environ["WATTSHED_RELEASES"] + "/0e7b62a/wattshed" if TRIGGER else BIN)
     end = now() // (2 * S) * 2 * S - 2 * S
     values = {-3: 230, -2: 260, -1: 230, 0: 180, 1: 230}
     for meter, shift in ("edge", 0), ("plain", -S // 2):

@@ -5,14 +5,14 @@ Steps: on that release, two of three stores lose their disks and the groups are 
 Restore that backup with this release.
 Expected: reads are complete.
 Got: they have every point, and end with "lost". Such a backup does not show whether its groups were still reclaiming.
-Needs WATTSHED_SECOND_RELEASE, the path of its program.
+Needs WATTSHED_RELEASES, as .ci/releases fills it.
 """
 from rig import *
 
 
 def case() -> tuple[bool, str]:
     flags = "--late-window 6s --hot-retention 1h --cold-bucket 2s --cold-retention 1d --partitions 3"
-    c = Cluster(apart=True, binary=os.environ["WATTSHED_SECOND_RELEASE"], flags=flags)
+    c = Cluster(apart=True, binary=os.environ["WATTSHED_RELEASES"] + "/0e7b62a/wattshed", flags=flags)
     c.load(15)
     time.sleep(1)
     if TRIGGER:

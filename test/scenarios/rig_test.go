@@ -71,7 +71,12 @@ func (r *rig) via(router string) *client.Client {
 // command runs the program against the first router, and returns what it printed.
 func (r *rig) command(args ...string) string {
 	r.Helper()
-	out, err := exec.Command(localtest.Binary(r.T), append(args, "--url", r.RouterURLs()[0])...).CombinedOutput()
+	return r.commandOf(localtest.Binary(r.T), args...)
+}
+
+func (r *rig) commandOf(program string, args ...string) string {
+	r.Helper()
+	out, err := exec.Command(program, append(args, "--url", r.RouterURLs()[0])...).CombinedOutput()
 	if err != nil {
 		r.Fatalf("wattshed %v: %v\n%s", args, err, out)
 	}

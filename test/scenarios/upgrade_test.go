@@ -7,9 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"testing"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
@@ -90,28 +88,10 @@ func TestARollingUpgradeAndAStepBackRefuseNoWrite(t *testing.T) {
 	breadth.FullOnly(t, "builds the program a second time")
 	t.Parallel()
 	present, next := localtest.Binary(t), nextRelease(t)
-	startAs(t, present, "--late-window=20s").upgrade(present, next, cluster.NewestFormat+1)
-}
-
-func TestTheSecondReleaseUpgradesByRollingRestartAndReadsBackWhole(t *testing.T) {
-	release := os.Getenv("WATTSHED_SECOND_RELEASE")
-	if release == "" {
-		t.Skip("needs the second release's program in WATTSHED_SECOND_RELEASE")
-	}
-	t.Parallel()
-	r := startAs(t, release, "--late-window=20s")
-	r.loadUntilSealed()
-	r.upgrade(release, localtest.Binary(t), cluster.NewestFormat)
-	r.loadUntilSealed()
-	r.audit()
-}
-
-// upgrade goes from one program to the next under load, with a step back on the way, and tries another once the format has risen.
-func (r *rig) upgrade(present, next string, format cluster.Format) {
-	t := r.T
+	r := startAs(t, present, "--late-window=20s")
 	stop := r.load(r.api)
 	raised := func() error {
-		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", format))
+		return localtest.Contains(r.logsOf("s1", "s2", "s3"), fmt.Sprint("format=", cluster.NewestFormat+1))
 	}
 
 	r.restartAs(next, "s1", "r1", "s2")
@@ -134,54 +114,4 @@ func (r *rig) upgrade(present, next string, format cluster.Format) {
 	r.restartAs(next, "s2", "r1")
 	stop()
 	r.audit()
-}
-
-func TestTheFirstReleaseIsRefusedAsAPeerAndItsDataOpensWhole(t *testing.T) {
-	release := os.Getenv("WATTSHED_FIRST_RELEASE")
-	if release == "" {
-		t.Skip("needs the first release's program in WATTSHED_FIRST_RELEASE")
-	}
-	t.Parallel()
-	r := startAs(t, release, "--late-window=20s")
-	r.loadUntilSealed()
-
-	// Beside the first release, a node joins nothing and says why.
-	r.install(localtest.Binary(t))
-	r.Process("s1").Kill()
-	r.must(r.Process("s1").Start())
-	localtest.Eventually(t, func() error { return localtest.Contains(r.logsOf("s1"), "stop all nodes, upgrade them") })
-	r.write(spread(time.Now()))
-
-	for _, p := range r.Processes() {
-		p.Kill()
-	}
-	for _, p := range r.Processes() {
-		r.must(p.Start())
-	}
-	r.awaitStates("up", "s1", "s2", "s3", "r1", "r2")
-	r.audit()
-	r.loadUntilSealed()
-	r.audit()
-
-	r.install(release)
-	r.Process("s3").Stop()
-	r.must(r.Process("s3").Start())
-	r.awaitExit("s3")
-	r.must(localtest.Contains(r.logsOf("s3"), "which this program does not know"))
-	r.restartAs(localtest.Binary(t), "s3")
-	r.audit()
-}
-
-// loadUntilSealed writes live points until some of them are in a block.
-func (r *rig) loadUntilSealed() {
-	r.Helper()
-	defer r.load(r.api)()
-	from := fmt.Sprint("block-", time.Now().UnixNano())
-	localtest.Eventually(r.T, func() error {
-		names, err := filepath.Glob(filepath.Join(r.Process("s2").Dir(), "groups", "*", "block-*"))
-		if !slices.ContainsFunc(names, func(name string) bool { return filepath.Base(name) > from }) {
-			err = fmt.Errorf("s2 has only %v", names)
-		}
-		return err
-	})
 }

@@ -4,24 +4,30 @@ import "errors"
 
 // Format numbers the sets of log entries, files and messages that a cluster may use. Control raises a cluster's
 // format once every node supports the next, and it never falls. Until then, a newer program writes nothing that an
-// older one cannot read. The first release had none, which counts as 0.
+// older one cannot read, so a cluster can be upgraded one node at a time.
 type Format uint32
 
-// Format2 allows what docs/formats/README.md lists under that number.
+// Format2 is the format from which the catalog applies edits by its present rules. Only code that replays or reads
+// what earlier releases stored may compare with it.
 const Format2 Format = 2
 
+// BaseFormat is the lowest format in which this program runs. It refuses to talk to programs of a lower one, so it
+// takes a stored view of a lower format to have this one, and need not wait for control to raise it.
+const BaseFormat Format = 3
+
 // NewestFormat is the highest format that this program supports.
-const NewestFormat Format = 2
+const NewestFormat Format = 3
 
 // ErrTooOld marks data of a format above NewestFormat.
 var ErrTooOld = errors.New("this program is too old for the cluster's format; upgrade it")
 
-// CommonFormat returns the highest format that all the nodes support, less those that are retired.
-func (v *View) CommonFormat() (common Format) {
-	common = NewestFormat
+// CommonFormat returns the highest format that all the nodes support, less those that are retired. A node that last
+// ran a program below BaseFormat can only return with one that has at least that.
+func (v *View) CommonFormat() Format {
+	common := NewestFormat
 	for _, n := range v.Nodes {
-		if n.Format < common && (!n.Retiring || v.HoldsReplica(n.Name)) {
-			common = n.Format
+		if !n.Retiring || v.HoldsReplica(n.Name) {
+			common = min(common, max(n.Format, BaseFormat))
 		}
 	}
 	return common

@@ -5,22 +5,15 @@ import (
 	"testing"
 )
 
-func TestTheFormatWaitsForEveryNodeThatIsNotRetired(t *testing.T) {
-	view := EmptyView()
-	view.Nodes = []Node{{Identity: Identity{Name: "new", Format: NewestFormat}}, {Identity: Identity{Name: "old"}, Down: true}}
-	view.Groups = []Group{{Members: []Member{{Node: "old"}}}}
-	for _, step := range []struct {
-		when   string
-		change func()
-		want   Format
-	}{
-		{"an old node is down", func() {}, 0},
-		{"it is retiring", func() { view.Nodes[1].Retiring = true }, 0},
-		{"it is retired", func() { view.Groups[0].Members = nil }, NewestFormat},
-	} {
-		step.change()
-		if view.CommonFormat() != step.want {
-			t.Errorf("while %s, the format is %d", step.when, view.CommonFormat())
+// test/scenarios checks, with a build of a later format, that a rise waits for every node.
+func TestWhatEarlierReleasesStoredHasTheBaseFormat(t *testing.T) {
+	for format := range BaseFormat {
+		stored := EmptyView()
+		stored.Cluster, stored.Revision, stored.Format = "x", 1, format
+		stored.Nodes = []Node{{Identity: Identity{Name: "away", Format: format}, Revision: 1, Down: true}}
+		view, err := EmptyView().With(stored.Since(Position{}))
+		if err != nil || view.Format != BaseFormat || view.CommonFormat() != BaseFormat {
+			t.Errorf("format %d loads as %+v: %v", format, view, err)
 		}
 	}
 }

@@ -25,9 +25,8 @@ type Report struct {
 	Replicas      []ReplicaReport
 	Problems      []Problem // for the cluster's status
 	Aside         []AsideReport
-	// The rest is sent from cluster format 2 on.
-	Uptime  time.Duration // of its process
-	Witness bool          // it is a router whose view a working control has confirmed, in this process or an earlier one
+	Uptime        time.Duration // of its process
+	Witness       bool          // it is a router whose view a working control has confirmed, in this process or an earlier one
 	// Forgetful is set by a store that leads a group of which the cold store shows a later history.
 	Forgetful bool
 }

@@ -39,15 +39,6 @@ func TestReportsSurviveEncodingAndNoPartOfOnePasses(t *testing.T) {
 	}
 }
 
-func TestAReportWithNoUptimeHasTheVersionThatFormat1Reads(t *testing.T) {
-	sent := randomReport(1)
-	sent.Uptime, sent.Witness, sent.Forgetful = 0, false, false
-	data := sent.Encode()
-	if got, err := DecodeReport(data); data[0] != 2 || !cmp.Equal(sent, got, cmpopts.EquateEmpty()) {
-		t.Errorf("version %d did not come back as it was sent: %v", data[0], err)
-	}
-}
-
 func TestLargeClustersSendFewerSamples(t *testing.T) {
 	for groups, want := range map[int]int{6: MaxSamples, 512: 64, 1000: minSamples} {
 		var load Load

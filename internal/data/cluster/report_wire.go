@@ -14,29 +14,24 @@ import (
 // Reports are binary because the control leader decodes one from every node each second. Their layout is in
 // docs/formats/consensus.md.
 
-// A report that has an Uptime is of longReportVersion. Bundles and all others are of reportVersion.
-const reportVersion, longReportVersion = 2, 3
+const reportVersion = 4
 
 var errBadReport = errors.New("a report is malformed, or of a version that this program does not know")
 
 // Encode returns the report as it is sent.
 func (r *Report) Encode() []byte {
-	version := byte(reportVersion)
-	if r.Uptime != 0 {
-		version = longReportVersion
-	}
-	c := coder{data: append(make([]byte, 0, 1024), version)}
-	r.code(&c, version)
+	c := coder{data: append(make([]byte, 0, 1024), reportVersion)}
+	r.code(&c)
 	return c.data
 }
 
 // DecodeReport reverses Encode.
 func DecodeReport(data []byte) (*Report, error) {
-	if len(data) == 0 || data[0] != reportVersion && data[0] != longReportVersion {
+	if len(data) == 0 || data[0] != reportVersion {
 		return nil, errBadReport
 	}
 	r, c := new(Report), coder{decoding: true, in: varint.Reader{Rest: data[1:]}}
-	r.code(&c, data[0])
+	r.code(&c)
 	if c.in.Bad || len(c.in.Rest) > 0 {
 		return nil, errBadReport
 	}
@@ -67,7 +62,7 @@ func DecodeBundle(data []byte) (reports [][]byte, err error) {
 	return reports, nil
 }
 
-func (r *Report) code(c *coder, version byte) {
+func (r *Report) code(c *coder) {
 	texts(c, &r.Name, &r.Zone, &r.Addr, &r.HTTP, &r.Host, &r.Position.Cluster)
 	list(c, &r.Roles, func(role *Role) { texts(c, role) })
 	numbers(c, &r.Disk, &r.Position.Revision, &r.Mark.Disk, &r.Mark.Boot, &r.Mark.Nonce, &r.Mark.Synced, &r.Pledge.Disk, &r.Pledge.Revision)
@@ -86,11 +81,9 @@ func (r *Report) code(c *coder, version byte) {
 	list(c, &r.Problems, func(p *Problem) { texts(c, &p.Kind, &p.Message) })
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })
 	list(c, &r.Aside, func(aside *AsideReport) { aside.code(c) })
-	if version == longReportVersion {
-		numbers(c, &r.Uptime)
-		c.flag(&r.Witness)
-		c.flag(&r.Forgetful)
-	}
+	numbers(c, &r.Uptime)
+	c.flag(&r.Witness)
+	c.flag(&r.Forgetful)
 }
 
 func (a *AsideReport) code(c *coder) {

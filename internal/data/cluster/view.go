@@ -29,14 +29,16 @@ type View struct {
 	// Present is set in a view that control has just confirmed: a time that live points had
 	// not passed. The Clock cannot tell that, since it stands still through an outage.
 	Present int64
-	// FormerColdURL is where the bucket was before it last moved, from cluster format 2 on.
+	// FormerColdURL is where the bucket was before it last moved.
 	FormerColdURL string
 
 	extension *extension // this node's own, and nil unless control has fallen silent
 }
 
 // EmptyView returns the view of a node that has heard nothing yet.
-func EmptyView() *View { return &View{Settings: DefaultSettings(), Timeline: &timeline.Timeline{}} }
+func EmptyView() *View {
+	return &View{Format: BaseFormat, Settings: DefaultSettings(), Timeline: &timeline.Timeline{}}
+}
 
 // Formed reports whether the cluster has its first scheme.
 func (v *View) Formed() bool { return v.Timeline.Version() > 0 }
@@ -197,7 +199,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		return nil, fmt.Errorf("%w: scheme %d takes effect below this node's horizon", ErrForked, added[0].Version)
 	}
 	next := &View{
-		Incarnation: u.Incarnation, Format: u.Format,
+		Incarnation: u.Incarnation, Format: max(u.Format, BaseFormat),
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
 		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL),

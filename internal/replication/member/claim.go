@@ -29,7 +29,7 @@ type ballot struct {
 // Claim offers the stores a name for the first measurement, and returns the one that a router may use without control.
 func (a *Agent) Claim(name string) (string, error) {
 	view := a.View()
-	if view.Format < cluster.Format2 || !view.Formed() {
+	if !view.Formed() {
 		return "", errUnclaimed
 	}
 	b := a.canvass(view, name, func(b ballot) bool { return len(b.kept) >= b.stores-b.spare })
@@ -42,7 +42,7 @@ func (a *Agent) Claim(name string) (string, error) {
 // SettleClaim is Claim for control. It returns a name that no router can have a rival to, now or later.
 func (a *Agent) SettleClaim(name string) (string, error) {
 	view := a.View()
-	if view.Format < cluster.Format2 || !view.Formed() {
+	if !view.Formed() {
 		return name, nil
 	}
 	b := a.canvass(view, name, func(b ballot) bool { return len(b.kept) > b.spare })

@@ -122,7 +122,7 @@ func (a *Agent) seekDetour(addr string) {
 	d := &a.detours
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.ways[addr] != nil || a.View().Format < cluster.Format2 {
+	if d.ways[addr] != nil {
 		return
 	}
 	way := &detour{usedAt: a.Runtime.Elapsed()}

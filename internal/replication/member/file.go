@@ -22,8 +22,8 @@ import (
 
 const (
 	viewFile = "view"
-	// Version 2 reads as 1 does. It keeps the first release, which would misread the rest of the folder, from starting.
-	viewFileVersion = 2
+	// All versions read alike. The number keeps earlier releases, which would misread the rest of the folder, from starting.
+	viewFileVersion = 3
 	recordHeader    = 8
 	// maxRecords is how many updates are appended before the file is written anew.
 	maxRecords = 256

@@ -42,9 +42,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			if a.Following() {
 				report.Reckoned = a.Reckon()
 			}
-			if view.Format >= cluster.Format2 {
-				report.Uptime, report.Witness = a.Runtime.Elapsed()-started, a.witness.Load()
-			}
+			report.Uptime, report.Witness = a.Runtime.Elapsed()-started, a.witness.Load()
 			a.waits.keepOnly(view)
 			report.Slow, report.Silent = a.waits.takeSlow()
 			err := a.report(section.deputy, report.Encode())

@@ -126,15 +126,10 @@ func (l *leader) advanceClock(d *draft) {
 	if now < l.clock.stillUntil {
 		return
 	}
-	if d.view.Format >= cluster.Format2 {
-		members.nodes = electorate(d.view)
-	}
+	members.nodes = electorate(d.view)
 	slices.Sort(members.crowd)
 	slices.Sort(members.stores)
 	d.Clock = l.clock.advance(d.Clock, settings, members, now)
-	if d.view.Format < cluster.Format2 {
-		d.Clock.Adrift, d.Clock.Resumed = false, false
-	}
 }
 
 // electorate counts the nodes whose clocks have a say. Silent ones count, or a control that is cut off would believe its own.

@@ -80,7 +80,7 @@ type machine struct {
 	staged atomic.Pointer[timeline.Timeline]
 }
 
-// entry is one of the control log. From cluster format 2 on it may have a Piece in place of the update.
+// entry is one of the control log. It may have a Piece in place of the update.
 type entry struct {
 	cluster.Update
 	Piece *cluster.Piece `json:",omitempty"`

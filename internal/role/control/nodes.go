@@ -40,9 +40,7 @@ func (l *leader) recordNodes(d *draft) error {
 	for _, n := range d.view.Nodes {
 		if !n.Down && reports[n.Name] == nil {
 			l.log.Warn("a node is down", "name", n.Name)
-			if n.Down = true; d.view.Format >= cluster.Format2 {
-				n.DownSince = d.view.Clock.Time
-			}
+			n.Down, n.DownSince = true, d.view.Clock.Time
 			d.setNode(n)
 		}
 	}
@@ -51,7 +49,7 @@ func (l *leader) recordNodes(d *draft) error {
 
 // recordRetired notes which retiring stores have no more use for their disks.
 func (l *leader) recordRetired(d *draft) error {
-	if d.view.Format < cluster.Format2 || l.listened() < downAfter {
+	if l.listened() < downAfter {
 		return nil
 	}
 	reports := l.fresh(downAfter)

@@ -289,7 +289,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	l.log.Warn("rebuilding a group", "group", w.group.ID, "survivor", w.heir.node)
 	horizon := l.nextHorizon()
 	bound := max(horizon, d.view.Clock.Horizon)
-	g := w.successor(horizon, d.view.Format)
+	g := w.successor(horizon)
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
 	g.Members[0].Inherits, g.Members[0].WitnessFrom = w.heir.ID, horizon
@@ -309,7 +309,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	return nil
 }
 
-// markGivenUp drafts that for the stores of the silent members. A program of format 1 ignores it.
+// markGivenUp drafts that for the stores of the silent members.
 func (w wreck) markGivenUp(d *draft) {
 	for _, m := range w.absent {
 		if n := *d.view.Node(m.Node); w.reports[m.Node] == nil && d.view.Intact(m) {
@@ -320,17 +320,14 @@ func (w wreck) markGivenUp(d *draft) {
 }
 
 // successor returns the record of the group once it is rebuilt, as yet with no member.
-func (w wreck) successor(horizon int64, format cluster.Format) cluster.Group {
+func (w wreck) successor(horizon int64) cluster.Group {
 	old, g := w.group, w.group
-	g.Members, g.Founders, g.RebuiltAt, g.RebuiltFrom = nil, nil, max(horizon, old.RebuiltAt+1), 0
+	g.Members, g.Founders, g.RebuiltAt, g.RebuiltFrom = nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Floor
 	if w.heir.node == "" {
 		g.Origin = nil // its source may be long gone, and all of its past is declared
 	}
 	if old.AcceptedAt < old.ReckonedAt {
 		g.Closed = nil // the heir may lack what salvage had added, so those copies count again
-	}
-	if format >= cluster.Format2 {
-		g.RebuiltFrom = w.heir.Floor
 	}
 	if old.RebuiltAt > old.AcceptedAt {
 		g.RebuiltFrom = min(g.RebuiltFrom, old.RebuiltFrom)

@@ -44,7 +44,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	want := old
 	want.Members, want.Founders, want.RebuiltAt, want.RebuiltFrom = nil, nil, 20, 15
 	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 15}, "s1"}}
-	if got := w.successor(20, cluster.NewestFormat); !reflect.DeepEqual(got, want) {
+	if got := w.successor(20); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record is %+v, want %+v", got, want)
 	}
 }
@@ -59,9 +59,8 @@ func TestColdHistoryThatComesBackBoundsNoLaterEcho(t *testing.T) {
 	}
 }
 
-func TestAStoreIsMarkedAsGivenUpDuringAnUpgradeToo(t *testing.T) {
+func TestTheStoreOfASilentMemberIsMarkedAsGivenUp(t *testing.T) {
 	view := &cluster.View{Nodes: []cluster.Node{{Identity: cluster.Identity{Name: "s1", Disk: 7}}}}
-	view.Format = cluster.Format2 - 1
 	d := &draft{&cluster.Update{}, view}
 	if (wreck{absent: []cluster.Member{{Node: "s1", Disk: 7}}}).markGivenUp(d); len(d.Nodes) != 1 || d.Nodes[0].GivenUp != 7 {
 		t.Errorf("the draft has %+v", d.Nodes)

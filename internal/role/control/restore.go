@@ -25,8 +25,8 @@ func checkRestore(view *cluster.View, restore *cluster.Restore) error {
 		if restore.Portrait == nil || restore.Portrait.Groups < 2 || restore.Portrait.Groups > maxRestoredGroups {
 			return rpc.Errorf(rpc.Invalid, "the request to restore lacks the groups of its source")
 		}
-		if view.CommonFormat() < cluster.Format2 || restore.Version == 0 {
-			return rpc.Errorf(rpc.Conflict, "the command or some of these nodes are of an earlier release, which would not restore all; upgrade them")
+		if restore.Version == 0 {
+			return rpc.Errorf(rpc.Conflict, "the command is of an earlier release, which would not restore all; upgrade it")
 		}
 		origins, groups = restore.Origins, restore.Portrait.Groups
 	}

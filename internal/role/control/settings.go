@@ -34,7 +34,7 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 		}
 		d.revise()
 		d.Settings = &settings
-		if settings.ColdURL != d.view.Settings.ColdURL && d.view.Format >= cluster.Format2 {
+		if settings.ColdURL != d.view.Settings.ColdURL {
 			d.FormerColdURL = d.view.Settings.ColdURL
 		}
 		return nil

@@ -18,9 +18,6 @@ func (l *leader) stage(restore *cluster.Restore) error {
 	if err := checkRestore(view, restore); err != nil || view.Formed() {
 		return err
 	}
-	if view.Format < cluster.Format2 {
-		return waitingFor("the cluster's format to rise")
-	}
 	encoded, err := encode(entry{Piece: restore.Piece})
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 // docs/formats/wire.md draws these bytes.
 const (
 	magic       = "WSHD"
-	wireVersion = 2
+	wireVersion = 3
 	helloBytes  = 8
 	sumOffset   = 32
 	headerBytes = sumOffset + 4

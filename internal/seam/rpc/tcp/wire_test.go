@@ -37,7 +37,7 @@ func TestFramesSurviveArrivingByteByByte(t *testing.T) {
 func TestAnotherWireVersionIsRefused(t *testing.T) {
 	b := hello{addr: "a:1"}.encode()
 	b[4]++
-	if _, err := readHello(bytes.NewReader(b)); err == nil || !strings.Contains(err.Error(), "version 3") {
+	if _, err := readHello(bytes.NewReader(b)); err == nil || !strings.Contains(err.Error(), "version 4") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,0 +1,197 @@
+package scenarios_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/veltra-grid/wattshed/client"
+	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
+)
+
+// releases are the commits whose clusters, buckets and backups must open whole, oldest first.
+var releases = []string{"af08deb", "0e7b62a", "d5497f8"}
+
+// withEach runs a test with the program of each of these releases, which is $WATTSHED_RELEASES/COMMIT/wattshed.
+func withEach(t *testing.T, commits []string, test func(t *testing.T, release string)) {
+	folder := os.Getenv("WATTSHED_RELEASES")
+	if folder == "" {
+		t.Skip("needs the released programs in WATTSHED_RELEASES, as .ci/releases builds them")
+	}
+	t.Parallel()
+	for _, commit := range commits {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, filepath.Join(folder, commit, "wattshed"))
+		})
+	}
+}
+
+func TestAReleaseAndThisProgramRefuseEachOther(t *testing.T) {
+	withEach(t, releases, func(t *testing.T, release string) {
+		r := startAs(t, release)
+		r.write(spread(time.Now()))
+
+		r.install(localtest.Binary(t))
+		r.Process("s1").Kill()
+		r.must(r.Process("s1").Start())
+		explaining := []string{"s1", "s2"}
+		if strings.Contains(release, releases[0]) {
+			explaining = explaining[:1] // The first release refuses a peer without logging why.
+		}
+		for _, name := range explaining {
+			localtest.Eventually(t, func() error { return localtest.Contains(r.logsOf(name), "stop all nodes, upgrade them") })
+		}
+		r.write(spread(time.Now()))
+
+		r.killAll()
+		r.startAll()
+		r.awaitStates("up", "s1", "s2", "s3", "r1", "r2")
+		r.audit()
+
+		r.install(release)
+		for _, name := range []string{"s3", "r2"} {
+			r.Process(name).Stop()
+			r.must(r.Process(name).Start())
+			r.awaitExit(name)
+			r.must(localtest.Contains(r.logsOf(name), "which this program does not know"))
+		}
+		r.restartAs(localtest.Binary(t), "s3", "r2")
+		r.audit()
+	})
+}
+
+func TestAReleaseThatIsKilledUnderLoadUpgradesWholeThroughCrashes(t *testing.T) {
+	withEach(t, releases, func(t *testing.T, release string) {
+		r := startAs(t, release, "--late-window=20s")
+		r.commandOf(release, "split", "1", "--at", "m")
+		r.loadUntilSealed()
+		unanswered := r.killAllUnderLoad()
+
+		r.install(localtest.Binary(t))
+		for life := 25 * time.Millisecond; life < 2*time.Second; life *= 2 {
+			r.startAll()
+			time.Sleep(life)
+			r.killAll()
+		}
+		r.startAll()
+		r.awaitStates("up", "s1", "s2", "s3", "r1", "r2")
+		r.adoptStored(unanswered)
+		r.audit()
+		r.split("f")
+		r.loadUntilSealed()
+		r.audit()
+	})
+}
+
+// coldSoon has points go cold within seconds, and keeps them at full resolution there.
+var coldSoon = []string{"--late-window=6s", "--hot-retention=9s", "--cold-bucket=1s", "--keep-raw"}
+
+func TestAReleasesBucketIsReadAndWrittenAfterTheUpgrade(t *testing.T) {
+	withEach(t, releases, func(t *testing.T, release string) {
+		own := newSwitchedStore(t)
+		r := startAs(t, release, append(slices.Clone(coldSoon), "--cold-url="+own.url)...)
+		stop := r.load(r.api)
+		r.commandOf(release, "split", "1", "--at", "m")
+		own.awaitMore(4)
+		stop()
+		unanswered := r.killAllUnderLoad()
+
+		r.install(localtest.Binary(t))
+		r.startAll()
+		r.awaitStates("up", "s1", "s2", "s3", "r1", "r2")
+		r.adoptStored(unanswered)
+		stop = r.load(r.api)
+		own.awaitMore(4)
+		stop()
+		r.checkReadings()
+		r.checkCold("", "--url", r.RouterURLs()[0])
+	})
+}
+
+func TestAReleasesBackupRestoresWhole(t *testing.T) {
+	withEach(t, releases[1:], func(t *testing.T, release string) { // The first release made no backups.
+		own, backups := newSwitchedStore(t), newSwitchedStore(t)
+		r := startAs(t, release, append(slices.Clone(coldSoon), "--cold-url="+own.url)...)
+		stop := r.load(r.api)
+		r.commandOf(release, "split", "1", "--at", "m")
+		own.awaitMore(4)
+		stop()
+		r.commandOf(release, "backup", "--to", backups.url+"/grid")
+		r.Close()
+
+		heir, _ := r.restored(backups.url + "/grid")
+		heir.acked = maps.Clone(r.acked)
+		heir.checkReadings()
+	})
+}
+
+func (r *rig) killAll() {
+	for _, p := range r.Processes() {
+		p.Pause() // so that none outlives another by long enough to notice
+	}
+	for _, p := range r.Processes() {
+		p.Kill()
+	}
+}
+
+func (r *rig) startAll() {
+	r.Helper()
+	for _, p := range r.Processes() {
+		r.must(p.Start())
+	}
+}
+
+// killAllUnderLoad kills every process while writes are on their way, and returns the points that got no answer.
+func (r *rig) killAllUnderLoad() (unanswered []key) {
+	const writers = 4
+	failed := make(chan []key)
+	for i := range writers {
+		api := r.via(fmt.Sprint("r", 1+i%2))
+		go func() {
+			for {
+				if keys := spread(time.Now().Truncate(writers).Add(time.Duration(i))); r.send(api, keys) != nil {
+					failed <- keys
+					return
+				}
+			}
+		}()
+	}
+	time.Sleep(200 * time.Millisecond)
+	r.killAll()
+	for range writers {
+		unanswered = append(unanswered, <-failed...)
+	}
+	return unanswered
+}
+
+// adoptStored counts as acknowledged those unanswered points that the cluster now serves, so they must stay.
+func (r *rig) adoptStored(unanswered []key) {
+	r.Helper()
+	now := time.Now()
+	found := r.raw(r.api.Readings(r.Context(), client.Query{From: now.Add(-time.Hour), To: now}))
+	for _, k := range unanswered {
+		if found[k] {
+			r.acked[k] = true
+		}
+	}
+}
+
+// loadUntilSealed writes live points until some of them are in a block.
+func (r *rig) loadUntilSealed() {
+	r.Helper()
+	defer r.load(r.api)()
+	from := fmt.Sprint("block-", time.Now().UnixNano())
+	localtest.Eventually(r.T, func() error {
+		names, err := filepath.Glob(filepath.Join(r.Process("s2").Dir(), "groups", "*", "block-*"))
+		if !slices.ContainsFunc(names, func(name string) bool { return filepath.Base(name) > from }) {
+			err = fmt.Errorf("s2 has only %v", names)
+		}
+		return err
+	})
+}
