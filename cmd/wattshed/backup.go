@@ -16,7 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 const (
@@ -41,7 +41,7 @@ func newBackupCommand() *cobra.Command {
 	cmd.Flags().Var(&keep, "keep", "keep an earlier backup for this long after the next one began; 0 keeps all")
 	cobra.CheckErr(cmd.MarkFlagRequired("to"))
 	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		var b cold.Run
+		var b backup.Run
 		b.URL, b.Keep = *to, time.Duration(keep)
 		if err := backUp(cmd.Context(), c, &b, *patience, cmd.ErrOrStderr()); err != nil {
 			return err
@@ -51,7 +51,7 @@ func newBackupCommand() *cobra.Command {
 	})
 }
 
-func describeBackup(out io.Writer, b *cold.Run) {
+func describeBackup(out io.Writer, b *backup.Run) {
 	lacks := map[timeline.GroupID][]point.Span{}
 	for group, part := range b.Parts {
 		for _, lack := range part.Lacks {
@@ -82,12 +82,12 @@ func butFor(lacks map[timeline.GroupID][]point.Span) string {
 
 func instant(nanoseconds int64) string { return time.Unix(0, nanoseconds).UTC().Format(time.RFC3339) }
 
-func backUp(ctx context.Context, c *client.Client, b *cold.Run, patience time.Duration, progress io.Writer) error {
+func backUp(ctx context.Context, c *client.Client, b *backup.Run, patience time.Duration, progress io.Writer) error {
 	// A group tells each failure once. troubled is when the first came since the last progress.
 	var troubled time.Time
 	shown, trouble := time.Now(), ""
 	for most := int64(0); !b.Whole; time.Sleep(backupPause) {
-		var next cold.Run
+		var next backup.Run
 		err := c.Call(ctx, http.MethodPost, "/v1/backup", b, &next)
 		refusal, answered := errors.AsType[*client.Error](err)
 		switch {

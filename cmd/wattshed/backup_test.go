@@ -15,14 +15,14 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 func TestABackupGivesUpOnlyWhenFailuresGoOn(t *testing.T) {
 	for every, status := range map[int64]int{3: 1, 100: 0} {
 		var rounds atomic.Int64
 		router := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			var run cold.Run
+			var run backup.Run
 			round := rounds.Add(1)
 			if run.ID, run.Whole = "id", round == 12; round%every == 1 {
 				run.Trouble = "the bucket refuses"

@@ -18,8 +18,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/api"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 func newCheckColdCommand() *cobra.Command {
@@ -68,8 +69,8 @@ type coldCheck struct {
 	site *uint64
 }
 
-// openTier reaches the bucket that a flag names.
-func openTier(url, flag string, conn *connection) (*cold.Tier, error) {
+// openArchive reaches the bucket that a flag names.
+func openArchive(url, flag string, conn *connection) (*backup.Archive, error) {
 	roots, err := auth.TrustedRoots(conn.caFile)
 	if err != nil {
 		return nil, err
@@ -78,21 +79,21 @@ func openTier(url, flag string, conn *connection) (*cold.Tier, error) {
 	if err != nil {
 		return nil, usagef("%s: %w", flag, err)
 	}
-	tier := cold.NewTier(sched.Real{}, objects, 0)
-	tier.Open = func(url string) (bucket.Bucket, error) { return bucket.OpenS3(url, roots) }
-	return tier, nil
+	archive := backup.NewArchive(sched.Real{}, objects)
+	archive.Open = func(url string) (bucket.Bucket, error) { return bucket.OpenS3(url, roots) }
+	return archive, nil
 }
 
-func (c *coldCheck) againstManifests(context.Context) ([]cold.GroupReport, error) {
-	tier, err := openTier(c.url, "--cold-url", c.conn)
+func (c *coldCheck) againstManifests(context.Context) ([]backup.GroupReport, error) {
+	archive, err := openArchive(c.url, "--cold-url", c.conn)
 	if err != nil {
 		return nil, err
 	}
-	tier.Site = c.site
-	return tier.Check(c.deep)
+	archive.Site = c.site
+	return archive.Check(c.deep)
 }
 
-func (c *coldCheck) againstCluster(ctx context.Context) ([]cold.GroupReport, error) {
+func (c *coldCheck) againstCluster(ctx context.Context) ([]backup.GroupReport, error) {
 	router, err := c.conn.open(client.Config{RetryFor: manageRetry})
 	if err != nil {
 		return nil, err
@@ -105,15 +106,15 @@ func (c *coldCheck) againstCluster(ctx context.Context) ([]cold.GroupReport, err
 	if known.URL == "" {
 		return nil, errors.New("the cluster has no cold store")
 	}
-	tier, err := openTier(cmp.Or(c.url, known.URL), "--cold-url", c.conn)
+	archive, err := openArchive(cmp.Or(c.url, known.URL), "--cold-url", c.conn)
 	if err != nil {
 		return nil, err
 	}
 	var folders []string
 	for _, group := range known.Groups {
-		folders = append(folders, cold.Folder(known.Cluster, group))
+		folders = append(folders, objstore.Folder(known.Cluster, group))
 	}
-	return tier.CheckAgainst(known.Cluster, folders, func(folder string) (*catalog.Catalog, error) {
+	return archive.CheckAgainst(known.Cluster, folders, func(folder string) (*catalog.Catalog, error) {
 		var encoded json.RawMessage
 		if err := router.Call(ctx, http.MethodGet, "/v1/cold/"+path.Base(folder), nil, &encoded); err != nil {
 			return nil, fmt.Errorf("asking for the catalog of %s: %w", folder, err)
@@ -122,7 +123,7 @@ func (c *coldCheck) againstCluster(ctx context.Context) ([]cold.GroupReport, err
 	}, c.deep)
 }
 
-func describeCold(out io.Writer, reports []cold.GroupReport) {
+func describeCold(out io.Writer, reports []backup.GroupReport) {
 	if len(reports) == 0 {
 		fmt.Fprintln(out, "The bucket holds no cold data.")
 		return
@@ -146,7 +147,7 @@ func describeCold(out io.Writer, reports []cold.GroupReport) {
 	}
 }
 
-func coldVerdict(reports []cold.GroupReport) error {
+func coldVerdict(reports []backup.GroupReport) error {
 	problems := 0
 	for _, r := range reports {
 		problems += len(r.Problems)

@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
@@ -51,7 +52,7 @@ func newRestoreCommand() *cobra.Command {
 	cobra.CheckErr(cmd.MarkFlagRequired("from"))
 	cobra.CheckErr(cmd.MarkFlagRequired("stores"))
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		source, err := openTier(f.from, "--from", conn)
+		source, err := openArchive(f.from, "--from", conn)
 		if err != nil {
 			return err
 		}
@@ -74,7 +75,7 @@ func newRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := source.Borrow(plan, time.Now().UnixNano()); errors.Is(err, cold.ErrPruned) {
+		if err := source.Borrow(plan, time.Now().UnixNano()); errors.Is(err, backup.ErrPruned) {
 			return err
 		} else if err != nil {
 			fmt.Fprintf(cmd.ErrOrStderr(), "The source takes no loan, so let no backup run there until all is copied: %v\n", err)
@@ -85,7 +86,7 @@ func newRestoreCommand() *cobra.Command {
 		if err := formInSteps(cmd, conn, request, source, plan, *timeout); err != nil {
 			return err
 		}
-		if err := source.CheckStill(plan); errors.Is(err, cold.ErrSourceRuns) {
+		if err := source.CheckStill(plan); errors.Is(err, backup.ErrSourceRuns) {
 			return fmt.Errorf("the new cluster has formed, but %w", err)
 		}
 		describeRestored(cmd.OutOrStdout(), plan)
@@ -108,7 +109,7 @@ func (f *restoreFlags) dropFilledRetentions(cmd *cobra.Command) {
 }
 
 // awaitSilence makes sure that the source is not the bucket of a cluster that still runs.
-func awaitSilence(cmd *cobra.Command, source *cold.Tier, plan *cold.Plan) error {
+func awaitSilence(cmd *cobra.Command, source *backup.Archive, plan *backup.Plan) error {
 	const lookEvery = 2 * time.Second
 	wait := plan.Silence(time.Now().UnixNano())
 	if wait > 0 {
@@ -127,7 +128,7 @@ func awaitSilence(cmd *cobra.Command, source *cold.Tier, plan *cold.Plan) error 
 	}
 }
 
-func formInSteps(cmd *cobra.Command, conn *connection, request cluster.InitRequest, source *cold.Tier, plan *cold.Plan, timeout time.Duration) error {
+func formInSteps(cmd *cobra.Command, conn *connection, request cluster.InitRequest, source *backup.Archive, plan *backup.Plan, timeout time.Duration) error {
 	end := time.Now().Add(timeout)
 	folded, err := source.FoldedSchemes(plan)
 	if err != nil {
@@ -145,7 +146,7 @@ func formInSteps(cmd *cobra.Command, conn *connection, request cluster.InitReque
 }
 
 // request takes the source's settings, and says where it departs from them unasked.
-func (f *restoreFlags) request(plan *cold.Plan, out io.Writer) (request cluster.InitRequest, err error) {
+func (f *restoreFlags) request(plan *backup.Plan, out io.Writer) (request cluster.InitRequest, err error) {
 	request = cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: f.stores}
 	s := &request.Settings
 	if s.ColdURL != "" && f.coldURL == "" {
@@ -201,7 +202,7 @@ func describePassedOver(out io.Writer, unfinished, outranked int64) {
 	}
 }
 
-func describeRestored(out io.Writer, plan *cold.Plan) {
+func describeRestored(out io.Writer, plan *backup.Plan) {
 	which := "stamped"
 	if plan.FromBackup {
 		which = "that were acknowledged"

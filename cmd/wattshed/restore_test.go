@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local"
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 func TestARestoreKeepsWhatTheSourcesRetentionWouldExpire(t *testing.T) {
@@ -23,7 +23,7 @@ func TestARestoreKeepsWhatTheSourcesRetentionWouldExpire(t *testing.T) {
 		{age: 40*day + time.Hour, want: 47 * day},
 		{age: 40 * day, given: 20 * day, want: 20 * day},
 	} {
-		plan := &cold.Plan{Oldest: time.Now().Add(-c.age).UnixNano()}
+		plan := &backup.Plan{Oldest: time.Now().Add(-c.age).UnixNano()}
 		plan.Portrait = &cluster.Portrait{Settings: source}
 		var said strings.Builder
 		request, err := (&restoreFlags{stores: 3, coldURL: "http://new/cold", cold: c.given}).request(plan, &said)

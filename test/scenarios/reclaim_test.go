@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 func TestAGroupThatLosesEveryDiskGetsItsHotBlocksBackFromTheBucket(t *testing.T) {
@@ -47,7 +47,7 @@ func (r *rig) awaitMirrored(url string, until time.Time) {
 	objects, err := bucket.OpenS3(url, nil)
 	r.must(err)
 	localtest.Eventually(r.T, func() error {
-		plan, err := cold.NewTier(sched.Real{}, objects, 0).PlanRestore(url, "", math.MaxInt64)
+		plan, err := backup.NewArchive(sched.Real{}, objects).PlanRestore(url, "", math.MaxInt64)
 		if err == nil && (plan.Until < until.UnixNano() || len(plan.Unknown) > 0) {
 			err = fmt.Errorf("the bucket has all before %v, but for the groups %v", time.Unix(0, plan.Until), plan.Unknown)
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/command/local/localtest"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 var restoredUntil = regexp.MustCompile(`holds all points .* before (\S+)\.`)
@@ -47,7 +47,7 @@ func (r *rig) checkLastTwoAreKept(backups *switchedStore, first []string, betwee
 	}
 	objects, err := bucket.OpenS3(backups.url+"/grid", nil)
 	r.must(err)
-	plan, err := cold.NewTier(sched.Real{}, objects, 0).PlanRestore("", "", between.UnixNano())
+	plan, err := backup.NewArchive(sched.Real{}, objects).PlanRestore("", "", between.UnixNano())
 	r.must(err)
 	if manifests := backups.objects("manifest-"); len(manifests) != 2*len(plan.Origins) || plan.Until > between.UnixNano() || len(plan.Lacks) > 0 {
 		r.Errorf("the bucket has %v, and the earlier backup is %+v", manifests, plan)

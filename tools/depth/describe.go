@@ -13,7 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 // metric adds up a metric, named by the end of its name, over the stores.
@@ -63,7 +63,7 @@ func (s *served) describe(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reports, err := cold.NewTier(sched.Real{}, objects, 0).Check(false)
+	reports, err := backup.NewArchive(sched.Real{}, objects).Check(false)
 	var segments, points, rows, bytes, unlisted int64
 	for _, r := range reports {
 		segments, points, rows, bytes, unlisted = segments+r.Segments, points+r.Points, rows+r.Rows, bytes+r.SummaryBytes, unlisted+r.Unlisted

@@ -21,6 +21,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 	"github.com/veltra-grid/wattshed/test/breadth"
 )
 
@@ -143,7 +144,9 @@ func (g *agingGroup) HeldByMajority([]string) bool { return true }
 
 func (g *agingGroup) Portrait() *cluster.Portrait { return nil }
 
-func (g *agingGroup) SealedSnapshot() (cold.Snapshot, error) { return g.engine.SealedSnapshot(), nil }
+func (g *agingGroup) SealedSnapshot() (objstore.Snapshot, error) {
+	return g.engine.SealedSnapshot(), nil
+}
 
 func (g *agingGroup) Commit(edit []byte) ([]byte, error) {
 	g.sim.Sleep(g.sim.Between(0, 100*time.Millisecond))

@@ -10,7 +10,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const (
@@ -48,23 +49,23 @@ var errBackupLeft = errors.New("no one waits for the backup any more")
 // backups holds a leader's latest work for backups, oldest first. It copies one part at a time.
 type backups struct {
 	mu     sync.Mutex
-	latest []*backup
+	latest []*backupWork
 	ended  sched.Watch
 }
 
 // find returns the work for one step of a backup, or nil.
-func (all *backups) find(id string, step backupStep) *backup {
-	if i := slices.IndexFunc(all.latest, func(b *backup) bool { return b.Request.ID == id && b.step() == step }); i >= 0 {
+func (all *backups) find(id string, step backupStep) *backupWork {
+	if i := slices.IndexFunc(all.latest, func(b *backupWork) bool { return b.Request.ID == id && b.step() == step }); i >= 0 {
 		return all.latest[i]
 	}
 	return nil
 }
 
-// backup's own fields are guarded by the mutex of its backups.
-type backup struct {
-	cold.Backup
+// backupWork's own fields are guarded by the mutex of its backups.
+type backupWork struct {
+	backup.Job
 	// copied is the work that made the group's part, if this work closes the same backup.
-	copied  *cold.Backup
+	copied  *backup.Job
 	lease   sched.Deadline
 	running bool
 	whole   bool
@@ -72,7 +73,7 @@ type backup struct {
 	troubled error
 }
 
-func (b *backup) step() backupStep { return stepOf(&b.Request) }
+func (b *backupWork) step() backupStep { return stepOf(&b.Request) }
 
 func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 	r, body, err := s.leaderFor(req)
@@ -102,7 +103,7 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 		if b.whole {
 			progress.Trouble, progress.Refused = "", false
 		} else if b.troubled != nil {
-			progress.Trouble, progress.Refused, b.troubled = b.troubled.Error(), errors.Is(b.troubled, cold.ErrNotPut), nil
+			progress.Trouble, progress.Refused, b.troubled = b.troubled.Error(), errors.Is(b.troubled, objstore.ErrNotPut), nil
 		}
 		return b.whole
 	})
@@ -111,24 +112,24 @@ func (s *Store) serveBackup(req *rpc.Request) ([]byte, error) {
 
 // backUp renews the lease of some work, which it starts if need be. It returns nil while another part is being copied whose
 // caller is still asking.
-func (m *machine) backUp(request cluster.BackupRequest) *backup {
+func (m *machine) backUp(request cluster.BackupRequest) *backupWork {
 	rt, all, step := m.store.rt, &m.backups, stepOf(&request)
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	b := all.find(request.ID, step)
 	if b == nil || !b.running && !b.whole {
-		rival := func(other *backup) bool { return step == copyPart && other.step() == copyPart && other.running }
-		if slices.ContainsFunc(all.latest, func(other *backup) bool { return rival(other) && other.lease.Left() > backupLease-backupYields }) {
+		rival := func(other *backupWork) bool { return step == copyPart && other.step() == copyPart && other.running }
+		if slices.ContainsFunc(all.latest, func(other *backupWork) bool { return rival(other) && other.lease.Left() > backupLease-backupYields }) {
 			return nil
 		}
-		all.latest = slices.DeleteFunc(all.latest, func(other *backup) bool { return other == b || rival(other) })
-		b = &backup{running: true}
+		all.latest = slices.DeleteFunc(all.latest, func(other *backupWork) bool { return other == b || rival(other) })
+		b = &backupWork{running: true}
 		if part := all.find(request.ID, copyPart); step == closeBackup && part != nil && part.whole {
-			b.copied = &part.Backup
+			b.copied = &part.Job
 		}
 		b.Request, b.GroupID, b.Group, b.Editor, b.Scheduler = request, m.replica.Group, m, m.engine.Editor(), m.store.host.Scheduler
-		b.Snapshot, b.Portrait, b.Stopped = m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
-		if i := slices.IndexFunc(all.latest, func(other *backup) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
+		b.Own, b.Snapshot, b.Portrait, b.Stopped = m.store.tier.Store, m.trustedSnapshot, m.freshPortrait, func() error { return m.backupStopped(b) }
+		if i := slices.IndexFunc(all.latest, func(other *backupWork) bool { return !other.running }); i >= 0 && len(all.latest) >= backupsKept {
 			all.latest = slices.Delete(all.latest, i, i+1)
 		}
 		all.latest = append(all.latest, b)
@@ -138,7 +139,7 @@ func (m *machine) backUp(request cluster.BackupRequest) *backup {
 	return b
 }
 
-func (m *machine) backupStopped(b *backup) error {
+func (m *machine) backupStopped(b *backupWork) error {
 	leading := m.Leading()
 	m.backups.mu.Lock()
 	defer m.backups.mu.Unlock()
@@ -148,7 +149,7 @@ func (m *machine) backupStopped(b *backup) error {
 	return nil
 }
 
-func (m *machine) runBackup(b *backup) {
+func (m *machine) runBackup(b *backupWork) {
 	for running := true; running; {
 		err := m.attemptBackup(b)
 		running = err != nil && b.Stopped() == nil
@@ -165,12 +166,12 @@ func (m *machine) runBackup(b *backup) {
 	}
 }
 
-func (m *machine) attemptBackup(b *backup) error {
+func (m *machine) attemptBackup(b *backupWork) error {
 	if b.step() == makeRoom {
-		return m.store.tier.MakeRoom(&b.Backup)
+		return b.MakeRoom()
 	}
 	if b.step() == copyPart {
-		err := m.store.tier.BackUp(&b.Backup)
+		err := b.Copy()
 		m.damage(err)
 		return err
 	}
@@ -180,7 +181,7 @@ func (m *machine) attemptBackup(b *backup) error {
 			m.store.log.Warn("cannot back up the folded schemes", "error", err)
 		}
 	}
-	if err := m.store.tier.Record(&b.Backup); err != nil {
+	if err := b.Record(); err != nil {
 		return err
 	}
 	if err := b.Prune(b.copied); err != nil {
@@ -191,7 +192,7 @@ func (m *machine) attemptBackup(b *backup) error {
 
 // trustedSnapshot fails, as a read does, while the group may lack points for which no gap stands yet. It also waits for
 // a new leader's first look at the cold store, unless that is away.
-func (m *machine) trustedSnapshot() (cold.Snapshot, error) {
+func (m *machine) trustedSnapshot() (objstore.Snapshot, error) {
 	if err := m.doubt(); err != nil {
 		return nil, err
 	}

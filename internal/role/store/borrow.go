@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -189,7 +190,7 @@ func (m *machine) startLoans() {
 	if origin == nil && !m.Borrows() {
 		return
 	}
-	loans, manifest := &cold.Loans{Tier: m.store.tier, Group: m}, cmp.Or(origin, new(cluster.Origin)).Manifest
+	loans, manifest := &backup.Loans{Store: m.store.tier.Store, Group: m}, cmp.Or(origin, new(cluster.Origin)).Manifest
 	step := func() (more bool, err error) {
 		if m.Leading() {
 			err = loans.Renew(m.Catalog(), m.borrower.url, m.borrower.owed(), manifest)

@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // sourcePatience is how long a replica's reads of its source may fail before that is a problem.
@@ -66,7 +66,7 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 	case errors.Is(trouble.err, syscall.ENOSPC):
 		add(cluster.Problemf("disk_full", "Store %s has no room for the blocks that it has yet to restore, and reads them from the source. "+
 			"Enlarge its disk, or shorten the hot retention.", s.host.Name))
-	case errors.Is(trouble.err, cold.ErrDamaged):
+	case errors.Is(trouble.err, objstore.ErrDamaged):
 		add(cluster.Problemf("cold_damaged", "The source of the restore is damaged (%v). Put a sound copy of that object in its place, or restore another backup.", trouble.err))
 	default:
 		add(cluster.Problemf("cold_unreadable", "The source of the restore cannot be read, so reads of what is not copied yet fail. The stores' logs have its answer."))
@@ -85,7 +85,7 @@ func (b *borrower) blame(err error) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if block := b.absent(path.Base(corrupt.Path)); block != nil {
-		return fmt.Errorf("%w: %s: %s", cold.ErrDamaged, block.Object, corrupt.Reason)
+		return fmt.Errorf("%w: %s: %s", objstore.ErrDamaged, block.Object, corrupt.Reason)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const coldCacheBytes = 128 << 20
@@ -42,7 +43,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 
 func (m *machine) ID() (clusterID, folder string) {
 	clusterID = m.store.agent.View().Cluster
-	return clusterID, cold.Folder(clusterID, m.replica.Group)
+	return clusterID, objstore.Folder(clusterID, m.replica.Group)
 }
 
 func (m *machine) Bucket() cluster.BucketState { return m.store.agent.View().Bucket }
@@ -65,14 +66,14 @@ func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
 
 func (m *machine) Portrait() *cluster.Portrait { return m.store.agent.View().Portrait() }
 
-func (m *machine) SealedSnapshot() (cold.Snapshot, error) {
+func (m *machine) SealedSnapshot() (objstore.Snapshot, error) {
 	return ifComplete(m.engine.SealedSnapshot())
 }
 
-func (m *machine) wholeSnapshot() (cold.Snapshot, error) { return ifComplete(m.engine.Snapshot()) }
+func (m *machine) wholeSnapshot() (objstore.Snapshot, error) { return ifComplete(m.engine.Snapshot()) }
 
 // ifComplete refuses the snapshot of a replica that is closed, or lacks points of its group's.
-func ifComplete(s *hot.Snapshot) (cold.Snapshot, error) {
+func ifComplete(s *hot.Snapshot) (objstore.Snapshot, error) {
 	if s.Catalog() == nil {
 		return nil, errClosed
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window"
 )
@@ -32,7 +32,7 @@ const (
 
 // restoredState fills a replica's folder from the bucket, and returns the state to open it with.
 func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.Origin) (saved state, err error) {
-	image, err := s.tier.OpenImage(origin)
+	image, err := backup.OpenImage(s.tier.Store, origin)
 	if err != nil {
 		return saved, err
 	}
@@ -81,7 +81,7 @@ func (s *Store) download(r *consensus.Replica, attempt func() error) (err error)
 }
 
 // withTail returns the state of an engine with the image's blocks, and its tail in the open window.
-func (s *Store) withTail(image *cold.Image, files disk.FS, dir string) (saved []byte, err error) {
+func (s *Store) withTail(image *backup.Image, files disk.FS, dir string) (saved []byte, err error) {
 	saved, err = hot.StateOf(image.First)
 	if err != nil {
 		return nil, err
@@ -150,7 +150,7 @@ func (l *tailLoader) flush() ([]byte, error) {
 }
 
 // extentsOf gives each of a group's partitions its own bounds, since no record is left of where its points really lie.
-func extentsOf(image *cold.Image, group timeline.GroupID) (all []extent, err error) {
+func extentsOf(image *backup.Image, group timeline.GroupID) (all []extent, err error) {
 	if image.Cluster == nil {
 		return nil, nil
 	}

@@ -19,8 +19,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Salvage writes again the points that a copy holds and its group lacks. They take the ordinary way through the log,
@@ -80,23 +80,23 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 			if fetched = append(fetched, name); err == nil {
 				continue
 			}
-			awaited = awaited || !errors.Is(err, cold.ErrDamaged)
+			awaited = awaited || !errors.Is(err, objstore.ErrDamaged)
 		}
 		damaged = append(damaged, name)
 		surplus.LeaveOut(corrupt)
 	}
 }
 
-// mendCopy replaces a damaged block in the links to a copy by the cold store's. It fails with cold.ErrDamaged if that has none.
+// mendCopy replaces a damaged block in the links to a copy by the cold store's. It fails with objstore.ErrDamaged if that has none.
 func (s *Store) mendCopy(surplus consensus.Surplus, name string) error {
 	view := s.agent.View()
 	var saved state
 	if view.Settings.ColdURL == "" || json.Unmarshal(surplus.State, &saved) != nil {
-		return cold.ErrDamaged
+		return objstore.ErrDamaged
 	}
 	own, err := hot.CatalogOf(saved.Hot, surplus.Dir)
 	if err != nil {
-		return cold.ErrDamaged
+		return objstore.ErrDamaged
 	}
 	copied, ok := copyOf(own, name)
 	if !ok { // it may have been made after the checkpoint
@@ -108,7 +108,7 @@ func (s *Store) mendCopy(surplus consensus.Surplus, name string) error {
 			return errReclaiming
 		}
 		if copied, ok = copyOf(theirs, name); !ok {
-			return cold.ErrDamaged
+			return objstore.ErrDamaged
 		}
 	}
 	return s.tier.Source("").Download(copied, s.host.FS, surplus.Dir, s.host.Scheduler, func() error { return nil })

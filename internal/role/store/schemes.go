@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 // The leader of schemeKeeper copies the folded schemes to the cold store, and looks for a new fold at each schemePause.
@@ -33,7 +34,7 @@ func (m *machine) keepSchemes(url string) error {
 	if view.Timeline.Past().Version == 0 {
 		return nil
 	}
-	return m.store.tier.KeepSchemes(url, view.Cluster, view.Timeline.Past().Version, func(from int64) ([]timeline.Scheme, error) {
+	return backup.KeepSchemes(m.store.tier.Store, url, view.Cluster, view.Timeline.Past().Version, func(from int64) ([]timeline.Scheme, error) {
 		folded, err := m.store.agent.History(view.Timeline, from, timeline.Open)
 		return folded.Schemes, err
 	})

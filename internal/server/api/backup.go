@@ -10,7 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 // groupsAtOnce bounds the calls of a request that goes to every group.
@@ -27,7 +27,7 @@ func BackupRoutes(groups Groups, control Control) []Route {
 }
 
 func (s backups) advance(r *http.Request) (any, error) {
-	var b cold.Run
+	var b backup.Run
 	if err := readJSON(r, &b); err != nil {
 		return nil, err
 	}

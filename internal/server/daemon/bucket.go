@@ -12,7 +12,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/server/auth"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const (
@@ -53,13 +54,13 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, 
 	switch {
 	case err != nil:
 	case req.Backup && strings.TrimSuffix(req.URL, "/") == strings.TrimSuffix(view.Settings.ColdURL, "/"):
-		err = cold.ErrOwnBucket
+		err = objstore.ErrOwnBucket
 	case req.Backup:
-		err = p.claimBucket(view, objects, req.URL, func(b bucket.Bucket, id string) error { return cold.MarkBackup(b, id, p.agent.Site()) })
+		err = p.claimBucket(view, objects, req.URL, func(b bucket.Bucket, id string) error { return backup.Mark(b, id, p.agent.Site()) })
 	case view.Formed() && view.Settings.ColdURL != "" && view.Bucket != cluster.BucketUnused:
 		err = p.recognizeBucket(view, objects)
 	default:
-		err = p.claimBucket(view, objects, req.URL, cold.Mark)
+		err = p.claimBucket(view, objects, req.URL, objstore.Mark)
 	}
 	return struct{}{}, final(err)
 }
@@ -67,7 +68,7 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, 
 // final keeps a caller from retrying a refusal.
 func final(err error) error {
 	switch {
-	case errors.Is(err, cold.ErrBackup) || errors.Is(err, cold.ErrOwnBucket) || errors.Is(err, cold.ErrOtherSite):
+	case errors.Is(err, objstore.ErrBackup) || errors.Is(err, objstore.ErrOwnBucket) || errors.Is(err, backup.ErrOtherSite):
 		return rpc.Errorf(rpc.Conflict, "%v", err)
 	case bucket.Refused(err):
 		return rpc.Errorf(rpc.Conflict, "every store needs a key that may write, read, list and delete in the bucket: %v", err)
@@ -78,7 +79,7 @@ func final(err error) error {
 }
 
 func (p *process) recognizeBucket(view *cluster.View, objects *bucket.S3) error {
-	own, err := cold.Holds(objects, view.Cluster)
+	own, err := objstore.Holds(objects, view.Cluster)
 	switch {
 	case err != nil:
 		return err
@@ -92,7 +93,7 @@ func (p *process) claimBucket(view *cluster.View, objects *bucket.S3, url string
 	if err := objects.Create(); err != nil {
 		return err
 	}
-	occupant, err := cold.Occupant(objects, view.Cluster)
+	occupant, err := objstore.Occupant(objects, view.Cluster)
 	if occupant != "" {
 		return rpc.Errorf(rpc.Conflict, "the bucket holds the cluster %s; give another bucket, or add a prefix, as in %s/second",
 			occupant, strings.TrimSuffix(url, "/"))
@@ -100,7 +101,7 @@ func (p *process) claimBucket(view *cluster.View, objects *bucket.S3, url string
 	if err == nil {
 		err = p.prove(objects)
 	}
-	if bucket.MayBeFull(err) && cold.HoldsBackups(objects, view.Cluster) {
+	if bucket.MayBeFull(err) && objstore.HoldsBackups(objects, view.Cluster) {
 		err = nil // A backup makes room, or fails by itself.
 	}
 	if err != nil {
@@ -142,7 +143,7 @@ func (p *process) tryBucket(view *cluster.View) error {
 	if err != nil {
 		return err
 	}
-	if own, _ := cold.Holds(objects, view.Cluster); !own {
+	if own, _ := objstore.Holds(objects, view.Cluster); !own {
 		return nil
 	}
 	return p.prove(objects)

@@ -12,7 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 func TestBackupsThatFailDeleteNothingOfTheLastWholeOne(t *testing.T) {
@@ -171,11 +171,11 @@ func TestBackupsThatOverlapStillPrune(t *testing.T) {
 		s.buckets[other].MaxDelay, s.buckets[backupURL].MaxDelay = 300*time.Millisecond, 300*time.Millisecond
 		for range 4 {
 			s.writeFor(1)
-			runs := []*cold.Run{{}, {}}
+			runs := []*backup.Run{{}, {}}
 			runs[1].URL = other
 			for limit := sched.After(s, 2*time.Minute); !runs[0].Whole || !runs[1].Whole; {
 				s.require(limit.Left() > 0, "the backups do not end: %+v and %+v", runs[0], runs[1])
-				for _, run := range slices.DeleteFunc(slices.Clone(runs), func(run *cold.Run) bool { return run.Whole }) {
+				for _, run := range slices.DeleteFunc(slices.Clone(runs), func(run *backup.Run) bool { return run.Whole }) {
 					s.run("backing up", func(h *host) error { return s.advanceBackup(h, run, time.Nanosecond) })
 				}
 			}
@@ -275,7 +275,7 @@ func TestASavedBackupRestores(t *testing.T) {
 
 func TestABackupThatIsRefusedPrunesAsTheLastWholeOneWould(t *testing.T) {
 	inSaver(t, 12*time.Second, func(s *saver) {
-		var whole *cold.Run
+		var whole *backup.Run
 		for range 4 {
 			s.writeFor(10)
 			whole = s.backUp(time.Hour)

@@ -7,7 +7,7 @@ var coldBugs = []bug{
 		{"storage/catalog/edit.go", "c.Blocks, c.Below = slices.Concat(cut,", "c.Sealed = max(c.Sealed, e.To)\nc.Blocks, c.Below = slices.Concat(cut,"},
 	}},
 	{"sweep an upload in progress", ordinary, []edit{
-		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.until < c.RetainedFrom\n\t}\n\treturn !c.Uploads(o.Revision) &&", "return"},
+		{"storage/cold/sweep.go", "if !c.Committed(o.Stamp) {\n\t\treturn o.Until < c.RetainedFrom\n\t}\n\treturn !c.Uploads(o.Revision) &&", "return"},
 	}},
 	{"adopt a manifest that the log did not commit", ordinary.under("drill on copied disks", "kill"), []edit{
 		{"role/store/cold.go", "return m.group().RebuiltAt", "return m.store.rt.Now() - int64(m.store.rt.Elapsed())"},
@@ -28,9 +28,9 @@ var coldBugs = []bug{
 		{"role/store/borrow.go", "b.owing = len(saved.Copies) > 0", "b.owing = false"},
 	}},
 	{"prune what a backup needs", ordinary, []edit{
-		{"storage/cold/prune.go", "needed[name] = true", "needed[name] = false"},
+		{"storage/backup/prune.go", "needed[name] = true", "needed[name] = false"},
 	}},
 	{"a backup lacks the open window", ordinary, []edit{
-		{"storage/cold/backup.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
+		{"storage/backup/job.go", "point.Selector{From: sealed, To: math.MaxInt64}", "point.Selector{From: sealed, To: min(sealed, math.MaxInt64)}"},
 	}},
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
 )
 
 // Some trials end with the loss of every disk. A cluster of another shape is then restored, from the cold store or from
@@ -84,8 +84,8 @@ func (t *trial) backUp(patience time.Duration) error {
 }
 
 // runBackup does what `wattshed backup` does, for as long as its patience lasts.
-func (s *site) runBackup(keep, patience time.Duration) (*cold.Run, error) {
-	run := &cold.Run{}
+func (s *site) runBackup(keep, patience time.Duration) (*backup.Run, error) {
+	run := &backup.Run{}
 	for deadline := sched.After(s, patience); !run.Whole; s.Sleep(100 * time.Millisecond) {
 		// A backup that began in the storm can outlast the cluster.
 		routers := s.with(cluster.Router)
@@ -102,7 +102,7 @@ func (s *site) runBackup(keep, patience time.Duration) (*cold.Run, error) {
 }
 
 // advanceBackup does what a router does with one request.
-func (s *site) advanceBackup(h *host, run *cold.Run, keep time.Duration) error {
+func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error {
 	view, err := h.node.Agent.Fresh(time.Second)
 	if err != nil || !view.Formed() {
 		return errors.Join(err, errors.New("the cluster cannot be backed up"))
@@ -242,8 +242,8 @@ func (t *trial) loseEverything() {
 }
 
 // planRestore returns nil if the bucket may rightly be refused. The cluster was last at site.
-func (t *trial) planRestore(source *sim.Bucket, site uint64) *cold.Plan {
-	tier := cold.NewTier(t, source.Objects, 0)
+func (t *trial) planRestore(source *sim.Bucket, site uint64) *backup.Plan {
+	tier := backup.NewArchive(t, source.Objects)
 	plan, err := tier.PlanRestore(sourceURL, "", math.MaxInt64)
 	// A bucket that a drill also wrote until lately has two histories, and only an operator can choose. So has one with a
 	// drill at other addresses that could be the cluster after a move: it took points, or the cluster has moved too.
@@ -285,7 +285,7 @@ func (s *site) independent() error {
 }
 
 // restoreFrom does what `wattshed restore` does, while a store loses power.
-func (t *trial) restoreFrom(plan *cold.Plan, source *sim.Bucket) *site {
+func (t *trial) restoreFrom(plan *backup.Plan, source *sim.Bucket) *site {
 	heir := newSite(t.World, nil)
 	heir.realm, heir.log, heir.buckets[sourceURL] = "heir: ", t.log, source
 	heir.control = []string{heir.addHost("", cluster.Control, cluster.Router).Addr}
@@ -301,10 +301,10 @@ func (t *trial) restoreFrom(plan *cold.Plan, source *sim.Bucket) *site {
 }
 
 // formBy restores a cluster through its first host.
-func (s *site) formBy(plan *cold.Plan, source *sim.Bucket) {
+func (s *site) formBy(plan *backup.Plan, source *sim.Bucket) {
 	request := cluster.InitRequest{Settings: plan.Portrait.Settings, Stores: len(s.with(cluster.Store))}
 	request.Settings.Replicas = 3
-	folded, err := cold.NewTier(s, source.Objects, 0).FoldedSchemes(plan)
+	folded, err := backup.NewArchive(s, source.Objects).FoldedSchemes(plan)
 	steps, failure := plan.Steps(folded)
 	if err := errors.Join(err, failure); err != nil {
 		s.Fail(err)

@@ -16,7 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/sim"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 func TestARestoredClusterKeepsItsSourcesHorizonAndRevocations(t *testing.T) {
@@ -197,7 +197,7 @@ func TestAClusterIsRestoredFromTheBucketOfOneThatStillBorrowed(t *testing.T) {
 			contents{name: data}.putInto(s.cold.Objects)
 		}
 		reports, err := tier.Check(true)
-		s.require(err == nil && slices.ContainsFunc(reports, func(r cold.GroupReport) bool { return len(r.Problems) > 0 }),
+		s.require(err == nil && slices.ContainsFunc(reports, func(r backup.GroupReport) bool { return len(r.Problems) > 0 }),
 			"the borrowed segments are damaged, and the check gives %+v and %v", reports, err)
 	})
 }
@@ -325,7 +325,7 @@ func TestTheBucketOfARunningClusterIsToldFromThatOfALostOne(t *testing.T) {
 			return tierOf(source.Objects).CheckStill(plan)
 		}
 		for range 10 {
-			s.require(errors.Is(watch(s.cold), cold.ErrSourceRuns), "an idle cluster was taken for a lost one")
+			s.require(errors.Is(watch(s.cold), backup.ErrSourceRuns), "an idle cluster was taken for a lost one")
 			s.Sleep(s.Between(0, 2*time.Second))
 		}
 		s.lose()

@@ -18,7 +18,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
-	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/backup"
 )
 
 // guarded is a bucket whose calls a test can watch and refuse.
@@ -113,16 +113,16 @@ func (s *saver) writeFor(seconds int) {
 	}
 }
 
-func (s *saver) backUp(keep time.Duration) *cold.Run {
+func (s *saver) backUp(keep time.Duration) *backup.Run {
 	run, err := s.runBackup(keep, time.Minute)
 	s.must(err)
 	return run
 }
 
 // tierOf reads a bucket with no delay, so that nothing else runs meanwhile.
-func tierOf(b bucket.Bucket) *cold.Tier { return cold.NewTier(sched.Real{}, b, 0) }
+func tierOf(b bucket.Bucket) *backup.Archive { return backup.NewArchive(sched.Real{}, b) }
 
-func (s *saver) plan(source *sim.Bucket) *cold.Plan {
+func (s *saver) plan(source *sim.Bucket) *backup.Plan {
 	plan, err := tierOf(source.Objects).PlanRestore(sourceURL, "", math.MaxInt64)
 	s.must(err)
 	return plan
@@ -148,7 +148,7 @@ func (s *saver) lose() {
 }
 
 // restored loses the cluster, and forms another from a bucket. It calls prepare before that starts.
-func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *cold.Plan) {
+func (s *saver) restored(source *sim.Bucket, prepare ...func(*saver)) (*saver, *backup.Plan) {
 	s.lose()
 	heir := &saver{site: newSite(s.World, nil), acked: s.acked}
 	heir.realm, heir.buckets = s.realm+"heir: ", maps.Clone(s.buckets)

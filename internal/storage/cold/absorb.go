@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A stranded copy that cannot come back as a block is absorbed: the group adds those of its points that it lacks. The copy is
@@ -59,13 +60,13 @@ func (k *Keeper) absorbCopy(copied catalog.Copy, format cluster.Format) (gap clu
 	}
 	// A garbled read is no damage, and another bucket's lack of the object is none either.
 	for range 2 {
-		err = k.labour(k.ages.sweep, func(l *labour) error {
+		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error {
 			if format < cluster.Format2 {
-				return l.verifyCopy(copied)
+				return l.VerifyCopy(copied)
 			}
 			return k.offerCopy(l, copied, leave)
 		})
-		if !errors.Is(err, ErrDamaged) {
+		if !errors.Is(err, objstore.ErrDamaged) {
 			return gap, err
 		}
 		if err := k.claim(); err != nil {
@@ -76,11 +77,11 @@ func (k *Keeper) absorbCopy(copied catalog.Copy, format cluster.Format) (gap clu
 	return gap, nil
 }
 
-func (k *Keeper) offerCopy(l *labour, copied catalog.Copy, leave func(from, until int64)) error {
+func (k *Keeper) offerCopy(l *objstore.Labour, copied catalog.Copy, leave func(from, until int64)) error {
 	fields := len(k.settings.Fields)
 	points, values := &batch.Points{Fields: fields}, make([]point.Value, fields)
-	offer := func() error { return l.aside(func() error { return k.offer(points, leave) }) }
-	err := l.scanCopy(copied, func(series *point.Series) error {
+	offer := func() error { return l.Aside(func() error { return k.offer(points, leave) }) }
+	err := l.ScanCopy(copied, func(series *point.Series) error {
 		for i, stamp := range series.Times {
 			for field := range values {
 				values[field] = series.Values[field][i]
@@ -92,7 +93,7 @@ func (k *Keeper) offerCopy(l *labour, copied catalog.Copy, leave func(from, unti
 		}
 		return offer()
 	})
-	if err == nil || errors.Is(err, ErrDamaged) {
+	if err == nil || errors.Is(err, objstore.ErrDamaged) {
 		if failure := offer(); failure != nil {
 			return failure
 		}
@@ -102,7 +103,7 @@ func (k *Keeper) offerCopy(l *labour, copied catalog.Copy, leave func(from, unti
 
 // offer waits until the group has taken or refused each of the points, and then empties them.
 func (k *Keeper) offer(points *batch.Points, leave func(from, until int64)) error {
-	for ; k.editor.Leading(); sched.Sleep(k.tier.rt, k.Pause()) {
+	for ; k.editor.Leading(); sched.Sleep(k.tier.Runtime, k.Pause()) {
 		outcomes, err := k.group.AddClosed(points)
 		if err != nil {
 			return err

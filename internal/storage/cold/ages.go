@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const (
@@ -12,9 +13,7 @@ const (
 	// A merge joins up to fanIn segments. A level that would join fewer than minFanIn is not worth a rewrite.
 	fanIn    = 32
 	minFanIn = 4
-	// A cluster that has written no manifest for quietBeats of its beats is not running.
-	quietBeats = 8
-	// One that runs undisturbed writes another within silentBeats.
+	// A cluster that runs undisturbed writes a manifest within silentBeats.
 	silentBeats = 3
 )
 
@@ -45,9 +44,8 @@ func agesOf(s *cluster.Settings) ages {
 	width := multipleWithin(s.ColdBucket, min(day, s.HotRetention/6, widest))
 	a := ages{grace: min(15*time.Minute, s.ColdRetention/32), scrub: min(month, s.ColdRetention)}
 	a.sweep, a.retry = 8*a.grace, min(time.Minute, width/8)
-	// The beat follows a setting that cannot change, so a copy of the cluster knows that of its original.
-	a.beat = min(5*time.Minute, max(s.LateWindow/3, time.Second))
-	a.watch, a.wait = min(a.beat, 10*time.Second), max(min(day, s.ColdRetention/4), quietBeats*a.beat)
+	a.beat, a.wait = objstore.Beat(s), objstore.RivalWait(s)
+	a.watch = min(a.beat, 10*time.Second)
 	for previous := time.Duration(0); width/minFanIn >= previous; width = multipleWithin(width, min(widest, fanIn*min(width, month))) {
 		a.widths, previous = append(a.widths, int64(width)), width
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // leastDownloadRate is the bytes a second below which a long download is overdue.
@@ -26,20 +27,20 @@ func (t *Tier) Source(url string) Source { return Source{t, url} }
 
 // Reader reads a copy where it is.
 func (s Source) Reader(copied catalog.Copy) io.ReaderAt {
-	return copyReader{stripeReader{s.tier.homeOf(segment{Source: s.url}), fileOfCopy(copied)}}
+	return copyReader{objstore.FileOfCopy(copied).ReaderIn(s.tier.HomeOf(segment{Source: s.url}))}
 }
 
 type copyReader struct{ stripes io.ReaderAt }
 
 func (r copyReader) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := r.stripes.ReadAt(p, offset)
-	return n, blameBucket(err)
+	return n, objstore.BlameBucket(err)
 }
 
 // Download puts a copy into a folder, under its block's name. It asks stopped after each object.
 func (s Source) Download(copied catalog.Copy, fsys disk.FS, dir string, scheduler *sched.Scheduler, stopped func() error) error {
 	err := s.download(copied, fsys, dir, scheduler, stopped)
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, objstore.ErrDamaged) {
 		s.tier.suspect(copied.Object)
 	}
 	return err
@@ -50,8 +51,8 @@ func (s Source) download(copied catalog.Copy, fsys disk.FS, dir string, schedule
 	if err != nil {
 		return err
 	}
-	err = s.tier.labour(scheduler, time.Minute+time.Duration(copied.Bytes/leastDownloadRate)*time.Second, func(l *labour) error {
-		return fileOfCopy(copied).copyTo(pacedWriter{w, l, stopped}, l.readerOf(segment{Source: s.url}))
+	err = s.tier.Labour(scheduler, time.Minute+time.Duration(copied.Bytes/leastDownloadRate)*time.Second, func(l *objstore.Labour) error {
+		return objstore.FileOfCopy(copied).CopyTo(pacedWriter{w, l, stopped}, l.ReaderOf(segment{Source: s.url}))
 	})
 	if err != nil {
 		w.Abandon()
@@ -59,7 +60,7 @@ func (s Source) download(copied catalog.Copy, fsys disk.FS, dir string, schedule
 	}
 	got, err := w.Seal()
 	if err == nil && got != copied.Name {
-		err = errors.Join(fmt.Errorf("%w: %s does not match the hash in its name", ErrDamaged, copied.Object), fsys.Remove(path.Join(dir, got)))
+		err = errors.Join(fmt.Errorf("%w: %s does not match the hash in its name", objstore.ErrDamaged, copied.Object), fsys.Remove(path.Join(dir, got)))
 	}
 	return err
 }
@@ -67,7 +68,7 @@ func (s Source) download(copied catalog.Copy, fsys disk.FS, dir string, schedule
 // pacedWriter writes outside its labour's slices, since the disk may keep it waiting, and takes a turn for each write.
 type pacedWriter struct {
 	to      io.Writer
-	labour  *labour
+	labour  *objstore.Labour
 	stopped func() error
 }
 
@@ -75,7 +76,7 @@ func (w pacedWriter) Write(p []byte) (n int, err error) {
 	if err := w.stopped(); err != nil {
 		return 0, err
 	}
-	err = w.labour.aside(func() error {
+	err = w.labour.Aside(func() error {
 		n, err = w.to.Write(p)
 		return err
 	})

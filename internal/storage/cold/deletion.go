@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A deletion is decided on one state of the bucket, and may be carried out on an older copy that has been put in its place. There the
@@ -19,59 +20,59 @@ type deletion struct {
 	name string
 	data []byte
 	// newest is of a live segment. A bucket that lacks the object's replacement lacks that too.
-	newest object
+	newest objstore.Object
 }
 
 // deleteDead deletes an object whose time has not expired, if the bucket still has its newest segment.
-func (k *Keeper) deleteDead(o, newest object) error {
-	b := k.tier.bucket
+func (k *Keeper) deleteDead(o, newest objstore.Object) error {
+	b := k.tier.Bucket
 	if err := k.confirmDeletion(); err != nil {
 		return err
 	}
 	var data []byte
 	// The stores still have the points of a copy whose time is hot.
-	if !strings.Contains(o.name, copySuffix) || o.until <= k.catalog.Below {
-		data = make([]byte, min(o.size, maxManifestBytes))
-		if err := blameBucket(b.ReadAt(o.name, data, 0)); errors.Is(err, ErrDamaged) || err != nil && k.sweeper.unread == o.name {
+	if !strings.Contains(o.Name, objstore.CopySuffix) || o.Until <= k.catalog.Below {
+		data = make([]byte, min(o.Size, objstore.MaxManifestBytes))
+		if err := objstore.BlameBucket(b.ReadAt(o.Name, data, 0)); errors.Is(err, objstore.ErrDamaged) || err != nil && k.sweeper.unread == o.Name {
 			data = nil // Some services break off the read of a rotten object.
 		} else if err != nil {
-			k.sweeper.unread = o.name
+			k.sweeper.unread = o.Name
 			return err
 		}
 	}
-	if err := b.ReadAt(newest.name, make([]byte, 1), 0); err != nil {
+	if err := b.ReadAt(newest.Name, make([]byte, 1), 0); err != nil {
 		return err
 	}
 	if data == nil {
-		return bucket.DeleteBeside(b.Bucket, o.name, newest.name)
+		return bucket.DeleteBeside(b.Bucket, o.Name, newest.Name)
 	}
-	k.sweeper.unconfirmed = &deletion{o.name, data, newest}
-	if err := bucket.DeleteBeside(b.Bucket, o.name, newest.name); err != nil {
+	k.sweeper.unconfirmed = &deletion{o.Name, data, newest}
+	if err := bucket.DeleteBeside(b.Bucket, o.Name, newest.Name); err != nil {
 		return err // It may still take effect, so it is confirmed after the chore's rest.
 	}
 	if versioned, ok := b.Bucket.(bucket.Versioned); ok && versioned.KeepsVersions() {
-		_ = versioned.Purge(o.name, func(name string) bool { return name == o.name }) // The sweep reports versions that cannot go.
+		_ = versioned.Purge(o.Name, func(name string) bool { return name == o.Name }) // The sweep reports versions that cannot go.
 	}
 	return k.confirmDeletion()
 }
 
 // confirmDeletion undoes the last deletion, and fails, if the bucket has gone back.
 func (k *Keeper) confirmDeletion() error {
-	s, b := &k.sweeper, k.tier.bucket
+	s, b := &k.sweeper, k.tier.Bucket
 	d := s.unconfirmed
 	if d == nil {
 		return nil
 	}
-	found, err := has(b, d.newest.name)
+	found, err := objstore.Has(b, d.newest.Name)
 	if err != nil {
 		return err
 	}
-	if found || !k.editor.Catalog().InBucket(d.newest.owner) {
+	if found || !k.editor.Catalog().InBucket(d.newest.Owner) {
 		s.unconfirmed = nil
 		return nil
 	}
 	if err = k.claim(); err == nil {
-		found, err = has(b, d.name)
+		found, err = objstore.Has(b, d.name)
 	}
 	if err == nil && !found {
 		err = b.Put(d.name, bytes.NewReader(d.data), int64(len(d.data)))

@@ -9,20 +9,22 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 func TestADeletionInFlightTakesNothingFromABucketThatIsPutBack(t *testing.T) {
 	t.Parallel()
 	for _, answered := range []bool{true, false} {
-		r := newMergingRig(t)
-		r.quietFrom = origin + int64(10*time.Second)
-		l, k := r.newLeader()
-		r.mustRun(k, 28*time.Second, time.Second)
-		image, owed, failures := r.copyOfBucket(), r.catalog.Segments, 0
-		l.before = func(call string) error {
+		r := coldtest.NewMerging(t)
+		r.QuietFrom = coldtest.Origin + int64(10*time.Second)
+		l, k := newLeader(r)
+		r.MustRun(k, 28*time.Second, time.Second)
+		image, owed, failures := copyOfBucket(r), r.Applied.Segments, 0
+		l.Before = func(call string) error {
 			switch {
-			case call == "delete" && r.bucket != image && len(windowsOf(r.catalog.Segments)) == 1 && k.sweeper.next.Segments[0] == r.catalog.Segments[0]:
-				r.bucket = image
+			case call == "delete" && r.Objects != image && len(windowsOf(r.Applied.Segments)) == 1 && k.sweeper.next.Segments[0] == r.Applied.Segments[0]:
+				r.Objects = image
 				if !answered {
 					failures = 3
 				}
@@ -32,23 +34,23 @@ func TestADeletionInFlightTakesNothingFromABucketThatIsPutBack(t *testing.T) {
 			}
 			return nil
 		}
-		for r.bucket != image {
-			_ = r.run(k, time.Second, time.Second) // The sweep fails.
+		for r.Objects != image {
+			_ = r.Run(k, time.Second, time.Second) // The sweep fails.
 		}
-		_ = r.run(k, 5*time.Second, time.Second)
+		_ = r.Run(k, 5*time.Second, time.Second)
 		for _, s := range owed {
-			if !slices.Contains(r.objects(), s.Name+".sum.000000") {
+			if !slices.Contains(r.Names(), s.Name+".sum.000000") {
 				t.Errorf("%s is gone", s.Name)
 			}
 		}
-		_ = r.run(k, 2*time.Minute, time.Second)
-		r.audit(r.catalog)
+		_ = r.Run(k, 2*time.Minute, time.Second)
+		audit(r, r.Applied)
 	}
 }
 
 // witnessing is a cold-store that calls arriving before it carries out a deletion.
 type witnessing struct {
-	*leader
+	*coldtest.Leader
 	arriving func(name string)
 }
 
@@ -56,31 +58,31 @@ func (w witnessing) Delete(name string) error { return w.DeleteBeside(name, name
 
 func (w witnessing) DeleteBeside(name, witness string) error {
 	w.arriving(name)
-	if err := w.bucket.ReadAt(witness, make([]byte, 1), 0); err != nil {
+	if err := w.Objects.ReadAt(witness, make([]byte, 1), 0); err != nil {
 		return err
 	}
-	return w.bucket.Delete(name)
+	return w.Objects.Delete(name)
 }
 
 func TestADeletionThatOutlivesItsStoreTakesNothingFromABucketThatWasCopiedDuringTheMerge(t *testing.T) {
 	t.Parallel()
-	r := newMergingRig(t)
+	r := coldtest.NewMerging(t)
 	// The merged segment's points take two objects.
-	r.quietFrom, r.meters, r.interval = origin+int64(10*time.Second), 300, int64(time.Millisecond)
-	l, k := r.newLeader()
+	r.QuietFrom, r.Meters, r.Interval = coldtest.Origin+int64(10*time.Second), 300, int64(time.Millisecond)
+	l, k := newLeader(r)
 	var lost string
 	k.tier.minMergeRows = minMergeRows
-	k.tier.bucket.Bucket = witnessing{l, func(name string) {
-		if merged := r.catalog.Segments; lost == "" && len(merged) == 1 && merged[0].RawBytes > stripeBytes && strings.Contains(name, ".sum.") {
-			lost, l.before = name, func(string) error { return errors.New("the store is dead") }
-			_ = r.bucket.Delete(merged[0].Name + ".raw.000001") // It cannot fail.
+	k.tier.Bucket.Bucket = witnessing{l, func(name string) {
+		if merged := r.Applied.Segments; lost == "" && len(merged) == 1 && merged[0].RawBytes > objstore.StripeBytes && strings.Contains(name, ".sum.") {
+			lost, l.Before = name, func(string) error { return errors.New("the store is dead") }
+			_ = r.Objects.Delete(merged[0].Name + ".raw.000001") // It cannot fail.
 		}
 	}}
 	for lost == "" && r.Elapsed() < 2*time.Minute {
-		_ = r.run(k, time.Second, time.Second) // The sweep fails.
+		_ = r.Run(k, time.Second, time.Second) // The sweep fails.
 	}
-	if !slices.Contains(r.objects(), lost) {
-		t.Errorf("%q is gone, and the catalog has %+v", lost, r.catalog.Segments)
+	if !slices.Contains(r.Names(), lost) {
+		t.Errorf("%q is gone, and the catalog has %+v", lost, r.Applied.Segments)
 	}
 }
 
@@ -99,81 +101,81 @@ func (b *rotten) ReadAt(name string, p []byte, off int64) error {
 
 func TestADeadObjectThatCannotBeReadHoldsUpNoSweep(t *testing.T) {
 	t.Parallel()
-	r := newMergingRig(t)
-	r.quietFrom = origin + int64(10*time.Second)
-	l, _ := r.newLeader()
+	r := coldtest.NewMerging(t)
+	r.QuietFrom = coldtest.Origin + int64(10*time.Second)
+	l, _ := newLeader(r)
 	b := &rotten{Bucket: l}
 	k := NewTier(r, b, 1<<20).NewKeeper(l, catalog.NewEditor(l, r.Rand()), nil)
-	r.mustRun(k, 28*time.Second, time.Second)
-	first := r.catalog.Segments[0].Name
-	for r.catalog.InBucket(first) {
-		r.mustRun(k, time.Second, time.Second)
+	r.MustRun(k, 28*time.Second, time.Second)
+	first := r.Applied.Segments[0].Name
+	for r.Applied.InBucket(first) {
+		r.MustRun(k, time.Second, time.Second)
 	}
 	b.name = first + ".sum.000000"
-	_ = r.run(k, 2*time.Minute, time.Second) // The first sweep fails.
-	if r.catalog.RetainedFrom > origin || slices.Contains(r.objects(), b.name) {
+	_ = r.Run(k, 2*time.Minute, time.Second) // The first sweep fails.
+	if r.Applied.RetainedFrom > coldtest.Origin || slices.Contains(r.Names(), b.name) {
 		t.Errorf("%s was not swept before it expired", b.name)
 	}
 }
 
 func TestALongSweepLetsManifestsThrough(t *testing.T) {
 	t.Parallel()
-	r := newMergingRig(t)
-	l, k := r.newLeader()
-	r.mustRun(k, 60*time.Second, time.Second)
+	r := coldtest.NewMerging(t)
+	l, k := newLeader(r)
+	r.MustRun(k, 60*time.Second, time.Second)
 	var junk []string // as of an upload that was abandoned
 	for i := range int64(100) {
-		junk = append(junk, file{name: segmentName(k.folder, r.catalog.Receipt.Announced, r.now) + ".sum"}.stripe(i))
-		r.put(junk[i], []byte("x"))
+		junk = append(junk, objstore.File{Name: objstore.SegmentName(k.folder, r.Applied.Receipt.Announced, r.Clock) + ".sum"}.Stripe(i))
+		r.PutObject(junk[i], []byte("x"))
 	}
 	var silence int64
-	l.before = func(call string) error {
+	l.Before = func(call string) error {
 		if call == "delete" {
-			r.now += int64(k.ages.beat / 10)
-			silence = max(silence, r.now-r.catalog.Written)
+			r.Clock += int64(k.ages.beat / 10)
+			silence = max(silence, r.Clock-r.Applied.Written)
 		}
 		return nil
 	}
-	r.mustRun(k, time.Minute, time.Second)
-	if slices.Contains(r.objects(), junk[len(junk)-1]) || silence > int64(silentBeats*k.ages.beat) {
+	r.MustRun(k, time.Minute, time.Second)
+	if slices.Contains(r.Names(), junk[len(junk)-1]) || silence > int64(silentBeats*k.ages.beat) {
 		t.Errorf("the sweep did not end, or kept the group silent for %v", time.Duration(silence))
 	}
 }
 
 // purging is a bucket with versions that calls before when it is about to remove some.
 type purging struct {
-	*versioned
+	*coldtest.Versioned
 	before func()
 }
 
 func (p purging) Purge(prefix string, chosen func(string) bool) error {
-	if slices.ContainsFunc(p.hidden, func(name string) bool { return strings.Contains(name, ".sum.") && strings.HasPrefix(name, prefix) }) {
+	if slices.ContainsFunc(p.Hidden, func(name string) bool { return strings.Contains(name, ".sum.") && strings.HasPrefix(name, prefix) }) {
 		p.before()
 	}
-	return p.versioned.Purge(prefix, chosen)
+	return p.Versioned.Purge(prefix, chosen)
 }
 
 func TestTheRemovalOfAVersionTakesNothingFromABucketThatIsPutBack(t *testing.T) {
 	t.Parallel()
-	r := newMergingRig(t)
-	r.quietFrom = origin + int64(10*time.Second)
-	l, k := r.newLeader()
-	r.mustRun(k, 28*time.Second, time.Second)
-	image, owed, b := r.copyOfBucket(), r.catalog, &versioned{Bucket: l}
+	r := coldtest.NewMerging(t)
+	r.QuietFrom = coldtest.Origin + int64(10*time.Second)
+	l, k := newLeader(r)
+	r.MustRun(k, 28*time.Second, time.Second)
+	image, owed, b := copyOfBucket(r), r.Applied, &coldtest.Versioned{Bucket: l}
 	// In the older copy, the versions that are being removed are the objects themselves.
-	k.tier.bucket.Bucket = purging{b, func() {
-		if r.bucket != image {
-			r.bucket = image
-			for _, name := range b.hidden {
+	k.tier.Bucket.Bucket = purging{b, func() {
+		if r.Objects != image {
+			r.Objects = image
+			for _, name := range b.Hidden {
 				_ = image.Delete(name) // It cannot fail.
 			}
 		}
 	}}
-	for r.bucket != image && r.Elapsed() < 2*time.Minute {
-		_ = r.run(k, time.Second, time.Second) // The sweep fails.
+	for r.Objects != image && r.Elapsed() < 2*time.Minute {
+		_ = r.Run(k, time.Second, time.Second) // The sweep fails.
 	}
-	if r.bucket != image {
+	if r.Objects != image {
 		t.Fatal("no version was removed")
 	}
-	r.audit(owed)
+	audit(r, owed)
 }

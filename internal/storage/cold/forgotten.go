@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // When every disk is put back to an older copy, only the bucket remembers what came after. A manifest names the last entry
@@ -37,7 +38,7 @@ func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 	}
 	due := now
 	// A copy that was started a moment before this cluster looks the same, but does not stay silent.
-	if ours.Written == 0 || theirs.Written-ours.Written < int64(quietBeats*k.ages.beat) {
+	if ours.Written == 0 || theirs.Written-ours.Written < int64(objstore.QuietBeats*k.ages.beat) {
 		due += silentBeats * k.ages.beat
 	}
 	f.histories = append(slices.DeleteFunc(f.histories, func(h history) bool { return theirs.Committed(h.last.Stamp()) }), history{*theirs, due})
@@ -47,7 +48,7 @@ func (k *Keeper) recall(theirs *catalog.Catalog, now time.Duration) {
 // clocks have been put back too.
 func (k *Keeper) whileRunning(r catalog.Receipt) bool {
 	age := time.Duration(k.group.Receipt().Clock - r.Clock)
-	return age >= 0 && age < k.tier.rt.Elapsed()-k.tier.started
+	return age >= 0 && age < k.tier.Runtime.Elapsed()-k.tier.started
 }
 
 // Vouched reports whether a leader has held the group's log against the bucket since this process started, as each does before
@@ -63,7 +64,7 @@ func (k *Keeper) reckon() error {
 	if len(f.histories) == 0 {
 		return nil
 	}
-	if i := slices.IndexFunc(f.histories, func(h history) bool { return k.tier.rt.Elapsed() >= h.due }); i >= 0 {
+	if i := slices.IndexFunc(f.histories, func(h history) bool { return k.tier.Runtime.Elapsed() >= h.due }); i >= 0 {
 		k.group.Heed(f.histories[i].last.Receipt.Echo)
 	}
 	return catalog.ErrOvertaken

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Health is what a Keeper last found of the bucket. It holds only while its replica leads.
@@ -27,7 +28,7 @@ type Health struct {
 }
 
 // WrongBucket reports whether the bucket answered, and is not the cluster's.
-func (h Health) WrongBucket() bool { return errors.Is(h.reaching, errWrongBucket) }
+func (h Health) WrongBucket() bool { return errors.Is(h.reaching, objstore.ErrWrongBucket) }
 
 // Searching reports whether the Keeper has yet to look for points that the group has forgotten, in a bucket that may have some.
 func (h Health) Searching() bool {

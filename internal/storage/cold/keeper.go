@@ -3,7 +3,6 @@ package cold
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Group is what a Keeper needs of one replica of a group. Anything that it returns may be stale.
@@ -30,7 +30,7 @@ type Group interface {
 	// Portrait is of the replica's view.
 	Portrait() *cluster.Portrait
 	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
-	SealedSnapshot() (Snapshot, error)
+	SealedSnapshot() (objstore.Snapshot, error)
 	// AddClosed stores those points of sealed time that the group lacks. One that it cannot take yet is Unavailable.
 	AddClosed(*batch.Points) ([]point.Outcome, error)
 	// Declare asks control to record a gap, and reports whether it has.
@@ -40,16 +40,6 @@ type Group interface {
 	Receipt() catalog.Receipt
 	Accounts(cluster.Echo) bool
 	Heed(cluster.Echo)
-}
-
-// Snapshot is a group's state at one position in its log.
-type Snapshot interface {
-	Catalog() *catalog.Catalog
-	// Scan returns the hot points, each once.
-	Scan(point.Selector) point.Cursor[point.Series]
-	// CopyBlock writes the bytes of one of the catalog's blocks, and then checks them.
-	CopyBlock(w io.Writer, name string) error
-	Release()
 }
 
 // Keeper does the chores of one group's cold tier. Any number may run for a group at once, however stale,
@@ -131,7 +121,7 @@ func (k *Keeper) Pause() time.Duration { return min(time.Second, agesOf(k.group.
 func (k *Keeper) Step() (worked bool, err error) {
 	for i := range k.chores {
 		c := &k.chores[i]
-		if !k.editor.Leading() || k.tier.rt.Elapsed() < c.notBefore {
+		if !k.editor.Leading() || k.tier.Runtime.Elapsed() < c.notBefore {
 			continue
 		}
 		k.settings, k.catalog = k.group.Settings(), k.editor.Catalog()
@@ -139,11 +129,11 @@ func (k *Keeper) Step() (worked bool, err error) {
 		did, failure := c.run()
 		if failure != nil && !errors.Is(failure, catalog.ErrOvertaken) && !errors.Is(failure, errUnmarked) {
 			if c.pressing == nil || !c.pressing() {
-				c.notBefore = k.tier.rt.Elapsed() + k.ages.retry
+				c.notBefore = k.tier.Runtime.Elapsed() + k.ages.retry
 			}
 			err = errors.Join(err, fmt.Errorf("cold %s: %w", c.name, failure))
 		}
-		worked, c.refused = worked || did && failure == nil, errors.Is(failure, ErrNotPut)
+		worked, c.refused = worked || did && failure == nil, errors.Is(failure, objstore.ErrNotPut)
 	}
 	k.health.update(func(h *Health) { h.Refused = slices.ContainsFunc(k.chores, func(c chore) bool { return c.refused }) })
 	return worked, err
@@ -188,4 +178,9 @@ func (k *Keeper) withUploadTurn(job func() (bool, error)) (bool, error) {
 	}
 	defer k.tier.uploads.Release(1)
 	return job()
+}
+
+// labour runs work that is overdue after some time.
+func (k *Keeper) labour(within time.Duration, work func(*objstore.Labour) error) error {
+	return k.tier.Labour(k.scheduler, max(within, k.settings.LateWindow), work)
 }

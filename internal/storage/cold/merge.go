@@ -8,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // minMergeRows is how many summaries a segment of a merge holds at least, unless it is the last: about 600 MB.
@@ -39,10 +40,10 @@ func (k *Keeper) merge() (bool, error) {
 	rows := max(k.tier.minMergeRows, catalog.UsageOf(sources).Rows/int64(len(inputs)))
 	return k.withUploadTurn(func() (bool, error) {
 		edit := catalog.Edit{Kind: catalog.Join, Inputs: catalog.Names(replaced), Segment: &merged}
-		err := k.addSegment(edit, func(l *labour, s *segment) (err error) {
+		err := k.addSegment(edit, func(l *objstore.Labour, s *segment) (err error) {
 			if err = k.uploadMerged(l, s, inputs, rows); err == nil {
 				// The catalog holds the count against that of the sources.
-				s.Points, _, err = l.count(*s, "", math.MaxInt64)
+				s.Points, _, err = l.Count(*s, "", math.MaxInt64)
 			}
 			return err
 		})
@@ -101,7 +102,7 @@ func windowsOf(segments []segment) (windows [][]segment) {
 }
 
 // uploadMerged fills s from the inputs, and ends it early at the first meter after so many summaries.
-func (k *Keeper) uploadMerged(l *labour, s *segment, inputs []segment, rows int64) error {
+func (k *Keeper) uploadMerged(l *objstore.Labour, s *segment, inputs []segment, rows int64) error {
 	info, rest, err := uploadJoined[point.Summaries](k, l, *s, inputs, rows)
 	s.Rows, s.SummaryBytes = info.Rows, info.Size
 	if rest != "" {
@@ -114,18 +115,18 @@ func (k *Keeper) uploadMerged(l *labour, s *segment, inputs []segment, rows int6
 	return err
 }
 
-func uploadJoined[T block.Piece](k *Keeper, l *labour, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
+func uploadJoined[T block.Piece](k *Keeper, l *objstore.Labour, merged segment, inputs []segment, rows int64) (info block.Info, rest string, err error) {
 	readers := make([]*block.Reader[T], len(inputs))
 	for i, s := range inputs {
-		r, err := openFile[T](l.readerOf(s), s, l.pages)
+		r, err := objstore.OpenFile[T](l.ReaderOf(s), s, k.tier.pages)
 		if err != nil {
 			return info, "", err
 		}
-		readers[i] = r.WithReadAhead(l.readAhead(scanBytes / len(inputs)))
+		readers[i] = r.WithReadAhead(l.ReadAhead(objstore.ScanBytes / len(inputs)))
 	}
 	info, err = upload[T](k, l, merged, func(out io.Writer) (info block.Info, err error) {
 		info, rest, err = block.Compact(out, readers, merged.Keys(), rows)
 		return info, err
 	})
-	return info, rest, blameBucket(err)
+	return info, rest, objstore.BlameBucket(err)
 }

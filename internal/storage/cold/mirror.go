@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // NewMirror returns a Keeper that copies the group's blocks to the bucket, and absorbs stranded copies. It needs a task of its
@@ -35,9 +36,9 @@ func (k *Keeper) mirror() (bool, error) {
 		return false, nil
 	}
 	edit := catalog.Edit{Kind: catalog.Mirror, Copy: &catalog.Copy{Block: *next}}
-	return true, k.withIntent(&edit, next.To, func(l *labour, name string) error {
+	return true, k.withIntent(&edit, next.To, func(l *objstore.Labour, name string) error {
 		edit.Copy.Object = name
-		return l.putFile(fileOfCopy(*edit.Copy), k.intentStands, func(w io.Writer) error { return hot.CopyBlock(w, next.Name) })
+		return l.PutFile(objstore.FileOfCopy(*edit.Copy), k.intentStands, func(w io.Writer) error { return hot.CopyBlock(w, next.Name) })
 	})
 }
 
@@ -51,7 +52,9 @@ func (k *Keeper) bringHome() (bool, error) {
 		own.Source = ""
 		return k.withUploadTurn(func() (bool, error) {
 			err := k.addSegment(catalog.Edit{Kind: catalog.BringHome, Inputs: []string{borrowed.Name}, Segment: &own},
-				func(l *labour, s *segment) error { return l.copySegment(k.tier, borrowed, *s, k.beforePut) })
+				func(l *objstore.Labour, s *segment) error {
+					return l.CopySegment(k.tier.Store, borrowed, *s, k.beforePut)
+				})
 			return true, k.blame(err, borrowed)
 		})
 	}
@@ -61,7 +64,7 @@ func (k *Keeper) bringHome() (bool, error) {
 // scrubCopy reads one copy back, at the pace that covers them all in a hot retention. A corrupt one is made again, while
 // the stores still have its block.
 func (k *Keeper) scrubCopy() (bool, error) {
-	copies, now := k.catalog.Copies, k.tier.rt.Elapsed()
+	copies, now := k.catalog.Copies, k.tier.Runtime.Elapsed()
 	if len(copies) == 0 || k.copyScrubDue == 0 {
 		k.copyScrubDue = now + k.ages.sweep
 	}
@@ -73,18 +76,20 @@ func (k *Keeper) scrubCopy() (bool, error) {
 		total += copied.Bytes
 	}
 	// A new Keeper starts at a random one, so that changes of leader do not favour the oldest.
-	k.copiesScrubbed = cmp.Or(k.copiesScrubbed, k.tier.rt.Rand()>>1) + 1
+	k.copiesScrubbed = cmp.Or(k.copiesScrubbed, k.tier.Runtime.Rand()>>1) + 1
 	copied := copies[k.copiesScrubbed%uint64(len(copies))]
-	verify := func() error { return k.labour(k.ages.sweep, func(l *labour) error { return l.verifyCopy(copied) }) }
+	verify := func() error {
+		return k.labour(k.ages.sweep, func(l *objstore.Labour) error { return l.VerifyCopy(copied) })
+	}
 	err := verify()
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, objstore.ErrDamaged) {
 		err = verify() // Forgetting a copy forgets all later ones, so a garbled read must not do it.
 	}
 	k.copyScrubDue = now + time.Duration(float64(k.settings.HotRetention)*float64(copied.Bytes)/float64(max(1, total)))
 	switch {
 	case !k.editor.Catalog().InBucket(copied.Object):
 		return false, nil
-	case errors.Is(err, ErrDamaged):
+	case errors.Is(err, objstore.ErrDamaged):
 		return true, errors.Join(err, k.edit(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{copied.Object}}))
 	}
 	return false, err

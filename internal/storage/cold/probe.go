@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 const (
@@ -30,9 +32,9 @@ type probe struct {
 func (t *Tier) Probe(clusterID string) {
 	p := &t.probe
 	p.mu.Lock()
-	p.open, p.askedAt = true, t.rt.Elapsed()
+	p.open, p.askedAt = true, t.Runtime.Elapsed()
 	p.mu.Unlock()
-	_, err := isMarked(t.bucket.Bucket, clusterID)
+	_, err := objstore.IsMarked(t.Bucket.Bucket, clusterID)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open, p.failure = false, err
@@ -43,7 +45,7 @@ func (t *Tier) Unreachable() error {
 	p := &t.probe
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.open && t.rt.Elapsed()-p.askedAt > hangsAfter {
+	if p.open && t.Runtime.Elapsed()-p.askedAt > hangsAfter {
 		return ErrHangs
 	}
 	return p.failure

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A bucket that is put back may lack a merged window, and still hold what that was made from. The window is then merged again.
@@ -45,12 +46,12 @@ func (r remake) next(c *catalog.Catalog) segment {
 
 // findRemake looks now and then for what the buckets can still give of the damaged windows.
 func (k *Keeper) findRemake() (bool, error) {
-	now, damaged := k.tier.rt.Elapsed(), k.catalog.Usage().Damaged
+	now, damaged := k.tier.Runtime.Elapsed(), k.catalog.Usage().Damaged
 	k.search.damaged = min(k.search.damaged, damaged)
 	if damaged == 0 || k.remake.stands(k.catalog) || now < k.search.due && damaged == k.search.damaged {
 		return false, nil
 	}
-	held, err := k.tier.inventoryOf(k.folder)
+	held, err := k.tier.InventoryOf(k.folder)
 	if err != nil {
 		return false, err
 	}
@@ -84,28 +85,28 @@ func (k *Keeper) findRemake() (bool, error) {
 
 // dropBadRemake gives the remake up for a while, if the failure of a merge shows that its sources are damaged too.
 func (k *Keeper) dropBadRemake(failure error) error {
-	if errors.Is(failure, ErrDamaged) && k.remake.stands(k.catalog) {
+	if errors.Is(failure, objstore.ErrDamaged) && k.remake.stands(k.catalog) {
 		k.remake, k.search.failed = remake{}, append(k.search.failed, k.remake.window[0].Name)
 	}
 	return failure
 }
 
 // formerSources returns what the last manifest from before a window had in its time.
-func (k *Keeper) formerSources(window []segment, held *inventory) standIn {
-	earlier := slices.DeleteFunc(slices.Clone(held.manifests), func(o object) bool {
+func (k *Keeper) formerSources(window []segment, held *objstore.Inventory) standIn {
+	earlier := slices.DeleteFunc(slices.Clone(held.Manifests), func(o objstore.Object) bool {
 		return o.Revision >= window[0].Revision() || !k.catalog.Committed(o.Stamp) && !k.catalog.Forgot(o.Stamp)
 	})
 	for _, o := range slices.Backward(earlier) {
-		old, err := k.tier.readManifest(o)
+		old, err := k.tier.ReadManifest(o)
 		if err != nil || !k.catalog.Committed(o.Stamp) && old.Receipt.Site != k.catalog.Receipt.Site {
 			continue
 		}
 		found := standIn{window: window, below: old.Below, sources: old.SegmentsWithin(window[0])}
 		for i, s := range found.sources {
-			found.sources[i].Damaged = s.Source != "" || held.lacks(s) != nil
+			found.sources[i].Damaged = s.Source != "" || held.Lacks(s) != nil
 		}
 		// Only the count shows that a manifest of a forgotten era is the group's own, unless the bucket has no other history.
-		own := k.catalog.Committed(o.Stamp) || !slices.ContainsFunc(earlier, func(other object) bool { return !old.Committed(other.Stamp) })
+		own := k.catalog.Committed(o.Stamp) || !slices.ContainsFunc(earlier, func(other objstore.Object) bool { return !old.Committed(other.Stamp) })
 		if !own && !found.whole() || slices.ContainsFunc(old.Segments, func(s segment) bool { return straddles(s, window[0]) }) {
 			break
 		}

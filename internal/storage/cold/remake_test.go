@@ -6,43 +6,46 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 func TestAWindowIsMergedAgainFromABucketThatWasPutBack(t *testing.T) {
-	r := newMergingRig(t)
-	r.quietFrom = origin + int64(10*time.Second)
-	_, k := r.newLeader()
-	r.mustRun(k, 28*time.Second, time.Second)
-	image, before := r.copyOfBucket(), len(windowsOf(r.catalog.Segments))
-	if r.mustRun(k, 30*time.Second, time.Second); len(windowsOf(r.catalog.Segments)) != 1 || before < 2 {
-		t.Fatalf("%d windows have become %+v", before, r.catalog.Segments)
+	r := coldtest.NewMerging(t)
+	r.QuietFrom = coldtest.Origin + int64(10*time.Second)
+	_, k := newLeader(r)
+	r.MustRun(k, 28*time.Second, time.Second)
+	image, before := copyOfBucket(r), len(windowsOf(r.Applied.Segments))
+	if r.MustRun(k, 30*time.Second, time.Second); len(windowsOf(r.Applied.Segments)) != 1 || before < 2 {
+		t.Fatalf("%d windows have become %+v", before, r.Applied.Segments)
 	}
-	r.bucket = image
-	_, k = r.newLeader()
-	_ = r.run(k, 60*time.Second, time.Second) // Reading the missing segments back fails.
-	r.audit(r.catalog)
+	r.Objects = image
+	_, k = newLeader(r)
+	_ = r.Run(k, 60*time.Second, time.Second) // Reading the missing segments back fails.
+	audit(r, r.Applied)
 }
 
 // cramped is a bucket with room only for manifests.
-type cramped struct{ *leader }
+type cramped struct{ *coldtest.Leader }
 
 func (c cramped) Put(name string, data io.Reader, size int64) error {
-	if !strings.Contains(name, manifestPrefix) {
+	if !strings.Contains(name, objstore.ManifestPrefix) {
 		return errors.New("no space left")
 	}
-	return c.leader.Put(name, data, size)
+	return c.Leader.Put(name, data, size)
 }
 
 func TestABucketThatTakesOnlyManifestsIsAProblem(t *testing.T) {
-	r := newMergingRig(t)
-	l, k := r.newLeader()
-	k.tier.bucket.Bucket = cramped{l}
-	_ = r.run(k, 30*time.Second, time.Second) // Every handover fails.
+	r := coldtest.NewMerging(t)
+	l, k := newLeader(r)
+	k.tier.Bucket.Bucket = cramped{l}
+	_ = r.Run(k, 30*time.Second, time.Second) // Every handover fails.
 	if problems := k.Health().Problems(); len(problems) != 1 || problems[0].Kind != "cold_store_failing" {
 		t.Errorf("the problems are %v", problems)
 	}
-	k.tier.bucket.Bucket = l
-	if r.mustRun(k, 5*time.Second, time.Second); len(k.Health().Problems()) > 0 {
+	k.tier.Bucket.Bucket = l
+	if r.MustRun(k, 5*time.Second, time.Second); len(k.Health().Problems()) > 0 {
 		t.Errorf("the problems are still %v", k.Health().Problems())
 	}
 }

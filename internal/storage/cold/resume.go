@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // resume is the one way in which a catalog comes from the bucket. When an operator has rebuilt the group from a
@@ -37,7 +38,7 @@ func (k *Keeper) resume() error {
 
 // laterHistories returns the newest manifest of each history that goes on from a revision.
 func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalog, _ error) {
-	manifests, err := k.tier.listManifests(k.folder)
+	manifests, err := k.tier.ListManifests(k.folder)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 			o.Writer != 0 && slices.ContainsFunc(read, func(s catalog.Stamp) bool { return s.Writer == o.Writer }) {
 			continue
 		}
-		later, err := k.tier.readManifest(o)
+		later, err := k.tier.ReadManifest(o)
 		if err != nil {
 			return nil, err
 		}
@@ -76,7 +77,7 @@ func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
 // heirAmong returns the history that the group lost, or nil if it cannot be told from a copy's. That one is from this site, fell
 // silent with the loss, and outlasted the others: past drills, and histories that disks have forgotten.
 func (k *Keeper) heirAmong(heads []*catalog.Catalog) (*catalog.Catalog, error) {
-	site, quiet := k.group.Receipt().Site, int64(quietBeats*k.ages.beat)
+	site, quiet := k.group.Receipt().Site, int64(objstore.QuietBeats*k.ages.beat)
 	// Another site's history is the group's own only if the cluster has moved, and has written nothing since.
 	if site == 0 || k.catalog.Receipt.Site == site || slices.ContainsFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site == site }) {
 		heads = slices.DeleteFunc(heads, func(c *catalog.Catalog) bool { return c.Receipt.Site != site })

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A rival is a copy of the cluster that reaches the same bucket. Neither knows which is the original, and each
@@ -20,26 +22,26 @@ type rivals struct {
 }
 
 type sighting struct {
-	object
+	objstore.Object
 	writtenAt, seenAt time.Duration // in elapsed time
 	// local is set if it was there at the first look, and is from this site. It may then be the cluster's own, from before a rollback.
 	local bool
 }
 
-func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + quietBeats*a.beat }
+func (r *rivals) blindAt(now time.Duration, a ages) { r.blindUntil = now + objstore.QuietBeats*a.beat }
 
 // noteRivals takes in a whole listing of the group's manifests.
-func (k *Keeper) noteRivals(manifests []object) error {
-	r, now, current := &k.rivals, k.tier.rt.Elapsed(), k.editor.Catalog()
-	newest := map[uint64]object{}
+func (k *Keeper) noteRivals(manifests []objstore.Object) error {
+	r, now, current := &k.rivals, k.tier.Runtime.Elapsed(), k.editor.Catalog()
+	newest := map[uint64]objstore.Object{}
 	for _, o := range manifests {
 		if !current.Committed(o.Stamp) {
 			newest[o.Writer] = o
 		}
 	}
-	maps.DeleteFunc(r.latest, func(writer uint64, s sighting) bool { return newest[writer].name == "" && now-s.seenAt >= k.ages.wait })
+	maps.DeleteFunc(r.latest, func(writer uint64, s sighting) bool { return newest[writer].Name == "" && now-s.seenAt >= k.ages.wait })
 	for _, writer := range slices.Sorted(maps.Keys(newest)) {
-		if r.latest[writer].name == newest[writer].name {
+		if r.latest[writer].Name == newest[writer].Name {
 			continue
 		}
 		s, err := k.sight(newest[writer], now)
@@ -50,7 +52,7 @@ func (k *Keeper) noteRivals(manifests []object) error {
 	}
 	r.looked = true
 	rival := k.rival(func(s sighting) bool {
-		return now-s.writtenAt < quietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
+		return now-s.writtenAt < objstore.QuietBeats*k.ages.beat || !s.local && now-s.writtenAt < k.ages.wait
 	})
 	k.health.update(func(h *Health) { h.Rival = rival })
 	return nil
@@ -58,14 +60,14 @@ func (k *Keeper) noteRivals(manifests []object) error {
 
 // sight dates a manifest that the Keeper has not seen before. One that was there at the first look may be of a
 // drill long past, and is the only kind whose own date is believed.
-func (k *Keeper) sight(o object, now time.Duration) (sighting, error) {
-	s := sighting{object: o, writtenAt: now, seenAt: now}
+func (k *Keeper) sight(o objstore.Object, now time.Duration) (sighting, error) {
+	s := sighting{Object: o, writtenAt: now, seenAt: now}
 	if k.rivals.looked && len(k.rivals.forgotten.histories) == 0 {
 		return s, nil
 	}
-	theirs, err := k.tier.readManifest(o)
+	theirs, err := k.tier.ReadManifest(o)
 	switch {
-	case errors.Is(err, ErrDamaged):
+	case errors.Is(err, objstore.ErrDamaged):
 		return s, nil
 	case err == nil && k.rivals.looked:
 		if theirs.Receipt.Site == k.group.Receipt().Site {
@@ -85,7 +87,7 @@ func (k *Keeper) rival(counts func(sighting) bool) string {
 	current := k.editor.Catalog()
 	for _, writer := range slices.Sorted(maps.Keys(k.rivals.latest)) {
 		if s := k.rivals.latest[writer]; counts(s) && !current.Committed(s.Stamp) {
-			return s.name
+			return s.Name
 		}
 	}
 	return ""
@@ -93,13 +95,15 @@ func (k *Keeper) rival(counts func(sighting) bool) string {
 
 // contested reports whether a rival may be running. Whatever a manifest's date, its writer gets the time to show itself.
 func (k *Keeper) contested() bool {
-	now := k.tier.rt.Elapsed()
-	return k.rival(func(s sighting) bool { return now-s.writtenAt < k.ages.wait || now-s.seenAt < quietBeats*k.ages.beat }) != ""
+	now := k.tier.Runtime.Elapsed()
+	return k.rival(func(s sighting) bool {
+		return now-s.writtenAt < k.ages.wait || now-s.seenAt < objstore.QuietBeats*k.ages.beat
+	}) != ""
 }
 
 // settled reports whether the process has run for so long that a rival would have shown itself. Until then it
 // may be the copy, and deletes only what it has uploaded itself.
 func (k *Keeper) settled() bool {
-	now := k.tier.rt.Elapsed()
+	now := k.tier.Runtime.Elapsed()
 	return now-k.tier.started >= k.ages.wait && now >= k.rivals.blindUntil
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // scan merges the windows that a selector touches.
@@ -41,20 +42,20 @@ func (s *scan[T]) Next() (*T, error) {
 	if s.err == nil {
 		piece, s.err = s.merged.Next()
 	}
-	return piece, blameBucket(s.err)
+	return piece, objstore.BlameBucket(s.err)
 }
 
 // begin merges the windows so that years cost one segment's wait.
 func (s *scan[T]) begin() {
 	cursors := make([]point.Cursor[T], len(s.windows))
-	s.ahead = s.tier.readAhead(0)
+	s.ahead = s.tier.ReadAhead(0)
 	if s.wide = len(cursors) > 0 && s.tier.wide.Acquire(1, 0); s.wide {
-		s.ahead = s.tier.readAhead(scanBytes / len(cursors))
+		s.ahead = s.tier.ReadAhead(objstore.ScanBytes / len(cursors))
 	}
 	for i, window := range s.windows {
 		cursors[i] = &windowCursor[T]{scan: s, later: window}
 	}
-	s.merged = block.MergeAtOnce(s.tier.rt, segmentsAtOnce, cursors...)
+	s.merged = block.MergeAtOnce(s.tier.Runtime, objstore.SegmentsAtOnce, cursors...)
 }
 
 // Close implements point.Cursor.

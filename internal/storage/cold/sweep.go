@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // sweeper deletes what a catalog no longer names, once that catalog is a grace period old. An object that is
@@ -32,7 +33,7 @@ var errPaused = errors.New("the sweep has more to delete")
 // sweep needs no room in the bucket, so it frees a full one too.
 func (k *Keeper) sweep() (more bool, err error) {
 	undoing := k.confirmDeletion()
-	s, state, now := &k.sweeper, k.catalog, k.tier.rt.Elapsed()
+	s, state, now := &k.sweeper, k.catalog, k.tier.Runtime.Elapsed()
 	switch {
 	case s.next != nil && now-s.nextAt >= k.ages.grace:
 		var finished bool
@@ -67,40 +68,40 @@ type verdict struct {
 	// folder holds any data.
 	lastManifest       uint64
 	contested, settled bool
-	lent               lent
+	lent               objstore.Lent
 	// restorable is the bucket's newest manifest, if that is from before the catalog's last change.
 	restorable *catalog.Manifest
 }
 
-// dead reports whether a catalog, and every later one, will never need an object.
-func (o object) dead(c *catalog.Catalog) bool {
+// isDead reports whether a catalog, and every later one, will never need an object.
+func isDead(o objstore.Object, c *catalog.Catalog) bool {
 	if !c.Committed(o.Stamp) {
-		return o.until < c.RetainedFrom
+		return o.Until < c.RetainedFrom
 	}
-	return !c.Uploads(o.Revision) && !c.InBucket(o.owner) && !o.inherited(c)
+	return !c.Uploads(o.Revision) && !c.InBucket(o.Owner) && !isInherited(o, c)
 }
 
-// inherited reports whether an original at another site may still read an object. Only its expiry shows that none does,
+// isInherited reports whether an original at another site may still read an object. Only its expiry shows that none does,
 // so a name that does not tell that is left out.
-func (o object) inherited(c *catalog.Catalog) bool {
-	segment := !o.manifest && !strings.Contains(o.name, copySuffix)
-	return segment && o.Revision <= c.Inherited && c.RetainedFrom < o.until && o.until != math.MaxInt64
+func isInherited(o objstore.Object, c *catalog.Catalog) bool {
+	segment := !o.Manifest && !strings.Contains(o.Name, objstore.CopySuffix)
+	return segment && o.Revision <= c.Inherited && c.RetainedFrom < o.Until && o.Until != math.MaxInt64
 }
 
 // deletes reports whether an object may go now.
-func (v *verdict) deletes(o object) bool {
-	return o.dead(v.by) && !v.spares(o) && !v.waits(o) && (!o.manifest || o.Revision != v.lastManifest)
+func (v *verdict) deletes(o objstore.Object) bool {
+	return isDead(o, v.by) && !v.spares(o) && !v.waits(o) && (!o.Manifest || o.Revision != v.lastManifest)
 }
 
 // spares reports whether the bucket still needs a dead object, as a last copy or for a restore.
-func (v *verdict) spares(o object) bool {
+func (v *verdict) spares(o objstore.Object) bool {
 	replaced := o.Revision > v.unsoundFrom
-	return (!replaced || v.restorable != nil && v.restorable.InBucket(o.owner)) && o.until > v.by.RetainedFrom
+	return (!replaced || v.restorable != nil && v.restorable.InBucket(o.Owner)) && o.Until > v.by.RetainedFrom
 }
 
 // waits reports whether a copy of the cluster, or one that was restored from the bucket, may still need an object.
-func (v *verdict) waits(o object) bool {
-	return v.contested || !v.settled && !v.tier.signed(o.Writer) || v.lent.keeps(o)
+func (v *verdict) waits(o objstore.Object) bool {
+	return v.contested || !v.settled && !v.tier.signed(o.Writer) || v.lent.Keeps(o)
 }
 
 // sweepBy holds the bucket against k.catalog, and deletes what is dead in an earlier one. It reports whether
@@ -109,19 +110,19 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if _, err := k.recognize(); err != nil {
 		return false, err
 	}
-	held := newInventory()
-	var dead []object
-	var newest object // the last that was uploaded of a live segment: a bucket that lacks some of a replacement lacks this too
-	remaining := 0    // objects of segments and copies
-	err = k.tier.list(k.folder+"/", func(o object) error {
-		held.add(o)
-		if o.dead(earlier) {
+	held := objstore.NewInventory()
+	var dead []objstore.Object
+	var newest objstore.Object // the last that was uploaded of a live segment: a bucket that lacks some of a replacement lacks this too
+	remaining := 0             // objects of segments and copies
+	err = k.tier.List(k.folder+"/", func(o objstore.Object) error {
+		held.Add(o)
+		if isDead(o, earlier) {
 			dead = append(dead, o)
 		}
-		if !o.manifest {
+		if !o.Manifest {
 			remaining++
 		}
-		if o.Revision > newest.Revision && slices.ContainsFunc(k.catalog.Segments, func(s segment) bool { return s.Name == o.owner && !s.Damaged && lastObjectOf(s) == o.name }) {
+		if o.Revision > newest.Revision && slices.ContainsFunc(k.catalog.Segments, func(s segment) bool { return s.Name == o.Owner && !s.Damaged && objstore.LastObjectOf(s) == o.Name }) {
 			newest = o
 		}
 		return nil
@@ -133,30 +134,30 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	k.health.update(func(h *Health) { h.lends = slices.ContainsFunc(dead, v.lent.keeps) })
+	k.health.update(func(h *Health) { h.lends = slices.ContainsFunc(dead, v.lent.Keeps) })
 	// The catalog may forget who made an object only once that is gone.
-	finished = !slices.ContainsFunc(dead, func(o object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
-	pauseAt := k.tier.rt.Elapsed() + k.ages.watch
+	finished = !slices.ContainsFunc(dead, func(o objstore.Object) bool { return v.waits(o) || earlier.Committed(o.Stamp) && v.spares(o) })
+	pauseAt := k.tier.Runtime.Elapsed() + k.ages.watch
 	// Segments are listed before manifests.
 	for _, o := range dead {
-		if remaining == 0 && !holdsData(earlier) {
+		if remaining == 0 && !objstore.HoldsData(earlier) {
 			v.lastManifest = 0
 		}
 		if !v.deletes(o) {
 			continue
 		}
-		if k.tier.rt.Elapsed() > pauseAt {
+		if k.tier.Runtime.Elapsed() > pauseAt {
 			return false, cmp.Or(k.noteMissing(&held), errPaused)
 		}
-		if newest.name != "" && o.until > earlier.RetainedFrom {
+		if newest.Name != "" && o.Until > earlier.RetainedFrom {
 			err = k.deleteDead(o, newest)
 		} else {
-			err = k.tier.bucket.Delete(o.name)
+			err = k.tier.Bucket.Delete(o.Name)
 		}
 		if err != nil {
 			return false, err
 		}
-		if !o.manifest {
+		if !o.Manifest {
 			remaining--
 		}
 	}
@@ -164,17 +165,17 @@ func (k *Keeper) sweepBy(earlier *catalog.Catalog) (finished bool, err error) {
 	return finished && purged, k.noteMissing(&held)
 }
 
-func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, error) {
-	if err := k.noteRivals(held.manifests); err != nil {
+func (k *Keeper) judge(earlier *catalog.Catalog, held *objstore.Inventory) (*verdict, error) {
+	if err := k.noteRivals(held.Manifests); err != nil {
 		return nil, err
 	}
-	lent, err := k.tier.lentFrom(k.folder, k.group.Aged())
+	lent, err := k.tier.LentFrom(k.folder, k.group.Aged())
 	if err != nil {
 		return nil, err
 	}
 	v := &verdict{Keeper: k, by: earlier, contested: k.contested(), settled: k.settled(), lent: lent}
 	for _, s := range k.catalog.Segments {
-		if s.Source == "" && (s.Damaged || held.lacks(s) != nil) {
+		if s.Source == "" && (s.Damaged || held.Lacks(s) != nil) {
 			v.unsoundFrom = max(v.unsoundFrom, s.Revision())
 		}
 	}
@@ -184,8 +185,8 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 		// or of those that a stale survivor missed.
 		v.unsoundFrom = math.MaxUint64
 	}
-	var newest object
-	for _, o := range held.manifests {
+	var newest objstore.Object
+	for _, o := range held.Manifests {
 		if earlier.Committed(o.Stamp) {
 			v.lastManifest = o.Revision
 		}
@@ -193,23 +194,23 @@ func (k *Keeper) judge(earlier *catalog.Catalog, held *inventory) (*verdict, err
 			newest = o
 		}
 	}
-	if newest.name == "" || newest.Revision >= earlier.Edition {
+	if newest.Name == "" || newest.Revision >= earlier.Edition {
 		return v, nil
 	}
-	if v.restorable, err = k.tier.readManifest(newest); errors.Is(err, ErrDamaged) {
+	if v.restorable, err = k.tier.ReadManifest(newest); errors.Is(err, objstore.ErrDamaged) {
 		v.unsoundFrom, err = math.MaxUint64, nil // A restore would turn to an earlier one.
 	}
 	return v, err
 }
 
 // noteMissing marks the segments and copies that a listing lacks. If k.catalog is stale, those that were swept are no longer live.
-func (k *Keeper) noteMissing(held *inventory) error {
+func (k *Keeper) noteMissing(held *objstore.Inventory) error {
 	missing := slices.DeleteFunc(slices.Concat(k.catalog.Segments, k.catalog.Merging), func(s segment) bool {
-		return s.Damaged || held.lacks(s) == nil
+		return s.Damaged || held.Lacks(s) == nil
 	})
 	names := catalog.Names(missing)
 	for _, copied := range k.catalog.Copies {
-		if held.lacksCopy(copied) != nil {
+		if held.LacksCopy(copied) != nil {
 			names = append(names, copied.Object)
 		}
 	}
@@ -221,12 +222,12 @@ func (k *Keeper) noteMissing(held *inventory) error {
 
 // purge removes what a bucket with versions has kept of deleted objects. If it cannot, Health says why.
 func (k *Keeper) purge(v *verdict) (done bool) {
-	versioned, ok := k.tier.bucket.Bucket.(bucket.Versioned)
+	versioned, ok := k.tier.Bucket.Bucket.(bucket.Versioned)
 	if !ok || v.by.Revision == 0 {
 		return true
 	}
 	err := versioned.Purge(k.folder+"/", func(name string) bool {
-		o, ok := parseName(name)
+		o, ok := objstore.ParseName(name)
 		return ok && v.deletes(o)
 	})
 	k.health.update(func(h *Health) { h.purging = err })

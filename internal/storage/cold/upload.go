@@ -7,9 +7,9 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // handOver makes the oldest sealed and aged width of hot time cold.
@@ -31,11 +31,11 @@ func (k *Keeper) handOver() (bool, error) {
 		case edit.Segment == nil:
 			return true, k.edit(edit)
 		}
-		return true, k.addSegment(edit, func(l *labour, s *segment) error {
+		return true, k.addSegment(edit, func(l *objstore.Labour, s *segment) error {
 			if err := k.uploadHot(l, s, hot); err != nil || s.Points == 0 {
 				return err
 			}
-			return l.verify(*s)
+			return l.Verify(*s)
 		})
 	})
 }
@@ -88,52 +88,27 @@ func (k *Keeper) tidy() (bool, error) {
 	return false, k.editor.Tidy(k.task)
 }
 
-func (k *Keeper) uploadHot(l *labour, s *segment, hot Snapshot) error {
+func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
-	points := &countedPoints{Cursor: hot.Scan(sel), job: l.job}
+	points := &objstore.CountedPoints{Cursor: hot.Scan(sel), Job: l.Job}
 	summarize := block.Summarize
 	if k.editor.Format() >= cluster.Format2 {
 		summarize = block.SummarizeParts
 	}
 	summaries := summarize(points, int64(k.settings.ColdBucket))
-	info, err := upload[point.Summaries](k, l, *s, writeAll(summaries, fields))
-	s.Points, s.Rows, s.SummaryBytes = points.count, info.Rows, info.Size
+	info, err := upload[point.Summaries](k, l, *s, objstore.WriteAll(summaries, fields))
+	s.Points, s.Rows, s.SummaryBytes = points.Count, info.Rows, info.Size
 	if err == nil && k.settings.KeepRaw {
-		info, err = upload[point.Series](k, l, *s, writeAll(hot.Scan(sel), fields))
+		info, err = upload[point.Series](k, l, *s, objstore.WriteAll(hot.Scan(sel), fields))
 		s.RawBytes = info.Size
 	}
 	return err
 }
 
-type countedPoints struct {
-	point.Cursor[point.Series]
-	job   *sched.Job
-	count int64
-}
-
-func (c *countedPoints) Next() (*point.Series, error) {
-	c.job.Yield()
-	piece, err := c.Cursor.Next()
-	if piece != nil {
-		c.count += int64(len(piece.Times))
-	}
-	return piece, err
-}
-
-func writeAll[T block.Piece](cursor point.Cursor[T], fields int) func(io.Writer) (block.Info, error) {
-	return func(out io.Writer) (block.Info, error) {
-		w := block.NewWriter[T](out, fields)
-		if err := w.AddAll(cursor); err != nil {
-			return block.Info{}, err
-		}
-		return w.Close()
-	}
-}
-
 // addSegment lets fill upload and verify the edit's segment, and then proposes the edit.
-func (k *Keeper) addSegment(edit catalog.Edit, fill func(*labour, *segment) error) error {
+func (k *Keeper) addSegment(edit catalog.Edit, fill func(*objstore.Labour, *segment) error) error {
 	s := edit.Segment
-	return k.withIntent(&edit, s.To, func(l *labour, name string) error {
+	return k.withIntent(&edit, s.To, func(l *objstore.Labour, name string) error {
 		s.Name = name
 		err := fill(l, s)
 		if s.Points == 0 {
@@ -145,7 +120,7 @@ func (k *Keeper) addSegment(edit catalog.Edit, fill func(*labour, *segment) erro
 
 // withIntent commits an intent, lets upload put an object of some time under the name that this gives, and then
 // proposes the edit.
-func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *labour, name string) error) (err error) {
+func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *objstore.Labour, name string) error) (err error) {
 	if err := k.claim(); err != nil {
 		return err
 	}
@@ -154,8 +129,8 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *labo
 	}
 	k.uploading, k.intended = edit.Intent, edit.Intent
 	defer func() { k.uploading = 0 }()
-	name := segmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
-	err = k.labour(time.Duration(k.ages.widths[0]), func(l *labour) error { return upload(l, name) })
+	name := objstore.SegmentName(k.folder, catalog.Stamp{Revision: edit.Intent, Writer: k.editor.Writer}, until)
+	err = k.labour(time.Duration(k.ages.widths[0]), func(l *objstore.Labour) error { return upload(l, name) })
 	// Once the intent has fallen, the new leader may have swept the upload away.
 	if err := errors.Join(err, k.intentStands()); err != nil {
 		return err
@@ -166,7 +141,7 @@ func (k *Keeper) withIntent(edit *catalog.Edit, until int64, upload func(l *labo
 	}
 	// It may also have gone again, with a segment that it was given whole.
 	if s := edit.Segment; s != nil {
-		if err := k.tier.bucket.ReadAt(fileOf[point.Summaries](*s).stripe(0), make([]byte, 1), 0); err != nil {
+		if err := k.tier.Bucket.ReadAt(objstore.FileOf[point.Summaries](*s).Stripe(0), make([]byte, 1), 0); err != nil {
 			return err
 		}
 	}
@@ -189,19 +164,16 @@ func (k *Keeper) beforePut() error {
 }
 
 // upload stores the file that write produces as the segment's file of Ts, unless it has no rows.
-func upload[T block.Piece](k *Keeper, l *labour, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
+func upload[T block.Piece](k *Keeper, l *objstore.Labour, s segment, write func(io.Writer) (block.Info, error)) (block.Info, error) {
 	var info block.Info
-	err := l.putFile(fileOf[T](s), k.beforePut, func(w io.Writer) (err error) {
+	err := l.PutFile(objstore.FileOf[T](s), k.beforePut, func(w io.Writer) (err error) {
 		if info, err = write(w); err == nil && info.Rows == 0 {
-			err = errNoRows
+			err = objstore.ErrNoRows
 		}
 		return err
 	})
-	if errors.Is(err, errNoRows) {
+	if errors.Is(err, objstore.ErrNoRows) {
 		err = nil
 	}
 	return info, err
 }
-
-// errNoRows keeps a file without rows out of the bucket.
-var errNoRows = errors.New("the file has no rows")

@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"errors"
@@ -11,27 +11,28 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // holdings is the listing of one cluster's folders, in its own bucket or a backup's.
 type holdings struct {
 	clusterID string
-	folders   map[timeline.GroupID]*inventory
+	folders   map[timeline.GroupID]*objstore.Inventory
 }
 
 // listHoldings returns those of each cluster whose id begins with prefix, in order.
-func (t *Tier) listHoldings(prefix string) (all []*holdings, err error) {
-	err = t.list(prefix, func(o object) error {
+func (t *Archive) listHoldings(prefix string) (all []*holdings, err error) {
+	err = t.List(prefix, func(o objstore.Object) error {
 		// Deeper folders are under the prefix of another cluster.
-		path := strings.Split(o.name, "/")
+		path := strings.Split(o.Name, "/")
 		if len(path) != 3 {
 			return nil
 		}
 		if id, err := strconv.ParseUint(path[1], 10, 32); err == nil {
 			if len(all) == 0 || all[len(all)-1].clusterID != path[0] {
-				all = append(all, &holdings{path[0], map[timeline.GroupID]*inventory{}})
+				all = append(all, &holdings{path[0], map[timeline.GroupID]*objstore.Inventory{}})
 			}
-			all[len(all)-1].folder(timeline.GroupID(id)).add(o)
+			all[len(all)-1].folder(timeline.GroupID(id)).Add(o)
 		}
 		return nil
 	})
@@ -39,9 +40,9 @@ func (t *Tier) listHoldings(prefix string) (all []*holdings, err error) {
 }
 
 // folder returns an empty listing for a group that has nothing there.
-func (h *holdings) folder(group timeline.GroupID) *inventory {
+func (h *holdings) folder(group timeline.GroupID) *objstore.Inventory {
 	if h.folders[group] == nil {
-		h.folders[group] = new(newInventory())
+		h.folders[group] = new(objstore.NewInventory())
 	}
 	return h.folders[group]
 }
@@ -49,13 +50,13 @@ func (h *holdings) folder(group timeline.GroupID) *inventory {
 func (h *holdings) groups() []timeline.GroupID { return slices.Sorted(maps.Keys(h.folders)) }
 
 // isBackup goes by the mark or, in a copy that lacks it, by the first manifest that is sound.
-func (t *Tier) isBackup(h *holdings) (bool, error) {
-	if marked, err := has(t.bucket, backupPrefix+h.clusterID); marked || err != nil {
+func (t *Archive) isBackup(h *holdings) (bool, error) {
+	if marked, err := objstore.Has(t.Bucket, objstore.BackupPrefix+h.clusterID); marked || err != nil {
 		return marked, err
 	}
 	for _, group := range h.groups() {
-		for _, o := range slices.Backward(h.folders[group].manifests) {
-			if m, err := t.readManifest(o); !errors.Is(err, ErrDamaged) {
+		for _, o := range slices.Backward(h.folders[group].Manifests) {
+			if m, err := t.ReadManifest(o); !errors.Is(err, objstore.ErrDamaged) {
 				return m != nil && m.Backup != nil, err
 			}
 		}
@@ -64,30 +65,30 @@ func (t *Tier) isBackup(h *holdings) (bool, error) {
 }
 
 // lenders has the listings of the folders from which segments are borrowed, by URL and folder.
-type lenders map[[2]string]*inventory
+type lenders map[[2]string]*objstore.Inventory
 
 // lacks is that of the listing in which a segment should be: own, unless it is borrowed.
-func (all lenders) lacks(t *Tier, own *inventory, s segment) error {
+func (all lenders) lacks(t *Archive, own *objstore.Inventory, s catalog.Segment) error {
 	if s.Source == "" {
-		return own.lacks(s)
+		return own.Lacks(s)
 	}
 	key := [2]string{s.Source, path.Dir(s.Name)}
 	if all[key] == nil {
-		source, err := t.other(s.Source)
+		source, err := t.OpenOther(s.Source)
 		if err != nil {
 			return err
 		}
-		held, err := NewTier(t.rt, source, 0).inventoryOf(key[1])
+		held, err := NewArchive(t.Runtime, source).InventoryOf(key[1])
 		if err != nil {
 			return err
 		}
 		all[key] = &held
 	}
-	return inSource(s, all[key].lacksBytes(s.Name, s.SummaryBytes+s.RawBytes))
+	return inSource(s, all[key].LacksBytes(s.Name, s.SummaryBytes+s.RawBytes))
 }
 
 // inSource adds to an error where a borrowed segment is.
-func inSource(s segment, err error) error {
+func inSource(s catalog.Segment, err error) error {
 	if err == nil || s.Source == "" {
 		return err
 	}
@@ -95,10 +96,10 @@ func inSource(s segment, err error) error {
 }
 
 // namedManifest reads one of a folder's manifests.
-func (t *Tier) namedManifest(held *inventory, name string) (*catalog.Manifest, error) {
-	i := slices.IndexFunc(held.manifests, func(o object) bool { return o.name == name })
+func (t *Archive) namedManifest(held *objstore.Inventory, name string) (*catalog.Manifest, error) {
+	i := slices.IndexFunc(held.Manifests, func(o objstore.Object) bool { return o.Name == name })
 	if i < 0 {
-		return nil, fmt.Errorf("%w: %s is gone", ErrDamaged, name)
+		return nil, fmt.Errorf("%w: %s is gone", objstore.ErrDamaged, name)
 	}
-	return t.readManifest(held.manifests[i])
+	return t.ReadManifest(held.Manifests[i])
 }

@@ -1,7 +1,6 @@
-package cold
+package backup
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A cluster's own bucket may hold several histories: those of drills, and those that its disks have forgotten. A restore and a check
@@ -16,8 +16,7 @@ import (
 
 // head is the last sound manifest of one history in a folder.
 type head struct {
-	name string
-	*catalog.Manifest
+	objstore.Head
 	// damaged are those that could not be read, and may be later. ambiguity is set if another history has as good a claim.
 	damaged   []string
 	ambiguity error
@@ -42,20 +41,12 @@ func (l *descent) disowns(group timeline.GroupID, m *catalog.Manifest) bool {
 	return slices.Contains(l.rivalSites, m.Receipt.Site) || reachOf(m) < l.recent && int(group) >= l.groups
 }
 
-// writtenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.
-func writtenAt(m *catalog.Manifest) int64 {
-	if m.Cluster == nil {
-		return m.Written
-	}
-	return max(m.Written, m.Cluster.Time)
-}
-
 // reachOf is like writtenAt, but does not go back with the clocks.
 func reachOf(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {
 		return m.Written
 	}
-	return max(writtenAt(m), m.Cluster.Horizon)
+	return max(objstore.WrittenAt(m), m.Cluster.Horizon)
 }
 
 // quietOf returns for how long a cluster that runs is never without a manifest.
@@ -63,53 +54,32 @@ func quietOf(m *catalog.Manifest) int64 {
 	if m.Cluster == nil {
 		return 0
 	}
-	return int64(quietBeats * agesOf(&m.Cluster.Settings).beat)
+	return int64(objstore.QuietBeats * objstore.Beat(&m.Cluster.Settings))
 }
 
 // outranks reports whether a history is the cluster's own beyond doubt. The other must have ended long before. If it is of
 // another site, it must be a copy that has stored nothing of its own: one that has may be the cluster, after it moved.
-func (l *descent) outranks(h, other *head) bool {
+func (l *descent) outranks(h, other *objstore.Head) bool {
 	own, theirs := h.Receipt, other.Receipt
 	idle := !slices.ContainsFunc(l.storedAt[theirs.Site], func(site uint64) bool { return site != own.Site })
-	return writtenAt(h.Manifest)-writtenAt(other.Manifest) >= quietOf(h.Manifest) && (own.Site == theirs.Site || own.Moves < theirs.Moves && idle)
+	return objstore.WrittenAt(h.Manifest)-objstore.WrittenAt(other.Manifest) >= quietOf(h.Manifest) && (own.Site == theirs.Site || own.Moves < theirs.Moves && idle)
 }
 
-func (h *head) ambiguityWith(other *head) error {
+func (h *head) ambiguityWith(other *objstore.Head) error {
 	if h.Receipt.Site == other.Receipt.Site {
 		return fmt.Errorf("two copies of the cluster wrote to the bucket until the end, up to %s and %s; "+
-			"remove the manifests of the one that is not wanted", h.name, other.name)
+			"remove the manifests of the one that is not wanted", h.Name, other.Name)
 	}
-	until := func(h *head) string { return time.Unix(0, writtenAt(h.Manifest)).UTC().Format(time.RFC3339) }
+	until := func(h *objstore.Head) string {
+		return time.Unix(0, objstore.WrittenAt(h.Manifest)).UTC().Format(time.RFC3339)
+	}
 	return fmt.Errorf("two copies of the cluster wrote to the bucket, at site %d until %s and at site %d until %s; "+
-		"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(h), other.Receipt.Site, until(other))
-}
-
-// headsOf returns the head of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
-func (t *Tier) headsOf(manifests []object, disowned func(*catalog.Manifest) bool) (heads []head, damaged []string, _ error) {
-	var strangers []uint64 // the writers of those
-	for _, o := range slices.Backward(manifests) {
-		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h head) bool { return h.Committed(o.Stamp) }) {
-			continue
-		}
-		switch m, err := t.readManifest(o); {
-		case errors.Is(err, ErrDamaged):
-			damaged = append(damaged, err.Error())
-		case err != nil:
-			return nil, nil, err
-		case disowned(m):
-			strangers = append(strangers, o.Writer)
-		case len(heads) > 0 && writtenAt(m) > writtenAt(heads[0].Manifest):
-			heads = slices.Insert(heads, 0, head{name: o.name, Manifest: m})
-		default:
-			heads = append(heads, head{name: o.name, Manifest: m})
-		}
-	}
-	return heads, damaged, nil
+		"choose one with --site, where 0 is the site at which the cluster was formed", h.Receipt.Site, until(&h.Head), other.Receipt.Site, until(other))
 }
 
 // headOf returns the head by which a group's folder is restored or checked. It has no Manifest if there is none.
-func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object) (last head, _ error) {
-	heads, damaged, err := t.headsOf(manifests, func(m *catalog.Manifest) bool {
+func (t *Archive) headOf(line *descent, group timeline.GroupID, manifests []objstore.Object) (last head, _ error) {
+	heads, damaged, err := t.Heads(manifests, func(m *catalog.Manifest) bool {
 		sharedUntil := m.InheritedUntil
 		if m.Receipt.Moves < line.moves {
 			sharedUntil = m.PointsUntil()
@@ -118,8 +88,8 @@ func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object)
 		return line.disowns(group, m)
 	})
 	if len(heads) > 0 {
-		last = heads[0]
-		if i := slices.IndexFunc(heads[1:], func(other head) bool { return !line.outranks(&last, &other) }); i >= 0 {
+		last.Head = heads[0]
+		if i := slices.IndexFunc(heads[1:], func(other objstore.Head) bool { return !line.outranks(&last.Head, &other) }); i >= 0 {
 			last.ambiguity = last.ambiguityWith(&heads[1+i])
 		}
 	}
@@ -127,19 +97,19 @@ func (t *Tier) headOf(line *descent, group timeline.GroupID, manifests []object)
 	return last, err
 }
 
-// descentOf follows the history that was written last, at the Tier's Site if it has one. Another site is a rival's if it has lost to that in some folder.
-func (t *Tier) descentOf(h *holdings) (*descent, error) {
-	var folders [][]head
+// descentOf follows the history that was written last, at the Archive's Site if it has one. Another site is a rival's if it has lost to that in some folder.
+func (t *Archive) descentOf(h *holdings) (*descent, error) {
+	var folders [][]objstore.Head
 	var last *catalog.Manifest
 	line := &descent{storedAt: map[uint64][]uint64{}}
 	for _, group := range h.groups() {
-		heads, _, err := t.headsOf(h.folders[group].manifests, func(*catalog.Manifest) bool { return false })
+		heads, _, err := t.Heads(h.folders[group].Manifests, func(*catalog.Manifest) bool { return false })
 		if err != nil {
 			return nil, err
 		}
 		for i := range heads {
 			m := outlineOf(heads[i].Manifest)
-			if heads[i].Manifest = m; (t.Site == nil || *t.Site == m.Receipt.Site) && (last == nil || writtenAt(m) > writtenAt(last)) {
+			if heads[i].Manifest = m; (t.Site == nil || *t.Site == m.Receipt.Site) && (last == nil || objstore.WrittenAt(m) > objstore.WrittenAt(last)) {
 				last = m
 			}
 			if r := m.Receipt; r.Echo.Index != 0 {
@@ -157,7 +127,7 @@ func (t *Tier) descentOf(h *holdings) (*descent, error) {
 	line.recent, line.groups, line.moves = reachOf(last)-quietOf(last), last.Cluster.Groups, last.Receipt.Moves
 	line.retained = max(last.RetainedFrom, last.Written-int64(last.Cluster.Settings.ColdRetention))
 	for _, heads := range folders {
-		own := slices.IndexFunc(heads, func(h head) bool { return h.Receipt.Site == last.Receipt.Site })
+		own := slices.IndexFunc(heads, func(h objstore.Head) bool { return h.Receipt.Site == last.Receipt.Site })
 		for _, other := range heads {
 			if site := other.Receipt.Site; own >= 0 && site != last.Receipt.Site && !slices.Contains(line.rivalSites, site) && (t.Site != nil || line.outranks(&heads[own], &other)) {
 				line.rivalSites = append(line.rivalSites, site)

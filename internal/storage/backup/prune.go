@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"errors"
@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Prune follows Record. It deletes the backups that a whole one replaced over Request.Keep ago, as far as they are in the
@@ -18,27 +19,27 @@ import (
 // It deletes only objects that copied, the work that made the group's part, knew of before it took its snapshot. Those that the
 // snapshot lacks have left the group for good, so no later backup can count on them, however stale this one has become. If
 // another leader did that work, copied is nil, and the objects wait for the next backup.
-func (b *Backup) Prune(copied *Backup) error {
+func (b *Job) Prune(copied *Job) error {
 	if copied == nil {
 		return b.prune(b.record(), nil, nil)
 	}
 	return b.prune(b.record(), nil, func(owner string) bool {
-		_, known := copied.held.bytes[owner]
+		_, known := copied.held.Bytes[owner]
 		return known
 	})
 }
 
 // makeRoom returns the failure of a step. If the bucket has refused an object it may be full, so the group prunes, once.
-func (b *Backup) makeRoom(failure error) error {
-	if errors.Is(failure, ErrNotPut) && !b.madeRoom {
+func (b *Job) makeRoom(failure error) error {
+	if errors.Is(failure, objstore.ErrNotPut) && !b.madeRoom {
 		b.madeRoom = b.pruneEarly() == nil
 	}
 	return failure
 }
 
 // MakeRoom prunes for another group, whose object the bucket has refused. After an error it may be called again.
-func (t *Tier) MakeRoom(b *Backup) error {
-	if err := b.reach(t); err != nil {
+func (b *Job) MakeRoom() error {
+	if err := b.reach(); err != nil {
 		return err
 	}
 	return b.pruneEarly()
@@ -46,7 +47,7 @@ func (t *Tier) MakeRoom(b *Backup) error {
 
 // pruneEarly has the last whole backup prune again, at the present time. Only what the pruned manifests named goes, since
 // this backup may count on anything else.
-func (b *Backup) pruneEarly() error {
+func (b *Job) pruneEarly() error {
 	if b.Request.Keep <= 0 {
 		return nil
 	}
@@ -78,12 +79,12 @@ func (b *Backup) pruneEarly() error {
 
 // ofFormat1 returns the whole backups of cluster format 1 in order, if the group's folder still begins with such a part. They
 // have no records and no numbers, so it reads the other folders too.
-func (b *Backup) ofFormat1() ([]*catalog.Record, error) {
-	own, err := b.to.listManifests(b.folder)
+func (b *Job) ofFormat1() ([]*catalog.Record, error) {
+	own, err := b.to.ListManifests(b.folder)
 	if err != nil || len(own) == 0 {
 		return nil, err
 	}
-	if m, err := b.to.readManifest(own[0]); err == nil && m.Backup != nil && m.Backup.Number > 0 {
+	if m, err := b.to.ReadManifest(own[0]); err == nil && m.Backup != nil && m.Backup.Number > 0 {
 		return nil, nil
 	}
 	_, loose, err := b.to.readBackups(&holdings{clusterID: b.clusterID}, new([]string))
@@ -93,7 +94,7 @@ func (b *Backup) ofFormat1() ([]*catalog.Record, error) {
 
 // prune deletes what a whole backup has outdated. Of the segments and copies that are not needed, it deletes the chosen.
 // The unrecorded backups count as whole too.
-func (b *Backup) prune(whole *catalog.Record, unrecorded []*catalog.Record, chosen func(owner string) bool) error {
+func (b *Job) prune(whole *catalog.Record, unrecorded []*catalog.Record, chosen func(owner string) bool) error {
 	if b.Request.Keep <= 0 {
 		return nil
 	}
@@ -111,7 +112,7 @@ func (b *Backup) prune(whole *catalog.Record, unrecorded []*catalog.Record, chos
 	if err == nil && chosen != nil {
 		err = b.pruneObjects(chosen, needed)
 	}
-	if versioned, ok := b.to.bucket.Bucket.(bucket.Versioned); ok {
+	if versioned, ok := b.to.Bucket.Bucket.(bucket.Versioned); ok {
 		for _, prefix := range []string{b.clusterID + recordPrefix, b.folder + "/"} {
 			err = errors.Join(err, versioned.Purge(prefix, func(name string) bool { return b.deleted[name] || leftOver(name) }))
 		}
@@ -120,27 +121,27 @@ func (b *Backup) prune(whole *catalog.Record, unrecorded []*catalog.Record, chos
 }
 
 // outdated reports whether a name is of a backup from before all that stay.
-func (b *Backup) outdated(name string, kept retention, needed map[string]bool) bool {
+func (b *Job) outdated(name string, kept retention, needed map[string]bool) bool {
 	if record, ok := parseRecordName(b.clusterID, name); ok {
 		return kept.expires(record)
 	}
-	o, ok := parseName(name)
-	return ok && (o.manifest && kept.outlives(name) || !o.manifest && !needed[o.owner])
+	o, ok := objstore.ParseName(name)
+	return ok && (o.Manifest && kept.outlives(name) || !o.Manifest && !needed[o.Owner])
 }
 
-func (b *Backup) pruneObjects(chosen func(owner string) bool, needed map[string]bool) error {
-	lent, err := b.to.lentFrom(b.folder, b.Group.Aged())
+func (b *Job) pruneObjects(chosen func(owner string) bool, needed map[string]bool) error {
+	lent, err := b.to.LentFrom(b.folder, b.Group.Aged())
 	if err != nil {
 		return err
 	}
-	return b.deleteAll(b.folder+"/", func(o object) bool { return chosen(o.owner) && !needed[o.owner] && !lent.keeps(o) })
+	return b.deleteAll(b.folder+"/", func(o objstore.Object) bool { return chosen(o.Owner) && !needed[o.Owner] && !lent.Keeps(o) })
 }
 
-func (b *Backup) deleteAll(prefix string, chosen func(object) bool) error {
+func (b *Job) deleteAll(prefix string, chosen func(objstore.Object) bool) error {
 	var unneeded []string
-	err := b.to.list(prefix, func(o object) error {
+	err := b.to.List(prefix, func(o objstore.Object) error {
 		if chosen(o) {
-			unneeded = append(unneeded, o.name)
+			unneeded = append(unneeded, o.Name)
 		}
 		return nil
 	})
@@ -150,12 +151,12 @@ func (b *Backup) deleteAll(prefix string, chosen func(object) bool) error {
 	return err
 }
 
-func (b *Backup) delete(name string) error {
+func (b *Job) delete(name string) error {
 	if err := b.Stopped(); err != nil {
 		return err
 	}
 	b.deleted[name] = true
-	return b.to.bucket.Delete(name)
+	return b.to.Bucket.Delete(name)
 }
 
 // retention says which backups stay.
@@ -185,7 +186,7 @@ func (r *retention) outlives(manifest string) bool {
 }
 
 // pruneRecords comes first, so that no record names what is gone.
-func (b *Backup) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record) (kept retention, err error) {
+func (b *Job) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record) (kept retention, err error) {
 	listed, err := b.to.listRecords(b.clusterID)
 	if err != nil {
 		return kept, err
@@ -216,9 +217,9 @@ func (b *Backup) pruneRecords(own *catalog.Record, unrecorded []*catalog.Record)
 	for _, o := range listed {
 		r, err := b.to.readRecord(o)
 		switch {
-		case errors.Is(err, ErrDamaged) && !kept.expires(o.rank):
+		case errors.Is(err, objstore.ErrDamaged) && !kept.expires(o.rank):
 			kept.unread, err = true, nil
-		case errors.Is(err, ErrDamaged) && !kept.lossStands: // While a loss stands, it may be from before that.
+		case errors.Is(err, objstore.ErrDamaged) && !kept.lossStands: // While a loss stands, it may be from before that.
 			err = b.delete(o.name)
 		case err != nil:
 		case kept.expires(o.rank) && !predatesLoss(r, own):
@@ -247,33 +248,33 @@ func predatesLoss(r, newest *catalog.Record) bool {
 }
 
 // pruneManifests returns the names of the segments and copies that the remaining ones need.
-func (b *Backup) pruneManifests(kept retention) (needed map[string]bool, err error) {
-	listed, err := b.to.listManifests(b.folder)
+func (b *Job) pruneManifests(kept retention) (needed map[string]bool, err error) {
+	listed, err := b.to.ListManifests(b.folder)
 	if err != nil {
 		return nil, err
 	}
 	for _, name := range kept.manifests {
-		if !slices.ContainsFunc(listed, func(o object) bool { return o.name == name }) {
-			return nil, fmt.Errorf("%w: %s is not listed", ErrDamaged, name)
+		if !slices.ContainsFunc(listed, func(o objstore.Object) bool { return o.Name == name }) {
+			return nil, fmt.Errorf("%w: %s is not listed", objstore.ErrDamaged, name)
 		}
 	}
-	lent, err := b.to.lentFrom(b.folder, b.Group.Aged())
+	lent, err := b.to.LentFrom(b.folder, b.Group.Aged())
 	if err != nil {
 		return nil, err
 	}
 	needed = map[string]bool{}
 	for _, o := range listed {
-		named := slices.Contains(kept.manifests, o.name) || lent.owners[o.name]
-		m, err := b.to.readManifest(o)
+		named := slices.Contains(kept.manifests, o.Name) || lent.Owners[o.Name]
+		m, err := b.to.ReadManifest(o)
 		switch {
-		case errors.Is(err, ErrDamaged) && kept.outlives(o.name):
-			err = b.delete(o.name)
+		case errors.Is(err, objstore.ErrDamaged) && kept.outlives(o.Name):
+			err = b.delete(o.Name)
 		case err != nil:
 		case m.Backup == nil:
-			err = fmt.Errorf("%s is not of a backup", o.name)
+			err = fmt.Errorf("%s is not of a backup", o.Name)
 		case !named && (m.Backup.Number > 0 && !m.Backup.First || !kept.lossStands) && kept.expires(rank{m.Backup.Number, m.Backup.Began}):
 			noteNeeds(b.released, m)
-			err = b.delete(o.name)
+			err = b.delete(o.Name)
 		default:
 			noteNeeds(needed, m)
 		}

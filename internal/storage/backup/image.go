@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"path"
@@ -7,6 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Image is what one replica of a restored group begins with.
@@ -14,18 +15,18 @@ type Image struct {
 	*catalog.Manifest
 	// First is the group's first catalog.
 	First  *catalog.Catalog
-	source *Tier
+	source *Archive
 }
 
 // OpenImage reads the manifest of a restored group.
-func (t *Tier) OpenImage(origin *cluster.Origin) (*Image, error) {
-	source, err := t.other(origin.URL)
+func OpenImage(t *objstore.Store, origin *cluster.Origin) (*Image, error) {
+	source, err := t.OpenOther(origin.URL)
 	if err != nil {
 		return nil, err
 	}
-	image := &Image{source: NewTier(t.rt, source, 0)}
-	var held inventory
-	if held.manifests, err = image.source.listManifests(path.Dir(origin.Manifest)); err == nil {
+	image := &Image{source: NewArchive(t.Runtime, source)}
+	var held objstore.Inventory
+	if held.Manifests, err = image.source.ListManifests(path.Dir(origin.Manifest)); err == nil {
 		image.Manifest, err = image.source.namedManifest(&held, origin.Manifest)
 	}
 	if err != nil {
@@ -43,5 +44,5 @@ func (i *Image) ScanTail(visit func(*point.Series) error) error {
 	if i.Backup == nil || i.Backup.Tail == nil {
 		return nil
 	}
-	return (&labour{Tier: i.source}).scanCopy(*i.Backup.Tail, visit)
+	return (&objstore.Labour{Store: i.source.Store}).ScanCopy(*i.Backup.Tail, visit)
 }

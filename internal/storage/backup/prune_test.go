@@ -1,9 +1,8 @@
-package cold
+package backup
 
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -15,56 +14,40 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/cold"
+	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
-
-// versioned keeps the names of what is deleted until that is purged.
-type versioned struct {
-	bucket.Bucket
-	deleted, hidden []string
-	locked          bool
-}
-
-func (v *versioned) Delete(name string) error {
-	v.deleted, v.hidden = append(v.deleted, name), append(v.hidden, name)
-	return v.Bucket.Delete(name)
-}
-
-func (*versioned) KeepsVersions() bool { return true }
-
-func (v *versioned) Purge(prefix string, chosen func(string) bool) error {
-	if v.locked {
-		return errors.New("the versions are locked")
-	}
-	v.hidden = slices.DeleteFunc(v.hidden, func(name string) bool { return strings.HasPrefix(name, prefix) && chosen(name) })
-	return nil
-}
 
 // gapped is a leader whose group has some gaps.
 type gapped struct {
-	*leader
-	keeper *Keeper
+	*coldtest.Leader
+	keeper *cold.Keeper
+	own    *objstore.Store
+	editor *catalog.Editor
 	gaps   []cluster.Gap
 
 	mayFailToPrune bool
 	keep           time.Duration // a second, if it is 0
 }
 
-func (r *rig) backingUpTo(target bucket.Bucket) *gapped {
-	if err := MarkBackup(target, clusterID, r.site); err != nil {
-		r.t.Fatal(err)
+func backingUpTo(r *coldtest.Rig, target bucket.Bucket) *gapped {
+	if err := Mark(target, coldtest.ClusterID, r.Site); err != nil {
+		r.T.Fatal(err)
 	}
-	l, k := r.newLeader()
-	k.tier.Open = func(string) (bucket.Bucket, error) { return target, nil }
-	return &gapped{leader: l, keeper: k}
+	l := r.Lead()
+	editor := catalog.NewEditor(l, r.Rand())
+	return &gapped{Leader: l, own: opening(l, target), editor: editor, keeper: cold.NewTier(r, l, 1<<20).NewKeeper(l, editor, nil)}
 }
 
 // nextBackup returns the work for a backup of the one group, a minute after the last.
-func (g *gapped) nextBackup() *Backup {
-	g.now += int64(time.Minute)
-	b := &Backup{GroupID: 1, Group: g.leader, Editor: g.keeper.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
-	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.now + max(0, g.ahead), Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
+func (g *gapped) nextBackup() *Job {
+	g.Clock += int64(time.Minute)
+	b := &Job{GroupID: 1, Group: g.Leader, Own: g.own, Editor: g.editor, Snapshot: g.SealedSnapshot, Stopped: func() error { return nil }}
+	b.Request = cluster.BackupRequest{ID: fmt.Sprint(g.Rand()), Began: g.Clock + max(0, g.Ahead), Groups: []timeline.GroupID{1}, Keep: cmp.Or(g.keep, time.Second)}
 	b.Portrait = func() (*cluster.Portrait, error) {
-		p := &cluster.Portrait{Settings: g.settings}
+		p := &cluster.Portrait{Settings: g.Config}
 		p.AddGaps(1, g.gaps...)
 		return p, nil
 	}
@@ -73,12 +56,12 @@ func (g *gapped) nextBackup() *Backup {
 
 // backUp takes all the steps of the next backup, and returns when it began.
 func (g *gapped) backUp() int64 {
-	g.t.Helper()
+	g.T.Helper()
 	b := g.nextBackup()
-	err := g.keeper.tier.BackUp(b)
+	err := b.Copy()
 	b.Request.Parts = map[timeline.GroupID]cluster.BackupPart{1: b.Part}
 	if err == nil {
-		err = g.keeper.tier.Record(b)
+		err = b.Record()
 	}
 	if err == nil {
 		if failure := b.Prune(b); !g.mayFailToPrune {
@@ -86,133 +69,133 @@ func (g *gapped) backUp() int64 {
 		}
 	}
 	if err != nil {
-		g.t.Fatal(err)
+		g.T.Fatal(err)
 	}
-	return g.now
+	return g.Clock
 }
 
 func TestPruningLeavesNoVersions(t *testing.T) {
-	target := &versioned{Bucket: membucket.New()}
-	g := newRig(t, time.Second).backingUpTo(target)
+	target := &coldtest.Versioned{Bucket: membucket.New()}
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	for range 4 {
 		g.backUp()
 	}
 	// Two backups have gone, each with a record, a manifest and a tail.
-	if len(target.deleted) != 6 || len(target.hidden) > 0 {
-		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
+	if len(target.Deleted) != 6 || len(target.Hidden) > 0 {
+		t.Errorf("of %v, the bucket keeps versions of %v", target.Deleted, target.Hidden)
 	}
 }
 
 func TestVersionsThatALockKeptGoWithALaterBackup(t *testing.T) {
-	target := &versioned{Bucket: membucket.New(), locked: true}
-	g := newRig(t, time.Second).backingUpTo(target)
+	target := &coldtest.Versioned{Bucket: membucket.New(), Locked: true}
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.mayFailToPrune = true
 	for range 4 {
 		g.backUp()
 	}
-	target.locked = false
-	if g.backUp(); len(target.deleted) != 9 || len(target.hidden) > 0 {
-		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
+	target.Locked = false
+	if g.backUp(); len(target.Deleted) != 9 || len(target.Hidden) > 0 {
+		t.Errorf("of %v, the bucket keeps versions of %v", target.Deleted, target.Hidden)
 	}
 }
 
 func TestTheNextBackupLeavesTheVersionsOfABucketThatWasEmptied(t *testing.T) {
-	target := &versioned{Bucket: membucket.New()}
-	g := newRig(t, time.Second).backingUpTo(target)
+	target := &coldtest.Versioned{Bucket: membucket.New()}
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.backUp()
-	_ = target.List(clusterID, func(name string, _ int64) error { return target.Delete(name) })
-	if g.backUp(); len(target.hidden) != 3 {
-		t.Errorf("of %v, the bucket keeps versions of %v", target.deleted, target.hidden)
+	_ = target.List(coldtest.ClusterID, func(name string, _ int64) error { return target.Delete(name) })
+	if g.backUp(); len(target.Hidden) != 3 {
+		t.Errorf("of %v, the bucket keeps versions of %v", target.Deleted, target.Hidden)
 	}
 }
 
 func TestABackupIntoAnEmptiedBucketIsStillTheNewestOnceTheOthersAreBack(t *testing.T) {
-	r := newRig(t, time.Second)
+	r := coldtest.New(t, time.Second)
 	target, emptied := membucket.New(), membucket.New()
-	g := r.backingUpTo(target)
+	g := backingUpTo(r, target)
 	for range 3 {
 		g.backUp()
 	}
-	newest := r.backingUpTo(emptied).backUp()
-	copyInto(t, emptied, target)
-	if plan, err := NewTier(r, emptied, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != newest {
+	newest := backingUpTo(r, emptied).backUp()
+	coldtest.CopyInto(t, emptied, target)
+	if plan, err := NewArchive(r, emptied).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != newest {
 		t.Errorf("a restore gives %v, or takes an earlier backup", err)
 	}
 }
 
 func TestABackupThatIsOutrankedByAnEarlierTimeIsNamedAndCanBeChosen(t *testing.T) {
 	target, emptied := membucket.New(), membucket.New()
-	r := newRig(t, time.Second)
-	older := r.backingUpTo(target).backUp()
-	if plan, err := NewTier(r, target, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Outranked != 0 {
+	r := coldtest.New(t, time.Second)
+	older := backingUpTo(r, target).backUp()
+	if plan, err := NewArchive(r, target).PlanRestore("", "", math.MaxInt64); err != nil || plan.Outranked != 0 {
 		t.Fatalf("a lone backup gives %+v and %v", plan, err)
 	}
 	// Cluster time has gone back with the disks, and the clocks have not.
-	r = newRig(t, time.Second)
-	r.now = older - int64(time.Hour)
-	g := r.backingUpTo(emptied)
-	g.ahead = int64(2 * time.Hour)
-	newer := g.backUp() + g.ahead
-	copyInto(t, emptied, target)
-	tier := NewTier(r, emptied, 0)
-	if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != older || plan.Outranked != newer {
+	r = coldtest.New(t, time.Second)
+	r.Clock = older - int64(time.Hour)
+	g := backingUpTo(r, emptied)
+	g.Ahead = int64(2 * time.Hour)
+	newer := g.backUp() + g.Ahead
+	coldtest.CopyInto(t, emptied, target)
+	archive := NewArchive(r, emptied)
+	if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != older || plan.Outranked != newer {
 		t.Errorf("a restore does not name the backup that it passes over: %v", err)
 	}
 	for _, began := range []int64{older, newer} {
-		if plan, err := tier.PlanRestore("", "", began+int64(time.Second)-1); err != nil || plan.Until != began || plan.Outranked != 0 {
+		if plan, err := archive.PlanRestore("", "", began+int64(time.Second)-1); err != nil || plan.Until != began || plan.Outranked != 0 {
 			t.Errorf("the backup of %d cannot be chosen by its time: %v", began, err)
 		}
 	}
 }
 
 func TestAJumpOfTheClocksPrunesNoYoungBackup(t *testing.T) {
-	target := &versioned{Bucket: membucket.New()}
-	g := newRig(t, time.Second).backingUpTo(target)
+	target := &coldtest.Versioned{Bucket: membucket.New()}
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.keep = 7 * day
 	for range 3 {
 		g.backUp()
 	}
-	g.ahead = int64(month)
-	if g.backUp(); len(target.deleted) > 0 {
-		t.Errorf("%v are deleted", target.deleted)
+	g.Ahead = int64(month)
+	if g.backUp(); len(target.Deleted) > 0 {
+		t.Errorf("%v are deleted", target.Deleted)
 	}
 }
 
 func TestAnUnrecordedBackupByFastClocksHoldsUpNoPruning(t *testing.T) {
 	target := membucket.New()
-	g := newRig(t, time.Second).backingUpTo(target)
-	tier := NewTier(g, target, 0)
-	g.ahead = int64(month)
+	g := backingUpTo(coldtest.New(t, time.Second), target)
+	archive := NewArchive(g, target)
+	g.Ahead = int64(month)
 	g.backUp()
-	records, err := tier.listRecords(clusterID)
+	records, err := archive.listRecords(coldtest.ClusterID)
 	if err != nil || target.Delete(records[0].name) != nil {
 		t.Fatal(err)
 	}
-	g.ahead = 0
+	g.Ahead = 0
 	for range 4 {
 		g.backUp()
 	}
-	records, err = tier.listRecords(clusterID)
-	if manifests, _ := tier.listManifests(clusterID + "/1"); err != nil || len(manifests) != 2 || int64(records[0].number) > g.now/int64(time.Second) {
+	records, err = archive.listRecords(coldtest.ClusterID)
+	if manifests, _ := archive.ListManifests(coldtest.ClusterID + "/1"); err != nil || len(manifests) != 2 || int64(records[0].number) > g.Clock/int64(time.Second) {
 		t.Errorf("the bucket has %v and %v: %v", records, manifests, err)
 	}
 }
 
 func TestAnUnrecordedBackupOutranksNoLaterOneWhenTimeGoesBack(t *testing.T) {
 	for name, goBack := range map[string]func(*gapped){
-		"slow clocks": func(g *gapped) { g.ahead = -int64(time.Hour) },
-		"old disks":   func(g *gapped) { g.now, g.ahead = g.now-int64(time.Hour), int64(time.Hour) },
+		"slow clocks": func(g *gapped) { g.Ahead = -int64(time.Hour) },
+		"old disks":   func(g *gapped) { g.Clock, g.Ahead = g.Clock-int64(time.Hour), int64(time.Hour) },
 	} {
 		target := membucket.New()
-		g := newRig(t, time.Second).backingUpTo(target)
-		tier, earlier := NewTier(g, target, 0), g.backUp()
-		records, err := tier.listRecords(clusterID)
+		g := backingUpTo(coldtest.New(t, time.Second), target)
+		archive, earlier := NewArchive(g, target), g.backUp()
+		records, err := archive.listRecords(coldtest.ClusterID)
 		if err != nil || target.Delete(records[0].name) != nil {
 			t.Fatal(err)
 		}
 		goBack(g)
 		g.backUp()
-		if plan, err := tier.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until <= earlier {
+		if plan, err := archive.PlanRestore("", "", math.MaxInt64); err != nil || plan.Until <= earlier {
 			t.Errorf("after %s, a restore gives %v, or takes the earlier backup", name, err)
 		}
 	}
@@ -220,7 +203,7 @@ func TestAnUnrecordedBackupOutranksNoLaterOneWhenTimeGoesBack(t *testing.T) {
 
 func TestOneGarbledReadCostsARestoreNothing(t *testing.T) {
 	target := &garbling{membucket.New(), func(string) bool { return false }}
-	g := newRig(t, time.Second).backingUpTo(target)
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.backUp()
 	for _, kind := range []string{"/backup-", "/manifest-"} {
 		reads := 0
@@ -231,7 +214,7 @@ func TestOneGarbledReadCostsARestoreNothing(t *testing.T) {
 			}
 			return false
 		}
-		if plan, err := NewTier(g, target, 0).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Lacks) > 0 {
+		if plan, err := NewArchive(g, target).PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Lacks) > 0 {
 			t.Errorf("with one garbled read of %s, a restore gives %+v and %v", kind, plan, err)
 		}
 	}
@@ -239,11 +222,11 @@ func TestOneGarbledReadCostsARestoreNothing(t *testing.T) {
 
 func TestTheBackupsBeforeALossStayWhileTheLossChanges(t *testing.T) {
 	target := membucket.New()
-	g := newRig(t, time.Second).backingUpTo(target)
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	before := g.backUp()
 	g.backUp() // The loss may have happened, and is not known yet.
 	restorable := func() bool {
-		plan, err := NewTier(g, target, 0).PlanRestore("", "", before)
+		plan, err := NewArchive(g, target).PlanRestore("", "", before)
 		return err == nil && len(plan.Lacks) == 0
 	}
 	for _, gap := range []cluster.Gap{{ID: 1, From: 5, Until: timeline.Open}, {ID: 1, From: 5, Until: 9}, {ID: 1, From: 2, Until: 7}, {ID: 2, From: 3, Until: 8}} {
@@ -261,10 +244,10 @@ func TestTheBackupsBeforeALossStayWhileTheLossChanges(t *testing.T) {
 
 func TestABackupWithNoRecordStaysThroughALaterLoss(t *testing.T) {
 	target := membucket.New()
-	g := newRig(t, time.Second).backingUpTo(target)
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	before := g.backUp()
-	tier := NewTier(g, target, 0)
-	records, err := tier.listRecords(clusterID)
+	archive := NewArchive(g, target)
+	records, err := archive.listRecords(coldtest.ClusterID)
 	if err != nil || target.Delete(records[0].name) != nil {
 		t.Fatal(err)
 	}
@@ -272,7 +255,7 @@ func TestABackupWithNoRecordStaysThroughALaterLoss(t *testing.T) {
 	for range 3 {
 		g.backUp()
 	}
-	if plan, err := tier.PlanRestore("", "", before); err != nil || len(plan.Lacks) > 0 {
+	if plan, err := archive.PlanRestore("", "", before); err != nil || len(plan.Lacks) > 0 {
 		t.Errorf("the backup from before the loss gives %+v and %v", plan, err)
 	}
 }
@@ -295,7 +278,7 @@ func TestGarbledReadsPruneNothingThatIsOwed(t *testing.T) {
 	for _, lost := range []bool{false, true} {
 		for _, kinds := range [][]string{{"/backup-"}, {"/manifest-"}, {"/backup-", "/manifest-"}} {
 			target := &garbling{membucket.New(), func(string) bool { return false }}
-			g := newRig(t, time.Second).backingUpTo(target)
+			g := backingUpTo(coldtest.New(t, time.Second), target)
 			owed := g.backUp()
 			if lost {
 				g.gaps = []cluster.Gap{{ID: 1, From: 5, Until: 9}}
@@ -305,7 +288,7 @@ func TestGarbledReadsPruneNothingThatIsOwed(t *testing.T) {
 				return slices.ContainsFunc(kinds, func(kind string) bool { return strings.Contains(name, kind) })
 			}
 			g.backUp()
-			if plan, err := NewTier(g, target.Bucket, 0).PlanRestore("", "", owed); err != nil || len(plan.Lacks) > 0 {
+			if plan, err := NewArchive(g, target.Bucket).PlanRestore("", "", owed); err != nil || len(plan.Lacks) > 0 {
 				t.Errorf("with garbled reads of %v, and a loss: %v, the first backup is gone: %v", kinds, lost, err)
 			}
 		}
@@ -339,19 +322,19 @@ func TestBackupsThatEndDuringARestoreOrACheckAreNoDamage(t *testing.T) {
 	for backups := 1; backups <= 2; backups++ {
 		for call := 1; call < 15; call++ {
 			target := membucket.New()
-			g := newRig(t, time.Second).backingUpTo(target)
+			g := backingUpTo(coldtest.New(t, time.Second), target)
 			first := g.backUp()
-			tier := func() *Tier {
-				return NewTier(g, &busy{target, call, func() {
+			archive := func() *Archive {
+				return NewArchive(g, &busy{target, call, func() {
 					for range backups {
 						g.backUp()
 					}
-				}}, 0)
+				}})
 			}
-			if plan, err := tier().PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Lacks) > 0 || plan.Until < first {
+			if plan, err := archive().PlanRestore("", "", math.MaxInt64); err != nil || len(plan.Lacks) > 0 || plan.Until < first {
 				t.Errorf("with %d backups before call %d, the plan is %+v: %v", backups, call, plan, err)
 			}
-			if reports, err := tier().Check(true); err != nil || len(reports) != 1 || len(reports[0].Problems) > 0 {
+			if reports, err := archive().Check(true); err != nil || len(reports) != 1 || len(reports[0].Problems) > 0 {
 				t.Errorf("with %d backups before call %d, the check gives %+v and %v", backups, call, reports, err)
 			}
 		}
@@ -361,7 +344,7 @@ func TestBackupsThatEndDuringARestoreOrACheckAreNoDamage(t *testing.T) {
 func TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing(t *testing.T) {
 	run := Run{Pending: []timeline.GroupID{1, 2}}
 	run.Groups, run.Keep = run.Pending, time.Second
-	run.Advance(newRig(t, time.Second), 1, func(group timeline.GroupID, request []byte) ([]byte, error) {
+	run.Advance(coldtest.New(t, time.Second), 1, func(group timeline.GroupID, request []byte) ([]byte, error) {
 		if strings.Contains(string(request), "keep") {
 			t.Errorf("a store that may prune by itself is sent %s", request)
 		}
@@ -374,38 +357,38 @@ func TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing(t *testing.T) {
 }
 
 func TestADamagedManifestHoldsPruningUpOnlyUntilItsBackupExpires(t *testing.T) {
-	target := &versioned{Bucket: membucket.New()}
-	g := newRig(t, time.Second).backingUpTo(target)
+	target := &coldtest.Versioned{Bucket: membucket.New()}
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.backUp()
-	tier := NewTier(g, target, 0)
-	manifests, err := tier.listManifests(clusterID + "/1")
-	if err != nil || target.Put(manifests[0].name, strings.NewReader("garbled"), 7) != nil {
+	archive := NewArchive(g, target)
+	manifests, err := archive.ListManifests(coldtest.ClusterID + "/1")
+	if err != nil || target.Put(manifests[0].Name, strings.NewReader("garbled"), 7) != nil {
 		t.Fatal(err)
 	}
 	g.mayFailToPrune = true
-	if g.backUp(); len(target.deleted) > 0 {
-		t.Errorf("%v are deleted, though the manifest may name them", target.deleted)
+	if g.backUp(); len(target.Deleted) > 0 {
+		t.Errorf("%v are deleted, though the manifest may name them", target.Deleted)
 	}
 	g.mayFailToPrune = false
-	if g.backUp(); len(target.deleted) != 3 || !slices.Contains(target.deleted, manifests[0].name) {
-		t.Errorf("once that backup has expired, %v are deleted", target.deleted)
+	if g.backUp(); len(target.Deleted) != 3 || !slices.Contains(target.Deleted, manifests[0].Name) {
+		t.Errorf("once that backup has expired, %v are deleted", target.Deleted)
 	}
 }
 
 func TestACheckFindsThatAVolumeOfSchemesIsGone(t *testing.T) {
 	target := membucket.New()
-	g := newRig(t, time.Second).backingUpTo(target)
-	tier, schemes := NewTier(g, target, 0), make([]timeline.Scheme, 2*timeline.FoldStep)
+	g := backingUpTo(coldtest.New(t, time.Second), target)
+	archive, schemes := NewArchive(g, target), make([]timeline.Scheme, 2*timeline.FoldStep)
 	for i := range schemes {
 		schemes[i].Version = timeline.Version(i + 1)
 	}
 	for _, gone := range []string{"", "000000000128-0", "000000000256-0"} {
-		if err := tier.KeepSchemes("", clusterID, 2*timeline.FoldStep, func(int64) ([]timeline.Scheme, error) { return schemes, nil }); err != nil {
+		if err := KeepSchemes(archive.Store, "", coldtest.ClusterID, 2*timeline.FoldStep, func(int64) ([]timeline.Scheme, error) { return schemes, nil }); err != nil {
 			t.Fatal(err)
 		}
 		g.backUp()
-		_ = target.Delete(clusterID + volumePrefix + gone)
-		if reports, err := tier.Check(false); err != nil || len(reports[len(reports)-1].Problems) != min(1, len(gone)) {
+		_ = target.Delete(coldtest.ClusterID + volumePrefix + gone)
+		if reports, err := archive.Check(false); err != nil || len(reports[len(reports)-1].Problems) != min(1, len(gone)) {
 			t.Errorf("without volume %q, the check gives %+v and %v", gone, reports, err)
 		}
 	}

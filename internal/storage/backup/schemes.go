@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A manifest has only the outline of the schemes that are folded. So that a restored cluster can list them, a bucket keeps
@@ -38,12 +39,12 @@ func listVolumes(b bucket.Bucket, clusterID string) (volumes []listedVolume, los
 	return volumes, lost, err
 }
 
-// KeepSchemes puts the schemes up to folded that it lacks into the bucket at a URL, or into the Tier's own for "". It calls
+// KeepSchemes puts the schemes up to folded that it lacks into the bucket at a URL, or into the Store's own for "". It calls
 // since for the folded schemes from a time on.
-func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since func(from int64) ([]timeline.Scheme, error)) (err error) {
-	var b bucket.Bucket = t.bucket
+func KeepSchemes(t *objstore.Store, url, clusterID string, folded timeline.Version, since func(from int64) ([]timeline.Scheme, error)) (err error) {
+	var b bucket.Bucket = t.Bucket
 	if url != "" {
-		if b, err = t.other(url); err != nil {
+		if b, err = t.OpenOther(url); err != nil {
 			return err
 		}
 	}
@@ -76,18 +77,18 @@ func (t *Tier) KeepSchemes(url, clusterID string, folded timeline.Version, since
 // lossAfter says that the next volume is gone.
 func lossAfter(clusterID string, volumes []listedVolume) string {
 	return fmt.Sprintf("%v: %s%s%012d-* is gone, so a restored cluster could not list its first schemes",
-		ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep)
+		objstore.ErrDamaged, clusterID, volumePrefix, (len(volumes)+1)*timeline.FoldStep)
 }
 
 // checkVolumes lists them and, if deep, reads them back. It adds any damage to the reports.
-func (t *Tier) checkVolumes(clusterID string, reports []GroupReport, deep bool) ([]GroupReport, error) {
+func (t *Archive) checkVolumes(clusterID string, reports []GroupReport, deep bool) ([]GroupReport, error) {
 	var damaged []string
-	volumes, lost, err := listVolumes(t.bucket, clusterID)
+	volumes, lost, err := listVolumes(t.Bucket, clusterID)
 	if lost {
 		damaged = append(damaged, lossAfter(clusterID, volumes))
 	}
 	for i := 0; i < len(volumes) && err == nil && deep; i++ {
-		_, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume)
+		_, err = objstore.ReadWhole(t.Store, volumes[i].name, volumes[i].size, catalog.DecodeVolume)
 		err = t.noteDamage(volumes[i].name, err, &damaged)
 	}
 	if len(damaged) > 0 {
@@ -97,19 +98,19 @@ func (t *Tier) checkVolumes(clusterID string, reports []GroupReport, deep bool) 
 }
 
 // FoldedSchemes returns all those that a plan's timeline has folded, or none if the bucket lacks some.
-func (t *Tier) FoldedSchemes(p *Plan) (schemes []timeline.Scheme, err error) {
+func (t *Archive) FoldedSchemes(p *Plan) (schemes []timeline.Scheme, err error) {
 	past := p.Portrait.Past
 	if past == nil {
 		return nil, nil
 	}
-	volumes, _, err := listVolumes(t.bucket, p.held.clusterID)
+	volumes, _, err := listVolumes(t.Bucket, p.held.clusterID)
 	for i := 0; i < len(volumes) && err == nil && volumes[i].last <= past.Version; i++ {
 		var volume *catalog.Volume
-		if volume, err = readWhole(t, volumes[i].name, volumes[i].size, catalog.DecodeVolume); err == nil {
+		if volume, err = objstore.ReadWhole(t.Store, volumes[i].name, volumes[i].size, catalog.DecodeVolume); err == nil {
 			schemes = append(schemes, volume.Schemes...)
 		}
 	}
-	if errors.Is(err, ErrDamaged) || err == nil && !past.Folds(schemes) {
+	if errors.Is(err, objstore.ErrDamaged) || err == nil && !past.Folds(schemes) {
 		return nil, nil
 	}
 	return schemes, err

@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"bytes"
@@ -19,29 +19,32 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
-// Backup copies one group to another bucket, in the layout of its own. Objects have names that follow from their
+// Job copies one group to another bucket, in the layout of its own. Objects have names that follow from their
 // content, so it copies only what is missing. The manifest comes last. The backup is whole once all groups have one.
-type Backup struct {
-	Request   cluster.BackupRequest
-	GroupID   timeline.GroupID
-	Group     Group
+type Job struct {
+	Request cluster.BackupRequest
+	GroupID timeline.GroupID
+	Group   Group
+	// Own is the cluster's own bucket, through which the target is opened.
+	Own       *objstore.Store
 	Editor    *catalog.Editor
 	Scheduler *sched.Scheduler
 	// Snapshot holds all of the group's points, and Portrait is of a view that is current.
-	Snapshot func() (Snapshot, error)
+	Snapshot func() (objstore.Snapshot, error)
 	Portrait func() (*cluster.Portrait, error)
 	// Stopped is asked before each object, and ends the work with its error.
 	Stopped func() error
 
 	DoneBytes, TotalBytes atomic.Int64
-	// Part is whole once BackUp has succeeded.
+	// Part is whole once Copy has succeeded.
 	Part cluster.BackupPart
 
-	from, to          *Tier
+	to                *Archive
 	clusterID, folder string
-	held              inventory
+	held              objstore.Inventory
 	first             bool            // the target had no record
 	sound             map[string]bool // the segments in the target that have been read back
 	lost              map[string]bool // those that neither bucket has whole
@@ -54,22 +57,25 @@ type Backup struct {
 	copied    int64 // the bytes that the target has of them
 }
 
+// overdueAfter is how long the copy of one file may yield to other work.
+const overdueAfter = 24 * time.Hour
+
 var errReclaiming = errors.New("a group that was rebuilt is still taking its data back from the cold store")
 
-// BackUp makes one attempt at a backup. After an error it may be called again.
-func (t *Tier) BackUp(b *Backup) error {
-	if err := b.reach(t); err != nil {
+// Copy makes one attempt at a backup. After an error it may be called again.
+func (b *Job) Copy() error {
+	if err := b.reach(); err != nil {
 		return err
 	}
 	return b.makeRoom(b.copyPart())
 }
 
-func (b *Backup) copyPart() error {
+func (b *Job) copyPart() error {
 	if err := b.survey(); err != nil {
 		return err
 	}
 	// The first pass has the bulk, so that the second holds the open window only briefly.
-	err := b.withSnapshot(b.Group.SealedSnapshot, func(hot Snapshot) error {
+	err := b.withSnapshot(b.Group.SealedSnapshot, func(hot objstore.Snapshot) error {
 		size := sizeOf(hot.Catalog())
 		b.firstSize = cmp.Or(b.firstSize, &size)
 		b.grown = max(0, size-*b.firstSize)
@@ -88,23 +94,23 @@ func (b *Backup) copyPart() error {
 	if _, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Abandon}); err != nil {
 		return err
 	}
-	return b.withSnapshot(b.Snapshot, func(hot Snapshot) error { return b.finish(hot, earlier) })
+	return b.withSnapshot(b.Snapshot, func(hot objstore.Snapshot) error { return b.finish(hot, earlier) })
 }
 
-func (b *Backup) reach(from *Tier) error {
-	target, err := from.other(b.Request.URL)
+func (b *Job) reach() error {
+	target, err := b.Own.OpenOther(b.Request.URL)
 	if err != nil {
 		return err
 	}
 	b.clusterID, b.folder = b.Group.ID()
-	b.from, b.to = from, NewTier(from.rt, target, 0)
+	b.to = NewArchive(b.Own.Runtime, target)
 	if b.deleted == nil {
 		b.deleted, b.released = map[string]bool{}, map[string]bool{}
 	}
 	return nil
 }
 
-func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) error) error {
+func (b *Job) withSnapshot(take func() (objstore.Snapshot, error), use func(objstore.Snapshot) error) error {
 	hot, err := take()
 	if err != nil {
 		return err
@@ -119,7 +125,7 @@ func (b *Backup) withSnapshot(take func() (Snapshot, error), use func(Snapshot) 
 func numberAt(t int64) uint64 { return uint64(max(0, t) / int64(time.Second)) }
 
 // survey lists what the target has. A segment that no manifest names may be of an attempt that had not read it back.
-func (b *Backup) survey() error {
+func (b *Job) survey() error {
 	b.sound, b.lost, b.Part = map[string]bool{}, map[string]bool{}, cluster.BackupPart{}
 	records, err := b.to.listRecords(b.clusterID)
 	if err != nil {
@@ -132,12 +138,12 @@ func (b *Backup) survey() error {
 	for _, o := range records {
 		b.Part.Number = max(b.Part.Number, o.number+1)
 	}
-	b.held, err = b.to.inventoryOf(b.folder)
-	if err != nil || len(b.held.manifests) == 0 {
+	b.held, err = b.to.InventoryOf(b.folder)
+	if err != nil || len(b.held.Manifests) == 0 {
 		return err
 	}
-	last, err := b.to.readManifest(b.held.manifests[len(b.held.manifests)-1])
-	if errors.Is(err, ErrDamaged) {
+	last, err := b.to.ReadManifest(b.held.Manifests[len(b.held.Manifests)-1])
+	if errors.Is(err, objstore.ErrDamaged) {
 		return nil
 	}
 	if err != nil {
@@ -161,13 +167,13 @@ func sizeOf(c *catalog.Catalog) int64 {
 }
 
 // setCopied leaves out of DoneBytes what has come since the first attempt. One that only keeps up with that is no nearer its end.
-func (b *Backup) setCopied(size int64) {
+func (b *Job) setCopied(size int64) {
 	b.copied = size
 	b.DoneBytes.Store(max(0, size-b.grown))
 }
 
 // copyFiles returns the manifest of the snapshot's files as the target has them.
-func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
+func (b *Job) copyFiles(hot objstore.Snapshot) (*catalog.Manifest, error) {
 	c := hot.Catalog()
 	m := &catalog.Manifest{Catalog: *c}
 	m.Segments, m.Merging, m.Intents, m.Copies, m.Mirrored = nil, nil, nil, nil, c.Sealed
@@ -194,69 +200,69 @@ func (b *Backup) copyFiles(hot Snapshot) (*catalog.Manifest, error) {
 }
 
 // nameOf returns the target's name for a file that never changes under its own.
-func (b *Backup) nameOf(file string, until int64) string {
-	return segmentName(b.folder, catalog.Stamp{Writer: xxhash.Sum64String(file)}, until)
+func (b *Job) nameOf(file string, until int64) string {
+	return objstore.SegmentName(b.folder, catalog.Stamp{Writer: xxhash.Sum64String(file)}, until)
 }
 
-func (b *Backup) labour(work func(*labour) error) error {
+func (b *Job) labour(work func(*objstore.Labour) error) error {
 	if err := b.Stopped(); err != nil {
 		return err
 	}
-	return b.to.labour(b.Scheduler, day, work)
+	return b.to.Labour(b.Scheduler, overdueAfter, work)
 }
 
 // counting has DoneBytes follow the objects of some files. proceed is called before each, and done after the last.
-func (b *Backup) counting(size int64) (proceed func() error, done func()) {
+func (b *Job) counting(size int64) (proceed func() error, done func()) {
 	before, sent := b.copied, int64(0)
 	return func() error {
 		b.setCopied(before + min(sent, size))
-		sent += stripeBytes
+		sent += objstore.StripeBytes
 		return b.Stopped()
 	}, func() { b.setCopied(before + size) }
 }
 
-func (b *Backup) copyBlock(hot Snapshot, copied catalog.Copy) (err error) {
+func (b *Job) copyBlock(hot objstore.Snapshot, copied catalog.Copy) (err error) {
 	proceed, done := b.counting(copied.Bytes)
-	if b.held.lacksCopy(copied) != nil {
-		err = b.labour(func(l *labour) error {
-			return l.putFile(fileOfCopy(copied), proceed, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
+	if b.held.LacksCopy(copied) != nil {
+		err = b.labour(func(l *objstore.Labour) error {
+			return l.PutFile(objstore.FileOfCopy(copied), proceed, func(w io.Writer) error { return hot.CopyBlock(w, copied.Name) })
 		})
 	}
 	if err == nil {
-		b.held.bytes[copied.Object] = copied.Bytes
+		b.held.Bytes[copied.Object] = copied.Bytes
 		done()
 	}
 	return err
 }
 
-func (b *Backup) copySegment(s, copied segment) (err error) {
-	there := b.held.lacks(copied) == nil
+func (b *Job) copySegment(s, copied catalog.Segment) (err error) {
+	there := b.held.Lacks(copied) == nil
 	proceed, done := b.counting(s.SummaryBytes + s.RawBytes)
 	if (!there || !b.sound[copied.Name]) && !b.lost[copied.Name] {
-		err = b.labour(func(l *labour) error {
-			if there && l.verify(copied) == nil {
+		err = b.labour(func(l *objstore.Labour) error {
+			if there && l.Verify(copied) == nil {
 				return nil
 			}
 			if s.Source != "" && s.Damaged { // The source may be gone, since it has nothing more to give.
 				b.lost[copied.Name] = true
 				return nil
 			}
-			if there && !l.failsAgain(copied) { // The fault may have been in the reading, and the copy be the last sound one.
-				if err := (&labour{Tier: b.from, job: l.job}).verify(s); err != nil {
+			if there && !failsAgain(l, copied) { // The fault may have been in the reading, and the copy be the last sound one.
+				if err := l.In(b.Own).Verify(s); err != nil {
 					return err
 				}
 			}
-			return l.copySegment(b.from, s, copied, proceed)
+			return l.CopySegment(b.Own, s, copied, proceed)
 		})
 	}
-	if errors.Is(err, ErrDamaged) && b.isLost(s, copied) {
+	if errors.Is(err, objstore.ErrDamaged) && b.isLost(s, copied) {
 		b.lost[copied.Name], err = true, nil
 	}
 	if err != nil {
 		return err
 	}
 	if !b.lost[copied.Name] {
-		b.held.bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
+		b.held.Bytes[copied.Name], b.sound[copied.Name] = s.SummaryBytes+s.RawBytes, true
 	}
 	done()
 	return nil
@@ -264,19 +270,19 @@ func (b *Backup) copySegment(s, copied segment) (err error) {
 
 // isLost reports whether the cluster itself cannot read a segment that it needs, and has the catalog say so. One that was
 // merged away meanwhile is not lost, and neither is one that another bucket lacks in the place of the cluster's.
-func (b *Backup) isLost(s, copied segment) bool {
-	outcome := b.from.labour(b.Scheduler, day, func(l *labour) error {
+func (b *Job) isLost(s, copied catalog.Segment) bool {
+	outcome := b.Own.Labour(b.Scheduler, overdueAfter, func(l *objstore.Labour) error {
 		// Bytes may also be garbled on their way, but then not alike in the copy and in a second read.
-		second, err := digestOf(l.readerOf(s), s)
+		second, err := digestOf(l.ReaderOf(s), s)
 		if err != nil {
 			return err
 		}
-		if first, _ := digestOf(labourReader{b.to.bucket, l}, copied); first != second {
+		if first, _ := digestOf(l.In(b.to.Store).ReaderOf(copied), copied); first != second {
 			return nil
 		}
-		return l.verify(s)
+		return l.Verify(s)
 	})
-	if marked, _ := isMarked(b.from.bucket, b.clusterID); !marked || !errors.Is(outcome, ErrDamaged) {
+	if marked, _ := objstore.IsMarked(b.Own.Bucket, b.clusterID); !marked || !errors.Is(outcome, objstore.ErrDamaged) {
 		return false
 	}
 	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})
@@ -284,19 +290,19 @@ func (b *Backup) isLost(s, copied segment) bool {
 }
 
 // failsAgain reports whether a segment gives the same bytes twice, and still does not read back.
-func (l *labour) failsAgain(s segment) bool {
-	first, err := digestOf(l.readerOf(s), s)
-	second, failure := digestOf(l.readerOf(s), s)
-	return cmp.Or(err, failure) == nil && first == second && errors.Is(l.verify(s), ErrDamaged)
+func failsAgain(l *objstore.Labour, s catalog.Segment) bool {
+	first, err := digestOf(l.ReaderOf(s), s)
+	second, failure := digestOf(l.ReaderOf(s), s)
+	return cmp.Or(err, failure) == nil && first == second && errors.Is(l.Verify(s), objstore.ErrDamaged)
 }
 
-func digestOf(home bucket.Bucket, s segment) (uint64, error) {
+func digestOf(home bucket.Bucket, s catalog.Segment) (uint64, error) {
 	hash := xxhash.New()
-	err := cmp.Or(fileOf[point.Summaries](s).copyTo(hash, home), fileOf[point.Series](s).copyTo(hash, home))
+	err := cmp.Or(objstore.FileOf[point.Summaries](s).CopyTo(hash, home), objstore.FileOf[point.Series](s).CopyTo(hash, home))
 	return hash.Sum64(), err
 }
 
-func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
+func (b *Job) finish(hot objstore.Snapshot, earlier *cluster.Portrait) error {
 	// A view from after the snapshot has every scheme that its points were placed by.
 	portrait, err := b.Portrait()
 	if err != nil {
@@ -312,16 +318,16 @@ func (b *Backup) finish(hot Snapshot, earlier *cluster.Portrait) error {
 	if err != nil {
 		return err
 	}
-	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = manifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)
+	b.Part.Manifest, b.Part.Bytes, b.Part.Lacks = objstore.ManifestName(b.folder, m.Stamp(), m.Below), b.TotalBytes.Load(), lacksOf(m, b.GroupID)
 	if err = b.put(b.Part.Manifest, m.Encode()); err == nil {
 		b.DoneBytes.Store(b.Part.Bytes)
 	}
 	return err
 }
 
-func (b *Backup) put(name string, data []byte) error {
-	if err := b.to.bucket.Put(name, bytes.NewReader(data), int64(len(data))); err != nil {
-		return fmt.Errorf("%w: %w", ErrNotPut, err)
+func (b *Job) put(name string, data []byte) error {
+	if err := b.to.Bucket.Put(name, bytes.NewReader(data), int64(len(data))); err != nil {
+		return fmt.Errorf("%w: %w", objstore.ErrNotPut, err)
 	}
 	return nil
 }
@@ -342,38 +348,38 @@ func lacksOf(m *catalog.Manifest, group timeline.GroupID) (lacks []cluster.Lack)
 }
 
 // copyWindow writes the open window as one block, and reads that back. It returns nil if the window is empty.
-func (b *Backup) copyWindow(hot Snapshot, fields int) (tail *catalog.Copy, err error) {
+func (b *Job) copyWindow(hot objstore.Snapshot, fields int) (tail *catalog.Copy, err error) {
 	sealed := hot.Catalog().Sealed
-	name := segmentName(b.folder, catalog.Stamp{Writer: b.from.rt.Rand()}, sealed)
+	name := objstore.SegmentName(b.folder, catalog.Stamp{Writer: b.Own.Runtime.Rand()}, sealed)
 	// Each attempt makes a new block, which may be larger. So its last object is progress only once the part is whole.
 	proceed, _ := b.counting(math.MaxInt64)
-	err = b.labour(func(l *labour) error {
+	err = b.labour(func(l *objstore.Labour) error {
 		var info block.Info
-		points := &countedPoints{Cursor: hot.Scan(point.Selector{From: sealed, To: math.MaxInt64}), job: l.job}
-		err := l.putFile(fileOfCopy(catalog.Copy{Object: name}), proceed, func(w io.Writer) (err error) {
-			info, err = writeAll(points, fields)(io.MultiWriter(w, tailSize{b}))
+		points := &objstore.CountedPoints{Cursor: hot.Scan(point.Selector{From: sealed, To: math.MaxInt64}), Job: l.Job}
+		err := l.PutFile(objstore.FileOfCopy(catalog.Copy{Object: name}), proceed, func(w io.Writer) (err error) {
+			info, err = objstore.WriteAll(points, fields)(io.MultiWriter(w, tailSize{b}))
 			if err == nil && info.Rows == 0 {
-				err = errNoRows
+				err = objstore.ErrNoRows
 			}
 			return err
 		})
 		if err != nil {
 			return err
 		}
-		tail = &catalog.Copy{Block: catalog.Block{From: info.From, To: info.To, Points: points.count, Bytes: info.Size}, Object: name}
-		return l.verifyCopy(*tail)
+		tail = &catalog.Copy{Block: catalog.Block{From: info.From, To: info.To, Points: points.Count, Bytes: info.Size}, Object: name}
+		return l.VerifyCopy(*tail)
 	})
-	if errors.Is(err, errNoRows) {
+	if errors.Is(err, objstore.ErrNoRows) {
 		return nil, nil
 	}
-	if errors.Is(err, ErrNotPut) { // Nothing names its first objects, and they would take the room of the next attempt.
-		_ = b.deleteAll(name+copySuffix, func(object) bool { return true })
+	if errors.Is(err, objstore.ErrNotPut) { // Nothing names its first objects, and they would take the room of the next attempt.
+		_ = b.deleteAll(name+objstore.CopySuffix, func(objstore.Object) bool { return true })
 	}
 	return tail, err
 }
 
 // tailSize adds the bytes of the open window to the total as they are made, since they are not known before.
-type tailSize struct{ backup *Backup }
+type tailSize struct{ backup *Job }
 
 func (p tailSize) Write(data []byte) (int, error) {
 	p.backup.TotalBytes.Add(int64(len(data)))

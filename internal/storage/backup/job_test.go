@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"cmp"
@@ -13,6 +13,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // refusing takes no object with some text in its name.
@@ -29,62 +31,62 @@ func (r *refusing) Put(name string, data io.Reader, size int64) error {
 }
 
 func TestAttemptsThatFailAreNoProgressThoughTheOpenWindowGrows(t *testing.T) {
-	for _, refused := range []string{copySuffix, manifestPrefix} {
+	for _, refused := range []string{objstore.CopySuffix, objstore.ManifestPrefix} {
 		target := &refusing{membucket.New(), refused}
-		g := newRig(t, time.Second).backingUpTo(target)
+		g := backingUpTo(coldtest.New(t, time.Second), target)
 		b := g.nextBackup()
 		for range 3 {
-			g.now += int64(time.Minute)
-			if err := g.keeper.tier.BackUp(b); err == nil || b.DoneBytes.Load() > 0 {
+			g.Clock += int64(time.Minute)
+			if err := b.Copy(); err == nil || b.DoneBytes.Load() > 0 {
 				t.Errorf("with %s refused, an attempt gives %v and has done %d bytes", refused, err, b.DoneBytes.Load())
 			}
 		}
 		target.text = ""
-		if err := g.keeper.tier.BackUp(b); err != nil || b.Part.Bytes == 0 || b.DoneBytes.Load() != b.Part.Bytes {
+		if err := b.Copy(); err != nil || b.Part.Bytes == 0 || b.DoneBytes.Load() != b.Part.Bytes {
 			t.Errorf("the last attempt gives %v, and has done %d of %d bytes", err, b.DoneBytes.Load(), b.Part.Bytes)
 		}
 	}
 }
 
 func TestCopyingOnlyWhatCameSinceTheLastFailureIsNoProgress(t *testing.T) {
-	r, target := newRig(t, time.Second), &refusing{membucket.New(), manifestPrefix}
-	r.settings.ColdRetention = time.Hour
-	g := r.backingUpTo(target)
-	r.mustRun(g.keeper, 2*time.Minute, time.Second)
+	r, target := coldtest.New(t, time.Second), &refusing{membucket.New(), objstore.ManifestPrefix}
+	r.Config.ColdRetention = time.Hour
+	g := backingUpTo(r, target)
+	r.MustRun(g.keeper, 2*time.Minute, time.Second)
 	b, first := g.nextBackup(), int64(0)
 	for range 4 {
-		err := g.keeper.tier.BackUp(b)
-		if first = cmp.Or(first, b.DoneBytes.Load()); !errors.Is(err, ErrNotPut) || first == 0 || b.DoneBytes.Load() > first {
+		err := b.Copy()
+		if first = cmp.Or(first, b.DoneBytes.Load()); !errors.Is(err, objstore.ErrNotPut) || first == 0 || b.DoneBytes.Load() > first {
 			t.Errorf("an attempt gives %v with %d bytes done, and the first did %d", err, b.DoneBytes.Load(), first)
 		}
-		r.mustRun(g.keeper, time.Minute, time.Second)
+		r.MustRun(g.keeper, time.Minute, time.Second)
 	}
 }
 
 func TestAWindowThatIsRefusedHalfwayTakesNoRoom(t *testing.T) {
-	r, objects := newRig(t, time.Second), membucket.New()
-	r.meters, r.interval = 60, int64(time.Millisecond)
-	g := r.backingUpTo(&refusing{objects, copySuffix + ".000001"})
-	err := g.keeper.tier.BackUp(g.nextBackup())
-	left, _ := NewTier(g, objects, 0).inventoryOf(Folder(clusterID, uint32(1)))
-	if !errors.Is(err, ErrNotPut) || len(left.bytes) > 0 {
-		t.Errorf("the attempt gives %v, and leaves %v", err, left.bytes)
+	r, objects := coldtest.New(t, time.Second), membucket.New()
+	r.Meters, r.Interval = 60, int64(time.Millisecond)
+	g := backingUpTo(r, &refusing{objects, objstore.CopySuffix + ".000001"})
+	err := g.nextBackup().Copy()
+	left, _ := NewArchive(g, objects).InventoryOf(objstore.Folder(coldtest.ClusterID, uint32(1)))
+	if !errors.Is(err, objstore.ErrNotPut) || len(left.Bytes) > 0 {
+		t.Errorf("the attempt gives %v, and leaves %v", err, left.Bytes)
 	}
 }
 
 // backUpInFormat1 makes the parts of some of two groups, with no record, and returns when the backup began.
 func (g *gapped) backUpInFormat1(groups ...timeline.GroupID) int64 {
-	g.t.Helper()
+	g.T.Helper()
 	request := g.nextBackup().Request
-	request.Groups, request.Keep, g.format = []timeline.GroupID{1, 2}, 0, 1
-	for _, g.group = range groups {
+	request.Groups, request.Keep, g.ClusterFormat = []timeline.GroupID{1, 2}, 0, 1
+	for _, g.Group = range groups {
 		b := g.nextBackup()
-		b.GroupID, b.Request = g.group, request
-		if err := g.keeper.tier.BackUp(b); err != nil {
-			g.t.Fatal(err)
+		b.GroupID, b.Request = g.Group, request
+		if err := b.Copy(); err != nil {
+			g.T.Fatal(err)
 		}
 	}
-	g.group, g.format = 1, 0
+	g.Group, g.ClusterFormat = 1, 0
 	return request.Began
 }
 
@@ -100,9 +102,9 @@ func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
 		"young":           {keep: day},
 		"before a loss":   {keep: time.Second, lossAtTheLast: true},
 	} {
-		objects := &versioned{Bucket: membucket.New()}
+		objects := &coldtest.Versioned{Bucket: membucket.New()}
 		target := &refusing{Bucket: objects}
-		g := newRig(t, time.Second).backingUpTo(target)
+		g := backingUpTo(coldtest.New(t, time.Second), target)
 		var whole []int64
 		for i := range 4 {
 			if i == 3 && c.lossAtTheLast {
@@ -118,11 +120,11 @@ func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
 			g.backUp()
 		}
 		target.text = "/"
-		if err := g.keeper.tier.BackUp(g.nextBackup()); !errors.Is(err, ErrNotPut) || len(objects.deleted) != 2*c.pruned {
-			t.Errorf("%s: the backup gives %v, and has deleted %v", name, err, objects.deleted)
+		if err := g.nextBackup().Copy(); !errors.Is(err, objstore.ErrNotPut) || len(objects.Deleted) != 2*c.pruned {
+			t.Errorf("%s: the backup gives %v, and has deleted %v", name, err, objects.Deleted)
 		}
 		for _, began := range whole[c.pruned:] {
-			if plan, err := NewTier(g, objects, 0).PlanRestore("", "", began); err != nil || plan.Until != began || len(plan.Lacks) > 0 {
+			if plan, err := NewArchive(g, objects).PlanRestore("", "", began); err != nil || plan.Until != began || len(plan.Lacks) > 0 {
 				t.Errorf("%s: a backup that should stay gives %v, or is not whole", name, err)
 			}
 		}
@@ -131,21 +133,21 @@ func TestAFullBucketIsFreedOfBackupsFromBeforeAnUpgrade(t *testing.T) {
 
 func TestAFullBucketFromBeforeTheMarksOfSitesGetsOneWithItsFirstRecord(t *testing.T) {
 	target := &refusing{Bucket: membucket.New()}
-	g := newRig(t, time.Second).backingUpTo(target)
+	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.backUpInFormat1(1, 2)
-	if err := target.Delete(sitePrefix + clusterID + "-0"); err != nil {
+	if err := target.Delete(sitePrefix + coldtest.ClusterID + "-0"); err != nil {
 		t.Fatal(err)
 	}
 	target.text = sitePrefix
-	if err := MarkBackup(target, clusterID, 0); err != nil {
+	if err := Mark(target, coldtest.ClusterID, 0); err != nil {
 		t.Errorf("no backup begins that could make room: %v", err)
 	}
 	target.text = ""
 	began := g.backUp()
-	if err := MarkBackup(target, clusterID, 7); !errors.Is(err, ErrOtherSite) {
+	if err := Mark(target, coldtest.ClusterID, 7); !errors.Is(err, ErrOtherSite) {
 		t.Errorf("a copy of the cluster is told %v", err)
 	}
-	if plan, err := NewTier(g, target, 0).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != began {
+	if plan, err := NewArchive(g, target).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != began {
 		t.Errorf("a restore gives %v, or takes the earlier backup", err)
 	}
 }

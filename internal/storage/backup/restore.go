@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // Plan is what a cluster that is restored from a bucket would hold.
@@ -47,7 +48,7 @@ type Plan struct {
 	// Borrows are the buckets from which the source was itself restored, and still read some cold segments.
 	Borrows []string
 
-	tier        *Tier
+	archive     *Archive
 	url         string
 	held        *holdings
 	record      string             // the backup's, if it has one
@@ -58,9 +59,9 @@ type Plan struct {
 	unreachable map[string]error   // those of Borrows that do not answer
 }
 
-// PlanRestore reads the manifests of the bucket at a URL, which must be the Tier's. The id may be empty unless the bucket
+// PlanRestore reads the manifests of the bucket at a URL, which must be the Archive's. The id may be empty unless the bucket
 // holds several clusters. Of backups it takes the newest whole one that began by a time.
-func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
+func (t *Archive) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	all, err := t.listHoldings(clusterID)
 	switch {
 	case err != nil:
@@ -89,15 +90,15 @@ func (t *Tier) PlanRestore(url, clusterID string, asOf int64) (*Plan, error) {
 	return p, err
 }
 
-func (t *Tier) newPlan(url string, held *holdings) *Plan {
-	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, tier: t, url: url, held: held}
+func (t *Archive) newPlan(url string, held *holdings) *Plan {
+	p := &Plan{Until: math.MaxInt64, OnTimeUntil: math.MaxInt64, Oldest: math.MaxInt64, OldestHot: math.MaxInt64, archive: t, url: url, held: held}
 	p.Origins, p.Unreadable, p.unreachable = map[timeline.GroupID]*cluster.Origin{}, map[timeline.GroupID][]point.Span{}, map[string]error{}
 	return p
 }
 
 var errNoData = errors.New("the bucket holds no data to restore")
 
-func (t *Tier) planBackup(p *Plan, asOf int64) error {
+func (t *Archive) planBackup(p *Plan, asOf int64) error {
 	return t.withBackup(p.held, asOf, func(chosen choice) (bool, error) {
 		*p = *t.newPlan(p.url, p.held)
 		err := t.planParts(p, chosen)
@@ -105,7 +106,7 @@ func (t *Tier) planBackup(p *Plan, asOf int64) error {
 	})
 }
 
-func (t *Tier) planParts(p *Plan, chosen choice) error {
+func (t *Archive) planParts(p *Plan, chosen choice) error {
 	p.FromBackup, p.Unfinished, p.Outranked, p.Lacks = true, chosen.unfinished, chosen.outranked, chosen.damaged
 	if chosen.ID != "" {
 		p.record = recordName(p.held.clusterID, chosen.Record)
@@ -114,7 +115,7 @@ func (t *Tier) planParts(p *Plan, chosen choice) error {
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(p.held.folder(group), name)
 		switch {
-		case errors.Is(err, ErrDamaged):
+		case errors.Is(err, objstore.ErrDamaged):
 			p.lack(group, name, 0, timeline.Open, err)
 		case err != nil:
 			return err
@@ -141,15 +142,15 @@ func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err e
 	return from, fmt.Errorf("an earlier release backed up group %d soon after it was rebuilt, perhaps before it had taken its data back from the cold store", group)
 }
 
-func (t *Tier) planBucket(p *Plan) error {
+func (t *Archive) planBucket(p *Plan) error {
 	line, err := t.descentOf(p.held)
 	if err != nil {
 		return err
 	}
 	p.recent, p.RivalSites = line.recent, line.rivalSites
 	for _, group := range p.held.groups() {
-		held, folder := p.held.folders[group], Folder(p.held.clusterID, group)
-		last, err := t.headOf(line, group, held.manifests)
+		held, folder := p.held.folders[group], objstore.Folder(p.held.clusterID, group)
+		last, err := t.headOf(line, group, held.Manifests)
 		p.Lacks = append(p.Lacks, last.damaged...)
 		switch {
 		case err != nil:
@@ -157,9 +158,9 @@ func (t *Tier) planBucket(p *Plan) error {
 		case last.ambiguity != nil:
 			return last.ambiguity
 		case last.Manifest != nil:
-			p.add(group, last.name, last.Manifest)
-		case held.segments && len(held.manifests) == 0 || last.orphaned || len(last.damaged) > 0:
-			p.lack(group, folder, 0, timeline.Open, fmt.Errorf("%w: %s has data, and no manifest of it", ErrDamaged, folder))
+			p.add(group, last.Name, last.Manifest)
+		case held.Segments && len(held.Manifests) == 0 || last.orphaned || len(last.damaged) > 0:
+			p.lack(group, folder, 0, timeline.Open, fmt.Errorf("%w: %s has data, and no manifest of it", objstore.ErrDamaged, folder))
 		}
 	}
 	return nil
@@ -176,7 +177,7 @@ func (p *Plan) lack(group timeline.GroupID, name string, from, until int64, reas
 func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	all := &p.gathered
 	p.wallClock = max(p.wallClock, m.Receipt.Clock)
-	all.Groups, all.Time = max(all.Groups, int(group)+1), max(all.Time, writtenAt(m))
+	all.Groups, all.Time = max(all.Groups, int(group)+1), max(all.Time, objstore.WrittenAt(m))
 	if m.Cluster != nil {
 		if reachOf(m) >= p.recent && (p.Portrait == nil || m.Cluster.Revision > p.Portrait.Revision) {
 			p.Portrait = m.Cluster
@@ -194,7 +195,7 @@ func (p *Plan) add(group timeline.GroupID, name string, m *catalog.Manifest) {
 	for _, copied := range slices.Concat(m.AllCopies(), m.Stranded) {
 		all.Horizon, p.OldestHot = max(all.Horizon, copied.To), min(p.OldestHot, max(copied.From, m.Below))
 	}
-	if holdsData(&m.Catalog) || len(m.Stranded) > 0 {
+	if objstore.HoldsData(&m.Catalog) || len(m.Stranded) > 0 {
 		p.Until, p.OnTimeUntil, p.holders = min(p.Until, until, short), min(p.OnTimeUntil, onTimeUntil, short), append(p.holders, group)
 	}
 	p.Origins[group] = origin
@@ -206,12 +207,12 @@ func (p *Plan) addSegments(group timeline.GroupID, m *catalog.Manifest) {
 	for _, s := range m.Segments {
 		err := p.unreachable[s.Source]
 		if err == nil {
-			err = sources.lacks(p.tier, p.held.folders[group], s)
+			err = sources.lacks(p.archive, p.held.folders[group], s)
 		}
 		if err == nil && s.Damaged { // It may have been put back since.
-			err = inSource(s, (&labour{Tier: p.tier}).verify(s))
+			err = inSource(s, (&objstore.Labour{Store: p.archive.Store}).Verify(s))
 		}
-		if err != nil && s.Source != "" && !errors.Is(err, ErrDamaged) {
+		if err != nil && s.Source != "" && !errors.Is(err, objstore.ErrDamaged) {
 			p.unreachable[s.Source] = err
 		}
 		if err != nil {
@@ -239,7 +240,7 @@ func (p *Plan) addCopies(group timeline.GroupID, origin *cluster.Origin, m *cata
 	slices.SortStableFunc(copies, func(a, b catalog.Copy) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	var taken []catalog.Copy
 	for _, copied := range copies {
-		err := p.held.folders[group].lacksCopy(copied)
+		err := p.held.folders[group].LacksCopy(copied)
 		switch {
 		case slices.ContainsFunc(taken, func(other catalog.Copy) bool { return other.Name == copied.Name }):
 		case err != nil:
@@ -317,28 +318,28 @@ func (p *Plan) findUnknown() error {
 // Silence returns how long to watch the source for another manifest, which its cluster would write if it were running. Clocks
 // differ, and cluster time stands still without control, so only a source that has long been silent by every clock needs none.
 func (p *Plan) Silence(now int64) time.Duration {
-	a := agesOf(&p.Portrait.Settings)
-	if p.FromBackup || time.Duration(now-max(p.Portrait.Time, p.wallClock)) > a.wait {
+	settings := &p.Portrait.Settings
+	if p.FromBackup || time.Duration(now-max(p.Portrait.Time, p.wallClock)) > objstore.RivalWait(settings) {
 		return 0
 	}
 	const slack = 2 * time.Second
-	return a.beat*5/4 + slack
+	return objstore.Beat(settings)*5/4 + slack
 }
 
 // ErrSourceRuns refuses a restore from the bucket of a cluster that would delete what the restored one has yet to copy.
 var ErrSourceRuns = errors.New("a cluster is still running on that bucket, and would delete what the restore needs; stop it, or restore a backup")
 
 // CheckStill returns ErrSourceRuns if a cluster's own bucket has got a manifest since the plan was made.
-func (t *Tier) CheckStill(p *Plan) error {
+func (t *Archive) CheckStill(p *Plan) error {
 	if p.FromBackup {
 		return nil
 	}
 	for _, group := range p.held.groups() {
-		manifests, err := t.listManifests(Folder(p.held.clusterID, group))
+		manifests, err := t.ListManifests(objstore.Folder(p.held.clusterID, group))
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(manifests, func(o object) bool { return !slices.Contains(p.held.folders[group].manifests, o) }) {
+		if slices.ContainsFunc(manifests, func(o objstore.Object) bool { return !slices.Contains(p.held.folders[group].Manifests, o) }) {
 			return ErrSourceRuns
 		}
 	}

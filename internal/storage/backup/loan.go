@@ -1,18 +1,15 @@
-package cold
+package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
 	"path"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A restored group borrows objects from a bucket whose own cluster may run again, and then deletes what it no longer needs. So a
@@ -20,22 +17,21 @@ import (
 // renewed, since the restored cluster may be thrown away. A cluster's own bucket in which nothing stirs is only read.
 
 const (
-	loanPrefix = "/loan-"
 	// A loan outlasts a day's silence of its borrower.
 	loanRenewal = 6 * time.Hour
-	loanTerm    = day + loanRenewal
+	loanTerm    = 24*time.Hour + loanRenewal
 )
 
 // Loans is a restored group's side of that. It is for one task.
 type Loans struct {
-	Tier  *Tier
+	Store *objstore.Store
 	Group Group
 
 	folders map[[2]string]*lender // by URL and folder
 }
 
 type lender struct {
-	manifests []object // at the last look
+	manifests []objstore.Object // at the last look
 	stirs     bool
 	due       time.Duration
 }
@@ -69,22 +65,22 @@ func (l *Loans) Renew(c *catalog.Catalog, url string, copies []catalog.Copy, man
 }
 
 func (l *Loans) renew(from *lender, url, folder, manifest string, names []string) error {
-	rt := l.Tier.rt
+	rt := l.Store.Runtime
 	if rt.Elapsed() < from.due {
 		return nil
 	}
-	from.due = rt.Elapsed() + agesOf(l.Group.Settings()).beat
-	source, err := l.Tier.other(url)
+	from.due = rt.Elapsed() + objstore.Beat(l.Group.Settings())
+	source, err := l.Store.OpenOther(url)
 	if err != nil {
 		return err
 	}
 	if !from.stirs {
-		listed, err := NewTier(rt, source, 0).listManifests(folder)
+		listed, err := NewArchive(rt, source).ListManifests(folder)
 		if err != nil {
 			return err
 		}
 		// A cluster on older disks writes manifests that are not the last by their names.
-		from.stirs = len(listed) > 0 && (listed[len(listed)-1].name != manifest || from.manifests != nil && !slices.Equal(listed, from.manifests))
+		from.stirs = len(listed) > 0 && (listed[len(listed)-1].Name != manifest || from.manifests != nil && !slices.Equal(listed, from.manifests))
 		from.manifests = listed
 	}
 	if !from.stirs {
@@ -92,16 +88,11 @@ func (l *Loans) renew(from *lender, url, folder, manifest string, names []string
 	}
 	borrower, _ := l.Group.ID()
 	until := max(l.Group.Aged(), l.Group.Receipt().Clock) + int64(loanTerm)
-	if err := putLoan(source, folder, until, borrower, &catalog.Loan{Objects: names}); err != nil {
+	if err := objstore.PutLoan(source, folder, until, borrower, &catalog.Loan{Objects: names}); err != nil {
 		return err
 	}
 	from.due = rt.Elapsed() + loanRenewal
 	return nil
-}
-
-func putLoan(source bucket.Bucket, folder string, until int64, borrower string, loan *catalog.Loan) error {
-	data := loan.Encode()
-	return source.Put(fmt.Sprintf("%s%s%d-%s", folder, loanPrefix, until, borrower), bytes.NewReader(data), int64(len(data)))
 }
 
 // ErrPruned refuses a restore of a backup that is being deleted.
@@ -109,14 +100,14 @@ var ErrPruned = errors.New("a later backup has just pruned that one; run the com
 
 // Borrow keeps a backup from being pruned before the restored groups have opened, which may take any time. Each loan names a manifest,
 // which keeps all that it needs.
-func (t *Tier) Borrow(p *Plan, now int64) error {
+func (t *Archive) Borrow(p *Plan, now int64) error {
 	if !p.FromBackup {
 		return nil
 	}
 	for _, group := range slices.Sorted(maps.Keys(p.Origins)) {
 		manifest := p.Origins[group].Manifest
-		borrower := fmt.Sprintf("%016x", t.rt.Rand()) // The cluster has no id yet.
-		if err := putLoan(t.bucket, path.Dir(manifest), now+int64(loanTerm), borrower, &catalog.Loan{Objects: []string{manifest}}); err != nil {
+		borrower := fmt.Sprintf("%016x", t.Runtime.Rand()) // The cluster has no id yet.
+		if err := objstore.PutLoan(t.Bucket, path.Dir(manifest), now+int64(loanTerm), borrower, &catalog.Loan{Objects: []string{manifest}}); err != nil {
 			return err
 		}
 	}
@@ -124,47 +115,9 @@ func (t *Tier) Borrow(p *Plan, now int64) error {
 		return nil
 	}
 	// Pruning deletes the record before it reads the loans.
-	there, err := has(t.bucket, p.record)
+	there, err := objstore.Has(t.Bucket, p.record)
 	if err == nil && !there {
 		err = ErrPruned
 	}
 	return err
-}
-
-// lent is what the loans in a folder keep.
-type lent struct {
-	owners map[string]bool
-	all    bool // a loan is damaged
-}
-
-func (l lent) keeps(o object) bool { return !o.manifest && (l.all || l.owners[o.owner]) }
-
-// lentFrom reads a folder's loans, and removes those that have lapsed by a time.
-func (t *Tier) lentFrom(folder string, now int64) (lent, error) {
-	kept := lent{owners: map[string]bool{}}
-	var lapsed []string
-	err := t.bucket.List(folder+loanPrefix, func(name string, size int64) error {
-		digits, _, _ := strings.Cut(strings.TrimPrefix(name, folder+loanPrefix), "-")
-		until, err := strconv.ParseInt(digits, 10, 64)
-		if err == nil && until <= now {
-			lapsed = append(lapsed, name)
-			return nil
-		}
-		loan, err := readWhole(t, name, size, catalog.DecodeLoan)
-		if errors.Is(err, ErrDamaged) {
-			kept.all = true
-			return nil
-		}
-		for i := 0; err == nil && i < len(loan.Objects); i++ {
-			kept.owners[loan.Objects[i]] = true
-		}
-		return err
-	})
-	for i := 0; err == nil && i < len(lapsed); i++ {
-		err = t.bucket.Delete(lapsed[i])
-	}
-	if versioned, ok := t.bucket.Bucket.(bucket.Versioned); ok && len(lapsed) > 0 {
-		_ = versioned.Purge(folder+loanPrefix, func(name string) bool { return slices.Contains(lapsed, name) }) // They hold no points.
-	}
-	return kept, err
 }

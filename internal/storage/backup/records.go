@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"cmp"
@@ -16,6 +16,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // A backup is whole once each of its groups has a manifest of it. Its record, which is written then, names those. Pruning goes
@@ -59,8 +60,8 @@ func parseRecordName(clusterID, name string) (r rank, ok bool) {
 }
 
 // listRecords returns those of a cluster, oldest first.
-func (t *Tier) listRecords(clusterID string) (records []listedRecord, err error) {
-	err = t.bucket.List(clusterID+recordPrefix, func(name string, size int64) error {
+func (t *Archive) listRecords(clusterID string) (records []listedRecord, err error) {
+	err = t.Bucket.List(clusterID+recordPrefix, func(name string, size int64) error {
 		if r, ok := parseRecordName(clusterID, name); ok {
 			records = append(records, listedRecord{name, size, r})
 		}
@@ -70,23 +71,23 @@ func (t *Tier) listRecords(clusterID string) (records []listedRecord, err error)
 	return records, err
 }
 
-func (t *Tier) readRecord(o listedRecord) (*catalog.Record, error) {
-	return readWhole(t, o.name, o.size, catalog.DecodeRecord)
+func (t *Archive) readRecord(o listedRecord) (*catalog.Record, error) {
+	return objstore.ReadWhole(t.Store, o.name, o.size, catalog.DecodeRecord)
 }
 
 // Record writes the record of a backup whose request has all its parts, unless that is there. It may be repeated.
-func (t *Tier) Record(b *Backup) error {
-	if err := b.reach(t); err != nil {
+func (b *Job) Record() error {
+	if err := b.reach(); err != nil {
 		return err
 	}
 	r := b.record()
 	name := recordName(b.clusterID, r)
-	if there, err := has(b.to.bucket, name); there || err != nil {
+	if there, err := objstore.Has(b.to.Bucket, name); there || err != nil {
 		return err
 	}
-	err := sched.Parallel(t.rt, len(b.Request.Groups), readsAtOnce, func(i int) error {
+	err := sched.Parallel(b.Own.Runtime, len(b.Request.Groups), objstore.ReadsAtOnce, func(i int) error {
 		group := b.Request.Groups[i]
-		there, err := has(b.to.bucket, r.Parts[group].Manifest)
+		there, err := objstore.Has(b.to.Bucket, r.Parts[group].Manifest)
 		if err == nil && !there {
 			err = fmt.Errorf("the bucket has lost the part of group %d", group)
 		}
@@ -95,20 +96,20 @@ func (t *Tier) Record(b *Backup) error {
 	if err != nil {
 		return err
 	}
-	volumes, _, err := listVolumes(b.to.bucket, b.clusterID)
+	volumes, _, err := listVolumes(b.to.Bucket, b.clusterID)
 	if err != nil {
 		return err
 	}
 	r.Volumes = len(volumes)
 	if b.Group.Receipt().Site == 0 { // MarkBackup may have had no room.
-		if err := putMark(b.to.bucket, siteMark(b.clusterID, 0), siteText); err != nil {
-			return b.makeRoom(fmt.Errorf("%w: %w", ErrNotPut, err))
+		if err := putMark(b.to.Bucket, siteMark(b.clusterID, 0), siteText); err != nil {
+			return b.makeRoom(fmt.Errorf("%w: %w", objstore.ErrNotPut, err))
 		}
 	}
 	return b.makeRoom(b.put(name, r.Encode()))
 }
 
-func (b *Backup) record() *catalog.Record {
+func (b *Job) record() *catalog.Record {
 	r := &catalog.Record{ID: b.Request.ID, Number: math.MaxUint64, Began: b.Request.Began, Parts: b.Request.Parts}
 	for _, part := range r.Parts {
 		r.Number = min(r.Number, part.Number)
@@ -134,7 +135,7 @@ var (
 )
 
 // chooseBackup returns the newest whole backup that began by a time, and renews h.
-func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
+func (t *Archive) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 	records, loose, err := t.readBackups(h, &c.damaged)
 	if err != nil {
 		return c, err
@@ -170,7 +171,7 @@ func (t *Tier) chooseBackup(h *holdings, asOf int64) (c choice, err error) {
 }
 
 // readBackups returns the records and the parts that have none, and renews h.
-func (t *Tier) readBackups(h *holdings, damaged *[]string) ([]*catalog.Record, []loosePart, error) {
+func (t *Archive) readBackups(h *holdings, damaged *[]string) ([]*catalog.Record, []loosePart, error) {
 	records, err := t.readRecords(h.clusterID, damaged)
 	if err != nil {
 		return nil, nil, err
@@ -188,7 +189,7 @@ func (t *Tier) readBackups(h *holdings, damaged *[]string) ([]*catalog.Record, [
 }
 
 // readRecords returns those that are sound. A record that is pruned meanwhile has a later one, whose manifests the caller will list.
-func (t *Tier) readRecords(clusterID string, damaged *[]string) (records []*catalog.Record, err error) {
+func (t *Archive) readRecords(clusterID string, damaged *[]string) (records []*catalog.Record, err error) {
 	listed, err := t.listRecords(clusterID)
 	for i := 0; i < len(listed) && err == nil; i++ {
 		var r *catalog.Record
@@ -201,11 +202,11 @@ func (t *Tier) readRecords(clusterID string, damaged *[]string) (records []*cata
 }
 
 // noteDamage returns the failure of a read, unless that is damage. An object that was pruned since its listing is none.
-func (t *Tier) noteDamage(name string, failure error, damaged *[]string) error {
-	if !errors.Is(failure, ErrDamaged) {
+func (t *Archive) noteDamage(name string, failure error, damaged *[]string) error {
+	if !errors.Is(failure, objstore.ErrDamaged) {
 		return failure
 	}
-	there, err := has(t.bucket, name)
+	there, err := objstore.Has(t.Bucket, name)
 	if there {
 		*damaged = append(*damaged, failure.Error())
 	}
@@ -217,7 +218,7 @@ const backupAttempts = 5
 
 // withBackup lets use read the newest whole backup that began by a time, and starts again while that finds damage and the
 // backup has changed meanwhile. It may have been pruned, or listed before it was whole.
-func (t *Tier) withBackup(h *holdings, asOf int64, use func(choice) (sound bool, err error)) error {
+func (t *Archive) withBackup(h *holdings, asOf int64, use func(choice) (sound bool, err error)) error {
 	var last choice
 	var seen holdings
 	for attempt := range backupAttempts {
@@ -240,7 +241,7 @@ func (c choice) same(h *holdings, earlier choice, seen *holdings) bool {
 	}
 	// A listing may pass a backup's last objects and yet have its manifest, unless the record came before.
 	recorded := earlier.ID != ""
-	return recorded || !slices.ContainsFunc(h.groups(), func(g timeline.GroupID) bool { return !maps.Equal(h.folder(g).bytes, seen.folder(g).bytes) })
+	return recorded || !slices.ContainsFunc(h.groups(), func(g timeline.GroupID) bool { return !maps.Equal(h.folder(g).Bytes, seen.folder(g).Bytes) })
 }
 
 // loosePart is a manifest of a backup with no record.
@@ -256,19 +257,19 @@ func (p loosePart) part() cluster.BackupPart {
 }
 
 // looseParts returns each group's in order of revision.
-func (t *Tier) looseParts(h *holdings, records []*catalog.Record, damaged *[]string) (parts []loosePart, err error) {
-	var objects []object
+func (t *Archive) looseParts(h *holdings, records []*catalog.Record, damaged *[]string) (parts []loosePart, err error) {
+	var objects []objstore.Object
 	for _, group := range h.groups() {
-		for _, o := range h.folders[group].manifests {
-			if !slices.ContainsFunc(records, func(r *catalog.Record) bool { return r.Parts[group].Manifest == o.name }) {
-				parts, objects = append(parts, loosePart{group: group, manifest: o.name}), append(objects, o)
+		for _, o := range h.folders[group].Manifests {
+			if !slices.ContainsFunc(records, func(r *catalog.Record) bool { return r.Parts[group].Manifest == o.Name }) {
+				parts, objects = append(parts, loosePart{group: group, manifest: o.Name}), append(objects, o)
 			}
 		}
 	}
 	failures := make([]error, len(parts))
-	_ = sched.Parallel(t.rt, len(parts), manifestsAtOnce, func(i int) error {
+	_ = sched.Parallel(t.Runtime, len(parts), manifestsAtOnce, func(i int) error {
 		var m *catalog.Manifest
-		if m, failures[i] = t.readManifest(objects[i]); m != nil {
+		if m, failures[i] = t.ReadManifest(objects[i]); m != nil {
 			parts[i].Backup, parts[i].lacks = m.Backup, lacksOf(m, parts[i].group)
 		}
 		return nil

@@ -1,4 +1,4 @@
-package cold
+package backup
 
 import (
 	"cmp"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // GroupReport is what a check found in one group's folder.
@@ -42,7 +43,7 @@ const checkAttempts = 3
 // Check holds each group's objects against the manifest that a restore would take, while the cluster runs or not. It compares
 // sizes and, if deep, reads everything back. Damage goes into the reports; an error means that the bucket
 // could not be read, is empty, or has no whole backup.
-func (t *Tier) Check(deep bool) ([]GroupReport, error) {
+func (t *Archive) Check(deep bool) ([]GroupReport, error) {
 	all, err := t.listHoldings("")
 	if err == nil && len(all) == 0 {
 		err = t.checkEmpty()
@@ -59,15 +60,15 @@ func (t *Tier) Check(deep bool) ([]GroupReport, error) {
 }
 
 // checkEmpty passes only the bucket of a cluster that has no cold data yet.
-func (t *Tier) checkEmpty() error {
-	occupant, err := Occupant(t.bucket, "")
+func (t *Archive) checkEmpty() error {
+	occupant, err := objstore.Occupant(t.Bucket, "")
 	if err == nil && occupant == "" {
 		return ErrNoCluster
 	}
-	return cmp.Or(err, refuse(t.bucket, backupPrefix+occupant, errUnfinished))
+	return cmp.Or(err, objstore.Refuse(t.Bucket, objstore.BackupPrefix+occupant, errUnfinished))
 }
 
-func (t *Tier) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
+func (t *Archive) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
 	backup, err := t.isBackup(h)
 	if err != nil {
 		return nil, err
@@ -82,13 +83,13 @@ func (t *Tier) checkHoldings(h *holdings, deep bool) ([]GroupReport, error) {
 	var folders []string
 	groups := map[string]timeline.GroupID{}
 	for _, group := range h.groups() {
-		folder := Folder(h.clusterID, group)
+		folder := objstore.Folder(h.clusterID, group)
 		folders, groups[folder] = append(folders, folder), group
 	}
 	return t.checkFolders(folders, func(folder string) (survey, error) { return t.surveyByHead(folder, line, groups[folder]) }, deep)
 }
 
-func (t *Tier) checkBackup(h *holdings, deep bool) (reports []GroupReport, err error) {
+func (t *Archive) checkBackup(h *holdings, deep bool) (reports []GroupReport, err error) {
 	err = t.withBackup(h, math.MaxInt64, func(chosen choice) (sound bool, err error) {
 		reports, err = t.checkParts(h, chosen, deep)
 		return !slices.ContainsFunc(reports, func(r GroupReport) bool { return len(r.Problems) > 0 }), err
@@ -96,21 +97,21 @@ func (t *Tier) checkBackup(h *holdings, deep bool) (reports []GroupReport, err e
 	return reports, err
 }
 
-func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []GroupReport, err error) {
+func (t *Archive) checkParts(h *holdings, chosen choice, deep bool) (reports []GroupReport, err error) {
 	for _, group := range slices.Sorted(maps.Keys(chosen.Parts)) {
 		name := chosen.Parts[group].Manifest
 		m, err := t.namedManifest(h.folder(group), name)
-		s := survey{inventory: *h.folder(group)}
+		s := survey{Inventory: *h.folder(group)}
 		if err == nil {
 			_, err = madeTooSoon(group, m)
-		} else if !errors.Is(err, ErrDamaged) {
+		} else if !errors.Is(err, objstore.ErrDamaged) {
 			return nil, err
 		}
 		if err != nil {
 			s.problems = []string{err.Error()}
 		}
 		s.goBy(m)
-		report, err := t.checkFolder(Folder(h.clusterID, group), &s, deep)
+		report, err := t.checkFolder(objstore.Folder(h.clusterID, group), &s, deep)
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +119,7 @@ func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []Grou
 		reports = append(reports, report)
 	}
 	// Only the record shows that the last volumes are gone.
-	volumes, lost, err := listVolumes(t.bucket, h.clusterID)
+	volumes, lost, err := listVolumes(t.Bucket, h.clusterID)
 	if !lost && len(volumes) < chosen.Volumes {
 		chosen.damaged = append(chosen.damaged, lossAfter(h.clusterID, volumes))
 	}
@@ -130,10 +131,10 @@ func (t *Tier) checkParts(h *holdings, chosen choice, deep bool) (reports []Grou
 
 // CheckAgainst is like Check, but holds the bucket against what a running cluster knows that it holds. It calls
 // catalogOf for the current catalog of each folder.
-func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
-	marked, err := isMarked(t.bucket, clusterID)
+func (t *Archive) CheckAgainst(clusterID string, folders []string, catalogOf func(folder string) (*catalog.Catalog, error), deep bool) ([]GroupReport, error) {
+	marked, err := objstore.IsMarked(t.Bucket, clusterID)
 	if err == nil && !marked {
-		err = refuse(t.bucket, backupPrefix+clusterID, errNotCold)
+		err = objstore.Refuse(t.Bucket, objstore.BackupPrefix+clusterID, errNotCold)
 	}
 	if err != nil {
 		return nil, err
@@ -143,13 +144,13 @@ func (t *Tier) CheckAgainst(clusterID string, folders []string, catalogOf func(f
 		reports, err = t.checkVolumes(clusterID, reports, deep)
 	}
 	if err == nil && !marked {
-		problem := fmt.Sprintf("%v: it lacks the object %s", errWrongBucket, markPrefix+clusterID)
+		problem := fmt.Sprintf("%v: it lacks the object %s", objstore.ErrWrongBucket, objstore.MarkPrefix+clusterID)
 		reports = append(reports, GroupReport{Folder: clusterID, Problems: []string{problem}})
 	}
 	return reports, err
 }
 
-func (t *Tier) checkFolders(folders []string, look func(folder string) (survey, error), deep bool) ([]GroupReport, error) {
+func (t *Archive) checkFolders(folders []string, look func(folder string) (survey, error), deep bool) ([]GroupReport, error) {
 	reports := []GroupReport{}
 	for _, folder := range folders {
 		report, err := t.checkSettled(folder, look, deep)
@@ -165,7 +166,7 @@ func (t *Tier) checkFolders(folders []string, look func(folder string) (survey, 
 
 // survey is a folder's listing, and the catalogs to hold it against.
 type survey struct {
-	inventory
+	objstore.Inventory
 	// The folder must hold the segments of before, and every manifest of the cluster's is committed in after.
 	before, after *catalog.Catalog
 	copies        []catalog.Copy
@@ -180,11 +181,11 @@ func (s *survey) goBy(m *catalog.Manifest) {
 	s.before, s.after, s.copies = &m.Catalog, &m.Catalog, slices.Concat(m.AllCopies(), m.Stranded)
 }
 
-func (t *Tier) surveyByCatalog(folder string, catalogOf func(string) (*catalog.Catalog, error)) (s survey, err error) {
+func (t *Archive) surveyByCatalog(folder string, catalogOf func(string) (*catalog.Catalog, error)) (s survey, err error) {
 	if s.before, err = catalogOf(folder); err != nil {
 		return s, err
 	}
-	if s.inventory, err = t.inventoryOf(folder); err != nil {
+	if s.Inventory, err = t.InventoryOf(folder); err != nil {
 		return s, err
 	}
 	s.copies = slices.Concat(s.before.Copies, s.before.Stranded)
@@ -192,22 +193,22 @@ func (t *Tier) surveyByCatalog(folder string, catalogOf func(string) (*catalog.C
 	return s, err
 }
 
-func (t *Tier) surveyByHead(folder string, line *descent, group timeline.GroupID) (s survey, err error) {
-	if s.inventory, err = t.inventoryOf(folder); err != nil {
+func (t *Archive) surveyByHead(folder string, line *descent, group timeline.GroupID) (s survey, err error) {
+	if s.Inventory, err = t.InventoryOf(folder); err != nil {
 		return s, err
 	}
-	last, err := t.headOf(line, group, s.manifests)
+	last, err := t.headOf(line, group, s.Manifests)
 	s.problems, s.ambiguity, s.orphaned = last.damaged, last.ambiguity, last.orphaned
 	s.goBy(last.Manifest)
 	return s, err
 }
 
 // checkSettled looks twice at a folder with problems, since a merge or an expiry during the check looks like loss.
-func (t *Tier) checkSettled(folder string, look func(string) (survey, error), deep bool) (report GroupReport, err error) {
+func (t *Archive) checkSettled(folder string, look func(string) (survey, error), deep bool) (report GroupReport, err error) {
 	var last survey
 	for attempt := range checkAttempts {
 		s, err := look(folder)
-		if err != nil || attempt > 0 && s.before.Edition == last.before.Edition && maps.Equal(s.bytes, last.bytes) {
+		if err != nil || attempt > 0 && s.before.Edition == last.before.Edition && maps.Equal(s.Bytes, last.Bytes) {
 			return report, err
 		}
 		report, err = t.checkFolder(folder, &s, deep)
@@ -219,16 +220,16 @@ func (t *Tier) checkSettled(folder string, look func(string) (survey, error), de
 	return report, nil
 }
 
-func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, error) {
+func (t *Archive) checkFolder(folder string, s *survey, deep bool) (GroupReport, error) {
 	report := GroupReport{Folder: folder, Usage: s.before.Usage()}
-	for _, o := range s.manifests {
+	for _, o := range s.Manifests {
 		if s.after.Committed(o.Stamp) {
-			report.Manifest = o.name
+			report.Manifest = o.Name
 		} else if len(s.problems) == 0 {
-			report.Rival = o.name
+			report.Rival = o.Name
 		}
 	}
-	for owner, size := range s.bytes {
+	for owner, size := range s.Bytes {
 		if !s.before.InBucket(owner) && !slices.ContainsFunc(s.copies, func(c catalog.Copy) bool { return c.Object == owner }) {
 			report.Unlisted += size
 		}
@@ -236,19 +237,19 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	switch {
 	case len(s.problems) > 0:
 		report.Problems = s.problems
-	case s.orphaned || report.Manifest == "" && (report.Segments > 0 || len(s.manifests) == 0) && s.segments:
-		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", ErrDamaged, folder))
+	case s.orphaned || report.Manifest == "" && (report.Segments > 0 || len(s.Manifests) == 0) && s.Segments:
+		report.Problems = append(report.Problems, fmt.Sprintf("%v: %s has data, and no manifest of it", objstore.ErrDamaged, folder))
 	}
 	if s.ambiguity != nil {
 		report.Problems = append(report.Problems, "A restore would refuse, since "+s.ambiguity.Error())
 	}
-	l := &labour{Tier: t}
+	l := &objstore.Labour{Store: t.Store}
 	var failure error
 	note := func(lack error, verify func() error) {
 		if lack == nil && deep && failure == nil {
 			lack = verify()
 		}
-		if errors.Is(lack, ErrDamaged) {
+		if errors.Is(lack, objstore.ErrDamaged) {
 			report.Problems = append(report.Problems, lack.Error())
 		} else {
 			failure = cmp.Or(failure, lack)
@@ -257,12 +258,12 @@ func (t *Tier) checkFolder(folder string, s *survey, deep bool) (GroupReport, er
 	sources := lenders{}
 	for _, segment := range s.before.Segments {
 		if failure == nil {
-			note(sources.lacks(t, &s.inventory, segment), func() error { return inSource(segment, l.verify(segment)) })
+			note(sources.lacks(t, &s.Inventory, segment), func() error { return inSource(segment, l.Verify(segment)) })
 		}
 	}
 	for _, copied := range s.copies {
 		report.HotBytes += copied.Bytes
-		note(s.lacksCopy(copied), func() error { return l.verifyCopy(copied) })
+		note(s.LacksCopy(copied), func() error { return l.VerifyCopy(copied) })
 	}
 	return report, failure
 }

@@ -1,0 +1,37 @@
+// Package backup copies a cluster to another bucket, prunes those copies, and plans the restore of a cluster from a backup or
+// from its own bucket. docs/formats/backup.md describes the objects and the steps.
+package backup
+
+import (
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// Archive is a bucket from which a cluster can be restored: one with backups, or a cluster's own.
+type Archive struct {
+	*objstore.Store
+	// Site, if set, chooses among the copies of a cluster that have written to the bucket.
+	Site *uint64
+}
+
+// NewArchive returns an Archive that reaches no other bucket until Open is set.
+func NewArchive(rt sched.Runtime, b bucket.Bucket) *Archive {
+	return &Archive{Store: objstore.New(rt, b)}
+}
+
+// Group is what backups and loans need of one replica of a group. Anything that it returns may be stale.
+type Group interface {
+	// ID returns the cluster's id, and the group's folder in a bucket.
+	ID() (cluster, folder string)
+	Settings() *cluster.Settings
+	// Time is cluster time. Aged, by which retention is judged, is earlier while the clocks are behind that.
+	Time() int64
+	Aged() int64
+	// SealedSnapshot captures the applied state at one position in the log. It may lack the time that is not sealed.
+	SealedSnapshot() (objstore.Snapshot, error)
+	// Receipt says at which site the group runs, and what its clock shows.
+	Receipt() catalog.Receipt
+}

@@ -1,0 +1,155 @@
+package objstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// StripeBytes is the size of every object of a file but the last. Cutting a file into objects bounds the
+// memory of an upload, and keeps the catalog's size independent of the number of meters.
+const StripeBytes = 8 << 20
+
+// CopySuffix follows the name of a block's copy.
+const CopySuffix = ".block"
+
+// ErrDamaged marks a cold object that is missing, cut short or corrupt. Such errors are never a
+// *disk.CorruptError, since no replica's own files are at fault.
+var ErrDamaged = errors.New("the cold tier is damaged")
+
+// ErrNotPut marks a failed upload, as to a bucket that is full.
+var ErrNotPut = errors.New("the bucket did not take an object")
+
+// BlameBucket turns the error of a missing, short or corrupt object into an ErrDamaged.
+func BlameBucket(err error) error {
+	_, corrupt := errors.AsType[*disk.CorruptError](err)
+	if corrupt || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %s", ErrDamaged, err.Error())
+	}
+	return err
+}
+
+// File is one block of a segment.
+type File struct {
+	Name string
+	Size int64
+	rows int64
+}
+
+// Stripe names one of the objects into which the file is cut.
+func (f File) Stripe(index int64) string { return fmt.Sprintf("%s.%06d", f.Name, index) }
+
+// FileOf returns the segment's file of summaries or of raw points.
+func FileOf[T block.Piece](s catalog.Segment) File {
+	if _, raw := any((*T)(nil)).(*point.Series); raw {
+		return File{s.Name + ".raw", s.RawBytes, s.Points}
+	}
+	return File{s.Name + ".sum", s.SummaryBytes, s.Rows}
+}
+
+// LastObjectOf names the object of a segment that is uploaded last.
+func LastObjectOf(s catalog.Segment) string {
+	f := FileOf[point.Series](s)
+	if f.Size == 0 {
+		f = FileOf[point.Summaries](s)
+	}
+	return f.Stripe((f.Size - 1) / StripeBytes)
+}
+
+// FileOfCopy returns the file of a hot block's copy.
+func FileOfCopy(c catalog.Copy) File { return File{Name: c.Object + CopySuffix, Size: c.Bytes} }
+
+// CopyTo reads the file an object at a time.
+func (f File) CopyTo(w io.Writer, b bucket.Bucket) error {
+	stripe := make([]byte, min(f.Size, StripeBytes))
+	for at := int64(0); at < f.Size; at += StripeBytes {
+		part := stripe[:min(f.Size-at, StripeBytes)]
+		if err := b.ReadAt(f.Stripe(at/StripeBytes), part, 0); err != nil {
+			return BlameBucket(err)
+		}
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// OpenFile reads the end of a segment's file.
+func OpenFile[T block.Piece](b bucket.Bucket, s catalog.Segment, cache *block.Cache) (*block.Reader[T], error) {
+	f := FileOf[T](s)
+	if f.Size == 0 {
+		return nil, fmt.Errorf("cold segment %s was written without keep-raw", s.Name)
+	}
+	r, err := block.Open[T](stripeReader{b, f}, f.Size, f.Name, cache)
+	if err == nil && r.Info().Rows != f.rows {
+		err = fmt.Errorf("%w: %s has %d rows, and should have %d", ErrDamaged, f.Name, r.Info().Rows, f.rows)
+	}
+	return r, BlameBucket(err)
+}
+
+// ReaderIn reads the file where it lies in a bucket.
+func (f File) ReaderIn(b bucket.Bucket) io.ReaderAt { return stripeReader{b, f} }
+
+type stripeReader struct {
+	bucket bucket.Bucket
+	file   File
+}
+
+func (r stripeReader) ReadAt(p []byte, offset int64) (int, error) {
+	for done := 0; done < len(p); {
+		at := offset + int64(done)
+		part := p[done:min(len(p), done+int(StripeBytes-at%StripeBytes))]
+		if err := r.bucket.ReadAt(r.file.Stripe(at/StripeBytes), part, at%StripeBytes); err != nil {
+			return done, err
+		}
+		done += len(part)
+	}
+	return len(p), nil
+}
+
+// stripeWriter uploads a file, one object at a time.
+type stripeWriter struct {
+	labour  *Labour
+	file    File
+	proceed func() error // asked before each object
+	stripes int64
+	pending []byte
+}
+
+func (w *stripeWriter) Write(p []byte) (int, error) {
+	w.labour.Job.Yield()
+	for done := 0; done < len(p); {
+		if len(w.pending) == StripeBytes {
+			if err := w.flush(); err != nil {
+				return done, err
+			}
+		}
+		n := min(len(p)-done, StripeBytes-len(w.pending))
+		w.pending, done = append(w.pending, p[done:done+n]...), done+n
+	}
+	return len(p), nil
+}
+
+func (w *stripeWriter) flush() error {
+	if len(w.pending) == 0 {
+		return nil
+	}
+	err := w.labour.Aside(func() error {
+		if err := w.proceed(); err != nil {
+			return err
+		}
+		if err := w.labour.Bucket.Put(w.file.Stripe(w.stripes), bytes.NewReader(w.pending), int64(len(w.pending))); err != nil {
+			return fmt.Errorf("%w: %w", ErrNotPut, err)
+		}
+		return nil
+	})
+	w.stripes, w.pending = w.stripes+1, w.pending[:0]
+	return err
+}

@@ -1,0 +1,86 @@
+package objstore
+
+import (
+	"io"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// Labour is one piece of work on whole segments. It computes in the time that live writes leave, and waits for
+// the bucket outside that time. It is for one task.
+type Labour struct {
+	*Store
+	Job *sched.Job // nil lets it run at once
+	// waiting is set while the task is outside its slices. Only then do other tasks read for it.
+	waiting bool
+}
+
+// Labour runs work in the time that a scheduler gives. The work is overdue after within.
+func (t *Store) Labour(scheduler *sched.Scheduler, within time.Duration, work func(*Labour) error) error {
+	l := &Labour{Store: t, Job: scheduler.Begin(sched.Upkeep, within)}
+	defer l.Job.End()
+	return work(l)
+}
+
+// Aside runs something that waits, outside the labour's share of the processor.
+func (l *Labour) Aside(wait func() error) (err error) {
+	if l.waiting {
+		return wait()
+	}
+	l.waiting = true
+	l.Job.Aside(func() { err = wait() })
+	l.waiting = false
+	return err
+}
+
+// ReaderOf returns the bucket for the labour's reads of a segment.
+func (l *Labour) ReaderOf(s catalog.Segment) bucket.Bucket { return labourReader{l.HomeOf(s), l} }
+
+// PutFile uploads what write produces, and asks proceed before each object. The last goes only if write succeeds.
+func (l *Labour) PutFile(f File, proceed func() error, write func(io.Writer) error) error {
+	out := &stripeWriter{labour: l, file: f, proceed: proceed}
+	if err := write(out); err != nil {
+		return err
+	}
+	return out.flush()
+}
+
+// CopySegment copies a segment of some Store into the labour's bucket under another name, and reads it back.
+func (l *Labour) CopySegment(from *Store, original, copied catalog.Segment, proceed func() error) error {
+	source := labourReader{from.HomeOf(original), l}
+	for _, pair := range [][2]File{
+		{FileOf[point.Summaries](original), FileOf[point.Summaries](copied)}, {FileOf[point.Series](original), FileOf[point.Series](copied)},
+	} {
+		if err := l.PutFile(pair[1], proceed, func(w io.Writer) error { return pair[0].CopyTo(w, source) }); err != nil {
+			return err
+		}
+	}
+	return l.Verify(copied)
+}
+
+type labourReader struct {
+	bucket.Bucket
+	labour *Labour
+}
+
+func (r labourReader) ReadAt(name string, p []byte, offset int64) error {
+	return r.labour.Aside(func() error { return r.Bucket.ReadAt(name, p, offset) })
+}
+
+// ReadAhead is that of the Store, with its waits set aside.
+func (l *Labour) ReadAhead(bytes int) block.ReadAhead {
+	ahead := l.Store.ReadAhead(bytes)
+	run := ahead.Run
+	ahead.Run = func(reads int, read func(int) error) error {
+		return l.Aside(func() error { return run(reads, read) })
+	}
+	return ahead
+}
+
+// In returns the same piece of work on the bucket of another Store.
+func (l *Labour) In(other *Store) *Labour { return &Labour{Store: other, Job: l.Job} }

@@ -1,0 +1,93 @@
+package objstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// MaxManifestBytes leaves room for the longest timeline.
+const MaxManifestBytes = 2 << 30
+
+// HoldsData reports whether the bucket has, or is about to get, some of the group's points.
+func HoldsData(c *catalog.Catalog) bool { return len(c.Segments)+len(c.Blocks) > 0 }
+
+// ReadManifest returns ErrDamaged if the manifest is gone or corrupt.
+func (t *Store) ReadManifest(o Object) (*catalog.Manifest, error) {
+	return ReadWhole(t, o.Name, o.Size, catalog.DecodeManifest)
+}
+
+// ReadWhole decodes a manifest, or another object of JSON.
+func ReadWhole[T any](t *Store, name string, size int64, decode func([]byte) (*T, error)) (*T, error) {
+	if size == 0 || size > MaxManifestBytes {
+		return nil, fmt.Errorf("%w: %s has %d bytes", ErrDamaged, name, size)
+	}
+	data := make([]byte, size)
+	var damage error
+	for range 2 { // A garbled read is no damage.
+		if err := t.Bucket.ReadAt(name, data, 0); err != nil {
+			return nil, BlameBucket(err)
+		}
+		decoded, err := decode(data)
+		if err == nil {
+			return decoded, nil
+		}
+		damage = fmt.Errorf("%w: %s: %w", ErrDamaged, name, err)
+	}
+	return nil, damage
+}
+
+// A cluster that has written no manifest for QuietBeats of its beats is not running.
+const QuietBeats = 8
+
+// Beat returns the time between the manifests of a group that does not change. It follows a setting that cannot change, so a
+// copy of the cluster knows that of its original.
+func Beat(s *cluster.Settings) time.Duration {
+	return min(5*time.Minute, max(s.LateWindow/3, time.Second))
+}
+
+// RivalWait returns how long a process must have met no rival before it deletes objects that it did not upload.
+func RivalWait(s *cluster.Settings) time.Duration {
+	return max(min(24*time.Hour, s.ColdRetention/4), QuietBeats*Beat(s))
+}
+
+// Head is the last sound manifest of one history in a folder.
+type Head struct {
+	Name string
+	*catalog.Manifest
+}
+
+// WrittenAt returns the time that live points bore when a manifest was written. Written itself lags after a stop of all nodes.
+func WrittenAt(m *catalog.Manifest) int64 {
+	if m.Cluster == nil {
+		return m.Written
+	}
+	return max(m.Written, m.Cluster.Time)
+}
+
+// Heads returns the head of each history in a folder, the one that was written last first. It passes over manifests that are disowned.
+func (t *Store) Heads(manifests []Object, disowned func(*catalog.Manifest) bool) (heads []Head, damaged []string, _ error) {
+	var strangers []uint64 // the writers of those
+	for _, o := range slices.Backward(manifests) {
+		if o.Writer != 0 && slices.Contains(strangers, o.Writer) || slices.ContainsFunc(heads, func(h Head) bool { return h.Committed(o.Stamp) }) {
+			continue
+		}
+		switch m, err := t.ReadManifest(o); {
+		case errors.Is(err, ErrDamaged):
+			damaged = append(damaged, err.Error())
+		case err != nil:
+			return nil, nil, err
+		case disowned(m):
+			strangers = append(strangers, o.Writer)
+		case len(heads) > 0 && WrittenAt(m) > WrittenAt(heads[0].Manifest):
+			heads = slices.Insert(heads, 0, Head{Name: o.Name, Manifest: m})
+		default:
+			heads = append(heads, Head{Name: o.Name, Manifest: m})
+		}
+	}
+	return heads, damaged, nil
+}

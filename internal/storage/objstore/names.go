@@ -1,0 +1,133 @@
+package objstore
+
+import (
+	"fmt"
+	"math"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// ManifestPrefix lets a listing find the manifests without walking over the data.
+const ManifestPrefix = "manifest-"
+
+// Folder returns the folder of a group's objects.
+func Folder[Group ~uint32](cluster string, group Group) string {
+	return fmt.Sprintf("%s/%d", cluster, group)
+}
+
+// Object is a segment's part or a manifest, with all that its name says.
+type Object struct {
+	Name          string
+	Size          int64
+	Owner         string // the name of the segment or manifest
+	catalog.Stamp        // of the revision that gave the name; a name of version 2 has no writer
+	// Until is above every time that it holds or describes; math.MaxInt64 in a name of version 2.
+	Until    int64
+	Manifest bool
+}
+
+// SegmentName is never reused: the revision is the intent's own, and the writer is random.
+func SegmentName(folder string, s catalog.Stamp, until int64) string {
+	return path.Join(folder, stem(s, until))
+}
+
+// ManifestName names the manifest of a catalog revision.
+func ManifestName(folder string, s catalog.Stamp, until int64) string {
+	return path.Join(folder, ManifestPrefix+stem(s, until))
+}
+
+func stem(s catalog.Stamp, until int64) string {
+	return fmt.Sprintf("%012d-%016x-%d", s.Revision, s.Writer, until)
+}
+
+// ParseName returns false for a name that the cold tier never gives.
+func ParseName(name string) (o Object, ok bool) {
+	dir, base := path.Split(name)
+	base, _, _ = strings.Cut(base, ".")
+	o = Object{Name: name, Owner: dir + base, Until: math.MaxInt64}
+	base, o.Manifest = strings.CutPrefix(base, ManifestPrefix)
+	parts := strings.Split(base, "-")
+	var err error
+	o.Revision, err = strconv.ParseUint(parts[0], 10, 64)
+	if err == nil && len(parts) == 3 {
+		o.Writer, err = strconv.ParseUint(parts[1], 16, 64)
+	}
+	if err == nil && len(parts) == 3 {
+		o.Until, err = strconv.ParseInt(parts[2], 10, 64)
+	}
+	return o, err == nil && len(parts[0]) >= 12 && len(parts) <= 3
+}
+
+// List visits the cold tier's objects whose names start with prefix. Those of one kind in one folder come in
+// order of revision.
+func (t *Store) List(prefix string, visit func(Object) error) error {
+	return t.Bucket.List(prefix, func(name string, size int64) error {
+		o, ok := ParseName(name)
+		if !ok {
+			return nil
+		}
+		o.Size = size
+		return visit(o)
+	})
+}
+
+// ListManifests returns a folder's manifests in order of revision.
+func (t *Store) ListManifests(folder string) (manifests []Object, err error) {
+	err = t.List(folder+"/"+ManifestPrefix, func(o Object) error {
+		manifests = append(manifests, o)
+		return nil
+	})
+	return manifests, err
+}
+
+// Inventory is the listing of one group's folder.
+type Inventory struct {
+	Manifests []Object
+	Bytes     map[string]int64 // by segment or copy
+	Segments  bool             // some of those are segments
+}
+
+// NewInventory returns the listing of an empty folder.
+func NewInventory() Inventory { return Inventory{Bytes: map[string]int64{}} }
+
+// InventoryOf lists a folder.
+func (t *Store) InventoryOf(folder string) (Inventory, error) {
+	v := NewInventory()
+	err := t.List(folder+"/", func(o Object) error {
+		v.Add(o)
+		return nil
+	})
+	return v, err
+}
+
+// Add takes in the next object of the listing.
+func (v *Inventory) Add(o Object) {
+	if o.Manifest {
+		v.Manifests = append(v.Manifests, o)
+		return
+	}
+	v.Segments = v.Segments || !strings.Contains(o.Name, CopySuffix)
+	v.Bytes[o.Owner] += o.Size
+}
+
+// Lacks returns an ErrDamaged unless the listing has all the bytes of a segment, or another bucket should.
+func (v *Inventory) Lacks(s catalog.Segment) error {
+	if s.Source != "" {
+		return nil
+	}
+	return v.LacksBytes(s.Name, s.SummaryBytes+s.RawBytes)
+}
+
+// LacksCopy is like Lacks, for the copy of a block.
+func (v *Inventory) LacksCopy(c catalog.Copy) error { return v.LacksBytes(c.Object, c.Bytes) }
+
+// LacksBytes returns an ErrDamaged unless the objects of a segment or copy have a total size.
+func (v *Inventory) LacksBytes(name string, want int64) error {
+	if v.Bytes[name] != want {
+		return fmt.Errorf("%w: %s has %d of its %d bytes", ErrDamaged, name, v.Bytes[name], want)
+	}
+	return nil
+}

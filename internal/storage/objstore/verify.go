@@ -1,0 +1,119 @@
+package objstore
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+)
+
+// readBackCacheBytes holds one path through the index.
+const readBackCacheBytes = 1 << 20
+
+// readBack decodes a segment's file of Ts straight from the bucket, for the meters in keys. After limit
+// points it stops at a new meter, and returns its id.
+func readBack[T block.Piece](l *Labour, s catalog.Segment, keys point.KeyRange, limit int64) (points int64, stop string, err error) {
+	r, err := OpenFile[T](l.ReaderOf(s), s, block.NewCache(readBackCacheBytes))
+	if err == nil && keys.Start == "" {
+		err = BlameBucket(r.CheckTotals())
+	}
+	if err != nil {
+		return 0, "", err
+	}
+	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{Keys: keys, From: s.From, To: s.To})
+	defer cursor.Close()
+	for last := []byte(nil); ; {
+		piece, err := cursor.Next()
+		if piece == nil {
+			return points, "", BlameBucket(err)
+		}
+		l.Job.Yield()
+		meter, count := weigh(piece)
+		if points >= limit && string(meter) != string(last) {
+			return points, string(meter), nil
+		}
+		points, last = points+count, append(last[:0], meter...)
+	}
+}
+
+// weigh returns a piece's meter, and how many points it stands for.
+func weigh(piece any) (meter []byte, points int64) {
+	if raw, ok := piece.(*point.Series); ok {
+		return raw.Meter, int64(len(raw.Times))
+	}
+	summaries := piece.(*point.Summaries)
+	for _, count := range summaries.Counts {
+		points += count
+	}
+	return summaries.Meter, points
+}
+
+// Count reads back some meters of all the segment's files, as readBack does, and checks that they agree.
+func (l *Labour) Count(s catalog.Segment, start string, limit int64) (points int64, stop string, err error) {
+	points, stop, err = readBack[point.Summaries](l, s, point.KeyRange{Start: start}, limit)
+	if err != nil || s.RawBytes == 0 {
+		return points, stop, err
+	}
+	raw, _, err := readBack[point.Series](l, s, point.KeyRange{Start: start, End: stop}, math.MaxInt64)
+	return points, stop, cmp.Or(err, SamePoints(s, raw, points))
+}
+
+// SamePoints returns an ErrDamaged unless a segment gave as many points as it should.
+func SamePoints(s catalog.Segment, found, want int64) error {
+	if found != want {
+		return fmt.Errorf("%w: reading back %s gave %d points, and should give %d", ErrDamaged, s.Name, found, want)
+	}
+	return nil
+}
+
+// Verify reads back a whole segment.
+func (l *Labour) Verify(s catalog.Segment) error {
+	points, _, err := l.Count(s, "", math.MaxInt64)
+	return cmp.Or(err, SamePoints(s, points, s.Points))
+}
+
+// VerifyCopy decodes every point of a block in the bucket, and holds its bytes against the hash in its name, as a download does.
+func (l *Labour) VerifyCopy(copied catalog.Copy) error {
+	err := l.ScanCopy(copied, func(*point.Series) error { return nil })
+	if err != nil || copied.Name == "" { // The tail of a backup has no name.
+		return err
+	}
+	hash := xxhash.New()
+	if err := FileOfCopy(copied).CopyTo(hash, labourReader{l.Bucket, l}); err != nil {
+		return err
+	}
+	if !disk.Matches(copied.Name, hash) {
+		return fmt.Errorf("%w: %s does not match the hash in its name", ErrDamaged, copied.Object)
+	}
+	return nil
+}
+
+// ScanCopy visits the points of a block's copy, in order of meter.
+func (l *Labour) ScanCopy(copied catalog.Copy, visit func(*point.Series) error) error {
+	f := FileOfCopy(copied)
+	r, err := block.Open[point.Series](stripeReader{labourReader{l.Bucket, l}, f}, f.Size, f.Name, block.NewCache(readBackCacheBytes))
+	if err == nil {
+		err = r.CheckTotals()
+	}
+	if err != nil {
+		return BlameBucket(err)
+	}
+	cursor := r.WithReadAhead(l.ReadAhead(ScanBytes / 2)).Scan(point.Selector{From: math.MinInt64, To: math.MaxInt64})
+	defer cursor.Close()
+	for {
+		series, err := cursor.Next()
+		if series == nil {
+			return BlameBucket(err)
+		}
+		if err := visit(series); err != nil {
+			return err
+		}
+		l.Job.Yield()
+	}
+}
