@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -250,13 +251,13 @@ func (r *Replica) apply(entry slot) (err error) {
 			return err
 		}
 	}
-	if entry.kind == entryReign {
-		begun := reign{Floor: floorOf(r.machine)}
+	if entry.kind == durable.EntryLeadership {
+		begun := durable.Leadership{Floor: floorOf(r.machine)}
 		r.locked(func() {
-			begun.ID = r.lineage.stamp(r.applied + 1).Reign
-			r.lineage = r.lineage.withFloors(begun)
+			begun.ID = r.lineage.Stamp(r.applied + 1).Reign
+			r.lineage = r.lineage.WithFloors(begun)
 		})
-		if awaiting, ok := r.machine.(interface{ AwaitTails(floor int64) }); ok && begun.Floor > 0 && !begun.seamless() {
+		if awaiting, ok := r.machine.(interface{ AwaitTails(floor int64) }); ok && begun.Floor > 0 && !begun.Seamless() {
 			awaiting.AwaitTails(begun.Floor)
 		}
 	}
@@ -264,7 +265,7 @@ func (r *Replica) apply(entry slot) (err error) {
 	r.applied, r.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
 	r.credit(r.tally)
 	if count > 0 {
-		r.stored.Store(new(r.lineage.stamp(r.applied)))
+		r.stored.Store(new(r.lineage.Stamp(r.applied)))
 	}
 	r.unsavedBytes += int64(entry.size) + slotBytes
 	r.acks.Answer(r.applied, entry.term, result)

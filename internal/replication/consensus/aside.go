@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"path"
@@ -11,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -38,9 +38,9 @@ type copyRecord struct {
 	doubt
 	ID      uint64
 	Disk    uint64
-	Replica replicaNote
-	Hard    hardState
-	Lineage lineage
+	Replica durable.Replica
+	Hard    durable.HardState
+	Lineage durable.Lineage
 	// The log has every entry up to Reach, whose term is ReachTerm. Past damage, it has others up to End.
 	Reach, ReachTerm, End uint64
 	Whole                 bool   // it is sound, and voted
@@ -80,7 +80,7 @@ func (r *Replica) standAside(why doubt) {
 		if h.Replica(r.Group) == r {
 			// Until the view stops naming the replica, it must not start again with no memory.
 			h.barred[r.Group] = r.ID
-			h.setAside([]*Replica{r}, why, jsonNote(barredKey, h.barred))
+			h.setAside([]*Replica{r}, why, durable.Note(barredKey, h.barred))
 		}
 	})
 }
@@ -120,7 +120,7 @@ func (r *Replica) record(why doubt) copyRecord {
 
 // keep makes the folder of a copy, which appears whole or not at all.
 func (h *Host) keep(record copyRecord) error {
-	return h.keepFrom(groupDir(record.Replica.Group), logDir, record)
+	return h.keepFrom(durable.GroupDir(record.Replica.Group), durable.LogDir, record)
 }
 
 func (h *Host) keepFrom(files, log string, record copyRecord) error {
@@ -128,11 +128,11 @@ func (h *Host) keepFrom(files, log string, record copyRecord) error {
 	c := &Copy{copyRecord: record, host: h, dir: cluster.AsideFolder(record.Replica.Group, record.ID)}
 	err := errors.Join(h.FS.RemoveAll(unfinishedDir), h.linkFiles(files, unfinishedDir))
 	// A tail has its own entries, so it can do without a log that is on another file system.
-	if unlinked := h.linkFiles(log, path.Join(unfinishedDir, logDir)); record.Tail == nil || !errors.Is(unlinked, syscall.EXDEV) {
+	if unlinked := h.linkFiles(log, path.Join(unfinishedDir, durable.LogDir)); record.Tail == nil || !errors.Is(unlinked, syscall.EXDEV) {
 		err = errors.Join(err, unlinked)
 	}
 	if err == nil {
-		_, err = h.writeSealed(unfinishedDir, recordLabel, jsonNote("", record).Value)
+		_, err = durable.WriteSealed(h.FS, unfinishedDir, recordLabel, durable.Encode(record))
 	}
 	if err == nil {
 		err = h.FS.Rename(unfinishedDir, c.dir)
@@ -161,7 +161,7 @@ func (h *Host) linkFiles(from, to string) error {
 	names, err := h.FS.List(from)
 	for _, name := range names {
 		label := disk.LabelOf(name)
-		if label == "" || label == listLabel || label == recordLabel || name == logDir || strings.HasPrefix(name, strayPrefix) {
+		if label == "" || label == durable.ListLabel || label == recordLabel || name == durable.LogDir || strings.HasPrefix(name, durable.StrayPrefix) {
 			continue
 		}
 		// A running log may remove a segment that nothing needs.
@@ -181,11 +181,11 @@ func (h *Host) loadCopies() error {
 	var copies []*Copy
 	for _, name := range names {
 		c := &Copy{host: h, dir: path.Join(asideDir, name)}
-		if strings.HasPrefix(name, strayPrefix) {
+		if strings.HasPrefix(name, durable.StrayPrefix) {
 			err = errors.Join(err, h.FS.RemoveAll(c.dir))
 			continue
 		}
-		records, failure := readLabelled[copyRecord](h, c.dir, recordLabel)
+		records, failure := durable.ReadLabelled[copyRecord](h.FS, c.dir, recordLabel)
 		if len(records) == 0 {
 			h.Log.Error("a copy that was set aside has no readable record; remove it by hand if it is not needed", "folder", c.dir, "error", failure)
 			h.unreadCopy = true
@@ -196,34 +196,6 @@ func (h *Host) loadCopies() error {
 	}
 	h.aside.Store(&copies)
 	return err
-}
-
-func (h *Host) writeSealed(dir, label string, data []byte) (name string, err error) {
-	w, err := disk.CreateSealed(h.FS, dir, label)
-	if err != nil {
-		return "", err
-	}
-	_, _ = w.Write(data) // Seal reports the error
-	return w.Seal()
-}
-
-// readLabelled decodes the sealed files with a label, which hold notes. It returns those that it can read.
-func readLabelled[T any](h *Host, dir, label string) (values []T, err error) {
-	names, err := h.FS.List(dir)
-	for _, name := range names {
-		if disk.LabelOf(name) != label {
-			continue
-		}
-		var data bytes.Buffer
-		var value T
-		n := notes{err: disk.ReadSealed(h.FS, path.Join(dir, name), &data), values: map[string][]byte{}}
-		n.values[name] = data.Bytes()
-		n.read(name, &value)
-		if err = errors.Join(err, n.err); n.err == nil {
-			values = append(values, value)
-		}
-	}
-	return values, err
 }
 
 // Aside describes the copies that the node has set aside, but for tails that have no bearing on a gap.
@@ -246,7 +218,7 @@ func (c *Copy) report() *cluster.AsideReport {
 	// A group goes on only from a copy that shows a log.
 	if c.Tail == nil && !c.Unusable && !c.superseded() {
 		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
-		report.Reign, report.HoleEnd, report.End = c.Lineage.stamp(c.Reach).Reign, c.HoleEnd, c.End
+		report.Reign, report.HoleEnd, report.End = c.Lineage.Stamp(c.Reach).Reign, c.HoleEnd, c.End
 	}
 	return report
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -78,7 +78,7 @@ func TestAReplicaThatIsNoLongerNamedGoesOnlyOnItsLeadersWord(t *testing.T) {
 		view := *g.hosts[2].view.Load()
 		view.Settings.Replicas = 2
 		g.hosts[2].view.Store(&view)
-		if g.w.Sleep(5 * time.Second); len(g.files(2, asideDir))+len(g.files(2, groupsDir)) > 0 {
+		if g.w.Sleep(5 * time.Second); len(g.files(2, asideDir))+len(g.files(2, durable.GroupsDir)) > 0 {
 			t.Errorf("it still keeps %v", g.files(2, ""))
 		}
 	})
@@ -106,7 +106,7 @@ func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.write(70 * time.Second)
 		// Only the log goes back, and no witness can say so.
-		if err := g.hosts[1].linkFiles(logDir, "old"); err != nil {
+		if err := g.hosts[1].linkFiles(durable.LogDir, "old"); err != nil {
 			t.Fatal(err)
 		}
 		g.write(70 * time.Second)
@@ -115,8 +115,8 @@ func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
 		g.processes[2].Kill()
 		g.restart(1, func(*sim.Disk) {
 			p := g.machines[1].Boot()
-			_ = p.FS().RemoveAll(logDir)
-			_ = p.FS().Rename("old", logDir)
+			_ = p.FS().RemoveAll(durable.LogDir)
+			_ = p.FS().Rename("old", durable.LogDir)
 			p.Kill()
 		})
 		if kept := strings.Join(g.files(1, asideDir), " "); g.replica(1) != nil || !strings.Contains(kept, state) {
@@ -131,13 +131,13 @@ func TestALogThatWasCutShortDoesNotCountAsSound(t *testing.T) {
 		// The log goes back to a state with no visible damage, and only the list of files shows that it went further.
 		earlier := g.machines[1].Disk.Copy()
 		g.write(70 * time.Second)
-		list := g.replica(1).note.note().Value
+		list := g.replica(1).note.Note().Value
 		g.processes[0].Kill()
 		g.processes[2].Kill()
 		g.restart(1, func(d *sim.Disk) {
 			d.Restore(earlier)
 			p := g.machines[1].Boot()
-			if _, err := (&Host{Config: Config{FS: p.FS()}}).writeSealed(groupDir(1), listLabel, list); err != nil {
+			if _, err := durable.WriteSealed(p.FS(), durable.GroupDir(1), durable.ListLabel, list); err != nil {
 				t.Error(err)
 			}
 			p.Kill()
@@ -158,8 +158,8 @@ func TestNoFileIsDiscardedWhileTheCheckpointLacksOne(t *testing.T) {
 		g.follow(1, func(group *cluster.Group) {
 			group.Members = []cluster.Member{{Replica: 9, Inherits: 2, Node: "b", Disk: g.hosts[1].Disk()}}
 		})
-		if g.replica(1).ID != 9 || !slices.Contains(g.files(1, groupsDir), "groups/1/older.1") {
-			t.Errorf("replica %d keeps only %v", g.replica(1).ID, g.files(1, groupsDir))
+		if g.replica(1).ID != 9 || !slices.Contains(g.files(1, durable.GroupsDir), "groups/1/older.1") {
+			t.Errorf("replica %d keeps only %v", g.replica(1).ID, g.files(1, durable.GroupsDir))
 		}
 	})
 }
@@ -182,7 +182,7 @@ func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 		h.Salvage = func(s Surplus) (Leftover, error) {
 			return Leftover{}, s.Replay(func([]byte, bool, bool) error { return nil })
 		}
-		holed := copyRecord{Replica: replicaNote{Group: 1, ID: 9}, Lineage: lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
+		holed := copyRecord{Replica: durable.Replica{Group: 1, ID: 9}, Lineage: durable.Lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
 		holed.Hard.Commit, holed.Replica.Checkpoint.Index = last.Index, holed.Reach
 		if err := h.keep(holed); err != nil {
 			t.Fatal(err)
@@ -196,63 +196,4 @@ func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 			t.Errorf("it closes %v, and shows %+v", report.Closes, report.Surplus)
 		}
 	})
-}
-
-func TestLineagesShowWhereHistoriesPart(t *testing.T) {
-	own := lineage{{ID: 10, Term: 2, First: 2}, {ID: 11, Term: 3, First: 50, Floor: 7}}
-	for name, c := range map[string]struct {
-		other   lineage
-		common  uint64
-		clashes bool
-	}{
-		"the same":               {own, 100, false},
-		"it goes on":             {append(slices.Clone(own), reign{ID: 12, Term: 4, First: 80}), 79, false},
-		"it missed an election":  {own[:1], 49, false},
-		"a term recurs":          {lineage{own[0], {ID: 13, Term: 3, First: 30}}, 29, true},
-		"it was made again":      {lineage{{ID: 14, Term: 2, First: 2}}, 1, true},
-		"it no longer knows":     {lineage{{ID: forgotten}, {ID: 15, Term: 90, First: 900}}, 1, false},
-		"it knows only the last": {lineage{{ID: forgotten}, own[1], {ID: 12, Term: 4, First: 80}}, 79, false},
-	} {
-		if common, clashes := own.common(c.other, 100), own.clashes(c.other); common != c.common || clashes != c.clashes {
-			t.Errorf("%s: they agree up to %d, and clash: %v", name, common, clashes)
-		}
-	}
-}
-
-func TestOnlyALaterSeamlessReignDisownsATail(t *testing.T) {
-	first, seamless := reign{ID: 10, Term: 2, First: 2}, reign{ID: 8 | seamlessBits, Term: 3, First: 50}
-	for name, c := range map[string]struct {
-		leader, tail lineage
-		disowned     bool
-	}{
-		"an ordinary failover":           {lineage{first, seamless}, lineage{first}, true},
-		"a break after that":             {lineage{first, seamless, {ID: 18, Term: 5, First: 51}}, lineage{first}, true},
-		"a break":                        {lineage{first, {ID: 18, Term: 3, First: 50}}, lineage{first}, false},
-		"the tail was made after it":     {lineage{first, seamless, {ID: 18, Term: 5, First: 51}}, lineage{first, {ID: 26, Term: 4, First: 60}}, false},
-		"an earlier leader overwrote it": {lineage{first, {ID: seamless.ID, Term: 5, First: 70}}, lineage{first, {ID: 26, Term: 4, First: 50}}, false},
-	} {
-		if c.leader.disowns(c.tail, 49) != c.disowned {
-			t.Errorf("%s: the tail should be disowned: %v", name, c.disowned)
-		}
-	}
-}
-
-func TestAReignThatIsForgottenProvesNothing(t *testing.T) {
-	var long lineage
-	for i := range uint64(2 * reignsKept) {
-		long = long.put(2+i, slot{term: 2 + i, kind: entryReign, data: binary.LittleEndian.AppendUint64(nil, 2+i)})
-	}
-	for _, c := range []struct {
-		cluster.Stamp
-		allowed, denied bool
-	}{
-		{cluster.Stamp{Reign: 3, Index: 3}, false, false},
-		{cluster.Stamp{Reign: forgotten, Index: 3}, false, false},
-		{cluster.Stamp{Reign: 2 * reignsKept, Index: 2 * reignsKept}, true, false},
-		{cluster.Stamp{Reign: 5, Index: 2 * reignsKept}, false, true},
-	} {
-		if len(long) != reignsKept || long.allows(c.Stamp) != c.allowed || long.denies(c.Stamp) != c.denied {
-			t.Errorf("a lineage of %d reigns should judge so: %+v", len(long), c)
-		}
-	}
 }

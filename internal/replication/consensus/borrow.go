@@ -5,6 +5,7 @@ import (
 	"path"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -18,7 +19,7 @@ const borrowTimeout = time.Second
 // stretch is the entries above Since and up to Index, which one checkpoint added to the one before it.
 type stretch struct{ Since, Index uint64 }
 
-func (cp checkpoint) stretch() stretch { return stretch{cp.Since, cp.Index} }
+func stretchOf(cp durable.Checkpoint) stretch { return stretch{cp.Since, cp.Index} }
 
 type stateRequest struct {
 	peerRequest
@@ -55,14 +56,14 @@ func (h *Host) serveState(_ string, req stateRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var cp checkpoint
+	var cp durable.Checkpoint
 	if !r.await(borrowTimeout/4, func() bool {
 		cp = r.note.Checkpoint
 		return cp.Index >= req.Index || r.applied > req.Index && r.cut != req.stretch
 	}) {
 		return nil, nil
 	}
-	if cp.stretch() != req.stretch {
+	if stretchOf(cp) != req.stretch {
 		return nil, rpc.Errorf(rpc.NotFound, "%s has no checkpoint of just those entries", h.Name)
 	}
 	var state bytes.Buffer

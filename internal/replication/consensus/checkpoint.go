@@ -1,13 +1,13 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"math"
 	"path"
 	"slices"
 	"strings"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -23,10 +23,6 @@ const (
 	quietBytes = 1 << 20
 	// checkpointsHeld is how many checkpoints back a leader keeps its log for a follower that lags.
 	checkpointsHeld = 3
-
-	stateLabel  = "state"
-	listLabel   = "state.live"
-	strayPrefix = "stray-"
 )
 
 type checkpointer struct {
@@ -60,9 +56,9 @@ func (r *Replica) maybeCheckpoint() {
 	frozen, floor := r.machine.Freeze(), floorOf(r.machine)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	cp := checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs[r.confIndexAt(r.applied)].conf}
-	cp.Floor, cp.Lineage = floor, r.host.shareable(r.lineage.upTo(r.applied))
-	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, cp.stretch(), r.ticks, 0
+	cp := durable.Checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs[r.confIndexAt(r.applied)].conf}
+	cp.Floor, cp.Lineage = floor, r.host.shareable(r.lineage.UpTo(r.applied))
+	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, stretchOf(cp), r.ticks, 0
 	r.host.Runtime.Go(func() {
 		r.save(cp, frozen)
 		r.locked(func() { r.saving = false })
@@ -81,11 +77,11 @@ func (r *Replica) confIndexAt(index uint64) int {
 }
 
 // save makes a frozen state the replica's checkpoint, unless the machine is closed first.
-func (r *Replica) save(cp checkpoint, frozen Frozen) {
+func (r *Replica) save(cp durable.Checkpoint, frozen Frozen) {
 	for attempt := 0; ; attempt++ {
 		state, files, err := frozen.Write()
 		if err == nil {
-			cp.State, err = r.host.writeSealed(r.dir, stateLabel, state)
+			cp.State, err = durable.WriteSealed(r.host.FS, r.dir, durable.StateLabel, state)
 		}
 		if err == nil {
 			cp.Files = append([]string{cp.State}, files...)
@@ -107,11 +103,11 @@ func (r *Replica) save(cp checkpoint, frozen Frozen) {
 
 // saveList writes the replica's note beside its files, before any file of the last checkpoint is removed. The log
 // is then not the only record of which are live. A disk too full for it must still be able to free space.
-func (r *Replica) saveList(note replicaNote) {
+func (r *Replica) saveList(note durable.Replica) {
 	if r.listed == note.Checkpoint.Index || len(note.Checkpoint.Files) == 0 {
 		return
 	}
-	name, err := r.host.writeSealed(r.dir, listLabel, note.note().Value)
+	name, err := durable.WriteSealed(r.host.FS, r.dir, durable.ListLabel, note.Note().Value)
 	if r.list != "" && r.list != name {
 		_ = r.host.FS.Remove(path.Join(r.dir, r.list)) // else the next opening removes it
 	}
@@ -122,15 +118,15 @@ func (r *Replica) saveList(note replicaNote) {
 
 // adopt durably makes cp, whose index is committed in this replica's log, the checkpoint. It returns the
 // one before.
-func (r *Replica) adopt(cp checkpoint) (previous checkpoint) {
-	var note replicaNote
+func (r *Replica) adopt(cp durable.Checkpoint) (previous durable.Checkpoint) {
+	var note durable.Replica
 	r.locked(func() { note = r.note })
 	previous, note.Checkpoint = note.Checkpoint, cp
-	r.host.writeAndWait(note.note())
+	r.host.writeAndWait(note.Note())
 	r.saveList(note)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.withFloors(cp.Lineage...)
+	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.WithFloors(cp.Lineage...)
 	r.confs = r.confs[r.confIndexAt(cp.Index):]
 	r.earlier = append(r.earlier[max(0, len(r.earlier)+1-checkpointsHeld):], previous.Index)
 	if r.alone() { // Any other finds this out when it reopens.
@@ -161,12 +157,12 @@ func (r *Replica) compactLog() (segment uint64) {
 
 // discardStrays renames the files that a checkpoint does not name, so that the machine may make them again, and
 // removes them in the background. Removing them gently can take seconds, which a roused replica cannot spare.
-func (r *Replica) discardStrays(cp checkpoint) error {
+func (r *Replica) discardStrays(cp durable.Checkpoint) error {
 	names, err := r.host.FS.List(r.dir)
 	strays := slices.DeleteFunc(names, func(name string) bool { return name == r.list || slices.Contains(cp.Files, name) })
 	for i, name := range strays {
-		if !strings.HasPrefix(name, strayPrefix) {
-			strays[i] = strayPrefix + name
+		if !strings.HasPrefix(name, durable.StrayPrefix) {
+			strays[i] = durable.StrayPrefix + name
 			err = errors.Join(err, r.host.FS.Rename(path.Join(r.dir, name), path.Join(r.dir, strays[i])))
 		}
 	}
@@ -180,36 +176,24 @@ func (r *Replica) discardStrays(cp checkpoint) error {
 	return err
 }
 
-// requireFiles fails unless all the files of a checkpoint are there. Others in the folder may hold the only copy of
-// the points of one that is not.
-func (h *Host) requireFiles(dir string, cp checkpoint) error {
-	names, err := h.FS.List(dir)
-	for _, name := range cp.Files {
-		if _, found := slices.BinarySearch(names, name); !found && err == nil {
-			return &disk.CorruptError{Path: path.Join(dir, name), Reason: "the file is missing"}
-		}
-	}
-	return err
-}
-
 // openMachine opens the machine from the checkpoint's files, and discards all others.
 func (r *Replica) openMachine() error {
-	var note replicaNote
+	var note durable.Replica
 	r.locked(func() { note = r.note })
 	cp := note.Checkpoint
-	if err := r.host.requireFiles(r.dir, cp); err != nil {
+	if err := cp.RequireFiles(r.host.FS, r.dir); err != nil {
 		return err
 	}
 	r.saveList(note)
 	err := r.discardStrays(cp)
-	var state bytes.Buffer
-	if err == nil && cp.State != "" {
-		err = disk.ReadSealed(r.host.FS, path.Join(r.dir, cp.State), &state)
-	}
 	if err != nil {
 		return err
 	}
-	machine, err := r.host.OpenMachine(r, r.dir, state.Bytes())
+	state, err := cp.ReadState(r.host.FS, r.dir)
+	if err != nil {
+		return err
+	}
+	machine, err := r.host.OpenMachine(r, r.dir, state)
 	if err != nil {
 		return err
 	}

@@ -72,7 +72,7 @@ func (r *Replica) CanCommit() bool {
 
 // paralysed reports whether a leader keeps its majority only by members that are stuck.
 func (r *Replica) paralysed() bool {
-	return !r.conf().majority(r.logs) && slices.ContainsFunc(r.conf().voting(), r.stuck)
+	return !r.conf().Majority(r.logs) && slices.ContainsFunc(r.conf().Voting(), r.stuck)
 }
 
 // A machine may hang in an entry while the log goes on, as when the disk answers no reads. Its leader steps aside after hangTicks,

@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -35,15 +36,15 @@ type offer struct {
 
 type copier struct {
 	offer      *offer
-	installing checkpoint // the copy that the library is being asked to restore
-	verified   []string   // files that were found whole since the machine last opened, and not reported since
+	installing durable.Checkpoint // the copy that the library is being asked to restore
+	verified   []string           // files that were found whole since the machine last opened, and not reported since
 }
 
 // takeOffer keeps a snapshot message until its checkpoint has been copied. It returns false for one that the
 // library will answer from the log.
 func (r *Replica) takeOffer(m *pb.Message, addr string) bool {
 	if term, err := r.log.term(m.GetIndex()); m.GetIndex() <= r.hard.Commit || err == nil && term == m.GetLogTerm() {
-		m.Snapshot = checkpoint{Index: m.GetIndex(), Term: m.GetLogTerm(), Conf: r.conf()}.snapshot()
+		m.Snapshot = snapshotOf(durable.Checkpoint{Index: m.GetIndex(), Term: m.GetLogTerm(), Conf: r.conf()})
 		return false
 	}
 	if m.GetTerm() >= r.hard.Term {
@@ -62,8 +63,8 @@ func (r *Replica) followOffer(o *offer) error {
 		// The leader repeats its offer for as long as it stands.
 		m := r.offer.message
 		r.offer = nil
-		if err == nil && slices.Contains(cp.Conf.all(), r.ID) {
-			r.installing, m.Snapshot = cp, cp.snapshot()
+		if err == nil && slices.Contains(cp.Conf.All(), r.ID) {
+			r.installing, m.Snapshot = cp, snapshotOf(cp)
 			_ = r.node.Step(m)
 		}
 	})
@@ -78,7 +79,7 @@ func (r *Replica) followOffer(o *offer) error {
 
 // copyOffered copies the checkpoint of an offer. The replica's own files stay meanwhile, unless the disk needs their room.
 // The leader's history continues this replica's, so its files or the cold store have all that those hold.
-func (r *Replica) copyOffered(o *offer) (checkpoint, error) {
+func (r *Replica) copyOffered(o *offer) (durable.Checkpoint, error) {
 	cp, err := r.image(o.addr, imageRequest{r.peerRequest(), o.message.GetIndex(), true})
 	if err == nil {
 		err = r.copyFiles(o.addr, cp, copyTerms{needless: r.isStopped, keepFree: wholeReserve})
@@ -90,7 +91,7 @@ func (r *Replica) copyOffered(o *offer) (checkpoint, error) {
 }
 
 // dropOutdated removes the files that cp does not name, unless that would add next to nothing to the disk's room.
-func (r *Replica) dropOutdated(cp checkpoint) error {
+func (r *Replica) dropOutdated(cp durable.Checkpoint) error {
 	const leastGain = 8 // one part in this many of what is free
 	names, err := r.host.FS.List(r.dir)
 	names = slices.DeleteFunc(names, func(name string) bool { return name == r.list || slices.Contains(cp.Files, name) })
@@ -103,18 +104,7 @@ func (r *Replica) dropOutdated(cp checkpoint) error {
 	return err
 }
 
-func (r *Replica) sizeOf(names []string) int64 { return r.host.sizeOf(r.dir, names) }
-
-// sizeOf adds up those of some files that it can open.
-func (h *Host) sizeOf(dir string, names []string) (total int64) {
-	for _, name := range names {
-		if file, err := h.FS.Open(path.Join(dir, name)); err == nil {
-			size, _ := file.Size()
-			total, _ = total+size, file.Close()
-		}
-	}
-	return total
-}
+func (r *Replica) sizeOf(names []string) int64 { return durable.SizeOf(r.host.FS, r.dir, names) }
 
 // resetLog makes the installed copy the checkpoint of an empty log, and returns the note that records it.
 func (r *Replica) resetLog() wal.Note {
@@ -124,12 +114,12 @@ func (r *Replica) resetLog() wal.Note {
 	r.log, r.lineage = &raftLog{base: cp.Index, baseTerm: cp.Term}, cp.Lineage
 	r.confs, r.earlier = []confAt{{cp.Index, cp.Conf}}, nil
 	r.committed, r.applied, r.credited, r.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
-	return r.note.note()
+	return r.note.Note()
 }
 
 // mend replaces the checkpoint's damaged or missing files with a peer's, or if no peer has the same files,
 // the whole checkpoint with one of theirs.
-func (r *Replica) mend(cp checkpoint, attempt int) error {
+func (r *Replica) mend(cp durable.Checkpoint, attempt int) error {
 	lacking, err := r.lacking(cp)
 	if err != nil || len(lacking) == 0 || r.Alone() {
 		return err
@@ -169,9 +159,9 @@ func (r *Replica) takePeers(addr string, index uint64) error {
 
 // awaitLogged reports whether the replica's log has committed all that a peer's checkpoint covers, in the
 // same history.
-func (r *Replica) awaitLogged(cp checkpoint) (logged bool) {
+func (r *Replica) awaitLogged(cp durable.Checkpoint) (logged bool) {
 	r.await(copyTimeout, func() bool {
-		logged = r.committed >= cp.Index && r.lineage.allows(cp.Lineage.stamp(cp.Index))
+		logged = r.committed >= cp.Index && r.lineage.Allows(cp.Lineage.Stamp(cp.Index))
 		return logged || r.stopped || r.offer != nil
 	})
 	return logged
@@ -203,7 +193,7 @@ func (r *Replica) alone() bool {
 func (r *Replica) peers() (addrs []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, id := range r.conf().all() {
+	for _, id := range r.conf().All() {
 		if addr := r.host.addressOf(r.Group, id); addr != "" && addr != r.host.Endpoint.Addr() {
 			addrs = append(addrs, addr)
 		}
@@ -213,7 +203,7 @@ func (r *Replica) peers() (addrs []string) {
 
 // lacking returns the files of cp that are not here whole. It trusts those of the replica's own checkpoint
 // unless they were reported damaged, and reads the others through. Damage outside both no longer counts.
-func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
+func (r *Replica) lacking(cp durable.Checkpoint) (lacking []string, err error) {
 	present, err := r.host.FS.List(r.dir)
 	r.mu.Lock()
 	own, damaged := r.note.Checkpoint.Files, slices.Clone(r.damaged)
@@ -238,7 +228,7 @@ func (r *Replica) lacking(cp checkpoint) (lacking []string, err error) {
 }
 
 // copyCheckpoint copies the files of a peer's checkpoint at or above an index.
-func (r *Replica) copyCheckpoint(addr string, image imageRequest, needless func() bool) (checkpoint, error) {
+func (r *Replica) copyCheckpoint(addr string, image imageRequest, needless func() bool) (durable.Checkpoint, error) {
 	cp, err := r.image(addr, image)
 	if err != nil {
 		return cp, err
@@ -246,8 +236,8 @@ func (r *Replica) copyCheckpoint(addr string, image imageRequest, needless func(
 	return cp, r.copyFiles(addr, cp, until(needless))
 }
 
-func (r *Replica) image(addr string, request imageRequest) (checkpoint, error) {
-	return rpc.CallJSON[checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, request)
+func (r *Replica) image(addr string, request imageRequest) (durable.Checkpoint, error) {
+	return rpc.CallJSON[durable.Checkpoint](r.host.Endpoint, addr, rpc.KindImage, copyTimeout, request)
 }
 
 // copyTerms say when a copy is given up.
@@ -266,7 +256,7 @@ func until(needless func() bool) copyTerms {
 }
 
 // copyFiles copies what is lacking of cp, and goes on past a file that the peer no longer has.
-func (r *Replica) copyFiles(addr string, cp checkpoint, terms copyTerms) error {
+func (r *Replica) copyFiles(addr string, cp durable.Checkpoint, terms copyTerms) error {
 	lacking, failure := r.lacking(cp)
 	if len(lacking) > 0 && r.host.full() {
 		terms.copied = r.sizeOf(r.verified) // in earlier attempts

@@ -62,7 +62,7 @@ func (r *Replica) accounts(echo cluster.Echo, group *cluster.Group) bool {
 
 // holds gives an echo from before the lineage's oldest reign the benefit of the doubt. Nothing is deleted on its word, and any
 // router that has been idle for long has one.
-func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && !r.lineage.denies(s) }
+func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() && !r.lineage.Denies(s) }
 
 // judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.
 func (r *Replica) judge(echo cluster.Echo) {
@@ -77,8 +77,8 @@ func (r *Replica) judge(echo cluster.Echo) {
 	default:
 		// The histories part where the echo's reign ends here. If it is unknown here, they may have parted at a
 		// rebuilding, or wherever else a member may have forgotten.
-		from := min(group.RebuiltFrom, r.lineage.firstSeam())
-		if i := r.lineage.index(echo.Reign); i >= 0 {
+		from := min(group.RebuiltFrom, r.lineage.FirstSeam())
+		if i := r.lineage.Index(echo.Reign); i >= 0 {
 			from = r.lineage[min(i+1, len(r.lineage)-1)].Floor
 		}
 		r.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: from, Shown: echo.Stamp}
@@ -102,7 +102,7 @@ func (r *Replica) disproved() uint64 {
 	}
 	for _, gap := range group.Gaps {
 		shown, ofRebuilding := gap.Shown, len(gap.GivenUp)+len(gap.Awaits) > 0
-		if !ofRebuilding && shown.Index != 0 && shown.Index <= r.hard.Commit && r.lineage.allows(shown) {
+		if !ofRebuilding && shown.Index != 0 && shown.Index <= r.hard.Commit && r.lineage.Allows(shown) {
 			return gap.ID
 		}
 	}

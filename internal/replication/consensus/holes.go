@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -37,7 +38,7 @@ var errEnough = errors.New("no more entries are needed")
 func (h *Host) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error) {
 	size := 0
 	for _, c := range h.copies() {
-		if c.Replica.Group != req.Group || c.End <= req.After.Index || !c.Lineage.allows(req.After) {
+		if c.Replica.Group != req.Group || c.End <= req.After.Index || !c.Lineage.Allows(req.After) {
 			continue
 		}
 		var run []wal.Entry
@@ -87,7 +88,7 @@ func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Ent
 			return run[:n]
 		}
 		n = 0
-		for term == next.Term && n < len(run) && run[n].Index < next.Index && run[n].Term == term && run[n].Type != entryReign {
+		for term == next.Term && n < len(run) && run[n].Index < next.Index && run[n].Term == term && run[n].Type != durable.EntryLeadership {
 			n++
 		}
 		if n > len(longest) {
@@ -128,12 +129,12 @@ func (c *Copy) filledEntries(visit func(wal.Entry) error) error {
 	cp := c.Replica.Checkpoint
 	index, term, reigns := cp.Index, cp.Term, cp.Lineage
 	take := func(e wal.Entry) error {
-		index, term, reigns = e.Index, e.Term, reigns.put(e.Index, slot{term: e.Term, kind: e.Type, data: e.Data})
+		index, term, reigns = e.Index, e.Term, reigns.Put(e)
 		return visit(e)
 	}
 	return c.entries(cp.Index, func(next wal.Entry) error {
 		for index+1 < next.Index {
-			found := between(term, next, c.host.askHole(holeRequest{c.Replica.Group, reigns.stamp(index), next.Index}))
+			found := between(term, next, c.host.askHole(holeRequest{c.Replica.Group, reigns.Stamp(index), next.Index}))
 			if len(found) == 0 {
 				break
 			}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -29,9 +30,6 @@ const (
 	// electionTicks puts an election 0.6 to 1.2 s after a leader falls silent.
 	electionTicks = 6
 	ticksPerChore = 10
-
-	logDir    = "wal"
-	groupsDir = "groups"
 )
 
 // Config is what a Host runs on.
@@ -102,7 +100,7 @@ func Open(cfg Config) (*Host, error) {
 	h.view.Store(cluster.EmptyView())
 	h.replicas.Store(new([]*Replica))
 	h.aside.Store(new([]*Copy))
-	if err := errors.Join(cfg.FS.MakeDir(groupsDir), cfg.FS.MakeDir(logDir), cfg.FS.MakeDir(asideDir)); err != nil {
+	if err := errors.Join(cfg.FS.MakeDir(durable.GroupsDir), cfg.FS.MakeDir(durable.LogDir), cfg.FS.MakeDir(asideDir)); err != nil {
 		return nil, err
 	}
 	if err := h.loadCopies(); err != nil {
@@ -127,10 +125,10 @@ func Open(cfg Config) (*Host, error) {
 // openLog reads the log or, if two readings both find it damaged, sets its replicas aside and starts a new one.
 func (h *Host) openLog() error {
 	err := h.recoverLog()
-	if isDamage(err) {
+	if durable.IsDamage(err) {
 		err = h.recoverLog()
 	}
-	if isDamage(err) {
+	if durable.IsDamage(err) {
 		h.Log.Warn("the log is damaged; this node rejoins with a new identity", "error", err)
 		h.stored = nil
 		if err = h.setAsideLog(err); err == nil {
@@ -142,13 +140,6 @@ func (h *Host) openLog() error {
 	}
 	return h.keepOrphans(nil, len(h.marks.earlier) == 0, "the log has no record of it")
 }
-
-func isDamage(err error) bool {
-	_, damaged := errors.AsType[*disk.CorruptError](err)
-	return damaged
-}
-
-func groupDir(group timeline.GroupID) string { return fmt.Sprint(groupsDir, "/", group) }
 
 // Start blocks until the disk is cleared, and then runs its replicas. view is the node's stored copy, and
 // control the addresses of the control members.

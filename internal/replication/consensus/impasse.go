@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -96,7 +97,7 @@ func (r *Replica) NoCopy(name string, inTheWay bool) {
 	switch err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), io.Discard); {
 	case err == nil:
 		r.locked(func() { r.damaged = slices.DeleteFunc(r.damaged, func(other string) bool { return other == name }) })
-	case isDamage(err) && (!disk.Unreadable(err) || inTheWay && !r.readsNothing()) && r.Alone():
+	case durable.IsDamage(err) && (!disk.Unreadable(err) || inTheWay && !r.readsNothing()) && r.Alone():
 		r.giveUp()
 	}
 }
@@ -116,7 +117,7 @@ func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group, withou
 		}
 	}
 	for _, c := range h.copies() {
-		files += h.sizeOf(c.dir, c.Replica.Checkpoint.Files)
+		files += durable.SizeOf(h.FS, c.dir, c.Replica.Checkpoint.Files)
 	}
 	wait := roomWait{without, salvageGrowth * files}
 	if h.fits(int(wait.bytes), wholeReserve, math.MaxInt64) {
@@ -145,7 +146,7 @@ func (r *Replica) roomProblems() []cluster.Problem {
 
 // atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.
 func (r *Replica) atImpasse() bool {
-	var members conf
+	var members durable.Membership
 	var closed bool
 	r.locked(func() { members, closed = r.conf(), r.machine == nil && len(r.damaged) > 0 })
 	h, group := r.host, r.host.group(r.Group)
@@ -161,7 +162,7 @@ func (r *Replica) atImpasse() bool {
 		if err != nil && !node.Down {
 			return false
 		}
-		if sound = append(sound, held.Sound...); err == nil && slices.Contains(members.voting(), m.Replica) {
+		if sound = append(sound, held.Sound...); err == nil && slices.Contains(members.Voting(), m.Replica) {
 			voters[m.Replica] = held
 		}
 	}
@@ -172,7 +173,7 @@ func (r *Replica) atImpasse() bool {
 		}
 	}
 	// Control rebuilds no group by itself that has an emptied member, so giving up beside one would spoil an absent voter's return.
-	return len(voters) == len(members.voting()) || members.majority(func(id uint64) bool {
+	return len(voters) == len(members.Voting()) || members.Majority(func(id uint64) bool {
 		held, answered := voters[id]
 		return answered && !held.Emptied
 	})

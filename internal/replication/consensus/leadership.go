@@ -123,7 +123,7 @@ func (r *Replica) replaying() bool {
 
 // holdsUp reports whether the leader's disk or its machine has stalled, and the group could commit without it.
 func (r *Replica) holdsUp() bool {
-	return (r.condition == stalled || r.dwelt >= hangTicks) && r.conf().majority(func(id uint64) bool { return id != r.ID && r.logs(id) })
+	return (r.condition == stalled || r.dwelt >= hangTicks) && r.conf().Majority(func(id uint64) bool { return id != r.ID && r.logs(id) })
 }
 
 // handOver reports whether the leader should give way, and has a member to give way to.
@@ -145,7 +145,7 @@ func (r *Replica) followers() func(yield func(uint64, tracker.Progress) bool) {
 	progress := map[uint64]tracker.Progress{}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { progress[id] = p })
 	return func(yield func(uint64, tracker.Progress) bool) {
-		for _, id := range r.conf().all() {
+		for _, id := range r.conf().All() {
 			if id != r.ID && !yield(id, progress[id]) {
 				return
 			}

@@ -4,6 +4,7 @@ import (
 	"path"
 	"sync"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -23,7 +24,7 @@ type loan struct {
 }
 
 // lend keeps the files of cp readable for a peer, until it takes another loan or stops reading.
-func (h *Host) lend(r *Replica, peer peerRequest, cp checkpoint) {
+func (h *Host) lend(r *Replica, peer peerRequest, cp durable.Checkpoint) {
 	l := &loan{files: map[string]disk.File{}}
 	for _, name := range cp.Files {
 		// A file that has gone already fails the copy, which then asks for a newer checkpoint.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -16,7 +17,7 @@ func TestACheckpointStaysReadableForTheMemberThatCopiesItAndNoLonger(t *testing.
 			g.processes[0].Go(task)
 			g.w.Sleep(time.Second)
 		}
-		checkpointFor := func(peer peerRequest, lend bool) (cp checkpoint) {
+		checkpointFor := func(peer peerRequest, lend bool) (cp durable.Checkpoint) {
 			g.write(time.Second)
 			onLeader(func() { cp, _ = leader.serveImage("", imageRequest{peer, g.replica(0).Report().Commit, lend}) })
 			return cp

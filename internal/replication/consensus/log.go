@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
@@ -41,6 +42,11 @@ func storedSlot(e wal.Entry, pos wal.Position) slot {
 		s.data = bytes.Clone(e.Data)
 	}
 	return s
+}
+
+// entry returns the slot's entry, with whatever data is cached.
+func (s slot) entry(index uint64) wal.Entry {
+	return wal.Entry{Index: index, Term: s.term, Type: s.kind, Data: s.data}
 }
 
 // ordinary reports whether the entry is for the machine.
@@ -141,7 +147,7 @@ func (r *Replica) load(s slot) ([]byte, bool) {
 	}
 	data, err := r.host.wal.Read(s.pos)
 	patience := readErrorPatience
-	if isDamage(err) {
+	if durable.IsDamage(err) {
 		patience = checksumPatience
 	}
 	if r.failedReads.note(s.pos, err, r.host.Runtime.Elapsed()) > patience {
@@ -155,7 +161,7 @@ type storage struct{ *Replica }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(s.hard.Term), Vote: new(s.hard.Vote), Commit: new(s.hard.Commit)},
-		s.note.Checkpoint.snapshot().Metadata.ConfState, nil
+		snapshotOf(s.note.Checkpoint).Metadata.ConfState, nil
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.log.base + 1, nil }
@@ -216,10 +222,10 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 		s.wantCheckpoint(added)
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return s.note.Checkpoint.snapshot(), nil
+	return snapshotOf(s.note.Checkpoint), nil
 }
 
-func (c checkpoint) snapshot() *pb.Snapshot {
+func snapshotOf(c durable.Checkpoint) *pb.Snapshot {
 	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{
 		Index: new(c.Index), Term: new(c.Term),
 		ConfState: &pb.ConfState{

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -36,7 +37,7 @@ type slowFile struct {
 }
 
 func (f slowFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.reader.failure != nil && path.Dir(f.name) == logDir {
+	if f.reader.failure != nil && path.Dir(f.name) == durable.LogDir {
 		return 0, f.reader.failure
 	}
 	f.reader.spent += time.Duration(len(p)) * f.reader.perByte

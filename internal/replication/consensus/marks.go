@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -28,19 +29,6 @@ const (
 	bootsKept        = 256
 )
 
-// identity is the durable history of this disk: a mark for where each boot ended, and one for this boot.
-type identity struct {
-	Name  string // of the node
-	Boots []cluster.Mark
-}
-
-func (id identity) disk() uint64 {
-	if len(id.Boots) == 0 {
-		return 0
-	}
-	return id.Boots[0].Disk
-}
-
 type marks struct {
 	mu      sync.Mutex
 	earlier []cluster.Mark // where this disk's earlier boots ended
@@ -50,14 +38,14 @@ type marks struct {
 	leaving uint64 // the disk that is being given up
 }
 
-func (m *marks) load(n *notes, self identity, synced uint64) {
+func (m *marks) load(n *durable.Notes, self durable.Identity, synced uint64) {
 	if m.earlier = self.Boots; len(m.earlier) > 0 {
 		m.earlier[len(m.earlier)-1].Synced = synced
 	}
 	m.seen, m.unsaved = map[uint64]cluster.Mark{}, map[uint64]bool{}
-	for _, key := range n.keys(markKey) {
+	for _, key := range n.Keys(markKey) {
 		var mark cluster.Mark
-		n.read(key, &mark)
+		n.Read(key, &mark)
 		m.seen[mark.Disk] = mark
 	}
 }
@@ -66,7 +54,7 @@ func (m *marks) load(n *notes, self identity, synced uint64) {
 func (m *marks) disk() uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return cmp.Or(m.own.Disk, identity{Boots: m.earlier}.disk())
+	return cmp.Or(m.own.Disk, durable.Identity{Boots: m.earlier}.Disk())
 }
 
 func (m *marks) advance(synced uint64) {
@@ -119,7 +107,7 @@ func (h *Host) writeWithMarks(entries []wal.Entry, notes []wal.Note, done func()
 // takeUnsaved returns notes, which must reach the log before the lock is released.
 func (m *marks) takeUnsaved() (notes []wal.Note) {
 	for _, id := range slices.Sorted(maps.Keys(m.unsaved)) {
-		notes = append(notes, jsonNote(fmt.Sprint(markKey, id), m.seen[id]))
+		notes = append(notes, durable.Note(fmt.Sprint(markKey, id), m.seen[id]))
 	}
 	clear(m.unsaved)
 	return notes
@@ -174,7 +162,7 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 		return waiting == 0 || behind != ""
 	})
 	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
-	h.writeAndWait(jsonNote(selfKey, identity{h.Name, slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
+	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
 	mu.Lock()
 	reason := behind
 	if cleared = true; reason == "" {
@@ -244,7 +232,7 @@ func (h *Host) forget(id uint64, reason string) {
 		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
 	}
 	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
-	h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, jsonNote(selfKey, identity{h.Name, []cluster.Mark{boot}}))
+	h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}}))
 	h.stored = nil
 	h.marks.begin(boot)
 }

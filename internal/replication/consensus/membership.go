@@ -8,35 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
-
-// conf is a group's membership as of some index.
-type conf struct {
-	Voters, Learners []uint64
-	// Outgoing are the voters from before an exchange that is under way. Until it ends, a decision needs most of them too.
-	Outgoing []uint64 `json:",omitempty"`
-	Revision uint64   // of the group's record that the last change was made for
-}
-
-func (c conf) exchanging() bool { return len(c.Outgoing) > 0 }
-
-// voting returns all who have a vote. The caller must not change it.
-func (c conf) voting() []uint64 {
-	voting := slices.Clip(c.Voters)
-	for _, id := range c.Outgoing {
-		if !slices.Contains(voting, id) {
-			voting = append(voting, id)
-		}
-	}
-	return voting
-}
-
-func (c conf) all() []uint64 { return slices.Concat(c.voting(), c.Learners) }
-
-// majority reports whether the members that count are enough for a decision.
-func (c conf) majority(counts func(id uint64) bool) bool {
-	return cluster.Majority(c.Voters, c.Outgoing, counts)
-}
 
 // reconcile proposes the next step toward the membership that control wants.
 func (r *Replica) reconcile(group *cluster.Group) {
@@ -57,7 +30,7 @@ func simpleChange(group *cluster.Group, kind pb.ConfChangeType, id uint64) pb.Co
 // nextConfChange adds a member as a learner, and gives it a vote once it keeps up. It returns nil if there is nothing to do now.
 func (r *Replica) nextConfChange(group *cluster.Group) pb.ConfChangeI {
 	conf, allVote := r.conf(), true
-	if conf.exchanging() {
+	if conf.Exchanging() {
 		// A leader that voted itself out could be left with the longest log, which no one could outvote. It hands over first.
 		if r.outgoing(r.ID) {
 			return nil
@@ -199,10 +172,10 @@ func (r *Replica) changeConf(index uint64, change *pb.ConfChangeV2) {
 		return // it is from before the group was rebuilt
 	}
 	state := r.node.ApplyConfChange(change)
-	next := conf{state.Voters, state.Learners, state.VotersOutgoing, revision}
-	if r.leading && len(next.all()) < len(r.conf().all()) {
+	next := durable.Membership{Voters: state.Voters, Learners: state.Learners, Outgoing: state.VotersOutgoing, Revision: revision}
+	if r.leading && len(next.All()) < len(r.conf().All()) {
 		r.confirmAt = r.log.last() + 1
 	}
 	r.confs = append(r.confs, confAt{index, next})
-	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners), "exchanging", next.exchanging())
+	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners), "exchanging", next.Exchanging())
 }

@@ -113,7 +113,7 @@ func (r *Replica) askWanted() {
 // the others are asked again with the next tick.
 func (r *Replica) spared(m *pb.Message) bool {
 	return m.GetType() == pb.MsgHeartbeat && len(m.Context) > 0 && r.quickest != 0 && r.quickestAt == r.ticks &&
-		m.GetTo() != r.quickest && len(r.conf().voting()) <= 3
+		m.GetTo() != r.quickest && len(r.conf().Voting()) <= 3
 }
 
 func (r *Replica) unreadable() error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -38,7 +39,7 @@ type accountRequest struct {
 
 // account is a confirmed leader's word on its log.
 type account struct {
-	Lineage lineage
+	Lineage durable.Lineage
 	Commit  uint64
 	Floor   int64
 	Voters  int // those that keep up
@@ -46,7 +47,7 @@ type account struct {
 	Revision uint64
 }
 
-func (a account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.allows(s) }
+func (a account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.Allows(s) }
 
 func (h *Host) serveAccount(_ string, req accountRequest) (a account, err error) {
 	r := h.Replica(req.Group)
@@ -84,21 +85,21 @@ func (h *Host) askAccount(view *cluster.View, group *cluster.Group) (a account, 
 }
 
 // last returns the copy's last entry.
-func (c *copyRecord) last() cluster.Stamp { return c.Lineage.stamp(c.End) }
+func (c *copyRecord) last() cluster.Stamp { return c.Lineage.Stamp(c.End) }
 
 // unremarkable reports whether nothing shows that the group has lost an entry of the copy. It holds all that the copy
 // knows to be committed, and may have replaced the rest in the ordinary way.
 func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
 	concerns := func(gap cluster.Gap) bool {
-		return gap.ID == c.ID || gap.Shown.Index != 0 && c.Lineage.allows(gap.Shown) && !a.holds(gap.Shown)
+		return gap.ID == c.ID || gap.Shown.Index != 0 && c.Lineage.Allows(gap.Shown) && !a.holds(gap.Shown)
 	}
-	return group.RebuiltAt == c.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(c.Lineage.stamp(min(c.Hard.Commit, c.Reach)))
+	return group.RebuiltAt == c.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(c.Lineage.Stamp(min(c.Hard.Commit, c.Reach)))
 }
 
 // suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to settle them.
 func (c *Copy) suspect(a account) bool {
 	return !c.host.group(c.Replica.Group).HasSettled(c.last()) &&
-		!a.Lineage.allows(c.last()) && !a.Lineage.disowns(c.Lineage, c.parting(a))
+		!a.Lineage.Allows(c.last()) && !a.Lineage.Disowns(c.Lineage, c.parting(a))
 }
 
 // superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
@@ -109,7 +110,7 @@ func (h *Host) superfluous(r *Replica, view *cluster.View) bool {
 		return false
 	}
 	a, err := h.askAccount(view, group)
-	return err == nil && record.unremarkable(group, a) && (r.Group == cluster.ControlGroup || a.Lineage.allows(record.last()))
+	return err == nil && record.unremarkable(group, a) && (r.Group == cluster.ControlGroup || a.Lineage.Allows(record.last()))
 }
 
 func (h *Host) reviewLoop() {
@@ -198,12 +199,12 @@ func (c *Copy) surplusVerdict(group *cluster.Group, a account) verdict {
 }
 
 // parting returns the index up to which the copy and its group agree.
-func (c *Copy) parting(a account) uint64 { return c.Lineage.common(a.Lineage, min(a.Commit, c.End)) }
+func (c *Copy) parting(a account) uint64 { return c.Lineage.Common(a.Lineage, min(a.Commit, c.End)) }
 
 // partingFloor returns a time below which the copy has no point that its group lacks.
 func (c *Copy) partingFloor(a account) int64 {
 	parting := c.parting(a)
-	floor := max(c.Lineage.floorAfter(parting), a.Lineage.floorAfter(parting))
+	floor := max(c.Lineage.FloorAfter(parting), a.Lineage.FloorAfter(parting))
 	if cp := c.Replica.Checkpoint; cp.Index <= parting {
 		floor = max(floor, cp.Floor)
 	}
@@ -214,7 +215,7 @@ func (c *Copy) partingFloor(a account) int64 {
 // to hold all of the copy's history, with no hole, since two copies with a leftover would otherwise close each other's.
 func (c *Copy) closable(group *cluster.Group, held bool) (ids []uint64) {
 	for _, gap := range group.Gaps {
-		shown := gap.Shown.Index != 0 && gap.Shown.Index <= c.End && c.Lineage.allows(gap.Shown)
+		shown := gap.Shown.Index != 0 && gap.Shown.Index <= c.End && c.Lineage.Allows(gap.Shown)
 		if held && (gap.ID == c.ID || shown) || c.Whole && slices.Contains(gap.GivenUp, c.Replica.ID) || c.awaitedBy(gap) {
 			ids = append(ids, gap.ID)
 		}
@@ -233,7 +234,7 @@ func (c *Copy) needless(view *cluster.View, group *cluster.Group, a account) boo
 
 // release removes a copy. Its folder is renamed first, so that a crash leaves no part of one.
 func (h *Host) release(c *Copy) {
-	doomed := path.Join(asideDir, strayPrefix+path.Base(c.dir))
+	doomed := path.Join(asideDir, durable.StrayPrefix+path.Base(c.dir))
 	h.roster.Acquire(1, sched.Forever)
 	err := h.FS.Rename(c.dir, doomed)
 	if err == nil {
@@ -251,7 +252,7 @@ func (h *Host) release(c *Copy) {
 
 // removeGently leaves what it cannot remove to the next boot.
 func (h *Host) removeGently(dir string) {
-	for _, folder := range []string{path.Join(dir, logDir), dir} {
+	for _, folder := range []string{path.Join(dir, durable.LogDir), dir} {
 		names, _ := h.FS.List(folder)
 		for _, name := range names {
 			_ = disk.RemoveGently(h.Runtime, h.FS, path.Join(folder, name))

@@ -4,16 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 	"path"
 	"slices"
-	"strconv"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -34,7 +33,7 @@ type fragment struct {
 // remains is what can be read of a log.
 type remains struct {
 	streams map[uint64]*fragment
-	notes   *notes
+	notes   *durable.Notes
 	marred  bool // its bytes show damage
 }
 
@@ -55,12 +54,12 @@ func (h *Host) siftLog(dir string, refused func(segment string)) (*remains, erro
 		f.indexes, f.slots, f.cut = append(f.indexes[:kept], e.Index), append(f.slots[:kept], storedSlot(e, pos)), false
 		streams[e.Stream] = f
 	}, r.cutAll, refused)
-	r.notes = &notes{values: values}
+	r.notes = &durable.Notes{Values: values}
 	return r, err
 }
 
 // record describes what the fragment adds to a replica's checkpoint. A nil fragment adds nothing.
-func (f *fragment) record(note replicaNote, hard hardState, reason string) copyRecord {
+func (f *fragment) record(note durable.Replica, hard durable.HardState, reason string) copyRecord {
 	cp := note.Checkpoint
 	c := copyRecord{Replica: note, Hard: hard, Lineage: cp.Lineage, Reach: cp.Index, ReachTerm: cp.Term, End: cp.Index}
 	c.Reason, c.Hard.Commit = reason, max(hard.Commit, cp.Index)
@@ -76,7 +75,7 @@ func (f *fragment) record(note replicaNote, hard hardState, reason string) copyR
 			holeEnd = index - 1
 		}
 		if index > cp.Index {
-			c.End, c.Lineage = index, c.Lineage.put(index, f.slots[i])
+			c.End, c.Lineage = index, c.Lineage.Put(f.slots[i].entry(index))
 		}
 	}
 	ended, voted := !f.cut && c.Hard.Commit <= c.End, slices.Contains(cp.Conf.Voters, note.ID)
@@ -91,7 +90,7 @@ func (f *fragment) record(note replicaNote, hard hardState, reason string) copyR
 
 // setAsideLog keeps all that a damaged log still holds, and then removes it.
 func (h *Host) setAsideLog(damage error) error {
-	log, err := h.siftLog(logDir, func(string) {})
+	log, err := h.siftLog(durable.LogDir, func(string) {})
 	if err != nil {
 		return err
 	}
@@ -100,20 +99,17 @@ func (h *Host) setAsideLog(damage error) error {
 	if !log.marred || h.outlived(streams) {
 		log.cutAll()
 	}
-	var self identity
-	n.read(selfKey, &self)
-	for _, key := range n.keys(replicaKey) {
-		var note replicaNote
-		var hard hardState
-		n.read(key, &note)
-		n.read(fmt.Sprint(hardKey, note.Group), &hard)
+	var self durable.Identity
+	n.Read(durable.SelfKey, &self)
+	for _, key := range n.Keys(durable.ReplicaKey) {
+		note, hard := n.ReadReplica(key)
 		// The damage may have hit the newest note, and the files of the one before may be gone.
-		if listed, ok := h.readList(note.Group); ok && listed.ID == note.ID && listed.Checkpoint.Index > note.Checkpoint.Index {
+		if listed, newer := note.NewerList(h.FS); newer {
 			note = listed
 		}
 		record := streams[note.Stream].record(note, hard, damage.Error())
-		record.Disk = self.disk()
-		if err := cmp.Or(n.err, h.keep(record)); err != nil {
+		record.Disk = self.Disk()
+		if err := cmp.Or(n.Err, h.keep(record)); err != nil {
 			return err
 		}
 	}
@@ -121,18 +117,18 @@ func (h *Host) setAsideLog(damage error) error {
 		return err
 	}
 	// The log goes in one step, since a part of it could pass for a whole one.
-	const discarded = logDir + ".damaged"
-	if err := errors.Join(h.FS.RemoveAll(discarded), h.FS.Rename(logDir, discarded), h.FS.SyncDir(".")); err != nil {
+	const discarded = durable.LogDir + ".damaged"
+	if err := errors.Join(h.FS.RemoveAll(discarded), h.FS.Rename(durable.LogDir, discarded), h.FS.SyncDir(".")); err != nil {
 		return err
 	}
-	return errors.Join(h.FS.RemoveAll(discarded), h.FS.MakeDir(logDir))
+	return errors.Join(h.FS.RemoveAll(discarded), h.FS.MakeDir(durable.LogDir))
 }
 
 // outlived reports whether a checkpoint covers entries beyond the apparent end of its stream.
 func (h *Host) outlived(streams map[uint64]*fragment) bool {
-	groups, _ := h.folders() // keepOrphans reports the error
+	groups, _ := durable.Groups(h.FS) // keepOrphans reports the error
 	return slices.ContainsFunc(groups, func(group timeline.GroupID) bool {
-		note, listed := h.readList(group)
+		note, listed := durable.ReadList(h.FS, group)
 		f := streams[note.Stream]
 		return listed && f != nil && !f.cut && f.indexes[len(f.indexes)-1] < note.Checkpoint.Index
 	})
@@ -141,39 +137,19 @@ func (h *Host) outlived(streams map[uint64]*fragment) bool {
 // keepOrphans sets aside the folders of replicas that neither the log nor a copy accounts for. A folder with no
 // list counts only if the log was lost: otherwise its replica was dropped.
 func (h *Host) keepOrphans(streams map[uint64]*fragment, logLost bool, reason string) error {
-	groups, err := h.folders()
+	groups, err := durable.Groups(h.FS)
 	for _, group := range groups {
-		note, listed := h.readList(group)
-		names, _ := h.FS.List(groupDir(group))
+		note, listed := durable.ReadList(h.FS, group)
+		names, _ := h.FS.List(durable.GroupDir(group))
 		running := slices.ContainsFunc(h.stored, func(r *Replica) bool { return r.Group == group })
 		kept := slices.ContainsFunc(h.copies(), func(c *Copy) bool {
 			return c.Replica.Group == group && c.Tail == nil && (!listed || c.Replica.ID == note.ID && c.End >= note.Checkpoint.Index)
 		})
 		if note.Group = group; !running && !kept && (listed || logLost && len(names) > 0) {
-			err = errors.Join(err, h.keep(streams[note.Stream].record(note, hardState{}, reason)))
+			err = errors.Join(err, h.keep(streams[note.Stream].record(note, durable.HardState{}, reason)))
 		}
 	}
 	return err
-}
-
-// folders returns the groups that have a folder.
-func (h *Host) folders() (groups []timeline.GroupID, err error) {
-	names, err := h.FS.List(groupsDir)
-	for _, name := range names {
-		if id, notGroup := strconv.ParseUint(name, 10, 32); notGroup == nil {
-			groups = append(groups, timeline.GroupID(id))
-		}
-	}
-	return groups, err
-}
-
-// readList returns the newest list of live files in a group's folder.
-func (h *Host) readList(group timeline.GroupID) (note replicaNote, ok bool) {
-	lists, _ := readLabelled[replicaNote](h, groupDir(group), listLabel)
-	if len(lists) == 0 {
-		return note, false
-	}
-	return slices.MaxFunc(lists, func(a, b replicaNote) int { return cmp.Compare(a.Checkpoint.Index, b.Checkpoint.Index) }), true
 }
 
 // entries passes on the readable entries of the copy's log above an index, in order, until visit fails. An
@@ -187,8 +163,8 @@ func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
 
 // logged is entries for those in the copy's segments of the log, up to an index.
 func (c *Copy) logged(above, last uint64, visit func(wal.Entry) error) error {
-	dir := path.Join(c.dir, logDir)
-	refused := func(segment string) { c.noteUnread(path.Join(logDir, segment)) }
+	dir := path.Join(c.dir, durable.LogDir)
+	refused := func(segment string) { c.noteUnread(path.Join(durable.LogDir, segment)) }
 	log, err := c.host.siftLog(dir, refused)
 	f := log.streams[c.Replica.Stream]
 	if err != nil || f == nil {
@@ -212,9 +188,9 @@ func (c *Copy) keepRest(group *cluster.Group) bool {
 		c.sifted && !slices.ContainsFunc(c.refused, c.readsWhole) {
 		return true
 	}
-	h, dir := c.host, path.Join(c.dir, logDir)
+	h, dir := c.host, path.Join(c.dir, durable.LogDir)
 	var refused []string
-	log, err := h.siftLog(dir, func(segment string) { refused = append(refused, path.Join(logDir, segment)) })
+	log, err := h.siftLog(dir, func(segment string) { refused = append(refused, path.Join(durable.LogDir, segment)) })
 	if err != nil {
 		return !disk.Exhausted(err)
 	}
@@ -250,10 +226,10 @@ func (h *Host) copyFor(m *cluster.Member) (heir *Copy) {
 
 // restore makes a copy the only voter of a rebuilt group. The copy itself stays as it is.
 func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
-	if err := h.linkFiles(c.dir, groupDir(group.ID)); err != nil {
+	if err := h.linkFiles(c.dir, durable.GroupDir(group.ID)); err != nil {
 		return err
 	}
-	note := c.Replica.inherited(group, m)
+	note := c.Replica.Inherited(group, m)
 	note.Stream = h.Runtime.Rand()
 	w := logWriter{host: h, source: c, stream: note.Stream, log: raftLog{base: note.Checkpoint.Index}}
 	// The new entries must not be released before a replica holds them.
@@ -263,12 +239,12 @@ func (h *Host) restore(c *Copy, group *cluster.Group, m *cluster.Member) error {
 	if err := c.filledEntries(w.add); err != nil {
 		return err
 	}
-	hard := hardState{Term: max(c.Hard.Term, w.term), Commit: min(c.Hard.Commit, w.log.last())}
+	hard := durable.HardState{Term: max(c.Hard.Term, w.term), Commit: min(c.Hard.Commit, w.log.last())}
 	r, err := h.newReplica(note, hard, &w.log)
 	if err != nil {
 		return err
 	}
-	h.writeAndWait(note.note(), hard.note(r.hardKey), jsonNote(rosterKey, h.revision))
+	h.writeAndWait(note.Note(), hard.Note(r.hardKey), durable.Note(rosterKey, h.revision))
 	r.logger.Warn("restored a copy that was set aside", "folder", c.dir, "entries_lost", w.lost)
 	h.launch(r)
 	return nil
@@ -288,7 +264,7 @@ type logWriter struct {
 func (w *logWriter) add(e wal.Entry) (err error) {
 	for w.term = max(w.term, e.Term); w.log.last()+1 < e.Index; w.lost++ {
 		if w.lost == 0 {
-			w.write(entryReign, w.host.newReignID(false))
+			w.write(durable.EntryLeadership, durable.LeadershipID(w.host.Runtime.Rand(), false))
 			if w.strike, err = w.source.striker(); err != nil {
 				return err
 			}
@@ -299,7 +275,7 @@ func (w *logWriter) add(e wal.Entry) (err error) {
 	if w.strike != nil {
 		e = w.strike(e)
 	}
-	if w.lost > 0 && e.Type == entryReign {
+	if w.lost > 0 && e.Type == durable.EntryLeadership {
 		w.write(uint8(pb.EntryNormal), nil)
 	} else {
 		w.write(e.Type, bytes.Clone(e.Data))

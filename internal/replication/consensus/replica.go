@@ -15,6 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/acks"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -48,11 +49,11 @@ type Replica struct {
 	mu          sync.Mutex
 	node        *raft.RawNode
 	log         *raftLog
-	lineage     lineage // of the log
-	following   uint64  // the id of the last reign that the replica led or vetted
-	keepingTail bool    // it follows no new leader until that is done
-	hard        hardState
-	note        replicaNote
+	lineage     durable.Lineage // of the log
+	following   uint64          // the id of the last reign that the replica led or vetted
+	keepingTail bool            // it follows no new leader until that is done
+	hard        durable.HardState
+	note        durable.Replica
 	confs       []confAt // the membership at the checkpoint, and each change since
 	leader      uint64
 	leading     bool
@@ -80,28 +81,28 @@ type Replica struct {
 
 type confAt struct {
 	index uint64
-	conf
+	conf  durable.Membership
 }
 
-func (h *Host) newReplica(note replicaNote, hard hardState, log *raftLog) (*Replica, error) {
+func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raftLog) (*Replica, error) {
 	cp := note.Checkpoint
 	if log == nil || log.last() <= cp.Index {
 		log = &raftLog{base: cp.Index}
 	}
 	if log.base > cp.Index || hard.Commit > log.last() {
-		return nil, &disk.CorruptError{Path: logDir, Reason: fmt.Sprintf("entries of group %d are missing", note.Group)}
+		return nil, &disk.CorruptError{Path: durable.LogDir, Reason: fmt.Sprintf("entries of group %d are missing", note.Group)}
 	}
 	log.compact(cp.Index)
 	log.baseTerm = cp.Term
 	hard.Commit, hard.Term = max(hard.Commit, cp.Index), max(hard.Term, cp.Term)
 	r := &Replica{
 		Group: note.Group, ID: note.ID, host: h, logger: h.Log.With("group", note.Group),
-		dir: groupDir(note.Group), hardKey: fmt.Sprint(hardKey, note.Group), wake: h.Runtime.NewSignal(),
+		dir: durable.GroupDir(note.Group), hardKey: durable.HardKey(note.Group), wake: h.Runtime.NewSignal(),
 		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index, heard: map[uint64]heard{},
 	}
 	r.applied, r.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
 	for i, s := range log.slots {
-		r.lineage = r.lineage.put(log.base+1+uint64(i), s)
+		r.lineage = r.lineage.Put(s.entry(log.base + 1 + uint64(i)))
 	}
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
@@ -124,7 +125,7 @@ func (r *Replica) drive(act func()) {
 	act()
 	r.processReady(false)
 	// Halfway through the replacement of a voter the group bears fewer faults, so the next step does not wait for a tick.
-	if voters := len(r.conf().voting()); voters != r.voters && !r.stopped {
+	if voters := len(r.conf().Voting()); voters != r.voters && !r.stopped {
 		r.voters = voters
 		r.reconcile(r.host.group(r.Group))
 		r.processReady(false)
@@ -205,7 +206,7 @@ func (r *Replica) processReady(afterAck bool) {
 func (r *Replica) persist(m *pb.Message) {
 	before, responses := r.hard, r.answerPreVotes(m.Responses)
 	if m.Term != nil {
-		r.hard = hardState{m.GetTerm(), m.GetVote(), m.GetCommit()}
+		r.hard = durable.HardState{Term: m.GetTerm(), Vote: m.GetVote(), Commit: m.GetCommit()}
 	}
 	var notes []wal.Note
 	if m.Snapshot != nil {
@@ -214,7 +215,7 @@ func (r *Replica) persist(m *pb.Message) {
 	// A new commit index alone is not worth a sync. It goes with the next entries, which is soon enough to
 	// keep the log from holding two changes of membership that both look uncommitted.
 	if len(notes)+len(m.Entries) > 0 || r.hard.Term != before.Term || r.hard.Vote != before.Vote {
-		notes = append(notes, r.hard.note(r.hardKey))
+		notes = append(notes, r.hard.Note(r.hardKey))
 	} else if len(responses) == 0 {
 		return
 	}
@@ -226,7 +227,7 @@ func (r *Replica) persist(m *pb.Message) {
 		e := entries[i]
 		s := slot{term: e.Term, kind: e.Type, size: uint32(len(e.Data)), pos: pos, data: e.Data}
 		r.log.put(e.Index, s)
-		r.lineage = r.lineage.put(e.Index, s)
+		r.lineage = r.lineage.Put(e)
 		if r.leading && r.termStart == 0 && e.Term == r.hard.Term {
 			r.termStart = e.Index
 		}
@@ -259,7 +260,7 @@ func (r *Replica) commit(m *pb.Message) {
 		if change, _ := confChangeOf(e); change != nil { // it was checked when it arrived
 			r.changeConf(e.GetIndex(), change)
 			// In a quiet group no entry may follow. Members that all restarted would count the old voters again.
-			r.host.write(nil, []wal.Note{r.hard.note(r.hardKey)}, func() {})
+			r.host.write(nil, []wal.Note{r.hard.Note(r.hardKey)}, func() {})
 		}
 		r.committed = e.GetIndex()
 	}
@@ -310,4 +311,4 @@ func (r *Replica) await(timeout time.Duration, done func() bool) bool {
 	})
 }
 
-func (r *Replica) conf() conf { return r.confs[len(r.confs)-1].conf }
+func (r *Replica) conf() durable.Membership { return r.confs[len(r.confs)-1].conf }

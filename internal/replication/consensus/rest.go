@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -62,7 +63,7 @@ func (r *Replica) copyDue() bool {
 
 // rest returns once the replica is roused or in trouble, or has copied a newer checkpoint. The machine must not
 // have applied anything. If files were copied, it has to be opened again, which removes those of no use.
-func (r *Replica) rest() (newer *checkpoint, copied bool) {
+func (r *Replica) rest() (newer *durable.Checkpoint, copied bool) {
 	over := func() bool { return !r.resting() || r.troubled() }
 	for {
 		r.mu.Lock()
@@ -77,7 +78,7 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 		}
 		if wanted != nil {
 			// The next copy of a checkpoint discards these unless it names them. It then still has their inputs.
-			_ = r.copyFiles(addr, checkpoint{Files: wanted}, until(over)) // the leader asks again
+			_ = r.copyFiles(addr, durable.Checkpoint{Files: wanted}, until(over)) // the leader asks again
 			r.host.noteObtained()
 			// The leader has to find them here before such a copy.
 			r.await(2*holdingWait, over)
@@ -94,7 +95,7 @@ func (r *Replica) rest() (newer *checkpoint, copied bool) {
 }
 
 // takeCopy makes a copied checkpoint the replica's own. The machine must be closed.
-func (r *Replica) takeCopy(cp checkpoint) {
+func (r *Replica) takeCopy(cp durable.Checkpoint) {
 	if lacking, err := r.lacking(cp); err == nil && len(lacking) == 0 {
 		r.adopt(cp)
 		r.locked(func() { r.savedAt, r.unsavedBytes, r.awakeTicks = r.ticks, 0, 0 })

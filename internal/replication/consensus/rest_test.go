@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -168,7 +169,7 @@ func TestASpareHoldsTheLeadersNewFilesWhileAMemberIsDead(t *testing.T) {
 		g.write(5 * time.Second)
 		leader, held := g.replica(0), false
 		g.processes[0].Go(func() {
-			name, _ := leader.host.writeSealed(leader.dir, "block", make([]byte, 3*chunkBytes))
+			name, _ := durable.WriteSealed(leader.host.FS, leader.dir, "block", make([]byte, 3*chunkBytes))
 			for i := 0; i < 5 && !held; i++ {
 				held = leader.HeldByMajority([]string{name})
 			}

@@ -86,8 +86,8 @@ func (r *Replica) reviewRoom(group *cluster.Group) {
 		return
 	}
 	view := r.host.view.Load()
-	r.sparing = r.conf().majority(func(id uint64) bool { return !r.brims(id) && r.logs(id) })
-	r.cramped.Store(slices.ContainsFunc(r.conf().voting(), r.brims) && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
+	r.sparing = r.conf().Majority(func(id uint64) bool { return !r.brims(id) && r.logs(id) })
+	r.cramped.Store(slices.ContainsFunc(r.conf().Voting(), r.brims) && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
 		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && r.logs(m.Replica)
 	}))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -98,24 +99,24 @@ func (h *Host) start(group *cluster.Group, m *cluster.Member) {
 }
 
 func (h *Host) add(group *cluster.Group, id uint64) {
-	note := replicaNote{Group: group.ID, ID: id, Stream: h.Runtime.Rand(), RebuiltAt: group.RebuiltAt}
+	note := durable.Replica{Group: group.ID, ID: id, Stream: h.Runtime.Rand(), RebuiltAt: group.RebuiltAt}
 	if slices.Contains(group.Founders, id) {
 		// Index 1 is never in the log, so every later member starts from a copy, which names the founders.
-		note.Checkpoint = checkpoint{Index: 1, Term: 1, Conf: conf{Voters: slices.Sorted(slices.Values(group.Founders))}}
+		note.Checkpoint = durable.Checkpoint{Index: 1, Term: 1, Conf: durable.Membership{Voters: slices.Sorted(slices.Values(group.Founders))}}
 	}
-	r, err := h.newReplica(note, hardState{}, nil)
+	r, err := h.newReplica(note, durable.HardState{}, nil)
 	if err != nil {
 		panic(err) // a new replica has nothing that could be wrong
 	}
-	h.writeAndWait(note.note(), jsonNote(rosterKey, h.revision))
+	h.writeAndWait(note.Note(), durable.Note(rosterKey, h.revision))
 	h.launch(r)
 }
 
 // inherit turns a replica into the only voter of a rebuilt group. It then commits its whole log.
 func (h *Host) inherit(old *Replica, group *cluster.Group, m *cluster.Member) {
 	old.stop()
-	note, hard := old.note.inherited(group, m), hardState{Term: old.hard.Term, Commit: old.hard.Commit}
-	h.writeAndWait(note.note(), hard.note(old.hardKey), jsonNote(rosterKey, h.revision))
+	note, hard := old.note.Inherited(group, m), durable.HardState{Term: old.hard.Term, Commit: old.hard.Commit}
+	h.writeAndWait(note.Note(), hard.Note(old.hardKey), durable.Note(rosterKey, h.revision))
 	var log raftLog
 	old.locked(func() { log, log.slots = *old.log, slices.Clone(old.log.slots) })
 	r, err := h.newReplica(note, hard, &log)
@@ -145,10 +146,10 @@ func (h *Host) launch(replicas ...*Replica) {
 func (h *Host) drop(replicas []*Replica, notes ...wal.Note) {
 	for _, r := range replicas {
 		r.stop()
-		notes = append(notes, wal.Note{Key: fmt.Sprint(replicaKey, r.Group)}, wal.Note{Key: r.hardKey})
+		notes = append(notes, wal.Note{Key: fmt.Sprint(durable.ReplicaKey, r.Group)}, wal.Note{Key: r.hardKey})
 	}
 	if len(notes) > 0 {
-		h.writeAndWait(append(notes, jsonNote(rosterKey, h.revision))...)
+		h.writeAndWait(append(notes, durable.Note(rosterKey, h.revision))...)
 		kept := slices.DeleteFunc(slices.Clone(h.Replicas()), func(r *Replica) bool { return slices.Contains(replicas, r) })
 		h.replicas.Store(&kept)
 	}
@@ -157,11 +158,11 @@ func (h *Host) drop(replicas []*Replica, notes ...wal.Note) {
 // removeFolders deletes the folders of groups that no longer name this node. A replica that was set aside has its
 // own links to its files. These stay until then, since its successor need not copy them again.
 func (h *Host) removeFolders(view *cluster.View) {
-	groups, err := h.folders()
+	groups, err := durable.Groups(h.FS)
 	for _, id := range groups {
 		if int(id) < len(view.Groups) && h.Replica(id) == nil &&
 			!slices.ContainsFunc(view.Groups[id].Members, func(m cluster.Member) bool { return m.Node == h.Name }) {
-			err = cmp.Or(h.FS.RemoveAll(groupDir(id)), err)
+			err = cmp.Or(h.FS.RemoveAll(durable.GroupDir(id)), err)
 		}
 	}
 	if err != nil {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"path"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -17,7 +17,7 @@ import (
 const (
 	salvagePause = 5 * time.Second
 	// workDir holds links to the files of the copy that is being salvaged, which its machine may treat as its own.
-	workDir = asideDir + "/" + strayPrefix + "work"
+	workDir = asideDir + "/" + durable.StrayPrefix + "work"
 )
 
 // Surplus is the part of a copy that its group may lack.
@@ -110,7 +110,7 @@ func (c *Copy) salvage(a account, quiet bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.salvaging.putOff = c.salvaging.putOff || err != nil && !isDamage(err)
+	c.salvaging.putOff = c.salvaging.putOff || err != nil && !durable.IsDamage(err)
 	c.salvaging.state, c.salvaging.quiet, c.salvaging.leftover, c.salvaging.reach = state, quiet, leftover, reach
 }
 
@@ -130,8 +130,8 @@ func (c *Copy) noteUnread(name string) {
 
 // readsWhole reports whether the device now gives all of a file of the copy, or of a segment of its log.
 func (c *Copy) readsWhole(name string) bool {
-	if path.Dir(name) == logDir {
-		return wal.Readable(c.host.FS, path.Join(c.dir, logDir), path.Base(name))
+	if path.Dir(name) == durable.LogDir {
+		return wal.Readable(c.host.FS, path.Join(c.dir, durable.LogDir), path.Base(name))
 	}
 	return disk.ReadSealed(c.host.FS, path.Join(c.dir, name), io.Discard) == nil
 }
@@ -200,11 +200,10 @@ func (c *Copy) stage() ([]byte, error) {
 	cp := c.Replica.Checkpoint
 	err := c.host.linkFiles(c.dir, workDir)
 	if err == nil && c.Tail != nil { // its replica may have moved on while they were linked
-		err = c.host.requireFiles(workDir, cp)
+		err = cp.RequireFiles(c.host.FS, workDir)
 	}
-	var state bytes.Buffer
-	if err == nil && cp.State != "" {
-		err = disk.ReadSealed(c.host.FS, path.Join(workDir, cp.State), &state)
+	if err != nil {
+		return nil, err
 	}
-	return state.Bytes(), err
+	return cp.ReadState(c.host.FS, workDir)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -43,7 +44,7 @@ func (r *Replica) peerRequest() peerRequest { return peerRequest{r.Group, r.ID} 
 func (h *Host) replicaFor(req peerRequest) (*Replica, error) {
 	known, r := false, h.Replica(req.Group)
 	if r != nil {
-		r.locked(func() { known = slices.Contains(r.conf().all(), req.From) })
+		r.locked(func() { known = slices.Contains(r.conf().All(), req.From) })
 	}
 	if !known {
 		return nil, rpc.Errorf(rpc.Unavailable, "%s does not share group %d with the caller", h.Name, req.Group)
@@ -51,7 +52,7 @@ func (h *Host) replicaFor(req peerRequest) (*Replica, error) {
 	return r, nil
 }
 
-func (h *Host) serveImage(_ string, req imageRequest) (cp checkpoint, err error) {
+func (h *Host) serveImage(_ string, req imageRequest) (cp durable.Checkpoint, err error) {
 	r, err := h.replicaFor(req.peerRequest)
 	if err != nil {
 		return cp, err

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -38,9 +39,9 @@ func (r *Replica) Obtain(name string) bool {
 // HeldByMajority reports whether a majority of the voters, counting this one, have some sealed files. It returns as
 // soon as they do, and otherwise within about a second.
 func (r *Replica) HeldByMajority(names []string) bool {
-	var members conf
+	var members durable.Membership
 	r.locked(func() { members = r.conf() })
-	voters := members.voting()
+	voters := members.Voting()
 	holders := make([]atomic.Bool, len(voters))
 	var open atomic.Int64
 	var answered sched.Watch
@@ -60,7 +61,7 @@ func (r *Replica) HeldByMajority(names []string) bool {
 		})
 	}
 	enough := func() bool {
-		return members.majority(func(id uint64) bool { return holders[slices.Index(voters, id)].Load() })
+		return members.Majority(func(id uint64) bool { return holders[slices.Index(voters, id)].Load() })
 	}
 	answered.Await(r.host.Runtime, sched.Forever, func() bool { return enough() || open.Load() == 0 })
 	return enough()

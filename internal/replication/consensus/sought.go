@@ -51,7 +51,7 @@ func (r *Replica) reviewCalls(group *cluster.Group) {
 }
 
 func (r *Replica) followerSought() bool {
-	for _, id := range r.conf().voting() {
+	for _, id := range r.conf().Voting() {
 		if r.heard[id].sought && !r.silent(id) {
 			return true
 		}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
 // A replica lags if it has more than caughtUpEntries committed entries to go, or one that it learned of lagTicks ago.
@@ -37,7 +39,7 @@ type remark struct {
 	tally    uint64   // the sender's, which a resting replica takes as its own
 	// following is the id of the last reign that the sender led or vetted. A leader adds its lineage where needed.
 	following uint64
-	lineage   lineage
+	lineage   durable.Lineage
 }
 
 // heard is a peer's last remark.
@@ -83,7 +85,7 @@ func (r *Replica) caughtUp() bool {
 	return r.machine != nil && !r.resting() && !r.lags(r.applied)
 }
 
-func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().voting(), id) }
+func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voting(), id) }
 
 // standingOf returns a member's standing. One that has fallen silent is unfit.
 func (r *Replica) standingOf(id uint64) standing {

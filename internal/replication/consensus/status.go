@@ -81,10 +81,10 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if !report.CaughtUp {
 		report.Voters, report.Outgoing, report.Learners = r.conf().Voters, r.conf().Outgoing, r.conf().Learners
-		report.Reign = r.lineage.stamp(report.LastIndex).Reign
+		report.Reign = r.lineage.Stamp(report.LastIndex).Reign
 	}
 	if report.Leads {
-		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().all(), r.settledRevision()
+		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.settledRevision()
 		report.Tally, report.Disproves = r.tally, r.disproved()
 	}
 	return report
@@ -94,5 +94,5 @@ func (r *Replica) Report() cluster.ReplicaReport {
 func (r *Replica) Voters() []uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.conf().voting()
+	return r.conf().Voting()
 }

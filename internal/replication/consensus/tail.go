@@ -6,6 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -16,14 +17,14 @@ import (
 // salvaged. Its writes were answered as stored or as unknown, so either may be stored.
 
 // mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
-func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
-	h, last := r.host, r.lineage.stamp(r.log.last())
-	if r.Group == cluster.ControlGroup || h.view.Load().Format < cluster.Format2 || leader.allows(last) {
+func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
+	h, last := r.host, r.lineage.Stamp(r.log.last())
+	if r.Group == cluster.ControlGroup || h.view.Load().Format < cluster.Format2 || leader.Allows(last) {
 		return false
 	}
-	parting := max(r.lineage.common(leader, last.Index), r.hard.Commit)
+	parting := max(r.lineage.Common(leader, last.Index), r.hard.Commit)
 	tail := r.log.slots[parting-r.log.base:]
-	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) || h.full() && leader.disowns(r.lineage, parting) ||
+	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) || h.full() && leader.Disowns(r.lineage, parting) ||
 		slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Tail != nil && c.last() == last }) {
 		return false
 	}
@@ -34,7 +35,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader lineage) bool {
 	_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
 	record := copyRecord{
 		doubt: doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
-		Replica: r.note, Hard: hardState{Commit: parting}, Reach: last.Index, End: last.Index,
+		Replica: r.note, Hard: durable.HardState{Commit: parting}, Reach: last.Index, End: last.Index,
 	}
 	record.Replica.ID = 0 // control must not take it for the member
 	r.keepingTail, tail = true, slices.Clone(tail)

@@ -11,6 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/data/varint"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -113,8 +114,8 @@ func readMessage(r *varint.Reader) (timeline.GroupID, *pb.Message, remark) {
 	a.bereaved, a.stuck, a.room = word&1 != 0, word&2 != 0, room(word>>2&3)
 	a.crowding, a.sought, a.bulk = Crowding(word>>4&3), word>>6&1 != 0, word>>8
 	a.saved, a.tally, a.following = r.Uint(), r.Uint(), r.Uint()
-	for range r.Below(reignsKept + 1) {
-		a.lineage = append(a.lineage, reign{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
+	for range r.Below(durable.MaxLineage + 1) {
+		a.lineage = append(a.lineage, durable.Leadership{ID: r.Uint(), Term: r.Uint(), First: r.Uint()})
 	}
 	r.Bad = r.Bad || !slices.Contains(peerMessages, m.GetType()) || max(a.standing, a.cover) > current
 	return timeline.GroupID(n[0]), m, a

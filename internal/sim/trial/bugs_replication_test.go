@@ -18,7 +18,7 @@ var replicationBugs = []bug{
 		{"replication/consensus/marks.go", "Disk: h.Runtime.Rand() | 1,", "Disk: uint64(h.Name[len(h.Name)-1]) | uint64(len(h.Name))<<8,"},
 	}},
 	{"copy the runs of other entries", ordinary, []edit{
-		{"replication/consensus/borrow.go", "if cp.stretch() != req.stretch {", "if cp.Index != req.Index {"},
+		{"replication/consensus/borrow.go", "if stretchOf(cp) != req.stretch {", "if cp.Index != req.Index {"},
 	}},
 	{"send one flood of messages", ordinary, []edit{
 		{"replication/consensus/host.go", "sleep.Wait(tickInterval)",
@@ -31,10 +31,10 @@ var replicationBugs = []bug{
 		{"replication/consensus/rest.go", "\t\tr.adopt(cp)", "r.locked(func() { cp.Index = r.committed })\nr.adopt(cp)"},
 	}},
 	{"follow a leader of another history", ruinous, []edit{
-		{"replication/consensus/lineage.go", "case leader.following == r.lineage.newest().ID:", "case true:"},
+		{"replication/consensus/lineage.go", "case leader.following == r.lineage.Newest().ID:", "case true:"},
 	}},
 	{"take a longer log for the same history", ruinous, []edit{
-		{"replication/consensus/release.go", " && a.Lineage.allows(s) }", " }"},
+		{"replication/consensus/release.go", " && a.Lineage.Allows(s) }", " }"},
 	}},
 	{"release a copy before salvage", ruinous, []edit{
 		{"replication/consensus/release.go", "held := a.holds(c.last()) ||", "held := true ||"},

@@ -1,0 +1,165 @@
+package durable
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/storage/wal"
+)
+
+// Raft takes two entries of one index and term for the same. That fails once a majority has forgotten: a term can
+// then recur, and two logs can commit different entries at one index. So the first entry of each leadership holds a
+// random id. Two logs agree up to an index if the same leadership made their entries at it.
+
+const (
+	// EntryOrdinary is the type of an entry for the state machine, as the Raft library numbers it.
+	EntryOrdinary = 0
+	// EntryLeadership is the type of a leadership's first entry, whose data is its id. The library has no type 3, and
+	// treats it as an ordinary entry.
+	EntryLeadership = 3
+	// MaxLineage is how many leaderships a lineage lists at most.
+	MaxLineage = 1024
+	// forgotten is the id of a first leadership that stands for all those that a lineage no longer lists.
+	forgotten = 1
+)
+
+// Leadership is one member's time as the leader. Entries from before the first have the id 0.
+type Leadership struct {
+	ID, Term uint64
+	First    uint64 // the index of its first entry
+	// Floor is the machine's floor when the leadership began, or 0 until that entry has been applied.
+	Floor int64 `json:",omitempty"`
+}
+
+// Lineage lists the leaderships of a log, oldest first. It is never changed in place.
+type Lineage []Leadership
+
+// Two bits of a leadership's id say whether it is seamless. Programs from before those bits never drew such an id.
+const seamBits, seamlessBits = 6, 4
+
+// LeadershipID turns a random number into the data of a leadership's first entry.
+func LeadershipID(random uint64, seamless bool) []byte {
+	id := random | 2
+	if seamless {
+		id = id&^seamBits | seamlessBits
+	}
+	return binary.LittleEndian.AppendUint64(nil, id)
+}
+
+// Seamless reports whether all who elected the leader had followed a leader of its lineage since they started. A member can
+// forget only while it is stopped, so the entries that such a leadership replaces were never committed.
+func (l Leadership) Seamless() bool { return l.ID&seamBits == seamlessBits }
+
+// Disowns reports whether another log's entries after the index at which the two part are known never to have been committed. The
+// leadership that replaced them can vouch for that only if it was elected after the last of them was made.
+func (l Lineage) Disowns(other Lineage, parting uint64) bool {
+	replacing := l.UpTo(parting + 1).Newest()
+	return replacing.Seamless() && replacing.Term > other.Newest().Term
+}
+
+// FirstSeam returns the floor of the first leadership that may have replaced committed entries. The group's very first, which
+// begins at index 2, had none to replace.
+func (l Lineage) FirstSeam() int64 {
+	if i := slices.IndexFunc(l, func(r Leadership) bool { return !r.Seamless() && r.First != 2 }); i >= 0 {
+		return l[i].Floor
+	}
+	return math.MaxInt64
+}
+
+// Lists reports whether the lineage has the leadership with an id.
+func (l Lineage) Lists(id uint64) bool { return l.Index(id) >= 0 }
+
+// Index returns the position of the leadership with an id, or -1.
+func (l Lineage) Index(id uint64) int {
+	return slices.IndexFunc(l, func(r Leadership) bool { return r.ID == id })
+}
+
+// UpTo returns the leaderships that began at or before an index.
+func (l Lineage) UpTo(index uint64) Lineage {
+	for len(l) > 0 && l[len(l)-1].First > index {
+		l = l[:len(l)-1]
+	}
+	return l
+}
+
+// Newest returns the last leadership, or the zero one if there is none.
+func (l Lineage) Newest() Leadership {
+	if len(l) == 0 {
+		return Leadership{}
+	}
+	return l[len(l)-1]
+}
+
+// Stamp names the log's entry at an index.
+func (l Lineage) Stamp(index uint64) cluster.Stamp {
+	return cluster.Stamp{Reign: l.UpTo(index).Newest().ID, Index: index}
+}
+
+// Allows reports whether a log of this lineage is known to hold the entry, provided that it is long enough. Every log
+// starts with the same index 1.
+func (l Lineage) Allows(s cluster.Stamp) bool {
+	return s.Index <= 1 || s.Reign != forgotten && l.Stamp(s.Index) == s
+}
+
+// Denies reports whether a log of this lineage is known to lack the entry.
+func (l Lineage) Denies(s cluster.Stamp) bool {
+	return !l.Allows(s) && l.Stamp(s.Index).Reign != forgotten
+}
+
+// Shortened returns the lineage with at most so many leaderships.
+func (l Lineage) Shortened(length int) Lineage {
+	if len(l) <= length {
+		return l
+	}
+	return slices.Concat(Lineage{{ID: forgotten}}, l[len(l)-length+1:])
+}
+
+// Put returns the lineage of the log once it has an entry, and nothing after it.
+func (l Lineage) Put(e wal.Entry) Lineage {
+	l = l.UpTo(e.Index - 1)
+	if e.Type != EntryLeadership || len(e.Data) != 8 {
+		return l
+	}
+	return slices.Concat(l, Lineage{{ID: binary.LittleEndian.Uint64(e.Data), Term: e.Term, First: e.Index}}).Shortened(MaxLineage)
+}
+
+// WithFloors returns l with the floors that the same leaderships have in other.
+func (l Lineage) WithFloors(other ...Leadership) Lineage {
+	l = slices.Clone(l)
+	for _, known := range other {
+		if i := l.Index(known.ID); i >= 0 {
+			l[i].Floor = max(l[i].Floor, known.Floor)
+		}
+	}
+	return l
+}
+
+// Clashes reports whether the two logs had different leaderships in one term.
+func (l Lineage) Clashes(other Lineage) bool {
+	return slices.ContainsFunc(l, func(own Leadership) bool {
+		return !other.Lists(own.ID) && slices.ContainsFunc(other, func(theirs Leadership) bool {
+			return theirs.Term == own.Term && !l.Lists(theirs.ID)
+		})
+	})
+}
+
+// Common returns the index, at most limit, up to which two logs are known to agree. That is the limit, or the index just
+// before a leadership began.
+func (l Lineage) Common(other Lineage, limit uint64) (index uint64) {
+	for _, r := range slices.Concat(Lineage{{First: limit + 1}}, l, other) {
+		if end := r.First - 1; end > index && end <= limit && l.Allows(other.Stamp(end)) {
+			index = end
+		}
+	}
+	return index
+}
+
+// FloorAfter returns a time below which no entry after an index has stored a point.
+func (l Lineage) FloorAfter(index uint64) (floor int64) {
+	for _, r := range l.UpTo(index + 1) {
+		floor = max(floor, r.Floor)
+	}
+	return floor
+}
