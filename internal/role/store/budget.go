@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -146,7 +147,7 @@ func (b *budget) letTrickle(w *write, strangers []int, now, lateWindow time.Dura
 	seen := decoded.Get().(*batch.Points)
 	defer decoded.Put(seen)
 	seen.Reset(w.points.Fields)
-	for rest := w.entry[1:]; len(strangers) > 0; {
+	for rest := w.entry[entry.HeadBytes:]; len(strangers) > 0; {
 		rest, _ = seen.AddSegment(rest) // it has been decoded once already
 		n, _ := slices.BinarySearch(strangers, seen.Len())
 		for _, i := range strangers[:n] {
@@ -179,7 +180,7 @@ func without(c call, points *batch.Points, refused []int, retryFrom int64) call 
 			kept.Add(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
 		}
 	}
-	return call{append([]byte{entryPoints}, kept.Bytes()...), len(all) - len(refused), c.from, c.hold, c.pace, func(encoded []byte, err error) {
+	return call{entry.Points{Segments: kept.Bytes()}.Encode(), len(all) - len(refused), c.from, c.hold, c.pace, func(encoded []byte, err error) {
 		answer, _ := batch.ReadAnswer(encoded)
 		for i := 0; i < len(all) && len(answer.Outcomes) > 0; i++ {
 			if all[i] == 0 {

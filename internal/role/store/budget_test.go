@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 func TestAFewNewMetersGetInBesideAFloodOfThem(t *testing.T) {
 	const flood, memory, lateWindow = 5000, 1 << 30, 15 * time.Minute
-	w := &write{entry: []byte{entryPoints}, points: new(batch.Points)}
+	w := &write{entry: entry.Points{}.Encode(), points: new(batch.Points)}
 	var strangers []int
 	for _, meters := range []int{flood, 3} {
 		var request batch.Encoder

@@ -1,11 +1,11 @@
 package store
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 )
 
 const (
@@ -82,7 +82,7 @@ func (m *machine) raiseFloor(step time.Duration) error {
 	if m.engine.Floor() <= 0 && m.engine.Stats().Points == 0 && m.RebuiltAt() == 0 {
 		return nil
 	}
-	_, err := m.replica.Commit(binary.LittleEndian.AppendUint64([]byte{entryFloor}, uint64(floor)), commitTimeout)
+	_, err := m.replica.Commit(entry.Floor{Time: floor}.Encode(), commitTimeout)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -85,7 +86,7 @@ func ifComplete(s *hot.Snapshot) (objstore.Snapshot, error) {
 }
 
 func (m *machine) Commit(edit []byte) (answer []byte, err error) {
-	return m.replica.Commit(append([]byte{entryEdit}, edit...), commitTimeout)
+	return m.replica.Commit(entry.Edit{Encoded: edit}.Encode(), commitTimeout)
 }
 
 func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -126,15 +127,15 @@ func (g *gatherer) commit(calls []call) {
 	if len(calls) == 0 {
 		return
 	}
-	entry := joinEntries(calls)
-	answer := func(outcomes []byte, err error) { g.answer(calls, entry, outcomes, err) }
-	if err := g.propose(entry, answer); err != nil {
+	joined := joinEntries(calls)
+	answer := func(outcomes []byte, err error) { g.answer(calls, joined, outcomes, err) }
+	if err := g.propose(joined, answer); err != nil {
 		answer(nil, err)
 	}
 }
 
 // answer gives each call its part of an entry's outcomes, and its credit.
-func (g *gatherer) answer(calls []call, entry, outcomes []byte, err error) {
+func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 	grants := make([]int, len(calls))
 	g.mu.Lock()
 	if err == nil {
@@ -168,7 +169,7 @@ func (g *gatherer) answer(calls []call, entry, outcomes []byte, err error) {
 	}
 	var anchored atomic.Bool // the record itself anchors the entry, unless it fails
 	g.anchor(func(err error) { anchored.Store(err == nil) })
-	g.record(entry, outcomes, func(recorded bool) {
+	g.record(joined, outcomes, func(recorded bool) {
 		for i := 0; !recorded && i < len(outcomes); i++ {
 			if refusedForGood(outcomes[i]) || !anchored.Load() {
 				outcomes[i] = byte(point.Unavailable)
@@ -193,9 +194,9 @@ func joinEntries(calls []call) []byte {
 	for _, c := range calls {
 		size += len(c.entry)
 	}
-	entry := append(make([]byte, 0, size), entryPoints)
+	joined := make([]byte, entry.HeadBytes, size)
 	for _, c := range calls {
-		entry = append(entry, c.entry[1:]...)
+		joined = append(joined, c.entry[entry.HeadBytes:]...)
 	}
-	return entry
+	return entry.PointsInPlace(joined)
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
@@ -54,7 +55,7 @@ func (r *gatherRig) write(letters string) (text string) {
 	if r.onBeat {
 		hold = r.beat.PassOnDelay(false)
 	}
-	r.offer(call{append([]byte{entryPoints}, letters...), len(letters), "router", hold, 1, func(reply []byte, err error) {
+	r.offer(call{entry.Points{Segments: []byte(letters)}.Encode(), len(letters), "router", hold, 1, func(reply []byte, err error) {
 		answer, _ := batch.ReadAnswer(reply)
 		text = fmt.Sprintf("%d %s %v", answer.Points, answer.Outcomes, err)
 		done.Notify()

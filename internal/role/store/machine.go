@@ -1,32 +1,20 @@
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
-)
-
-// The first byte of an entry in a data group's log says what follows. A new layout takes a new number.
-const (
-	entryPoints   = iota + 1 // batch segments
-	entryFloor               // a timestamp
-	entryEdit                // an edit of the catalog
-	entryFlush               // perhaps a timestamp: every replica cuts time there, and takes a checkpoint
-	entryRefusals            // which lines of an earlier entry were refused; from cluster format 2
 )
 
 // stateVersion is what is written. Version 1 is also read.
@@ -72,7 +60,7 @@ type machine struct {
 	unread    unread
 	refusedAt uint64 // the index of the last entry that had a line refused
 
-	atFlush       bool // the last entry was an entryFlush, and has had no checkpoint
+	atFlush       bool // the last entry was a flush, and has had no checkpoint
 	unsaved       bool // the state came from a bucket, and has had no checkpoint
 	flushProposed atomic.Bool
 	undeclared    atomic.Pointer[cluster.Gap] // what a stranded copy has left
@@ -107,7 +95,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	m := &machine{store: s, replica: r, dir: dir, fields: len(settings.Fields), unsaved: restoring}
 	m.borrower, m.downloading = s.newBorrower(saved.Borrowed), sched.NewSemaphore(s.rt, 1)
 	m.gatherer.rt, m.gatherer.onPhase, m.gatherer.record, m.gatherer.anchor = s.rt, s.passOn, m.recordRefusals, r.WhenAnchored
-	m.gatherer.propose = func(entry []byte, done func([]byte, error)) error { return r.Propose(entry, failingUnfit(done)) }
+	m.gatherer.propose = func(data []byte, done func([]byte, error)) error { return r.Propose(data, failingUnfit(done)) }
 	m.load.since = s.rt.Elapsed()
 	m.extents.restore(saved.Extents)
 	m.engine, err = m.openEngine(hot.Config{
@@ -125,100 +113,11 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	return m, nil
 }
 
-// Apply returns, for points, nothing if all were accepted and otherwise each one's outcome. It counts those stored.
-func (m *machine) Apply(entry []byte) ([]byte, int, error) {
-	kind, body := entry[0], entry[1:]
-	m.atFlush = kind == entryFlush
-	if m.downloaded.Load() {
-		m.downloaded.Store(false)
-		m.unsaved = true
-	}
-	switch {
-	case kind == entryFlush:
-		if len(body) == 8 {
-			m.engine.Cut(int64(binary.LittleEndian.Uint64(body)))
-		}
-		return nil, 0, nil
-	case kind == entryRefusals:
-		return nil, 0, nil
-	case kind == entryPoints:
-		return m.applyPoints(body)
-	case kind == entryFloor && len(body) == 8:
-		m.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(body)))
-		return nil, 0, nil
-	case kind == entryFloor:
-		return m.refuse(errors.New("an entry for the floor is malformed"))
-	case kind == entryEdit:
-		answer, err := m.applyEdit(body)
-		if err != nil && !errors.Is(err, hot.ErrClosed) {
-			return m.refuse(err)
-		}
-		return answer, 0, err
-	default:
-		return m.refuse(fmt.Errorf("an entry has the unknown kind %d", kind))
-	}
-}
-
 // halt ends the node at data of a later program. Replicas that run that one have used it, so this one may not skip it.
 func (s *Store) halt(found string) error {
 	err := fmt.Errorf("%s: %w", found, cluster.ErrTooOld)
 	s.agent.Fatal(err)
 	return err
-}
-
-func (m *machine) applyPoints(segments []byte) ([]byte, int, error) {
-	if err := m.replays.decode(&m.points, segments, m.fields, m.engine.Floor()); err != nil {
-		return m.refuse(err)
-	}
-	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
-	err := m.engine.Apply(&m.points, m.outcomes)
-	if err != nil && !m.bears(err) {
-		return nil, 0, err
-	}
-	if err != nil || m.unread.any.Load() {
-		m.unread.note(&m.points, m.outcomes, m.store.rt.Elapsed())
-	}
-	m.mu.Lock()
-	m.extents.cover(&m.points, m.engine.Novel())
-	m.extents.reach(&m.points)
-	m.mu.Unlock()
-	outcomes := unsafe.Slice((*byte)(unsafe.SliceData(m.outcomes)), len(m.outcomes))
-	stored := bytes.Count(outcomes, []byte{byte(point.Stored)})
-	if stored == len(outcomes) || slices.Max(m.outcomes).Accepted() {
-		m.replays.remember()
-		return nil, stored, nil
-	}
-	m.refusedAt = m.replica.Applying()
-	return m.replays.spread(m.outcomes), stored, nil
-}
-
-func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
-	before := m.engine.Catalog()
-	answer, err = m.engine.Edit(edit)
-	if below := m.engine.Catalog().Below; below > before.Below {
-		m.mu.Lock()
-		m.extents.dropBelow(below)
-		m.mu.Unlock()
-	}
-	if err == nil && m.engine.Catalog() != before {
-		err = m.coverAdded(edit)
-	}
-	m.changed.Changed()
-	return answer, err
-}
-
-// coverAdded widens the extents by the points that an edit has added to sealed time.
-func (m *machine) coverAdded(edit []byte) error {
-	points, err := m.engine.AddedBy(edit)
-	if err != nil {
-		return err
-	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for i := range int32(points.Len()) {
-		m.extents.cover(points, []int32{i})
-	}
-	return nil
 }
 
 // WantsCheckpoint also has the leader mark the place for the group's next one.
@@ -238,8 +137,8 @@ func (m *machine) proposeFlush() {
 	if m.flushProposed.Swap(true) {
 		return
 	}
-	entry := binary.LittleEndian.AppendUint64([]byte{entryFlush}, uint64(m.engine.NextCut()))
-	if m.replica.Propose(entry, func([]byte, error) { m.flushProposed.Store(false) }) != nil {
+	flush := entry.Flush{Cut: new(m.engine.NextCut())}
+	if m.replica.Propose(flush.Encode(), func([]byte, error) { m.flushProposed.Store(false) }) != nil {
 		m.flushProposed.Store(false)
 	}
 }

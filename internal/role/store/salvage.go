@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"math"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
@@ -247,54 +247,6 @@ func (v *salvager) offerSeries(series *point.Series, from int64) error {
 	return nil
 }
 
-// replay applies the copy's log, and offers what its surplus entries store. What they refuse was refused at the time,
-// unless the replay lacks something. The group then has to judge the conflicts, but only once it has taken all that came before them.
-func (v *salvager) replay(surplus consensus.Surplus) error {
-	var points batch.Points
-	var outcomes []point.Outcome
-	return surplus.Replay(func(entry []byte, wanted, exact bool) error {
-		v.job.Yield()
-		if wanted {
-			v.engine.RaiseFloor(surplus.From) // the entries that had raised it may not be among these
-		}
-		if entry[0] == entryFloor && len(entry) == 9 {
-			v.engine.RaiseFloor(int64(binary.LittleEndian.Uint64(entry[1:])))
-		}
-		if entry[0] == entryEdit {
-			return v.replayEdit(entry[1:], wanted)
-		}
-		if entry[0] != entryPoints {
-			return nil
-		}
-		if err := points.Decode(entry[1:], v.fields); err != nil {
-			return err
-		}
-		outcomes = slices.Grow(outcomes[:0], points.Len())[:points.Len()]
-		err := v.engine.Apply(&points, outcomes)
-		for i := 0; wanted && err == nil && i < len(outcomes); i++ {
-			if outcomes[i] == point.Stored || outcomes[i] == point.Conflict && (!exact || v.damaged) && !v.deferred {
-				err = v.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
-			}
-		}
-		return err
-	})
-}
-
-// replayEdit follows the copy's catalog, and offers the points that an earlier salvage had given the copy.
-func (v *salvager) replayEdit(edit []byte, wanted bool) error {
-	if next, _, malformed := v.catalog.Apply(edit, v.engine.Floor()); malformed == nil {
-		v.catalog = next
-	}
-	if !wanted {
-		return nil
-	}
-	points, err := v.engine.AddedBy(edit)
-	for i := 0; err == nil && i < points.Len(); i++ {
-		err = v.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
-	}
-	return err
-}
-
 // offer places a point afresh, since a copy that was cut off may have missed a scheme.
 func (v *salvager) offer(meter []byte, stamp int64, values []point.Value) error {
 	view := v.agent.View()
@@ -335,7 +287,7 @@ func (v *salvager) sendAll() (err error) {
 func (v *salvager) send(group timeline.GroupID) (err error) {
 	points := v.waiting[group]
 	delete(v.waiting, group)
-	head := []byte{0, entryPoints}
+	head := append([]byte{0}, entry.Points{}.Encode()...)
 	if group == v.group {
 		head[0] |= fromOwnGroup
 	}
@@ -374,12 +326,16 @@ func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(body) > 1 && body[1] == entryRefusals {
+	var e entry.Entry
+	if len(body) > 0 {
+		e, _ = entry.Decode(body[1:])
+	}
+	if _, ok := e.(entry.Refusals); ok {
 		return r.Commit(body[1:], commitTimeout)
 	}
 	view := s.agent.View()
 	var points batch.Points
-	if len(body) < 2 || body[1] != entryPoints || points.Decode(body[2:], len(view.Settings.Fields)) != nil {
+	if offered, ok := e.(entry.Points); !ok || points.Decode(offered.Segments, len(view.Settings.Fields)) != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
 	}
 	if !r.HasRoom() || !view.HasRoom(&view.Groups[r.Group]) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
@@ -50,7 +51,9 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	s.pacer.cores = host.Scheduler.Cores()
-	host.NewRefusals = func() consensus.Refusals { return refusals{len(agent.View().Settings.Fields), map[uint64][]byte{}} }
+	host.NewRefusals = func() consensus.Refusals {
+		return refusals{len(agent.View().Settings.Fields), map[uint64]entry.Refusals{}}
+	}
 	s.startColdSide(openBucket)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)

@@ -20,14 +20,16 @@ const formatTimeout = 2 * time.Second
 
 var errUnfit = rpc.Errorf(rpc.Failed, "the replicas could not make sense of the entry, and stored none of it")
 
-// refuse returns the result of an entry that makes no sense to this program. A later one may have written it, and would then
+// refuse sets the result of an entry that makes no sense to this program. A later one may have written it, and would then
 // apply it. But that takes a higher format of the cluster, which ends this node once it has a fresh view.
-func (m *machine) refuse(cause error) (result []byte, count int, err error) {
+func (a *applier) refuse(cause error) error {
+	m := a.m
 	if _, err := m.store.agent.Fresh(formatTimeout); err != nil {
-		return nil, 0, fmt.Errorf("%w, and the cluster's format is not known: %w", cause, err)
+		return fmt.Errorf("%w, and the cluster's format is not known: %w", cause, err)
 	}
 	m.store.log.Error("refused an entry of the log; please report this", "group", m.replica.Group, "error", cause)
-	return []byte(unfitResult), 0, nil
+	a.result = []byte(unfitResult)
+	return nil
 }
 
 // failingUnfit makes a proposer's callback see the refusal of an entry as an error.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -79,9 +80,8 @@ func (s *Store) decode(w *write) error {
 	if err := w.points.Decode(segments, m.fields); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the batch is malformed: %v", err)
 	}
-	// The entry's kind takes the place of the last byte of the call's header.
-	w.replica, w.machine, w.entry = r, m, w.request.Body[len(w.request.Body)-len(segments)-1:]
-	w.entry[0] = entryPoints
+	// The entry's head takes the place of the end of the call's header.
+	w.replica, w.machine, w.entry = r, m, entry.PointsInPlace(w.request.Body[len(w.request.Body)-len(segments)-entry.HeadBytes:])
 	return nil
 }
 

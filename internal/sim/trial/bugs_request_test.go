@@ -3,14 +3,14 @@ package trial
 // requestBugs break the way of a write or a query.
 var requestBugs = []bug{
 	{"acknowledge before the commit", ordinary, []edit{
-		{"role/store/gather.go", "if err := g.propose(entry, answer); err != nil {\n\t\tanswer(nil, err)\n\t}",
-			"answer(nil, g.propose(entry, func([]byte, error) {}))"},
+		{"role/store/gather.go", "if err := g.propose(joined, answer); err != nil {\n\t\tanswer(nil, err)\n\t}",
+			"answer(nil, g.propose(joined, func([]byte, error) {}))"},
 	}},
 	{"ask a group once for each partition", ordinary, []edit{
 		{"role/query/open.go", "return slices.Compact(groups)", "return groups"},
 	}},
 	{"file a point under its neighbour's partition", ordinary, []edit{
-		{"role/store/machine.go", "m.outcomes = slices.Grow(",
+		{"role/store/apply.go", "m.outcomes = slices.Grow(",
 			"m.points.Partitions[0] = m.points.Partitions[m.points.Len()-1]\nm.outcomes = slices.Grow("},
 	}},
 	{"a relayed chain loses its later parcels", relayed, []edit{forgetLaterParcels}},
@@ -24,7 +24,7 @@ var requestBugs = []bug{
 		{"role/store/gather.go", "c.answer(grants[i], own, err)\n\t\t}", "c.answer(grants[i], own, err)\nerr = nil\n}"},
 	}},
 	{"a gathered entry lacks its last call", crowded, []edit{
-		{"role/store/gather.go", "entryPoints)\n\tfor _, c := range calls {", "entryPoints)\n\tfor _, c := range calls[:len(calls)-1] {"},
+		{"role/store/gather.go", "size)\n\tfor _, c := range calls {", "size)\n\tfor _, c := range calls[:len(calls)-1] {"},
 	}},
 }
 

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"unsafe"
+
+	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+// Apply returns, for points, nothing if all were accepted and otherwise each one's outcome. It counts those stored.
+// A replica's own replay of its log comes here too.
+func (m *machine) Apply(data []byte) (result []byte, stored int, err error) {
+	m.atFlush = false
+	if m.downloaded.Load() {
+		m.downloaded.Store(false)
+		m.unsaved = true
+	}
+	a := applier{m: m}
+	e, err := entry.Decode(data)
+	if err != nil {
+		err = a.refuse(err)
+	} else {
+		err = e.Visit(&a)
+	}
+	return a.result, a.stored, err
+}
+
+// applier is the entry.Handler that applies one entry to a machine, and keeps the result for its proposer.
+type applier struct {
+	m      *machine
+	result []byte
+	stored int
+}
+
+func (a *applier) Points(e entry.Points) error {
+	m := a.m
+	if err := m.replays.decode(&m.points, e.Segments, m.fields, m.engine.Floor()); err != nil {
+		return a.refuse(err)
+	}
+	m.outcomes = slices.Grow(m.outcomes[:0], m.points.Len())[:m.points.Len()]
+	err := m.engine.Apply(&m.points, m.outcomes)
+	if err != nil && !m.bears(err) {
+		return err
+	}
+	if err != nil || m.unread.any.Load() {
+		m.unread.note(&m.points, m.outcomes, m.store.rt.Elapsed())
+	}
+	m.mu.Lock()
+	m.extents.cover(&m.points, m.engine.Novel())
+	m.extents.reach(&m.points)
+	m.mu.Unlock()
+	outcomes := unsafe.Slice((*byte)(unsafe.SliceData(m.outcomes)), len(m.outcomes))
+	a.stored = bytes.Count(outcomes, []byte{byte(point.Stored)})
+	if a.stored == len(outcomes) || slices.Max(m.outcomes).Accepted() {
+		m.replays.remember()
+		return nil
+	}
+	m.refusedAt, a.result = m.replica.Applying(), m.replays.spread(m.outcomes)
+	return nil
+}
+
+func (a *applier) Floor(e entry.Floor) error {
+	a.m.engine.RaiseFloor(e.Time)
+	return nil
+}
+
+func (a *applier) Edit(e entry.Edit) (err error) {
+	a.result, err = a.m.applyEdit(e.Encoded)
+	if err != nil && !errors.Is(err, hot.ErrClosed) {
+		return a.refuse(err)
+	}
+	return err
+}
+
+func (a *applier) Flush(e entry.Flush) error {
+	a.m.atFlush = true
+	if e.Cut != nil {
+		a.m.engine.Cut(*e.Cut)
+	}
+	return nil
+}
+
+// Refusals does nothing, since a replica that applies every entry has reached those outcomes by itself.
+func (a *applier) Refusals(entry.Refusals) error { return nil }
+
+func (m *machine) applyEdit(edit []byte) (answer []byte, err error) {
+	before := m.engine.Catalog()
+	answer, err = m.engine.Edit(edit)
+	if below := m.engine.Catalog().Below; below > before.Below {
+		m.mu.Lock()
+		m.extents.dropBelow(below)
+		m.mu.Unlock()
+	}
+	if err == nil && m.engine.Catalog() != before {
+		err = m.coverAdded(edit)
+	}
+	m.changed.Changed()
+	return answer, err
+}
+
+// coverAdded widens the extents by the points that an edit has added to sealed time.
+func (m *machine) coverAdded(edit []byte) error {
+	points, err := m.engine.AddedBy(edit)
+	if err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for i := range int32(points.Len()) {
+		m.extents.cover(points, []int32{i})
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+)
+
+// replayer is the entry.Handler that applies a copy's log to the copy's own state, and offers what its surplus entries store.
+type replayer struct {
+	*salvager
+	// surplus is set if the group may lack the present entry, and exact if the replay has had all that came before it.
+	surplus, exact bool
+	points         batch.Points
+	outcomes       []point.Outcome
+}
+
+func (v *salvager) replay(surplus consensus.Surplus) error {
+	r := &replayer{salvager: v}
+	return surplus.Replay(func(data []byte, isSurplus, exact bool) error {
+		v.job.Yield()
+		r.surplus, r.exact = isSurplus, exact
+		if isSurplus {
+			v.engine.RaiseFloor(surplus.From) // the entries that had raised it may not be among these
+		}
+		e, err := entry.Decode(data)
+		if err != nil {
+			return r.unreadable(err)
+		}
+		return e.Visit(r)
+	})
+}
+
+// unreadable goes on past an entry that makes no sense to this program. Nothing shows which points it held, so if the group may
+// lack it, all the time that it could have changed is left over. The copy then stays, and that time is a known loss.
+func (r *replayer) unreadable(cause error) error {
+	r.log.Error("cannot salvage an entry of a copy; please report this", "group", r.group, "error", cause)
+	if r.surplus {
+		r.leftover.Cover(r.catalog.Below, r.agent.View().Clock.Horizon)
+	}
+	return nil
+}
+
+// Points offers the points that the entry stores. What it refuses was refused at the time, unless the replay lacks something.
+// The group then has to judge the conflicts, but only once it has taken all that came before them.
+func (r *replayer) Points(e entry.Points) error {
+	points := &r.points
+	if err := points.Decode(e.Segments, r.fields); err != nil {
+		return r.unreadable(err)
+	}
+	r.outcomes = slices.Grow(r.outcomes[:0], points.Len())[:points.Len()]
+	err := r.engine.Apply(points, r.outcomes)
+	for i := 0; r.surplus && err == nil && i < points.Len(); i++ {
+		if outcome := r.outcomes[i]; outcome == point.Stored || outcome == point.Conflict && (!r.exact || r.damaged) && !r.deferred {
+			err = r.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
+		}
+	}
+	return err
+}
+
+func (r *replayer) Floor(e entry.Floor) error {
+	r.engine.RaiseFloor(e.Time)
+	return nil
+}
+
+// Edit follows the copy's catalog, and offers the points that an earlier salvage had given the copy.
+func (r *replayer) Edit(e entry.Edit) error {
+	next, _, err := r.catalog.Apply(e.Encoded, r.engine.Floor())
+	if err != nil {
+		return r.unreadable(err)
+	}
+	if r.catalog = next; !r.surplus {
+		return nil
+	}
+	points, err := r.engine.AddedBy(e.Encoded)
+	for i := 0; err == nil && i < points.Len(); i++ {
+		err = r.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
+	}
+	return err
+}
+
+// Flush does nothing. Its cut decides only which file a point goes to, and salvage makes no files.
+func (r *replayer) Flush(entry.Flush) error { return nil }
+
+// Refusals does nothing, since the refused points have been struck from their entries before the replay.
+func (r *replayer) Refusals(entry.Refusals) error { return nil }
