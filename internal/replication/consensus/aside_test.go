@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"errors"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -10,6 +12,8 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -69,7 +73,7 @@ func TestAReplicaThatIsNoLongerNamedGoesOnlyOnItsLeadersWord(t *testing.T) {
 		g.follow(2, func(group *cluster.Group) { group.Members = group.Members[:2] })
 		g.restart(2, func(*sim.Disk) {})
 		g.w.Sleep(time.Minute)
-		kept := strings.Join(g.files(2, asideDir), " ")
+		kept := strings.Join(g.files(2, "aside"), " ")
 		if g.replica(2) != nil || !strings.Contains(kept, state) || !strings.Contains(kept, ".log") {
 			t.Errorf("it keeps only %s", kept)
 		}
@@ -78,7 +82,7 @@ func TestAReplicaThatIsNoLongerNamedGoesOnlyOnItsLeadersWord(t *testing.T) {
 		view := *g.hosts[2].view.Load()
 		view.Settings.Replicas = 2
 		g.hosts[2].view.Store(&view)
-		if g.w.Sleep(5 * time.Second); len(g.files(2, asideDir))+len(g.files(2, durable.GroupsDir)) > 0 {
+		if g.w.Sleep(5 * time.Second); len(g.files(2, "aside"))+len(g.files(2, durable.GroupsDir)) > 0 {
 			t.Errorf("it still keeps %v", g.files(2, ""))
 		}
 	})
@@ -106,7 +110,15 @@ func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		g.write(70 * time.Second)
 		// Only the log goes back, and no witness can say so.
-		if err := g.hosts[1].linkFiles(durable.LogDir, "old"); err != nil {
+		fs := g.hosts[1].FS
+		segments, err := fs.List(durable.LogDir)
+		err = errors.Join(err, fs.MakeDir("old"))
+		for _, name := range segments {
+			if disk.LabelOf(name) != "" {
+				err = errors.Join(err, fs.Link(path.Join(durable.LogDir, name), path.Join("old", name)))
+			}
+		}
+		if err := errors.Join(err, fs.SyncDir("old")); err != nil {
 			t.Fatal(err)
 		}
 		g.write(70 * time.Second)
@@ -119,7 +131,7 @@ func TestALogThatHasLostACheckpointIsNotBelieved(t *testing.T) {
 			_ = p.FS().Rename("old", durable.LogDir)
 			p.Kill()
 		})
-		if kept := strings.Join(g.files(1, asideDir), " "); g.replica(1) != nil || !strings.Contains(kept, state) {
+		if kept := strings.Join(g.files(1, "aside"), " "); g.replica(1) != nil || !strings.Contains(kept, state) {
 			t.Errorf("it runs on the old log, or keeps only %s", kept)
 		}
 	})
@@ -179,16 +191,16 @@ func TestALogThatTakesNoWriteIsReportedUntilItDoes(t *testing.T) {
 func TestACopyWithAHoleClosesNoGapButThatOfTheRebuilding(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
 		h, last := g.hosts[1], cluster.Stamp{Reign: 77, Index: 50}
-		h.Salvage = func(s Surplus) (Leftover, error) {
-			return Leftover{}, s.Replay(func([]byte, bool, bool) error { return nil })
+		h.Quarantine.Salvage = func(s quarantine.Surplus) (quarantine.Leftover, error) {
+			return quarantine.Leftover{}, s.Replay(func([]byte, bool, bool) error { return nil })
 		}
-		holed := copyRecord{Replica: durable.Replica{Group: 1, ID: 9}, Lineage: durable.Lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
+		holed := quarantine.Record{Replica: durable.Replica{Group: 1, ID: 9}, Lineage: durable.Lineage{{ID: last.Reign, Term: 2, First: 2}}, Reach: 10, HoleEnd: 12, End: last.Index}
 		holed.Hard.Commit, holed.Replica.Checkpoint.Index = last.Index, holed.Reach
-		if err := h.keep(holed); err != nil {
+		if err := h.Quarantine.Keep(holed); err != nil {
 			t.Fatal(err)
 		}
 		const rebuilding, other = 101, 103
-		own := h.copies()[0].ID
+		own := h.Aside()[0].ID
 		g.follow(1, func(group *cluster.Group) {
 			group.Gaps = []cluster.Gap{{ID: rebuilding, Needed: 2, Awaits: []uint64{own, other}}, {ID: own, Shown: last}, {ID: other, Shown: last}}
 		})

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -66,7 +67,7 @@ func (r *Replica) holds(s cluster.Stamp) bool { return s.Index <= r.log.last() &
 
 // judge tells a loss from the echo of a newer leader, whom this one has yet to hear of.
 func (r *Replica) judge(echo cluster.Echo) {
-	_, err := r.Read(accountTimeout)
+	_, err := r.Read(quarantine.AccountTimeout)
 	group := r.host.group(r.Group)
 	r.mu.Lock()
 	defer r.mu.Unlock()

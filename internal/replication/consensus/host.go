@@ -19,6 +19,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -44,31 +45,25 @@ type Config struct {
 	Scheduler *sched.Scheduler
 	// OpenMachine opens a replica's state machine. Its files are in dir; state is nil for an empty one.
 	OpenMachine func(r *Replica, dir string, state []byte) (Machine, error)
-	// Salvage adds the surplus of a data group's copy to the cluster. After an error it is called again. It is nil
-	// on a node that is no store.
-	Salvage func(Surplus) (Leftover, error)
-	// NewRefusals returns an empty Refusals for a data group's log. It is nil on a node that is no store.
-	NewRefusals func() Refusals
 }
 
 // Host is all the Raft replicas of one node.
 type Host struct {
 	Config
+	// Quarantine has the copies of the replicas that were set aside.
+	Quarantine *quarantine.Keeper
+
 	sharer
 	wal    *wal.Log
 	outbox outbox
 	marks  marks
 	loans  loans
-	// unreadCopy says that the start found a copy whose record it could not read. A later start may.
-	unreadCopy bool
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
 	started   atomic.Bool
-	aside     atomic.Pointer[[]*Copy]
 	moved     atomic.Pointer[[]cluster.Node] // see Relocate
-	copyKept  sched.Signal
-	restoring atomic.Uint64 // while a copy is restored, the first segment of its new entries
+	restoring atomic.Uint64                  // while a copy is restored, the first segment of its new entries
 	draining  atomic.Bool
 	// Hidden is set while callers may not reach the node, so that its replicas ask for no lead.
 	Hidden   atomic.Bool
@@ -87,8 +82,6 @@ type Host struct {
 	revision uint64                      // the newest view that the roster has followed
 	barred   map[timeline.GroupID]uint64 // the last replica of each group that stood aside by itself
 
-	salvageTurn *sched.Semaphore
-
 	learnedMu sync.Mutex
 	learned   map[uint64]string // addresses of replicas that the view does not name
 }
@@ -96,14 +89,17 @@ type Host struct {
 // Open reads the node's log. No replica runs until Start has cleared the disk.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{Config: cfg, roster: sched.NewSemaphore(cfg.Runtime, 1), learned: map[uint64]string{}}
-	h.barred, h.copyKept, h.salvageTurn = map[timeline.GroupID]uint64{}, cfg.Runtime.NewSignal(), sched.NewSemaphore(cfg.Runtime, 1)
+	h.barred = map[timeline.GroupID]uint64{}
 	h.view.Store(cluster.EmptyView())
 	h.replicas.Store(new([]*Replica))
-	h.aside.Store(new([]*Copy))
-	if err := errors.Join(cfg.FS.MakeDir(durable.GroupsDir), cfg.FS.MakeDir(durable.LogDir), cfg.FS.MakeDir(asideDir)); err != nil {
+	if err := errors.Join(cfg.FS.MakeDir(durable.GroupsDir), cfg.FS.MakeDir(durable.LogDir)); err != nil {
 		return nil, err
 	}
-	if err := h.loadCopies(); err != nil {
+	var err error
+	h.Quarantine, err = quarantine.Open(quarantine.Config{
+		Runtime: h.Runtime, FS: h.FS, Endpoint: h.Endpoint, Log: h.Log, View: h.view.Load, Full: h.full, Roster: h.roster,
+	})
+	if err != nil {
 		return nil, err
 	}
 	if err := h.openLog(); err != nil {
@@ -118,7 +114,6 @@ func Open(cfg Config) (*Host, error) {
 	rpc.HandleJSON(h.Endpoint, rpc.KindMark, h.serveMark)
 	rpc.HandleJSON(h.Endpoint, rpc.KindLineage, h.serveAccount)
 	rpc.HandleJSON(h.Endpoint, rpc.KindInventory, h.serveInventory)
-	rpc.HandleJSON(h.Endpoint, rpc.KindHole, h.serveHole)
 	return h, nil
 }
 
@@ -131,14 +126,18 @@ func (h *Host) openLog() error {
 	if durable.IsDamage(err) {
 		h.Log.Warn("the log is damaged; this node rejoins with a new identity", "error", err)
 		h.stored = nil
-		if err = h.setAsideLog(err); err == nil {
+		if err = h.Quarantine.KeepDamagedLog(err); err == nil {
 			err = h.recoverLog()
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return h.keepOrphans(nil, len(h.marks.earlier) == 0, "the log has no record of it")
+	var logged []timeline.GroupID
+	for _, r := range h.stored {
+		logged = append(logged, r.Group)
+	}
+	return h.Quarantine.KeepOrphans(logged, len(h.marks.earlier) == 0)
 }
 
 // Start blocks until the disk is cleared, and then runs its replicas. view is the node's stored copy, and
@@ -159,7 +158,7 @@ func (h *Host) Start(view *cluster.View, control []string) {
 	h.Runtime.Go(h.spaceLoop)
 	h.Runtime.Go(h.tickLoop)
 	h.Runtime.Go(h.scrubLoop)
-	h.Runtime.Go(h.reviewLoop)
+	h.Runtime.Go(h.Quarantine.Run)
 	h.Runtime.Go(h.impasseLoop)
 }
 

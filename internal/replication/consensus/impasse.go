@@ -9,6 +9,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -32,11 +33,11 @@ type inventory struct {
 	Emptied        bool // nothing at all is left of it
 }
 
-func (h *Host) serveInventory(_ string, req accountRequest) (inventory, error) {
+func (h *Host) serveInventory(_ string, req quarantine.AccountRequest) (inventory, error) {
 	r := h.Replica(req.Group)
 	if r == nil || r.ID != req.Replica {
 		group, m := h.group(req.Group), h.member(req.Group)
-		setAside := slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Replica.ID == req.Replica })
+		setAside := h.Quarantine.HasReplica(req.Replica)
 		emptied := !setAside && group != nil && h.Disk() != 0 && (m == nil || m.Replica != req.Replica)
 		return inventory{Gone: setAside || emptied, Emptied: emptied}, nil
 	}
@@ -78,7 +79,7 @@ func (h *Host) impasseLoop() {
 }
 
 func (r *Replica) giveUp() {
-	r.standAside(doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
+	r.standAside(quarantine.Doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
 }
 
 // NoCopy tells a lone voter that nothing has a copy of a damaged file. If its group is to have more, as one has that was rebuilt from it,
@@ -116,9 +117,7 @@ func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group, withou
 			files += other.sizeOf(other.files())
 		}
 	}
-	for _, c := range h.copies() {
-		files += durable.SizeOf(h.FS, c.dir, c.Replica.Checkpoint.Files)
-	}
+	files += h.Quarantine.Bytes()
 	wait := roomWait{without, salvageGrowth * files}
 	if h.fits(int(wait.bytes), wholeReserve, math.MaxInt64) {
 		wait = roomWait{}
@@ -158,7 +157,7 @@ func (r *Replica) atImpasse() bool {
 	voters := map[uint64]inventory{} // those that answer
 	for _, m := range group.Members {
 		node := view.Node(m.Node)
-		held, err := rpc.CallJSON[inventory](h.Endpoint, node.Addr, rpc.KindInventory, accountTimeout, accountRequest{r.Group, m.Replica})
+		held, err := rpc.CallJSON[inventory](h.Endpoint, node.Addr, rpc.KindInventory, quarantine.AccountTimeout, quarantine.AccountRequest{Group: r.Group, Replica: m.Replica})
 		if err != nil && !node.Down {
 			return false
 		}

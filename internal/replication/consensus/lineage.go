@@ -8,6 +8,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
@@ -66,7 +67,7 @@ func (r *Replica) vet(m *pb.Message, leader remark) bool {
 		return false
 	case r.lineage.Clashes(leader.lineage) || !leader.lineage.Allows(r.lineage.Stamp(r.hard.Commit)):
 		r.stopLocked()
-		r.standAside(doubt{Reason: "its history and its leader's have parted", Sound: true})
+		r.standAside(quarantine.Doubt{Reason: "its history and its leader's have parted", Sound: true})
 		return false
 	case r.mustKeepTail(m, leader.lineage):
 		return false

@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
@@ -151,7 +152,7 @@ func (r *Replica) load(s slot) ([]byte, bool) {
 		patience = checksumPatience
 	}
 	if r.failedReads.note(s.pos, err, r.host.Runtime.Elapsed()) > patience {
-		r.standAside(doubt{Reason: err.Error()})
+		r.standAside(quarantine.Doubt{Reason: err.Error()})
 	}
 	return data, err == nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -232,7 +233,7 @@ func (h *Host) forget(id uint64, reason string) {
 		h.Log.Warn("this disk cannot be trusted; the node rejoins with a new identity", "reason", reason)
 	}
 	boot := cluster.Mark{Disk: h.Runtime.Rand() | 1, Boot: 1, Nonce: h.Runtime.Rand()}
-	h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}}))
+	h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: []cluster.Mark{boot}}))
 	h.stored = nil
 	h.marks.begin(boot)
 }

@@ -29,7 +29,7 @@ func (h *Host) LoadNote(name string, value any) error {
 // recoverLog opens the write-ahead log, and rebuilds from it the replicas and the marks.
 func (h *Host) recoverLog() (err error) {
 	streams := map[uint64]*raftLog{}
-	cfg := wal.Config{Runtime: h.Runtime, FS: h.FS, Dir: durable.LogDir, Fatal: h.Fatal, Linked: h.sharesSegments}
+	cfg := wal.Config{Runtime: h.Runtime, FS: h.FS, Dir: durable.LogDir, Fatal: h.Fatal, Linked: h.Quarantine.SharesSegments}
 	cfg.SyncDelay, cfg.Completed = h.Endpoint.Beat().SyncDelay, h.flush
 	h.wal, err = wal.Open(cfg, func(e wal.Entry, pos wal.Position) {
 		if streams[e.Stream] == nil {

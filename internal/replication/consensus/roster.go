@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -63,7 +64,7 @@ func (h *Host) dismiss(replicas []*Replica, view *cluster.View) {
 	}
 	needed := make([]bool, len(replicas))
 	_ = sched.Parallel(h.Runtime, len(replicas), len(replicas), func(i int) error {
-		needed[i] = !h.superfluous(replicas[i], view)
+		needed[i] = !h.Quarantine.Superfluous(replicas[i].record(quarantine.Doubt{}), view)
 		return nil
 	})
 	var doubtful []*Replica
@@ -75,12 +76,12 @@ func (h *Host) dismiss(replicas []*Replica, view *cluster.View) {
 			h.removeFolders(view) // a full disk needs the room for the rest
 		}
 	}
-	h.setAside(doubtful, doubt{Reason: "its group has gone on without it", Sound: true})
+	h.setAside(doubtful, quarantine.Doubt{Reason: "its group has gone on without it", Sound: true})
 }
 
 // start runs a new member, from the copy that it inherits if there is one.
 func (h *Host) start(group *cluster.Group, m *cluster.Member) {
-	c := h.copyFor(m)
+	c := h.Quarantine.Inherited(m)
 	if c == nil {
 		h.add(group, m.Replica)
 		return
@@ -90,7 +91,7 @@ func (h *Host) start(group *cluster.Group, m *cluster.Member) {
 		if err == nil {
 			return
 		}
-		h.Log.Error("cannot restore a copy that was set aside", "folder", c.dir, "error", err)
+		h.Log.Error("cannot restore a copy that was set aside", "folder", c.Dir(), "error", err)
 		if attempt == restoreAttempts {
 			return // the next view brings another try
 		}

@@ -2,11 +2,13 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
@@ -15,6 +17,9 @@ import (
 // leader is about to replace, may be the last copy of such a write, if a member has gone back to an old disk unseen. Unless that
 // leader's reign is seamless, this cannot be told from a tail that never had a majority. A tail is therefore kept as a copy, and
 // salvaged. Its writes were answered as stored or as unknown, so either may be stored.
+
+// tailPause is the wait after a failure to keep a tail.
+const tailPause = 5 * time.Second
 
 // mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
 func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
@@ -25,7 +30,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	parting := max(r.lineage.Common(leader, last.Index), r.hard.Commit)
 	tail := r.log.slots[parting-r.log.base:]
 	if !slices.ContainsFunc(tail, func(s slot) bool { return s.ordinary() && s.size > 0 }) || h.full() && leader.Disowns(r.lineage, parting) ||
-		slices.ContainsFunc(h.copies(), func(c *Copy) bool { return c.Tail != nil && c.last() == last }) {
+		h.Quarantine.HasTail(last) {
 		return false
 	}
 	if r.keepingTail {
@@ -33,8 +38,8 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	}
 	// A former leader must stop adding to it.
 	_ = r.node.Step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: m.From, To: m.To, Term: m.Term})
-	record := copyRecord{
-		doubt: doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
+	record := quarantine.Record{
+		Doubt: quarantine.Doubt{Reason: "a new leader has replaced these last entries"}, Disk: h.marks.disk(), Lineage: r.lineage,
 		Replica: r.note, Hard: durable.HardState{Commit: parting}, Reach: last.Index, End: last.Index,
 	}
 	record.Replica.ID = 0 // control must not take it for the member
@@ -47,7 +52,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 }
 
 // keepTail leaves it to the leader's next message to bring another attempt.
-func (r *Replica) keepTail(record copyRecord, tail []slot) {
+func (r *Replica) keepTail(record quarantine.Record, tail []slot) {
 	for i, s := range tail {
 		data, ok := r.load(s)
 		if !ok {
@@ -57,27 +62,10 @@ func (r *Replica) keepTail(record copyRecord, tail []slot) {
 	}
 	h := r.host
 	h.roster.Acquire(1, sched.Forever)
-	err := h.keep(record)
+	err := h.Quarantine.Keep(record)
 	h.roster.Release(1)
 	if err != nil {
 		r.logger.Warn("cannot keep the entries that a new leader replaces yet", "error", err)
-		sched.Sleep(h.Runtime, salvagePause)
+		sched.Sleep(h.Runtime, tailPause)
 	}
-}
-
-func (c *Copy) tailEntries(above uint64, visit func(wal.Entry) error) error {
-	if above < c.Hard.Commit {
-		if err := c.logged(above, c.Hard.Commit, visit); err != nil {
-			return err
-		}
-	}
-	for _, e := range c.Tail {
-		if e.Index <= above {
-			continue
-		}
-		if err := visit(e); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -52,7 +52,7 @@ func (m *machine) recordRefusals(data, outcomes []byte, then func(recorded bool)
 	})
 }
 
-// refusals implements consensus.Refusals. It has the lists by the index of the entry that they are about.
+// refusals implements quarantine.Refusals. It has the lists by the index of the entry that they are about.
 type refusals struct {
 	fields int
 	lists  map[uint64]entry.Refusals

@@ -13,7 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -54,7 +54,7 @@ type salvager struct {
 	folded   foldedPartitions
 	fields   int
 	waiting  map[timeline.GroupID]*batch.Points
-	leftover consensus.Leftover
+	leftover quarantine.Leftover
 	group    timeline.GroupID // the copy's
 	damaged  bool             // the engine lacks some of the copy's files
 	deferred bool             // some have to be offered again
@@ -63,13 +63,13 @@ type salvager struct {
 }
 
 // Salvage adds the surplus of a copy to the groups that own its points, and returns the times of those that it cannot.
-func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
+func (s *Store) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	var damaged, fetched []string
 	for awaited := false; ; {
 		leftover, err := s.salvageWithout(damaged, surplus)
 		corrupt, found := errors.AsType[*disk.CorruptError](err)
 		if err == nil && awaited {
-			err = consensus.NotYet(s.agent.View().Settings.LateWindow / salvageRetries)
+			err = quarantine.NotYet(s.agent.View().Settings.LateWindow / salvageRetries)
 		}
 		if !found || path.Dir(corrupt.Path) != surplus.Dir || slices.Contains(damaged, path.Base(corrupt.Path)) {
 			return leftover, err
@@ -88,7 +88,7 @@ func (s *Store) Salvage(surplus consensus.Surplus) (consensus.Leftover, error) {
 }
 
 // mendCopy replaces a damaged block in the links to a copy by the cold store's. It fails with objstore.ErrDamaged if that has none.
-func (s *Store) mendCopy(surplus consensus.Surplus, name string) error {
+func (s *Store) mendCopy(surplus quarantine.Surplus, name string) error {
 	view := s.agent.View()
 	var saved state
 	if view.Settings.ColdURL == "" || json.Unmarshal(surplus.State, &saved) != nil {
@@ -122,7 +122,7 @@ func (s *Store) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) 
 	return catalog.Decode(encoded)
 }
 
-func (s *Store) salvageWithout(damaged []string, surplus consensus.Surplus) (consensus.Leftover, error) {
+func (s *Store) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	settings := &s.agent.View().Settings
 	v := &salvager{Store: s, group: surplus.Group, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
 	var saved state
@@ -157,7 +157,7 @@ func (s *Store) salvageWithout(damaged []string, surplus consensus.Surplus) (con
 		err = v.compareCold()
 	}
 	if err == nil && v.deferred {
-		err = consensus.NotYet(settings.LateWindow / salvageRetries)
+		err = quarantine.NotYet(settings.LateWindow / salvageRetries)
 	}
 	return v.leftover, err
 }
@@ -216,7 +216,7 @@ func (v *salvager) compareCold() error {
 		v.deferred = true // the group may yet find it in the bucket
 	}
 	if v.leftover.From = max(v.leftover.From, theirs.Shares(v.catalog)); v.leftover.From >= v.leftover.Until {
-		v.leftover = consensus.Leftover{}
+		v.leftover = quarantine.Leftover{}
 	}
 	return nil
 }

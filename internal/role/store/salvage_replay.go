@@ -6,7 +6,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 )
 
 // replayer is the entry.Handler that applies a copy's log to the copy's own state, and offers what its surplus entries store.
@@ -18,7 +18,7 @@ type replayer struct {
 	outcomes       []point.Outcome
 }
 
-func (v *salvager) replay(surplus consensus.Surplus) error {
+func (v *salvager) replay(surplus quarantine.Surplus) error {
 	r := &replayer{salvager: v}
 	return surplus.Replay(func(data []byte, isSurplus, exact bool) error {
 		v.job.Yield()

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
@@ -51,7 +52,7 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	s.pacer.cores = host.Scheduler.Cores()
-	host.NewRefusals = func() consensus.Refusals {
+	host.Quarantine.NewRefusals = func() quarantine.Refusals {
 		return refusals{len(agent.View().Settings.Fields), map[uint64]entry.Refusals{}}
 	}
 	s.startColdSide(openBucket)

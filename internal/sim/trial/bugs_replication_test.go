@@ -34,22 +34,22 @@ var replicationBugs = []bug{
 		{"replication/consensus/lineage.go", "case leader.following == r.lineage.Newest().ID:", "case true:"},
 	}},
 	{"take a longer log for the same history", ruinous, []edit{
-		{"replication/consensus/release.go", " && a.Lineage.Allows(s) }", " }"},
+		{"replication/quarantine/release.go", " && a.Lineage.Allows(s) }", " }"},
 	}},
 	{"release a copy before salvage", ruinous, []edit{
-		{"replication/consensus/release.go", "held := a.holds(c.last()) ||", "held := true ||"},
+		{"replication/quarantine/release.go", "held := a.holds(c.last()) ||", "held := true ||"},
 	}},
 	{"delete a replica that the view no longer names", ruinous, []edit{
-		{"replication/consensus/roster.go", "needed[i] = !h.superfluous(replicas[i], view)", "needed[i] = false"},
+		{"replication/consensus/roster.go", "needed[i] = !h.Quarantine.Superfluous(replicas[i].record(quarantine.Doubt{}), view)", "needed[i] = false"},
 	}},
 	{"delete the replicas of an old disk", ruinous.under("every disk rolled back"), []edit{
-		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
+		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
 	}},
 	{"keep the list of files only in the log", ruinous, []edit{
 		{"replication/consensus/checkpoint.go", "if r.listed == note.Checkpoint.Index ||", "if true ||"},
 	}},
 	{"a log with holes passes for the whole", directed("sim/trial", "TestAHoleThatNoCopyCouldFillIsSalvagedWhenOneReturns"), []edit{
-		{"replication/consensus/remains.go", "if w.lost == 0 {", "if false {"},
+		{"replication/quarantine/entries.go", "if lost == 0 {", "if false {"},
 	}},
 	{"ignore what routers echo", ruinous, []edit{
 		{"replication/consensus/echo.go", "return echo.Index == 0 ||", "return true ||"},

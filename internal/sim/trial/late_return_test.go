@@ -7,7 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
@@ -39,10 +39,10 @@ func TestSalvageAddsClosedPointsToAnotherGroupOnceControlHasNotedThat(test *test
 		r.writeFor(4*shortWindow, 200*time.Millisecond)
 		entry := batch.Points{Fields: len(r.settings.Fields)}
 		entry.Add(0, []byte(e.meter), e.time, []point.Value{point.FromFloat(e.voltages[0]), point.FromFloat(e.load), point.Missing})
-		surplus := consensus.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
+		surplus := quarantine.Surplus{Group: owner + 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
 			return apply(entry.Encode([]byte{1}), true, false)
 		}}
-		var leftover consensus.Leftover
+		var leftover quarantine.Leftover
 		r.await("salvaging", recoveryLimit, func() error {
 			return r.ask(h, func() (err error) {
 				leftover, err = h.node.Store.Salvage(surplus)

@@ -9,7 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -162,7 +162,7 @@ func TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt(test *testing
 		t, store, _ := flushedTrial(w, func(s *cluster.Settings) { s.Replicas = 1 })
 		entry := batch.Points{Fields: len(t.settings.Fields)}
 		entry.Add(0, []byte("a"), t.Now()-int64(time.Minute), []point.Value{point.FromFloat(1), point.Missing, point.Missing})
-		surplus := consensus.Surplus{Group: 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
+		surplus := quarantine.Surplus{Group: 1, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
 			return apply(entry.Encode([]byte{1}), true, false)
 		}}
 		salvage := func() error {

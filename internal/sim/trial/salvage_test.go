@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 )
 
 // salvageEntries has a store salvage a copy of a group whose log has only those entries, none of which the group holds.
-func (r *ruin) salvageEntries(group timeline.GroupID, entries ...[]byte) (leftover consensus.Leftover) {
-	surplus := consensus.Surplus{Group: group, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) (err error) {
+func (r *ruin) salvageEntries(group timeline.GroupID, entries ...[]byte) (leftover quarantine.Leftover) {
+	surplus := quarantine.Surplus{Group: group, Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) (err error) {
 		for i := 0; i < len(entries) && err == nil; i++ {
 			err = apply(entries[i], true, false)
 		}

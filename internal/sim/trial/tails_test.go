@@ -11,7 +11,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
@@ -309,7 +309,7 @@ func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
 			}
 		}
 		h, pause := r.stores[0], 2*shortWindow
-		surplus := consensus.Surplus{Group: r.firstGroup(), Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
+		surplus := quarantine.Surplus{Group: r.firstGroup(), Dir: "aside", Replay: func(apply func([]byte, bool, bool) error) error {
 			err := apply(entries[0].Encode([]byte{1}), true, false)
 			sched.Sleep(h.node.Agent.Runtime, pause)
 			return cmp.Or(err, apply(entries[1].Encode([]byte{1}), true, false))

@@ -1,7 +1,6 @@
-package consensus
+package quarantine
 
 import (
-	"cmp"
 	"errors"
 	"path"
 	"slices"
@@ -20,8 +19,9 @@ import (
 // reports it to control, which declares a gap until that is done.
 
 const (
-	reviewPause    = 500 * time.Millisecond
-	accountTimeout = time.Second
+	reviewPause = 500 * time.Millisecond
+	// AccountTimeout is how long a leader may take to confirm that it leads.
+	AccountTimeout = time.Second
 	// A file that salvage could not read is tried once in so many reviews, and before its copy goes.
 	rereadReviews = 60
 )
@@ -32,13 +32,14 @@ type verdict struct {
 	closes  []uint64
 }
 
-type accountRequest struct {
+// AccountRequest asks a group's leader for its Account.
+type AccountRequest struct {
 	Group   timeline.GroupID
 	Replica uint64 // the member that is asked, so that no replica from before a rebuilding answers
 }
 
-// account is a confirmed leader's word on its log.
-type account struct {
+// Account is a confirmed leader's word on its log.
+type Account struct {
 	Lineage durable.Lineage
 	Commit  uint64
 	Floor   int64
@@ -47,35 +48,14 @@ type account struct {
 	Revision uint64
 }
 
-func (a account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.Allows(s) }
-
-func (h *Host) serveAccount(_ string, req accountRequest) (a account, err error) {
-	r := h.Replica(req.Group)
-	if r == nil || r.ID != req.Replica || r.Leads() == 0 {
-		return a, &rpc.Error{Code: rpc.NotLeader}
-	}
-	machine, err := r.Read(accountTimeout)
-	if err != nil {
-		return a, err
-	}
-	floor, group := floorOf(machine), cmp.Or(h.group(req.Group), &cluster.Group{})
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	a = account{r.lineage, r.hard.Commit, floor, 1, group.Revision}
-	for _, p := range r.followers() {
-		if !p.IsLearner && r.keepsUp(p) {
-			a.Voters++
-		}
-	}
-	return a, nil
-}
+func (a Account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.Allows(s) }
 
 // askAccount tries the members of a group until one answers as its leader.
-func (h *Host) askAccount(view *cluster.View, group *cluster.Group) (a account, err error) {
+func (k *Keeper) askAccount(view *cluster.View, group *cluster.Group) (a Account, err error) {
 	err = errors.New("no member of the group is up")
 	for _, m := range group.Members {
 		if node := view.Node(m.Node); err != nil && !node.Down && view.Intact(m) {
-			a, err = rpc.CallJSON[account](h.Endpoint, node.Addr, rpc.KindLineage, accountTimeout, accountRequest{group.ID, m.Replica})
+			a, err = rpc.CallJSON[Account](k.Endpoint, node.Addr, rpc.KindLineage, AccountTimeout, AccountRequest{group.ID, m.Replica})
 		}
 	}
 	if err == nil && a.Revision > group.Revision {
@@ -85,11 +65,11 @@ func (h *Host) askAccount(view *cluster.View, group *cluster.Group) (a account, 
 }
 
 // last returns the copy's last entry.
-func (c *copyRecord) last() cluster.Stamp { return c.Lineage.Stamp(c.End) }
+func (c *Record) last() cluster.Stamp { return c.Lineage.Stamp(c.End) }
 
 // unremarkable reports whether nothing shows that the group has lost an entry of the copy. It holds all that the copy
 // knows to be committed, and may have replaced the rest in the ordinary way.
-func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
+func (c *Record) unremarkable(group *cluster.Group, a Account) bool {
 	concerns := func(gap cluster.Gap) bool {
 		return gap.ID == c.ID || gap.Shown.Index != 0 && c.Lineage.Allows(gap.Shown) && !a.holds(gap.Shown)
 	}
@@ -97,30 +77,30 @@ func (c *copyRecord) unremarkable(group *cluster.Group, a account) bool {
 }
 
 // suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to settle them.
-func (c *Copy) suspect(a account) bool {
-	return !c.host.group(c.Replica.Group).HasSettled(c.last()) &&
+func (c *Copy) suspect(a Account) bool {
+	return !c.keeper.group(c.Replica.Group).HasSettled(c.last()) &&
 		!a.Lineage.Allows(c.last()) && !a.Lineage.Disowns(c.Lineage, c.parting(a))
 }
 
-// superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
-func (h *Host) superfluous(r *Replica, view *cluster.View) bool {
-	group := h.group(r.Group)
-	record := r.record(doubt{})
+// Superfluous reports whether a stopped replica that its group no longer names can go with no copy kept.
+func (k *Keeper) Superfluous(record Record, view *cluster.View) bool {
+	group := k.group(record.Replica.Group)
 	if group == nil || len(group.Gaps) > 0 || group.RebuiltAt != record.Replica.RebuiltAt {
 		return false
 	}
-	a, err := h.askAccount(view, group)
-	return err == nil && record.unremarkable(group, a) && (r.Group == cluster.ControlGroup || a.Lineage.Allows(record.last()))
+	a, err := k.askAccount(view, group)
+	return err == nil && record.unremarkable(group, a) && (group.ID == cluster.ControlGroup || a.Lineage.Allows(record.last()))
 }
 
-func (h *Host) reviewLoop() {
+// Run reviews the copies for as long as the node runs.
+func (k *Keeper) Run() {
 	for round := 1; ; round++ {
-		for len(h.copies()) == 0 {
-			h.copyKept.Wait(sched.Forever)
+		for len(k.copies()) == 0 {
+			k.copyKept.Wait(sched.Forever)
 		}
-		sched.Sleep(h.Runtime, reviewPause)
-		for _, c := range h.copies() {
-			view := h.view.Load()
+		sched.Sleep(k.Runtime, reviewPause)
+		for _, c := range k.copies() {
+			view := k.View()
 			if int(c.Replica.Group) >= len(view.Groups) {
 				continue
 			}
@@ -130,7 +110,7 @@ func (h *Host) reviewLoop() {
 				continue
 			}
 			if kept, again := c.keepRest(group), c.reread(); mayGo && kept && !again {
-				h.release(c)
+				k.release(c)
 			}
 		}
 	}
@@ -138,7 +118,7 @@ func (h *Host) reviewLoop() {
 
 // review holds the copy against its group, and reports whether it may go.
 func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
-	a, err := c.host.askAccount(view, group)
+	a, err := c.keeper.askAccount(view, group)
 	if err != nil {
 		return false
 	}
@@ -161,9 +141,9 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	held = held || whole && declared || quiet && s.state == salvaged && !unsettled
 	// Another copy may have closed this one's gap, while that of a rebuilding still needs both. And points that only wait are no loss to accept.
 	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0 || s.putOff)
-	if !held && !control && c.host.Salvage != nil && (s.state == notSalvaged || again) {
+	if !held && !control && c.keeper.Salvage != nil && (s.state == notSalvaged || again) {
 		s.state, s.quiet = beingSalvaged, quiet
-		c.host.Runtime.Go(func() { c.salvage(a, quiet) })
+		c.keeper.Runtime.Go(func() { c.salvage(a, quiet) })
 	}
 	c.verdict = verdict{}
 	switch {
@@ -180,7 +160,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 
 // surplusVerdict is for a copy that its group does not hold. Once its own gap stands for all that salvage could not add, the
 // copy counts as heard from, for the gap of a rebuilding.
-func (c *Copy) surplusVerdict(group *cluster.Group, a account) verdict {
+func (c *Copy) surplusVerdict(group *cluster.Group, a Account) verdict {
 	s, own := c.salvaging, cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: c.last()}
 	switch {
 	case s.state != salvaged || s.leftover.Until == 0:
@@ -199,10 +179,10 @@ func (c *Copy) surplusVerdict(group *cluster.Group, a account) verdict {
 }
 
 // parting returns the index up to which the copy and its group agree.
-func (c *Copy) parting(a account) uint64 { return c.Lineage.Common(a.Lineage, min(a.Commit, c.End)) }
+func (c *Copy) parting(a Account) uint64 { return c.Lineage.Common(a.Lineage, min(a.Commit, c.End)) }
 
 // partingFloor returns a time below which the copy has no point that its group lacks.
-func (c *Copy) partingFloor(a account) int64 {
+func (c *Copy) partingFloor(a Account) int64 {
 	parting := c.parting(a)
 	floor := max(c.Lineage.FloorAfter(parting), a.Lineage.FloorAfter(parting))
 	if cp := c.Replica.Checkpoint; cp.Index <= parting {
@@ -227,36 +207,36 @@ func (c *Copy) awaitedBy(gap cluster.Gap) bool { return gap.Awaited(c.report()) 
 
 // needless reports whether a group that holds all of a copy has no more use for it. It has while it has a gap, and
 // until it is back at full strength, unless the copy stands in the way of that.
-func (c *Copy) needless(view *cluster.View, group *cluster.Group, a account) bool {
+func (c *Copy) needless(view *cluster.View, group *cluster.Group, a Account) bool {
 	strong := a.Voters >= len(group.Members) && (group.ID == cluster.ControlGroup || a.Voters >= view.Settings.Replicas)
-	return len(group.Gaps) == 0 && !staying(group, c.Replica.ID) && (strong || c.host.full() && a.Voters > 1)
+	return len(group.Gaps) == 0 && !slices.ContainsFunc(group.Staying(), func(m cluster.Member) bool { return m.Replica == c.Replica.ID }) && (strong || c.keeper.Full() && a.Voters > 1)
 }
 
 // release removes a copy. Its folder is renamed first, so that a crash leaves no part of one.
-func (h *Host) release(c *Copy) {
+func (k *Keeper) release(c *Copy) {
 	doomed := path.Join(asideDir, durable.StrayPrefix+path.Base(c.dir))
-	h.roster.Acquire(1, sched.Forever)
-	err := h.FS.Rename(c.dir, doomed)
+	k.Roster.Acquire(1, sched.Forever)
+	err := k.FS.Rename(c.dir, doomed)
 	if err == nil {
-		err = h.FS.SyncDir(asideDir)
-		h.aside.Store(new(slices.DeleteFunc(slices.Clone(h.copies()), func(other *Copy) bool { return other == c })))
+		err = k.FS.SyncDir(asideDir)
+		k.aside.Store(new(slices.DeleteFunc(slices.Clone(k.copies()), func(other *Copy) bool { return other == c })))
 	}
-	h.roster.Release(1)
+	k.Roster.Release(1)
 	if err != nil {
-		h.Log.Warn("cannot remove a copy that was set aside", "folder", c.dir, "error", err)
+		k.Log.Warn("cannot remove a copy that was set aside", "folder", c.dir, "error", err)
 		return
 	}
-	h.Log.Info("removing a copy that was set aside", "group", c.Replica.Group, "folder", c.dir)
-	h.removeGently(doomed)
+	k.Log.Info("removing a copy that was set aside", "group", c.Replica.Group, "folder", c.dir)
+	k.removeGently(doomed)
 }
 
 // removeGently leaves what it cannot remove to the next boot.
-func (h *Host) removeGently(dir string) {
+func (k *Keeper) removeGently(dir string) {
 	for _, folder := range []string{path.Join(dir, durable.LogDir), dir} {
-		names, _ := h.FS.List(folder)
+		names, _ := k.FS.List(folder)
 		for _, name := range names {
-			_ = disk.RemoveGently(h.Runtime, h.FS, path.Join(folder, name))
+			_ = disk.RemoveGently(k.Runtime, k.FS, path.Join(folder, name))
 		}
-		_ = h.FS.Remove(folder)
+		_ = k.FS.Remove(folder)
 	}
 }

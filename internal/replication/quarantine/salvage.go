@@ -1,4 +1,4 @@
-package consensus
+package quarantine
 
 import (
 	"errors"
@@ -87,9 +87,9 @@ const (
 )
 
 // salvage offers the copy's surplus to its group. Copies take turns, since each may need as much memory as a replica.
-func (c *Copy) salvage(a account, quiet bool) {
-	h := c.host
-	h.salvageTurn.Acquire(1, sched.Forever)
+func (c *Copy) salvage(a Account, quiet bool) {
+	k := c.keeper
+	k.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
 	// Only its own state shows which lines were refused at the time. Any other that is left over may be a loss.
 	if quiet && err == nil && leftover.Until != 0 && c.suspect(a) {
@@ -97,16 +97,16 @@ func (c *Copy) salvage(a account, quiet bool) {
 		// A sender that had no answer may well send another value, so a clash alone is no sign of one.
 		quiet = leftover.onlyClashes
 	}
-	h.removeGently(workDir)
-	h.salvageTurn.Release(1)
+	k.removeGently(workDir)
+	k.salvageTurn.Release(1)
 	state := salvaged
 	wait, _ := errors.AsType[NotYet](err)
 	if err != nil {
-		h.Log.Warn("cannot salvage a copy yet", "folder", c.dir, "error", err)
-		sched.Sleep(h.Runtime, max(salvagePause, time.Duration(wait)))
+		k.Log.Warn("cannot salvage a copy yet", "folder", c.dir, "error", err)
+		sched.Sleep(k.Runtime, max(salvagePause, time.Duration(wait)))
 		state = salvageFailed
 	} else {
-		h.Log.Info("salvaged a copy", "folder", c.dir, "whole", leftover.Until == 0 && reach >= c.End)
+		k.Log.Info("salvaged a copy", "folder", c.dir, "whole", leftover.Until == 0 && reach >= c.End)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -131,9 +131,9 @@ func (c *Copy) noteUnread(name string) {
 // readsWhole reports whether the device now gives all of a file of the copy, or of a segment of its log.
 func (c *Copy) readsWhole(name string) bool {
 	if path.Dir(name) == durable.LogDir {
-		return wal.Readable(c.host.FS, path.Join(c.dir, durable.LogDir), path.Base(name))
+		return wal.Readable(c.keeper.FS, path.Join(c.dir, durable.LogDir), path.Base(name))
 	}
-	return disk.ReadSealed(c.host.FS, path.Join(c.dir, name), io.Discard) == nil
+	return disk.ReadSealed(c.keeper.FS, path.Join(c.dir, name), io.Discard) == nil
 }
 
 // reread reports whether a file that a finished salvage could not read is whole after all. The salvage then begins again.
@@ -153,11 +153,11 @@ func (c *Copy) reread() bool {
 
 // offer returns what the group could not take, and how far the surplus reached with no hole. While all is quiet, it spares itself
 // the replay of the copy's own state, and leaves it to the group to refuse what was refused.
-func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, err error) {
-	h, cp, parting := c.host, c.Replica.Checkpoint, c.parting(a)
+func (c *Copy) offer(a Account, quiet bool) (leftover Leftover, reach uint64, err error) {
+	k, cp, parting := c.keeper, c.Replica.Checkpoint, c.parting(a)
 	surplus := Surplus{Group: c.Replica.Group, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor, LeaveOut: c.leaveOut}
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
-	reach, err = parting, errors.Join(h.FS.RemoveAll(workDir), h.FS.MakeDir(workDir))
+	reach, err = parting, errors.Join(k.FS.RemoveAll(workDir), k.FS.MakeDir(workDir))
 	var replayed uint64 // the index up to which the machine has had every entry, or 0
 	strike := func(e wal.Entry) wal.Entry { return e }
 	if err == nil && !quiet {
@@ -169,7 +169,7 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 	}
 	if corrupt, damaged := errors.AsType[*disk.CorruptError](err); damaged { // the log is all that can be had
 		c.leaveOut(corrupt)
-		h.Log.Warn("cannot read the checkpoint of a copy", "folder", c.dir, "error", err)
+		k.Log.Warn("cannot read the checkpoint of a copy", "folder", c.dir, "error", err)
 		surplus.State, surplus.InCheckpoint, reach, replayed, err = nil, false, parting, 0, nil
 	}
 	if err != nil {
@@ -185,25 +185,25 @@ func (c *Copy) offer(a account, quiet bool) (leftover Leftover, reach uint64, er
 			}
 			// Past a hole a line may be stored whose refusal the log does not list, which is a price to pay only for a known loss.
 			e = strike(e)
-			if s := (slot{kind: e.Type}); !s.ordinary() || len(e.Data) == 0 || quiet && e.Index > reach {
+			if e.Type != durable.EntryOrdinary || len(e.Data) == 0 || quiet && e.Index > reach {
 				return nil
 			}
 			return apply(e.Data, e.Index > parting, e.Index == replayed)
 		})
 	}
-	leftover, err = h.Salvage(surplus)
+	leftover, err = k.Salvage(surplus)
 	return leftover, reach, err
 }
 
 // stage links the copy's files into workDir, and returns the state of its checkpoint.
 func (c *Copy) stage() ([]byte, error) {
 	cp := c.Replica.Checkpoint
-	err := c.host.linkFiles(c.dir, workDir)
+	err := c.keeper.linkFiles(c.dir, workDir)
 	if err == nil && c.Tail != nil { // its replica may have moved on while they were linked
-		err = cp.RequireFiles(c.host.FS, workDir)
+		err = cp.RequireFiles(c.keeper.FS, workDir)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return cp.ReadState(c.host.FS, workDir)
+	return cp.ReadState(c.keeper.FS, workDir)
 }

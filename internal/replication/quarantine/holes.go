@@ -1,4 +1,4 @@
-package consensus
+package quarantine
 
 import (
 	"bytes"
@@ -21,6 +21,7 @@ import (
 const (
 	// fillPatience is how long a store that is up may take to read its copies through.
 	fillPatience = 30 * time.Second
+	retryPause   = 200 * time.Millisecond
 	fillBytes    = 32 << 20
 	fillWidth    = 256
 )
@@ -35,9 +36,9 @@ type holeRequest struct {
 var errEnough = errors.New("no more entries are needed")
 
 // serveHole answers with a run of such entries from each copy that has the first.
-func (h *Host) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error) {
+func (k *Keeper) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error) {
 	size := 0
-	for _, c := range h.copies() {
+	for _, c := range k.copies() {
 		if c.Replica.Group != req.Group || c.End <= req.After.Index || !c.Lineage.Allows(req.After) {
 			continue
 		}
@@ -57,20 +58,20 @@ func (h *Host) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ error
 }
 
 // askHole returns the runs that the stores have. No view says which of them keep a copy.
-func (h *Host) askHole(req holeRequest) [][]wal.Entry {
-	view := h.view.Load()
+func (k *Keeper) askHole(req holeRequest) [][]wal.Entry {
+	view := k.View()
 	answers := make([][][]wal.Entry, len(view.Nodes))
-	_ = sched.Parallel(h.Runtime, len(view.Nodes), fillWidth, func(i int) error {
-		node, deadline := &view.Nodes[i], sched.After(h.Runtime, fillPatience)
+	_ = sched.Parallel(k.Runtime, len(view.Nodes), fillWidth, func(i int) error {
+		node, deadline := &view.Nodes[i], sched.After(k.Runtime, fillPatience)
 		if node.Down {
-			deadline = sched.After(h.Runtime, accountTimeout) // it may just have started
+			deadline = sched.After(k.Runtime, AccountTimeout) // it may just have started
 		}
 		for node.Has(cluster.Store) && view.Format >= cluster.Format2 && deadline.Left() > 0 {
-			runs, err := rpc.CallJSON[[][]wal.Entry](h.Endpoint, node.Addr, rpc.KindHole, deadline.Left(), req)
-			if answers[i] = runs; err == nil || h.view.Load().Node(node.Name).Down {
+			runs, err := rpc.CallJSON[[][]wal.Entry](k.Endpoint, node.Addr, rpc.KindHole, deadline.Left(), req)
+			if answers[i] = runs; err == nil || k.View().Node(node.Name).Down {
 				break
 			}
-			sched.Sleep(h.Runtime, retryPause)
+			sched.Sleep(k.Runtime, retryPause)
 		}
 		return nil
 	})
@@ -108,12 +109,12 @@ type Refusals interface {
 
 // striker returns a function that takes the refused lines out of an entry of the copy.
 func (c *Copy) striker() (func(wal.Entry) wal.Entry, error) {
-	if c.Replica.Group == cluster.ControlGroup || c.host.NewRefusals == nil {
+	if c.Replica.Group == cluster.ControlGroup || c.keeper.NewRefusals == nil {
 		return func(e wal.Entry) wal.Entry { return e }, nil
 	}
-	refusals := c.host.NewRefusals()
+	refusals := c.keeper.NewRefusals()
 	err := c.entries(c.Replica.Checkpoint.Index, func(e wal.Entry) error {
-		if s := (slot{kind: e.Type}); s.ordinary() {
+		if e.Type == durable.EntryOrdinary {
 			refusals.Note(e.Data)
 		}
 		return nil
@@ -134,7 +135,7 @@ func (c *Copy) filledEntries(visit func(wal.Entry) error) error {
 	}
 	return c.entries(cp.Index, func(next wal.Entry) error {
 		for index+1 < next.Index {
-			found := between(term, next, c.host.askHole(holeRequest{c.Replica.Group, reigns.Stamp(index), next.Index}))
+			found := between(term, next, c.keeper.askHole(holeRequest{c.Replica.Group, reigns.Stamp(index), next.Index}))
 			if len(found) == 0 {
 				break
 			}
