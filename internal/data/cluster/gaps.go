@@ -65,30 +65,29 @@ func (v *View) AcceptedAt(group timeline.GroupID) int64 {
 	return v.Groups[group].AcceptedAt
 }
 
-// Settlement is the entries of one leadership above the index After, up to that of its Stamp.
+// Settlement is the entries of one leadership above the index After, up to that of its Stamp. The group's log
+// lacks them, but they need no further known loss: salvage has left nothing of them missing, or one has been declared.
 type Settlement struct {
 	Stamp
 	After uint64 `json:",omitempty"`
 }
 
-// SettledTail returns how a store reports entries that salvage has left nothing missing of. It travels as a gap of no time.
-func SettledTail(id uint64, s Settlement) Gap {
-	return Gap{ID: id, From: timeline.Open, Until: timeline.Open, Shown: s.Stamp, Needed: int64(s.After)}
+// Mending is a leader's notice that it is about to store points below its group's floor. See Group.Mended.
+type Mending struct {
+	From int64 // no such point is older
 }
 
-// Tail is the reverse of SettledTail. It reports false for a real gap.
-func (g *Gap) Tail() (Settlement, bool) {
-	return Settlement{g.Shown, uint64(g.Needed)}, g.From == timeline.Open
+// Reclaimed is a leader's notice that the cold history which a rebuilding lost has come back whole, so that the known loss of that
+// rebuilding can begin later.
+type Reclaimed struct {
+	Loss  uint64 // the id of that loss; 0 if there is no notice
+	Below int64  // the end of the cold history
 }
 
-// Mending returns how a leader reports that salvage is about to store points from a time on. It travels as a tail of no entries.
-func Mending(from int64) Gap { return Gap{ID: 2, From: timeline.Open, Until: from} }
-
-// Strayed returns the gap of a group that has taken points beyond the ends of its partitions, from a threshold on. Reads look for
-// those points in other groups. No copy can close it, which its Needed says.
+// Strays returns the known loss of a group that has taken points beyond the ends of its partitions, from a threshold on.
 // One that follows an accepted loss has another id.
-func Strayed(threshold, until, acceptedAt int64) Gap {
-	return Gap{ID: uint64(threshold+acceptedAt) << 1, From: threshold, Until: until, Needed: -1}
+func Strays(threshold, until, acceptedAt int64) Gap {
+	return Gap{ID: uint64(threshold+acceptedAt) << 1, From: threshold, Until: until, Strayed: true}
 }
 
 // Knows reports whether a gap stands, or has lately been closed.
@@ -127,6 +126,9 @@ type Gap struct {
 	// Awaits is another way to close it: copies that hold everything between them, and have not been salvaged yet.
 	// Each is named by its own id or, if it was not set aside yet, by its replica's.
 	Awaits []uint64 `json:",omitempty"`
+	// Strayed is set if the group holds the points, but beyond the ends of their partitions. Reads look for them in other
+	// groups, so the loss covers the time after those ends too. No copy can close it.
+	Strayed bool `json:"-"`
 }
 
 // Awaited returns where in g.Awaits a copy stands, or -1.
@@ -162,14 +164,13 @@ func (v *View) LostBy(g *Group, sel point.Selector) (spans []LostSpan) {
 		// Members that were given up, and still took writes, never heard of the schemes since the rebuilding.
 		reach := within
 		reach.From = min(within.From, cmp.Or(g.RebuiltAt, within.From))
-		strayed := gap.Needed < 0
-		if strayed {
+		if gap.Strayed {
 			reach.From = min(reach.From, gap.From-1)
 		}
 		reach.To = max(within.To, reach.From+1)
 		for _, p := range v.Timeline.Touching(reach) {
 			span := LostSpan{p.Keys, max(p.From, within.From), min(p.Until, within.To)}
-			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && gap.From <= g.RebuiltAt || strayed && p.Until >= gap.From {
+			if p.From <= g.RebuiltAt && g.RebuiltAt < p.Until && gap.From <= g.RebuiltAt || gap.Strayed && p.Until >= gap.From {
 				span.Until = within.To
 			}
 			if p.Group == g.ID && span.From < span.Until {

@@ -48,9 +48,14 @@ type AsideReport struct {
 	Floor        int64 // it holds every point that its group accepted below this
 	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
 	Surplus Gap
+	// Settled is set in place of Surplus if salvage has left nothing missing of the copy's last entries, which the group has replaced.
+	Settled Settlement `json:",omitzero"`
 	// Closes holds the ids of the gaps that salvage has filled from the copy.
 	Closes []uint64
 }
+
+// Differs reports whether the copy is known to have entries that its group's log lacks.
+func (a *AsideReport) Differs() bool { return a.Surplus.ID != 0 || a.Settled.Index != 0 }
 
 // Mark says how far a disk has come. Others remember it, so that an old copy of the disk can be told from it.
 type Mark struct {
@@ -91,9 +96,11 @@ type ReplicaReport struct {
 	Tally        uint64 // the points that the group has ever stored
 	Load         *Load
 	Bucket       BucketState
-	// Lacks is the gap that a router has shown, by an acknowledgment that the log does not hold. Its ID is 0 if
+	// Lacks is a loss that control has yet to declare, such as one that a router's last acknowledgment shows. Its ID is 0 if
 	// there is none.
-	Lacks Gap
+	Lacks     Gap
+	Mending   *Mending  `json:",omitempty"`
+	Reclaimed Reclaimed `json:",omitzero"`
 	// Disproves is the id of a gap whose entries the leader holds after all, since the group was rebuilt from their history; or 0.
 	Disproves uint64
 }

@@ -95,17 +95,8 @@ func (a *AsideReport) code(c *coder) {
 	c.flag(&a.Whole)
 	c.flag(new(bool)) // unused
 	a.Surplus.code(c)
+	a.Settled.code(c)
 	list(c, &a.Closes, func(id *uint64) { numbers(c, id) })
-}
-
-func (g *Gap) code(c *coder) {
-	numbers(c, &g.ID)
-	if g.ID != 0 {
-		numbers(c, &g.From, &g.Until, &g.Needed)
-		numbers(c, &g.Shown.Reign, &g.Shown.Index)
-		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
-		list(c, &g.Awaits, func(id *uint64) { numbers(c, id) })
-	}
 }
 
 // codeVoters has both sets in one list, parted by a 0, which is no replica's id.
@@ -127,7 +118,7 @@ func (r *ReplicaReport) codeVoters(c *coder) {
 func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Group)
 	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision, &r.Tally, &r.Disproves)
-	r.Lacks.code(c)
+	r.codeLosses(c)
 	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
 	c.flag(&r.Votes)
 	r.codeVoters(c)

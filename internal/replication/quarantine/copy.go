@@ -122,7 +122,7 @@ func (k *Keeper) linkFiles(from, to string) error {
 func (c *Copy) report() *cluster.AsideReport {
 	report := &cluster.AsideReport{
 		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
-		Surplus: c.surplus, Closes: c.closes,
+		Surplus: c.surplus, Settled: c.settled, Closes: c.closes,
 	}
 	// A group goes on only from a copy that shows a log.
 	if c.Tail == nil && !c.Unusable && !c.superseded() {

@@ -29,6 +29,7 @@ const (
 // verdict is what the last review of a copy found.
 type verdict struct {
 	surplus cluster.Gap
+	settled cluster.Settlement
 	closes  []uint64
 }
 
@@ -150,7 +151,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	case held || accepted && s.state == salvaged:
 		c.closes = c.closable(group, held)
 	case unsettled:
-		c.surplus = cluster.SettledTail(c.ID, cluster.Settlement{Stamp: c.last(), After: c.parting(a)})
+		c.settled = cluster.Settlement{Stamp: c.last(), After: c.parting(a)}
 	case accepted || quiet:
 	default:
 		c.verdict = c.surplusVerdict(group, a)

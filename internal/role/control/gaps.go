@@ -20,33 +20,78 @@ const closedKept = 32
 // promptEcho is too short for a group that was just rebuilt to forget again.
 const promptEcho = 5 * time.Second
 
-// recordCopies acts on what the nodes say of the copies that they have set aside, and the leaders of routers' echoes.
+// findings is what the nodes' reports say about the points of one group.
+type findings struct {
+	copies    []relic
+	losses    []cluster.Gap
+	settled   []cluster.Settlement
+	mending   []cluster.Mending
+	reclaimed []cluster.Reclaimed
+}
+
+// findingsIn returns the findings for each group of a view.
+func findingsIn(reports map[string]*cluster.Report, view *cluster.View) []findings {
+	all := make([]findings, len(view.Groups))
+	for _, name := range slices.Sorted(maps.Keys(reports)) {
+		for _, a := range reports[name].Aside {
+			if int(a.Group) < len(all) {
+				all[a.Group].addCopy(relic{a, name}, &view.Groups[a.Group], view)
+			}
+		}
+		for i := range reports[name].Replicas {
+			if r := &reports[name].Replicas[i]; int(r.Group) < len(all) {
+				all[r.Group].addReplica(r, &view.Groups[r.Group], view)
+			}
+		}
+	}
+	return all
+}
+
+func (f *findings) addCopy(c relic, g *cluster.Group, view *cluster.View) {
+	f.copies = append(f.copies, c)
+	if c.Surplus.ID != 0 {
+		f.losses = append(f.losses, bounded(c.Surplus, g, c.Replica, view))
+	}
+	if c.Settled.Index != 0 && !slices.Contains(g.Closed, c.ID) {
+		f.settled = append(f.settled, c.Settled)
+	}
+}
+
+func (f *findings) addReplica(r *cluster.ReplicaReport, g *cluster.Group, view *cluster.View) {
+	if r.Lacks.ID != 0 {
+		f.losses = append(f.losses, bounded(r.Lacks, g, 0, view))
+	}
+	if r.Mending != nil {
+		f.mending = append(f.mending, *r.Mending)
+	}
+	if r.Reclaimed.Loss != 0 {
+		f.reclaimed = append(f.reclaimed, r.Reclaimed)
+	}
+}
+
+func (f *findings) empty() bool {
+	return len(f.copies)+len(f.losses)+len(f.mending)+len(f.reclaimed) == 0
+}
+
+// recordCopies acts on what the nodes say of the copies that they have set aside, and the leaders of their groups' losses.
 func (l *leader) recordCopies(d *draft) error {
 	reports := l.fresh(downAfter)
 	l.noteLeaderless(d.view, reports)
 	if l.listened() < downAfter {
 		return nil
 	}
-	copies, shown := map[timeline.GroupID][]relic{}, map[timeline.GroupID][]cluster.Gap{}
-	for _, name := range slices.Sorted(maps.Keys(reports)) {
-		for _, a := range reports[name].Aside {
-			copies[a.Group], shown[a.Group] = append(copies[a.Group], relic{a, name}), append(shown[a.Group], bounded(a.Surplus, a.Group, a.Replica, d.view))
-		}
-		for _, r := range reports[name].Replicas {
-			if r.Lacks.ID != 0 {
-				shown[r.Group] = append(shown[r.Group], bounded(r.Lacks, r.Group, 0, d.view))
-			}
-		}
-	}
-	leaders := leadersOf(reports)
+	found, leaders := findingsIn(reports, d.view), leadersOf(reports)
 	for _, old := range d.view.Groups {
-		if len(old.Gaps)+len(shown[old.ID]) == 0 {
+		f := &found[old.ID]
+		if len(old.Gaps) == 0 && f.empty() {
 			continue
 		}
 		g := old
 		g.Members, g.Gaps = slices.Clone(g.Members), slices.Clone(g.Gaps)
-		l.openGaps(&g, shown[g.ID], d.view)
-		for _, c := range copies[g.ID] {
+		if g.ID != cluster.ControlGroup {
+			l.openGaps(&g, f, d.view)
+		}
+		for _, c := range f.copies {
 			unbind(&g, c, d.view)
 			closeGaps(&g, c)
 		}
@@ -69,11 +114,10 @@ func (l *leader) recordCopies(d *draft) error {
 // bounded gives a gap that a copy or an echo shows the end of the last rebuilding's gap, if it is part of the same loss.
 // That holds for a member that was given up, and for an echo that comes at once, if the group is known to have
 // stopped before it was rebuilt.
-func bounded(shown cluster.Gap, group timeline.GroupID, replica uint64, view *cluster.View) cluster.Gap {
-	if int(group) >= len(view.Groups) || shown.Until != 0 {
+func bounded(shown cluster.Gap, g *cluster.Group, replica uint64, view *cluster.View) cluster.Gap {
+	if shown.Until != 0 {
 		return shown
 	}
-	g := &view.Groups[group]
 	prompt := replica == 0 && view.Clock.Horizon < g.RebuiltAt+int64(promptEcho)
 	for _, gap := range g.Gaps {
 		if gap.ID == rebuildingGap(g) && gap.Until < g.RebuiltAt && (prompt || slices.Contains(gap.GivenUp, replica)) {
@@ -108,23 +152,22 @@ func (l *leader) pointsBelow(view *cluster.View) int64 {
 }
 
 // openGaps declares the gaps that are news, and ends those that can no longer grow.
-func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.View) {
+func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 	horizon, routerIsSilent := l.pointsBelow(view), l.routerIsSilent(view)
 	for i := range g.Gaps {
 		if g.Gaps[i].Until == timeline.Open && !routerIsSilent {
 			g.Gaps[i].Until = horizon
 		}
 	}
-	for _, gap := range shown {
-		i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID })
-		switch tail, isTail := gap.Tail(); {
-		case gap.ID == 0 || g.ID == cluster.ControlGroup || slices.Contains(g.Closed, gap.ID):
-		case gap.ID == cluster.Mending(0).ID:
-			l.mend(g, gap.Until, view)
-		case isTail:
-			noteSettled(g, tail)
-		case len(gap.GivenUp) > 0:
-			raiseRebuildingGap(g, gap, shown)
+	for _, notice := range f.mending {
+		l.mend(g, notice.From, view)
+	}
+	for _, tail := range f.settled {
+		noteSettled(g, tail)
+	}
+	for _, gap := range f.losses {
+		switch i := slices.IndexFunc(g.Gaps, func(other cluster.Gap) bool { return other.ID == gap.ID }); {
+		case slices.Contains(g.Closed, gap.ID):
 		case i < 0:
 			gap.Until = cmp.Or(gap.Until, horizon)
 			l.declare(g, gap)
@@ -134,19 +177,22 @@ func (l *leader) openGaps(g *cluster.Group, shown []cluster.Gap, view *cluster.V
 			g.Gaps[i].From, g.Gaps[i].Until = gap.From, gap.Until
 		}
 	}
+	for _, notice := range f.reclaimed {
+		raiseRebuildingGap(g, notice, f)
+	}
 }
 
 // raiseRebuildingGap has the gap of a rebuilding begin where its group's leader says, after the cold history that has come back.
 // The gaps that echoes have shown of the same loss follow it. With an earlier loss beside it, nothing is proved.
-func raiseRebuildingGap(g *cluster.Group, raised cluster.Gap, shown []cluster.Gap) {
-	if len(g.Gaps) == 0 || g.Gaps[0].ID != raised.ID || g.Gaps[0].From >= raised.From {
+func raiseRebuildingGap(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
+	if len(g.Gaps) == 0 || g.Gaps[0].ID != raised.Loss || g.Gaps[0].From >= raised.Below {
 		return
 	}
 	from := g.Gaps[0].From
 	for i, gap := range g.Gaps {
-		ofCopy := slices.ContainsFunc(shown, func(other cluster.Gap) bool { return other.ID == gap.ID })
+		ofCopy := slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == gap.ID && c.Differs() })
 		if i == 0 || gap.From == from && gap.Shown.Index != 0 && !ofCopy {
-			g.Gaps[i].From = min(raised.From, gap.Until-1)
+			g.Gaps[i].From = min(raised.Below, gap.Until-1)
 		}
 	}
 }
@@ -186,7 +232,7 @@ func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
 func closeGaps(g *cluster.Group, c relic) {
 	for _, id := range c.Closes {
 		i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == id })
-		if i < 0 {
+		if i < 0 || g.Gaps[i].Strayed {
 			continue
 		}
 		gap := &g.Gaps[i]
@@ -229,9 +275,9 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 		for _, n := range d.view.Nodes {
 			for _, c := range copiesOf(reports[n.Name], g.ID) {
 				// A group with no leader may yet be rebuilt from the copy.
-				released := accept && leaders[g.ID].Leads && (len(gaps) > 0 || c.Surplus.ID != 0)
+				released := accept && leaders[g.ID].Leads && (len(gaps) > 0 || c.Differs())
 				aside = append(aside, cluster.SetAside{
-					Node: n.Name, Group: g.ID, Folder: cluster.AsideFolder(g.ID, c.ID), Reason: c.Reason, Surplus: c.Surplus.ID != 0, Released: released,
+					Node: n.Name, Group: g.ID, Folder: cluster.AsideFolder(g.ID, c.ID), Reason: c.Reason, Surplus: c.Differs(), Released: released,
 				})
 				if released {
 					noteClosed(&g, c.ID)

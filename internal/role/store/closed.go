@@ -91,7 +91,7 @@ func (m *machine) announceMending(from int64) bool {
 		mended := view.Groups[m.replica.Group].Mended
 		return mended.From <= from && mended.To > m.Floor()+int64(view.Settings.LateWindow/2)
 	}
-	notice := new(cluster.Mending(from))
+	notice := &cluster.Mending{From: from}
 	m.mending.Store(notice)
 	defer m.mending.CompareAndSwap(notice, nil)
 	return noted(m.store.agent.Await(mendingTimeout, noted))

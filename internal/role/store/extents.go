@@ -86,7 +86,7 @@ func (x extents) strays(line *timeline.Timeline, acceptedAt int64) (gap cluster.
 		}
 	}
 	if until != 0 {
-		gap = cluster.Strayed(from, until, acceptedAt)
+		gap = cluster.Strays(from, until, acceptedAt)
 	}
 	return gap
 }

@@ -63,8 +63,8 @@ type machine struct {
 	atFlush       bool // the last entry was a flush, and has had no checkpoint
 	unsaved       bool // the state came from a bucket, and has had no checkpoint
 	flushProposed atomic.Bool
-	undeclared    atomic.Pointer[cluster.Gap] // what a stranded copy has left
-	mending       atomic.Pointer[cluster.Gap] // see announceMending
+	undeclared    atomic.Pointer[cluster.Gap]     // what a stranded copy has left
+	mending       atomic.Pointer[cluster.Mending] // see announceMending
 }
 
 // OpenMachine opens a data replica's state, and starts its background tasks.

@@ -94,10 +94,7 @@ func (m *machine) describeGap(replica *cluster.ReplicaReport) {
 	// Nothing goes cold past the start of a gap. So a cold tier that reaches further is the lost history's, which had it whole.
 	if gaps, below := m.group().Gaps, m.Catalog().Below; replica.Lacks.ID == 0 && m.Format() >= cluster.Format2 &&
 		len(gaps) > 0 && len(gaps[0].GivenUp) > 0 && gaps[0].From < min(below, gaps[0].Until-1) {
-		replica.Lacks = gaps[0]
-		replica.Lacks.From = below
+		replica.Reclaimed = cluster.Reclaimed{Loss: gaps[0].ID, Below: below}
 	}
-	if notice := m.mending.Load(); notice != nil && replica.Lacks.ID == 0 {
-		replica.Lacks = *notice
-	}
+	replica.Mending = m.mending.Load()
 }

@@ -1,0 +1,55 @@
+package cluster
+
+import "encoding/json"
+
+// Views and manifests have always stored a Gap that is Strayed as one whose Needed is storedStrayed.
+const storedStrayed = -1
+
+// storedGap is a Gap without its methods.
+type storedGap Gap
+
+// MarshalJSON implements json.Marshaler.
+func (g Gap) MarshalJSON() ([]byte, error) {
+	if g.Strayed {
+		g.Needed = storedStrayed
+	}
+	return json.Marshal(storedGap(g))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (g *Gap) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*storedGap)(g))
+	if g.Needed == storedStrayed {
+		g.Needed, g.Strayed = 0, true
+	}
+	return err
+}
+
+// The methods below lay out the parts of a report that concern known losses.
+
+func (g *Gap) code(c *coder) {
+	numbers(c, &g.ID)
+	if g.ID != 0 {
+		numbers(c, &g.From, &g.Until, &g.Needed)
+		numbers(c, &g.Shown.Reign, &g.Shown.Index)
+		list(c, &g.GivenUp, func(id *uint64) { numbers(c, id) })
+		list(c, &g.Awaits, func(id *uint64) { numbers(c, id) })
+		c.flag(&g.Strayed)
+	}
+}
+
+func (s *Settlement) code(c *coder) { numbers(c, &s.Reign, &s.Index, &s.After) }
+
+func (r *ReplicaReport) codeLosses(c *coder) {
+	r.Lacks.code(c)
+	numbers(c, &r.Reclaimed.Loss)
+	numbers(c, &r.Reclaimed.Below)
+	mending := r.Mending != nil
+	c.flag(&mending)
+	if mending {
+		if c.decoding {
+			r.Mending = new(Mending)
+		}
+		numbers(c, &r.Mending.From)
+	}
+}
