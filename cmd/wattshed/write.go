@@ -10,7 +10,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +38,7 @@ var errInterrupted = errors.New("stopped by a signal")
 // upload is one run of `wattshed write`.
 type upload struct {
 	cmd     *cobra.Command
+	conn    *connection
 	api     *client.Client
 	access  client.Config
 	batches client.WriterConfig
@@ -51,6 +51,8 @@ type upload struct {
 	dryRun   bool
 	csv      *csvFlags
 	summary  *writeSummary
+	// askedFields is set once the cluster has named its fields.
+	askedFields bool
 }
 
 // sink takes the points of one file, each with its line number.
@@ -64,7 +66,7 @@ func newWriteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "write [FILE...]",
 		Short: "Send line protocol or CSV from files or a pipe",
-		Long: "Write sends the files, or else standard input, and says what was refused and why.\n" +
+		Long: "Write sends the files, or else standard input, plain or gzipped, and says what was refused and why.\n" +
 			"While the cluster is away it holds the points, and stops reading when it has no room.\n" +
 			"It exits 1 unless every point is stored. Sending a file again is harmless.",
 		GroupID: groupData,
@@ -81,20 +83,21 @@ func newWriteCommand() *cobra.Command {
 	flags.BoolVar(&u.access.Gzip, "gzip", false, "compress the requests")
 	flags.Var((*duration)(&u.access.RetryFor), "retry-for", "stop when a batch has failed for this long (default: never while input lasts, and 30s after its end)")
 	flags.StringVar(&u.encoding, "encoding", "utf-8", "`name` of the input's encoding, such as windows-1252 or utf-16le")
-	flags.StringVar(&u.access.MeterTag, "meter-tag", client.DefaultMeterTag, "the cluster's --meter-tag")
+	flags.StringVar(&u.access.MeterTag, "meter-tag", client.DefaultMeterTag, "the cluster's --meter-tag, for CSV with --fields or --dry-run")
 	flags.BoolVar(&u.dryRun, "dry-run", false, "print the line protocol instead of sending it")
 	refusedFile := flags.String("refused", "", "list every refused line's number and reason in this `file`")
 	u.csv = addCSVFlags(cmd)
-	conn, show := addConnectionFlags(cmd), addJSONFlag(cmd)
+	u.conn = addConnectionFlags(cmd)
+	show := addJSONFlag(cmd)
 	cmd.RunE = func(_ *cobra.Command, paths []string) (err error) {
 		if err := u.check(); err != nil {
 			return usageError{err}
 		}
-		u.api, err = conn.open(u.access)
+		u.api, err = u.conn.open(u.access)
 		if err != nil {
 			return err
 		}
-		defer u.api.Close()
+		defer func() { u.api.Close() }()
 		u.summary, err = newWriteSummary(*refusedFile)
 		if err != nil {
 			return err
@@ -178,6 +181,11 @@ func (u *upload) send(path string) error {
 		in = file
 	}
 	u.csv.options.Stream = isStream(in)
+	if file, ok := in.(*os.File); ok && !u.csv.options.Stream {
+		if err := checkGzip(u.cmd.Context(), file); err != nil {
+			return err
+		}
+	}
 	if term.IsTerminal(int(os.Stderr.Fd())) && !u.dryRun {
 		bar := progressbar.DefaultBytes(size, inputName(path))
 		defer bar.Exit() //nolint:errcheck // The bar is only decoration.
@@ -198,10 +206,17 @@ func (u *upload) sendText(path string, in io.Reader) error {
 		time.AfterFunc(stopGrace, func() { stopSending(errInterrupted) })
 	})()
 
+	text, err := u.decode(&stoppableReader{ctx: reading, in: in})
+	if err != nil {
+		return err
+	}
 	config, read := u.batches, u.readLines
 	config.OnResult = func(result client.Result) { u.summary.add(name, result) }
 	config.OnBacklog = func(backlog client.Backlog) { describeBacklog(u.cmd.ErrOrStderr(), backlog) }
-	if ending := strings.ToLower(filepath.Ext(path)); u.format == "csv" || u.format == "" && (u.csv.given() || ending == ".csv" || ending == ".tsv") {
+	if u.format == "csv" || u.format == "" && (u.csv.given() || isNamedCSV(path)) {
+		if err := u.learnFields(reading); err != nil {
+			return err
+		}
 		config.Precision, read = client.Nanoseconds, u.readCSV
 	}
 	var out sink = &printer{bufio.NewWriter(u.cmd.OutOrStdout()), u.access.MeterTag, config.OnResult}
@@ -213,10 +228,10 @@ func (u *upload) sendText(path string, in io.Reader) error {
 		}()
 		out = writer
 	}
-	raw := bufio.NewReaderSize(&stoppableReader{ctx: reading, in: in}, textChunkBytes)
-	start, _ := raw.Peek(2) // an error comes again with the next read
-	u.converts = u.decoder != transform.Nop || string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
-	taken, err := read(reading, name, transform.NewReader(raw, unicode.BOMOverride(u.decoder)), out)
+	taken, err := read(reading, name, text, out)
+	if errors.Is(err, lines.ErrDamaged) {
+		err = fmt.Errorf("%w, so lines up to %d may have been sent with wrong values", err, taken)
+	}
 	stopped := err != nil && reading.Err() != nil
 	if closeErr := out.Close(); stopped || err != nil && closeErr != nil {
 		return fmt.Errorf("nothing after line %d was sent: %w", taken, cmp.Or(closeErr, err))

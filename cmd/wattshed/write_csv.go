@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/command/csvimport"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
 // csvFlags are the flags of `wattshed write` that apply only to CSV.
@@ -41,7 +43,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), or RECORDED=TIME as it prints, and send each row when its time comes")
 	f.set.Float64Var(&f.replay.Speed, "speed", 1, "CSV: with --shift-to, divide the time between rows by this")
 	cmd.Flags().AddFlagSet(f.set)
-	cmd.Flags().StringSliceVar(&o.Fields, "fields", cluster.DefaultSettings().Fields, "the cluster's --fields, which are looked for among a CSV file's columns")
+	cmd.Flags().StringSliceVar(&o.Fields, "fields", cluster.DefaultSettings().Fields, "the fields to look for in CSV; without this flag the cluster is asked, and only --dry-run uses the default")
 	return f
 }
 
@@ -83,6 +85,31 @@ func (f *csvFlags) check() (err error) {
 		return fmt.Errorf("--shift-to: %w", err)
 	}
 	return nil
+}
+
+// learnFields asks the cluster what it calls its fields and its meter tag, unless the flags say so.
+func (u *upload) learnFields(ctx context.Context) error {
+	flags := u.cmd.Flags()
+	if u.dryRun || u.askedFields || flags.Changed("fields") {
+		return nil
+	}
+	var names api.FieldNames
+	if err := u.api.Call(ctx, http.MethodGet, "/v1/fields", nil, &names); err != nil {
+		return fmt.Errorf("asking for the cluster's fields, which --fields can give instead: %w", err)
+	} else if len(names.Fields) == 0 {
+		return errors.New("the answer to /v1/fields names no field; check the URL, or give --fields")
+	}
+	u.csv.options.Fields, u.askedFields = names.Fields, true
+	if flags.Changed("meter-tag") {
+		return nil
+	}
+	u.access.MeterTag = names.MeterTag
+	tagged, err := u.conn.open(u.access)
+	if err == nil {
+		u.api.Close()
+		u.api = tagged
+	}
+	return err
 }
 
 // parseShift reads TIME, or RECORDED=TIME.

@@ -1,10 +1,55 @@
 package main
 
 import (
+	"bufio"
 	"context"
+	"fmt"
 	"io"
+	"math"
 	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/veltra-grid/wattshed/internal/command/lines"
 )
+
+func isNamedCSV(path string) bool {
+	ending := filepath.Ext(strings.TrimSuffix(strings.ToLower(path), ".gz"))
+	return ending == ".csv" || ending == ".tsv"
+}
+
+// decode returns an input's text in UTF-8.
+func (u *upload) decode(in io.Reader) (io.Reader, error) {
+	raw, gzipped, err := lines.Unpack(bufio.NewReaderSize(in, textChunkBytes))
+	if err != nil {
+		return nil, err
+	}
+	start, _ := raw.Peek(2) // an error comes again with the next read
+	u.converts = u.decoder != transform.Nop || string(start) == "\xff\xfe" || string(start) == "\xfe\xff"
+	u.csv.options.Checked = gzipped
+	return transform.NewReader(raw, unicode.BOMOverride(u.decoder)), nil
+}
+
+// checkGzip reads a gzipped file to its end, and leaves its offset as it is. The checksum comes last, and a damaged
+// value that was sent before it could not be taken back.
+func checkGzip(ctx context.Context, file *os.File) error {
+	offset, err := file.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	rest := &stoppableReader{ctx: ctx, in: io.NewSectionReader(file, offset, math.MaxInt64-offset)}
+	text, gzipped, err := lines.Unpack(bufio.NewReaderSize(rest, textChunkBytes))
+	if err != nil || !gzipped {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, text); err != nil {
+		return fmt.Errorf("%w, so none of it was sent", err)
+	}
+	return nil
+}
 
 // stoppableReader ends a read that is waiting, such as on a quiet pipe, when its context does. It reads only on demand,
 // so that it takes nothing from a pipe that it does not pass on. The read that it gives up may still fill its buffer.

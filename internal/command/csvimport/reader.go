@@ -41,6 +41,8 @@ type Options struct {
 	OneHeader bool
 	// Stream means that the text comes as another program writes it, which may pause, or die within a line.
 	Stream bool
+	// Checked means that a text which is cut short ends in an error, so that a stream's last line needs no line end.
+	Checked bool
 }
 
 // RowError is a row that cannot be read. The rows after it still can.
@@ -102,7 +104,7 @@ func NewReader(text io.Reader, options Options) (*Reader, error) {
 		}
 	}
 	r := &Reader{
-		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream}, courses: map[string]course{},
+		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options),
 	}
 	start, err := r.findStart()

@@ -81,7 +81,7 @@ func TestWhatIsUnclearIsNamedAndNeverGuessed(t *testing.T) {
 		{"time,load,Load\n", "both \"load\" and \"Load\""},
 		{"time,meter,load\n", "leave out --meter"},
 		{"Title, of sorts\nZeit;Last;U\n1801483200;1;2", "the columns seem to be [\"Zeit\" \"Last\" \"U\"]"},
-		{"time,load\r1801483200,1\r", "LF or CRLF"},
+		{"t\x00i\x00m\x00e\x00", "--encoding"},
 		{"", "no header"},
 	} {
 		got := readAll(c.text, Options{Meter: "m", Zone: paris(t)})

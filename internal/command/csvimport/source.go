@@ -20,9 +20,10 @@ type line struct {
 
 // source yields lines, and can look ahead.
 type source struct {
-	lines  *lines.Reader
-	stream bool
-	ahead  []line
+	lines   *lines.Reader
+	stream  bool
+	checked bool
+	ahead   []line
 	// awaited gets the next line, if await has given up on it.
 	awaited chan line
 }
@@ -30,7 +31,7 @@ type source struct {
 func (s *source) read() line {
 	text, err := s.lines.Next()
 	next := line{s.lines.Number, string(text), err}
-	if err == nil && s.stream && s.lines.Unended && strings.TrimSpace(next.text) != "" {
+	if err == nil && s.stream && !s.checked && s.lines.Unended && strings.TrimSpace(next.text) != "" {
 		next.err = errUnended
 	}
 	return next

@@ -42,8 +42,8 @@ func (r *Reader) findStart() (start, error) {
 		if errors.Is(first.err, io.EOF) || first.err != nil && anyMatch != nil {
 			break
 		}
-		if errors.Is(first.err, lines.ErrTooLong) || strings.ContainsAny(strings.TrimRight(first.text, "\r"), "\r\x00") {
-			return start{}, fmt.Errorf("line %d is not text with LF or CRLF line ends; save the file as CSV in UTF-8, or give its --encoding", first.number)
+		if errors.Is(first.err, lines.ErrTooLong) || strings.Contains(first.text, "\x00") {
+			return start{}, fmt.Errorf("line %d is not text; save the file as CSV in UTF-8, or give its --encoding", first.number)
 		} else if first.err != nil && !errors.Is(first.err, errUnended) {
 			return start{}, first.err
 		}

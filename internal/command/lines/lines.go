@@ -1,4 +1,4 @@
-// Package lines reads text line by line, and goes on past a line that is too long.
+// Package lines unpacks an input and reads its text line by line. It goes on past a line that is too long.
 package lines
 
 import (
@@ -25,9 +25,33 @@ type Reader struct {
 }
 
 // NewReader returns a Reader at the first line.
-func NewReader(text io.Reader) *Reader { return &Reader{text: bufio.NewReaderSize(text, MaxBytes)} }
+func NewReader(text io.Reader) *Reader {
+	return &Reader{text: bufio.NewReaderSize(&lineFeeds{text: text}, MaxBytes)}
+}
 
-// Next returns a line without its LF or CRLF, valid until the next call. A line that an error cuts short is never
+// lineFeeds turns each CRLF and each bare CR into an LF. It does not wait for the byte after a CR.
+type lineFeeds struct {
+	text    io.Reader
+	afterCR bool
+}
+
+func (f *lineFeeds) Read(p []byte) (int, error) {
+	n, err := f.text.Read(p)
+	out := p[:0]
+	for rest := p[:n]; len(rest) > 0; {
+		if f.afterCR && rest[0] == '\n' {
+			rest = rest[1:]
+		}
+		var part []byte
+		part, rest, f.afterCR = bytes.Cut(rest, []byte{'\r'})
+		if out = append(out, part...); f.afterCR {
+			out = append(out, '\n')
+		}
+	}
+	return len(out), err
+}
+
+// Next returns a line without its LF, CRLF or CR, valid until the next call. A line that an error cuts short is never
 // returned, since what is left of it may read as something else. Any error but ErrTooLong is final.
 func (r *Reader) Next() ([]byte, error) {
 	if r.err != nil {
@@ -48,7 +72,7 @@ func (r *Reader) Next() ([]byte, error) {
 	if tooLong {
 		return nil, ErrTooLong
 	}
-	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte{'\n'}), []byte{'\r'}), nil
+	return bytes.TrimSuffix(line, []byte{'\n'}), nil
 }
 
 // Ready reports whether Next has a line that it need not wait for.

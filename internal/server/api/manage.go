@@ -21,6 +21,7 @@ func ManageRoutes(control Control) []Route {
 		{"POST /v1/init", auth.Admin, answerLargeJSON(http.StatusOK, rpc.MaxBodyBytes, m.form)},
 		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, m.retire)},
 		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
+		{"GET /v1/fields", auth.Write, answerJSON(http.StatusOK, m.fields)},
 		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},
 		{"PATCH /v1/settings", auth.Admin, answerJSON(http.StatusOK, m.configure)},
 	}
@@ -83,6 +84,20 @@ func (m manager) settings(*http.Request) (any, error) {
 		return nil, err
 	}
 	return view.Settings, nil
+}
+
+// FieldNames are the settings that a writer needs in order to spell a point.
+type FieldNames struct {
+	Fields   []string `json:"fields"`
+	MeterTag string   `json:"meter_tag"`
+}
+
+func (m manager) fields(*http.Request) (any, error) {
+	view, err := m.formedView()
+	if err != nil {
+		return nil, err
+	}
+	return FieldNames{view.Settings.Fields, view.Settings.MeterTag}, nil
 }
 
 // SettingsChange holds the settings that can change on a running cluster. Nil leaves one as it is.

@@ -213,6 +213,8 @@ paths:
       responses:
         "200": {description: "The groups without a majority, the known losses and the copies that are set aside", content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
         default: *error
+  /v1/fields:
+    get: {summary: The cluster's fields and meter tag, x-scope: write, responses: *object}
   /v1/settings:
     get: {summary: The cluster's settings, x-scope: read, responses: *settings}
     patch:
