@@ -170,8 +170,15 @@ func TestNoFileIsDiscardedWhileTheCheckpointLacksOne(t *testing.T) {
 		g.follow(1, func(group *cluster.Group) {
 			group.Members = []cluster.Member{{Replica: 9, Inherits: 2, Node: "b", Disk: g.hosts[1].Disk()}}
 		})
-		if g.replica(1).ID != 9 || !slices.Contains(g.files(1, durable.GroupsDir), "groups/1/older.1") {
-			t.Errorf("replica %d keeps only %v", g.replica(1).ID, g.files(1, durable.GroupsDir))
+		// Replica 9 tries to open for some seconds, finds that no peer has the file, and stands aside with all that it has.
+		copies := g.hosts[1].Aside()
+		if len(copies) != 1 || copies[0].Replica != 9 {
+			t.Fatalf("these are set aside: %+v", copies)
+		}
+		for _, dir := range []string{durable.GroupDir(1), cluster.AsideFolder(1, copies[0].ID)} {
+			if !slices.Contains(g.files(1, dir), dir+"/older.1") {
+				t.Errorf("%s keeps only %v", dir, g.files(1, dir))
+			}
 		}
 	})
 }

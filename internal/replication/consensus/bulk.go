@@ -2,8 +2,6 @@ package consensus
 
 import (
 	"sync/atomic"
-
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // Only a leader can keep out of the log what would not fit in memory, and every member has to apply it. So followers say
@@ -32,7 +30,7 @@ func (r *Replica) describeBulk(a *remark) {
 	case !ok:
 	case !r.leading:
 		a.crowding = m.Crowding()
-	case r.host.view.Load().Format >= cluster.Format2:
+	default:
 		a.bulk = uint64(m.Bulk() / bulkUnit)
 	}
 }

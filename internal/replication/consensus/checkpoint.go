@@ -57,7 +57,7 @@ func (r *Replica) maybeCheckpoint() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	cp := durable.Checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs[r.confIndexAt(r.applied)].conf}
-	cp.Floor, cp.Lineage = floor, r.host.shareable(r.lineage.UpTo(r.applied))
+	cp.Floor, cp.Lineage = floor, r.lineage.UpTo(r.applied)
 	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, stretchOf(cp), r.ticks, 0
 	r.host.Runtime.Go(func() {
 		r.save(cp, frozen)

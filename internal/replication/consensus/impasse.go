@@ -88,8 +88,7 @@ func (r *Replica) giveUp() {
 func (r *Replica) NoCopy(name string, inTheWay bool) {
 	view, group := r.host.view.Load(), r.host.group(r.Group)
 	// Control starts the group again only while it hears from all its members.
-	if view.Format < cluster.Format2 || group == nil ||
-		slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down || !view.Intact(m) }) {
+	if group == nil || slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down || !view.Intact(m) }) {
 		return
 	}
 	if inTheWay = inTheWay && r.canStartAgain(view, group, name); !inTheWay && len(group.Staying()) < 2 {
@@ -150,7 +149,7 @@ func (r *Replica) atImpasse() bool {
 	r.locked(func() { members, closed = r.conf(), r.machine == nil && len(r.damaged) > 0 })
 	h, group := r.host, r.host.group(r.Group)
 	view := h.view.Load()
-	if !closed || r.Group == cluster.ControlGroup || group == nil || view.Format < cluster.Format2 {
+	if !closed || r.Group == cluster.ControlGroup || group == nil {
 		return false
 	}
 	var sound []string

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -14,20 +13,8 @@ import (
 
 // This file records each leadership in the log, and checks a leader's lineage before the replica follows it.
 
-const (
-	// Before cluster format 2, a node passes on only firstReignsKept leaderships.
-	firstReignsKept = 64
-	// silentTicks is how long a follower may say nothing before heartbeats carry the lineage again.
-	silentTicks = 2
-)
-
-// shareable returns as much of a lineage as every node's program can take.
-func (h *Host) shareable(l durable.Lineage) durable.Lineage {
-	if h.view.Load().Format < cluster.Format2 {
-		return l.Shortened(firstReignsKept)
-	}
-	return l
-}
+// silentTicks is how long a follower may say nothing before heartbeats carry the lineage again.
+const silentTicks = 2
 
 // beginReign gives a new leader's first entry its id. The library has made that entry empty, and its log and its
 // messages all point to the one that ready holds.
@@ -48,7 +35,7 @@ func fromLeader(m *pb.Message) bool {
 func (r *Replica) lineageFor(m *pb.Message) durable.Lineage {
 	peer := r.heard[m.GetTo()]
 	if fromLeader(m) && (peer.following != r.following || m.GetType() == pb.MsgHeartbeat && r.ticks-peer.at > silentTicks) {
-		return r.host.shareable(r.lineage)
+		return r.lineage
 	}
 	return nil
 }

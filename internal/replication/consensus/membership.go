@@ -115,13 +115,13 @@ func (r *Replica) weakestLeaver(group *cluster.Group, learner uint64) (leaver ui
 // promotion returns the next step toward a vote for a learner that keeps up. It takes a leaver's place in one exchange, by Raft's
 // joint consensus, during which the group bears the loss of any one member, and of both the leaver and the newcomer.
 //
-// Two voters bear no loss anyway, and format 1 has no exchange. There a leaver that cannot do its part goes first, since counting
+// Two voters bear no loss anyway, and make no exchange. There a leaver that cannot do its part goes first, since counting
 // it in a larger majority would leave the group stuck for good if the newcomer were lost too.
 func (r *Replica) promotion(group *cluster.Group, learner uint64) pb.ConfChangeI {
 	leaver, fit := r.weakestLeaver(group, learner)
 	switch {
 	case leaver == 0:
-	case len(r.conf().Voters) > 2 && r.host.view.Load().Format >= cluster.Format2:
+	case len(r.conf().Voters) > 2:
 		return &pb.ConfChangeV2{
 			Transition: pb.ConfChangeTransitionJointExplicit.Enum(), Context: revisionContext(group.Revision),
 			Changes: []*pb.ConfChangeSingle{

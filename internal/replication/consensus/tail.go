@@ -24,7 +24,7 @@ const tailPause = 5 * time.Second
 // mustKeepTail reports whether the replica may not follow a leader yet, and sees to it that it soon may.
 func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 	h, last := r.host, r.lineage.Stamp(r.log.last())
-	if r.Group == cluster.ControlGroup || h.view.Load().Format < cluster.Format2 || leader.Allows(last) {
+	if r.Group == cluster.ControlGroup || leader.Allows(last) {
 		return false
 	}
 	parting := max(r.lineage.Common(leader, last.Index), r.hard.Commit)

@@ -83,7 +83,7 @@ func (f *frame) add(group timeline.GroupID, m *pb.Message, a remark) {
 	}
 }
 
-// word packs what only a leader says with what only a follower does. Format 1 reads only whether it is 1.
+// word packs what only a leader says with what only a follower does.
 func (a remark) word() uint64 {
 	return flag(a.bereaved) | flag(a.stuck)<<1 | uint64(a.room)<<2 | uint64(a.crowding)<<4 | flag(a.sought)<<6 | a.bulk<<8
 }

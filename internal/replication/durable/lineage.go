@@ -108,21 +108,17 @@ func (l Lineage) Denies(s cluster.Stamp) bool {
 	return !l.Allows(s) && l.Stamp(s.Index).Reign != forgotten
 }
 
-// Shortened returns the lineage with at most so many leaderships.
-func (l Lineage) Shortened(length int) Lineage {
-	if len(l) <= length {
-		return l
-	}
-	return slices.Concat(Lineage{{ID: forgotten}}, l[len(l)-length+1:])
-}
-
 // Put returns the lineage of the log once it has an entry, and nothing after it.
 func (l Lineage) Put(e wal.Entry) Lineage {
 	l = l.UpTo(e.Index - 1)
 	if e.Type != EntryLeadership || len(e.Data) != 8 {
 		return l
 	}
-	return slices.Concat(l, Lineage{{ID: binary.LittleEndian.Uint64(e.Data), Term: e.Term, First: e.Index}}).Shortened(MaxLineage)
+	l = slices.Concat(l, Lineage{{ID: binary.LittleEndian.Uint64(e.Data), Term: e.Term, First: e.Index}})
+	if len(l) <= MaxLineage {
+		return l
+	}
+	return slices.Concat(Lineage{{ID: forgotten}}, l[len(l)-MaxLineage+1:])
 }
 
 // WithFloors returns l with the floors that the same leaderships have in other.

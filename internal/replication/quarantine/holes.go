@@ -66,7 +66,7 @@ func (k *Keeper) askHole(req holeRequest) [][]wal.Entry {
 		if node.Down {
 			deadline = sched.After(k.Runtime, AccountTimeout) // it may just have started
 		}
-		for node.Has(cluster.Store) && view.Format >= cluster.Format2 && deadline.Left() > 0 {
+		for node.Has(cluster.Store) && deadline.Left() > 0 {
 			runs, err := rpc.CallJSON[[][]wal.Entry](k.Endpoint, node.Addr, rpc.KindHole, deadline.Left(), req)
 			if answers[i] = runs; err == nil || k.View().Node(node.Name).Down {
 				break

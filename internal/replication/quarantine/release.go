@@ -138,7 +138,7 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 	// What is left of a thorough salvage may have been acknowledged, though nothing else shows it.
 	quiet = quiet && (s.state != salvaged || s.quiet || s.leftover.Until == 0)
 	// Control has to hear of a tail that a router may echo, but that needs no gap.
-	unsettled := quiet && whole && c.suspect(a) && view.Format >= cluster.Format2
+	unsettled := quiet && whole && c.suspect(a)
 	held = held || whole && declared || quiet && s.state == salvaged && !unsettled
 	// Another copy may have closed this one's gap, while that of a rebuilding still needs both. And points that only wait are no loss to accept.
 	again := s.state == salvageFailed && (!accepted || len(group.Gaps) > 0 || s.putOff)
