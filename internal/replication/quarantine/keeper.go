@@ -125,7 +125,7 @@ func (k *Keeper) loadCopies() error {
 func (k *Keeper) Reports() (reports []cluster.AsideReport) {
 	for _, c := range k.copies() {
 		c.mu.Lock()
-		if c.Tail == nil || c.surplus.ID != 0 || len(c.closes) > 0 {
+		if c.Tail == nil || c.report().Differs() || len(c.closes) > 0 {
 			reports = append(reports, *c.report())
 		}
 		c.mu.Unlock()
