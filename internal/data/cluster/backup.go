@@ -48,7 +48,7 @@ type BackupProgress struct {
 	Trouble string `json:"trouble,omitempty"`
 }
 
-// BackupAnswer is a group's answer to a BackupRequest. It has a Part once that is whole, unless the program is of format 1.
+// BackupAnswer is a group's answer to a BackupRequest. It has a Part once that is whole.
 type BackupAnswer struct {
 	BackupProgress
 	Part *BackupPart `json:"part,omitempty"`

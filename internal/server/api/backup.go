@@ -46,7 +46,7 @@ func (s backups) advance(r *http.Request) (any, error) {
 	case len(b.Groups) == 0 || slices.ContainsFunc(slices.Concat(b.Groups, b.Pending), func(g timeline.GroupID) bool { return !slices.Contains(liveGroups(view), g) }):
 		return nil, rpc.Errorf(rpc.Invalid, "the cluster has no such group of stores")
 	}
-	b.Advance(sched.Real{}, view.Format, func(group timeline.GroupID, request []byte) ([]byte, error) {
+	b.Advance(sched.Real{}, func(group timeline.GroupID, request []byte) ([]byte, error) {
 		return s.groups.CallGroup(group, rpc.KindBackup, catalogTimeout, request, rpc.Signature(callerOf(r).Token))
 	})
 	return b, nil

@@ -116,7 +116,7 @@ func (s *site) advanceBackup(h *host, run *backup.Run, keep time.Duration) error
 		}
 		run.Pending = run.Groups
 	}
-	run.Advance(h.process, view.Format, func(group timeline.GroupID, request []byte) ([]byte, error) {
+	run.Advance(h.process, func(group timeline.GroupID, request []byte) ([]byte, error) {
 		return h.node.Agent.CallGroup(group, rpc.KindBackup, time.Second, request)
 	})
 	return nil

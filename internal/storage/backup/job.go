@@ -131,10 +131,8 @@ func (b *Job) survey() error {
 	if err != nil {
 		return err
 	}
-	if b.first = len(records) == 0; b.Editor.Format() >= cluster.Format2 {
-		// Earlier records may be missing for a while, as from a bucket that was emptied by mistake.
-		b.Part.Number = numberAt(min(b.Request.Began, b.Group.Time()))
-	}
+	// Earlier records may be missing for a while, as from a bucket that was emptied by mistake.
+	b.first, b.Part.Number = len(records) == 0, numberAt(min(b.Request.Began, b.Group.Time()))
 	for _, o := range records {
 		b.Part.Number = max(b.Part.Number, o.number+1)
 	}
@@ -149,7 +147,7 @@ func (b *Job) survey() error {
 	if err != nil {
 		return err
 	}
-	if last.Backup != nil && b.Editor.Format() >= cluster.Format2 { // It may have no record, and be from before the disks were put back.
+	if last.Backup != nil { // It may have no record, and be from before the disks were put back.
 		b.Part.Number = max(b.Part.Number, min(last.Backup.Number, numberAt(b.Request.Began)))
 	}
 	for _, s := range last.Segments {

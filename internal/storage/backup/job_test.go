@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/cold/coldtest"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -78,15 +79,16 @@ func TestAWindowThatIsRefusedHalfwayTakesNoRoom(t *testing.T) {
 func (g *gapped) backUpInFormat1(groups ...timeline.GroupID) int64 {
 	g.T.Helper()
 	request := g.nextBackup().Request
-	request.Groups, request.Keep, g.ClusterFormat = []timeline.GroupID{1, 2}, 0, 1
+	request.Groups, request.Keep = []timeline.GroupID{1, 2}, 0
 	for _, g.Group = range groups {
 		b := g.nextBackup()
 		b.GroupID, b.Request = g.Group, request
 		if err := b.Copy(); err != nil {
 			g.T.Fatal(err)
 		}
+		g.rewrite(b, func(part *catalog.Backup) { part.Number = 0 })
 	}
-	g.Group, g.ClusterFormat = 1, 0
+	g.Group = 1
 	return request.Began
 }
 
@@ -149,5 +151,22 @@ func TestAFullBucketFromBeforeTheMarksOfSitesGetsOneWithItsFirstRecord(t *testin
 	}
 	if plan, err := NewArchive(g, target).PlanRestore("", "", math.MaxInt64); err != nil || plan.Until != began {
 		t.Errorf("a restore gives %v, or takes the earlier backup", err)
+	}
+}
+
+// rewrite changes the manifest of a part into what an earlier release would have written.
+func (g *gapped) rewrite(b *Job, change func(*catalog.Backup)) {
+	g.T.Helper()
+	listed, err := b.to.ListManifests(b.folder)
+	var m *catalog.Manifest
+	if err == nil {
+		m, err = b.to.namedManifest(&objstore.Inventory{Manifests: listed}, b.Part.Manifest)
+	}
+	if err == nil {
+		change(m.Backup)
+		err = b.put(b.Part.Manifest, m.Encode())
+	}
+	if err != nil {
+		g.T.Fatal(err)
 	}
 }

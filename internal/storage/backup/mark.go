@@ -56,19 +56,6 @@ func Mark(b bucket.Bucket, clusterID string, site uint64) error {
 	return putMark(b, objstore.BackupPrefix+clusterID, backupText)
 }
 
-// refuseEarlierBackups takes backups with no record, whose release left no mark of a site, for those of site 0.
-func refuseEarlierBackups(b bucket.Bucket, clusterID, mark string) error {
-	recorded := false
-	err := b.List(clusterID+recordPrefix, func(string, int64) error {
-		recorded = true
-		return nil
-	})
-	if err != nil || recorded {
-		return err
-	}
-	return objstore.Refuse(b, objstore.BackupPrefix+clusterID, fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, mark))
-}
-
 func siteMark(clusterID string, site uint64) string {
 	return fmt.Sprintf("%s%s-%d", sitePrefix, clusterID, site)
 }

@@ -77,21 +77,6 @@ func (b *Job) pruneEarly() error {
 	return b.prune(last, unrecorded, func(owner string) bool { return b.released[owner] })
 }
 
-// ofFormat1 returns the whole backups of cluster format 1 in order, if the group's folder still begins with such a part. They
-// have no records and no numbers, so it reads the other folders too.
-func (b *Job) ofFormat1() ([]*catalog.Record, error) {
-	own, err := b.to.ListManifests(b.folder)
-	if err != nil || len(own) == 0 {
-		return nil, err
-	}
-	if m, err := b.to.ReadManifest(own[0]); err == nil && m.Backup != nil && m.Backup.Number > 0 {
-		return nil, nil
-	}
-	_, loose, err := b.to.readBackups(&holdings{clusterID: b.clusterID}, new([]string))
-	whole, _ := assemble(slices.DeleteFunc(loose, func(p loosePart) bool { return p.Number > 0 }))
-	return whole, err
-}
-
 // prune deletes what a whole backup has outdated. Of the segments and copies that are not needed, it deletes the chosen.
 // The unrecorded backups count as whole too.
 func (b *Job) prune(whole *catalog.Record, unrecorded []*catalog.Record, chosen func(owner string) bool) error {

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -338,21 +337,6 @@ func TestBackupsThatEndDuringARestoreOrACheckAreNoDamage(t *testing.T) {
 				t.Errorf("with %d backups before call %d, the check gives %+v and %v", backups, call, reports, err)
 			}
 		}
-	}
-}
-
-func TestABackupDuringAnUpgradeNamesWhatItLacksAndPrunesNothing(t *testing.T) {
-	run := Run{Pending: []timeline.GroupID{1, 2}}
-	run.Groups, run.Keep = run.Pending, time.Second
-	run.Advance(coldtest.New(t, time.Second), 1, func(group timeline.GroupID, request []byte) ([]byte, error) {
-		if strings.Contains(string(request), "keep") {
-			t.Errorf("a store that may prune by itself is sent %s", request)
-		}
-		part := &cluster.BackupPart{Manifest: "manifest", Lacks: make([]cluster.Lack, group-1)}
-		return json.Marshal(cluster.BackupAnswer{BackupProgress: cluster.BackupProgress{Whole: true}, Part: part})
-	})
-	if !run.Whole || run.Recorded || len(run.Parts) != 1 || len(run.Parts[2].Lacks) != 1 {
-		t.Errorf("the backup ends as %+v", run)
 	}
 }
 

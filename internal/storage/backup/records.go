@@ -301,8 +301,7 @@ func assemble(loose []loosePart) (whole, unfinished []*catalog.Record) {
 			if r.Parts[group].Manifest != "" {
 				continue
 			}
-			// A store of format 1 deleted its manifest once it had a later one, whether or not that backup became whole.
-			i := slices.IndexFunc(loose, func(p loosePart) bool { return p.group == group && p.ID == "" && p.Began > began })
+			i := standInFor(loose, group, began)
 			if lacking = lacking || i < 0; i >= 0 {
 				r.Parts[group] = loose[i].part()
 			}

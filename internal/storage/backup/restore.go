@@ -130,18 +130,6 @@ func (t *Archive) planParts(p *Plan, chosen choice) error {
 	return nil
 }
 
-// madeTooSoon returns an error for a part that may lack what its rebuilt group had yet to take back, and where that time begins.
-// Format 1 did not wait, and left no trace of stranded copies. Those are of hot time from before the rebuilding.
-func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err error) {
-	if m.Survived == nil {
-		from = m.Below
-	}
-	if m.Backup == nil || m.Backup.ID != "" || m.Cluster == nil || m.Cluster.Settings.ColdURL == "" || m.RebuiltAt <= from {
-		return 0, nil
-	}
-	return from, fmt.Errorf("an earlier release backed up group %d soon after it was rebuilt, perhaps before it had taken its data back from the cold store", group)
-}
-
 func (t *Archive) planBucket(p *Plan) error {
 	line, err := t.descentOf(p.held)
 	if err != nil {

@@ -28,15 +28,11 @@ type Run struct {
 // A GroupCall takes a request for a backup to a group's leader.
 type GroupCall func(group timeline.GroupID, request []byte) (answer []byte, err error)
 
-// Advance makes one round of calls. It is repeated until the Run is Whole. Below cluster format 2 a store may not name its
-// manifest, so the backup gets no record, and nothing is pruned.
-func (r *Run) Advance(rt sched.Runtime, format cluster.Format, call GroupCall) {
+// Advance makes one round of calls. It is repeated until the Run is Whole.
+func (r *Run) Advance(rt sched.Runtime, call GroupCall) {
 	r.BackupProgress = cluster.BackupProgress{}
-	recording := format >= cluster.Format2
 	if !r.Recorded {
-		r.copyParts(rt, recording, call)
-		if len(r.Pending) > 0 || !recording {
-			r.Whole = len(r.Pending) == 0
+		if r.copyParts(rt, call); len(r.Pending) > 0 {
 			return
 		}
 	}
@@ -65,15 +61,12 @@ func (r *Run) Advance(rt sched.Runtime, format cluster.Format, call GroupCall) {
 	r.Whole = len(r.Pending) == 0
 }
 
-func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
-	asked, request := r.Pending, r.BackupRequest
-	request.Parts, request.MakeRoom, request.Keep = nil, false, 0 // A store of format 1 would prune at once.
-	if recording {
-		request.Keep = r.Keep
-		asked, r.FinishedBytes = slices.DeleteFunc(slices.Clone(r.Groups), func(g timeline.GroupID) bool { return r.Parts[g].Manifest != "" }), 0
-		for _, part := range r.Parts {
-			r.FinishedBytes += part.Bytes
-		}
+func (r *Run) copyParts(rt sched.Runtime, call GroupCall) {
+	asked := slices.DeleteFunc(slices.Clone(r.Groups), func(g timeline.GroupID) bool { return r.Parts[g].Manifest != "" })
+	request := r.BackupRequest
+	request.Parts, request.MakeRoom, r.FinishedBytes = nil, false, 0
+	for _, part := range r.Parts {
+		r.FinishedBytes += part.Bytes
 	}
 	if r.Parts == nil {
 		r.Parts = map[timeline.GroupID]cluster.BackupPart{}
@@ -82,19 +75,13 @@ func (r *Run) copyParts(rt sched.Runtime, recording bool, call GroupCall) {
 	answers := ask(rt, asked, request, call)
 	for i, answer := range answers {
 		r.DoneBytes, r.TotalBytes, r.Trouble = r.DoneBytes+answer.DoneBytes, r.TotalBytes+answer.TotalBytes, cmp.Or(r.Trouble, answer.Trouble)
-		if !answer.Whole || recording && answer.Part == nil {
+		if answer.Part == nil {
 			r.Pending = append(r.Pending, asked[i])
 			continue
 		}
-		r.FinishedBytes += answer.TotalBytes
-		// A router of format 1 refuses parts, which is better than to leave a loss unnamed.
-		if recording || answer.Part != nil && len(answer.Part.Lacks) > 0 {
-			r.Parts[asked[i]] = *answer.Part
-		}
+		r.FinishedBytes, r.Parts[asked[i]] = r.FinishedBytes+answer.TotalBytes, *answer.Part
 	}
-	if recording {
-		r.shareRoom(rt, answers, call)
-	}
+	r.shareRoom(rt, answers, call)
 }
 
 // shareRoom has the groups whose parts are whole prune too if the bucket has refused an object, since the room may be in their

@@ -33,8 +33,8 @@ func (k *Keeper) absorb() (bool, error) {
 		if i < 0 {
 			return false, nil
 		}
-		gap, err := k.absorbCopy(c.Stranded[i], c.Format)
-		if err != nil || gap.ID == 0 && c.Format < cluster.Format2 {
+		gap, err := k.absorbCopy(c.Stranded[i])
+		if err != nil {
 			return false, err
 		}
 		k.absorbed = absorbed{c.Stranded[i].Object, gap}
@@ -42,16 +42,11 @@ func (k *Keeper) absorb() (bool, error) {
 	if k.absorbed.gap.ID != 0 && !k.group.Declare(k.absorbed.gap) {
 		return false, nil
 	}
-	edit := catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}}
-	if c.Format < cluster.Format2 {
-		edit.Kind = catalog.Damaged
-	}
-	return true, k.edit(edit)
+	return true, k.edit(catalog.Edit{Kind: catalog.Absorb, Inputs: []string{k.absorbed.object}})
 }
 
-// absorbCopy returns the gap of the points that clash with stored ones, or that cannot be read. Under format 1 it adds
-// none, since a layer would displace the other copies of its time.
-func (k *Keeper) absorbCopy(copied catalog.Copy, format cluster.Format) (gap cluster.Gap, err error) {
+// absorbCopy returns the gap of the points that clash with stored ones, or that cannot be read.
+func (k *Keeper) absorbCopy(copied catalog.Copy) (gap cluster.Gap, err error) {
 	leave := func(from, until int64) {
 		if gap.ID == 0 {
 			gap = cluster.Gap{ID: xxhash.Sum64String(copied.Object) | 1, From: from}
@@ -60,12 +55,7 @@ func (k *Keeper) absorbCopy(copied catalog.Copy, format cluster.Format) (gap clu
 	}
 	// A garbled read is no damage, and another bucket's lack of the object is none either.
 	for range 2 {
-		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error {
-			if format < cluster.Format2 {
-				return l.VerifyCopy(copied)
-			}
-			return k.offerCopy(l, copied, leave)
-		})
+		err = k.labour(k.ages.sweep, func(l *objstore.Labour) error { return k.offerCopy(l, copied, leave) })
 		if !errors.Is(err, objstore.ErrDamaged) {
 			return gap, err
 		}

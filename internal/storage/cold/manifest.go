@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -36,9 +35,7 @@ func (k *Keeper) publish() (bool, error) {
 	young := now-k.tier.started < (objstore.QuietBeats+silentBeats)*k.ages.beat
 	if !objstore.HoldsData(state) && (unchanged && !young || !slices.ContainsFunc(manifests, func(o objstore.Object) bool { return state.Committed(o.Stamp) })) {
 		// The group still parts from any copy of it, whose first manifest would otherwise seem to go on from the group's own history.
-		if k.editor.Format() >= cluster.Format2 {
-			err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})
-		}
+		err = k.edit(catalog.Edit{Kind: catalog.Announce, To: state.Written, Receipt: k.group.Receipt()})
 		if err == nil {
 			k.published = publication{revision: state.Revision, due: now + k.ages.beat}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
@@ -70,7 +69,7 @@ func (k *Keeper) laterHistories(survived catalog.Stamp) (heads []*catalog.Catalo
 // forgotten who made that, it must be from this site, and no older than the catalog.
 func (k *Keeper) goesOnFrom(later *catalog.Catalog, s catalog.Stamp) bool {
 	c := k.catalog
-	return later.Continues(s) || later.Forgot(s) && k.editor.Format() >= cluster.Format2 && later.Receipt.Site == k.group.Receipt().Site &&
+	return later.Continues(s) || later.Forgot(s) && later.Receipt.Site == k.group.Receipt().Site &&
 		later.Written >= c.Written && later.Below >= c.Below && later.RetainedFrom >= c.RetainedFrom
 }
 

@@ -67,17 +67,3 @@ func TestAStrandedCopyStaysUntilWhatItCannotGiveIsDeclared(t *testing.T) {
 		}
 	}
 }
-
-func TestUnderFormat1AStrandedCopyThatIsGoneIsDeclaredAndLetGo(t *testing.T) {
-	r, l, mirror, stranded := strandedRig(t)
-	r.ClusterFormat, r.QuietFrom, l.Declares = 1, coldtest.Origin, true
-	r.Applied.Format = 0
-	mirror.tier.suspect(stranded.Object)
-	if r.MustRun(mirror, time.Second, time.Second); len(r.Applied.Stranded) == 0 || l.Added > 0 {
-		t.Fatalf("a sound copy gave %d points to %+v", l.Added, r.Applied)
-	}
-	_ = r.Objects.Delete(objstore.FileOfCopy(stranded).Stripe(0))
-	if r.MustRun(mirror, time.Second, time.Second); len(r.Applied.Stranded) > 0 || l.Asked.From != stranded.From {
-		t.Fatalf("the gap is %+v, and the catalog %+v", l.Asked, r.Applied)
-	}
-}

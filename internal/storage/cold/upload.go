@@ -5,7 +5,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -91,11 +90,7 @@ func (k *Keeper) tidy() (bool, error) {
 func (k *Keeper) uploadHot(l *objstore.Labour, s *segment, hot objstore.Snapshot) error {
 	sel, fields := point.Selector{From: s.From, To: s.To}, len(k.settings.Fields)
 	points := &objstore.CountedPoints{Cursor: hot.Scan(sel), Job: l.Job}
-	summarize := block.Summarize
-	if k.editor.Format() >= cluster.Format2 {
-		summarize = block.SummarizeParts
-	}
-	summaries := summarize(points, int64(k.settings.ColdBucket))
+	summaries := block.SummarizeParts(points, int64(k.settings.ColdBucket))
 	info, err := upload[point.Summaries](k, l, *s, objstore.WriteAll(summaries, fields))
 	s.Points, s.Rows, s.SummaryBytes = points.Count, info.Rows, info.Size
 	if err == nil && k.settings.KeepRaw {

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/seam/bucket"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
+)
+
+// This file reads the backups of earlier releases. Those of cluster format 1 have no records, ids or numbers.
+
+// ofFormat1 returns the whole backups of cluster format 1 in order, if the group's folder still begins with such a part. They
+// have no records and no numbers, so it reads the other folders too.
+func (b *Job) ofFormat1() ([]*catalog.Record, error) {
+	own, err := b.to.ListManifests(b.folder)
+	if err != nil || len(own) == 0 {
+		return nil, err
+	}
+	if m, err := b.to.ReadManifest(own[0]); err == nil && m.Backup != nil && m.Backup.Number > 0 {
+		return nil, nil
+	}
+	_, loose, err := b.to.readBackups(&holdings{clusterID: b.clusterID}, new([]string))
+	whole, _ := assemble(slices.DeleteFunc(loose, func(p loosePart) bool { return p.Number > 0 }))
+	return whole, err
+}
+
+// madeTooSoon returns an error for a part that may lack what its rebuilt group had yet to take back, and where that time begins.
+// Format 1 did not wait, and left no trace of stranded copies. Those are of hot time from before the rebuilding.
+func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err error) {
+	if m.Survived == nil {
+		from = m.Below
+	}
+	if m.Backup == nil || m.Backup.ID != "" || m.Cluster == nil || m.Cluster.Settings.ColdURL == "" || m.RebuiltAt <= from {
+		return 0, nil
+	}
+	return from, fmt.Errorf("an earlier release backed up group %d soon after it was rebuilt, perhaps before it had taken its data back from the cold store", group)
+}
+
+// refuseEarlierBackups takes backups with no record, whose release left no mark of a site, for those of site 0.
+func refuseEarlierBackups(b bucket.Bucket, clusterID, mark string) error {
+	recorded := false
+	err := b.List(clusterID+recordPrefix, func(string, int64) error {
+		recorded = true
+		return nil
+	})
+	if err != nil || recorded {
+		return err
+	}
+	return objstore.Refuse(b, objstore.BackupPrefix+clusterID, fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, mark))
+}
+
+// standInFor returns the index of the first of the parts that can take the place of a missing one, or -1. A store of format 1
+// deleted its manifest once it had a later one, whether or not that backup became whole.
+func standInFor(loose []loosePart, group timeline.GroupID, began int64) int {
+	return slices.IndexFunc(loose, func(p loosePart) bool { return p.group == group && p.ID == "" && p.Began > began })
+}
