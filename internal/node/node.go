@@ -104,7 +104,6 @@ func (n *Node) startReplicas() (err error) {
 		if err != nil {
 			return err
 		}
-		n.Host.Quarantine.Salvage = n.Store.Salvage
 		n.peers = health.WatchPeers(n.Agent, n.replicates)
 	}
 	if cfg.Identity.Has(cluster.Control) {

@@ -115,3 +115,8 @@ func (m *machine) coverAdded(edit []byte) error {
 	}
 	return nil
 }
+
+// recordRefusals has the group log the refusals of the entry that has just been applied.
+func (m *machine) recordRefusals(data, outcomes []byte, then func(recorded bool)) {
+	m.recovery.RecordRefusals(m.refusedAt, data, outcomes, then)
+}

@@ -40,7 +40,7 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	})
 }
 
-// The methods below make a machine a cold.Group and a sealed.Group.
+// The methods below make a machine a sealed.Group, and most of a cold.Group.
 
 func (m *machine) ID() (clusterID, folder string) {
 	clusterID = m.store.agent.View().Cluster
@@ -64,6 +64,10 @@ func (m *machine) Aged() int64 { return m.store.agent.View().Clock.Aged }
 func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() != 0 }
 
 func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
+
+func (m *machine) Receipt() catalog.Receipt {
+	return catalog.Receipt{Site: m.store.agent.Site(), Clock: m.store.rt.Now(), Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt}}
+}
 
 func (m *machine) Portrait() *cluster.Portrait { return m.store.agent.View().Portrait() }
 
@@ -94,7 +98,8 @@ func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByM
 // startKeepers starts the tasks that write to the bucket.
 func (m *machine) startKeepers() {
 	tier, editor, scheduler := m.store.tier, m.engine.Editor(), m.store.host.Scheduler
-	m.keeper, m.mirror = tier.NewKeeper(m, editor, scheduler), tier.NewMirror(m, editor, scheduler)
+	group := coldGroup{m, m.recovery}
+	m.keeper, m.mirror = tier.NewKeeper(group, editor, scheduler), tier.NewMirror(group, editor, scheduler)
 	for _, keeper := range []*cold.Keeper{m.keeper, m.mirror} {
 		step := func() (more bool, err error) {
 			if view := m.store.agent.View(); !m.Leading() || view.Settings.ColdURL == "" || !view.Formed() {
@@ -137,9 +142,9 @@ func (m *machine) describeCold(report *cluster.Report, replica *cluster.ReplicaR
 	if err := m.store.tier.Unreachable(); err != nil && usage.Segments > 0 {
 		problems = append(problems, cluster.Problemf("cold_unreadable", "Reads of cold data fail, and nothing more goes cold: %v", err))
 	}
-	m.describeGap(replica)
+	m.recovery.Describe(replica)
 	report.Forgetful = report.Forgetful || health.Doubts
-	if c := m.Catalog(); len(c.Stranded) > 0 || m.searching(c) {
+	if c := m.Catalog(); len(c.Stranded) > 0 || m.recovery.Searching(c) {
 		problems = append(problems, cluster.Problemf("reclaiming", "A group that was rebuilt is taking its data back from the cold store. Until this ends, reads of that time fail or say what they lack."))
 	}
 	// Control would end a restore for this, though the rest can be restored.

@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -156,7 +157,7 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 	rest := outcomes
 	for i, c := range calls {
 		own := rest[:min(c.points, len(rest))]
-		if rest = rest[len(own):]; slices.ContainsFunc(own, refusedForGood) {
+		if rest = rest[len(own):]; slices.ContainsFunc(own, recovery.IsRefusal) {
 			refusing = append(refusing, func() { c.answer(grants[i], own, err) })
 		} else if err == nil {
 			g.anchor(func(err error) { c.answer(grants[i], own, err) })
@@ -171,7 +172,7 @@ func (g *gatherer) answer(calls []call, joined, outcomes []byte, err error) {
 	g.anchor(func(err error) { anchored.Store(err == nil) })
 	g.record(joined, outcomes, func(recorded bool) {
 		for i := 0; !recorded && i < len(outcomes); i++ {
-			if refusedForGood(outcomes[i]) || !anchored.Load() {
+			if recovery.IsRefusal(outcomes[i]) || !anchored.Load() {
 				outcomes[i] = byte(point.Unavailable)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -15,7 +16,7 @@ const stuckAfter = 5 * time.Minute
 func (s *Store) serveProbe(req *rpc.Request) {
 	r, _, err := s.leaderFor(req)
 	if err == nil && !r.HasRoom() {
-		err = errNoRoom
+		err = recovery.ErrNoRoom
 	} else if err == nil && !r.CanCommit() {
 		err = rpc.Errorf(rpc.Unavailable, "its leader cannot store anything, for a damaged file or for disks that hang")
 	}

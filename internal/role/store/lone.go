@@ -29,7 +29,7 @@ func (m *machine) mendFromBucket() (more bool, err error) {
 	damaged := m.replica.Unmendable()
 	overdue := m.mayStartAgain(len(damaged) > 0)
 	for _, name := range damaged {
-		if copied, ok := copyOf(m.Catalog(), name); ok {
+		if copied, ok := m.Catalog().CopyOf(name); ok {
 			copies = append(copies, copied)
 		} else {
 			m.replica.NoCopy(name, overdue && m.inTheWay(name))
@@ -64,10 +64,10 @@ func (m *machine) mayStartAgain(damaged bool) bool {
 // read does not: it will be sealed or merged, while salvage would have to do without its index in memory.
 func (m *machine) inTheWay(name string) bool {
 	retiring, label := m.store.agent.View().Node(m.store.host.Name).Retiring, disk.LabelOf(name)
-	if isBlock(name) && !retiring && m.Settings().ColdURL == "" {
+	if catalog.IsBlock(name) && !retiring && m.Settings().ColdURL == "" {
 		return false
 	}
-	if !isBlock(name) && !strings.HasPrefix(label, "run") && label != "roster" {
+	if !catalog.IsBlock(name) && !strings.HasPrefix(label, "run") && label != "roster" {
 		return retiring // it has no points
 	}
 	snap, err := m.snapshot()
@@ -85,8 +85,6 @@ func (m *machine) inTheWay(name string) bool {
 	return found && path.Base(corrupt.Path) == name
 }
 
-func isBlock(name string) bool { return strings.HasPrefix(name, "block-") }
-
 // openEngine gets past the damaged blocks that a lone replica can replace, since one with a damaged index fails the opening.
 func (m *machine) openEngine(cfg hot.Config, saved []byte) (*hot.Engine, error) {
 	for last := ""; ; {
@@ -99,20 +97,11 @@ func (m *machine) openEngine(cfg hot.Config, saved []byte) (*hot.Engine, error) 
 		if failure != nil {
 			return nil, err
 		}
-		if copied, ok := copyOf(files, path.Base(corrupt.Path)); !ok || m.replace(copied) != nil {
+		if copied, ok := files.CopyOf(path.Base(corrupt.Path)); !ok || m.replace(copied) != nil {
 			return nil, err
 		}
 		last = corrupt.Path
 	}
-}
-
-func copyOf(files *catalog.Catalog, name string) (_ catalog.Copy, ok bool) {
-	copies := slices.Concat(files.Copies, files.Stranded)
-	i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name })
-	if i < 0 {
-		return catalog.Copy{}, false
-	}
-	return copies[i], true
 }
 
 // replace downloads a block over its file.

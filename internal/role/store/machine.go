@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/cold"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
@@ -42,7 +43,7 @@ type machine struct {
 	load           loadMeter
 	gatherer       gatherer
 	backups        backups
-	expected       expected
+	recovery       *recovery.Replica
 	// downloading is held while the machine gets a borrowed block. downloaded is set from the last until the next entry.
 	downloading *sched.Semaphore
 	downloaded  atomic.Bool
@@ -63,8 +64,6 @@ type machine struct {
 	atFlush       bool // the last entry was a flush, and has had no checkpoint
 	unsaved       bool // the state came from a bucket, and has had no checkpoint
 	flushProposed atomic.Bool
-	undeclared    atomic.Pointer[cluster.Gap]     // what a stranded copy has left
-	mending       atomic.Pointer[cluster.Mending] // see announceMending
 }
 
 // OpenMachine opens a data replica's state, and starts its background tasks.
@@ -108,6 +107,7 @@ func (s *Store) OpenMachine(r *consensus.Replica, dir string, encoded []byte) (c
 	if err != nil {
 		return nil, err
 	}
+	m.recovery = s.Recovery.NewReplica(r, m.engine)
 	s.noteSource(r.Group, nil)
 	m.startChores()
 	return m, nil

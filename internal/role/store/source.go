@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -51,7 +52,16 @@ type pageSource struct {
 	admitted  bool
 }
 
-func (p *pageSource) Whole(sel point.Selector) error { return p.machine.whole(p.snapshot, sel) }
+func (p *pageSource) Whole(sel point.Selector) error {
+	m := p.machine
+	if err := m.recovery.Whole(p.Snapshot, sel); err != nil {
+		return err
+	}
+	if err := m.doubt(); err != nil && (!errors.Is(err, errUncompared) || m.awaitsComparison()) {
+		return err
+	}
+	return nil
+}
 
 func (p *pageSource) HasCold(sel point.Selector) bool { return len(cold.Touched(p.catalog, sel)) > 0 }
 

@@ -9,12 +9,11 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
-	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/role/query"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -23,6 +22,8 @@ import (
 
 // Store is one node's data replicas.
 type Store struct {
+	Recovery *recovery.Service
+
 	rt      sched.Runtime
 	log     *slog.Logger
 	agent   *member.Agent
@@ -52,15 +53,12 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
 	s.pacer.cores = host.Scheduler.Cores()
-	host.Quarantine.NewRefusals = func() quarantine.Refusals {
-		return refusals{len(agent.View().Settings.Fields), map[uint64]entry.Refusals{}}
-	}
 	s.startColdSide(openBucket)
+	s.Recovery = recovery.Start(recoveryStore{s}, agent, host, s.tier)
 	agent.Endpoint.Handle(rpc.KindWrite, s.serveWrite)
 	agent.Endpoint.Handle(rpc.KindStrangers, s.serveStrangers)
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
-	agent.Endpoint.HandleBlocking(rpc.KindSalvage, s.serveSalvage)
 	return s, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -93,7 +94,7 @@ func (s *Store) conclude(w *write, err error) {
 	case err != nil:
 		w.request.Reply(nil, err)
 	case !w.replica.HasRoom():
-		w.request.Reply(nil, errNoRoom)
+		w.request.Reply(nil, recovery.ErrNoRoom)
 	default:
 		s.offer(w, view)
 	}
@@ -102,8 +103,6 @@ func (s *Store) conclude(w *write, err error) {
 func (w *write) reply(answer []byte, err error) {
 	w.request.Reply(w.replica.Stamp().Append(answer), err)
 }
-
-var errNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
 
 // awaitView places a write's points once this node's view has caught up. The router's word counts for nothing,
 // though its copy of the timeline is as good as anyone's.

@@ -58,8 +58,8 @@ var replicationBugs = []bug{
 		{"role/control/recover.go", "gap := w.gap(); gap.Needed > 0", "gap := w.gap(); false"},
 	}},
 	{"salvage forgets the points that were too old", late, []edit{
-		{"role/store/salvage.go", "			v.deferred = true\n", ""},
-		{"role/store/salvage.go", "case point.Repeat, point.Stored:", "case point.Repeat, point.Stored, point.TooOld:"},
+		{"role/store/recovery/salvage.go", "			v.deferred = true\n", ""},
+		{"role/store/recovery/salvage.go", "case point.Repeat, point.Stored:", "case point.Repeat, point.Stored, point.TooOld:"},
 	}},
 	{"read from a deposed leader", directed("replication/consensus", "TestALeaderThatIsCutOffConfirmsNoRead"), []edit{
 		{"replication/consensus/read.go", "confirmed := term == 0", "confirmed := true"},

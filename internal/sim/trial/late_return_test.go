@@ -45,7 +45,7 @@ func TestSalvageAddsClosedPointsToAnotherGroupOnceControlHasNotedThat(test *test
 		var leftover quarantine.Leftover
 		r.await("salvaging", recoveryLimit, func() error {
 			return r.ask(h, func() (err error) {
-				leftover, err = h.node.Store.Salvage(surplus)
+				leftover, err = h.node.Store.Recovery.Salvage(surplus)
 				return err
 			})
 		})

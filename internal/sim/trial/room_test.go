@@ -167,7 +167,7 @@ func TestAFullDiskTakesNoSalvagedPointThoughControlHasNotHeardOfIt(test *testing
 		}}
 		salvage := func() error {
 			return t.ask(store, func() error {
-				_, err := store.node.Store.Salvage(surplus)
+				_, err := store.node.Store.Recovery.Salvage(surplus)
 				return err
 			})
 		}

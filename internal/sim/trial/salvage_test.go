@@ -19,7 +19,7 @@ func (r *ruin) salvageEntries(group timeline.GroupID, entries ...[]byte) (leftov
 	h := r.stores[0]
 	r.await("salvaging", recoveryLimit, func() error {
 		return r.ask(h, func() (err error) {
-			leftover, err = h.node.Store.Salvage(surplus)
+			leftover, err = h.node.Store.Recovery.Salvage(surplus)
 			return err
 		})
 	})

@@ -316,7 +316,7 @@ func TestALaterValueOfATailDoesNotOvertakeOneThatIsPutOff(test *testing.T) {
 		}}
 		r.await("salvaging", recoveryLimit, func() error {
 			return r.ask(h, func() error {
-				_, err := h.node.Store.Salvage(surplus)
+				_, err := h.node.Store.Recovery.Salvage(surplus)
 				pause = 0
 				return err
 			})

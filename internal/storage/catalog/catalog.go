@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
@@ -278,3 +279,6 @@ func checkOrder(segments []Segment, below int64) error {
 
 // FromBucket reports whether the block has whole points that were never in the group's log.
 func (b Block) FromBucket() bool { return b.Reclaimed && !b.Amended }
+
+// IsBlock reports whether a file of a replica is a block, by its name.
+func IsBlock(name string) bool { return strings.HasPrefix(name, "block-") }

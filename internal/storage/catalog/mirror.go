@@ -138,3 +138,13 @@ func (c *Catalog) bringHome(e *Edit) error {
 	c.Segments[i].Name, c.Segments[i].Source, c.Segments[i].Damaged = e.Segment.Name, "", false
 	return nil
 }
+
+// CopyOf returns the bucket's copy of a block, which may be stranded.
+func (c *Catalog) CopyOf(name string) (_ Copy, ok bool) {
+	copies := slices.Concat(c.Copies, c.Stranded)
+	i := slices.IndexFunc(copies, func(c Copy) bool { return c.Name == name })
+	if i < 0 {
+		return Copy{}, false
+	}
+	return copies[i], true
+}

@@ -1,7 +1,6 @@
-package store
+package recovery
 
 import (
-	"encoding/json"
 	"errors"
 	"math"
 	"path"
@@ -42,12 +41,11 @@ const (
 	fromCheckpoint             // so they were committed; from cluster format 2
 )
 
-// Floor tells consensus from when on a history that parts here can differ.
-func (m *machine) Floor() int64 { return m.engine.Floor() }
+var errUnsure = rpc.Errorf(rpc.Unsure, "the store is not yet sure of the scheme at a point's timestamp")
 
 // salvager sends the points of one copy.
 type salvager struct {
-	*Store
+	*Service
 	job      *sched.Job
 	engine   *hot.Engine
 	catalog  *catalog.Catalog // the copy's, as far as its log has been replayed
@@ -63,7 +61,7 @@ type salvager struct {
 }
 
 // Salvage adds the surplus of a copy to the groups that own its points, and returns the times of those that it cannot.
-func (s *Store) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, error) {
+func (s *Service) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	var damaged, fetched []string
 	for awaited := false; ; {
 		leftover, err := s.salvageWithout(damaged, surplus)
@@ -75,7 +73,7 @@ func (s *Store) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, error)
 			return leftover, err
 		}
 		name := path.Base(corrupt.Path)
-		if surplus.InCheckpoint && isBlock(name) && !slices.Contains(fetched, name) {
+		if surplus.InCheckpoint && catalog.IsBlock(name) && !slices.Contains(fetched, name) {
 			err := s.mendCopy(surplus, name)
 			if fetched = append(fetched, name); err == nil {
 				continue
@@ -88,17 +86,13 @@ func (s *Store) Salvage(surplus quarantine.Surplus) (quarantine.Leftover, error)
 }
 
 // mendCopy replaces a damaged block in the links to a copy by the cold store's. It fails with objstore.ErrDamaged if that has none.
-func (s *Store) mendCopy(surplus quarantine.Surplus, name string) error {
+func (s *Service) mendCopy(surplus quarantine.Surplus, name string) error {
 	view := s.agent.View()
-	var saved state
-	if view.Settings.ColdURL == "" || json.Unmarshal(surplus.State, &saved) != nil {
+	own, err := s.store.CatalogOfCopy(surplus)
+	if err != nil || view.Settings.ColdURL == "" {
 		return objstore.ErrDamaged
 	}
-	own, err := hot.CatalogOf(saved.Hot, surplus.Dir)
-	if err != nil {
-		return objstore.ErrDamaged
-	}
-	copied, ok := copyOf(own, name)
+	copied, ok := own.CopyOf(name)
 	if !ok { // it may have been made after the checkpoint
 		theirs, err := s.groupsCatalog(surplus.Group)
 		if err != nil {
@@ -107,14 +101,14 @@ func (s *Store) mendCopy(surplus quarantine.Surplus, name string) error {
 		if theirs.SurvivedAt(view.Groups[surplus.Group].RebuiltAt) != nil {
 			return errReclaiming
 		}
-		if copied, ok = copyOf(theirs, name); !ok {
+		if copied, ok = theirs.CopyOf(name); !ok {
 			return objstore.ErrDamaged
 		}
 	}
 	return s.tier.Source("").Download(copied, s.host.FS, surplus.Dir, s.host.Scheduler, func() error { return nil })
 }
 
-func (s *Store) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) {
+func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) {
 	encoded, err := s.agent.CallGroup(group, rpc.KindCatalog, salvageTimeout)
 	if err != nil {
 		return nil, err
@@ -122,20 +116,11 @@ func (s *Store) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) 
 	return catalog.Decode(encoded)
 }
 
-func (s *Store) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
+func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	settings := &s.agent.View().Settings
-	v := &salvager{Store: s, group: surplus.Group, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
-	var saved state
-	if len(surplus.State) > 0 {
-		if err := json.Unmarshal(surplus.State, &saved); err != nil {
-			return v.leftover, err
-		}
-	}
+	v := &salvager{Service: s, group: surplus.Group, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
 	var err error
-	v.engine, err = hot.Open(hot.Config{
-		Runtime: s.rt, FS: s.newBorrower(saved.Borrowed), Dir: surplus.Dir, Fields: v.fields, Shared: hot.NewShared(),
-		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold, Without: damaged,
-	}, saved.Hot)
+	v.engine, err = s.store.OpenCopy(surplus, damaged)
 	if err != nil {
 		return v.leftover, err
 	}
@@ -311,50 +296,11 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 }
 
 // callSalvage also waits out a leader that is overloaded.
-func (s *Store) callSalvage(group timeline.GroupID, timeout time.Duration, request []byte) ([]byte, error) {
+func (s *Service) callSalvage(group timeline.GroupID, timeout time.Duration, request []byte) ([]byte, error) {
 	for deadline := sched.After(s.rt, timeout); ; sched.Sleep(s.rt, timeout/100) {
 		answer, err := s.agent.CallGroup(group, rpc.KindSalvage, timeout, request)
 		if rpc.CodeOf(err) != rpc.Overloaded || deadline.Left() <= 0 {
 			return answer, err
 		}
 	}
-}
-
-// serveSalvage commits an entry of refusals, or one of salvaged points. It answers with their outcomes unless all were accepted.
-func (s *Store) serveSalvage(req *rpc.Request) ([]byte, error) {
-	r, body, err := s.leaderFor(req)
-	if err != nil {
-		return nil, err
-	}
-	var e entry.Entry
-	if len(body) > 0 {
-		e, _ = entry.Decode(body[1:])
-	}
-	if _, ok := e.(entry.Refusals); ok {
-		return r.Commit(body[1:], commitTimeout)
-	}
-	view := s.agent.View()
-	var points batch.Points
-	if offered, ok := e.(entry.Points); !ok || points.Decode(offered.Segments, len(view.Settings.Fields)) != nil {
-		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
-	}
-	if !r.HasRoom() || !view.HasRoom(&view.Groups[r.Group]) {
-		return s.compareOnly(r, &points)
-	}
-	answer, err := r.Commit(body[1:], commitTimeout)
-	if err != nil || len(answer) != points.Len() || !slices.Contains(answer, byte(point.TooOld)) {
-		return answer, err
-	}
-	outcomes := make([]point.Outcome, len(answer))
-	for i := range answer {
-		outcomes[i] = point.Outcome(answer[i])
-	}
-	err = s.salvageClosed(r, &points, outcomes, body[0])
-	for i := range answer {
-		answer[i] = byte(outcomes[i])
-	}
-	if m, ok := r.Machine().(*machine); ok && slices.Contains(outcomes, point.Unavailable) {
-		m.await(slices.Min(points.Times), offerPatience+view.Settings.LateWindow/salvageRetries)
-	}
-	return answer, err
 }

@@ -1,4 +1,4 @@
-package store
+package recovery
 
 import (
 	"math"
@@ -7,8 +7,10 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
@@ -19,9 +21,48 @@ import (
 // mendingTimeout outlasts a report, and control's round of chores.
 const mendingTimeout = 3 * time.Second
 
+// serveSalvage commits an entry of refusals, or one of salvaged points. It answers with their outcomes unless all were accepted.
+func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
+	r, body, err := s.store.LeaderFor(req)
+	if err != nil {
+		return nil, err
+	}
+	var e entry.Entry
+	if len(body) > 0 {
+		e, _ = entry.Decode(body[1:])
+	}
+	if _, ok := e.(entry.Refusals); ok {
+		return r.Commit(body[1:], commitTimeout)
+	}
+	view := s.agent.View()
+	var points batch.Points
+	if offered, ok := e.(entry.Points); !ok || points.Decode(offered.Segments, len(view.Settings.Fields)) != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "the salvaged batch is malformed")
+	}
+	if !r.HasRoom() || !view.HasRoom(&view.Groups[r.Group]) {
+		return s.compareOnly(r, &points)
+	}
+	answer, err := r.Commit(body[1:], commitTimeout)
+	if err != nil || len(answer) != points.Len() || !slices.Contains(answer, byte(point.TooOld)) {
+		return answer, err
+	}
+	outcomes := make([]point.Outcome, len(answer))
+	for i := range answer {
+		outcomes[i] = point.Outcome(answer[i])
+	}
+	err = s.salvageClosed(r, &points, outcomes, body[0])
+	for i := range answer {
+		answer[i] = byte(outcomes[i])
+	}
+	if m := s.store.Of(r); m != nil && slices.Contains(outcomes, point.Unavailable) {
+		m.expect(slices.Min(points.Times), offerPatience+view.Settings.LateWindow/salvageRetries)
+	}
+	return answer, err
+}
+
 // salvageClosed settles the outcomes of the points that were too old for the log.
-func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcomes []point.Outcome, source byte) error {
-	m, snap, err := s.current(r, commitTimeout)
+func (s *Service) salvageClosed(r *consensus.Replica, points *batch.Points, outcomes []point.Outcome, source byte) error {
+	m, snap, err := s.store.Current(r, commitTimeout)
 	if err != nil {
 		return err
 	}
@@ -31,9 +72,9 @@ func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcom
 		return err
 	}
 	// Mirrored blocks may hold more than the copy, and come back most cheaply where the group has no layer. Format 1 would give them up.
-	c, searching := snap.catalog, m.searching(snap.catalog)
+	c, searching := snap.Catalog(), m.Searching(snap.Catalog())
 	heldBack, own := searching || len(c.Stranded) > 0, source&fromOwnGroup != 0
-	if m.Format() < cluster.Format2 {
+	if s.agent.View().Format < cluster.Format2 {
 		if !own {
 			return nil
 		}
@@ -58,9 +99,12 @@ func (s *Store) salvageClosed(r *consensus.Replica, points *batch.Points, outcom
 	return err
 }
 
+// ErrNoRoom refuses points for a group whose stores are down to their reserves.
+var ErrNoRoom = rpc.Errorf(rpc.Failed, "the disks of the group's stores are full")
+
 // compareOnly answers salvage for a group with no room, if none of the points needs any. A copy that it holds can then still go.
-func (s *Store) compareOnly(r *consensus.Replica, points *batch.Points) ([]byte, error) {
-	m, snap, err := s.current(r, commitTimeout)
+func (s *Service) compareOnly(r *consensus.Replica, points *batch.Points) ([]byte, error) {
+	m, snap, err := s.store.Current(r, commitTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -69,30 +113,30 @@ func (s *Store) compareOnly(r *consensus.Replica, points *batch.Points) ([]byte,
 	if _, err := s.compare(snap, points, outcomes); r.Damage(err) || err != nil {
 		return nil, err
 	}
-	answer, searching := make([]byte, len(outcomes)), m.searching(snap.catalog)
+	answer, searching := make([]byte, len(outcomes)), m.Searching(snap.Catalog())
 	for i, outcome := range outcomes {
-		if searching || outcome == point.TooOld && points.Times[i] >= snap.catalog.Below {
-			return nil, errNoRoom
+		if searching || outcome == point.TooOld && points.Times[i] >= snap.Catalog().Below {
+			return nil, ErrNoRoom
 		}
 		answer[i] = byte(outcome)
 	}
 	return answer, nil
 }
 
-func (s *Store) compare(snap *snapshot, points *batch.Points, outcomes []point.Outcome) (*hot.Closed, error) {
+func (s *Service) compare(snap *hot.Snapshot, points *batch.Points, outcomes []point.Outcome) (*hot.Closed, error) {
 	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
 	defer job.End()
 	return snap.Compare(points, outcomes, job)
 }
 
 // announceMending reports whether control has noted that the group stores points from a time on, which is below its floor.
-func (m *machine) announceMending(from int64) bool {
+func (m *Replica) announceMending(from int64) bool {
 	noted := func(view *cluster.View) bool {
 		mended := view.Groups[m.replica.Group].Mended
-		return mended.From <= from && mended.To > m.Floor()+int64(view.Settings.LateWindow/2)
+		return mended.From <= from && mended.To > m.engine.Floor()+int64(view.Settings.LateWindow/2)
 	}
 	notice := &cluster.Mending{From: from}
 	m.mending.Store(notice)
 	defer m.mending.CompareAndSwap(notice, nil)
-	return noted(m.store.agent.Await(mendingTimeout, noted))
+	return noted(m.agent.Await(mendingTimeout, noted))
 }

@@ -1,4 +1,4 @@
-package store
+package recovery
 
 import (
 	"slices"
@@ -18,7 +18,8 @@ import (
 
 const refusalTimeout = 3 * time.Second
 
-func refusedForGood(outcome byte) bool {
+// IsRefusal reports whether an outcome of Apply is one that the log has to record before the sender hears of it.
+func IsRefusal(outcome byte) bool {
 	return point.Outcome(outcome) == point.Conflict || point.Outcome(outcome) == point.TooOld
 }
 
@@ -26,27 +27,27 @@ func refusedForGood(outcome byte) bool {
 func refusalsOf(index uint64, data, outcomes []byte) entry.Refusals {
 	list := entry.Refusals{Index: index, Hash: xxhash.Sum64(data)}
 	for i, outcome := range outcomes {
-		if refusedForGood(outcome) {
+		if IsRefusal(outcome) {
 			list.Places = append(list.Places, uint64(i))
 		}
 	}
 	return list
 }
 
-// recordRefusals has the group log the refusals of the entry that has just been applied, and tells then whether it has. Any
+// RecordRefusals has the group log the refusals of the entry that it has applied at an index, and tells then whether it has. Any
 // leader will do, since the entry is committed.
-func (m *machine) recordRefusals(data, outcomes []byte, then func(recorded bool)) {
-	if m.Format() < cluster.Format2 {
+func (m *Replica) RecordRefusals(index uint64, data, outcomes []byte, then func(recorded bool)) {
+	if m.agent.View().Format < cluster.Format2 {
 		then(true)
 		return
 	}
-	list := refusalsOf(m.refusedAt, data, outcomes).Encode()
-	m.store.rt.Go(func() {
+	list := refusalsOf(index, data, outcomes).Encode()
+	m.rt.Go(func() {
 		// This store most likely leads, while a call would first try the leader that it last called.
-		deadline := sched.After(m.store.rt, refusalTimeout)
+		deadline := sched.After(m.rt, refusalTimeout)
 		_, err := m.replica.Commit(list, refusalTimeout)
 		if err != nil {
-			_, err = m.store.callSalvage(m.replica.Group, deadline.Left(), append([]byte{fromOwnGroup}, list...))
+			_, err = m.callSalvage(m.replica.Group, deadline.Left(), append([]byte{fromOwnGroup}, list...))
 		}
 		then(err == nil)
 	})

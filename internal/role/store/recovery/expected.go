@@ -1,4 +1,4 @@
-package store
+package recovery
 
 import (
 	"math"
@@ -18,11 +18,11 @@ type expected struct {
 	until time.Duration
 }
 
-// AwaitTails is called by consensus when a leadership begins that may have replaced acknowledged entries.
-func (m *machine) AwaitTails(floor int64) { m.await(floor, offerPatience) }
+// AwaitTails keeps the time from a floor on hot for a while. It is for when a leadership begins that may have replaced acknowledged entries.
+func (m *Replica) AwaitTails(floor int64) { m.expect(floor, offerPatience) }
 
-func (m *machine) await(from int64, patience time.Duration) {
-	a, now := &m.expected, m.store.rt.Elapsed()
+func (m *Replica) expect(from int64, patience time.Duration) {
+	a, now := &m.expected, m.rt.Elapsed()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if now < a.until {
@@ -32,8 +32,8 @@ func (m *machine) await(from int64, patience time.Duration) {
 }
 
 // AwaitedFrom implements cold.Group.
-func (m *machine) AwaitedFrom() int64 {
-	from, below := int64(math.MaxInt64), m.Catalog().Below
+func (m *Replica) AwaitedFrom() int64 {
+	from, below := int64(math.MaxInt64), m.engine.Catalog().Below
 	for _, gap := range m.group().Gaps {
 		// What a copy has of cold time cannot be added, however long the rest waits.
 		if gap.Until > below || gap.Shown.Index == 0 {
@@ -42,7 +42,7 @@ func (m *machine) AwaitedFrom() int64 {
 	}
 	m.expected.mu.Lock()
 	defer m.expected.mu.Unlock()
-	if m.store.rt.Elapsed() < m.expected.until {
+	if m.rt.Elapsed() < m.expected.until {
 		from = min(from, m.expected.from)
 	}
 	return from

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+// recoveryStore is the recovery.Store of a Store.
+type recoveryStore struct{ *Store }
+
+func (s recoveryStore) LeaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) {
+	return s.leaderFor(req)
+}
+
+func (s recoveryStore) Of(r *consensus.Replica) *recovery.Replica {
+	if m, ok := r.Machine().(*machine); ok {
+		return m.recovery
+	}
+	return nil
+}
+
+func (s recoveryStore) Current(r *consensus.Replica, timeout time.Duration) (*recovery.Replica, *hot.Snapshot, error) {
+	m, snap, err := s.current(r, timeout)
+	if err != nil {
+		return nil, nil, err
+	}
+	return m.recovery, snap.Snapshot, nil
+}
+
+func (s recoveryStore) OpenCopy(surplus quarantine.Surplus, without []string) (*hot.Engine, error) {
+	var saved state
+	if len(surplus.State) > 0 {
+		if err := json.Unmarshal(surplus.State, &saved); err != nil {
+			return nil, err
+		}
+	}
+	settings := &s.agent.View().Settings
+	return hot.Open(hot.Config{
+		Runtime: s.rt, FS: s.newBorrower(saved.Borrowed), Dir: surplus.Dir, Fields: len(settings.Fields), Shared: hot.NewShared(),
+		LateWindow: settings.LateWindow, HotRetention: settings.HotRetention, ColdCatalog: saved.Cold, Without: without,
+	}, saved.Hot)
+}
+
+func (recoveryStore) CatalogOfCopy(surplus quarantine.Surplus) (*catalog.Catalog, error) {
+	var saved state
+	if err := json.Unmarshal(surplus.State, &saved); err != nil {
+		return nil, err
+	}
+	return hot.CatalogOf(saved.Hot, surplus.Dir)
+}
+
+// Floor tells consensus from when on a history that parts here can differ.
+func (m *machine) Floor() int64 { return m.engine.Floor() }
+
+// AwaitTails is called by consensus when a leadership begins that may have replaced acknowledged entries.
+func (m *machine) AwaitTails(floor int64) { m.recovery.AwaitTails(floor) }
+
+// Obtain turns to the bucket for a block that no peer gives, if it is or was stranded.
+func (m *machine) Obtain(name string) bool {
+	if m.replica.Obtain(name) {
+		return true
+	}
+	c := m.Catalog()
+	copies := slices.Concat(c.Stranded, slices.DeleteFunc(slices.Clone(c.Copies), func(c catalog.Copy) bool { return !c.Reclaimed }))
+	i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name })
+	return i >= 0 && m.store.tier.Source("").Download(copies[i], m.store.host.FS, m.dir, m.store.host.Scheduler, m.stopped) == nil
+}
+
+// coldGroup is the cold.Group of a machine.
+type coldGroup struct {
+	*machine
+	*recovery.Replica
+}

@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/hot"
+)
+
+// A group that was rebuilt takes back what its lost history left in the bucket. Until it has, no read of that time may
+// pass for whole.
+
+var errReclaiming = rpc.Errorf(rpc.Unavailable, "the group was rebuilt, and is taking the points of that time back from the cold store")
+
+// Replica is the part of recovery that belongs to one open state machine.
+type Replica struct {
+	*Service
+	replica *consensus.Replica
+	engine  *hot.Engine
+
+	expected   expected
+	undeclared atomic.Pointer[cluster.Gap]     // what a stranded copy has left
+	mending    atomic.Pointer[cluster.Mending] // see announceMending
+}
+
+// NewReplica returns the Replica for a state machine that has opened an engine.
+func (s *Service) NewReplica(r *consensus.Replica, engine *hot.Engine) *Replica {
+	return &Replica{Service: s, replica: r, engine: engine}
+}
+
+func (m *Replica) group() *cluster.Group { return &m.agent.View().Groups[m.replica.Group] }
+
+// Searching reports whether the group has yet to look for its lost history.
+func (m *Replica) Searching(c *catalog.Catalog) bool {
+	return m.agent.View().Settings.ColdURL != "" && c.SurvivedAt(m.group().RebuiltAt) != nil
+}
+
+// Whole fails if the snapshot may lack selected points that are on their way back, unless the answer will say so.
+func (m *Replica) Whole(snap *hot.Snapshot, sel point.Selector) error {
+	g, c := m.group(), snap.Catalog()
+	awaited := m.Searching(c) && sel.From < g.RebuiltAt || c.StrandedIn(sel.From, sel.To) || snap.Lacks(sel.From, sel.To)
+	// A gap in the log has the time of all that the lost history stored. One that a single copy left does not.
+	declared := g.ReckonedAt >= g.RebuiltAt && slices.ContainsFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.Shown.Index != 0 || len(gap.GivenUp) > 0 })
+	if awaited && !declared {
+		return errReclaiming
+	}
+	return nil
+}
+
+// AddClosed implements cold.Group.
+func (m *Replica) AddClosed(points *batch.Points) ([]point.Outcome, error) {
+	snap := m.engine.Snapshot()
+	if snap.Catalog() == nil {
+		return nil, hot.ErrClosed
+	}
+	defer snap.Release()
+	outcomes := slices.Repeat([]point.Outcome{point.TooOld}, points.Len())
+	closed, err := m.compare(snap, points, outcomes)
+	if err != nil {
+		return nil, err
+	}
+	return outcomes, closed.Add(!m.agent.View().HasRoom(m.group()))
+}
+
+// Accounts implements cold.Group.
+func (m *Replica) Accounts(echo cluster.Echo) bool { return m.replica.Accounts(echo) }
+
+// Heed implements cold.Group. The replica's refusal has the loss declared.
+func (m *Replica) Heed(echo cluster.Echo) { _ = m.replica.Admit(echo, false) }
+
+// Declare implements cold.Group. The node's reports take the gap to control.
+func (m *Replica) Declare(gap cluster.Gap) bool {
+	m.undeclared.Store(&gap)
+	return m.group().Knows(gap.ID)
+}
+
+// Describe adds to a leader's report the gap that waits to be declared, if the log has none of its own to show.
+func (m *Replica) Describe(replica *cluster.ReplicaReport) {
+	switch gap := m.undeclared.Load(); {
+	case gap == nil:
+	case m.group().Knows(gap.ID):
+		m.undeclared.CompareAndSwap(gap, nil)
+	case replica.Lacks.ID == 0:
+		replica.Lacks = *gap
+	}
+	// Nothing goes cold past the start of a gap. So a cold tier that reaches further is the lost history's, which had it whole.
+	if gaps, below := m.group().Gaps, m.engine.Catalog().Below; replica.Lacks.ID == 0 && m.agent.View().Format >= cluster.Format2 &&
+		len(gaps) > 0 && len(gaps[0].GivenUp) > 0 && gaps[0].From < min(below, gaps[0].Until-1) {
+		replica.Reclaimed = cluster.Reclaimed{Loss: gaps[0].ID, Below: below}
+	}
+	replica.Mending = m.mending.Load()
+}
