@@ -46,6 +46,10 @@ type Extent struct {
 	RetainedFrom time.Time
 	// Since is set if the question silent had to judge by an earlier time than it was given, the start of a cold bucket.
 	Since time.Time
+	// LookedBackTo is set if the question latest, silent or meters was given no from. Meters with no point since then are left out.
+	LookedBackTo time.Time
+	// FirstStep is set if the step is a duration of a week or more. It is when the first step of the range begins.
+	FirstStep time.Time
 	// Next is set if a limit cut a listing. As the parameter after, it asks for the next page.
 	Next string
 }
@@ -55,6 +59,8 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	var end struct {
 		From, To, Since json.RawMessage
 		RetainedFrom    json.RawMessage `json:"retained_from"`
+		LookedBackTo    json.RawMessage `json:"looked_back_to"`
+		FirstStep       json.RawMessage `json:"first_step"`
 		Lost            []struct {
 			Start, End  string
 			From, Until json.RawMessage
@@ -77,7 +83,7 @@ func readEnding(in io.Reader, unit Precision) (Extent, error) {
 	}
 	return Extent{
 		From: unit.instant(end.From), To: unit.instant(end.To), RetainedFrom: unit.instant(end.RetainedFrom),
-		Since: unit.instant(end.Since), Next: end.Next,
+		Since: unit.instant(end.Since), LookedBackTo: unit.instant(end.LookedBackTo), FirstStep: unit.instant(end.FirstStep), Next: end.Next,
 	}, nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -20,15 +21,32 @@ type Query struct {
 	Meters   []string
 	Prefix   string
 	From, To time.Time
-	// Step makes Aggregate return a row for each step instead of one in all.
+	// Step makes Aggregate return a row for each step instead of one in all. Steps are counted from the Unix epoch,
+	// which was a Thursday.
 	Step time.Duration
+	// Period, in place of Step, makes it return a row for each local day, week, month or year.
+	Period Period
+	// Zone is the IANA time zone of those periods, such as Europe/Berlin. The default is UTC.
+	Zone string
 	// ByMeter makes Aggregate keep the meters apart.
 	ByMeter bool
 	// Fields makes Aggregate compute only these.
 	Fields []string
 }
 
-// Values spells the query as the parameters of a request, with times in nanoseconds.
+// Period is a step of the local calendar.
+type Period string
+
+// The periods. A Week begins on Monday.
+const (
+	Day   Period = "day"
+	Week  Period = "week"
+	Month Period = "month"
+	Year  Period = "year"
+)
+
+// Values spells the query as the parameters of a request, with times in nanoseconds. A router refuses those that the
+// question does not take, such as a Step for "latest".
 func (q Query) Values() url.Values {
 	values := url.Values{}
 	if len(q.Meters) > 0 {
@@ -44,6 +62,12 @@ func (q Query) Values() url.Values {
 	}
 	if q.Step != 0 {
 		values.Set("step", q.Step.String())
+	}
+	if q.Period != "" {
+		values.Add("step", string(q.Period))
+	}
+	if q.Zone != "" {
+		values.Set("tz", q.Zone)
 	}
 	if len(q.Fields) > 0 {
 		values["field"] = q.Fields
@@ -79,9 +103,9 @@ type Field struct {
 func (f Field) Mean() float64 { return f.Sum / float64(f.Count) }
 
 // Readings returns the chosen points, ordered by meter and then by time. Cold
-// data comes as summaries.
+// data comes as summaries. It uses only the query's meters and range.
 func (c *Client) Readings(ctx context.Context, q Query) (*Rows, error) {
-	return c.Ask(ctx, "readings", q.Values())
+	return c.Ask(ctx, "readings", Query{Meters: q.Meters, Prefix: q.Prefix, From: q.From, To: q.To}.Values())
 }
 
 // Aggregate returns summaries of the chosen points.
@@ -157,11 +181,11 @@ func copyUpTo(out io.Writer, in io.Reader, mark []byte) (io.Reader, error) {
 	}
 }
 
-// ask puts a question with one parameter added.
+// ask puts a question with one parameter added. If the caller gave that another value, the router refuses the pair.
 func (c *Client) ask(ctx context.Context, question string, parameters url.Values, name, value string) (io.ReadCloser, error) {
 	form := url.Values{}
 	maps.Copy(form, parameters)
-	form.Set(name, value)
+	form[name] = append(slices.Clip(form[name]), value)
 	resp, err := c.open(ctx, request{
 		method: http.MethodPost, path: "/v1/" + question,
 		contentType: "application/x-www-form-urlencoded", body: []byte(form.Encode()), patience: patienceFor(form.Get("timeout")),

@@ -64,7 +64,7 @@ func TestWriteThenQuery(t *testing.T) {
 	for _, format := range []string{"table", "csv", "json"} {
 		expect(t, "query meters --prefix n --format "+format+url, "", 0, "n999")
 	}
-	if ids := expect(t, "query meters --prefix n --format parquet"+url, "", 0); parquet.NewReader(strings.NewReader(ids)).NumRows() != 2500 {
+	if ids := expect(t, "query meters --from 1h --prefix n --format parquet"+url, "", 0); parquet.NewReader(strings.NewReader(ids)).NumRows() != 2500 {
 		t.Error("a listing in Parquet lacks ids")
 	}
 }

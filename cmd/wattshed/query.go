@@ -31,7 +31,7 @@ var questions = []question{
 	{"silent", "Print the last reading of meters that have stopped reporting", "--prefix north/ --since 10m", []string{"since", "limit", "after"}, ""},
 	{"meters", "List meter ids", "--prefix north/ --limit 20", []string{"limit", "after"}, ""},
 	{"band", "Print the meters whose values left a band", "--prefix north/ --field voltage --min 207 --max 253", []string{"field", "min", "max", "step"}, "1h"},
-	{"top", "Rank meters by a field", "--prefix north/ --field load --rank max --n 5", []string{"field", "rank", "order", "n"}, "1h"},
+	{"top", "Rank meters by a field", "--prefix north/ --field load --rank max --n 5", []string{"field", "rank", "order", "n", "step"}, "1h"},
 }
 
 var parameterHelp = map[string]string{
@@ -39,8 +39,8 @@ var parameterHelp = map[string]string{
 	"to":      "end of the range, which is left out; a `time` like --from",
 	"since":   "a meter is silent if it has no reading from this `time` on",
 	"timeout": "longest `duration` that the router spends on the answer",
-	"step":    "one row for each `step`: a duration such as 15m, or day or month",
-	"tz":      "time `zone` of dates, days and months, and of the times in a table or workbook, such as Europe/Berlin",
+	"step":    "one row for each `step`: a duration such as 15m, or the local day, week, month or year",
+	"tz":      "time `zone` of dates and local steps, and of the times in a table or workbook, such as Europe/Berlin",
 	"by":      "`meter` keeps the meters apart",
 	"limit":   "most meters to print, a `number`",
 	"after":   "start after this `id`",
@@ -53,6 +53,23 @@ var parameterHelp = map[string]string{
 }
 
 var queryFormats = []string{"table", "csv", "json", "parquet", "xlsx"}
+
+// singleValue is a string flag that refuses a second value, where pflag's own would keep only the last.
+type singleValue struct {
+	text  string
+	given bool
+}
+
+func (v *singleValue) Type() string   { return "string" }
+func (v *singleValue) String() string { return v.text }
+
+func (v *singleValue) Set(text string) error {
+	if v.given && text != v.text {
+		return fmt.Errorf("it takes one value, and was already given %q", v.text)
+	}
+	v.text, v.given = text, true
+	return nil
+}
 
 func newQueryCommand() *cobra.Command {
 	cmd := newQuestionCommand(questions[0])
@@ -70,13 +87,13 @@ func newQuestionCommand(q question) *cobra.Command {
 	cmd := &cobra.Command{Use: q.name, Short: q.short, Args: noArguments, Example: "  wattshed query " + q.name + " " + q.example}
 	flags := cmd.Flags()
 	flags.StringArray("meter", nil, "`id` of a meter; may be repeated")
-	flags.String("prefix", "", "choose the meters whose ids start with this `text`; '' chooses all")
-	flags.String("from", q.from, parameterHelp["from"])
+	flags.Var(new(singleValue), "prefix", "choose the meters whose ids start with this `text`; '' chooses all")
+	flags.Var(&singleValue{text: q.from}, "from", parameterHelp["from"])
 	for _, name := range append([]string{"to", "tz", "timeout"}, q.parameters...) {
 		if name == "field" {
 			flags.StringSlice(name, nil, parameterHelp[name])
 		} else {
-			flags.String(name, "", parameterHelp[name])
+			flags.Var(new(singleValue), name, parameterHelp[name])
 		}
 	}
 	format := flags.String("format", "", "table, csv, json, parquet or xlsx (default from the --output's ending, else table)")

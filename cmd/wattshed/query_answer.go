@@ -17,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/client"
 	"github.com/veltra-grid/wattshed/internal/command/export"
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/server/api"
 )
 
 // queryRequest is a question as the flags put it.
@@ -30,13 +31,13 @@ type queryRequest struct {
 
 // stepsNeedZone reports whether the zone bears on where steps begin. The router then obeys it, or says that it cannot.
 func (r *queryRequest) stepsNeedZone() bool {
-	var step duration
-	if text := r.parameters.Get("step"); step.Set(text) != nil || step == 0 {
-		return text != ""
+	step, err := api.ParseSpan(r.parameters.Get("step"))
+	if err != nil || step <= 0 {
+		return r.parameters.Get("step") != ""
 	}
 	shifts := func(t time.Time) bool {
 		_, offset := t.In(r.zone).Zone()
-		return time.Duration(offset)*time.Second%time.Duration(step) != 0
+		return time.Duration(offset)*time.Second%step != 0
 	}
 	for t := r.times["from"]; !t.IsZero() && t.Before(r.times["to"]); {
 		if shifts(t) {
@@ -53,12 +54,12 @@ func (r *queryRequest) stepsNeedZone() bool {
 }
 
 // answer writes the answer, and says on standard error how it differs from what was asked.
-func (r *queryRequest) answer(cmd *cobra.Command, api *client.Client, out io.Writer) error {
+func (r *queryRequest) answer(cmd *cobra.Command, router *client.Client, out io.Writer) error {
 	write := r.export
 	if r.format == "table" || r.format == "xlsx" {
 		write = r.spell
 	}
-	extent, err := write(cmd.Context(), api, out)
+	extent, err := write(cmd.Context(), router, out)
 	if err != nil {
 		return err
 	}
@@ -72,6 +73,13 @@ func (r *queryRequest) answer(cmd *cobra.Command, api *client.Client, out io.Wri
 	if !extent.Since.IsZero() {
 		cmd.PrintErrf("These meters have been silent since %s, which is earlier than was asked: old data comes in whole buckets.\n", local(extent.Since))
 	}
+	if !extent.LookedBackTo.IsZero() {
+		cmd.PrintErrf("Looked back to %s, the start of the hot retention. Give --from to include meters that were last heard earlier.\n", local(extent.LookedBackTo))
+	}
+	if first := extent.FirstStep; !first.IsZero() {
+		cmd.PrintErrf("Steps of %s are counted from 1970, so the first begins on %s %s. --step week begins on Monday, month on the 1st, and year on 1 January.\n",
+			r.parameters.Get("step"), first.In(r.zone).Weekday(), local(first))
+	}
 	if extent.Next != "" {
 		cmd.PrintErrf("There are more meters; continue with --after %q.\n", extent.Next)
 	}
@@ -79,24 +87,24 @@ func (r *queryRequest) answer(cmd *cobra.Command, api *client.Client, out io.Wri
 }
 
 // export copies a format that the router spells.
-func (r *queryRequest) export(ctx context.Context, api *client.Client, out io.Writer) (client.Extent, error) {
+func (r *queryRequest) export(ctx context.Context, router *client.Client, out io.Writer) (client.Extent, error) {
 	for name, t := range r.times {
 		r.parameters.Set(name, t.UTC().Format(time.RFC3339Nano))
 	}
 	r.parameters.Set("format", r.format)
-	return api.ExportWithExtent(ctx, out, r.question, r.parameters)
+	return router.ExportWithExtent(ctx, out, r.question, r.parameters)
 }
 
 // spell writes a format that is made from rows.
-func (r *queryRequest) spell(ctx context.Context, api *client.Client, out io.Writer) (client.Extent, error) {
+func (r *queryRequest) spell(ctx context.Context, router *client.Client, out io.Writer) (client.Extent, error) {
 	for name, t := range r.times {
 		r.parameters.Set(name, strconv.FormatInt(t.UnixNano(), 10))
 	}
-	columns, err := r.columns(ctx, api)
+	columns, err := r.columns(ctx, router)
 	if err != nil {
 		return client.Extent{}, err
 	}
-	rows, err := api.Ask(ctx, r.question, r.parameters)
+	rows, err := router.Ask(ctx, r.question, r.parameters)
 	if err != nil {
 		return client.Extent{}, err
 	}
@@ -110,19 +118,19 @@ func (r *queryRequest) spell(ctx context.Context, api *client.Client, out io.Wri
 }
 
 // columns returns the fields that the answer has, which is none in a listing of ids.
-func (r *queryRequest) columns(ctx context.Context, api *client.Client) ([]string, error) {
+func (r *queryRequest) columns(ctx context.Context, router *client.Client) ([]string, error) {
 	if r.question == "meters" {
 		return nil, nil
 	}
-	settings, err := clusterSettings(ctx, api)
+	settings, err := clusterSettings(ctx, router)
 	if chosen := r.parameters["field"]; r.question == "aggregate" && len(chosen) > 0 {
 		return slices.DeleteFunc(settings.Fields, func(name string) bool { return !slices.Contains(chosen, name) }), err
 	}
 	return settings.Fields, err
 }
 
-func clusterSettings(ctx context.Context, api *client.Client) (settings cluster.Settings, err error) {
-	err = api.Call(ctx, http.MethodGet, "/v1/settings", nil, &settings)
+func clusterSettings(ctx context.Context, router *client.Client) (settings cluster.Settings, err error) {
+	err = router.Call(ctx, http.MethodGet, "/v1/settings", nil, &settings)
 	return settings, err
 }
 

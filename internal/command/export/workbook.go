@@ -228,6 +228,7 @@ func (b *book) describe(extent client.Extent) {
 	for _, fact := range [][]string{
 		{"zone of the times", b.zone.String()}, {"exact from", spell(extent.From)}, {"exact to", spell(extent.To)},
 		{"expired before", spell(extent.RetainedFrom)}, {"silent since", spell(extent.Since)}, {"more meters after", extent.Next},
+		{"leaves out meters last heard before", spell(extent.LookedBackTo)}, {"first step begins", spell(extent.FirstStep)},
 	} {
 		if fact[1] != "" {
 			b.textRow(fact...)

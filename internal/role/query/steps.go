@@ -84,15 +84,26 @@ type Period uint8
 
 // The periods. The zero Period is none.
 const (
-	Day Period = iota + 1
+	Day  Period = iota + 1
+	Week        // from Monday
 	Month
+	Year
 )
 
-// calendarSteps returns the local days or months that cover [from, to).
+// calendarSteps returns the local periods that cover [from, to).
 func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
-	year, month, day := time.Unix(0, from).In(zone).Date()
-	if period == Month {
-		day = 1
+	local := time.Unix(0, from).In(zone)
+	year, month, day := local.Date()
+	months, days := 0, 0 // in one period
+	switch period {
+	case Day:
+		days = 1
+	case Week:
+		day, days = day-int(local.Weekday()+7-time.Monday)%7, 7
+	case Month:
+		day, months = 1, 1
+	case Year:
+		month, day, months = time.January, 1, 12
 	}
 	var bounds []int64
 	for end := time.Unix(0, math.MaxInt64); len(bounds) < 2 || bounds[len(bounds)-1] < to; {
@@ -101,11 +112,7 @@ func calendarSteps(period Period, zone *time.Location, from, to int64) steps {
 			bounds = append(bounds, math.MaxInt64)
 			break
 		}
-		if period == Month {
-			month++
-		} else {
-			day++
-		}
+		month, day = month+time.Month(months), day+days
 		bounds = append(bounds, start.UnixNano())
 	}
 	// A zone that crossed the date line skipped a day.

@@ -2,9 +2,6 @@ package api
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"time"
 
@@ -26,9 +23,24 @@ var statusOfCode = map[rpc.Code]int{
 }
 
 // answerJSON serves a call whose answer is one JSON value. An error's rpc code decides its status,
-// and one with no final code asks for a retry.
+// and one with no final code asks for a retry. A GET or DELETE must have no body.
 func answerJSON(success int, call func(*http.Request) (any, error)) http.HandlerFunc {
-	return answerLargeJSON(success, maxJSONBytes, call)
+	return answerLargeJSON(success, maxJSONBytes, func(r *http.Request) (any, error) {
+		if r.Method == http.MethodGet || r.Method == http.MethodDelete {
+			return withoutBody(call)(r)
+		}
+		return call(r)
+	})
+}
+
+// withoutBody makes a call refuse a body, which it would not read.
+func withoutBody(call func(*http.Request) (any, error)) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		if err := refuseBody(r); err != nil {
+			return nil, err
+		}
+		return call(r)
+	}
 }
 
 // answerLargeJSON is answerJSON for a request with a limit of its own.
@@ -53,23 +65,4 @@ func invalid(err error) error {
 		return nil
 	}
 	return rpc.Errorf(rpc.Invalid, "%v", err)
-}
-
-// readJSON refuses unknown keys, so that a misspelt one cannot change what a request means.
-func readJSON(r *http.Request, into any) error {
-	decoder := json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(into)
-	if err == nil {
-		if _, end := decoder.Token(); !errors.Is(end, io.EOF) {
-			err = errors.New("more follows the first value")
-		}
-	}
-	if large, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return rpc.Errorf(rpc.Invalid, "the body must be one JSON object of at most %d MB", large.Limit>>20)
-	}
-	if err != nil {
-		return rpc.Errorf(rpc.Invalid, "the body must be one JSON object: %.200v", err)
-	}
-	return nil
 }

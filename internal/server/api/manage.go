@@ -19,7 +19,7 @@ func ManageRoutes(control Control) []Route {
 	m := manager{control}
 	return []Route{
 		{"POST /v1/init", auth.Admin, answerLargeJSON(http.StatusOK, rpc.MaxBodyBytes, m.form)},
-		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, m.retire)},
+		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, withoutBody(m.retire))},
 		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
 		{"GET /v1/fields", auth.Write, answerJSON(http.StatusOK, m.fields)},
 		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},

@@ -6,7 +6,9 @@ info:
     The HTTP interface of a Wattshed node. Operations tagged `router` or `store` need that role, and
     every node serves the others. On a cluster with credentials, `x-scope` is the scope that an
     operation's token must have. Every range is half-open. A GET of a read also takes its parameters
-    as a POST form.
+    as a POST form. An operation under /v1 answers 400 to a parameter or JSON key that it does not take, and
+    to two values where it uses one. Each accepts `precision`, which affects only those that list it, and the
+    credentials `u` and `p`.
 security: [{token: []}, {basic: []}]
 
 paths:
@@ -56,7 +58,7 @@ paths:
   /query:
     get: &influxQuery
       tags: [router]
-      summary: Accept the CREATE DATABASE that InfluxDB's collectors send, and do nothing
+      summary: Accept the CREATE DATABASE that InfluxDB's collectors send, and do nothing. Any other statement, or an option such as a retention, is a 400
       x-scope: write
       parameters: [{name: q, in: query, schema: {type: string}, example: CREATE DATABASE telegraf}]
       responses: *object
@@ -82,8 +84,8 @@ paths:
     post: *readings
   /v1/aggregate:
     parameters: [*meter, *prefix, *from, *to, *precision, *format, *ids, *end_mark, *timeout, *explain,
-      &step {name: step, in: query, description: "A duration, or day or month", schema: {type: string}, example: 5m},
-      &tz {name: tz, in: query, description: IANA zone of days and months, schema: {type: string, default: UTC}},
+      &step {name: step, in: query, description: "A duration, counted from the Unix epoch, or the local day, week (from Monday), month or year", schema: {type: string}, example: 5m},
+      &tz {name: tz, in: query, description: "IANA zone of days, weeks, months and years", schema: {type: string, default: UTC}},
       {name: field, in: query, description: Compute only these fields, explode: true, schema: {type: array, items: {type: string}}},
       {name: by, in: query, schema: {type: string, enum: [meter]}, example: meter}]
     get: &aggregate {tags: [router], summary: "Count, minimum, maximum and sum for each step", x-scope: read, responses: *rows}
@@ -118,7 +120,7 @@ paths:
     get: &meters {tags: [router], summary: The ids of the meters that have data, x-scope: read, responses: *rows}
     post: *meters
   /v1/replicas/{partition}/readings:
-    parameters: [{name: partition, in: path, required: true, schema: {type: integer}, example: 1}, *precision, *format]
+    parameters: [{name: partition, in: path, required: true, schema: {type: integer}, example: 1}, *precision, *format, *ids, *end_mark]
     get: &replica {tags: [store], summary: Every hot point that this store holds under one partition, x-scope: read, responses: *rows}
     post: *replica
 
@@ -373,8 +375,8 @@ components:
     format: {name: format, in: query, schema: {type: string, default: json, enum: [json, csv, parquet]}}
     end_mark: {name: end_mark, in: query, description: "Text to follow the answer, before a JSON answer with no rows that says whether it was whole", schema: {type: string}}
     ids: {name: ids, in: query, description: "In CSV, leave even an id that looks like a formula unguarded", schema: {type: string, enum: [exact]}}
-    timeout: {name: timeout, in: query, description: Deadline of the whole answer, schema: {type: string, default: 10m}}
-    explain: {name: explain, in: query, description: Say what was read, schema: {type: boolean}, example: true}
+    timeout: {name: timeout, in: query, description: "Deadline of the whole answer, at most 24h", schema: {type: string, default: 10m}}
+    explain: {name: explain, in: query, description: "Say what was read. It needs JSON, or an end_mark", schema: {type: boolean}, example: true}
 
   responses:
     Error:
@@ -426,6 +428,9 @@ components:
         from: &time {$ref: "#/components/schemas/Time"}
         to: *time
         retained_from: *time
+        since: {description: "In silent, the earlier time by which the meters had to be judged", oneOf: *times}
+        looked_back_to: {description: "In latest, silent and meters without `from`. A meter with no point since then is left out", oneOf: *times}
+        first_step: {description: "If `step` is a duration of a week or more, when the first step of the range begins", oneOf: *times}
         next: *text
         explain: {type: object}
         warnings: {type: array, items: *text}

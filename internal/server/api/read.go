@@ -121,7 +121,7 @@ func askMeters(reader *query.Reader, f *readForm) (*query.Answer, error) {
 
 func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 	since := f.time("since")
-	if !f.values.Has("from") && since <= reader.HotFrom() {
+	if f.text("from") == "" && since <= reader.HotFrom() {
 		f.fail("since is older than the hot retention, so give from too: how far back to look for meters")
 	}
 	return latest(reader, f, math.MaxInt, func(a *query.Answer) { a.KeepSilent(since) })
@@ -130,6 +130,10 @@ func askSilent(reader *query.Reader, f *readForm) (*query.Answer, error) {
 // latest answers with the last row of each meter, narrowed if narrow is set, and then paged.
 func latest(reader *query.Reader, f *readForm, limit int, narrow func(*query.Answer)) (*query.Answer, error) {
 	q := f.query(f.timeOr("from", reader.HotFrom()), f.timeOr("to", math.MaxInt64))
+	f.defaultFrom = f.text("from") == ""
+	if f.defaultFrom && q.To < q.From {
+		f.fail("to is older than the hot retention, so give from too: how far back to look for meters")
+	}
 	if f.text("limit") == "all" {
 		limit = math.MaxInt
 	} else {

@@ -47,10 +47,14 @@ func newFormGate(view func() *cluster.View) formGate {
 
 // routes serves a path by GET and POST. The handler finds the parameters in the request's Form, and refuse spells a failure.
 func (g formGate) routes(path string, refuse func(http.ResponseWriter, error), handler http.HandlerFunc) []Route {
+	known, isStrict := formParameters[path]
 	admit := func(w http.ResponseWriter, r *http.Request) {
 		held, err := g.parse(w, r)
 		if held > 0 {
 			defer g.memory.Release(held)
+		}
+		if err == nil && isStrict {
+			err = known.check(r.Form)
 		}
 		if err == nil {
 			// Until the router has joined, even the names of the fields are only the defaults.

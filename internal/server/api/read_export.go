@@ -17,7 +17,7 @@ func setExtentHeaders(header http.Header, form *readForm, answer *query.Answer) 
 	if answer.RetainedFrom != 0 {
 		set("Wattshed-Retained-From", answer.RetainedFrom)
 	}
-	for _, warning := range warningsOf(answer) {
+	for _, warning := range form.warnings(answer) {
 		header.Add("Wattshed-Warning", warning)
 	}
 }

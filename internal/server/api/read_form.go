@@ -36,6 +36,11 @@ type readForm struct {
 	exactIDs  bool   // leave ids in CSV as they are, even those that a spreadsheet would run
 	idsOnly   bool
 	explain   bool
+
+	// defaultFrom is set if a question about each meter's last row was given no from.
+	defaultFrom bool
+	// step is the width of an aggregate's steps, unless they follow the calendar.
+	step time.Duration
 }
 
 // formOf returns the parameters of a request that a formGate has admitted.
@@ -53,6 +58,9 @@ func newReadForm(r *http.Request, fields []string) *readForm {
 	f.format, f.endMark = f.choice("format", "json", "csv", "parquet"), f.text("end_mark")
 	f.exactIDs = f.choice("ids", "text", "exact") == "exact"
 	f.explain = f.choice("explain", "false", "true") == "true"
+	if f.explain && f.format != "json" && f.endMark == "" {
+		f.fail("explain=true needs format=json, or an end_mark after which it can be told")
+	}
 	return f
 }
 
@@ -64,9 +72,8 @@ func (f *readForm) fail(message string) {
 
 // text returns a parameter that may be given only once.
 func (f *readForm) text(name string) string {
-	given := f.values[name]
-	if slices.ContainsFunc(given, func(text string) bool { return text != given[0] }) {
-		f.fail(name + " is given more than once")
+	if differ(f.values[name]) {
+		f.fail(givenTwice(name))
 	}
 	return f.values.Get(name)
 }
@@ -98,8 +105,8 @@ func (f *readForm) timeOr(name string, fallback int64) int64 {
 	return f.time(name)
 }
 
-// parseSpan reads a duration in Go's spelling or in Prometheus's, which has days and weeks.
-func parseSpan(text string) (time.Duration, error) {
+// ParseSpan reads a duration in Go's spelling or in Prometheus's, which has days and weeks.
+func ParseSpan(text string) (time.Duration, error) {
 	if d, err := model.ParseDuration(text); err == nil {
 		return time.Duration(d), nil
 	}
@@ -112,7 +119,7 @@ func (f *readForm) duration(name, examples string) time.Duration {
 	if text == "" {
 		return 0
 	}
-	d, err := parseSpan(text)
+	d, err := ParseSpan(text)
 	if err != nil || d <= 0 {
 		f.fail(fmt.Sprintf("%s=%.40q is not a positive duration such as %s", name, text, examples))
 	}
@@ -165,7 +172,10 @@ func (f *readForm) skippedFields() point.FieldSet {
 
 // query returns the chosen meters over the range.
 func (f *readForm) query(from, to int64) query.Query {
-	q := query.Query{Timeout: min(f.duration("timeout", "30s"), maxReadTimeout)}
+	q := query.Query{Timeout: f.duration("timeout", "30s")}
+	if q.Timeout > maxReadTimeout {
+		f.fail(fmt.Sprintf("timeout is over the limit of %v", model.Duration(maxReadTimeout)))
+	}
 	q.Meters, q.Keys, q.From, q.To = f.values["meter"], point.PrefixRange(f.text("prefix")), from, to
 	if f.values.Has("prefix") == (len(q.Meters) > 0) {
 		f.fail("choose meters either by meter=ID, which may be repeated, or by prefix=P, which may be empty")
@@ -183,14 +193,15 @@ func (f *readForm) query(from, to int64) query.Query {
 	return q
 }
 
-var periods = map[string]query.Period{"day": query.Day, "month": query.Month}
+var periods = map[string]query.Period{"day": query.Day, "week": query.Week, "month": query.Month, "year": query.Year}
 
 func (f *readForm) grouping() query.Grouping {
 	g, zone := query.Grouping{Period: periods[f.text("step")]}, f.text("tz")
 	if g.Period == 0 {
-		g.Step = f.duration("step", "15m, or day or month")
+		g.Step = f.duration("step", "15m, or day, week, month or year")
+		f.step = g.Step
 		if zone != "" {
-			f.fail("tz applies only to step=day and step=month; other steps are aligned to the Unix epoch")
+			f.fail("tz applies only to step=day, week, month and year; other steps are aligned to the Unix epoch")
 		}
 		return g
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -126,34 +125,25 @@ func (j *jsonFormat) end(dst []byte, err error) []byte {
 	if a.SilentSince != 0 {
 		dst = p.appendTime(append(dst, `,"since":`...), a.SilentSince)
 	}
+	if j.form.defaultFrom {
+		dst = p.appendTime(append(dst, `,"looked_back_to":`...), a.From)
+	}
+	if start, long := j.form.firstLongStep(a); long {
+		dst = p.appendTime(append(dst, `,"first_step":`...), start)
+	}
 	if a.More {
 		dst = appendJSONText(append(dst, `,"next":`...), j.meter)
 	}
 	if j.form.explain {
 		dst = appendJSON(append(dst, `,"explain":`...), a.Explain())
 	}
-	if warnings := warningsOf(a); len(warnings) > 0 {
+	if warnings := j.form.warnings(a); len(warnings) > 0 {
 		dst = appendJSON(append(dst, `,"warnings":`...), warnings)
 	}
 	if lost != nil {
 		return append(j.appendLost(dst, lost), `,"complete":false}`+"\n"...)
 	}
 	return append(dst, `,"complete":true}`+"\n"...)
-}
-
-// warningsOf says in words how the range of an answer differs from the one that was asked for.
-func warningsOf(a *query.Answer) (warnings []string) {
-	if a.SilentSince != 0 {
-		warnings = append(warnings, "since lies in a cold bucket, so these are the meters that have been silent since its start, "+
-			time.Unix(0, a.SilentSince).UTC().Format(time.RFC3339Nano))
-	}
-	if a.Widened {
-		warnings = append(warnings, "the range was widened to whole cold buckets; from and to are those of the answer")
-	}
-	if a.RetainedFrom != 0 {
-		warnings = append(warnings, "the range reaches past the cold retention; points before retained_from have expired")
-	}
-	return warnings
 }
 
 func (j *jsonFormat) appendLost(dst []byte, lost *query.LostError) []byte {

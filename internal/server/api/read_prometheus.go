@@ -116,7 +116,7 @@ func (f *readForm) promDuration(name string, fallback time.Duration) time.Durati
 	if text == "" && fallback != 0 {
 		return fallback
 	}
-	d, _ := parseSpan(text)
+	d, _ := ParseSpan(text)
 	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 && seconds < float64(maxPromSeconds) {
 		d = time.Duration(math.Round(seconds*1000)) * time.Millisecond
 	}
@@ -171,8 +171,8 @@ func (p *promAPI) listing(f *readForm) promql.Listing {
 
 const truncatedWarning = "results truncated due to limit"
 
-// sendListing answers with what list returns for the form.
-func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, list func(context.Context, promql.Listing) ([]T, error)) error {
+// sendListing answers with what list returns for the form. A listing of meters says how far back it looked, unless start said so.
+func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, ofMeters bool, list func(context.Context, promql.Listing) ([]T, error)) error {
 	listing := p.listing(f)
 	if f.err != nil {
 		return f.err
@@ -183,6 +183,9 @@ func sendListing[T any](p *promAPI, w http.ResponseWriter, f *readForm, list fun
 		answer.Warnings = []string{promql.LostWarning(lost)}
 	} else if err != nil {
 		return err
+	}
+	if ofMeters && f.text("start") == "" {
+		answer.Warnings = append(answer.Warnings, lookedBackWarning(listing.From, "start"))
 	}
 	if len(items) > listing.Limit {
 		answer.Data, answer.Warnings = items[:listing.Limit], append(answer.Warnings, truncatedWarning)
@@ -199,21 +202,21 @@ func (p *promAPI) series(w http.ResponseWriter, _ *http.Request, f *readForm) er
 	if !f.values.Has("match[]") {
 		f.fail("match[] is missing")
 	}
-	return sendListing(p, w, f, p.engine.Series)
+	return sendListing(p, w, f, true, p.engine.Series)
 }
 
 func (p *promAPI) labelNames(w http.ResponseWriter, _ *http.Request, f *readForm) error {
-	return sendListing(p, w, f, constantList(model.MetricNameLabel, promql.MeterLabel))
+	return sendListing(p, w, f, false, constantList(model.MetricNameLabel, promql.MeterLabel))
 }
 
 func (p *promAPI) labelValues(w http.ResponseWriter, r *http.Request, f *readForm) error {
 	switch r.PathValue("name") {
 	case promql.MeterLabel:
-		return sendListing(p, w, f, p.engine.Meters)
+		return sendListing(p, w, f, true, p.engine.Meters)
 	case model.MetricNameLabel:
-		return sendListing(p, w, f, p.engine.Fields)
+		return sendListing(p, w, f, false, p.engine.Fields)
 	}
-	return sendListing(p, w, f, constantList())
+	return sendListing(p, w, f, false, constantList())
 }
 
 func (p *promAPI) metadata(w http.ResponseWriter, r *http.Request, f *readForm) error {

@@ -82,7 +82,8 @@ func TestAnswersHaveThePublishedShape(t *testing.T) {
 		cold  = `{"meter":"007","time":60,"end":120,"count":2,"voltage":{"count":2,"min":228.9,"max":230.1,"sum":459}}`
 		hot   = `{"meter":"007","time":610,"voltage":231,"load":-0.05,"temperature":21.5}`
 		odd   = `{"meter":"b\"\n","time":640,"voltage":200,"load":-0.0,"temperature":0.30000000000000004}`
-		ever  = `"from":600,"to":9223372036,`
+		ever  = `"from":600,"to":9223372036,"looked_back_to":600,`
+		back  = `"warnings":["this looked back only as far as the hot retention, to 1970-01-01T00:10:00Z; give from to include meters that were last heard earlier"],`
 		wider = `"warnings":["the range was widened to whole cold buckets; from and to are those of the answer"],`
 		ended = `"complete":true}`
 	)
@@ -102,11 +103,11 @@ func TestAnswersHaveThePublishedShape(t *testing.T) {
 		"/v1/band?prefix=&from=60&to=600&step=1m&field=voltage&min=229":     cold + `],"from":60,"to":600,`,
 		"/v1/band?prefix=&from=60&to=600&field=voltage&max=230.1":           `],"from":60,"to":600,`,
 		"/v1/top?prefix=&from=0&to=600&step=1m&field=voltage&n=1&order=asc": cold + `],"from":0,"to":600,`,
-		"/v1/latest?prefix=&limit=2":                                        hot + "," + odd + `],` + ever + `"next":"b\"\n",`,
+		"/v1/latest?prefix=&limit=2":                                        hot + "," + odd + `],` + ever + `"next":"b\"\n",` + back,
 		"/v1/latest?meter=007&from=0&to=600":                                cold + `],"from":0,"to":600,`,
-		"/v1/silent?prefix=&since=640":                                      hot + `],` + ever,
+		"/v1/silent?prefix=&since=640":                                      hot + `],` + ever + back,
 		"/v1/meters?prefix=&from=0&to=700&limit=2":                          `{"meter":"007"},{"meter":"a"}],"from":0,"to":700,"next":"a",`,
-		"/v1/meters?prefix=&after=a&limit=2":                                `{"meter":"b\"\n"},{"meter":"c"}],` + ever,
+		"/v1/meters?prefix=&after=a&limit=2":                                `{"meter":"b\"\n"},{"meter":"c"}],` + ever + back,
 		"/v1/replicas/1/readings?":                                          `{"meter":"007","time":70,"voltage":230.1},{"meter":"007","time":100,"voltage":228.9}],"from":0,"to":9223372036,`,
 	} {
 		status, body, _ := rig.ask(target + "&precision=s")
@@ -226,6 +227,7 @@ func TestAFailedReadNeverLooksWhole(t *testing.T) {
 func TestPrometheusAnswersHaveItsShape(t *testing.T) {
 	rig := newReadRig(t, fewReports())
 	const cut = `,"warnings":["results truncated due to limit"]`
+	const back = `,"warnings":["this looked back only as far as the hot retention, to 1970-01-01T00:10:00Z; give start to include meters that were last heard earlier"]`
 	for target, want := range map[string]string{
 		"query?query=1%2B1&time=4": `{"resultType":"scalar","result":[4,"2"]}`,
 		"query?query=temperature&time=700.5&limit=1": `{"resultType":"vector","result":[` +
@@ -238,8 +240,8 @@ func TestPrometheusAnswersHaveItsShape(t *testing.T) {
 		"label/__name__/values":                     `["load","temperature","voltage"]`,
 		"label/job/values":                          `[]`,
 		"label/meter/values?start=0&limit=2":        `["007","a"]` + cut,
-		`label/meter/values?match[]={meter=~"c|a"}`: `["c"]`,
-		`series?match[]=load{meter=~"0.*"}&match[]=load{meter="007"}`: `[{"__name__":"load","meter":"007"}]`,
+		`label/meter/values?match[]={meter=~"c|a"}`: `["c"]` + back,
+		`series?match[]=load{meter=~"0.*"}&match[]=load{meter="007"}`: `[{"__name__":"load","meter":"007"}]` + back,
 		"metadata?metric=load": `{"load":[{"help":"The load that each meter reports.","type":"gauge","unit":""}]}`,
 		"rules":                `{"groups":[]}`,
 	} {

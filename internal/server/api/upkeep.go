@@ -20,6 +20,6 @@ func UpkeepRoutes(control Control) []Route {
 	accept := func(r *http.Request) (any, error) { return struct{}{}, adminOf(control, r).AcceptClocks() }
 	return []Route{
 		{"POST /v1/maintenance", auth.Admin, answerJSON(http.StatusOK, maintain)},
-		{"POST /v1/clocks/accept", auth.Admin, answerJSON(http.StatusOK, accept)},
+		{"POST /v1/clocks/accept", auth.Admin, answerJSON(http.StatusOK, withoutBody(accept))},
 	}
 }

@@ -1,7 +1,11 @@
 package api
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 )
 
@@ -27,14 +31,45 @@ func influxHealth(ready func() error) http.HandlerFunc {
 	}
 }
 
-// influxQuery lets CREATE DATABASE succeed. A cluster has one set of meters, and ignores database names.
-func influxQuery(w http.ResponseWriter, req *http.Request) {
-	const maxFormBytes = 64 << 10
-	req.Body = http.MaxBytesReader(w, req.Body, maxFormBytes)
-	words := strings.Fields(strings.ToUpper(req.FormValue("q")))
-	if len(words) < 3 || words[0] != "CREATE" || words[1] != "DATABASE" {
-		writeError(w, http.StatusBadRequest, "CREATE DATABASE is the only InfluxQL that Wattshed takes; read through /v1/readings and /v1/aggregate")
+// createDatabase matches one whole CREATE DATABASE statement, with no options, at the start of a text.
+var createDatabase = regexp.MustCompile(`(?i)^CREATE\s+DATABASE\s+(IF\s+NOT\s+EXISTS\s+)?("([^"\\]|\\.)*"|[^\s;"']+)\s*(;|$)`)
+
+// influxQuery lets CREATE DATABASE succeed, since a cluster has one set of meters and ignores database names. It refuses a
+// request that asks for anything else, even beside that.
+func influxQuery(w http.ResponseWriter, r *http.Request) {
+	const separators = "; \t\r\n"
+	statements, err := influxStatements(w, r)
+	if err != nil {
+		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	writeJSON(w, http.StatusOK, map[string]any{"results": []any{map[string]int{"statement_id": 0}}})
+	var results []map[string]int
+	for rest := strings.TrimLeft(statements, separators); rest != "" || len(results) == 0; {
+		statement := createDatabase.FindString(rest)
+		if statement == "" {
+			writeError(w, http.StatusBadRequest, fmt.Sprintf("%.80q was not run: CREATE DATABASE, with no options, is the only InfluxQL that Wattshed takes; "+
+				"read through /v1/readings and /v1/aggregate, and set retentions with `wattshed settings`", rest))
+			return
+		}
+		results = append(results, map[string]int{"statement_id": len(results)})
+		rest = strings.TrimLeft(rest[len(statement):], separators)
+	}
+	writeJSON(w, http.StatusOK, map[string]any{"results": results})
+}
+
+// influxStatements returns the parameter q. It fails if the request may have other statements elsewhere.
+func influxStatements(w http.ResponseWriter, r *http.Request) (string, error) {
+	const maxFormBytes = 64 << 10
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	err := cmp.Or(r.ParseForm(), r.ParseMultipartForm(maxFormBytes))
+	if errors.Is(err, http.ErrNotMultipart) {
+		err = refuseUnread(r.Body)
+	}
+	switch {
+	case err != nil:
+		return "", fmt.Errorf("the parameters cannot be read: %.200w", err)
+	case differ(r.Form["q"]) || r.MultipartForm != nil && len(r.MultipartForm.File) > 0:
+		return "", errors.New("q must be given once, and not as a file")
+	}
+	return r.Form.Get("q"), nil
 }

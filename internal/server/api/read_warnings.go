@@ -1,0 +1,51 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/role/query"
+)
+
+// longStep is the width from which a step is easily taken for one of the calendar.
+const longStep = 7 * 24 * time.Hour
+
+// firstLongStep returns when the first step of the answer's range begins, if the steps are long and of one width.
+func (f *readForm) firstLongStep(a *query.Answer) (start int64, long bool) {
+	if f.step < longStep {
+		return 0, false
+	}
+	return point.AlignDown(max(a.From, a.RetainedFrom, 0), int64(f.step)), true
+}
+
+// warnings says in words how an answer may differ from what its reader expects.
+func (f *readForm) warnings(a *query.Answer) (warnings []string) {
+	if a.SilentSince != 0 {
+		warnings = append(warnings, "since lies in a cold bucket, so these are the meters that have been silent since its start, "+spellTime(a.SilentSince))
+	}
+	if a.Widened {
+		warnings = append(warnings, "the range was widened to whole cold buckets; from and to are those of the answer")
+	}
+	if a.RetainedFrom != 0 {
+		warnings = append(warnings, "the range reaches past the cold retention; points before retained_from have expired")
+	}
+	if f.defaultFrom {
+		warnings = append(warnings, lookedBackWarning(a.From, "from"))
+	}
+	if start, long := f.firstLongStep(a); long {
+		warnings = append(warnings, fmt.Sprintf(
+			"steps of %v are counted from the Unix epoch, so the first begins on %s %s; step=week begins on Monday, month on the 1st, and year on 1 January",
+			model.Duration(f.step), time.Unix(0, start).UTC().Weekday(), spellTime(start)))
+	}
+	return warnings
+}
+
+// lookedBackWarning is for a listing of meters that was not given the parameter for its start.
+func lookedBackWarning(from int64, parameter string) string {
+	return fmt.Sprintf("this looked back only as far as the hot retention, to %s; give %s to include meters that were last heard earlier", spellTime(from), parameter)
+}
+
+func spellTime(nanos int64) string { return string(rfc3339.appendBareTime(nil, nanos)) }
