@@ -82,18 +82,16 @@ func (s *Store) askFormerGroups(w *write, questions map[timeline.GroupID][]int) 
 	}
 }
 
-// askGroup returns a group's answer about so many points, or nil. With no word from its leader, which may be gone or of an older
-// release, it takes that of the members that can answer. One may be behind, so a meter is known if any knows it.
+// askGroup returns a group's answer about so many points, or nil. With no word from its leader, which may be gone,
+// it takes that of the members that can answer. One may be behind, so a meter is known if any knows it.
 func (s *Store) askGroup(group timeline.GroupID, question []byte, points int, deadline sched.Deadline) (strangers []byte) {
 	view := s.agent.View()
-	if view.Format >= cluster.Format2 {
-		if answer := s.askUnlessSilent(askee{group: group}, question, deadline.Left()); len(answer) == points {
-			return answer
-		}
+	if answer := s.askUnlessSilent(askee{group: group}, question, deadline.Left()); len(answer) == points {
+		return answer
 	}
 	for _, m := range view.Groups[group].Members {
 		node := view.Node(m.Node)
-		if node.Format < cluster.Format2 || node.Down || deadline.Left() <= 0 {
+		if node.Down || deadline.Left() <= 0 {
 			continue
 		}
 		if answer := s.askUnlessSilent(askee{group, node.Addr}, question, deadline.Left()); len(answer) == points {

@@ -46,7 +46,7 @@ func (c *Catalog) ChangedFrom(floor int64) int64 {
 func Bodies(encoded []byte) ([]Block, [][]byte) {
 	var edit Edit
 	e, err := unwrap(encoded)
-	if err != nil || e.Version < formatVersion || json.Unmarshal(e.Body, &edit) != nil || edit.Kind != Add || len(edit.Bodies) != len(edit.Blocks) {
+	if err != nil || e.ofFirstRelease() || json.Unmarshal(e.Body, &edit) != nil || edit.Kind != Add || len(edit.Bodies) != len(edit.Blocks) {
 		return nil, nil
 	}
 	return edit.Blocks, edit.Bodies

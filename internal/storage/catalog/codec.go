@@ -6,12 +6,10 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// formatVersion is written under cluster format 1, and newestVersion from format 2 on. release.go reads the earlier ones.
-const formatVersion, newestVersion = 3, 4
+// formatVersion is the version that is written. legacy.go says how earlier ones are read.
+const formatVersion = 5
 
 // envelope carries a catalog or an edit as JSON, so that a person can read a manifest in the bucket.
 type envelope struct {
@@ -20,14 +18,8 @@ type envelope struct {
 	Body     json.RawMessage `json:"body"`
 }
 
-func (c *Catalog) format() cluster.Format { return c.Format }
-func (e *Edit) format() cluster.Format    { return e.Format }
-
-func wrap(body interface{ format() cluster.Format }) []byte {
+func wrap(body any) []byte {
 	inner, _ := json.Marshal(body) // It cannot fail on strings and integers.
-	if body.format() >= cluster.Format2 {
-		return wrapBytes(newestVersion, inner)
-	}
 	return wrapBytes(formatVersion, inner)
 }
 
@@ -39,8 +31,8 @@ func unwrap(encoded []byte) (e envelope, err error) {
 	switch err := json.Unmarshal(encoded, &e); {
 	case err != nil:
 		return e, err
-	case e.Version < 1 || e.Version > newestVersion:
-		return e, fmt.Errorf("it has format version %d, and this program reads up to version %d", e.Version, newestVersion)
+	case e.Version < 1 || e.Version > formatVersion:
+		return e, fmt.Errorf("it has format version %d, and this program reads up to version %d", e.Version, formatVersion)
 	case e.Checksum != xxhash.Sum64(e.Body):
 		return e, errors.New("it fails its checksum")
 	}
@@ -59,7 +51,7 @@ func Decode(encoded []byte) (*Catalog, error) {
 	e, err := unwrap(encoded)
 	switch {
 	case err != nil:
-	case e.Version < formatVersion:
+	case e.ofFirstRelease():
 		c, err = decodeOfRelease(e.Body)
 	default:
 		err = json.Unmarshal(e.Body, c)
@@ -88,7 +80,7 @@ func (c *Catalog) Apply(encoded []byte, floor int64) (next *Catalog, answer []by
 	var edit Edit
 	switch {
 	case err != nil:
-	case e.Version < formatVersion:
+	case e.ofFirstRelease():
 		next, err = c.afterOpOfRelease(e.Body)
 	default:
 		err = json.Unmarshal(e.Body, &edit)

@@ -145,7 +145,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 	case Damaged, Sound:
 		c.mark(e.Inputs, e.Kind == Damaged)
 		c.unmirror(e.Inputs)
-		if c.Format < cluster.Format2 {
+		if c.underFormat1() {
 			c.unstrand(e.Inputs)
 		}
 	case Absorb:
@@ -166,7 +166,7 @@ func (c *Catalog) change(e *Edit, floor int64) error {
 func (c *Catalog) announce(e *Edit) {
 	announced := c.Written != 0
 	c.Written = e.To
-	if c.Format >= cluster.Format2 {
+	if !c.underFormat1() {
 		stored, storedAt, moves := cmp.Or(e.Receipt.Echo.Stamp, c.Receipt.Echo.Stamp), c.Receipt.StoredAt, c.Receipt.Moves
 		// A copy applies its original's last entries again, but no leadership goes on at another site.
 		if stored.Reign != c.Receipt.Echo.Reign {
@@ -342,7 +342,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 		return ErrOvertaken
 	case lost == nil:
 		return nil
-	case !lost.Continues(*survived) && (c.Format < cluster.Format2 || !lost.Forgot(*survived)) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
+	case !lost.Continues(*survived) && (c.underFormat1() || !lost.Forgot(*survived)) || lost.Below < c.Below || lost.RetainedFrom < c.RetainedFrom:
 		return errors.New("the manifest does not continue the survivor's catalog")
 	case floor < lost.Below:
 		return ErrOvertaken // Time must be closed here before it is cold here. The floor follows cluster time, so it soon is.
@@ -356,7 +356,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Copies, c.Mirrored = nil, 0
 	c.strand(lost)
 	c.raiseBelow(lost.Below)
-	if c.Format >= cluster.Format2 {
+	if !c.underFormat1() {
 		c.inheritCopies()
 	}
 	return nil

@@ -35,10 +35,7 @@ func NewEditor(log Log, random uint64) *Editor { return &Editor{log, random | 1}
 // Propose returns the revision that an edit made. Its error is ErrOvertaken, or says what is wrong with the edit
 // or the log.
 func (ed *Editor) Propose(e Edit) (revision uint64, err error) {
-	e.Writer, e.RebuiltAt = ed.Writer, ed.RebuiltAt()
-	if format := ed.Format(); format >= cluster.Format2 {
-		e.Format = format
-	}
+	e.Writer, e.RebuiltAt, e.Format = ed.Writer, ed.RebuiltAt(), ed.Format()
 	answer, err := ed.Commit(wrap(&e))
 	var result outcome
 	if err == nil {

@@ -113,8 +113,6 @@ type Record struct {
 	Volumes int `json:"volumes,omitempty"`
 }
 
-func (*Record) format() cluster.Format { return cluster.Format2 }
-
 // Encode returns the bytes that DecodeRecord reads.
 func (r *Record) Encode() []byte { return wrap(r) }
 
@@ -126,8 +124,6 @@ type Volume struct {
 	Schemes []timeline.Scheme `json:"schemes"`
 }
 
-func (*Volume) format() cluster.Format { return cluster.Format2 }
-
 // Encode returns the bytes that DecodeVolume reads.
 func (v *Volume) Encode() []byte { return wrap(v) }
 
@@ -138,8 +134,6 @@ func DecodeVolume(encoded []byte) (*Volume, error) { return decodeBody[Volume](e
 type Loan struct {
 	Objects []string `json:"objects"`
 }
-
-func (*Loan) format() cluster.Format { return cluster.Format2 }
 
 // Encode returns the bytes that DecodeLoan reads.
 func (l *Loan) Encode() []byte { return wrap(l) }

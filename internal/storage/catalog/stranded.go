@@ -3,8 +3,6 @@ package catalog
 import (
 	"math"
 	"slices"
-
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
 // A group that is made again may lack blocks that its lost history had mirrored. Those copies are stranded. Once the group
@@ -34,7 +32,7 @@ func (c *Catalog) inheritCopies() {
 func (c *Catalog) settleStranded() {
 	if len(c.Stranded) > 0 {
 		c.Stranded = slices.DeleteFunc(slices.Clone(c.Stranded), func(s Copy) bool {
-			return s.To <= c.Below || c.live(s.Name) >= 0 || c.Format < cluster.Format2 && c.Entangles(s)
+			return s.To <= c.Below || c.live(s.Name) >= 0 || c.underFormat1() && c.Entangles(s)
 		})
 	}
 }
@@ -66,7 +64,7 @@ func (c *Catalog) StrandedFrom() int64 {
 func (c *Catalog) Reclaimable() (sets [][]Block) {
 	end := int64(math.MinInt64)
 	for _, s := range c.Stranded {
-		if c.Format >= cluster.Format2 {
+		if !c.underFormat1() {
 			if !c.Entangles(s) && !slices.ContainsFunc(c.Stranded, func(other Copy) bool { return other.overlaps(s.From, s.To) && other.Bytes > s.Bytes }) {
 				sets = append(sets, []Block{s.Block})
 			}
@@ -90,7 +88,7 @@ func (c *Catalog) reclaim(e *Edit) error {
 	c.Blocks, c.Copies = slices.Clone(c.Blocks), slices.Clone(c.Copies)
 	for _, s := range c.Stranded {
 		if slices.Contains(e.Blocks, s.Block) && c.live(s.Name) < 0 {
-			s.Uncounted, s.Reclaimed, s.Amended = s.Uncounted || s.From < c.Below, c.Format >= cluster.Format2, false
+			s.Uncounted, s.Reclaimed, s.Amended = s.Uncounted || s.From < c.Below, !c.underFormat1(), false
 			c.Blocks, c.Copies = append(c.Blocks, s.Block), append(c.Copies, s)
 		}
 	}

@@ -71,15 +71,9 @@ func (s *Service) salvageClosed(r *consensus.Replica, points *batch.Points, outc
 	if r.Damage(err) || err != nil {
 		return err
 	}
-	// Mirrored blocks may hold more than the copy, and come back most cheaply where the group has no layer. Format 1 would give them up.
+	// Mirrored blocks may hold more than the copy, and come back most cheaply where the group has no layer.
 	c, searching := snap.Catalog(), m.Searching(snap.Catalog())
 	heldBack, own := searching || len(c.Stranded) > 0, source&fromOwnGroup != 0
-	if s.agent.View().Format < cluster.Format2 {
-		if !own {
-			return nil
-		}
-		return closed.Add(heldBack)
-	}
 	from := int64(math.MaxInt64)
 	for i, outcome := range outcomes {
 		if outcome == point.TooOld && points.Times[i] >= c.Below {

@@ -90,7 +90,7 @@ func (m *Replica) Describe(replica *cluster.ReplicaReport) {
 		replica.Lacks = *gap
 	}
 	// Nothing goes cold past the start of a gap. So a cold tier that reaches further is the lost history's, which had it whole.
-	if gaps, below := m.group().Gaps, m.engine.Catalog().Below; replica.Lacks.ID == 0 && m.agent.View().Format >= cluster.Format2 &&
+	if gaps, below := m.group().Gaps, m.engine.Catalog().Below; replica.Lacks.ID == 0 &&
 		len(gaps) > 0 && len(gaps[0].GivenUp) > 0 && gaps[0].From < min(below, gaps[0].Until-1) {
 		replica.Reclaimed = cluster.Reclaimed{Loss: gaps[0].ID, Below: below}
 	}

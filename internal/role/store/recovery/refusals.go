@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -37,10 +36,6 @@ func refusalsOf(index uint64, data, outcomes []byte) entry.Refusals {
 // RecordRefusals has the group log the refusals of the entry that it has applied at an index, and tells then whether it has. Any
 // leader will do, since the entry is committed.
 func (m *Replica) RecordRefusals(index uint64, data, outcomes []byte, then func(recorded bool)) {
-	if m.agent.View().Format < cluster.Format2 {
-		then(true)
-		return
-	}
 	list := refusalsOf(index, data, outcomes).Encode()
 	m.rt.Go(func() {
 		// This store most likely leads, while a call would first try the leader that it last called.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -38,7 +37,7 @@ const (
 // The first byte of a request of salvage has flags that say where the points are from.
 const (
 	fromOwnGroup   = 1 << iota // only such a copy is followed by a gap in this group
-	fromCheckpoint             // so they were committed; from cluster format 2
+	fromCheckpoint             // so they were committed
 )
 
 var errUnsure = rpc.Errorf(rpc.Unsure, "the store is not yet sure of the scheme at a point's timestamp")
@@ -276,7 +275,7 @@ func (v *salvager) send(group timeline.GroupID) (err error) {
 	if group == v.group {
 		head[0] |= fromOwnGroup
 	}
-	if v.committed && v.agent.View().Format >= cluster.Format2 {
+	if v.committed {
 		head[0] |= fromCheckpoint
 	}
 	var outcomes []byte

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 )
@@ -46,7 +45,7 @@ func (s *Shelf) Unsaved(v *Version, time int64) bool {
 func (s *Shelf) planAmend(v *Version, hotFrom int64) *build {
 	c := v.Catalog
 	stack, taken := s.takeAmendments(c)
-	if len(stack) == 0 || c.Format < cluster.Format2 {
+	if len(stack) == 0 {
 		return nil
 	}
 	from, to := catalog.StackOf(stack[0], stack)

@@ -3,10 +3,18 @@ package catalog
 import (
 	"encoding/json"
 	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// The first release kept a catalog of the cold tier alone, in versions 1 and 2. This file reads those, and applies
+// underFormat1 reports whether all the catalog's edits so far were made before cluster format 2. A log of such edits must replay
+// as it was first applied, so they keep the rules of that time. Versions 3 and 4 need no other care, and are read as the present one.
+func (c *Catalog) underFormat1() bool { return c.Format < cluster.Format2 }
+
+// The first release kept a catalog of the cold tier alone, in versions 1 and 2. The rest of this file reads those, and applies
 // the ops that it left in the log. Its blocks enter the catalog later, by an ordinary Seal of the first leader's.
+
+func (e envelope) ofFirstRelease() bool { return e.Version <= 2 }
 
 type catalogOfRelease struct {
 	Catalog
