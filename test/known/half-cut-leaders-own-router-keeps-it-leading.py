@@ -2,7 +2,7 @@
 """A store that is also a router loses every link but the one to its group's spare, and the other routers refuse writes for over 10 s.
 
 Promise: "With default settings, one failed node or a rolling restart refuses no write, if the other routers have room."
-Cause: its own router still gets clients' writes, and any call to the node keeps its leaders from giving way (consensus/sought.go, host.calls).
+Cause: its own router still gets clients' writes, and any call to the node keeps its leaders from giving way (consensus/contender.go, host.calls).
 TRIGGER=0 cuts that last link too.
 """
 from rig import *

@@ -323,7 +323,7 @@ func (r *Replica) revive() bool {
 			if err == nil {
 				return true
 			}
-			if peers := r.peers(); errors.Is(err, ErrBorrowed) && len(peers) > 0 {
+			if peers := r.peerAddresses(); errors.Is(err, ErrBorrowed) && len(peers) > 0 {
 				err = errors.Join(err, r.takePeers(peers[attempt%len(peers)], cp.Index+1))
 			}
 		}

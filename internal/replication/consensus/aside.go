@@ -83,7 +83,7 @@ func (h *Host) serveAccount(_ string, req quarantine.AccountRequest) (a quaranti
 	defer r.mu.Unlock()
 	a = quarantine.Account{Lineage: r.lineage, Commit: r.hard.Commit, Floor: floor, Voters: 1, Revision: group.Revision}
 	for _, p := range r.followers() {
-		if !p.IsLearner && r.keepsUp(p) {
+		if !p.IsLearner && keepsUp(p, r.hard.Commit) {
 			a.Voters++
 		}
 	}

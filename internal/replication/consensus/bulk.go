@@ -20,6 +20,8 @@ type bulky interface {
 }
 
 type bulks struct {
+	sparing     bool          // a majority lives without the members that brim
+	cramped     atomic.Bool   // the group has no room for points
 	crowding    atomic.Uint64 // while leading, the highest of the followers that are heard
 	leadersBulk int64         // as last heard
 }
@@ -38,16 +40,14 @@ func (r *Replica) describeBulk(a *remark) {
 // reviewBulk is called at each tick.
 func (r *Replica) reviewBulk() {
 	var worst Crowding
-	for id, a := range r.heard {
-		if r.leading && !r.silent(id) {
-			worst = max(worst, a.crowding)
-		}
+	if r.leading {
+		worst = r.peers.worstCrowding()
 	}
 	r.crowding.Store(uint64(worst))
 	if r.leading {
 		r.leadersBulk = 0
 	} else if r.leader != 0 {
-		r.leadersBulk = int64(r.heard[r.leader].bulk) * bulkUnit
+		r.leadersBulk = int64(r.peers.said(r.leader).bulk) * bulkUnit
 	}
 }
 

@@ -144,7 +144,7 @@ func (r *Replica) compactLog() (segment uint64) {
 	if r.leading && len(r.earlier) > 0 {
 		for id, p := range r.followers() {
 			// One that brims has to copy a checkpoint, which lets it drop its outdated files.
-			if !r.brims(id) && (!r.host.full() || !r.silent(id)) {
+			if !r.peers.brims(id) && (!r.host.full() || !r.peers.silent(id)) {
 				upTo = min(upTo, max(p.Match, r.earlier[0]))
 			}
 		}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -51,28 +50,13 @@ func (e *examiner) examine(h *Host) condition {
 	return able
 }
 
-// stuck reports whether a member's log was stuck as of its last message. Such a member still answers heartbeats, so that
-// reads go on.
-func (r *Replica) stuck(id uint64) bool {
-	if id == r.ID {
-		return r.host.stuck.Load()
-	}
-	return r.heard[id].stuck
-}
-
-// logs reports whether a member answers, and its log takes writes.
-func (r *Replica) logs(id uint64) bool { return !r.silent(id) && !r.stuck(id) }
+func (h *Host) logStuck() bool { return h.stuck.Load() }
 
 // CanCommit reports whether a leader has an open machine, and a majority whose logs take writes.
 func (r *Replica) CanCommit() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.machine != nil && !r.paralysed()
-}
-
-// paralysed reports whether a leader keeps its majority only by members that are stuck.
-func (r *Replica) paralysed() bool {
-	return !r.conf().Majority(r.logs) && slices.ContainsFunc(r.conf().Voting(), r.stuck)
+	return r.machine != nil && !r.peers.paralysed(r.conf())
 }
 
 // A machine may hang in an entry while the log goes on, as when the disk answers no reads. Its leader steps aside after hangTicks,

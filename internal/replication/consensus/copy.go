@@ -124,7 +124,7 @@ func (r *Replica) mend(cp durable.Checkpoint, attempt int) error {
 	if err != nil || len(lacking) == 0 || r.Alone() {
 		return err
 	}
-	peers := r.peers()
+	peers := r.peerAddresses()
 	if len(peers) == 0 {
 		return nil
 	}
@@ -190,7 +190,7 @@ func (r *Replica) alone() bool {
 	return true
 }
 
-func (r *Replica) peers() (addrs []string) {
+func (r *Replica) peerAddresses() (addrs []string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, id := range r.conf().All() {

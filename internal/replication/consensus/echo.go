@@ -33,7 +33,10 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !read {
-		r.noteWrite()
+		r.host.calls.Add(1)
+		if !r.leading {
+			r.contender.noteSought(r.ticks)
+		}
 	}
 	if !r.leading || group == nil {
 		return r.notLeader()

@@ -91,7 +91,7 @@ func (r *Replica) changeRole(ready raft.Ready) {
 	}
 	if r.leading && !was {
 		r.logger.Info("leading", "term", r.hard.Term)
-		r.termStart, r.ledAt = 0, r.ticks
+		r.termStart, r.changes.ledAt = 0, r.ticks
 		r.acks.BeginLeading()
 		r.beginReign(ready)
 	}

@@ -1,94 +1,104 @@
 package consensus
 
 import (
+	"iter"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 )
 
-const (
-	// claimTicks is how long the preferred leader must have been fit before it asks to lead. The time before it was preferred counts.
-	claimTicks = 15
-	// givenTicks is how long a replica that has given way does not ask for the lead again.
-	givenTicks = 300
-	// offerTicks is how often a follower that needs a copy of the checkpoint is told so.
-	offerTicks = 5
-)
+// This file describes the replica to its contender, and carries out the moves that come back.
 
-type leadership struct {
-	fitTicks       int           // for which it has been ready to lead, and preferred
-	readyTicks     int           // likewise, preferred or not
-	leaderCommit   uint64        // the highest commit index in a leader's append
-	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
-	ledAt          uint64        // the tick in which it last came to lead
-	claimAt        uint64        // the first tick in which it may ask for the lead
-	sparing        bool          // a majority lives without the members that brim
-	cramped        atomic.Bool   // the group has no room for points
-	voters         int           // how many there were at the last look
-	confProposed   uint64        // the index of the last change of membership proposed here
-	confirmAt      uint64        // the first index that was logged here after the last removal was committed
-}
+// offerTicks is how often a follower that needs a copy of the checkpoint is told so.
+const offerTicks = 5
 
-// tick advances the replica's clock.
-func (r *Replica) tick(host condition) {
-	r.drive(func() {
-		r.ticks, r.condition = r.ticks+1, host
-		r.commits[r.ticks%uint64(len(r.commits))] = r.groupCommit()
-		if r.clockRuns() {
-			r.node.Tick()
+// reviewLead does, at each tick, what a leader or a follower has to do about the lead and the membership.
+func (r *Replica) reviewLead(group *cluster.Group) {
+	move, to := r.contender.decide(r.leadSituation(group))
+	if !r.leading {
+		r.changes.stopLeading()
+		r.standAtOnce(group != nil && group.Leader == r.host.Name && r.contender.mayClaim(r.ticks))
+		r.carryOut(move, to)
+		if r.succession.due(group, r.ID, r.hard.Term, r.ticks) {
+			_ = r.node.Campaign()
 		}
-		r.processReady(false)
-		r.retryReads()
-		r.acks.Tick(r.committed)
-		r.giveNotice()
-		// A checkpoint can fall due with nothing to apply.
-		if r.committed > r.applied && !r.resting() || r.ticks%ticksPerChore == 0 {
-			r.wake.Notify()
-		}
-		group := r.host.group(r.Group)
-		r.reviewDwelling()
-		r.reviewDuty(group)
-		r.reviewRoom(group)
-		r.reviewCalls(group)
-		if r.leading {
-			r.fitTicks, r.readyTicks = 0, 0
-			r.lead(group)
-		} else {
-			r.confProposed, r.confirmAt = 0, 0 // another leader may replace those entries
-			r.claim(group)
-			r.succeed(group)
-		}
-	})
-}
-
-// claim asks for the leadership if control prefers this node. The follower asks, and the leader never
-// offers, because only the follower knows how far its machine has come.
-func (r *Replica) claim(group *cluster.Group) {
-	preferred := group != nil && group.Leader == r.host.Name && r.ticks >= r.claimAt
-	r.standAtOnce(preferred)
-	r.fitTicks, r.readyTicks = r.fitTicks+1, r.readyTicks+1
-	if !r.readyToLead() {
-		r.fitTicks, r.readyTicks = 0, 0
-	} else if !preferred || !staying(group, r.ID) {
-		r.fitTicks = 0
+		return
 	}
-	if r.fitTicks > 0 && r.readyTicks >= claimTicks {
-		r.fitTicks, r.readyTicks = 0, 0
+	if r.ticks%offerTicks == 0 {
+		for id, progress := range r.followers() {
+			if progress.State == tracker.StateSnapshot {
+				r.node.ReportSnapshot(id, raft.SnapshotFailure) // which has the library repeat its offer
+			}
+		}
+	}
+	if r.carryOut(move, to); move == stay {
+		r.reconcile(group)
+	}
+}
+
+func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
+	in, members := leadSituation{now: r.ticks, leading: r.leading, calls: r.host.calls.Load()}, r.conf()
+	if !r.leading {
+		in.preferred, in.ready = group != nil && group.Leader == r.host.Name && staying(group, r.ID), r.readyToLead()
+		return in
+	}
+	hangs := r.condition == stalled || r.dwelt >= hangTicks
+	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
+	in.hinders = r.replaying() || hangs && members.Majority(func(id uint64) bool { return id != r.ID && r.peers.logs(id) })
+	in.followerSought = slices.ContainsFunc(members.Voting(), r.peers.sought)
+	in.heir = func() heir { return r.heir(group) }
+	return in
+}
+
+func (r *Replica) carryOut(move leadMove, to uint64) {
+	switch move {
+	case stay:
+	case ask:
 		r.node.TransferLeader(r.ID)
+	case giveWay:
+		r.logger.Warn("callers do not reach this store")
+		r.node.TransferLeader(to)
+	case handOver:
+		r.node.TransferLeader(to)
 	}
 }
 
 // GiveWay hands the lead to another replica for a while, whichever the group's record prefers.
-func (r *Replica) GiveWay(heir uint64) { r.drive(func() { r.giveWay(heir) }) }
+func (r *Replica) GiveWay(heir uint64) {
+	r.drive(func() {
+		r.contender.gaveWay(r.ticks)
+		r.node.TransferLeader(heir)
+	})
+}
 
-func (r *Replica) giveWay(heir uint64) {
-	r.claimAt = r.ticks + givenTicks
-	r.node.TransferLeader(heir)
+// heir returns the staying voter of the best standing that is furthest along, if any is fit and keeps up. A leader that
+// an exchange votes out takes a leaving one too, since no other change can follow until another leads.
+func (r *Replica) heir(group *cluster.Group) heir {
+	best, match, members := heir{standing: behind}, uint64(0), r.conf()
+	for id, p := range r.followers() {
+		s := r.peers.standing(id)
+		votes := !p.IsLearner && !members.VotesOut(id)
+		stays := group == nil || staying(group, id) || members.VotesOut(r.ID)
+		better := s > best.standing || s == best.standing && p.Match > match
+		if votes && stays && better && keepsUp(p, r.hard.Commit) {
+			best, match = heir{id, s}, p.Match
+		}
+	}
+	return best
+}
+
+// keepsUp reports whether a follower answers, and has nearly all entries up to the commit index.
+func keepsUp(p tracker.Progress, commit uint64) bool {
+	return p.State == tracker.StateReplicate && p.RecentActive && p.Match+caughtUpEntries >= commit
+}
+
+// describes reports whether the node's record of a group is as new as a membership.
+func describes(group *cluster.Group, members durable.Membership) bool {
+	return group != nil && group.Revision >= members.Revision
 }
 
 // readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was
@@ -97,51 +107,14 @@ func (r *Replica) readyToLead() bool {
 	return r.standing() == current && r.caughtUp() && r.applied >= r.commitAgo(1) && r.host.replays.Load() == 0 && !r.host.Hidden.Load()
 }
 
-func (r *Replica) lead(group *cluster.Group) {
-	if r.ticks%offerTicks == 0 {
-		for id, progress := range r.followers() {
-			if progress.State == tracker.StateSnapshot {
-				r.node.ReportSnapshot(id, raft.SnapshotFailure)
-			}
-		}
-	}
-	if !r.handOver(group) {
-		r.reconcile(group)
-	}
-}
-
-// knows reports whether the node's record of the group is as new as the replica's membership.
-func (r *Replica) knows(group *cluster.Group) bool {
-	return group != nil && group.Revision >= r.conf().Revision
-}
-
 // replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won
 // its election at rest.
 func (r *Replica) replaying() bool {
 	return r.applied+caughtUpEntries < r.termStart || r.duty != applying
 }
 
-// holdsUp reports whether the leader's disk or its machine has stalled, and the group could commit without it.
-func (r *Replica) holdsUp() bool {
-	return (r.condition == stalled || r.dwelt >= hangTicks) && r.conf().Majority(func(id uint64) bool { return id != r.ID && r.logs(id) })
-}
-
-// handOver reports whether the leader should give way, and has a member to give way to.
-func (r *Replica) handOver(group *cluster.Group) bool {
-	leaving := r.standing() == unfit || r.outgoing(r.ID) || r.knows(group) && !staying(group, r.ID)
-	if !leaving && !r.replaying() && !r.holdsUp() {
-		return false
-	}
-	heir := r.heir(group)
-	if heir == 0 || !leaving && r.standingOf(heir) != current {
-		return false
-	}
-	r.node.TransferLeader(heir)
-	return true
-}
-
 // followers yields the progress of the other members, in order of id.
-func (r *Replica) followers() func(yield func(uint64, tracker.Progress) bool) {
+func (r *Replica) followers() iter.Seq2[uint64, tracker.Progress] {
 	progress := map[uint64]tracker.Progress{}
 	r.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) { progress[id] = p })
 	return func(yield func(uint64, tracker.Progress) bool) {
@@ -151,23 +124,6 @@ func (r *Replica) followers() func(yield func(uint64, tracker.Progress) bool) {
 			}
 		}
 	}
-}
-
-func (r *Replica) keepsUp(p tracker.Progress) bool {
-	return p.State == tracker.StateReplicate && p.RecentActive && p.Match+caughtUpEntries >= r.hard.Commit
-}
-
-// heir returns the staying voter of the best standing that is furthest along, or 0 if none is fit and keeps up. A leader that
-// an exchange votes out takes a leaving one too, since no other change can follow until another leads.
-func (r *Replica) heir(group *cluster.Group) (heir uint64) {
-	best, match := behind, uint64(0)
-	for id, p := range r.followers() {
-		s := r.standingOf(id)
-		if !p.IsLearner && !r.outgoing(id) && r.keepsUp(p) && (s > best || s == best && p.Match > match) && (group == nil || staying(group, id) || r.outgoing(r.ID)) {
-			heir, best, match = id, s, p.Match
-		}
-	}
-	return heir
 }
 
 // hasHeir reports whether the replica leads a group that another member could lead.

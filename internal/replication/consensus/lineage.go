@@ -33,8 +33,8 @@ func fromLeader(m *pb.Message) bool {
 // lineageFor returns what a message must carry for its receiver to vet this leader. One that has restarted drops
 // the leader's messages until it can, and so falls silent.
 func (r *Replica) lineageFor(m *pb.Message) durable.Lineage {
-	peer := r.heard[m.GetTo()]
-	if fromLeader(m) && (peer.following != r.following || m.GetType() == pb.MsgHeartbeat && r.ticks-peer.at > silentTicks) {
+	peer := r.peers.said(m.GetTo())
+	if fromLeader(m) && (peer.following != r.following || m.GetType() == pb.MsgHeartbeat && r.peers.quietFor(m.GetTo()) > silentTicks) {
 		return r.lineage
 	}
 	return nil

@@ -5,16 +5,16 @@ import pb "go.etcd.io/raft/v3/raftpb"
 // The library trusts its peers, and panics at a message that breaks its rules. These are the rules that one message can be held
 // against. They guard against a peer's bug. A member that lies consistently can still mislead its group.
 
-// plausible reports whether a member could have sent a message.
-func (r *Replica) plausible(m *pb.Message) bool {
-	if m.GetFrom() == 0 || m.GetFrom() == r.ID {
+// plausible reports whether a member could have sent a message to the replica self, which has a term and a last index.
+func plausible(m *pb.Message, self uint64, leading bool, term, last uint64) bool {
+	if m.GetFrom() == 0 || m.GetFrom() == self {
 		return false
 	}
 	switch m.GetType() {
 	case pb.MsgReadIndex:
 		return m.GetTerm() == 0 && len(m.Entries) == 1
 	case pb.MsgTransferLeader:
-		if !r.leading {
+		if !leading {
 			return false
 		}
 	case pb.MsgApp:
@@ -24,7 +24,7 @@ func (r *Replica) plausible(m *pb.Message) bool {
 			}
 		}
 	case pb.MsgAppResp:
-		if !m.GetReject() && m.GetTerm() == r.hard.Term && r.leading && m.GetIndex() > r.log.last() {
+		if !m.GetReject() && m.GetTerm() == term && leading && m.GetIndex() > last {
 			return false
 		}
 	case pb.MsgHeartbeatResp:

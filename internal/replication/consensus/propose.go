@@ -3,9 +3,6 @@ package consensus
 import (
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/acks"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
@@ -32,7 +29,7 @@ func (r *Replica) Propose(data []byte, done func(result []byte, err error)) erro
 		case r.logProposal(data): // it fails while leadership is being handed over
 			r.acks.Add(acks.Proposal{Index: r.log.last() + 1, Term: r.hard.Term, Size: size, Done: done})
 			err = nil
-			r.askWanted()
+			r.rounds.askWanted(r.ticks, r.sharing())
 		}
 	})
 	r.host.flush()
@@ -55,20 +52,4 @@ func (r *Replica) Commit(data []byte, timeout time.Duration) ([]byte, error) {
 		return nil, errTimeout
 	}
 	return result, failure
-}
-
-func (r *Replica) noteAck(follower uint64) {
-	if r.ackedAt == nil {
-		r.ackedAt = map[uint64]uint64{}
-	}
-	r.ackedAt[follower] = r.ticks
-}
-
-// needless reports whether a message only asks after a data group's follower that has just acknowledged entries, which
-// showed each side that the other is there. That is a heartbeat that confirms no read, or the empty append that the library
-// sends for each answer to a heartbeat while entries are on their way.
-func (r *Replica) needless(m *pb.Message) bool {
-	asking := m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 || m.GetType() == pb.MsgApp && len(m.Entries) == 0
-	at, ever := r.ackedAt[m.GetTo()]
-	return asking && r.Group != cluster.ControlGroup && ever && at+1 >= r.ticks
 }

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,36 +47,40 @@ type Replica struct {
 
 	failedReads unreadable
 
-	mu          sync.Mutex
-	node        *raft.RawNode
-	log         *raftLog
-	lineage     durable.Lineage // of the log
-	following   uint64          // the id of the last reign that the replica led or vetted
-	keepingTail bool            // it follows no new leader until that is done
-	hard        durable.HardState
-	note        durable.Replica
-	confs       []confAt // the membership at the checkpoint, and each change since
-	leader      uint64
-	leading     bool
-	termStart   uint64 // while leading, the index of this term's first entry
-	collecting  bool   // the library is collecting committed entries
-	committed   uint64 // committed, and durable here
-	stopped     bool
-	ticks       uint64
-	commits     [lagTicks + 1]uint64 // groupCommit at each of the last ticks
-	condition   condition            // the node's
-	heard       map[uint64]heard     // by member
-	ackedAt     map[uint64]uint64    // by follower, the tick in which it last acknowledged entries
-	acks        acks.Queue
+	mu             sync.Mutex
+	node           *raft.RawNode
+	log            *raftLog
+	lineage        durable.Lineage // of the log
+	following      uint64          // the id of the last reign that the replica led or vetted
+	keepingTail    bool            // it follows no new leader until that is done
+	hard           durable.HardState
+	note           durable.Replica
+	confs          []confAt // the membership at the checkpoint, and each change since
+	leader         uint64
+	leading        bool
+	termStart      uint64        // while leading, the index of this term's first entry
+	collecting     bool          // the library is collecting committed entries
+	committed      uint64        // committed, and durable here
+	leaderCommit   uint64        // the highest commit index in a leader's append
+	readers        int           // reads that wait for entries to be applied
+	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
+	stopped        bool
+	ticks          uint64
+	commits        [lagTicks + 1]uint64 // groupCommit at each of the last ticks
+	condition      condition            // the node's
 
-	reads
+	peers peers
+	acks  acks.Queue
+
+	rounds     rounds
+	contender  contender
+	succession succession
+	changes    memberChanges
+
 	applier
 	rester
 	bulks
 	election
-	leadership
-	succession
-	seeking
 	echoes
 }
 
@@ -98,8 +103,10 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 	r := &Replica{
 		Group: note.Group, ID: note.ID, host: h, logger: h.Log.With("group", note.Group),
 		dir: durable.GroupDir(note.Group), hardKey: durable.HardKey(note.Group), wake: h.Runtime.NewSignal(),
-		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index, heard: map[uint64]heard{},
+		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index,
+		peers: newPeers(note.ID, note.Group == cluster.ControlGroup, h),
 	}
+	r.rounds.random, r.rounds.request = h.Runtime.Rand, func(id []byte) { r.node.ReadIndex(id) }
 	r.applied, r.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
 	for i, s := range log.slots {
 		r.lineage = r.lineage.Put(s.entry(log.base + 1 + uint64(i)))
@@ -125,18 +132,43 @@ func (r *Replica) drive(act func()) {
 	act()
 	r.processReady(false)
 	// Halfway through the replacement of a voter the group bears fewer faults, so the next step does not wait for a tick.
-	if voters := len(r.conf().Voting()); voters != r.voters && !r.stopped {
-		r.voters = voters
+	if voters := len(r.conf().Voting()); voters != r.changes.voters && !r.stopped {
+		r.changes.voters = voters
 		r.reconcile(r.host.group(r.Group))
 		r.processReady(false)
 	}
 	r.releaseAnswers()
 }
 
+// tick advances the replica's clock, and makes the decisions that depend on time.
+func (r *Replica) tick(host condition) {
+	r.drive(func() {
+		r.ticks, r.condition = r.ticks+1, host
+		r.peers.now = r.ticks
+		r.commits[r.ticks%uint64(len(r.commits))] = r.groupCommit()
+		if r.clockRuns() {
+			r.node.Tick()
+		}
+		r.processReady(false)
+		r.rounds.retry(r.ticks)
+		r.acks.Tick(r.committed)
+		r.giveNotice()
+		// A checkpoint can fall due with nothing to apply.
+		if r.committed > r.applied && !r.resting() || r.ticks%ticksPerChore == 0 {
+			r.wake.Notify()
+		}
+		group := r.host.group(r.Group)
+		r.reviewDwelling()
+		r.reviewDuty(group)
+		r.reviewRoom(group)
+		r.reviewLead(group)
+	})
+}
+
 // step takes a message from a peer.
 func (r *Replica) step(m *pb.Message, a remark, from string) {
 	r.drive(func() {
-		if r.deaf(m.GetType()) || !r.plausible(m) || !r.vet(m, a) {
+		if r.deaf(m.GetType()) || !plausible(m, r.ID, r.leading, r.hard.Term, r.log.last()) || !r.vet(m, a) {
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
@@ -144,8 +176,15 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 			r.stopLocked()
 			return
 		}
-		r.hear(m.GetFrom(), a)
-		r.reviewLoss(m)
+		if r.isVoter(m.GetFrom()) || slices.Contains(r.conf().Learners, m.GetFrom()) {
+			r.peers.hear(m.GetFrom(), a)
+		}
+		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
+			r.credit(a.tally)
+		}
+		if r.succession.hear(m, r.hard.Term) {
+			_ = r.node.ForgetLeader()
+		}
 		r.reviewVote(m)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
@@ -156,15 +195,16 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 		_ = r.node.Step(m) // it refuses only messages from strangers
 		acked := m.GetType() == pb.MsgAppResp && !m.GetReject()
 		if acked {
-			r.noteAck(m.GetFrom())
+			r.peers.noteAck(m.GetFrom())
 		}
-		round := r.readDone
+		round := r.rounds.done
 		r.processReady(acked)
-		if m.GetType() == pb.MsgHeartbeatResp && r.readDone > round {
-			r.quickest, r.quickestAt = m.GetFrom(), r.ticks
+		if m.GetType() == pb.MsgHeartbeatResp && r.rounds.done > round {
+			r.rounds.endedBy(m.GetFrom(), r.ticks)
 		}
 		if acked && r.leading && r.replaying() {
-			r.handOver(r.host.group(r.Group)) // writes wait for this, so it does not wait for a tick
+			// Writes wait for the handover, so it does not wait for a tick.
+			r.carryOut(r.leadSituation(r.host.group(r.Group)).handOver())
 		}
 	})
 }
@@ -191,7 +231,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
-			case r.needless(m), r.spared(m), r.withheld(m):
+			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.withheld(m):
 			default:
 				r.send(m)
 			}
@@ -279,7 +319,7 @@ func (r *Replica) commit(m *pb.Message) {
 // eager reports whether committed entries should be applied before the next tick. No client waits for a data
 // group's follower, so it saves itself most of its waking, unless it is about to ask for the lead.
 func (r *Replica) eager() bool {
-	return !r.resting() && (r.leading || r.fitTicks > 0 || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
+	return !r.resting() && (r.leading || r.contender.aboutToAsk || r.Group == cluster.ControlGroup || r.readers > 0 || r.committed >= r.applied+applyBatch)
 }
 
 func (r *Replica) stopLocked() {

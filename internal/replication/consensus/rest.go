@@ -19,13 +19,13 @@ func (r *Replica) reviewDuty(group *cluster.Group) {
 	in := situation{
 		now: r.ticks, leading: r.leading, voter: r.isVoter(r.ID), open: r.machine != nil, lagging: r.lags(r.applied),
 		applied: r.applied, committed: r.committed, groupCommit: r.groupCommit(), saved: r.note.Checkpoint.Index, savedAt: r.savedAt,
-		leader: r.heard[r.leader].remark, leaderFit: r.leader != r.ID && r.standingOf(r.leader) != unfit,
+		leader: r.peers.said(r.leader), leaderFit: r.leader != r.ID && r.peers.standing(r.leader) != unfit,
 	}
 	if r.leader == 0 {
 		in.leader.bereaved = true // an election is no reason to wake
 	}
 	in.spare, in.full = group != nil && r.spare(group), r.host.full()
-	in.called = (group != nil && group.Leader == r.host.Name || r.heard[r.leader].sought) && r.leader != 0 && !r.silent(r.leader)
+	in.called = (group != nil && group.Leader == r.host.Name || r.peers.said(r.leader).sought) && r.leader != 0 && !r.peers.silent(r.leader)
 	if m, ok := r.machine.(interface{ Borrows() bool }); ok {
 		in.borrows = m.Borrows()
 	}
@@ -58,7 +58,7 @@ func (r *Replica) resting() bool { return r.duty == logOnly }
 // copyDue lets a replica that skips fill its log first, since its group lacks a member until then.
 func (r *Replica) copyDue() bool {
 	return (r.skipTo == 0 || !r.lags(r.committed)) &&
-		r.heard[r.leader].saved > r.note.Checkpoint.Index && r.ticks-r.savedAt >= copyTicks
+		r.peers.said(r.leader).saved > r.note.Checkpoint.Index && r.ticks-r.savedAt >= copyTicks
 }
 
 // rest returns once the replica is roused or in trouble, or has copied a newer checkpoint. The machine must not
@@ -67,7 +67,7 @@ func (r *Replica) rest() (newer *durable.Checkpoint, copied bool) {
 	over := func() bool { return !r.resting() || r.troubled() }
 	for {
 		r.mu.Lock()
-		done, due, index := over(), r.copyDue(), r.heard[r.leader].saved
+		done, due, index := over(), r.copyDue(), r.peers.said(r.leader).saved
 		addr := r.host.addressOf(r.Group, r.leader)
 		wanted := r.wanted
 		r.copying, r.wanted = r.copying || (due || wanted != nil) && !done, nil

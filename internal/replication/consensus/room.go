@@ -63,19 +63,6 @@ func (h *Host) room() room { return room(h.left.Load()) }
 // full reports whether the node's disk is down to its reserve.
 func (h *Host) full() bool { return h.room() >= full }
 
-// roomOf returns a member's room, as of its last message.
-func (r *Replica) roomOf(id uint64) room {
-	if id == r.ID {
-		return r.host.room()
-	}
-	return r.heard[id].room
-}
-
-// brims reports whether a member of a data group may be left out. Control's entries take next to no room.
-func (r *Replica) brims(id uint64) bool {
-	return r.Group != cluster.ControlGroup && r.roomOf(id) == brimming
-}
-
 // HasRoom reports whether the group that the replica leads can take points.
 func (r *Replica) HasRoom() bool { return !r.cramped.Load() }
 
@@ -86,14 +73,14 @@ func (r *Replica) reviewRoom(group *cluster.Group) {
 		return
 	}
 	view := r.host.view.Load()
-	r.sparing = r.conf().Majority(func(id uint64) bool { return !r.brims(id) && r.logs(id) })
-	r.cramped.Store(slices.ContainsFunc(r.conf().Voting(), r.brims) && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
+	r.sparing = r.conf().Majority(func(id uint64) bool { return !r.peers.brims(id) && r.peers.logs(id) })
+	r.cramped.Store(slices.ContainsFunc(r.conf().Voting(), r.peers.brims) && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
 		node := view.Node(m.Node)
-		return node.Full || r.roomOf(m.Replica) >= full, node.Serves() && r.logs(m.Replica)
+		return node.Full || r.peers.room(m.Replica) >= full, node.Serves() && r.peers.logs(m.Replica)
 	}))
 }
 
 // withheld reports whether a message has entries for a member that the group does without.
 func (r *Replica) withheld(m *pb.Message) bool {
-	return r.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && r.brims(m.GetTo())
+	return r.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && r.peers.brims(m.GetTo())
 }

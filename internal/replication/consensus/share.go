@@ -23,7 +23,7 @@ type holdingRequest struct {
 // Obtain copies a sealed file into the replica's folder, from the leader or else any peer that has it whole. It reports
 // whether it could before the machine closed.
 func (r *Replica) Obtain(name string) bool {
-	peers := r.peers()
+	peers := r.peerAddresses()
 	if i := slices.Index(peers, rpc.LeaderOf(r.Redirect())); i > 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
@@ -74,7 +74,7 @@ func (h *Host) serveHolding(_ string, req holdingRequest) (holds bool, err error
 	}
 	r.locked(func() {
 		// A resting replica never applies the entry that asks for the files. If its peers are too few, it has to be told.
-		if r.resting() && r.heard[r.leader].cover != current {
+		if r.resting() && r.peers.said(r.leader).cover != current {
 			r.wanted = req.Names
 			r.wake.Notify()
 		}

@@ -42,15 +42,9 @@ type remark struct {
 	lineage   durable.Lineage
 }
 
-// heard is a peer's last remark.
-type heard struct {
-	remark
-	at uint64 // in ticks
-}
-
 func (r *Replica) standing() standing {
 	switch {
-	case r.condition == unable || r.brims(r.ID) || r.resting() || r.machine == nil || len(r.damaged) > 0:
+	case r.condition == unable || r.peers.brims(r.ID) || r.resting() || r.machine == nil || len(r.damaged) > 0:
 		return unfit
 	case r.lags(r.applied) || r.condition != able || r.dwelt >= dwellTicks:
 		return behind
@@ -75,11 +69,11 @@ func (r *Replica) commitAgo(ticks uint64) uint64 {
 // caughtUp reports whether the replica is all that its group needs of it.
 func (r *Replica) caughtUp() bool {
 	switch {
-	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load() || r.brims(r.ID):
+	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
 		return false
-	case r.leading && r.paralysed():
+	case r.leading && r.peers.paralysed(r.conf()):
 		return false
-	case r.duty != applying && r.excused(r.heard[r.leader].remark):
+	case r.duty != applying && r.excused(r.peers.said(r.leader)):
 		return !r.lags(r.committed)
 	}
 	return r.machine != nil && !r.resting() && !r.lags(r.applied)
@@ -87,57 +81,15 @@ func (r *Replica) caughtUp() bool {
 
 func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voting(), id) }
 
-// standingOf returns a member's standing. One that has fallen silent is unfit.
-func (r *Replica) standingOf(id uint64) standing {
-	if id == r.ID {
-		return r.standing()
-	}
-	if r.silent(id) {
-		return unfit
-	}
-	return r.heard[id].standing
-}
-
-func (r *Replica) silent(id uint64) bool {
-	h, ever := r.heard[id]
-	return id != r.ID && (!ever || r.ticks-h.at > electionTicks)
-}
-
 // remarkFor returns what to send with a message to a peer.
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
 	r.describeBulk(&a)
 	if !r.leading {
-		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.soughtUntil
+		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.contender.soughtUntil
 		return a
 	}
-	a.sought = r.ticks < r.heirlessUntil
-	voters, count, silent := r.conf().Voters, [current + 1]int{}, 0
-	for _, id := range voters {
-		if id == m.GetTo() {
-			continue
-		}
-		count[r.standingOf(id)]++
-		if r.silent(id) {
-			silent++
-		}
-	}
-	majority := len(voters)/2 + 1
-	if count[current] >= majority {
-		a.cover = current
-	} else if count[current]+count[behind] >= majority {
-		a.cover = behind
-	}
-	a.bereaved = a.cover != current && count[current]+silent >= majority
+	a.sought = r.ticks < r.contender.heirlessUntil
+	a.cover, a.bereaved = r.peers.cover(r.conf().Voters, m.GetTo(), a.standing)
 	return a
-}
-
-// hear takes the remark of a message.
-func (r *Replica) hear(from uint64, a remark) {
-	if r.isVoter(from) || slices.Contains(r.conf().Learners, from) {
-		r.heard[from] = heard{a, r.ticks}
-	}
-	if from == r.leader && r.resting() && !r.lags(r.committed) {
-		r.credit(a.tally)
-	}
 }

@@ -76,7 +76,7 @@ func (r *Replica) Backlog() int64 {
 func (r *Replica) Report() cluster.ReplicaReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established() && !r.paralysed()}
+	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established() && !r.peers.paralysed(r.conf())}
 	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.undeclared()
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if !report.CaughtUp {

@@ -21,41 +21,38 @@ type succession struct {
 func (h *Host) lostTouch(addr string) {
 	for _, r := range h.Replicas() {
 		r.locked(func() {
-			if r.leader != 0 && !r.leading && !r.bereft() && h.addressOf(r.Group, r.leader) == addr {
+			if r.leader != 0 && !r.leading && !r.succession.bereft(r.hard.Term) && h.addressOf(r.Group, r.leader) == addr {
 				r.succession = succession{r.leader, r.hard.Term, r.ticks}
 			}
 		})
 	}
 }
 
-// bereft reports whether the replica has lost its leader, and knows of no election since.
-func (r *Replica) bereft() bool { return r.lost != 0 && r.lostTerm == r.hard.Term }
+// bereft reports whether a replica in some term has lost its leader, and knows of no election since.
+func (s *succession) bereft(term uint64) bool { return s.lost != 0 && s.lostTerm == term }
 
-// reviewLoss comes before each message. The library would ignore a candidate until its own timeout.
-func (r *Replica) reviewLoss(m *pb.Message) {
-	if m.GetFrom() == r.lost {
-		r.lost = 0
-	} else if m.GetType() == pb.MsgPreVote && r.bereft() {
-		_ = r.node.ForgetLeader()
+// hear comes before each message, and reports whether the library must forget its leader. It would otherwise ignore a
+// candidate until its own timeout.
+func (s *succession) hear(m *pb.Message, term uint64) (forget bool) {
+	if m.GetFrom() == s.lost {
+		s.lost = 0
 	}
+	return m.GetType() == pb.MsgPreVote && s.bereft(term)
 }
 
-// succeed stands for election at the replica's turn.
-func (r *Replica) succeed(group *cluster.Group) {
-	if r.bereft() && group != nil && r.ticks == r.lostAt+r.turn(group) {
-		_ = r.node.Campaign()
-	}
+// due reports whether this is the tick in which the replica self stands for election.
+func (s *succession) due(group *cluster.Group, self, term, now uint64) bool {
+	return s.bereft(term) && group != nil && now == s.lostAt+s.turn(group, self)
 }
 
-// turn returns the replica's place, from 1, among the members that remain. Spares come last, since they would only
-// hand over.
-func (r *Replica) turn(group *cluster.Group) (turn uint64) {
+// turn returns a replica's place, from 1, among the members that remain. Spares come last, since they would only hand over.
+func (s *succession) turn(group *cluster.Group, self uint64) (turn uint64) {
 	for _, spares := range []bool{false, true} {
 		for _, m := range group.Members {
-			if m.Replica == r.lost || group.Spare(m.Node) != spares {
+			if m.Replica == s.lost || group.Spare(m.Node) != spares {
 				continue
 			}
-			if turn++; m.Replica == r.ID {
+			if turn++; m.Replica == self {
 				return turn
 			}
 		}

@@ -53,6 +53,11 @@ type Membership struct {
 // Exchanging reports whether one voter is taking another's place, by Raft's joint consensus.
 func (m Membership) Exchanging() bool { return len(m.Outgoing) > 0 }
 
+// VotesOut reports whether the exchange that is under way ends a member's vote.
+func (m Membership) VotesOut(id uint64) bool {
+	return slices.Contains(m.Outgoing, id) && !slices.Contains(m.Voters, id)
+}
+
 // Voting returns all who have a vote. The caller must not change it.
 func (m Membership) Voting() []uint64 {
 	voting := slices.Clip(m.Voters)

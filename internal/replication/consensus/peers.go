@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
+)
+
+// peers is what a replica knows of each member of its group, from the remark on that member's last message. Asked about the
+// replica itself, it answers with its own node's present state. It reads no clock and takes no lock.
+type peers struct {
+	self    uint64
+	control bool // the group is control's
+	node    diskState
+	now     uint64 // in ticks
+	heard   map[uint64]heard
+	ackedAt map[uint64]uint64 // by follower, the tick in which it last acknowledged entries
+}
+
+// diskState is the present state of the node's own disk.
+type diskState interface {
+	room() room
+	logStuck() bool
+}
+
+// heard is a peer's last remark, and the tick in which it came.
+type heard struct {
+	remark
+	at uint64
+}
+
+func newPeers(self uint64, control bool, node diskState) peers {
+	return peers{self: self, control: control, node: node, heard: map[uint64]heard{}, ackedAt: map[uint64]uint64{}}
+}
+
+func (p *peers) hear(from uint64, a remark) { p.heard[from] = heard{a, p.now} }
+
+func (p *peers) noteAck(follower uint64) { p.ackedAt[follower] = p.now }
+
+// said returns a peer's last remark however old it is, or the zero one.
+func (p *peers) said(id uint64) remark { return p.heard[id].remark }
+
+// quietFor returns for how many ticks a peer has sent nothing.
+func (p *peers) quietFor(id uint64) uint64 { return p.now - p.heard[id].at }
+
+// silent reports whether a peer has never been heard, or not for an election timeout.
+func (p *peers) silent(id uint64) bool {
+	_, ever := p.heard[id]
+	return id != p.self && (!ever || p.quietFor(id) > electionTicks)
+}
+
+// standing returns another member's standing. One that has fallen silent is unfit.
+func (p *peers) standing(id uint64) standing {
+	if p.silent(id) {
+		return unfit
+	}
+	return p.heard[id].standing
+}
+
+// stuck reports whether a member's log takes no writes. Such a member still answers heartbeats, so that reads go on.
+func (p *peers) stuck(id uint64) bool {
+	if id == p.self {
+		return p.node.logStuck()
+	}
+	return p.heard[id].stuck
+}
+
+// logs reports whether a member answers, and its log takes writes.
+func (p *peers) logs(id uint64) bool { return !p.silent(id) && !p.stuck(id) }
+
+func (p *peers) room(id uint64) room {
+	if id == p.self {
+		return p.node.room()
+	}
+	return p.heard[id].room
+}
+
+// brims reports whether a member of a data group is so short of room that it may be left out. Control's entries take next to none.
+func (p *peers) brims(id uint64) bool { return !p.control && p.room(id) == brimming }
+
+// paralysed reports whether a leader keeps its majority only by members that are stuck.
+func (p *peers) paralysed(members durable.Membership) bool {
+	return !members.Majority(p.logs) && slices.ContainsFunc(members.Voting(), p.stuck)
+}
+
+// manageWithout reports whether most of the voters other than one have just been heard, and can log.
+func (p *peers) manageWithout(voters []uint64, leaver uint64) bool {
+	able := 0
+	for _, id := range voters {
+		if id != leaver && !p.stuck(id) && (id == p.self || p.quietFor(id) <= silentTicks) {
+			able++
+		}
+	}
+	return 2*able > len(voters)-1
+}
+
+// cover returns, for a leader of some standing, the standing that a majority of the voters has without one of them. bereaved
+// says that such a majority would be current if its silent members counted.
+func (p *peers) cover(voters []uint64, without uint64, own standing) (cover standing, bereaved bool) {
+	count, silent := [current + 1]int{}, 0
+	for _, id := range voters {
+		switch {
+		case id == without:
+		case id == p.self:
+			count[own]++
+		case p.silent(id):
+			silent++
+		default:
+			count[p.heard[id].standing]++
+		}
+	}
+	majority := len(voters)/2 + 1
+	if count[current] >= majority {
+		return current, false
+	}
+	if count[current]+count[behind] >= majority {
+		cover = behind
+	}
+	return cover, count[current]+silent >= majority
+}
+
+// sought reports whether a router has just asked a peer for the group's leader.
+func (p *peers) sought(id uint64) bool { return p.heard[id].sought && !p.silent(id) }
+
+// worstCrowding returns how short of memory the worst off of the peers that answer is.
+func (p *peers) worstCrowding() (worst Crowding) {
+	for id, a := range p.heard {
+		if !p.silent(id) {
+			worst = max(worst, a.crowding)
+		}
+	}
+	return worst
+}
+
+// needless reports whether a message only asks after a data group's follower that has just acknowledged entries, which
+// showed each side that the other is there. That is a heartbeat that confirms no read, or the empty append that the library
+// sends for each answer to a heartbeat while entries are on their way.
+func (p *peers) needless(m *pb.Message) bool {
+	asking := m.GetType() == pb.MsgHeartbeat && len(m.Context) == 0 || m.GetType() == pb.MsgApp && len(m.Entries) == 0
+	at, ever := p.ackedAt[m.GetTo()]
+	return asking && !p.control && ever && at+1 >= p.now
+}
