@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/replication/witness"
 	"github.com/veltra-grid/wattshed/internal/role/control"
 	"github.com/veltra-grid/wattshed/internal/role/health"
 	"github.com/veltra-grid/wattshed/internal/role/store"
@@ -52,6 +53,7 @@ type Node struct {
 
 	cfg     Config
 	control *control.Service
+	witness *witness.Register
 	peers   *health.Peers // nil on a node that is no store
 	gauges  gauges
 }
@@ -69,7 +71,7 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{Agent: agent, cfg: cfg}
+	n := &Node{Agent: agent, cfg: cfg, witness: witness.Serve(cfg.Runtime, cfg.FS, cfg.Endpoint, cfg.Identity.Name)}
 	if cfg.Identity.Has(cluster.Control) || cfg.Identity.Has(cluster.Store) {
 		if err := n.startReplicas(); err != nil {
 			return nil, err
@@ -163,7 +165,7 @@ func (n *Node) report() *cluster.Report {
 		n.Store.Describe(report)
 	}
 	n.measure(report)
-	report.Problems = slices.Concat(report.Problems, n.Probe.Problems(), n.peers.Problems())
+	report.Problems = slices.Concat(report.Problems, n.Probe.Problems(), n.peers.Problems(), n.witness.Problems())
 	if n.cfg.Problems != nil {
 		report.Problems = append(report.Problems, n.cfg.Problems()...)
 	}

@@ -19,6 +19,9 @@ const (
 
 func (h Health) String() string { return [...]string{"ok", "degraded", "failing"}[h] }
 
+// WitnessFailing is the kind of problem by which a node tells control that it cannot be a witness.
+const WitnessFailing = "witness_failing"
+
 // Kinds says what each kind of Problem does to the cluster's health. docs/troubleshooting.md has their cures.
 var Kinds = map[string]Health{
 	"group_down":          Failing,
@@ -36,6 +39,7 @@ var Kinds = map[string]Health{
 	"control_waits":       Degraded,
 	"forked":              Degraded,
 	"log_stuck":           Degraded,
+	WitnessFailing:        Degraded,
 	"store_cut_off":       Degraded,
 	"repair_blocked":      Degraded,
 	"cold_store_failing":  Degraded,

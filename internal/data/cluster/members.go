@@ -67,6 +67,9 @@ type Group struct {
 	Leader   string   // the node that should lead when it can
 	Live     bool     // the group has committed an entry, so a scheme may name it
 
+	// Witnesses are the nodes, in order of name, that are to keep the record of which members are in sync.
+	Witnesses []string `json:",omitempty"`
+
 	// Origin is set in a group that was restored from a bucket.
 	Origin *Origin `json:",omitempty"`
 
@@ -94,6 +97,8 @@ type Member struct {
 	Leaving bool   // it is to be removed once its replacement votes
 	Away    bool   `json:",omitempty"` // it is leaving only because its node stayed away
 	Since   uint64 // the revision at which it joined or, if it is leaving, began to
+	// Boot is set for a founder: the Nonce of its node's mark when the group was founded, or 0. In that boot it has nothing to forget.
+	Boot uint64 `json:",omitempty"`
 	// Inherits is set by a recovery: the replica, or the copy set aside, on the same disk whose log this one takes over.
 	Inherits uint64 `json:",omitempty"`
 	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member

@@ -87,10 +87,14 @@ type ReplicaReport struct {
 	Floor               int64    // it holds every point that its group ever accepts below this
 	Meters              int64
 	HotBytes            int64
+	// Awaits are the voters whose silence stops this replica, since nothing else can prove that it holds all that is committed.
+	Awaits []uint64
 	// The rest is set by the group's leader alone, once it has committed an entry in its term.
 	Leads bool
 	Term  uint64
 	Conf  []uint64 // voters and learners
+	// Witnessed is set once the group's log has the view's witnesses, and a record that names all voters is stored.
+	Witnessed bool
 	// ConfRevision is the revision of the group's record that Conf was last changed for.
 	ConfRevision uint64
 	Tally        uint64 // the points that the group has ever stored

@@ -126,6 +126,8 @@ func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Reign)
 	c.flag(&r.CaughtUp)
 	c.flag(&r.Leads)
+	c.flag(&r.Witnessed)
+	list(c, &r.Awaits, func(id *uint64) { numbers(c, id) })
 	numbers(c, &r.Bucket)
 	list(c, &r.Conf, func(id *uint64) { numbers(c, id) })
 	loaded := r.Load != nil

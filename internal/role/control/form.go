@@ -23,6 +23,7 @@ const founderTimeout = 500 * time.Millisecond
 type founder struct {
 	cluster.Identity
 	Cluster string
+	Mark    cluster.Mark
 	// Running is its replica of control, and Aside those that it has set aside.
 	Running cluster.ReplicaReport
 	Aside   []uint64
@@ -30,12 +31,19 @@ type founder struct {
 	Callers []string `json:",omitempty"`
 }
 
+// marksOf returns what looks up a founder's mark by its name.
+func marksOf(founders []founder) func(node string) cluster.Mark {
+	return func(node string) cluster.Mark {
+		return founders[slices.IndexFunc(founders, func(f founder) bool { return f.Name == node })].Mark
+	}
+}
+
 func waitingFor(format string, args ...any) error {
 	return rpc.Errorf(rpc.Failed, "waiting for "+format, args...)
 }
 
 func (s *Service) serveFounder(string, none) (founder, error) {
-	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Callers: s.callers.recent(s.rt.Elapsed(), callersFor)}
+	f := founder{Identity: s.identity(), Cluster: s.agent.View().Cluster, Mark: s.host.Mark(), Callers: s.callers.recent(s.rt.Elapsed(), callersFor)}
 	if r := s.host.Replica(cluster.ControlGroup); r != nil {
 		f.Running = r.Report()
 	}
@@ -127,7 +135,7 @@ func (s *Service) found(settings cluster.Settings) error {
 	if nodes[0].Name != s.host.Name {
 		return &rpc.Error{Code: rpc.NotLeader, Detail: nodes[0].Addr}
 	}
-	group := s.changed(&cluster.View{Nodes: nodes}, cluster.Group{ID: cluster.ControlGroup, Revision: 1}, change)
+	group := withBoots(s.changed(&cluster.View{Nodes: nodes}, cluster.Group{ID: cluster.ControlGroup, Revision: 1}, change), change, marksOf(founders))
 	return s.agent.Adopt(&cluster.Update{
 		Cluster: fmt.Sprintf("%016x", s.rt.Rand()), Revision: 1, Settings: &settings, Nodes: nodes, Groups: []cluster.Group{group},
 	})

@@ -65,9 +65,41 @@ func (l *leader) planGroups(d *draft) error {
 			g = d.view.Groups[change.Group]
 		}
 		l.log.Info("changing a group", "group", g.ID, "add", change.Add, "leader", change.Leader, "reason", change.Reason)
-		d.setGroup(l.changed(d.view, g, change))
+		d.setGroup(withBoots(l.changed(d.view, g, change), change, l.markOf))
 	}
 	return nil
+}
+
+// planWitnesses commits the planner's changes to the groups' witnesses.
+func (l *leader) planWitnesses(d *draft) error {
+	reports := l.fresh(downAfter)
+	failing := func(node string) bool {
+		return reports[node] != nil && slices.ContainsFunc(reports[node].Problems, func(p cluster.Problem) bool { return p.Kind == cluster.WitnessFailing })
+	}
+	for _, change := range planner.Witnesses(d.view, failing) {
+		g := d.view.Groups[change.Group]
+		g.Witnesses = change.Witnesses
+		d.setGroup(g)
+	}
+	return nil
+}
+
+// markOf returns the mark in a node's last report. It needs the leader's lock.
+func (l *leader) markOf(node string) (mark cluster.Mark) {
+	if last := l.reports[node]; last.Report != nil {
+		mark = last.Mark
+	}
+	return mark
+}
+
+// withBoots notes in a group that a change has just founded in which boot each member's node is.
+func withBoots(g cluster.Group, change planner.GroupChange, markOf func(node string) cluster.Mark) cluster.Group {
+	for i, m := range g.Members {
+		if mark := markOf(m.Node); change.New && mark.Disk == m.Disk {
+			g.Members[i].Boot = mark.Nonce
+		}
+	}
+	return g
 }
 
 func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.GroupChange) cluster.Group {

@@ -322,7 +322,7 @@ func (w wreck) markGivenUp(d *draft) {
 // successor returns the record of the group once it is rebuilt, as yet with no member.
 func (w wreck) successor(horizon int64) cluster.Group {
 	old, g := w.group, w.group
-	g.Members, g.Founders, g.RebuiltAt, g.RebuiltFrom = nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Floor
+	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Floor
 	if w.heir.node == "" {
 		g.Origin = nil // its source may be long gone, and all of its past is declared
 	}

@@ -120,7 +120,7 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 		d.setNode(recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name), view))
 		group.Add = append(group.Add, f.Name)
 	}
-	d.setGroup(s.changed(&cluster.View{Nodes: d.Nodes, Revision: leap.Revision}, cluster.Group{}, group))
+	d.setGroup(withBoots(s.changed(&cluster.View{Nodes: d.Nodes, Revision: leap.Revision}, cluster.Group{}, group), group, marksOf(founders)))
 	for _, n := range view.Nodes {
 		// The new leader must neither wait for these, nor take them for members.
 		if slices.Contains(missing, n.Name) && !slices.Contains(group.Add, n.Name) {

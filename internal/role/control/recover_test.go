@@ -32,7 +32,7 @@ func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
 
 func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	old := cluster.Group{
-		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true,
+		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true, Witnesses: []string{"s4"},
 		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
 		Settled: []cluster.Settlement{{After: 8}}, Mended: point.Span{To: 9}, ReckonedAt: 10, AcceptedAt: 10,
 	}
@@ -42,7 +42,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 		}
 	}
 	want := old
-	want.Members, want.Founders, want.RebuiltAt, want.RebuiltFrom = nil, nil, 20, 15
+	want.Members, want.Founders, want.Witnesses, want.RebuiltAt, want.RebuiltFrom = nil, nil, nil, 20, 15
 	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 15}, "s1"}}
 	if got := w.successor(20); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record is %+v, want %+v", got, want)

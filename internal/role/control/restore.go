@@ -60,7 +60,7 @@ func (l *leader) foundGroups(d *draft, restore *cluster.Restore) {
 	for i, change := range l.planner.Found(d.view, restore.Portrait.Groups-1, l.rt.Elapsed()) {
 		id := timeline.GroupID(i + 1)
 		change.Leader = change.Add[0]
-		d.setGroup(l.changed(d.view, cluster.Group{ID: id, Origin: restore.Origins[id]}, change))
+		d.setGroup(withBoots(l.changed(d.view, cluster.Group{ID: id, Origin: restore.Origins[id]}, change), change, l.markOf))
 	}
 }
 

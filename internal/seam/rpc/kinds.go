@@ -61,6 +61,7 @@ const (
 	KindDetour       // make this attempt at a write for me
 	KindReadDetour   // or at a page
 	KindPledgeDetour // or at a store's standing pledge
+	KindWitness      // merge this into your record of the group, and show the result
 	kindsEnd
 )
 

@@ -54,6 +54,7 @@ var rules = [1 << 8]rule{
 	KindImage:     {callers: replicas, answerers: replicas},
 	KindFile:      {callers: replicas, answerers: replicas},
 	KindState:     {callers: replicas, answerers: replicas},
+	KindWitness:   {callers: replicas, answerers: anyNode},
 	KindLineage:   {callers: replicas, answerers: replicas},
 	KindHolding:   {callers: Store, answerers: Store},
 	KindHole:      {callers: Store, answerers: Store},

@@ -1,0 +1,113 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+const (
+	// witnessesPerGroup is the fewest witnesses of which any one may fail.
+	witnessesPerGroup = 3
+	// maxWitnessChanges bounds the groups in one update, which every node must fetch, when a whole zone fails or returns.
+	maxWitnessChanges = 64
+)
+
+// WitnessChange gives a group another list of witnesses.
+type WitnessChange struct {
+	Group     timeline.GroupID
+	Witnesses []string // in order of name
+}
+
+// Witnesses returns the lists that should change. A node for which failing returns true cannot write its witness files.
+//
+// A group with three members or more gets up to three witnesses among the nodes outside it, in distinct zones where it can.
+// A node that is away is left out even if none can take its place, since a group does better with fewer witnesses than with dead ones.
+func Witnesses(view *cluster.View, failing func(node string) bool) (changes []WitnessChange) {
+	pool := witnessPool{duties: map[string]int{}, byName: map[string]*cluster.Node{}, zones: map[string]bool{}}
+	for i := range view.Nodes {
+		if n := &view.Nodes[i]; n.Serves() && !n.Retiring && !view.InMaintenance(n) && !failing(n.Name) {
+			pool.nodes, pool.byName[n.Name], pool.zones[n.Zone] = append(pool.nodes, n), n, true
+		}
+	}
+	for _, g := range view.Groups {
+		pool.book(g.Witnesses, 1)
+	}
+	for i := 0; i < len(view.Groups) && len(changes) < maxWitnessChanges; i++ {
+		g := &view.Groups[i]
+		if pool.isIdeal(g) {
+			continue
+		}
+		pool.book(g.Witnesses, -1)
+		chosen := pool.choose(g)
+		pool.book(chosen, 1)
+		if !slices.Equal(chosen, g.Witnesses) {
+			changes = append(changes, WitnessChange{g.ID, chosen})
+		}
+	}
+	return changes
+}
+
+// witnessPool is the nodes that can be witnesses now.
+type witnessPool struct {
+	nodes  []*cluster.Node
+	byName map[string]*cluster.Node
+	zones  map[string]bool
+	duties map[string]int // for how many groups each node is a witness
+}
+
+func (p *witnessPool) book(names []string, change int) {
+	for _, name := range names {
+		p.duties[name] += change
+	}
+}
+
+// isIdeal reports whether no list could be better than the group's. It spares a large cluster a search for each group.
+func (p *witnessPool) isIdeal(g *cluster.Group) bool {
+	zones := map[string]bool{}
+	for _, name := range g.Witnesses {
+		n := p.byName[name]
+		if n == nil || !n.Has(cluster.Store) || isMember(g, name) {
+			return false
+		}
+		zones[n.Zone] = true
+	}
+	return len(g.Witnesses) == witnessesPerGroup && len(g.Staying()) >= witnessesPerGroup && len(zones) == min(witnessesPerGroup, len(p.zones))
+}
+
+func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
+	size := len(g.Staying())
+	if size < 3 {
+		return nil // it cannot go on without a member anyway
+	}
+	// Five members may be each other's witnesses, since enough are left when none counts itself.
+	candidates := slices.DeleteFunc(slices.Clone(p.nodes), func(n *cluster.Node) bool { return size < 5 && isMember(g, n.Name) })
+	inZone := map[string]int{}
+	for len(chosen) < witnessesPerGroup && len(candidates) > 0 {
+		best := slices.MinFunc(candidates, func(a, b *cluster.Node) int {
+			return cmp.Or(
+				oneIf(isMember(g, a.Name))-oneIf(isMember(g, b.Name)),
+				inZone[a.Zone]-inZone[b.Zone],
+				witnessRank(a)-witnessRank(b),
+				oneIf(slices.Contains(g.Witnesses, b.Name))-oneIf(slices.Contains(g.Witnesses, a.Name)),
+				p.duties[a.Name]-p.duties[b.Name],
+			)
+		})
+		chosen, inZone[best.Zone] = append(chosen, best.Name), inZone[best.Zone]+1
+		candidates = slices.DeleteFunc(candidates, func(n *cluster.Node) bool { return n == best })
+	}
+	slices.Sort(chosen)
+	return chosen
+}
+
+// witnessRank puts stores first, since their disks are made to last, and nodes with only the control role last, since
+// the groups must go on while all of control is down.
+func witnessRank(n *cluster.Node) int {
+	return oneIf(!n.Has(cluster.Store)) + oneIf(!n.Has(cluster.Store) && !n.Has(cluster.Router))
+}
+
+func isMember(g *cluster.Group, node string) bool {
+	return slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return m.Node == node })
+}

@@ -1,0 +1,98 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// nodesOf reads names such as s1a: the first letter of a role, a number and perhaps a zone. A ! marks a node that is down.
+func nodesOf(names string) (nodes []cluster.Node) {
+	roles := map[byte]cluster.Role{'s': cluster.Store, 'r': cluster.Router, 'c': cluster.Control}
+	for _, word := range strings.Fields(names) {
+		name, down := strings.CutSuffix(word, "!")
+		id := cluster.Identity{Name: name, Roles: []cluster.Role{roles[name[0]]}, Zone: strings.TrimLeft(name[1:], "0123456789")}
+		nodes = append(nodes, cluster.Node{Identity: id, Down: down})
+	}
+	return nodes
+}
+
+func groupOf(members ...string) (g cluster.Group) {
+	for _, name := range members {
+		g.Members = append(g.Members, cluster.Member{Node: name})
+	}
+	return g
+}
+
+// settleWitnesses makes changes until there are none, and returns how many rounds had some.
+func settleWitnesses(view *cluster.View, failing string) (rounds int) {
+	for ; ; rounds++ {
+		changes := Witnesses(view, func(node string) bool { return node == failing })
+		if len(changes) == 0 || rounds > len(view.Groups) {
+			return rounds
+		}
+		for _, c := range changes {
+			view.Groups[c.Group].Witnesses = c.Witnesses
+		}
+	}
+}
+
+func TestWhichNodesAreAGroupsWitnesses(t *testing.T) {
+	for name, c := range map[string]struct{ members, others, before, failing, want string }{
+		"three bare nodes":       {members: "s1 s2 s3"},
+		"two replicas":           {members: "s1 s2", others: "s3 s4 s5", before: "s3 s4 s5"},
+		"a router counts":        {members: "s1 s2 s3", others: "r1", want: "r1"},
+		"control comes last":     {members: "s1 s2 s3", others: "c1 c2 r1 r2 s4", want: "r1 r2 s4"},
+		"control fills up":       {members: "s1 s2 s3", others: "c1 c2 c3 r1", want: "c1 c2 r1"},
+		"one in each zone":       {members: "s1a s2b s3c", others: "r1c s4a s5a s6b s7b", before: "s4a s5a s6b", want: "r1c s4a s6b"},
+		"a good list stays":      {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", want: "s5 s6 s7"},
+		"one is down":            {members: "s1 s2 s3", others: "s4 s5! s6 s7", before: "s5 s6 s7", want: "s4 s6 s7"},
+		"one's disk fails":       {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", failing: "s6", want: "s4 s5 s7"},
+		"the only one is down":   {members: "s1 s2 s3", others: "r1!", before: "r1"},
+		"one has become member":  {members: "s1 s2 s4", others: "s3 s5 s6", before: "s4 s5 s6", want: "s3 s5 s6"},
+		"five witness their own": {members: "s1 s2 s3 s4 s5", others: "r1", want: "r1 s1 s2"},
+	} {
+		g := groupOf(strings.Fields(c.members)...)
+		g.Witnesses = strings.Fields(c.before)
+		view := &cluster.View{Nodes: nodesOf(c.members + " " + c.others), Groups: []cluster.Group{g}}
+		rounds := settleWitnesses(view, c.failing)
+		if got := strings.Join(view.Groups[0].Witnesses, " "); got != c.want || rounds > 1 {
+			t.Errorf("%s: got %q after %d changes, want %q", name, got, rounds, c.want)
+		}
+	}
+}
+
+func TestWitnessesAreSpreadAndALostZoneIsReplaced(t *testing.T) {
+	const stores = 300
+	var names []string
+	for i := range stores {
+		names = append(names, fmt.Sprintf("s%03d%c", i, 'a'+i%3))
+	}
+	view := &cluster.View{Nodes: nodesOf(strings.Join(names, " "))}
+	for i := range stores {
+		g := groupOf(names[i], names[(i+1)%stores], names[(i+2)%stores])
+		g.ID = timeline.GroupID(i)
+		view.Groups = append(view.Groups, g)
+	}
+	for _, lost := range []string{"", "b"} {
+		for i := range view.Nodes {
+			view.Nodes[i].Down = view.Nodes[i].Zone == lost
+		}
+		settleWitnesses(view, "")
+		duties := map[string]int{}
+		for _, g := range view.Groups {
+			for _, name := range g.Witnesses {
+				if duties[name]++; duties[name] > 6 || view.Node(name).Down || isMember(&g, name) {
+					t.Fatalf("without zone %q, %s is a witness of group %d, and of %d in all", lost, name, g.ID, duties[name])
+				}
+			}
+			if len(slices.Compact(g.Witnesses)) != 3 {
+				t.Fatalf("group %d has the witnesses %v", g.ID, g.Witnesses)
+			}
+		}
+	}
+}
