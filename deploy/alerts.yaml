@@ -53,6 +53,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} hears no cluster time, or its own clock is ahead"
+      - alert: WattshedTimeLags
+        # A shorter lag does no harm.
+        expr: max by (job) (wattshed_time_lag_seconds) > 900
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: Data ages late since a stop of all nodes or a jump of the clocks, until an operator acts
       - alert: WattshedGroupWithoutMajority
         expr: max by (job) (wattshed_groups_without_majority) > 0
         labels: {severity: page}

@@ -178,6 +178,9 @@ func formCluster(cmd *cobra.Command, conn *connection, request cluster.InitReque
 	defer cancel()
 	waiting := "no answer"
 	for {
+		if request.Restore != nil {
+			request.Restore.Time = time.Now().UnixNano()
+		}
 		err := api.Call(ctx, http.MethodPost, "/v1/init", request, nil)
 		answer, answered := errors.AsType[*client.Error](err)
 		switch {

@@ -61,8 +61,8 @@ func newAcceptClocksCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "accept-clocks",
 		Short: "Have cluster time follow a jump of the clocks now",
-		Long: "After a jump of the clocks, or a stop of all nodes, cluster time waits up to an hour before it follows.\n" +
-			"This ends the wait. Check the jump in `wattshed status` first: data goes cold and expires by the new time.",
+		Long: "Cluster time follows no large jump of the clocks by itself, and a long stop of all nodes looks like one.\n" +
+			"This sets it by control's clocks. Check their time in `wattshed status` first: data goes cold and expires by it, for good.",
 		GroupID: groupManage,
 		Args:    noArguments,
 		Example: "  wattshed accept-clocks",

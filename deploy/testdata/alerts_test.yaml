@@ -16,6 +16,7 @@ tests:
       - {series: wattshed_disk_size_bytes, values: 1000x80}
       - {series: wattshed_horizon_remaining_seconds, values: 3.5x39 0.5x40}
       - {series: wattshed_clock_ahead_seconds, values: 0.5x39 30x40}
+      - {series: wattshed_time_lag_seconds, values: 400x39 86400x40}
       - {series: wattshed_groups_without_majority, values: 0x39 1x40}
       # A restart takes a replica away for a minute or two, and that alone raises nothing.
       - {series: wattshed_groups_missing_replicas, values: 0x36 2x2 2x40}
@@ -35,7 +36,7 @@ tests:
       - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
     promql_expr_test:
       - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
-      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 20}]}
+      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 21}]}
   # The cold store outlives every node.
   - interval: 1m
     input_series:

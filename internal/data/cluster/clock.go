@@ -7,23 +7,28 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// Cluster time runs by the monotonic clocks of the nodes. When the wall clocks of most control members part from
-// it, that is a jump, and each use of time follows a jump only once it has lasted: the horizon soon, since writes
-// need it, and whatever refuses or deletes for good much later.
+// A cluster keeps two times. Cluster time runs by the nodes' monotonic clocks, and data is closed, summarized and deleted by it.
+// The live time is the one that live points bear. It follows the wall clocks, and the horizon follows it. When most of control's
+// wall clocks part from cluster time, that is a jump. Package role/control/clock has the rules.
 
 const (
-	// SmallJump is how far the horizon follows the clocks at once. A wrong one delays a scheme by no more.
+	// SmallJump is how far the live time follows the clocks at once. A wrong one delays a scheme by no more.
 	SmallJump = 10 * time.Second
-	// HorizonPatience is how long a larger jump must last before the horizon and the pledges follow it.
+	// HorizonPatience is how long a larger jump must last before the live time and the pledges follow it.
 	HorizonPatience = 8 * time.Second
 	maxAgePatience  = time.Hour
-	// A jump that grows by under one part in JumpNoiseShare is still the same one, and keeps its least size.
-	JumpNoiseShare = 4
 )
 
-// AgePatience is how long a jump must last before cluster time follows it.
+// AgePatience is how long the clocks must be steady before cluster time is corrected by them.
 func (s *Settings) AgePatience() time.Duration {
 	return max(HorizonPatience, min(maxAgePatience, 2*s.HotRetention))
+}
+
+// MaxCorrection is the largest jump that cluster time follows without an operator. If the jump was wrong, floors are that far
+// ahead for good, so it must leave room for live points in the late window. It is also small beside the wait for it, so that a
+// series of jumps ages data little faster than time passes.
+func (s *Settings) MaxCorrection() time.Duration {
+	return max(SmallJump, min(s.LateWindow/2, s.AgePatience()/4))
 }
 
 // Clock is the part of a view that moves by itself. Its Horizon rises with every change, so of two clocks the one
@@ -33,29 +38,53 @@ type Clock struct {
 	Version timeline.Version
 	Hash    uint64
 	Horizon int64
-	// Time is cluster time.
+	// Time is cluster time. It leaves out each long stop of all nodes until an operator accepts the clocks, so it may lag by days.
 	Time int64
-	// Aged is Time, or the time that a majority of the clocks have reached if that is earlier. Ages are judged by
-	// it. It is 0 until the control members' clocks have first agreed.
+	// Aged is Time, or the time that most of control's clocks have reached if that is earlier. Ages are judged by it.
 	Aged int64
-	// Jump is how far the clocks have been ahead of Time, or behind if it is negative, for the last JumpFor.
+	// Jump is how far control's clocks are ahead of Time, or behind if it is negative. It has been about the same for JumpFor.
 	Jump    time.Duration `json:",omitempty"`
 	JumpFor time.Duration `json:",omitempty"`
-	// Followed is how far ahead of Time the horizon takes the present to be.
+	// Followed is how far the live time is ahead of Time. It is never negative.
 	Followed time.Duration `json:",omitempty"`
-	// Adrift is set from a stop of all nodes for as long as control's clocks are behind Time or most nodes' clocks. They then
-	// do not show how long the stop was, so no point can be called one from the future.
-	Adrift bool `json:",omitempty"`
-	// Resumed is set from a stop of all nodes until Time has followed the clocks. Only they say how long the stop was.
+	// Resumed is set from a stop of all nodes until the clocks have been steady for the AgePatience. Only they say how long the stop was.
 	Resumed bool `json:",omitempty"`
+	// Adrift is set while Resumed is, if control's clocks are behind Time or behind most nodes' clocks.
+	Adrift bool `json:",omitempty"`
 }
 
-// Now returns the time that live points are taken to bear. Nothing is deleted or refused as too old by it.
+// Now returns the live time. It may be far ahead of the true time, so nothing may be deleted or refused as too old by it.
 func (c Clock) Now() int64 { return c.Time + int64(c.Followed) }
 
-// FallsShort reports whether clocks that show a jump have plainly gone back from what the horizon has followed.
-func (c Clock) FallsShort(jump time.Duration) bool {
-	return c.Followed-jump > max(SmallJump, jump/JumpNoiseShare)
+// ClockState says how control's clocks stand to the two times. A difference of up to SmallJump counts as none.
+type ClockState int
+
+const (
+	// ClocksInStep means that the clocks show cluster time.
+	ClocksInStep ClockState = iota
+	// ClocksJumped means that they are ahead of the live time, which has not followed them yet, or may not.
+	ClocksJumped
+	// ClocksAdrift means that they seem slow after a stop of all nodes. The present is unknown, so no point is from the future.
+	ClocksAdrift
+	// ClocksBehind means that they have gone back from the live time, which goes on without them.
+	ClocksBehind
+	// ClocksAhead means that the live time has followed them ahead, and cluster time lags.
+	ClocksAhead
+)
+
+// State returns the first of the states after ClocksInStep that holds, or else that one.
+func (c Clock) State() ClockState {
+	switch {
+	case c.Jump-c.Followed > SmallJump:
+		return ClocksJumped
+	case c.Adrift:
+		return ClocksAdrift
+	case c.Followed-c.Jump > SmallJump:
+		return ClocksBehind
+	case c.Jump > SmallJump:
+		return ClocksAhead
+	}
+	return ClocksInStep
 }
 
 // WithClock returns v with the clock c, or v itself if c is no newer or is not for v's schemes.
@@ -73,27 +102,35 @@ func (v *View) Oldest() int64 {
 	return cmp.Or(v.Clock.Aged, v.Clock.Time) - int64(v.Settings.LateWindow)
 }
 
-// ClockProblems says how the cluster's time is out of step with the clocks. If the horizon has followed a jump that
-// all nodes share, the cluster has most likely been stopped, and nothing is wrong.
+// ClockProblems says how the cluster's times are out of step with the clocks, and what ends that. shared says whether all nodes'
+// clocks show control's jump. If they do, the cluster has most likely been stopped, and it is healthy.
 func (v *View) ClockProblems(shared bool) (problems []Problem) {
 	c, stamp := v.Clock, func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339) }
-	if c.Jump.Abs() > SmallJump {
-		kind, direction := "clock", "ahead of"
+	report := func(kind, effect string) {
+		direction := "ahead of"
 		if c.Jump < 0 {
 			direction = "behind"
-		} else if shared && c.Jump-c.Followed <= SmallJump {
+		}
+		problems = append(problems, Problemf(kind, "Cluster time is %s, and control's clocks are %v %s it. %s If it really is %s, run `wattshed accept-clocks`; otherwise mend the clocks.",
+			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, effect, stamp(c.Time+int64(c.Jump))))
+	}
+	switch c.State() {
+	case ClocksInStep:
+	case ClocksJumped:
+		report("clock", "Points that bear their time wait until they have stayed so, and half of all nodes' clocks agree.")
+	case ClocksAdrift:
+		report("clock", "They seem to have come back slow from a stop of all nodes, so no point is refused as `future`.")
+	case ClocksBehind:
+		report("clock", "They have gone back, and live points are still taken to bear "+stamp(c.Now())+".")
+	case ClocksAhead:
+		kind, effect := "clock", "Data is sealed, goes cold and expires that much late, and the cluster will not make that up by itself."
+		if shared {
 			kind = "time_lags"
 		}
-		problems = append(problems, Problemf(kind, "Cluster time is %s, and most control members' clocks are %v %s it. It follows them if they and most nodes' clocks stay so for %v more.",
-			stamp(c.Time), c.Jump.Abs().Round(time.Second), direction, (v.Settings.AgePatience()-c.JumpFor).Round(time.Second)))
-	}
-	if c.Jump >= -SmallJump && c.FallsShort(c.Jump) {
-		problems = append(problems, Problemf("clock", "Live points are taken to bear %s, and most control members' clocks have gone back %v from that. If they are right, run `wattshed accept-clocks`.",
-			stamp(c.Now()), (c.Followed-c.Jump).Round(time.Second)))
-	}
-	if c.Adrift && c.Jump >= -SmallJump {
-		problems = append(problems, Problemf("clock", "Since all nodes stopped, the clocks of control's members are behind cluster time or most stores' clocks, so no point is refused as `future`. "+
-			"Mend the clocks that are wrong."))
+		if c.Jump <= v.Settings.MaxCorrection() {
+			effect = "It follows them in " + max(0, v.Settings.AgePatience()-c.JumpFor).Round(time.Second).String() + ", if half of all nodes' clocks agree."
+		}
+		report(kind, effect)
 	}
 	if time.Duration(c.Horizon-c.Now()) > v.Settings.Reach()+SmallJump {
 		problems = append(problems, Problemf("clock", "Cluster time is %s, and no scheme change can take effect before %s, because the clocks were ahead or the lead was longer.",

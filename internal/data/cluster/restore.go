@@ -114,6 +114,8 @@ type Restore struct {
 	Piece   *Piece           `json:"piece,omitempty"`
 	Version timeline.Version `json:"version"`
 	Hash    uint64           `json:"hash,string"`
+	// Time is the command's own clock, by which it has told the operator what will expire. Cluster time starts no later.
+	Time int64 `json:"time,omitempty"`
 }
 
 // Piece continues a timeline.

@@ -79,7 +79,7 @@ func (a *Agent) PledgeLimit() int64 {
 func (a *Agent) aheadOfControl() bool {
 	c := a.View().Clock
 	_, byWall := a.horizons()
-	return c.Jump-c.Followed > cluster.SmallJump && c.JumpFor < cluster.HorizonPatience && a.pledgedNear(byWall)
+	return c.State() == cluster.ClocksJumped && c.JumpFor < cluster.HorizonPatience && a.pledgedNear(byWall)
 }
 
 // pledgedNear reports whether some store is known to have pledged to within a small jump of a time.

@@ -173,7 +173,7 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	if stores < req.Stores {
 		return waitingFor("stores: %d of %d have joined", stores, req.Stores)
 	}
-	_, timed := l.memberClocks(view).majority()
+	timed := l.tellsTime(view)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if req.Restore != nil && len(view.Groups) == 1 {
@@ -188,6 +188,9 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 		return waitingFor("the replica groups to start")
 	}
 	if req.Restore != nil {
+		if req.Restore.Time != 0 {
+			l.clock.StartNoLaterThan(req.Restore.Time, l.rt.Elapsed())
+		}
 		return l.takeTimeline(d, req.Restore)
 	}
 	return d.addScheme(l.planner.First(view, req.Cuts))

@@ -177,7 +177,7 @@ func (h *loadLog) slots(now int64, span time.Duration) (slots []*loadSlot, lates
 
 func (l *leader) load(span time.Duration) (*cluster.LoadHistory, error) {
 	l.mu.Lock()
-	history := &cluster.LoadHistory{Time: l.clock.timeAt(l.rt.Elapsed()) + int64(l.view().Clock.Followed)}
+	history := &cluster.LoadHistory{Time: l.liveTime()}
 	l.mu.Unlock()
 	slots, latest := l.loads.slots(history.Time, span)
 	rates := 1

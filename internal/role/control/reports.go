@@ -85,7 +85,7 @@ func (l *leader) takeReport(encoded []byte, passedOn bool) error {
 	}
 	l.reports[report.Name] = heard{report, now}
 	l.planner.Observe(now, report)
-	l.loads.note(l.clock.timeAt(now)+int64(view.Clock.Followed), report, old.Report)
+	l.loads.note(l.liveTime(), report, old.Report)
 	return nil
 }
 

@@ -169,7 +169,7 @@ func (l *leader) nextScheme(view *cluster.View) *timeline.Scheme {
 // cutOver gives the scheme the earliest threshold that no one can have written past, and drafts it.
 func (l *leader) cutOver(d *draft, scheme timeline.Scheme) (err error) {
 	// If the jump is a stop of all nodes, some may have used a later horizon than control remembers.
-	if c := d.view.Clock; c.Jump-c.Followed > cluster.SmallJump && !l.outvoted() {
+	if c := d.view.Clock; c.State() == cluster.ClocksJumped && !l.outvoted() {
 		return rpc.Errorf(rpc.Failed, "the clocks have just jumped %v ahead of cluster time; ask again in a few seconds", c.Jump.Round(time.Second))
 	}
 	scheme.Effective, err = l.fence(d.view, scheme.Ends, earliestThreshold(d.view))

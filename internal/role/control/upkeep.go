@@ -146,12 +146,3 @@ func checkRetirement(view *cluster.View, leaver *cluster.Node) error {
 	}
 	return nil
 }
-
-// acceptClocks takes an operator's word that the jump of the clocks is right.
-func (l *leader) acceptClocks(none) (none, error) {
-	return none{}, l.edit(func(d *draft) error {
-		l.log.Warn("an operator accepts the clocks", "jump", d.Clock.Jump)
-		d.Clock.JumpFor = d.view.Settings.AgePatience()
-		return nil
-	})
-}

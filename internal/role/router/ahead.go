@@ -40,7 +40,7 @@ func (d *doubtedMeters) has(meter []byte) bool {
 	return len(d.meters) >= maxDoubted || d.meters[string(meter)]
 }
 
-func mayBeSlow(c cluster.Clock) bool { return c.Resumed || c.Jump-c.Followed > cluster.SmallJump }
+func mayBeSlow(c cluster.Clock) bool { return c.Resumed || c.State() == cluster.ClocksJumped }
 
 // doubtedUntil returns the latest stamp that may be doubted.
 func doubtedUntil(fresh *cluster.View) int64 {

@@ -62,7 +62,7 @@ func whyUnsure(view *cluster.View) *failure {
 	if view.Clock.Adrift {
 		return adrift
 	}
-	if view.Clock.Jump-view.Clock.Followed <= cluster.SmallJump {
+	if view.Clock.State() != cluster.ClocksJumped {
 		return unsureView
 	}
 	return &failure{point.SchemeUnsure, fmt.Sprintf("%s: cluster time is %s, and the clocks have only just jumped %v ahead of it",

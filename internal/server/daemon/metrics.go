@@ -66,7 +66,8 @@ func nodeMetrics(m metrics, n *node.Node) {
 	m.seconds("cold_bucket", "The cluster's cold-bucket setting.", view.Settings.ColdBucket)
 	m.seconds("hot_retention", "The cluster's hot-retention setting.", view.Settings.HotRetention)
 	m.seconds("horizon_remaining", "How far this node's horizon lies ahead of its own clock.", time.Duration(view.Horizon()-now))
-	m.seconds("clock_ahead", "How far this node's clock lies ahead of the last cluster time that it heard.", time.Duration(now-view.Clock.Now()))
+	m.seconds("clock_ahead", "How far this node's clock lies ahead of the last live time that it heard.", time.Duration(now-view.Clock.Now()))
+	m.seconds("time_lag", "How far cluster time, by which data ages, lies behind the live time.", view.Clock.Followed)
 }
 
 func controlMetrics(m metrics, view *cluster.View) {

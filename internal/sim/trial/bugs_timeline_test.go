@@ -20,22 +20,23 @@ var timelineBugs = []bug{
 		{"replication/member/fresh.go", "view.Formed() && sel.To <= view.Horizon()", "view.Formed()"},
 	}},
 	{"follow the fastest clock", ordinary, []edit{
-		{"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(slices.Max(members.readings))"},
+		{"role/control/clock/readings.go", "return min(low, high), max(low, high)", "return sorted[len(sorted)-1], max(low, high, sorted[len(sorted)-1])"},
+		{"role/control/clock/keeper.go", "min(next.Time, point.AlignDown(reached, tick))", "point.AlignDown(reached, tick)"},
 	}},
 	{"judge the future by a stale time", ordinary, []edit{
 		{"data/cluster/view.go", "max(v.Present, ", "max("},
 	}},
 	{"ages follow a jump at once", clockJumps, []edit{
-		{"role/control/clock.go", "c.Aged = min(c.Time, floorMilli(agreed))", "c.Aged = floorMilli(agreed)"},
+		{"role/control/clock/keeper.go", "min(next.Time, point.AlignDown(reached, tick))", "point.AlignDown(reached, tick)"},
 	}},
-	{"cluster time follows a jump too soon", clockJumps, []edit{
-		{"role/control/clock.go", "c.JumpFor >= settings.AgePatience()", "c.JumpFor >= cluster.HorizonPatience"},
+	{"cluster time follows any jump that lasts", longJumps, []edit{
+		{"role/control/clock/keeper.go", "believed <= limit && ", ""},
 	}},
 	{"the horizon follows a jump at once", clockJumps, []edit{
-		{"role/control/clock.go", "c.JumpFor >= cluster.HorizonPatience && followable", "followable"},
+		{"role/control/clock/keeper.go", "if lasted && (s.Resumed ||", "if (s.Resumed ||"},
 	}},
 	{"a new leader forgets the time away", clockJumps, []edit{
-		{"role/control/clock.go", "l.clock.reckons(now)", "false"},
+		{"role/control/clock.go", "l.clock.Counting(now)", "false"},
 	}},
 	{"the future follows a jump back", clockJumps, []edit{
 		{"data/cluster/view.go", "max(v.Present, v.Clock.Now())", "max(v.Present, v.Clock.Aged) - max(0, v.Clock.Time-v.Clock.Aged)"},
@@ -45,4 +46,7 @@ var timelineBugs = []bug{
 	}},
 }
 
-var clockJumps = directed(trialFolder, "TestAJumpOfMostClocksCostsNoWriteAndAgesNothing")
+var (
+	clockJumps = directed(trialFolder, "TestAJumpOfMostClocksCostsNoWriteAndAgesNothing")
+	longJumps  = directed(trialFolder, "TestALongJumpOfAllClocksDestroysNothing")
+)

@@ -68,7 +68,7 @@ func TestASmallStepBackOfControlsClocksRefusesNoLivePoint(test *testing.T) {
 				t.requireNoRefusal(10 * time.Second)
 				t.requireRightTime(2 * time.Second)
 			}, func(s *cluster.Settings) {
-				s.LateWindow, s.HotRetention, s.ColdBucket = 30*time.Second, 40*time.Second, 10*time.Second
+				s.LateWindow, s.HotRetention, s.ColdBucket = 40*time.Second, 40*time.Second, 10*time.Second
 			})
 		})
 	}
@@ -246,7 +246,7 @@ func TestControlDoesNotTakeSilenceOrAStopForAssentToItsClocks(test *testing.T) {
 				strike(t)
 				t.Sleep(5 * time.Second)
 				t.requireRightTime(5 * time.Second)
-				if c := t.routersView().Clock; !c.Resumed && time.Duration(c.Horizon-t.Now()) > t.settings.Lead {
+				if c := t.routersView().Clock; name != "all nodes stop" && time.Duration(c.Horizon-t.Now()) > t.settings.Lead {
 					t.Fail(fmt.Errorf("the clock is %+v", c))
 				}
 			}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })
@@ -271,7 +271,7 @@ func TestRoutersThatAreLongGoneDoNotKeepClusterTimeBehind(test *testing.T) {
 	play(test, controlOnStores(3, 6), func(t *trial) {
 		t.lose(t.with(cluster.Router)[1:]...)
 		t.Sleep(5 * time.Second)
-		t.restart(t.where(func(*host) bool { return true }), 40*time.Second)
+		t.restart(t.where(func(*host) bool { return true }), 7*time.Second)
 		t.Sleep(40 * time.Second)
 		t.requireRightTime(2 * time.Second)
 	}, func(s *cluster.Settings) { s.LateWindow, s.HotRetention = 10*time.Second, 12*time.Second })

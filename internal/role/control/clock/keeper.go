@@ -1,0 +1,222 @@
+// Package clock decides what time it is. It does no I/O and reads no clock: the control leader gives it readings, and
+// publishes the cluster.Clock that it returns.
+//
+// It keeps two times, and these invariants hold for any readings.
+//
+//   - Cluster time, by which data is closed, summarized and deleted, runs by monotonic clocks. Wall clocks move it by at most
+//     Settings.MaxCorrection in each Settings.AgePatience, and only if that brings it level with them. So a jump of any size and
+//     length puts it ahead of the true time by MaxCorrection at most. Only Accept moves it further.
+//   - The live time, which the horizon follows, is never before cluster time. Nothing is deleted or refused as too old by it.
+//     It rises readily, since a time that is too late only delays scheme changes. It falls reluctantly, since a time that is too
+//     early refuses live points.
+//   - The horizon rises with every reading.
+package clock
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
+)
+
+const (
+	// countingFor is how long after its first reading a Keeper takes the nodes' word for the time that passed without a leader.
+	countingFor = 4 * time.Second
+	// maxOverruling is how far the other nodes' clocks may take the live time past control's, unless those are plainly wrong.
+	maxOverruling = time.Minute
+	// noise is how far two readings of right clocks may differ, because reports are late.
+	noise = time.Second
+	// A jump is still the same one while it varies by less than one part in driftShare of what is yet to be followed.
+	driftShare = 4
+	// Published times are whole ticks.
+	tick = int64(time.Millisecond)
+)
+
+// Keeper keeps the time for one leadership of control. Its moments are times on the leader's monotonic clock.
+type Keeper struct {
+	// state has Jump, JumpFor, Followed, Adrift and Resumed as of the last reading. The other fields are not kept up.
+	state  cluster.Clock
+	origin int64 // cluster time at moment 0
+	// founded is false until a new cluster has taken its time from the clocks.
+	founded bool
+	// latestStart, unless it is 0, is the latest cluster time at moment 0 that a new cluster may take.
+	latestStart int64
+	// inherited is the part of Followed that an earlier leader decided on.
+	inherited time.Duration
+
+	started            bool          // there has been a reading
+	readAt, countUntil time.Duration // the moment of the last one, and the end of countingFor
+	// outvoted is set while most nodes deny a lasting jump ahead of control's clocks. Theirs showed nodesOrigin at moment 0.
+	outvoted    bool
+	nodesOrigin int64
+}
+
+// NewKeeper goes on from the last clock that was committed, or from the zero Clock for a new cluster.
+func NewKeeper(last cluster.Clock, now time.Duration) Keeper {
+	return Keeper{state: last, origin: last.Time - int64(now), founded: last.Time != 0, inherited: last.Followed, readAt: now}
+}
+
+// StartNoLaterThan bounds the time that a new cluster takes from the clocks, given another witness of the present.
+func (k *Keeper) StartNoLaterThan(t int64, now time.Duration) { k.latestStart = t - int64(now) }
+
+func (k *Keeper) time(now time.Duration) int64 { return k.origin + int64(now) }
+
+// Live returns the time that live points are taken to bear.
+func (k *Keeper) Live(now time.Duration) int64 { return k.time(now) + int64(k.state.Followed) }
+
+// Eager returns what the live time would be if it followed every jump ahead at once.
+func (k *Keeper) Eager(now time.Duration) int64 {
+	return k.time(now) + int64(max(k.state.Followed, k.state.Jump))
+}
+
+// Outvoted reports whether control's clocks have long been ahead, and most nodes' clocks deny it.
+func (k *Keeper) Outvoted() bool { return k.outvoted }
+
+// Counting reports whether the Keeper still heeds Readings.Counted.
+func (k *Keeper) Counting(now time.Duration) bool { return !k.started || now < k.countUntil }
+
+// Present returns a time that live points have not passed, beyond which a point may be refused for good. It needs only
+// Control and Counted of the readings.
+func (k *Keeper) Present(r Readings, now time.Duration) int64 {
+	_, shown := r.Control.middle()
+	switch {
+	case k.state.Adrift:
+		return never
+	case k.outvoted:
+		shown = k.nodesOrigin + int64(now)
+	}
+	return max(shown, k.Live(now), r.Counted+int64(k.state.Followed))
+}
+
+// Advance takes a reading, and returns c with the times that follow from it. Without the clocks of most of control it
+// returns c as it is.
+func (k *Keeper) Advance(c cluster.Clock, settings *cluster.Settings, r Readings, now time.Duration) cluster.Clock {
+	if !r.Control.Quorate() {
+		return c
+	}
+	k.count(r, now)
+	k.watch(settings, r, now)
+	k.follow(r, now)
+	k.settle(settings, r, now)
+
+	next := k.state
+	reached, _ := r.Control.middle()
+	next.Version, next.Hash = c.Version, c.Hash
+	next.Time = point.AlignDown(k.time(now), tick)
+	next.Aged = min(next.Time, point.AlignDown(reached, tick))
+	next.Horizon = max(c.Horizon+tick, point.AlignDown(next.Now()+int64(settings.Reach()), tick))
+	return next
+}
+
+// Accept takes an operator's word that control's clocks are right as r shows them, and sets cluster time by them. It returns
+// how far that moves it. Control must be quorate.
+func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
+	jump := k.jump(r, now)
+	k.correct(jump)
+	k.state.Jump, k.started, k.countUntil = 0, true, now
+	return jump
+}
+
+// count founds a new cluster's time, or adds the time that passed without a leader.
+func (k *Keeper) count(r Readings, now time.Duration) {
+	s := &k.state
+	if !k.founded {
+		k.origin, k.founded = r.Control.nearest(heard(r.Nodes.Shown).nearest(0))-int64(now), true
+		k.origin = min(k.origin, cmp.Or(k.latestStart, k.origin))
+	} else if !k.started && !r.Carried {
+		s.Resumed, s.JumpFor = true, 0
+	}
+	if !k.started {
+		k.started, k.countUntil = true, now+countingFor
+	}
+	if missed := time.Duration(r.Counted - k.time(now)); missed > 0 && k.Counting(now) {
+		// This leader may have taken that time for a jump, and it must not count twice.
+		k.origin += int64(missed)
+		s.Followed = max(s.Followed-missed, min(s.Followed, k.inherited))
+	}
+}
+
+// jump returns how far control's clocks are ahead of cluster time. While a member is silent, any time between two readings may
+// be the majority's. The other nodes' clocks then decide, and otherwise what has held so far.
+func (k *Keeper) jump(r Readings, now time.Duration) time.Duration {
+	likely := max(k.time(now), heard(r.Nodes.Shown).nearest(k.Live(now)))
+	return time.Duration(r.Control.nearest(likely) - k.time(now))
+}
+
+// othersJump is jump for the nodes at large. Unless control's clocks are behind cluster time, and so plainly wrong, the stores
+// must show it too: routers alone prove nothing, however many there are.
+func (k *Keeper) othersJump(r Readings, now time.Duration) time.Duration {
+	shown := heard(r.Nodes.Shown).nearest(k.time(now))
+	if k.state.Jump >= -noise {
+		shown = min(shown, heard(r.Stores).nearest(k.time(now)))
+	}
+	return time.Duration(shown - k.time(now))
+}
+
+// watch notes what the clocks show, for how long they have shown it, and whether the other nodes dispute it.
+func (k *Keeper) watch(settings *cluster.Settings, r Readings, now time.Duration) {
+	s, jump := &k.state, k.jump(r, now)
+	// Time in which no clock was read does not show that a jump has lasted.
+	s.JumpFor += min(now-k.readAt, 2*settings.Pulse())
+	if (jump - s.Jump).Abs() > max(noise, (s.Jump-s.Followed).Abs()/driftShare) {
+		s.JumpFor = 0
+	}
+	s.Jump, k.readAt = jump, now
+
+	slow := jump < -noise || k.othersJump(r, now)-max(jump, 0) > settings.FutureLimit()
+	s.Adrift = s.Resumed && slow || s.Adrift && k.Counting(now) // A new leader has yet to hear most nodes.
+
+	k.outvoted = s.State() == cluster.ClocksJumped && s.JumpFor >= cluster.HorizonPatience && !s.Resumed &&
+		r.Nodes.mostPrefer(k.Live(now), k.time(now)+int64(jump))
+	if k.outvoted {
+		_, shown := r.Nodes.middle()
+		k.nodesOrigin = shown - int64(now)
+	}
+}
+
+// follow moves the live time toward the clocks.
+func (k *Keeper) follow(r Readings, now time.Duration) {
+	s := &k.state
+	live, shown, lasted := k.Live(now), k.time(now)+int64(s.Jump), s.JumpFor >= cluster.HorizonPatience
+	switch step := s.Jump - s.Followed; {
+	case step > cluster.SmallJump:
+		// Unless a stop of all nodes accounts for it, a large jump needs the other nodes' clocks too.
+		if lasted && (s.Resumed || r.Nodes.halfPrefer(shown, live)) {
+			s.Followed = s.Jump
+		}
+	case step >= -noise:
+		// A reading that is a little early comes of a late report, or of drift.
+		s.Followed = max(s.Jump, s.Followed-time.Millisecond, 0)
+	case lasted && !s.Resumed && s.Jump.Abs() <= noise && r.Nodes.mostPrefer(shown, live):
+		// Clocks that return to cluster time have been mended. Any other step back waits for settle.
+		s.Followed = max(s.Jump, 0)
+	}
+	// If control's clocks are not behind cluster time it may be the others' that are wrong, and a horizon cannot be taken back.
+	if others := k.othersJump(r, now); s.Adrift && lasted && (s.Jump < -noise || others-s.Jump <= maxOverruling) {
+		s.Followed = max(s.Followed, others)
+	}
+}
+
+// settle believes clocks that have long been steady. The live time then follows them back as well as ahead, and cluster time
+// joins it if it is near.
+func (k *Keeper) settle(settings *cluster.Settings, r Readings, now time.Duration) {
+	s, limit := &k.state, settings.MaxCorrection()
+	if s.JumpFor < settings.AgePatience() || s.State() == cluster.ClocksJumped || s.Jump < -limit {
+		return
+	}
+	believed := s.Followed
+	if s.Jump < believed-noise && r.Nodes.mostPrefer(k.time(now)+int64(s.Jump), k.Live(now)) {
+		believed = s.Jump
+	}
+	s.Followed, s.Resumed, s.Adrift = max(believed, 0), false, false
+	if believed <= limit && r.Nodes.halfPrefer(k.time(now)+int64(believed), k.time(now)) {
+		k.correct(believed)
+	}
+}
+
+// correct moves cluster time, and begins to watch the clocks anew.
+func (k *Keeper) correct(by time.Duration) {
+	k.origin += int64(by)
+	k.state, k.inherited, k.outvoted = cluster.Clock{Jump: k.state.Jump - by}, 0, false
+}

@@ -1,0 +1,67 @@
+package clock
+
+import (
+	"math"
+	"slices"
+)
+
+// never is later than any timestamp, and leaves room to add a duration.
+const never = math.MaxInt64 / 2
+
+// Clocks is what the wall clocks of a set of nodes show at one moment.
+type Clocks struct {
+	// Shown has a time for each node that has been heard, in any order.
+	Shown []int64
+	// Count is the size of the set, silent nodes included.
+	Count int
+}
+
+// Readings is all that the control leader has heard about the time, brought forward to one moment.
+type Readings struct {
+	// Control is the members of control. Nodes is every node that has a say, and Stores has the stores' times among those.
+	Control, Nodes Clocks
+	Stores         []int64
+	// Counted is the latest cluster time that any node has reached by its monotonic clock.
+	Counted int64
+	// Carried is set if some node has run since it saw control at work, so that Counted leaves no time out.
+	Carried bool
+}
+
+// heard returns the set of just those nodes that show these times.
+func heard(shown []int64) Clocks { return Clocks{Shown: shown, Count: len(shown)} }
+
+// Quorate reports whether most of the set has been heard.
+func (c Clocks) Quorate() bool { return 2*len(c.Shown) > c.Count }
+
+// middle returns the latest time that most of the set is known to have reached, and the earliest that most of it is known
+// not to have passed. The two differ while a node is silent or the count is even, and bound nothing without a quorum.
+func (c Clocks) middle() (low, high int64) {
+	if !c.Quorate() {
+		return 0, never
+	}
+	sorted, most := slices.Sorted(slices.Values(c.Shown)), c.Count/2+1
+	low, high = sorted[len(sorted)-most], sorted[most-1]
+	return min(low, high), max(low, high)
+}
+
+// nearest returns the time closest to t that the middle of the set may show.
+func (c Clocks) nearest(t int64) int64 {
+	low, high := c.middle()
+	return min(max(t, low), high)
+}
+
+// votes counts the clocks that are closer to one time than to another.
+func (c Clocks) votes(want, other int64) (count int) {
+	for _, t := range c.Shown {
+		if max(t-want, want-t) < max(t-other, other-t) {
+			count++
+		}
+	}
+	return count
+}
+
+// halfPrefer reports whether at least half of the set is closer to one time than to another. Silence is no assent.
+func (c Clocks) halfPrefer(want, other int64) bool { return 2*c.votes(want, other) >= c.Count }
+
+// mostPrefer is halfPrefer for more than half.
+func (c Clocks) mostPrefer(want, other int64) bool { return 2*c.votes(want, other) > c.Count }
