@@ -43,6 +43,10 @@ type Past struct {
 	Founding  []Scheme    // the first two
 	// Coarse covers the partitions that they ended, each with a span of the same group, and with no ids.
 	Coarse []Span
+	// Answers has the operators' requests among the last Answered of them. That is all of them, unless a release that kept
+	// none folded the first. Holders that upgraded between different folds differ in these two fields alone.
+	Answers  Answers `json:",omitempty"`
+	Answered Version `json:",omitempty"`
 }
 
 // Volume is some schemes in full, with the partitions that they ended.
@@ -85,7 +89,7 @@ func (t *Timeline) Fold() (*Timeline, *Volume, error) {
 	}
 	past := &Past{
 		Version: head.Version(), Effective: head.LastThreshold(), Hash: head.hash, Begun: head.NextID() - 1,
-		Founding: slices.Clone(t.Founding()),
+		Founding: slices.Clone(t.Founding()), Answers: t.past.Answers.With(volume.Schemes), Answered: t.past.Answered + FoldStep,
 	}
 	for _, p := range head.Partitions() {
 		if p.Until != Open {

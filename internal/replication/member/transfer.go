@@ -27,6 +27,8 @@ type Delivery struct {
 	*cluster.Update
 	// Paged means that the update lacks its Schemes, and its Past if the receiver needs one.
 	Paged bool `json:",omitempty"`
+	// Answered is that of the sender's Past, if the update is paged.
+	Answered timeline.Version `json:",omitempty"`
 	// Expected tells a node with no cluster that it is meant for this one.
 	Expected bool   `json:",omitempty"`
 	Site     uint64 `json:",omitempty"` // the sender's
@@ -45,7 +47,7 @@ func Deliver(view *cluster.View, have cluster.Position) Delivery {
 	}
 	d.Paged = d.Paged || d.Past != nil
 	if d.Paged {
-		d.Schemes, d.Past = nil, nil
+		d.Schemes, d.Past, d.Answered = nil, nil, view.Timeline.Past().Answered
 	}
 	return d
 }
@@ -54,6 +56,8 @@ func Deliver(view *cluster.View, have cluster.Position) Delivery {
 type line struct {
 	Version timeline.Version
 	Past    bool `json:",omitempty"`
+	// Answered tells apart the texts of one past, so that a transfer never joins pieces of two.
+	Answered timeline.Version `json:",omitempty"`
 }
 
 // pageRequest asks for the text from Offset in the line From, up to the end of the scheme Last.
@@ -95,7 +99,7 @@ func (p *pager) encode(schemes *timeline.Timeline, at line) []byte {
 	switch folded := schemes.Past().Version; {
 	case at == p.line:
 		return p.text
-	case at.Past && at.Version == folded:
+	case at.Past && at.Version == folded && at.Answered == schemes.Past().Answered:
 		value = schemes.Past()
 	case !at.Past && at.Version > folded && at.Version <= schemes.Version():
 		value = &schemes.After(at.Version - 1)[0]
@@ -128,7 +132,7 @@ func (a *Agent) receive(addr string, d Delivery, patience time.Duration, followe
 	defer a.transferTurn.Release(1)
 	t, first := &a.transfer, line{Version: a.View().Timeline.Version() + 1}
 	if first.Version <= d.Folded {
-		first = line{d.Folded, true}
+		first = line{d.Folded, true, d.Answered}
 	}
 	if t.first != first {
 		*t = transfer{first: first, next: first}

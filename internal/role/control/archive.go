@@ -15,7 +15,7 @@ import (
 )
 
 // Schemes that are folded out of the view stay in full on the control members' disks, one sealed file for each
-// fold. Only the listings and the repeats of old requests read them.
+// fold. Only the listings read them, and legacyAnswers.
 
 // keptSchemes is how many of the newest schemes stay in the view however old they are.
 const keptSchemes = 1024

@@ -76,6 +76,7 @@ type machine struct {
 
 	mu      sync.Mutex
 	archive []shelved
+	legacy  atomic.Pointer[legacyAnswers]
 	// staged is as much as has come of the timeline of a cluster that is being restored, or nil.
 	staged atomic.Pointer[timeline.Timeline]
 }

@@ -39,17 +39,20 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 		sched.Sleep(l.rt, loadPoll)
 	}
 	asked := digest(req.Changes)
-	if namesFolded(l.view().Timeline, req.Changes) {
-		if result, found, err := l.foldedAnswer(req.RequestID, asked); found || err != nil {
-			return result, err
-		}
+	legacy, err := l.legacyAnswers()
+	if err != nil {
+		return result, err
 	}
 	err = l.amend(func(d *draft) error {
 		if !d.view.Formed() {
 			return errNotFormed
 		}
-		var found bool
-		if result, found, err = earlierAnswer(d.view.Timeline.Schemes(), req.RequestID, asked); found {
+		earlier, found := d.view.Timeline.Answer(req.RequestID)
+		if !found {
+			earlier, found = legacy.Find(req.RequestID)
+		}
+		if found {
+			result, err = repeatAnswer(earlier, asked)
 			return err
 		}
 		l.mu.Lock()
@@ -71,40 +74,12 @@ func (l *leader) change(req cluster.ChangeRequest) (result cluster.ChangeResult,
 	return result, err
 }
 
-// earlierAnswer looks among some schemes for the one that a request has made.
-func earlierAnswer(schemes []timeline.Scheme, id string, asked uint64) (result cluster.ChangeResult, found bool, err error) {
-	for _, scheme := range slices.Backward(schemes) {
-		if scheme.RequestID != id {
-			continue
-		}
-		if scheme.Request != 0 && scheme.Request != asked {
-			return result, true, rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made scheme %d; choose a new one", scheme.Version)
-		}
-		return cluster.ChangeResult{Version: scheme.Version, Effective: scheme.Effective}, true, nil
+// repeatAnswer returns the result of a request whose id has been answered before.
+func repeatAnswer(earlier timeline.Answer, asked uint64) (cluster.ChangeResult, error) {
+	if earlier.Request != 0 && earlier.Request != asked {
+		return cluster.ChangeResult{}, rpc.Errorf(rpc.Conflict, "that request id was used for another request, which made scheme %d; choose a new one", earlier.Version)
 	}
-	return result, false, nil
-}
-
-// namesFolded reports whether changes name a partition that a folded scheme has ended, as the repeat of such a scheme's request does.
-func namesFolded(line *timeline.Timeline, changes []cluster.Change) bool {
-	folded := func(id timeline.PartitionID) bool { return id != 0 && id < line.NextID() && line.Partition(id) == nil }
-	return slices.ContainsFunc(changes, func(c cluster.Change) bool {
-		return folded(c.Split) || folded(c.Move) || slices.ContainsFunc(c.Merge, folded)
-	})
-}
-
-// foldedAnswer is earlierAnswer for the archive.
-func (l *leader) foldedAnswer(id string, asked uint64) (result cluster.ChangeResult, found bool, err error) {
-	for _, entry := range slices.Backward(l.machine.volumes()) {
-		volume, err := l.readVolume(entry)
-		if err != nil {
-			return result, false, err
-		}
-		if result, found, err := earlierAnswer(volume.Schemes, id, asked); found {
-			return result, true, err
-		}
-	}
-	return result, false, nil
+	return cluster.ChangeResult{Version: earlier.Version, Effective: earlier.Effective}, nil
 }
 
 // digest returns a hash of the changes, which is never 0. The order of a change's cuts and partitions does not count.

@@ -207,7 +207,7 @@ func checkSavedSchemes(archive string, h *host) error {
 			return fmt.Errorf("scheme %d is listed in place %d", scheme.Version, i+1)
 		}
 	}
-	return nil
+	return checkRequestID(h, all[1])
 }
 
 func (s *site) killAndCopy() (fstest.MapFS, error) {
