@@ -56,6 +56,9 @@ func (l *leader) readClocks(view *cluster.View, voters []uint64, now time.Durati
 		if h.Has(cluster.Store) {
 			r.Stores = append(r.Stores, h.Clock+int64(now-h.at))
 		}
+		if uptime := h.Uptime + now - h.at; h.Has(cluster.Control) && (r.Uptime == 0 || uptime < r.Uptime) {
+			r.Uptime = uptime
+		}
 	}
 	return r
 }

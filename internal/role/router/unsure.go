@@ -80,6 +80,9 @@ func (q *request) reach(view *cluster.View) int64 {
 	if left <= 0 {
 		return math.MinInt64
 	}
+	if c := view.Clock; c.State() == cluster.ClocksJumped && c.JumpFor < cluster.HorizonPatience && c.JumpFor+left > cluster.HorizonPatience {
+		left += c.Jump - c.Followed // The horizon is about to follow the clocks.
+	}
 	return view.Horizon() + int64(left)
 }
 

@@ -149,3 +149,28 @@ func TestAClusterThatIsRestoredOnFastNodesKeepsItsPointsAndTakesLiveOnes(t *test
 		heir.holdsAll(0)
 	})
 }
+
+func TestAWriteThatIsSentEightSecondsAfterAllNodesStartIsStored(test *testing.T) {
+	for _, layout := range []shape{controlOnStores(3, 1), controlApart(3)} {
+		play(test, layout, func(t *trial) {
+			t.restart(t.hosts, 15*time.Second)
+			t.Sleep(cluster.HorizonPatience)
+			t.requireNoRefusal(5 * time.Second)
+		})
+	}
+}
+
+func TestClocksThatAreWrongForSecondsAfterAllNodesStartDelayNoScheme(test *testing.T) {
+	play(test, controlOnStores(3, 1), func(t *trial) {
+		t.Go(func() { t.restart(t.hosts, 15*time.Second) })
+		t.Sleep(time.Second)
+		setClocks(t.hosts, week)
+		t.Sleep(14*time.Second + 6*time.Second)
+		setClocks(t.hosts, 0)
+		t.awaitRestart()
+		t.requireNoRefusal(time.Second)
+		if ahead := time.Duration(t.routersView().Horizon() - t.Now()); ahead > t.settings.Lead {
+			t.Fail(fmt.Errorf("the horizon is %v ahead", ahead))
+		}
+	})
+}

@@ -120,12 +120,10 @@ func (k *Keeper) Accept(r Readings, now time.Duration) time.Duration {
 
 // count founds a new cluster's time, or adds the time that passed without a leader.
 func (k *Keeper) count(r Readings, now time.Duration) {
-	s := &k.state
+	s, stopped := &k.state, k.founded && !k.started && !r.Carried
 	if !k.founded {
 		k.origin, k.founded = r.Control.nearest(heard(r.Nodes.Shown).nearest(0))-int64(now), true
 		k.origin = min(k.origin, cmp.Or(k.latestStart, k.origin))
-	} else if !k.started && !r.Carried {
-		s.Resumed, s.JumpFor = true, 0
 	}
 	if !k.started {
 		k.started, k.countUntil = true, now+countingFor
@@ -134,6 +132,10 @@ func (k *Keeper) count(r Readings, now time.Duration) {
 		// This leader may have taken that time for a jump, and it must not count twice.
 		k.origin += int64(missed)
 		s.Followed = max(s.Followed-missed, min(s.Followed, k.inherited))
+	}
+	if stopped {
+		// The wait gives machines that booted with wrong clocks time to set them, so it runs from their start.
+		s.Resumed, s.Jump, s.JumpFor, k.readAt = true, k.jump(r, now), min(r.Uptime, cluster.HorizonPatience), now
 	}
 }
 

@@ -3,6 +3,7 @@ package clock
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // never is later than any timestamp, and leaves room to add a duration.
@@ -25,6 +26,8 @@ type Readings struct {
 	Counted int64
 	// Carried is set if some node has run since it saw control at work, so that Counted leaves no time out.
 	Carried bool
+	// Uptime is how long the member of control that started last has run.
+	Uptime time.Duration
 }
 
 // heard returns the set of just those nodes that show these times.
