@@ -117,6 +117,8 @@ func TestDataGoesColdInAClusterThatWasFormedADayBehind(t *testing.T) {
 	r.resume()
 	at := time.Now()
 	r.must(r.send(r.via("r1"), spread(at))) // a router that is ready takes it at once
+	r.awaitStatus("wattshed accept-clocks")
+	r.command("accept-clocks")
 	localtest.Eventually(t, func() error {
 		rows, err := r.api.Readings(t.Context(), client.Query{Meters: []string{"a"}, From: at.Add(-time.Minute), To: at.Add(time.Minute)})
 		if err != nil {
