@@ -2,12 +2,9 @@ package consensus
 
 import (
 	"errors"
-	"path"
-	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
@@ -46,7 +43,7 @@ type Frozen interface {
 const (
 	applyBatch = 64
 	retryPause = 200 * time.Millisecond
-	// catchUpTime is how long a replay, or the copy of a file, makes do with the time that live writes leave.
+	// catchUpTime is how long a replay makes do with the time that live writes leave.
 	catchUpTime = 30 * time.Second
 )
 
@@ -54,16 +51,13 @@ type applier struct {
 	machine     Machine // nil while it is closed
 	applied     uint64
 	appliedTerm uint64
-	tally       uint64   // the sum of the counts of all entries up to applied
-	credited    uint64   // the highest tally that the node has been credited with
-	damaged     []string // files that failed a check
-	unopened    bool     // the last attempt to open the machine failed
-	copying     bool     // files have been copied under the open machine, which stays a view until it is opened again
-	wanted      []string // files that the leader has asked a resting replica to hold
-	deviated    uint64   // see Deviate
-	reopenAt    uint64   // see Reopen; 0 for never
-	finished    bool     // the applying task has ended
-	roomWait    roomWait
+	tally       uint64 // the sum of the counts of all entries up to applied
+	credited    uint64 // the highest tally that the node has been credited with
+	unopened    bool   // the last attempt to open the machine failed
+	copying     bool   // files have been copied under the open machine, which stays a view until it is opened again
+	deviated    uint64 // see Deviate
+	reopenAt    uint64 // see Reopen; 0 for never
+	finished    bool   // the applying task has ended
 	dwelling
 	checkpointer
 	copier
@@ -82,42 +76,13 @@ func (r *Replica) run() {
 			r.takeCopy(*newer)
 		}
 		if err != nil {
-			r.Damage(err)
+			r.Files.Damage(err)
 			r.logger.Error("the replica reopens its state", "error", err)
 			sched.Sleep(r.host.Runtime, retryPause)
 		}
 	}
 	r.locked(func() { r.finished = true })
 	r.changed.Changed()
-}
-
-// Damage has the file that err blames mended from another replica, and reports whether err blames one.
-func (r *Replica) Damage(err error) bool {
-	corrupt, ok := errors.AsType[*disk.CorruptError](err)
-	if !ok || path.Dir(corrupt.Path) != r.dir {
-		return false
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if disk.Unreadable(err) && r.machine != nil && r.alone() {
-		return false // nothing would read the file again, and so find that the error has passed
-	}
-	if name := path.Base(corrupt.Path); !slices.Contains(r.damaged, name) {
-		r.logger.Warn("found damage", "error", err)
-		r.damaged = append(r.damaged, name)
-		r.wake.Notify()
-	}
-	return true
-}
-
-// Unmendable returns the damaged files of the checkpoint, if there is no other member to mend them from.
-func (r *Replica) Unmendable() []string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.damaged) == 0 || !r.alone() {
-		return nil
-	}
-	return slices.DeleteFunc(slices.Clone(r.damaged), func(name string) bool { return !slices.Contains(r.note.Checkpoint.Files, name) })
 }
 
 // Reopen has the machine closed, its damaged files checked anew, and the machine opened again. A checkpoint comes first, which
@@ -161,7 +126,7 @@ func (r *Replica) goesOn() bool {
 // troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
 // with what is undamaged.
 func (r *Replica) troubled() bool {
-	return r.stopped || r.offer != nil || len(r.damaged) > 0 && !r.alone() || r.reopenAt != 0 && r.note.Checkpoint.Index >= r.reopenAt
+	return r.stopped || r.offer != nil || r.Files.folder.HasDamage() && !r.alone() || r.reopenAt != 0 && r.note.Checkpoint.Index >= r.reopenAt
 }
 
 // applyUntilTrouble applies committed entries until the machine fails, has to be replaced, or may rest.
@@ -323,12 +288,12 @@ func (r *Replica) revive() bool {
 			if err == nil {
 				return true
 			}
-			if peers := r.peerAddresses(); errors.Is(err, ErrBorrowed) && len(peers) > 0 {
+			if peers := r.Files.peerAddresses(); errors.Is(err, ErrBorrowed) && len(peers) > 0 {
 				err = errors.Join(err, r.takePeers(peers[attempt%len(peers)], cp.Index+1))
 			}
 		}
 		if err != nil {
-			if !r.Damage(err) && attempt%50 == 10 {
+			if !r.Files.Damage(err) && attempt%50 == 10 {
 				r.logger.Warn("the replica cannot open its state yet", "error", err)
 			}
 			sched.Sleep(r.host.Runtime, retryPause)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -22,20 +23,15 @@ type stretch struct{ Since, Index uint64 }
 func stretchOf(cp durable.Checkpoint) stretch { return stretch{cp.Since, cp.Index} }
 
 type stateRequest struct {
-	peerRequest
+	transfer.Caller
 	stretch
-}
-
-// Fetch copies one of the leader's sealed files into the replica's folder, and reports whether it could.
-func (r *Replica) Fetch(name string) bool {
-	addr := rpc.LeaderOf(r.Redirect())
-	return addr != "" && r.copyFile(addr, name, nil, copyTerms{needless: r.isClosed}) == nil
 }
 
 // LeadersState is for Frozen.Write. It returns the state of the leader's checkpoint, if that added just the
 // entries that the frozen one adds. It waits while the leader is on its way there, and otherwise returns nil.
-func (r *Replica) LeadersState(patience time.Duration) []byte {
-	request := stateRequest{peerRequest: r.peerRequest()}
+func (f *Files) LeadersState(patience time.Duration) []byte {
+	r := f.r
+	request := stateRequest{Caller: f.caller()}
 	r.locked(func() { request.stretch = r.cut })
 	for deadline := sched.After(r.host.Runtime, patience); deadline.Left() > 0 && r.Machine() != nil; {
 		addr := rpc.LeaderOf(r.Redirect())
@@ -52,7 +48,7 @@ func (r *Replica) LeadersState(patience time.Duration) []byte {
 
 // serveState returns nil if, after some wait, the checkpoint may still come.
 func (h *Host) serveState(_ string, req stateRequest) ([]byte, error) {
-	r, err := h.replicaFor(req.peerRequest)
+	r, err := h.replicaFor(req.Caller)
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func (r *Replica) save(cp durable.Checkpoint, frozen Frozen) {
 			cp.Files = append([]string{cp.State}, files...)
 			break
 		}
-		if !r.Damage(err) && attempt%50 == 0 {
+		if !r.Files.Damage(err) && attempt%50 == 0 {
 			r.logger.Error("cannot write a checkpoint", "error", err)
 		}
 		if sched.Sleep(r.host.Runtime, retryPause); r.Machine() == nil {
@@ -130,7 +130,7 @@ func (r *Replica) adopt(cp durable.Checkpoint) (previous durable.Checkpoint) {
 	r.confs = r.confs[r.confIndexAt(cp.Index):]
 	r.earlier = append(r.earlier[max(0, len(r.earlier)+1-checkpointsHeld):], previous.Index)
 	if r.alone() { // Any other finds this out when it reopens.
-		r.damaged = slices.DeleteFunc(r.damaged, func(name string) bool { return !slices.Contains(cp.Files, name) })
+		r.Files.folder.Clear(func(name string) bool { return !slices.Contains(cp.Files, name) })
 	}
 	return previous
 }
@@ -197,9 +197,8 @@ func (r *Replica) openMachine() error {
 	if err != nil {
 		return err
 	}
-	r.locked(func() {
-		r.machine, r.applied, r.appliedTerm, r.tally, r.verified = machine, cp.Index, cp.Term, cp.Tally, nil
-	})
+	r.Files.folder.Distrust()
+	r.locked(func() { r.machine, r.applied, r.appliedTerm, r.tally = machine, cp.Index, cp.Term, cp.Tally })
 	r.changed.Changed()
 	return nil
 }

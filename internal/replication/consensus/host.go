@@ -20,6 +20,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -54,10 +55,10 @@ type Host struct {
 	Quarantine *quarantine.Keeper
 
 	sharer
-	wal    *wal.Log
-	outbox outbox
-	marks  marks
-	loans  loans
+	wal        *wal.Log
+	outbox     outbox
+	marks      marks
+	fileServer *transfer.Server
 
 	view      atomic.Pointer[cluster.View]
 	replicas  atomic.Pointer[[]*Replica] // in order of group; empty until the disk is cleared
@@ -107,7 +108,10 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.Endpoint.Handle(rpc.KindRaft, h.receive)
 	h.Endpoint.OnBroken(h.lostTouch)
-	h.Endpoint.Handle(rpc.KindFile, h.serveFile)
+	h.fileServer = &transfer.Server{
+		Name: h.Name, Runtime: h.Runtime, FS: h.FS, Holder: h.holderFor, MaySend: func(bytes int) bool { return h.Scheduler.MaySend(bytes) },
+	}
+	h.Endpoint.Handle(rpc.KindFile, h.fileServer.Serve)
 	rpc.HandleJSON(h.Endpoint, rpc.KindImage, h.serveImage)
 	rpc.HandleJSON(h.Endpoint, rpc.KindHolding, h.serveHolding)
 	rpc.HandleJSON(h.Endpoint, rpc.KindState, h.serveState)
@@ -183,7 +187,7 @@ func (h *Host) LogBytes() int64 { return h.wal.Bytes() }
 // Problems says what keeps the node from doing its part in its groups.
 func (h *Host) Problems() (problems []cluster.Problem) {
 	for _, r := range h.Replicas() {
-		problems = append(problems, r.roomProblems()...)
+		problems = append(problems, r.Files.roomProblems()...)
 	}
 	if !h.stuck.Load() {
 		return problems

@@ -41,20 +41,21 @@ func (h *Host) serveInventory(_ string, req quarantine.AccountRequest) (inventor
 		emptied := !setAside && group != nil && h.Disk() != 0 && (m == nil || m.Replica != req.Replica)
 		return inventory{Gone: setAside || emptied, Emptied: emptied}, nil
 	}
-	if r.readsNothing() {
+	if r.Files.readsNothing() {
 		return inventory{}, rpc.Errorf(rpc.Unavailable, "the disk of %s fails as a whole, and its files may be sound", h.Name)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	sound := slices.DeleteFunc(slices.Clone(r.note.Checkpoint.Files), func(name string) bool { return slices.Contains(r.damaged, name) })
-	return inventory{Sound: sound, Damaged: slices.Clone(r.damaged)}, nil
+	damaged := r.Files.folder.Damaged()
+	sound := slices.DeleteFunc(slices.Clone(r.note.Checkpoint.Files), func(name string) bool { return slices.Contains(damaged, name) })
+	return inventory{Sound: sound, Damaged: damaged}, nil
 }
 
 // readsNothing reports whether the device refuses the first byte of each of the checkpoint's files.
-func (r *Replica) readsNothing() bool {
-	names := r.files()
+func (f *Files) readsNothing() bool {
+	names := f.live()
 	return len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool {
-		file, err := r.host.FS.Open(path.Join(r.dir, name))
+		file, err := f.r.host.FS.Open(path.Join(f.r.dir, name))
 		if err == nil {
 			_, err = file.ReadAt(make([]byte, 1), 0)
 			_ = file.Close()
@@ -67,53 +68,53 @@ func (h *Host) impasseLoop() {
 	for agreed := map[*Replica]int{}; ; sched.Sleep(h.Runtime, impassePause) {
 		next := map[*Replica]int{}
 		for _, r := range h.Replicas() {
-			if r.atImpasse() {
+			if r.Files.atImpasse() {
 				next[r] = agreed[r] + 1
 			}
 			if next[r] == impasseChecks {
-				r.giveUp()
+				r.Files.giveUp()
 			}
 		}
 		agreed = next
 	}
 }
 
-func (r *Replica) giveUp() {
-	r.standAside(quarantine.Doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
+func (f *Files) giveUp() {
+	f.r.standAside(quarantine.Doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
 }
 
 // NoCopy tells a lone voter that nothing has a copy of a damaged file. If its group is to have more, as one has that was rebuilt from it,
 // the others could never copy it, which is an impasse too. With one replica it goes on beside the file, until its machine says that this
 // is inTheWay.
-func (r *Replica) NoCopy(name string, inTheWay bool) {
+func (f *Files) NoCopy(name string, inTheWay bool) {
+	r := f.r
 	view, group := r.host.view.Load(), r.host.group(r.Group)
 	// Control starts the group again only while it hears from all its members.
 	if group == nil || slices.ContainsFunc(group.Members, func(m cluster.Member) bool { return view.Node(m.Node).Down || !view.Intact(m) }) {
 		return
 	}
-	if inTheWay = inTheWay && r.canStartAgain(view, group, name); !inTheWay && len(group.Staying()) < 2 {
+	if inTheWay = inTheWay && f.canStartAgain(view, group, name); !inTheWay && len(group.Staying()) < 2 {
 		return
 	}
 	switch err := disk.ReadSealed(r.host.FS, path.Join(r.dir, name), io.Discard); {
 	case err == nil:
-		r.locked(func() { r.damaged = slices.DeleteFunc(r.damaged, func(other string) bool { return other == name }) })
-	case durable.IsDamage(err) && (!disk.Unreadable(err) || inTheWay && !r.readsNothing()) && r.Alone():
-		r.giveUp()
+		f.clear(name)
+	case durable.IsDamage(err) && (!disk.Unreadable(err) || inTheWay && !f.readsNothing()) && r.Alone():
+		f.giveUp()
 	}
 }
 
 // canStartAgain reports whether the store on which control would start the group has room for all that salvage will give it.
-func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group, without string) bool {
+func (f *Files) canStartAgain(view *cluster.View, group *cluster.Group, without string) bool {
+	r := f.r
 	if view.Node(r.host.Name).Retiring {
 		return len(group.Members) > 1 // its successor was given the room
 	}
 	// Any other replica with damage may start again too, or has done so. In this order none is missed.
 	h, files := r.host, int64(0)
 	for _, other := range h.Replicas() {
-		var damaged bool
-		other.locked(func() { damaged = len(other.damaged) > 0 })
-		if damaged {
-			files += other.sizeOf(other.files())
+		if other.Files.folder.HasDamage() {
+			files += durable.SizeOf(h.FS, other.dir, other.Files.live())
 		}
 	}
 	files += h.Quarantine.Bytes()
@@ -121,7 +122,7 @@ func (r *Replica) canStartAgain(view *cluster.View, group *cluster.Group, withou
 	if h.fits(int(wait.bytes), wholeReserve, math.MaxInt64) {
 		wait = roomWait{}
 	}
-	r.locked(func() { r.roomWait = wait })
+	r.locked(func() { f.roomWait = wait })
 	return wait == roomWait{}
 }
 
@@ -131,22 +132,24 @@ type roomWait struct {
 	bytes int64
 }
 
-func (r *Replica) roomProblems() []cluster.Problem {
+func (f *Files) roomProblems() []cluster.Problem {
+	r := f.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !slices.Contains(r.damaged, r.roomWait.file) {
+	if !slices.Contains(f.folder.Damaged(), f.roomWait.file) {
 		return nil
 	}
 	return []cluster.Problem{cluster.Problemf("damage_waits",
 		"Group %d has a damaged file with no copy, and reads of its time fail. To start again without it, store %s needs room for %d MiB beyond its reserve. "+
-			"Enlarge its disk, or retire it.", r.Group, r.host.Name, r.roomWait.bytes>>20+1)}
+			"Enlarge its disk, or retire it.", r.Group, r.host.Name, f.roomWait.bytes>>20+1)}
 }
 
 // atImpasse reports whether a majority of the voters, and all that are up, need a file that no member can give.
-func (r *Replica) atImpasse() bool {
+func (f *Files) atImpasse() bool {
+	r := f.r
 	var members durable.Membership
 	var closed bool
-	r.locked(func() { members, closed = r.conf(), r.machine == nil && len(r.damaged) > 0 })
+	r.locked(func() { members, closed = r.conf(), r.machine == nil && f.folder.HasDamage() })
 	h, group := r.host, r.host.group(r.Group)
 	view := h.view.Load()
 	if !closed || r.Group == cluster.ControlGroup || group == nil {

@@ -1,42 +1,46 @@
 package consensus
 
 import (
-	"encoding/json"
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 func TestACheckpointStaysReadableForTheMemberThatCopiesItAndNoLonger(t *testing.T) {
 	runTrio(t, 1, func(g *trio) {
-		leader, copier, other := g.hosts[0], peerRequest{1, 2}, peerRequest{1, 3}
+		leader, copier, other := g.hosts[0], transfer.Caller{Group: 1, From: 2}, transfer.Caller{Group: 1, From: 3}
 		onLeader := func(task func()) {
 			g.processes[0].Go(task)
 			g.w.Sleep(time.Second)
 		}
-		checkpointFor := func(peer peerRequest, lend bool) (cp durable.Checkpoint) {
+		checkpointFor := func(peer transfer.Caller, lend bool) (cp durable.Checkpoint) {
 			g.write(time.Second)
 			onLeader(func() { cp, _ = leader.serveImage("", imageRequest{peer, g.replica(0).Report().Commit, lend}) })
 			return cp
 		}
 		lent := checkpointFor(copier, true)
-		read := func(when string, peer peerRequest, want rpc.Code) {
-			request, _ := json.Marshal(chunkRequest{peerRequest: peer, Name: lent.State})
-			onLeader(func() {
-				if chunk, err := leader.readChunk(request); rpc.CodeOf(err) != want || err == nil && len(chunk) == 0 {
-					g.w.Fail(fmt.Errorf("%s, member %d read %d bytes: %w", when, peer.From, len(chunk), err))
+		read := func(when string, peer transfer.Caller, want rpc.Code) {
+			g.processes[1].Go(func() {
+				var state bytes.Buffer
+				source := g.replica(1).Files.peer("a")
+				source.Caller = peer
+				if err := source.Send(&state, lent.State, func(int) error { return nil }); rpc.CodeOf(err) != want || err == nil && state.Len() == 0 {
+					g.w.Fail(fmt.Errorf("%s, member %d read %d bytes: %w", when, peer.From, state.Len(), err))
 				}
 			})
+			g.w.Sleep(time.Second)
 		}
 		checkpointFor(other, false)
 		read("after the next checkpoint", other, rpc.NotFound)
-		for range 3 * copyTimeout / time.Second {
+		for range 3 * transfer.Timeout / time.Second {
 			read("while it copies", copier, 0)
 		}
-		g.w.Sleep(2 * copyTimeout)
+		g.w.Sleep(2 * transfer.Timeout)
 		read("once it has stopped", copier, rpc.NotFound)
 	})
 }

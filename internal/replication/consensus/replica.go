@@ -36,6 +36,7 @@ var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 type Replica struct {
 	Group timeline.GroupID
 	ID    uint64
+	Files *Files
 
 	host    *Host
 	logger  *slog.Logger
@@ -106,6 +107,7 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index,
 		peers: newPeers(note.ID, note.Group == cluster.ControlGroup, h),
 	}
+	r.Files = newFiles(r)
 	r.rounds.random, r.rounds.request = h.Runtime.Rand, func(id []byte) { r.node.ReadIndex(id) }
 	r.applied, r.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
 	for i, s := range log.slots {

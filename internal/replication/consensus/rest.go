@@ -69,8 +69,8 @@ func (r *Replica) rest() (newer *durable.Checkpoint, copied bool) {
 		r.mu.Lock()
 		done, due, index := over(), r.copyDue(), r.peers.said(r.leader).saved
 		addr := r.host.addressOf(r.Group, r.leader)
-		wanted := r.wanted
-		r.copying, r.wanted = r.copying || (due || wanted != nil) && !done, nil
+		wanted := r.Files.wanted
+		r.copying, r.Files.wanted = r.copying || (due || wanted != nil) && !done, nil
 		copied = r.copying
 		r.mu.Unlock()
 		if done {
@@ -78,7 +78,7 @@ func (r *Replica) rest() (newer *durable.Checkpoint, copied bool) {
 		}
 		if wanted != nil {
 			// The next copy of a checkpoint discards these unless it names them. It then still has their inputs.
-			_ = r.copyFiles(addr, durable.Checkpoint{Files: wanted}, until(over)) // the leader asks again
+			_ = r.Files.folder.Complete(wanted, r.Files.until(over, leastReserve), r.Files.peer(addr)) // the leader asks again
 			r.host.noteObtained()
 			// The leader has to find them here before such a copy.
 			r.await(2*holdingWait, over)
@@ -87,7 +87,7 @@ func (r *Replica) rest() (newer *durable.Checkpoint, copied bool) {
 			r.wake.Wait(sched.Forever)
 			continue
 		}
-		if cp, err := r.copyCheckpoint(addr, imageRequest{peerRequest: r.peerRequest(), MinIndex: index}, over); err == nil && r.awaitLogged(cp) {
+		if cp, err := r.copyCheckpoint(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index}, over); err == nil && r.awaitLogged(cp) {
 			return &cp, true
 		}
 		r.await(retryPause, over)
@@ -96,7 +96,7 @@ func (r *Replica) rest() (newer *durable.Checkpoint, copied bool) {
 
 // takeCopy makes a copied checkpoint the replica's own. The machine must be closed.
 func (r *Replica) takeCopy(cp durable.Checkpoint) {
-	if lacking, err := r.lacking(cp); err == nil && len(lacking) == 0 {
+	if lacking, err := r.Files.folder.Lacking(cp.Files); err == nil && len(lacking) == 0 {
 		r.adopt(cp)
 		r.locked(func() { r.savedAt, r.unsavedBytes, r.awakeTicks = r.ticks, 0, 0 })
 	}

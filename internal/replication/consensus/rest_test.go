@@ -10,6 +10,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -169,9 +170,9 @@ func TestASpareHoldsTheLeadersNewFilesWhileAMemberIsDead(t *testing.T) {
 		g.write(5 * time.Second)
 		leader, held := g.replica(0), false
 		g.processes[0].Go(func() {
-			name, _ := durable.WriteSealed(leader.host.FS, leader.dir, "block", make([]byte, 3*chunkBytes))
+			name, _ := durable.WriteSealed(leader.host.FS, leader.dir, "block", make([]byte, 3*transfer.ChunkBytes))
 			for i := 0; i < 5 && !held; i++ {
-				held = leader.HeldByMajority([]string{name})
+				held = leader.Files.HeldByMajority([]string{name})
 			}
 		})
 		if g.write(5 * time.Second); !held || g.work[2] > 0 {
@@ -267,7 +268,7 @@ func TestASpareWhoseCopiesNeverEndStaysAwakeEverLonger(t *testing.T) {
 				return
 			}
 		}
-		g.hosts[0].Endpoint.Handle(rpc.KindFile, g.hosts[0].serveFile)
+		g.hosts[0].Endpoint.Handle(rpc.KindFile, g.hosts[0].fileServer.Serve)
 		if g.write(10 * time.Millisecond); !g.replica(2).await(needed, func() bool { return g.replica(2).resting() }) {
 			t.Error("it did not rest again")
 		}

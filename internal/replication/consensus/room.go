@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -22,8 +21,6 @@ const (
 	full          // only the reserve
 	brimming      // under half of it
 )
-
-var errNoRoom = errors.New("the disk has no room for the copy")
 
 // space returns the size of the node's disk, and what is free of it. Both are 0 if they are unknown.
 func (h *Host) space() cluster.Usage {
@@ -54,9 +51,6 @@ func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	usage := h.space()
 	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)
 }
-
-// Fits reports whether the disk has room for some bytes of a copy that the machine makes by itself.
-func (r *Replica) Fits(bytes, whole int64) bool { return r.host.fits(int(bytes), wholeReserve, whole) }
 
 func (h *Host) room() room { return room(h.left.Load()) }
 

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -16,29 +17,14 @@ import (
 const holdingWait = borrowTimeout / 4
 
 type holdingRequest struct {
-	peerRequest
+	transfer.Caller
 	Names []string
-}
-
-// Obtain copies a sealed file into the replica's folder, from the leader or else any peer that has it whole. It reports
-// whether it could before the machine closed.
-func (r *Replica) Obtain(name string) bool {
-	peers := r.peerAddresses()
-	if i := slices.Index(peers, rpc.LeaderOf(r.Redirect())); i > 0 {
-		peers[0], peers[i] = peers[i], peers[0]
-	}
-	for _, addr := range peers {
-		if r.Machine() != nil && r.copyFile(addr, name, r.host.Scheduler, copyTerms{needless: r.isClosed}) == nil {
-			r.host.noteObtained()
-			return true
-		}
-	}
-	return false
 }
 
 // HeldByMajority reports whether a majority of the voters, counting this one, have some sealed files. It returns as
 // soon as they do, and otherwise within about a second.
-func (r *Replica) HeldByMajority(names []string) bool {
+func (f *Files) HeldByMajority(names []string) bool {
+	r := f.r
 	var members durable.Membership
 	r.locked(func() { members = r.conf() })
 	voters := members.Voting()
@@ -51,7 +37,7 @@ func (r *Replica) HeldByMajority(names []string) bool {
 			continue
 		}
 		open.Add(1)
-		addr, request := r.host.addressOf(r.Group, id), holdingRequest{r.peerRequest(), names}
+		addr, request := r.host.addressOf(r.Group, id), holdingRequest{f.caller(), names}
 		r.host.Runtime.Go(func() {
 			if holds, err := rpc.CallJSON[bool](r.host.Endpoint, addr, rpc.KindHolding, borrowTimeout, request); err == nil && holds {
 				holders[i].Store(true)
@@ -68,14 +54,14 @@ func (r *Replica) HeldByMajority(names []string) bool {
 }
 
 func (h *Host) serveHolding(_ string, req holdingRequest) (holds bool, err error) {
-	r, err := h.replicaFor(req.peerRequest)
+	r, err := h.replicaFor(req.Caller)
 	if err != nil {
 		return false, err
 	}
 	r.locked(func() {
 		// A resting replica never applies the entry that asks for the files. If its peers are too few, it has to be told.
 		if r.resting() && r.peers.said(r.leader).cover != current {
-			r.wanted = req.Names
+			r.Files.wanted = req.Names
 			r.wake.Notify()
 		}
 	})

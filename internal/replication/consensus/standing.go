@@ -44,7 +44,7 @@ type remark struct {
 
 func (r *Replica) standing() standing {
 	switch {
-	case r.condition == unable || r.peers.brims(r.ID) || r.resting() || r.machine == nil || len(r.damaged) > 0:
+	case r.condition == unable || r.peers.brims(r.ID) || r.resting() || r.machine == nil || r.Files.folder.HasDamage():
 		return unfit
 	case r.lags(r.applied) || r.condition != able || r.dwelt >= dwellTicks:
 		return behind
@@ -69,7 +69,7 @@ func (r *Replica) commitAgo(ticks uint64) uint64 {
 // caughtUp reports whether the replica is all that its group needs of it.
 func (r *Replica) caughtUp() bool {
 	switch {
-	case r.leader == 0 || r.unopened || len(r.damaged) > 0 || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
+	case r.leader == 0 || r.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
 		return false
 	case r.leading && r.peers.paralysed(r.conf()):
 		return false

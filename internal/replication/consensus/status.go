@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -95,4 +97,23 @@ func (r *Replica) Voters() []uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.conf().Voting()
+}
+
+// Alone reports whether no other member has the replica's state. A learner has none until it has copied a whole checkpoint.
+func (r *Replica) Alone() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.alone()
+}
+
+func (r *Replica) alone() bool {
+	if !slices.Equal(r.conf().Voters, []uint64{r.ID}) {
+		return false
+	}
+	for _, p := range r.followers() {
+		if p.Match > 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -127,6 +127,6 @@ func (l *leader) readVolume(entry shelved) (volume *timeline.Volume, err error) 
 	if err = disk.ReadSealed(l.machine.fs, path.Join(l.machine.dir, entry.File), &data); err == nil {
 		err = decode(data.Bytes(), &volume)
 	}
-	l.replica.Damage(err)
+	l.replica.Files.Damage(err)
 	return volume, err
 }

@@ -224,7 +224,7 @@ func (d *downloader) step() (more bool, err error) {
 		}
 		return false, nil
 	}
-	if err = d.roomFor(block.Bytes); err == nil && !d.replica.Obtain(block.Name) {
+	if err = d.roomFor(block.Bytes); err == nil && !d.replica.Files.Obtain(block.Name) {
 		// Other groups fill the disk meanwhile.
 		err = d.borrower.source.Download(block.Copy, d.borrower.FS, d.dir, d.store.host.Scheduler, func() error { return cmp.Or(d.stopped(), d.roomFor(0)) })
 	}
@@ -244,7 +244,7 @@ func (d *downloader) roomFor(bytes int64) error {
 	for _, block := range d.borrower.blocks {
 		whole += block.Bytes
 	}
-	if !d.replica.Fits(bytes, whole) {
+	if !d.replica.Files.Fits(bytes, whole) {
 		return syscall.ENOSPC
 	}
 	return nil

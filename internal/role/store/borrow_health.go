@@ -74,7 +74,7 @@ func (s *Store) describeSource(report *cluster.Report, group timeline.GroupID) {
 }
 
 // damage has the replica mend the file that an error blames, unless that is only in the source.
-func (m *machine) damage(err error) { m.replica.Damage(m.borrower.blame(err)) }
+func (m *machine) damage(err error) { m.replica.Files.Damage(m.borrower.blame(err)) }
 
 // blame turns damage in a borrowed block into that of its object.
 func (b *borrower) blame(err error) error {

@@ -101,11 +101,11 @@ func (m *machine) tieringLag(view *cluster.View) time.Duration {
 
 // The methods below make a machine a hot.Group.
 
-func (m *machine) Fetch(name string) bool { return m.replica.Fetch(name) }
+func (m *machine) Fetch(name string) bool { return m.replica.Files.Fetch(name) }
 
 func (m *machine) Flushed(patience time.Duration) []byte {
 	var theirs state
-	if json.Unmarshal(m.replica.LeadersState(patience), &theirs) != nil || theirs.Version != stateVersion {
+	if json.Unmarshal(m.replica.Files.LeadersState(patience), &theirs) != nil || theirs.Version != stateVersion {
 		return nil
 	}
 	return theirs.Hot

@@ -93,7 +93,7 @@ func (m *machine) Commit(edit []byte) (answer []byte, err error) {
 	return m.replica.Commit(entry.Edit{Encoded: edit}.Encode(), commitTimeout)
 }
 
-func (m *machine) HeldByMajority(names []string) bool { return m.replica.HeldByMajority(names) }
+func (m *machine) HeldByMajority(names []string) bool { return m.replica.Files.HeldByMajority(names) }
 
 // startKeepers starts the tasks that write to the bucket.
 func (m *machine) startKeepers() {

@@ -26,13 +26,13 @@ import (
 // have one, since the opening might not get past another.
 func (m *machine) mendFromBucket() (more bool, err error) {
 	var copies []catalog.Copy
-	damaged := m.replica.Unmendable()
+	damaged := m.replica.Files.Unmendable()
 	overdue := m.mayStartAgain(len(damaged) > 0)
 	for _, name := range damaged {
 		if copied, ok := m.Catalog().CopyOf(name); ok {
 			copies = append(copies, copied)
 		} else {
-			m.replica.NoCopy(name, overdue && m.inTheWay(name))
+			m.replica.Files.NoCopy(name, overdue && m.inTheWay(name))
 		}
 	}
 	if len(copies) == 0 || len(copies) < len(damaged) {

@@ -117,7 +117,7 @@ func (s *Store) readPage(r *consensus.Replica, call *query.Call) ([]byte, error)
 	page, err := call.Serve(source)
 	source.release()
 	err = m.borrower.blame(err)
-	damaged := r.Damage(err)
+	damaged := r.Files.Damage(err)
 	if deposed := confirm(); deposed != nil {
 		return nil, deposed
 	}

@@ -65,7 +65,7 @@ func (m *machine) AwaitTails(floor int64) { m.recovery.AwaitTails(floor) }
 
 // Obtain turns to the bucket for a block that no peer gives, if it is or was stranded.
 func (m *machine) Obtain(name string) bool {
-	if m.replica.Obtain(name) {
+	if m.replica.Files.Obtain(name) {
 		return true
 	}
 	c := m.Catalog()

@@ -46,5 +46,5 @@ func failingUnfit(done func([]byte, error)) func([]byte, error) {
 // damaged run from, and nobody to differ from. A read error is not borne: it may pass, and a replay would then differ.
 // Nor is damage in a replay, whose lines may have been acknowledged.
 func (m *machine) bears(err error) bool {
-	return errors.Is(err, hot.ErrUnread) && !disk.Unreadable(err) && m.replica.Alone() && m.replica.Damage(err) && m.replica.Deviate()
+	return errors.Is(err, hot.ErrUnread) && !disk.Unreadable(err) && m.replica.Alone() && m.replica.Files.Damage(err) && m.replica.Deviate()
 }

@@ -25,7 +25,7 @@ var smallThresholds = []edit{
 	{"role/store/pace.go", "affordableCalls = 400", "affordableCalls = 2"},
 	{"data/batch/answer.go", "LeastCredit = 48 << 10", "LeastCredit = 16"},
 	{"replication/consensus/log.go", "cacheBytes = 8 << 20", "cacheBytes = 1 << 10"},
-	{"replication/consensus/serve.go", "chunkBytes = 1 << 20", "chunkBytes = 1 << 9"},
+	{"replication/transfer/peer.go", "ChunkBytes = 1 << 20", "ChunkBytes = 1 << 9"},
 	{"replication/consensus/standing.go", "caughtUpEntries = 256", "caughtUpEntries = 32"},
 }
 

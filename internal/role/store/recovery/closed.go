@@ -68,7 +68,7 @@ func (s *Service) salvageClosed(r *consensus.Replica, points *batch.Points, outc
 	}
 	defer snap.Release()
 	closed, err := s.compare(snap, points, outcomes)
-	if r.Damage(err) || err != nil {
+	if r.Files.Damage(err) || err != nil {
 		return err
 	}
 	// Mirrored blocks may hold more than the copy, and come back most cheaply where the group has no layer.
@@ -104,7 +104,7 @@ func (s *Service) compareOnly(r *consensus.Replica, points *batch.Points) ([]byt
 	}
 	defer snap.Release()
 	outcomes := slices.Repeat([]point.Outcome{point.TooOld}, points.Len())
-	if _, err := s.compare(snap, points, outcomes); r.Damage(err) || err != nil {
+	if _, err := s.compare(snap, points, outcomes); r.Files.Damage(err) || err != nil {
 		return nil, err
 	}
 	answer, searching := make([]byte, len(outcomes)), m.Searching(snap.Catalog())

@@ -1,10 +1,9 @@
-package consensus
+package transfer
 
 import (
 	"path"
 	"sync"
 
-	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -15,7 +14,7 @@ import (
 // loans are the checkpoints that a node's replicas have lent, one for each member that copies.
 type loans struct {
 	mu   sync.Mutex
-	held map[peerRequest]*loan
+	held map[Caller]*loan
 }
 
 type loan struct {
@@ -23,21 +22,21 @@ type loan struct {
 	used  bool // since the last look
 }
 
-// lend keeps the files of cp readable for a peer, until it takes another loan or stops reading.
-func (h *Host) lend(r *Replica, peer peerRequest, cp durable.Checkpoint) {
+// Lend keeps some files of a folder readable for a peer, until it takes another loan or stops reading.
+func (s *Server) Lend(peer Caller, dir string, names []string) {
 	l := &loan{files: map[string]disk.File{}}
-	for _, name := range cp.Files {
+	for _, name := range names {
 		// A file that has gone already fails the copy, which then asks for a newer checkpoint.
-		if file, err := h.FS.Open(path.Join(r.dir, name)); err == nil {
+		if file, err := s.FS.Open(path.Join(dir, name)); err == nil {
 			l.files[name] = file
 		}
 	}
-	h.loans.put(peer, l)
-	h.Runtime.Go(func() {
-		for used := true; used; used = h.loans.renew(peer, l) {
-			sched.Sleep(h.Runtime, copyTimeout)
+	s.loans.put(peer, l)
+	s.Runtime.Go(func() {
+		for used := true; used; used = s.loans.renew(peer, l) {
+			sched.Sleep(s.Runtime, Timeout)
 		}
-		for _, name := range cp.Files {
+		for _, name := range names {
 			if file := l.files[name]; file != nil {
 				_ = file.Close()
 			}
@@ -45,17 +44,17 @@ func (h *Host) lend(r *Replica, peer peerRequest, cp durable.Checkpoint) {
 	})
 }
 
-func (s *loans) put(peer peerRequest, l *loan) {
+func (s *loans) put(peer Caller, l *loan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.held == nil {
-		s.held = map[peerRequest]*loan{}
+		s.held = map[Caller]*loan{}
 	}
 	s.held[peer] = l
 }
 
 // renew reports whether a loan has been used since the last call, and ends it if not.
-func (s *loans) renew(peer peerRequest, l *loan) (used bool) {
+func (s *loans) renew(peer Caller, l *loan) (used bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	used, l.used = l.used, false
@@ -65,8 +64,8 @@ func (s *loans) renew(peer peerRequest, l *loan) (used bool) {
 	return used
 }
 
-// file returns a file that is lent to a peer, or nil. It stays open for at least copyTimeout.
-func (s *loans) file(peer peerRequest, name string) disk.File {
+// file returns a file that is lent to a peer, or nil. It stays open for at least Timeout.
+func (s *loans) file(peer Caller, name string) disk.File {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.held[peer]

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"errors"
+	"io"
+	"path"
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// A copy of a checkpoint leaves the log leastReserve of the disk's reserve. Otherwise nothing could be written that frees space.
+const wholeReserve, leastReserve = 1, 0.25
+
+var errNeedless = errors.New("the file is no longer needed")
+
+// Files is the sealed files of a replica: it gets them from peers, and takes reports of damage. Its methods may be called from
+// any task, without the replica's lock.
+type Files struct {
+	r      *Replica
+	folder *transfer.Folder
+
+	// The replica's lock guards these.
+	wanted   []string // files that the leader has asked a resting replica to hold
+	roomWait roomWait
+}
+
+func newFiles(r *Replica) *Files {
+	live := func() (names []string) {
+		r.locked(func() { names = r.note.Checkpoint.Files })
+		return names
+	}
+	return &Files{r: r, folder: &transfer.Folder{Fetcher: r.host.Fetcher(r.dir), Live: live, Full: r.host.full}}
+}
+
+// Fetcher returns a fetcher for a folder on the node's disk.
+func (h *Host) Fetcher(dir string) transfer.Fetcher {
+	return transfer.Fetcher{FS: h.FS, Dir: dir, Fits: h.fits}
+}
+
+// Dir returns the replica's folder.
+func (f *Files) Dir() string { return f.r.dir }
+
+// Fits reports whether the disk has room beyond its reserve for some bytes of a copy, which has a whole size.
+func (f *Files) Fits(bytes, whole int64) bool { return f.r.host.fits(int(bytes), wholeReserve, whole) }
+
+// Fetch copies one of the leader's files, within the caller's own job, and reports whether it could.
+func (f *Files) Fetch(name string) bool {
+	leader := f.peer(rpc.LeaderOf(f.r.Redirect()))
+	leader.Scheduler = nil
+	return leader.Addr != "" && f.folder.Fetch(name, f.whileOpen(), leader) == nil
+}
+
+// Obtain copies a file from the leader, or else from any peer that has it whole. It reports whether it could before the
+// machine closed.
+func (f *Files) Obtain(name string) bool {
+	addrs := f.peerAddresses()
+	if i := slices.Index(addrs, rpc.LeaderOf(f.r.Redirect())); i > 0 {
+		addrs[0], addrs[i] = addrs[i], addrs[0]
+	}
+	var sources []transfer.Source
+	for _, addr := range addrs {
+		sources = append(sources, f.peer(addr))
+	}
+	if f.r.Machine() == nil || f.folder.Fetch(name, f.whileOpen(), sources...) != nil {
+		return false
+	}
+	f.r.host.noteObtained()
+	return true
+}
+
+// whileOpen returns the terms of a copy for the open machine.
+func (f *Files) whileOpen() transfer.Terms {
+	return f.until(func() bool { return f.r.machine == nil }, 0)
+}
+
+// until returns the terms of a copy that ends once needless holds, which is called with the replica's lock held.
+func (f *Files) until(needless func() bool, keepFree float64) transfer.Terms {
+	return transfer.Terms{KeepFree: keepFree, Stopped: func() error {
+		if f.r.await(0, needless) {
+			return errNeedless
+		}
+		return nil
+	}}
+}
+
+func (f *Files) caller() transfer.Caller { return transfer.Caller{Group: f.r.Group, From: f.r.ID} }
+
+func (f *Files) peer(addr string) transfer.Peer {
+	h := f.r.host
+	return transfer.Peer{Runtime: h.Runtime, Endpoint: h.Endpoint, Scheduler: h.Scheduler, Caller: f.caller(), Addr: addr}
+}
+
+func (f *Files) peerAddresses() (addrs []string) {
+	r := f.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range r.conf().All() {
+		if addr := r.host.addressOf(r.Group, id); addr != "" && addr != r.host.Endpoint.Addr() {
+			addrs = append(addrs, addr)
+		}
+	}
+	return addrs
+}
+
+// live returns the checkpoint's files. It returns none once the replica has stopped, since its folder may then be removed.
+func (f *Files) live() (names []string) {
+	f.r.locked(func() {
+		if !f.r.stopped {
+			names = f.r.note.Checkpoint.Files
+		}
+	})
+	return names
+}
+
+// Damage has the file that err blames mended from another replica, and reports whether err blames one.
+func (f *Files) Damage(err error) bool {
+	r := f.r
+	corrupt, ok := errors.AsType[*disk.CorruptError](err)
+	if !ok || path.Dir(corrupt.Path) != r.dir {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if disk.Unreadable(err) && r.machine != nil && r.alone() {
+		return false // nothing would read the file again, and so find that the error has passed
+	}
+	if f.folder.Report(path.Base(corrupt.Path)) {
+		r.logger.Warn("found damage", "error", err)
+		r.wake.Notify()
+	}
+	return true
+}
+
+// Unmendable returns the damaged files of the checkpoint, if there is no other member to mend them from.
+func (f *Files) Unmendable() []string {
+	r := f.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !f.folder.HasDamage() || !r.alone() {
+		return nil
+	}
+	return slices.DeleteFunc(f.folder.Damaged(), func(name string) bool { return !slices.Contains(r.note.Checkpoint.Files, name) })
+}
+
+// Check reads a file through, and has it mended if it is the checkpoint's and is damaged or missing.
+func (f *Files) Check(name string) { f.check(name, io.Discard) }
+
+func (f *Files) check(name string, pace io.Writer) {
+	r, file := f.r, path.Join(f.r.dir, name)
+	err := disk.ReadSealed(r.host.FS, file, pace)
+	if err != nil && !disk.Exhausted(err) && slices.Contains(f.live(), name) {
+		f.Damage(&disk.CorruptError{Path: file, Reason: err.Error()})
+	}
+	// A replica with peers reads the file again when it reopens. A lone one stays open.
+	if err == nil && f.folder.HasDamage() && r.Alone() {
+		f.clear(name)
+	}
+}
+
+func (f *Files) clear(name string) { f.folder.Clear(func(other string) bool { return other == name }) }

@@ -1,0 +1,96 @@
+package transfer
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/seam/disk"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// Holder is a replica whose files a Server gives out.
+type Holder interface {
+	Dir() string
+	// Check reads a file through, and has it mended if it should be there and is damaged or missing.
+	Check(name string)
+	// Damage has the file that err blames mended.
+	Damage(err error) bool
+}
+
+// Server answers the calls of Peers for all the replicas of one node.
+type Server struct {
+	Name    string // of the node
+	Runtime sched.Runtime
+	FS      disk.FS
+	// MaySend reports whether the link has room for so many bytes beside live writes.
+	MaySend func(bytes int) bool
+	// Holder returns the replica that shares a group with a caller, or the error to answer with.
+	Holder func(Caller) (Holder, error)
+
+	loans loans
+}
+
+// Serve handles rpc.KindFile.
+func (s *Server) Serve(req *rpc.Request) {
+	// A chunk waits for room, but not for so long that the peer would do better to make the file itself.
+	const patience, look = 100 * time.Millisecond, 10 * time.Millisecond
+	s.Runtime.Go(func() {
+		chunk, err := s.answer(req.Body)
+		for waited := time.Duration(0); len(chunk) == ChunkBytes && waited < patience && !s.MaySend(ChunkBytes); waited += look {
+			sched.Sleep(s.Runtime, look)
+		}
+		req.Reply(chunk, err)
+	})
+}
+
+func (s *Server) answer(request []byte) ([]byte, error) {
+	var req chunkRequest
+	if err := json.Unmarshal(request, &req); err != nil || req.Name != path.Base(req.Name) {
+		return nil, rpc.Errorf(rpc.Invalid, "a request for a file is malformed")
+	}
+	holder, err := s.Holder(req.Caller)
+	if err != nil {
+		return nil, err
+	}
+	if req.Check {
+		holder.Check(req.Name)
+		return nil, nil
+	}
+	chunk, err := s.read(holder, req)
+	if disk.Unreadable(err) {
+		holder.Damage(&disk.CorruptError{Path: path.Join(holder.Dir(), req.Name), Offset: req.Offset, Reason: err.Error()})
+	}
+	return chunk, err
+}
+
+func (s *Server) read(holder Holder, req chunkRequest) ([]byte, error) {
+	if lent := s.loans.file(req.Caller, req.Name); lent != nil {
+		return chunkOf(lent, req.Offset)
+	}
+	file, err := s.FS.Open(path.Join(holder.Dir(), req.Name))
+	if errors.Is(err, fs.ErrNotExist) {
+		holder.Check(req.Name)
+		return nil, rpc.Errorf(rpc.NotFound, "%s has no file %s", s.Name, req.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return chunkOf(file, req.Offset)
+}
+
+func chunkOf(file disk.File, offset int64) ([]byte, error) {
+	size, err := file.Size()
+	if err != nil {
+		return nil, err
+	}
+	chunk := make([]byte, max(0, min(ChunkBytes, size-offset)))
+	if _, err := file.ReadAt(chunk, offset); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return chunk, nil
+}
