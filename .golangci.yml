@@ -7,6 +7,8 @@ linters:
       lines: 70
       statements: -1
       ignore-comments: true
+    misspell:
+      ignore-rules: [mosquitto]
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -29,6 +29,23 @@ groups:
         labels: {severity: page}
         annotations:
           summary: More lines are refused for good than are stored
+      - alert: WattshedRefusalsRising
+        # A fleet may always have some faulty meters, so the share of the last day is the measure.
+        expr: >-
+          sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict|too_old"}[10m]))
+          / sum by (job) (rate(wattshed_points_accepted_total[10m]))
+          > 0.001 + 2 * sum by (job) (rate(wattshed_points_refused_total{reason=~"future|invalid|conflict|too_old"}[1d]))
+          / sum by (job) (rate(wattshed_points_accepted_total[1d]))
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: The share of lines that are refused for good has more than doubled
+      - alert: WattshedIngestStopped
+        expr: sum by (job) (rate(wattshed_points_accepted_total[5m])) < sum by (job) (rate(wattshed_points_accepted_total[1d])) / 4
+        for: 15m
+        labels: {severity: page}
+        annotations:
+          summary: The cluster stores under a quarter of the points that it usually does
       - alert: WattshedWritersUnauthorized
         expr: sum by (job) (rate(wattshed_http_requests_total{route=~"POST .*/write.*", code=~"401|403"}[1m])) > 0
         for: 5m

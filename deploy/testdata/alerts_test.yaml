@@ -36,7 +36,7 @@ tests:
       - {series: wattshed_certificate_remaining_seconds, values: 9000000x39 2000000x40}
     promql_expr_test:
       - {eval_time: 39m, expr: 'ALERTS{alertstate="firing"}', exp_samples: []}
-      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 21}]}
+      - {eval_time: 75m, expr: 'count(ALERTS{alertstate="firing"})', exp_samples: [{labels: "{}", value: 23}]}
   # The cold store outlives every node.
   - interval: 1m
     input_series:
@@ -51,3 +51,19 @@ tests:
       - {series: 'wattshed_http_requests_total{route="POST /api/v3/write_lp", code="503"}', values: 0+1x20}
     promql_expr_test:
       - {eval_time: 10m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="WattshedWritesRefused"}', value: 1}]}
+  # A heatwave ends and a router restarts, which is no fault. Then the collectors fall silent.
+  - interval: 1m
+    input_series:
+      - {series: 'wattshed_points_accepted_total{instance="in1"}', values: 0+1500x600 900000+1000x60 0+1000x60 60000x600}
+    promql_expr_test:
+      - {eval_time: 12h, expr: 'ALERTS', exp_samples: []}
+      - {eval_time: 12h25m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="WattshedIngestStopped"}', value: 1}]}
+      - {eval_time: 22h, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="WattshedIngestStopped"}', value: 1}]}
+  # One line in a thousand is always refused. Then new firmware makes it one in a hundred.
+  - interval: 1m
+    input_series:
+      - {series: wattshed_points_accepted_total, values: 0+1000x660}
+      - {series: 'wattshed_points_refused_total{reason="invalid"}', values: 0+1x600 610+10x60}
+    promql_expr_test:
+      - {eval_time: 10h, expr: 'ALERTS', exp_samples: []}
+      - {eval_time: 10h15m, expr: 'count by (alertname) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="WattshedRefusalsRising"}', value: 1}]}

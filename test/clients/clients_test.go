@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +18,12 @@ import (
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }
+
+func need(t *testing.T, program string) {
+	if _, err := exec.LookPath(program); err != nil {
+		t.Skipf("%s is not installed", program)
+	}
+}
 
 const (
 	meters  = 200
@@ -89,12 +96,13 @@ func writeAndAudit(feeding context.Context, t *testing.T, name, url string, read
 		case rounds <- want[len(want)-1:]:
 		default:
 		}
-		return audit(t.Context(), reader, name, want)
+		return audit(t.Context(), reader, name, want, time.Now())
 	})
 }
 
-func audit(ctx context.Context, reader *client.Client, name string, want []reading) error {
-	rows, err := reader.Readings(ctx, client.Query{Prefix: name, From: time.Now().Add(-time.Hour), To: time.Now()})
+// audit compares the readings under a prefix with those wanted, up to a time.
+func audit(ctx context.Context, reader *client.Client, name string, want []reading, until time.Time) error {
+	rows, err := reader.Readings(ctx, client.Query{Prefix: name, From: time.Now().Add(-time.Hour), To: until})
 	if err != nil {
 		return err
 	}

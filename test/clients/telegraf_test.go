@@ -35,9 +35,7 @@ type telegraf struct {
 
 // newTelegraf makes the replacements in the file.
 func newTelegraf(t *testing.T, oldNew ...string) *telegraf {
-	if _, err := exec.LookPath("telegraf"); err != nil {
-		t.Skip("telegraf is not installed")
-	}
+	need(t, "telegraf")
 	supplied, err := os.ReadFile("../../deploy/telegraf.conf")
 	localtest.Must(t, err)
 	dir, err := os.MkdirTemp("", "telegraf") // a test's own folder is too long for a socket's name
