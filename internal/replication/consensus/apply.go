@@ -2,43 +2,12 @@ package consensus
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
-
-// Machine is the state that a group replicates. Its methods are called from one task.
-type Machine interface {
-	// Apply carries out a committed entry, which it must not change or keep. After an error the machine is
-	// closed, opened again from its last checkpoint and given the entries since. The count adds to Host.Tally.
-	Apply(entry []byte) (result []byte, count int, err error)
-	// WantsCheckpoint is asked after every entry, unless a checkpoint is being written.
-	WantsCheckpoint() bool
-	// Crowded reports whether further entries must wait for the checkpoint that is being written.
-	Crowded() bool
-	// Freeze captures the state so far. The next call comes only after the result's Commit.
-	Freeze() Frozen
-	// Close returns once the machine no longer creates or removes files.
-	Close()
-}
-
-// floorOf returns the time below which a machine's later entries store nothing, if it has a Floor, or else 0.
-func floorOf(m Machine) int64 {
-	if floored, ok := m.(interface{ Floor() int64 }); ok {
-		return floored.Floor()
-	}
-	return 0
-}
-
-// Frozen is a machine's state on its way to becoming a checkpoint.
-type Frozen interface {
-	// Write returns the state, and the sealed files in the machine's folder that it needs. It runs beside
-	// Apply, and is called again after an error.
-	Write() (state []byte, files []string, err error)
-	// Commit tells the machine that the checkpoint is durable, so that it may remove older files.
-	Commit()
-}
 
 const (
 	applyBatch = 64
@@ -47,33 +16,35 @@ const (
 	catchUpTime = 30 * time.Second
 )
 
+// applier is the replica's own task. It opens the machine, applies committed entries to it, and closes it whenever its files have
+// to change.
 type applier struct {
-	machine     Machine // nil while it is closed
-	applied     uint64
+	r       *Replica
+	inEntry atomic.Bool // the machine's Apply is running
+
+	// The replica's lock guards the rest.
 	appliedTerm uint64
-	tally       uint64 // the sum of the counts of all entries up to applied
 	credited    uint64 // the highest tally that the node has been credited with
 	unopened    bool   // the last attempt to open the machine failed
-	copying     bool   // files have been copied under the open machine, which stays a view until it is opened again
 	deviated    uint64 // see Deviate
 	reopenAt    uint64 // see Reopen; 0 for never
-	finished    bool   // the applying task has ended
-	dwelling
-	checkpointer
-	copier
+	finished    bool   // the task has ended, or has not begun
+	dweltAt     uint64 // what was applied at the last tick
+	dwelt       int    // the ticks that the machine has spent in one entry
 }
 
-// run is the replica's own task.
-func (r *Replica) run() {
-	for r.revive() {
+// run returns once the replica has stopped, and its machine is closed.
+func (a *applier) run() {
+	r := a.r
+	for a.revive() {
 		var err error
-		newer, copied := r.rest()
+		newer, copied := r.copier.rest()
 		if !copied {
-			err = r.applyUntilTrouble()
+			err = a.applyUntilTrouble()
 		}
-		r.closeMachine()
+		a.closeMachine()
 		if newer != nil {
-			r.takeCopy(*newer)
+			r.copier.takeCopy(*newer)
 		}
 		if err != nil {
 			r.Files.Damage(err)
@@ -81,67 +52,44 @@ func (r *Replica) run() {
 			sched.Sleep(r.host.Runtime, retryPause)
 		}
 	}
-	r.locked(func() { r.finished = true })
+	r.locked(func() { a.finished = true })
 	r.changed.Changed()
 }
 
-// Reopen has the machine closed, its damaged files checked anew, and the machine opened again. A checkpoint comes first, which
-// leaves little to replay.
-func (r *Replica) Reopen() {
-	r.locked(func() {
-		r.reopenAt = r.applied
-		r.wantCheckpoint(r.applied)
-	})
-}
-
-// Deviate asks whether the entry that is being applied may have an outcome that a replay would not repeat. It may if its
-// proposer is waiting, so that it was never answered before. No later entry is then applied until a checkpoint covers it.
-func (r *Replica) Deviate() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	index := r.applied + 1
-	if !r.acks.IsNext(index) {
-		return false
-	}
-	r.deviated = index
-	r.wantCheckpoint(index)
-	return true
-}
-
-// Applying returns the index of the entry that the machine has been given. Only its Apply may ask.
-func (r *Replica) Applying() uint64 { return r.applied + 1 }
-
-// settling reports whether entries wait for that checkpoint.
-func (r *Replica) settling() bool {
-	return r.applied >= r.deviated && r.note.Checkpoint.Index < r.deviated
+// settling reports whether entries wait for the checkpoint that covers one which deviated.
+func (a *applier) settling() bool {
+	return a.r.applied >= a.deviated && a.r.note.Checkpoint.Index < a.deviated
 }
 
 // goesOn reports whether the next entry may be applied.
-func (r *Replica) goesOn() bool {
+func (a *applier) goesOn() bool {
+	r := a.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.resting() && !r.copying && !r.settling()
+	return !r.resting() && !r.copier.copying && !a.settling()
 }
 
 // troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
 // with what is undamaged.
-func (r *Replica) troubled() bool {
-	return r.stopped || r.offer != nil || r.Files.folder.HasDamage() && !r.alone() || r.reopenAt != 0 && r.note.Checkpoint.Index >= r.reopenAt
+func (a *applier) troubled() bool {
+	r := a.r
+	return r.stopped || r.copier.offer != nil || r.Files.folder.HasDamage() && !r.alone() || a.reopenAt != 0 && r.note.Checkpoint.Index >= a.reopenAt
 }
 
 // applyUntilTrouble applies committed entries until the machine fails, has to be replaced, or may rest.
-func (r *Replica) applyUntilTrouble() error {
+func (a *applier) applyUntilTrouble() error {
+	r := a.r
 	var batch []slot
 	replay := replayJob{host: r.host}
 	defer replay.set(false)
 	for {
 		crowded := r.machine.Crowded()
 		r.mu.Lock()
-		leave := r.troubled() || r.resting()
-		backlog := r.duty == replaying
+		leave := a.troubled() || r.resting()
+		backlog := r.rester.duty == replaying
 		batch = batch[:0]
 		// While entries wait here, a leader's proposals reach their bound and it refuses more.
-		paused := crowded && r.saving || r.settling()
+		paused := crowded && r.checkpointer.saving || a.settling()
 		for index := r.applied + 1; !paused && index <= r.committed && len(batch) < applyBatch; index++ {
 			batch = append(batch, *r.log.at(index))
 		}
@@ -149,21 +97,21 @@ func (r *Replica) applyUntilTrouble() error {
 		if leave {
 			return nil
 		}
-		replay.set(backlog && !r.awaited())
+		replay.set(backlog && !a.awaited())
 		// Resting drops what was applied, and the first entries after an opening are slow.
-		for i := 0; i < len(batch) && r.goesOn(); i++ {
-			if err := r.apply(batch[i]); err != nil {
+		for i := 0; i < len(batch) && a.goesOn(); i++ {
+			if err := a.apply(batch[i]); err != nil {
 				return err
 			}
-			r.maybeCheckpoint()
-			if replay.running && r.awaited() {
+			r.checkpointer.beginIfDue()
+			if replay.running && a.awaited() {
 				replay.set(false)
 			}
 			replay.job.Yield()
 		}
 		clear(batch)
 		if len(batch) == 0 {
-			r.maybeCheckpoint()
+			r.checkpointer.beginIfDue()
 		}
 		if len(batch) < applyBatch {
 			replay.job.Aside(func() { r.wake.Wait(sched.Forever) })
@@ -172,7 +120,8 @@ func (r *Replica) applyUntilTrouble() error {
 }
 
 // awaited reports whether a client waits for the machine.
-func (r *Replica) awaited() bool {
+func (a *applier) awaited() bool {
+	r := a.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.leading || r.readers > 0
@@ -198,20 +147,21 @@ func (j *replayJob) set(running bool) {
 	j.running = running
 }
 
-func (r *Replica) apply(entry slot) (err error) {
+func (a *applier) apply(entry slot) (err error) {
+	r := a.r
 	var result []byte
 	var count int
 	if entry.ordinary() && entry.size > 0 {
-		data, ok := r.load(entry)
-		for ; !ok; data, ok = r.load(entry) {
-			if r.await(retryPause, r.troubled) {
+		data, ok := r.storage.load(entry)
+		for ; !ok; data, ok = r.storage.load(entry) {
+			if r.await(retryPause, a.troubled) {
 				return errors.New("the log cannot be read back")
 			}
 			r.locked(func() { entry = *r.log.at(r.applied + 1) }) // it may have been carried forward
 		}
-		r.inEntry.Store(true)
+		a.inEntry.Store(true)
 		result, count, err = r.machine.Apply(data)
-		r.inEntry.Store(false)
+		a.inEntry.Store(false)
 		if err != nil {
 			return err
 		}
@@ -227,12 +177,12 @@ func (r *Replica) apply(entry slot) (err error) {
 		}
 	}
 	r.mu.Lock()
-	r.applied, r.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
-	r.credit(r.tally)
+	r.applied, a.appliedTerm, r.tally = r.applied+1, entry.term, r.tally+uint64(count)
+	a.credit(r.tally)
 	if count > 0 {
-		r.stored.Store(new(r.lineage.Stamp(r.applied)))
+		r.echoes.stored.Store(new(r.lineage.Stamp(r.applied)))
 	}
-	r.unsavedBytes += int64(entry.size) + slotBytes
+	r.checkpointer.unsavedBytes += int64(entry.size) + slotBytes
 	r.acks.Answer(r.applied, entry.term, result)
 	r.releaseAnswers()
 	urgent := r.acks.NeedsNoticeNow()
@@ -246,29 +196,31 @@ func (r *Replica) apply(entry slot) (err error) {
 }
 
 // credit adds to the node's tally what the replica has reached, once however often that is replayed.
-func (r *Replica) credit(tally uint64) {
-	if tally > r.credited {
-		r.host.tally.Add(int64(tally - r.credited))
-		r.credited = tally
+func (a *applier) credit(tally uint64) {
+	if tally > a.credited {
+		a.r.host.tally.Add(int64(tally - a.credited))
+		a.credited = tally
 	}
 }
 
-func (r *Replica) closeMachine() {
+func (a *applier) closeMachine() {
+	r := a.r
 	machine := r.machine
 	r.locked(func() {
-		r.machine, r.reopenAt = nil, 0
+		r.machine, a.reopenAt = nil, 0
 		r.acks.Fail(0)
 	})
-	r.await(sched.Forever, func() bool { return !r.saving })
+	r.await(sched.Forever, func() bool { return !r.checkpointer.saving })
 	machine.Close()
-	r.locked(func() { r.applied, r.copying = r.note.Checkpoint.Index, false })
+	r.locked(func() { r.applied, r.copier.copying = r.note.Checkpoint.Index, false })
 }
 
 // revive opens the machine, after copying whatever it lacks. It returns false if the replica has stopped.
-func (r *Replica) revive() bool {
+func (a *applier) revive() bool {
+	r := a.r
 	for attempt := 0; ; attempt++ {
 		r.mu.Lock()
-		stopped, offer, cp := r.stopped, r.offer, r.note.Checkpoint
+		stopped, offer, cp := r.stopped, r.copier.offer, r.note.Checkpoint
 		r.mu.Unlock()
 		if stopped {
 			return false
@@ -277,19 +229,19 @@ func (r *Replica) revive() bool {
 		switch {
 		case err != nil:
 		case offer != nil:
-			err = r.followOffer(offer)
+			err = r.copier.followOffer(offer)
 		case cp.Index == 0:
 			r.wake.Wait(sched.Forever)
 		default:
-			if err = r.mend(cp, attempt); err == nil {
-				err = r.openMachine()
+			if err = r.copier.mend(cp, attempt); err == nil {
+				err = a.openMachine()
 			}
-			r.locked(func() { r.unopened = err != nil })
+			r.locked(func() { a.unopened = err != nil })
 			if err == nil {
 				return true
 			}
 			if peers := r.Files.peerAddresses(); errors.Is(err, ErrBorrowed) && len(peers) > 0 {
-				err = errors.Join(err, r.takePeers(peers[attempt%len(peers)], cp.Index+1))
+				err = errors.Join(err, r.copier.takePeers(peers[attempt%len(peers)], cp.Index+1))
 			}
 		}
 		if err != nil {
@@ -299,4 +251,39 @@ func (r *Replica) revive() bool {
 			sched.Sleep(r.host.Runtime, retryPause)
 		}
 	}
+}
+
+// countDwelling is called at each tick.
+func (a *applier) countDwelling() {
+	if a.dwelt++; a.r.applied != a.dweltAt || !a.inEntry.Load() {
+		a.dweltAt, a.dwelt = a.r.applied, 0
+	}
+}
+
+// openMachine opens the machine from the checkpoint's files, and discards all others.
+func (a *applier) openMachine() error {
+	r := a.r
+	var note durable.Replica
+	r.locked(func() { note = r.note })
+	cp := note.Checkpoint
+	if err := cp.RequireFiles(r.host.FS, r.dir); err != nil {
+		return err
+	}
+	r.checkpointer.saveList(note)
+	err := r.checkpointer.discardStrays(cp)
+	if err != nil {
+		return err
+	}
+	state, err := cp.ReadState(r.host.FS, r.dir)
+	if err != nil {
+		return err
+	}
+	machine, err := r.host.OpenMachine(r, r.dir, state)
+	if err != nil {
+		return err
+	}
+	r.Files.folder.Distrust()
+	r.locked(func() { r.machine, r.applied, a.appliedTerm, r.tally = machine, cp.Index, cp.Term, cp.Tally })
+	r.changed.Changed()
+	return nil
 }

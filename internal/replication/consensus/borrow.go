@@ -32,7 +32,7 @@ type stateRequest struct {
 func (f *Files) LeadersState(patience time.Duration) []byte {
 	r := f.r
 	request := stateRequest{Caller: f.caller()}
-	r.locked(func() { request.stretch = r.cut })
+	r.locked(func() { request.stretch = r.checkpointer.cut })
 	for deadline := sched.After(r.host.Runtime, patience); deadline.Left() > 0 && r.Machine() != nil; {
 		addr := rpc.LeaderOf(r.Redirect())
 		if addr == "" {
@@ -55,7 +55,7 @@ func (h *Host) serveState(_ string, req stateRequest) ([]byte, error) {
 	var cp durable.Checkpoint
 	if !r.await(borrowTimeout/4, func() bool {
 		cp = r.note.Checkpoint
-		return cp.Index >= req.Index || r.applied > req.Index && r.cut != req.stretch
+		return cp.Index >= req.Index || r.applied > req.Index && r.checkpointer.cut != req.stretch
 	}) {
 		return nil, nil
 	}

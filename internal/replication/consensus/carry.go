@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
@@ -32,7 +33,7 @@ func (h *Host) releaseLog() {
 	needed = cmp.Or(h.restoring.Load(), needed)
 	var holds []hold
 	for _, r := range h.Replicas() {
-		holds = append(holds, hold{r, min(needed, r.compactLog())})
+		holds = append(holds, hold{r, min(needed, r.storage.compactLog())})
 	}
 	slices.SortStableFunc(holds, func(a, b hold) int { return cmp.Compare(a.segment, b.segment) })
 	holds = append(holds, hold{segment: needed})
@@ -41,7 +42,7 @@ func (h *Host) releaseLog() {
 		h.Runtime.Go(func() {
 			defer h.carrying.Store(false)
 			for _, held := range cheap {
-				held.replica.carry()
+				held.replica.storage.carry()
 				h.writeAndWait()
 			}
 		})
@@ -55,7 +56,7 @@ func (h *Host) worthCarrying(holds []hold) (cheap []hold) {
 		gain = 2
 	}
 	for i := 0; holds[i].segment+carrySegments <= end; i++ {
-		all, uncovered := holds[i].replica.logBytes()
+		all, uncovered := holds[i].replica.storage.logBytes()
 		if bytes += all; uncovered > maxCarryBytes || bytes > h.free.Load()/2 {
 			break
 		}
@@ -67,21 +68,23 @@ func (h *Host) worthCarrying(holds []hold) (cheap []hold) {
 }
 
 // logBytes returns the size of the replica's entries, and of those that its checkpoint does not cover.
-func (r *Replica) logBytes() (all, uncovered int64) {
+func (s *storage) logBytes() (all, uncovered int64) {
+	r := s.r
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for i, s := range r.log.slots {
-		all += int64(s.size) + slotBytes
+	for i, held := range r.log.slots {
+		all += int64(held.size) + slotBytes
 		if r.log.base+uint64(i) >= r.note.Checkpoint.Index {
-			uncovered += int64(s.size) + slotBytes
+			uncovered += int64(held.size) + slotBytes
 		}
 	}
 	return all, uncovered
 }
 
 // carry writes all of the replica's entries again. It gives up if it cannot read one, and the next chore tries anew.
-func (r *Replica) carry() {
-	all, _ := r.logBytes()
+func (s *storage) carry() {
+	r := s.r
+	all, _ := s.logBytes()
 	var slots []slot
 	r.locked(func() {
 		if all > maxCarryBytes {
@@ -90,25 +93,25 @@ func (r *Replica) carry() {
 		slots = slices.Clone(r.log.slots)
 	})
 	loaded := map[wal.Position][]byte{}
-	for _, s := range slots {
-		data, ok := r.load(s)
+	for _, held := range slots {
+		data, ok := s.load(held)
 		if !ok {
 			return
 		}
-		loaded[s.pos] = data
+		loaded[held.pos] = data
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	log, first, slots := r.log, r.log.base+1, slices.Clone(r.log.slots)
 	entries := make([]wal.Entry, len(slots))
-	for i, s := range slots {
-		if s.data == nil {
-			s.data = loaded[s.pos]
+	for i, held := range slots {
+		if held.data == nil {
+			held.data = loaded[held.pos]
 		}
-		if r.stopped || len(s.data) != int(s.size) {
+		if r.stopped || len(held.data) != int(held.size) {
 			return
 		}
-		entries[i] = wal.Entry{Stream: r.note.Stream, Index: first + uint64(i), Term: s.term, Type: s.kind, Data: s.data}
+		entries[i] = wal.Entry{Stream: r.note.Stream, Index: first + uint64(i), Term: held.term, Type: held.kind, Data: held.data}
 	}
 	// Until the new places can be read, the old ones serve and stay.
 	var places []wal.Position
@@ -121,4 +124,25 @@ func (r *Replica) carry() {
 			}
 		}
 	})
+}
+
+// compactLog forgets the entries that the checkpoint covers and no follower is likely to need, and returns
+// the first segment of the shared log that holds one of the rest.
+func (s *storage) compactLog() (segment uint64) {
+	r := s.r
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	upTo := r.note.Checkpoint.Index
+	if r.leading && len(r.checkpointer.earlier) > 0 {
+		for id, p := range r.followers() {
+			// One that brims has to copy a checkpoint, which lets it drop its outdated files.
+			if !r.peers.brims(id) && (!r.host.full() || !r.peers.silent(id)) {
+				upTo = min(upTo, max(p.Match, r.checkpointer.earlier[0]))
+			}
+		}
+	}
+	if r.log.compact(upTo); len(r.log.slots) == 0 {
+		return math.MaxUint64
+	}
+	return r.log.slots[0].pos.Segment
 }

@@ -32,7 +32,9 @@ func TestManyGroupsThatHangWithAllTheyMayProposeAreCarried(t *testing.T) {
 		first := h.wal.Segment()
 		var holds []hold
 		for range groups {
-			holds = append(holds, hold{&Replica{log: &raftLog{slots: []slot{{size: acks.MaxPendingBytes}}}}, first})
+			r := &Replica{log: &raftLog{slots: []slot{{size: acks.MaxPendingBytes}}}}
+			r.storage.r = r
+			holds = append(holds, hold{r, first})
 		}
 		g.processes[1].Kill()
 		g.processes[2].Kill()
@@ -53,7 +55,7 @@ func TestALeaderGivesUpALongLogThatItKeepsForADeadFollowerSoonerThanCarryIt(t *t
 			g.w.Sleep(100 * time.Millisecond)
 		}
 		g.w.Sleep(checkpointTicks * tickInterval)
-		held := leader.compactLog()
+		held := leader.storage.compactLog()
 		g.pad(0, 2*maxCarryBytes/megabyte+8)
 		h.left.Store(uint64(full))
 		cheap := h.worthCarrying([]hold{{leader, held}, {segment: h.wal.Segment()}})
@@ -61,9 +63,9 @@ func TestALeaderGivesUpALongLogThatItKeepsForADeadFollowerSoonerThanCarryIt(t *t
 		if len(cheap) != 1 {
 			t.Fatal("the leader may keep the whole log")
 		}
-		g.processes[0].Go(leader.carry)
+		g.processes[0].Go(leader.storage.carry)
 		g.w.Sleep(time.Second)
-		if all, _ := leader.logBytes(); all > 0 {
+		if all, _ := leader.storage.logBytes(); all > 0 {
 			t.Errorf("the leader still keeps %d bytes", all)
 		}
 	})

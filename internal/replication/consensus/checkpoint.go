@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -25,7 +24,11 @@ const (
 	checkpointsHeld = 3
 )
 
+// checkpointer decides when the machine's state is saved, and keeps the folder to the files that the checkpoint names. The replica's lock
+// guards its fields, but for the last two: those belong to whichever task is saving a checkpoint or has the machine closed.
 type checkpointer struct {
+	r *Replica
+
 	saving       bool
 	cut          stretch // of the checkpoint that was begun last
 	savedAt      uint64  // in ticks
@@ -36,19 +39,22 @@ type checkpointer struct {
 	listed       uint64   // the index of that checkpoint
 }
 
-func (r *Replica) wantCheckpoint(index uint64) {
-	r.wantedIndex = max(r.wantedIndex, index)
-	r.rouse()
-	r.wake.Notify()
+// want has a checkpoint taken once the machine has reached an index. It needs the lock.
+func (c *checkpointer) want(index uint64) {
+	c.wantedIndex = max(c.wantedIndex, index)
+	c.r.rouse()
+	c.r.wake.Notify()
 }
 
-func (r *Replica) maybeCheckpoint() {
+// beginIfDue freezes the machine if a checkpoint is due, and saves that in the background. Only the applier may call it.
+func (c *checkpointer) beginIfDue() {
+	r := c.r
 	r.mu.Lock()
-	saved, saving := r.note.Checkpoint.Index, r.saving
-	age := r.ticks - r.savedAt
-	tight := age >= tightTicks && r.unsavedBytes < quietBytes && r.host.full()
-	due := r.applied > saved && (age >= checkpointTicks || tight || r.unsavedBytes >= checkpointBytes ||
-		saved < r.wantedIndex && r.applied >= r.wantedIndex)
+	saved, saving := r.note.Checkpoint.Index, c.saving
+	age := r.ticks - c.savedAt
+	tight := age >= tightTicks && c.unsavedBytes < quietBytes && r.host.full()
+	due := r.applied > saved && (age >= checkpointTicks || tight || c.unsavedBytes >= checkpointBytes ||
+		saved < c.wantedIndex && r.applied >= c.wantedIndex)
 	r.mu.Unlock()
 	if saving || !due && !r.machine.WantsCheckpoint() {
 		return
@@ -56,28 +62,20 @@ func (r *Replica) maybeCheckpoint() {
 	frozen, floor := r.machine.Freeze(), floorOf(r.machine)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	cp := durable.Checkpoint{Index: r.applied, Term: r.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs[r.confIndexAt(r.applied)].conf}
+	cp := durable.Checkpoint{Index: r.applied, Term: r.applier.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs.from(r.applied)[0].conf}
 	cp.Floor, cp.Lineage = floor, r.lineage.UpTo(r.applied)
-	r.saving, r.cut, r.savedAt, r.unsavedBytes = true, stretchOf(cp), r.ticks, 0
+	c.saving, c.cut, c.savedAt, c.unsavedBytes = true, stretchOf(cp), r.ticks, 0
 	r.host.Runtime.Go(func() {
-		r.save(cp, frozen)
-		r.locked(func() { r.saving = false })
+		c.save(cp, frozen)
+		r.locked(func() { c.saving = false })
 		r.wake.Notify()
 		r.changed.Changed()
 	})
 }
 
-// confIndexAt returns where in r.confs the membership as of a log index stands.
-func (r *Replica) confIndexAt(index uint64) int {
-	i := len(r.confs) - 1
-	for r.confs[i].index > index {
-		i--
-	}
-	return i
-}
-
 // save makes a frozen state the replica's checkpoint, unless the machine is closed first.
-func (r *Replica) save(cp durable.Checkpoint, frozen Frozen) {
+func (c *checkpointer) save(cp durable.Checkpoint, frozen Frozen) {
+	r := c.r
 	for attempt := 0; ; attempt++ {
 		state, files, err := frozen.Write()
 		if err == nil {
@@ -94,7 +92,7 @@ func (r *Replica) save(cp durable.Checkpoint, frozen Frozen) {
 			return
 		}
 	}
-	previous := r.adopt(cp)
+	previous := c.adopt(cp)
 	frozen.Commit()
 	if previous.State != "" && previous.State != cp.State {
 		_ = r.host.FS.Remove(path.Join(r.dir, previous.State)) // else the next opening removes it
@@ -103,63 +101,46 @@ func (r *Replica) save(cp durable.Checkpoint, frozen Frozen) {
 
 // saveList writes the replica's note beside its files, before any file of the last checkpoint is removed. The log
 // is then not the only record of which are live. A disk too full for it must still be able to free space.
-func (r *Replica) saveList(note durable.Replica) {
-	if r.listed == note.Checkpoint.Index || len(note.Checkpoint.Files) == 0 {
+func (c *checkpointer) saveList(note durable.Replica) {
+	r := c.r
+	if c.listed == note.Checkpoint.Index || len(note.Checkpoint.Files) == 0 {
 		return
 	}
 	name, err := durable.WriteSealed(r.host.FS, r.dir, durable.ListLabel, note.Note().Value)
-	if r.list != "" && r.list != name {
-		_ = r.host.FS.Remove(path.Join(r.dir, r.list)) // else the next opening removes it
+	if c.list != "" && c.list != name {
+		_ = r.host.FS.Remove(path.Join(r.dir, c.list)) // else the next opening removes it
 	}
-	if r.list = name; err == nil {
-		r.listed = note.Checkpoint.Index
+	if c.list = name; err == nil {
+		c.listed = note.Checkpoint.Index
 	}
 }
 
 // adopt durably makes cp, whose index is committed in this replica's log, the checkpoint. It returns the
 // one before.
-func (r *Replica) adopt(cp durable.Checkpoint) (previous durable.Checkpoint) {
+func (c *checkpointer) adopt(cp durable.Checkpoint) (previous durable.Checkpoint) {
+	r := c.r
 	var note durable.Replica
 	r.locked(func() { note = r.note })
 	previous, note.Checkpoint = note.Checkpoint, cp
 	r.host.writeAndWait(note.Note())
-	r.saveList(note)
+	c.saveList(note)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.WithFloors(cp.Lineage...)
-	r.confs = r.confs[r.confIndexAt(cp.Index):]
-	r.earlier = append(r.earlier[max(0, len(r.earlier)+1-checkpointsHeld):], previous.Index)
+	r.confs = r.confs.from(cp.Index)
+	c.earlier = append(c.earlier[max(0, len(c.earlier)+1-checkpointsHeld):], previous.Index)
 	if r.alone() { // Any other finds this out when it reopens.
 		r.Files.folder.Clear(func(name string) bool { return !slices.Contains(cp.Files, name) })
 	}
 	return previous
 }
 
-// compactLog forgets the entries that the checkpoint covers and no follower is likely to need, and returns
-// the first segment of the shared log that holds one of the rest.
-func (r *Replica) compactLog() (segment uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	upTo := r.note.Checkpoint.Index
-	if r.leading && len(r.earlier) > 0 {
-		for id, p := range r.followers() {
-			// One that brims has to copy a checkpoint, which lets it drop its outdated files.
-			if !r.peers.brims(id) && (!r.host.full() || !r.peers.silent(id)) {
-				upTo = min(upTo, max(p.Match, r.earlier[0]))
-			}
-		}
-	}
-	if r.log.compact(upTo); len(r.log.slots) == 0 {
-		return math.MaxUint64
-	}
-	return r.log.slots[0].pos.Segment
-}
-
 // discardStrays renames the files that a checkpoint does not name, so that the machine may make them again, and
 // removes them in the background. Removing them gently can take seconds, which a roused replica cannot spare.
-func (r *Replica) discardStrays(cp durable.Checkpoint) error {
+func (c *checkpointer) discardStrays(cp durable.Checkpoint) error {
+	r := c.r
 	names, err := r.host.FS.List(r.dir)
-	strays := slices.DeleteFunc(names, func(name string) bool { return name == r.list || slices.Contains(cp.Files, name) })
+	strays := slices.DeleteFunc(names, func(name string) bool { return name == c.list || slices.Contains(cp.Files, name) })
 	for i, name := range strays {
 		if !strings.HasPrefix(name, durable.StrayPrefix) {
 			strays[i] = durable.StrayPrefix + name
@@ -168,37 +149,10 @@ func (r *Replica) discardStrays(cp durable.Checkpoint) error {
 	}
 	if len(strays) > 0 {
 		r.host.Runtime.Go(func() {
-			for i := 0; i < len(strays) && !r.await(0, r.isStopped); i++ {
+			for i := 0; i < len(strays) && !r.await(0, func() bool { return r.stopped }); i++ {
 				_ = disk.RemoveGently(r.host.Runtime, r.host.FS, path.Join(r.dir, strays[i])) // else the next opening does
 			}
 		})
 	}
 	return err
-}
-
-// openMachine opens the machine from the checkpoint's files, and discards all others.
-func (r *Replica) openMachine() error {
-	var note durable.Replica
-	r.locked(func() { note = r.note })
-	cp := note.Checkpoint
-	if err := cp.RequireFiles(r.host.FS, r.dir); err != nil {
-		return err
-	}
-	r.saveList(note)
-	err := r.discardStrays(cp)
-	if err != nil {
-		return err
-	}
-	state, err := cp.ReadState(r.host.FS, r.dir)
-	if err != nil {
-		return err
-	}
-	machine, err := r.host.OpenMachine(r, r.dir, state)
-	if err != nil {
-		return err
-	}
-	r.Files.folder.Distrust()
-	r.locked(func() { r.machine, r.applied, r.appliedTerm, r.tally = machine, cp.Index, cp.Term, cp.Tally })
-	r.changed.Changed()
-	return nil
 }

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/acks"
@@ -62,16 +61,3 @@ func (r *Replica) CanCommit() bool {
 // A machine may hang in an entry while the log goes on, as when the disk answers no reads. Its leader steps aside after hangTicks,
 // before it would refuse proposals. A member is no heir after dwellTicks, which is sooner, since the entry itself may be slow.
 const dwellTicks, hangTicks = 2, acks.BehindTicks - 3
-
-// dwelling is how long a machine has been in one entry.
-type dwelling struct {
-	inEntry atomic.Bool
-	dweltAt uint64 // what was applied at the last tick
-	dwelt   int    // ticks
-}
-
-func (r *Replica) reviewDwelling() {
-	if r.dwelt++; r.applied != r.dweltAt || !r.inEntry.Load() {
-		r.dweltAt, r.dwelt = r.applied, 0
-	}
-}

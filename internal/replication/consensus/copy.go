@@ -12,12 +12,15 @@ import (
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
-// A replica that lacks files pulls them, outside Raft. The source pins nothing: files are named by their
-// content, so if one vanishes in mid-copy the replica asks for the newer checkpoint and copies only what it
-// has not got. That makes a copy resumable, from any peer.
+// This file replaces a replica's checkpoint, or some of its files, with a peer's. If a file vanishes from the peer in mid-copy,
+// the replica asks for the newer checkpoint and copies only what it has not got.
+
+// copyTicks is the least time between two checkpoints that a resting replica takes.
+const copyTicks = 10
 
 // offer is a leader's word that this replica is too far behind for its log.
 type offer struct {
@@ -25,36 +28,44 @@ type offer struct {
 	addr    string
 }
 
+// copier gets checkpoints from peers: the leader's for a replica that is too far behind or rests, and any peer's to mend damage.
+// Its methods that wait run on the applier's task. The replica's lock guards its fields.
 type copier struct {
+	r          *Replica
 	offer      *offer
 	installing durable.Checkpoint // the copy that the library is being asked to restore
+	copying    bool               // files have been copied under the open machine, which must be opened again before it applies more
 }
+
+func (c *copier) stopped() bool { return c.r.stopped }
 
 // takeOffer keeps a snapshot message until its checkpoint has been copied. It returns false for one that the
 // library will answer from the log.
-func (r *Replica) takeOffer(m *pb.Message, addr string) bool {
+func (c *copier) takeOffer(m *pb.Message, addr string) bool {
+	r := c.r
 	if term, err := r.log.term(m.GetIndex()); m.GetIndex() <= r.hard.Commit || err == nil && term == m.GetLogTerm() {
 		m.Snapshot = snapshotOf(durable.Checkpoint{Index: m.GetIndex(), Term: m.GetLogTerm(), Conf: r.conf()})
 		return false
 	}
 	if m.GetTerm() >= r.hard.Term {
-		r.offer, r.leaderCommit = &offer{m, addr}, max(r.leaderCommit, m.GetIndex())
+		c.offer, r.leaderCommit = &offer{m, addr}, max(r.leaderCommit, m.GetIndex())
 		r.wake.Notify()
 	}
 	return true
 }
 
 // followOffer copies the leader's checkpoint, and restarts the log from it.
-func (r *Replica) followOffer(o *offer) error {
+func (c *copier) followOffer(o *offer) error {
+	r := c.r
 	r.host.mending.Add(1)
-	cp, err := r.copyOffered(o)
+	cp, err := c.copyOffered(o)
 	r.host.mending.Add(-1)
 	r.drive(func() {
 		// The leader repeats its offer for as long as it stands.
-		m := r.offer.message
-		r.offer = nil
+		m := c.offer.message
+		c.offer = nil
 		if err == nil && slices.Contains(cp.Conf.All(), r.ID) {
-			r.installing, m.Snapshot = cp, snapshotOf(cp)
+			c.installing, m.Snapshot = cp, snapshotOf(cp)
 			_ = r.node.Step(m)
 		}
 	})
@@ -62,29 +73,31 @@ func (r *Replica) followOffer(o *offer) error {
 	r.host.writeAndWait()
 	if err != nil {
 		// Opening the old checkpoint would remove the files copied so far.
-		r.await(2*offerTicks*tickInterval, r.isStopped)
+		r.await(2*offerTicks*tickInterval, c.stopped)
 	}
 	return err
 }
 
 // copyOffered copies the checkpoint of an offer. The replica's own files stay meanwhile, unless the disk needs their room.
 // The leader's history continues this replica's, so its files or the cold store have all that those hold.
-func (r *Replica) copyOffered(o *offer) (durable.Checkpoint, error) {
-	cp, err := r.image(o.addr, imageRequest{r.Files.caller(), o.message.GetIndex(), true})
+func (c *copier) copyOffered(o *offer) (durable.Checkpoint, error) {
+	r := c.r
+	cp, err := c.image(o.addr, imageRequest{r.Files.caller(), o.message.GetIndex(), true})
 	if err == nil {
-		err = r.Files.folder.Complete(cp.Files, r.Files.until(r.isStopped, wholeReserve), r.Files.peer(o.addr))
+		err = r.Files.folder.Complete(cp.Files, r.Files.until(c.stopped, wholeReserve), r.Files.peer(o.addr))
 	}
 	if !errors.Is(err, transfer.ErrNoRoom) {
 		return cp, err
 	}
-	return cp, cmp.Or(r.dropOutdated(cp), r.Files.folder.Complete(cp.Files, r.Files.until(r.isStopped, leastReserve), r.Files.peer(o.addr)))
+	return cp, cmp.Or(c.dropOutdated(cp), r.Files.folder.Complete(cp.Files, r.Files.until(c.stopped, leastReserve), r.Files.peer(o.addr)))
 }
 
 // dropOutdated removes the files that cp does not name, unless that would add next to nothing to the disk's room.
-func (r *Replica) dropOutdated(cp durable.Checkpoint) error {
+func (c *copier) dropOutdated(cp durable.Checkpoint) error {
+	r := c.r
 	const leastGain = 8 // one part in this many of what is free
 	names, err := r.host.FS.List(r.dir)
-	names = slices.DeleteFunc(names, func(name string) bool { return name == r.list || slices.Contains(cp.Files, name) })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == r.checkpointer.list || slices.Contains(cp.Files, name) })
 	if leastGain*durable.SizeOf(r.host.FS, r.dir, names) < r.host.space().DiskFree {
 		return err
 	}
@@ -95,19 +108,21 @@ func (r *Replica) dropOutdated(cp durable.Checkpoint) error {
 }
 
 // resetLog makes the installed copy the checkpoint of an empty log, and returns the note that records it.
-func (r *Replica) resetLog() wal.Note {
-	cp := r.installing
+func (c *copier) resetLog() wal.Note {
+	r := c.r
+	cp := c.installing
 	r.logger.Info("installed a copy of the leader's checkpoint", "index", cp.Index, "files", len(cp.Files))
 	r.note.Stream, r.note.Checkpoint = r.host.Runtime.Rand(), cp
 	r.log, r.lineage = &raftLog{base: cp.Index, baseTerm: cp.Term}, cp.Lineage
-	r.confs, r.earlier = []confAt{{cp.Index, cp.Conf}}, nil
-	r.committed, r.applied, r.credited, r.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
+	r.confs, r.checkpointer.earlier = []confAt{{cp.Index, cp.Conf}}, nil
+	r.committed, r.applied, r.applier.credited, r.checkpointer.savedAt = cp.Index, cp.Index, cp.Tally, r.ticks
 	return r.note.Note()
 }
 
 // mend replaces the checkpoint's damaged or missing files with a peer's, or if no peer has the same files,
 // the whole checkpoint with one of theirs.
-func (r *Replica) mend(cp durable.Checkpoint, attempt int) error {
+func (c *copier) mend(cp durable.Checkpoint, attempt int) error {
+	r := c.r
 	lacking, err := r.Files.folder.Lacking(cp.Files)
 	if err != nil || len(lacking) == 0 || r.Alone() {
 		return err
@@ -119,27 +134,28 @@ func (r *Replica) mend(cp durable.Checkpoint, attempt int) error {
 	r.host.mending.Add(1)
 	defer r.host.mending.Add(-1)
 	for _, addr := range peers {
-		if r.Files.folder.Complete(cp.Files, r.Files.until(r.isStopped, leastReserve), r.Files.peer(addr)) == nil {
+		if r.Files.folder.Complete(cp.Files, r.Files.until(c.stopped, leastReserve), r.Files.peer(addr)) == nil {
 			r.logger.Info("mended files from a peer", "files", len(lacking))
 			return nil
 		}
 	}
-	return r.takePeers(peers[attempt%len(peers)], cp.Index)
+	return c.takePeers(peers[attempt%len(peers)], cp.Index)
 }
 
 // ErrBorrowed marks a failure of OpenMachine to read something outside its folder, which a later checkpoint may do without.
 var ErrBorrowed = errors.New("the checkpoint needs more than its files")
 
 // takePeers replaces the checkpoint with a peer's at or above an index.
-func (r *Replica) takePeers(addr string, index uint64) error {
-	theirs, err := r.copyCheckpoint(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index}, r.isStopped)
+func (c *copier) takePeers(addr string, index uint64) error {
+	r := c.r
+	theirs, err := c.copyCheckpoint(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index}, c.stopped)
 	if err != nil {
 		return err
 	}
-	if !r.awaitLogged(theirs) {
+	if !c.awaitLogged(theirs) {
 		return errors.New("the log has not reached the peer's checkpoint")
 	}
-	r.adopt(theirs)
+	r.checkpointer.adopt(theirs)
 	r.logger.Info("mended the state with a peer's checkpoint", "index", theirs.Index)
 	_, err = r.Files.folder.Lacking(theirs.Files)
 	return err
@@ -147,25 +163,76 @@ func (r *Replica) takePeers(addr string, index uint64) error {
 
 // awaitLogged reports whether the replica's log has committed all that a peer's checkpoint covers, in the
 // same history.
-func (r *Replica) awaitLogged(cp durable.Checkpoint) (logged bool) {
+func (c *copier) awaitLogged(cp durable.Checkpoint) (logged bool) {
+	r := c.r
 	r.await(transfer.Timeout, func() bool {
 		logged = r.committed >= cp.Index && r.lineage.Allows(cp.Lineage.Stamp(cp.Index))
-		return logged || r.stopped || r.offer != nil
+		return logged || r.stopped || c.offer != nil
 	})
 	return logged
 }
 
 // copyCheckpoint copies the files of a peer's checkpoint at or above an index.
-func (r *Replica) copyCheckpoint(addr string, image imageRequest, needless func() bool) (durable.Checkpoint, error) {
-	cp, err := r.image(addr, image)
+func (c *copier) copyCheckpoint(addr string, image imageRequest, needless func() bool) (durable.Checkpoint, error) {
+	r := c.r
+	cp, err := c.image(addr, image)
 	if err != nil {
 		return cp, err
 	}
 	return cp, r.Files.folder.Complete(cp.Files, r.Files.until(needless, leastReserve), r.Files.peer(addr))
 }
 
-func (r *Replica) image(addr string, request imageRequest) (durable.Checkpoint, error) {
-	return rpc.CallJSON[durable.Checkpoint](r.host.Endpoint, addr, rpc.KindImage, transfer.Timeout, request)
+func (c *copier) image(addr string, request imageRequest) (durable.Checkpoint, error) {
+	return rpc.CallJSON[durable.Checkpoint](c.r.host.Endpoint, addr, rpc.KindImage, transfer.Timeout, request)
 }
 
-func (r *Replica) isStopped() bool { return r.stopped }
+// due reports whether a resting replica should copy the leader's checkpoint now. One that skips fills its log first, since its
+// group lacks a member until then.
+func (c *copier) due() bool {
+	r := c.r
+	return (r.rester.skipTo == 0 || !r.lags(r.committed)) &&
+		r.peers.said(r.leader).saved > r.note.Checkpoint.Index && r.ticks-r.checkpointer.savedAt >= copyTicks
+}
+
+// rest returns once the replica is roused or in trouble, or has copied a newer checkpoint. The machine must not
+// have applied anything. If files were copied, it has to be opened again, which removes those of no use.
+func (c *copier) rest() (newer *durable.Checkpoint, copied bool) {
+	r := c.r
+	over := func() bool { return !r.resting() || r.applier.troubled() }
+	for {
+		r.mu.Lock()
+		done, due, index := over(), c.due(), r.peers.said(r.leader).saved
+		addr := r.host.addressOf(r.Group, r.leader)
+		wanted := r.Files.wanted
+		c.copying, r.Files.wanted = c.copying || (due || wanted != nil) && !done, nil
+		copied = c.copying
+		r.mu.Unlock()
+		if done {
+			return nil, copied
+		}
+		if wanted != nil {
+			// The next copy of a checkpoint discards these unless it names them. It then still has their inputs.
+			_ = r.Files.folder.Complete(wanted, r.Files.until(over, leastReserve), r.Files.peer(addr)) // the leader asks again
+			r.host.noteObtained()
+			// The leader has to find them here before such a copy.
+			r.await(2*holdingWait, over)
+		}
+		if !due {
+			r.wake.Wait(sched.Forever)
+			continue
+		}
+		if cp, err := c.copyCheckpoint(addr, imageRequest{Caller: r.Files.caller(), MinIndex: index}, over); err == nil && c.awaitLogged(cp) {
+			return &cp, true
+		}
+		r.await(retryPause, over)
+	}
+}
+
+// takeCopy makes a copied checkpoint the replica's own. The machine must be closed.
+func (c *copier) takeCopy(cp durable.Checkpoint) {
+	r := c.r
+	if lacking, err := r.Files.folder.Lacking(cp.Files); err == nil && len(lacking) == 0 {
+		r.checkpointer.adopt(cp)
+		r.locked(func() { r.checkpointer.savedAt, r.checkpointer.unsavedBytes, r.rester.awakeTicks = r.ticks, 0, 0 })
+	}
+}

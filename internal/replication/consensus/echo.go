@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
@@ -23,7 +24,7 @@ type echoes struct {
 // Stamp returns what to send with an acknowledgment, for the router to repeat. It takes no lock, so a proposal's
 // done may call it. A zero Stamp says nothing, and the router should keep its last.
 func (r *Replica) Stamp() cluster.Stamp {
-	return *cmp.Or(r.stored.Load(), &cluster.Stamp{})
+	return *cmp.Or(r.echoes.stored.Load(), &cluster.Stamp{})
 }
 
 // Admit is Redirect for a router's write or read. A leader also refuses them all from when an echo shows that the log
@@ -41,13 +42,13 @@ func (r *Replica) Admit(echo cluster.Echo, read bool) error {
 	if !r.leading || group == nil {
 		return r.notLeader()
 	}
-	if r.doubted.Index != 0 && !group.Excuses(r.doubted) || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
+	if r.echoes.doubted.Index != 0 && !group.Excuses(r.echoes.doubted) || read && len(group.Gaps) > 0 && echo.ReckonedAt < group.ReckonedAt {
 		return &rpc.Error{Code: rpc.NotLeader}
 	}
 	if r.accounts(echo, group) {
 		return nil
 	}
-	r.doubted, r.lacks = echo, cluster.Gap{}
+	r.echoes.doubted, r.echoes.lacks = echo, cluster.Gap{}
 	r.host.Runtime.Go(func() { r.judge(echo) })
 	return &rpc.Error{Code: rpc.NotLeader}
 }
@@ -75,9 +76,9 @@ func (r *Replica) judge(echo cluster.Echo) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
-	case r.doubted != echo:
+	case r.echoes.doubted != echo:
 	case err != nil || r.holds(echo.Stamp):
-		r.doubted = cluster.Echo{}
+		r.echoes.doubted = cluster.Echo{}
 	default:
 		// The histories part where the echo's reign ends here. If it is unknown here, they may have parted at a
 		// rebuilding, or wherever else a member may have forgotten.
@@ -85,28 +86,27 @@ func (r *Replica) judge(echo cluster.Echo) {
 		if i := r.lineage.Index(echo.Reign); i >= 0 {
 			from = r.lineage[min(i+1, len(r.lineage)-1)].Floor
 		}
-		r.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: from, Shown: echo.Stamp}
+		r.echoes.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: from, Shown: echo.Stamp}
 		r.logger.Error("a router was told of entries that the log does not hold", "index", echo.Index)
 	}
 }
 
 // undeclared returns the gap that an echo has shown, until control has reckoned with it.
-func (r *Replica) undeclared() cluster.Gap {
-	if group := r.host.group(r.Group); group != nil && !group.Excuses(r.doubted) {
-		return r.lacks
+func (e *echoes) undeclared(group *cluster.Group) cluster.Gap {
+	if group != nil && !group.Excuses(e.doubted) {
+		return e.lacks
 	}
 	return cluster.Gap{}
 }
 
-// disproved returns the id of a gap that stands only for entries which this log has committed, or 0.
-func (r *Replica) disproved() uint64 {
-	group := r.host.group(r.Group)
+// disproved returns the id of a gap that stands only for entries which a log has committed, or 0.
+func disproved(group *cluster.Group, lineage durable.Lineage, commit uint64) uint64 {
 	if group == nil {
 		return 0
 	}
 	for _, gap := range group.Gaps {
 		shown, ofRebuilding := gap.Shown, len(gap.GivenUp)+len(gap.Awaits) > 0
-		if !ofRebuilding && shown.Index != 0 && shown.Index <= r.hard.Commit && r.lineage.Allows(shown) {
+		if !ofRebuilding && shown.Index != 0 && shown.Index <= commit && lineage.Allows(shown) {
 			return gap.ID
 		}
 	}

@@ -23,19 +23,25 @@ type election struct {
 	unwatched uint64
 }
 
-// clockRuns reports whether the library should count this tick.
-func (r *Replica) clockRuns() bool {
-	if r.leader == 0 && r.ballots > 0 {
+// clockRuns reports whether the library should count a tick.
+func (e *election) clockRuns(now uint64, leaderless bool, disk condition) bool {
+	if leaderless && e.ballots > 0 {
 		return false
 	}
-	return !r.hopeful || r.ticks%stretches[min(r.candidacies+int(r.condition), len(stretches))-1] == 0
+	return !e.hopeful || now%stretches[min(e.candidacies+int(disk), len(stretches))-1] == 0
 }
 
-// reviewVote comes before each message.
-func (r *Replica) reviewVote(m *pb.Message) {
-	if m.GetType() == pb.MsgVoteResp && m.GetReject() && m.GetTerm() == r.hard.Term {
-		r.hopeful = false
+// hear comes before each message to a replica in some term.
+func (e *election) hear(m *pb.Message, term uint64) {
+	if m.GetType() == pb.MsgVoteResp && m.GetReject() && m.GetTerm() == term {
+		e.hopeful = false
 	}
+}
+
+// deaf reports whether the replica drops a message. One whose log is stuck takes none that would queue behind it, and one
+// that is writing its vote backs no further election.
+func (e *election) deaf(kind pb.MessageType, stuck bool) bool {
+	return stuck && (kind == pb.MsgApp || kind == pb.MsgVote) || (stuck || e.ballots > 0) && kind == pb.MsgPreVote
 }
 
 // answerPreVotes gives the answers to pre-votes at once, and returns the other responses. Those answers promise nothing.
@@ -49,28 +55,21 @@ func (r *Replica) answerPreVotes(responses []*pb.Message) []*pb.Message {
 	})
 }
 
-// deaf reports whether the replica drops a message. One whose log is stuck takes none that would queue behind it, and one
-// that is writing its vote backs no further election.
-func (r *Replica) deaf(kind pb.MessageType) bool {
-	stuck := r.host.stuck.Load()
-	return stuck && (kind == pb.MsgApp || kind == pb.MsgVote) || (stuck || r.ballots > 0) && kind == pb.MsgPreVote
-}
-
 // whenDurable returns what to do once the write that some responses wait for is synced.
 func (r *Replica) whenDurable(responses []*pb.Message) func() {
 	if !slices.ContainsFunc(responses, func(m *pb.Message) bool { return m.GetType() == pb.MsgVoteResp && !m.GetReject() }) {
 		return func() { r.deliver(responses) }
 	}
-	r.ballots++
+	r.election.ballots++
 	return func() {
-		r.locked(func() { r.ballots-- })
+		r.locked(func() { r.election.ballots-- })
 		r.deliver(responses)
 	}
 }
 
 // standAtOnce has the first leader of a new group, or a lone voter, skip the timeout.
 func (r *Replica) standAtOnce(preferred bool) {
-	if r.leader == 0 && r.ballots == 0 && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
+	if r.leader == 0 && r.election.ballots == 0 && (len(r.conf().Voters) == 1 || preferred && r.hard.Term == 1) {
 		_ = r.node.Campaign()
 	}
 }
@@ -83,11 +82,11 @@ func (r *Replica) canvass(requests []*pb.Message) {
 
 func (r *Replica) changeRole(ready raft.Ready) {
 	was := r.leading
-	r.leader, r.leading, r.hopeful = ready.Lead, ready.RaftState == raft.StateLeader, ready.RaftState == raft.StateCandidate
-	if r.hopeful {
-		r.candidacies++
+	r.leader, r.leading, r.election.hopeful = ready.Lead, ready.RaftState == raft.StateLeader, ready.RaftState == raft.StateCandidate
+	if r.election.hopeful {
+		r.election.candidacies++
 	} else if r.leader != 0 {
-		r.candidacies = 0
+		r.election.candidacies = 0
 	}
 	if r.leading && !was {
 		r.logger.Info("leading", "term", r.hard.Term)

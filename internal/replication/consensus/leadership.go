@@ -46,7 +46,7 @@ func (r *Replica) leadSituation(group *cluster.Group) leadSituation {
 		in.preferred, in.ready = group != nil && group.Leader == r.host.Name && staying(group, r.ID), r.readyToLead()
 		return in
 	}
-	hangs := r.condition == stalled || r.dwelt >= hangTicks
+	hangs := r.condition == stalled || r.applier.dwelt >= hangTicks
 	in.leaving = r.standing() == unfit || members.VotesOut(r.ID) || describes(group, members) && !staying(group, r.ID)
 	in.hinders = r.replaying() || hangs && members.Majority(func(id uint64) bool { return id != r.ID && r.peers.logs(id) })
 	in.followerSought = slices.ContainsFunc(members.Voting(), r.peers.sought)
@@ -104,13 +104,13 @@ func describes(group *cluster.Group, members durable.Membership) bool {
 // readyToLead reports whether taking the lead would keep no write waiting: the machine has applied all that was
 // committed a tick ago, and no other replica of the node is catching up.
 func (r *Replica) readyToLead() bool {
-	return r.standing() == current && r.caughtUp() && r.applied >= r.commitAgo(1) && r.host.replays.Load() == 0 && !r.host.Hidden.Load()
+	return r.standing() == current && r.caughtUp() && r.applied >= r.commits.ago(r.ticks, 1) && r.host.replays.Load() == 0 && !r.host.Hidden.Load()
 }
 
 // replaying reports whether a leader has much of its log to apply before it can answer anyone, as one has that won
 // its election at rest.
 func (r *Replica) replaying() bool {
-	return r.applied+caughtUpEntries < r.termStart || r.duty != applying
+	return r.applied+caughtUpEntries < r.termStart || r.rester.duty != applying
 }
 
 // followers yields the progress of the other members, in order of id.

@@ -21,7 +21,7 @@ const silentTicks = 2
 func (r *Replica) beginReign(ready raft.Ready) {
 	term := ready.Entries[len(ready.Entries)-1].GetTerm()
 	e := ready.Entries[slices.IndexFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetTerm() == term })]
-	e.Type, e.Data = pb.EntryType(durable.EntryLeadership).Enum(), durable.LeadershipID(r.host.Runtime.Rand(), r.unwatched != term && r.lineage.Lists(r.following))
+	e.Type, e.Data = pb.EntryType(durable.EntryLeadership).Enum(), durable.LeadershipID(r.host.Runtime.Rand(), r.election.unwatched != term && r.lineage.Lists(r.following))
 	r.lineage = r.lineage.Put(wal.Entry{Index: e.GetIndex(), Term: e.GetTerm(), Type: durable.EntryLeadership, Data: e.Data})
 	r.following = r.lineage.Newest().ID
 }
@@ -44,7 +44,7 @@ func (r *Replica) lineageFor(m *pb.Message) durable.Lineage {
 // log continues its own, and stands aside if it does not, or if that can no longer be told.
 func (r *Replica) vet(m *pb.Message, leader remark) bool {
 	if m.GetType() == pb.MsgVoteResp && !m.GetReject() && !r.lineage.Lists(leader.following) {
-		r.unwatched = max(r.unwatched, m.GetTerm())
+		r.election.unwatched = max(r.election.unwatched, m.GetTerm())
 	}
 	switch {
 	case !fromLeader(m) || m.GetTerm() < r.hard.Term || leader.following == r.following:

@@ -140,56 +140,65 @@ func (u *unreadable) note(pos wal.Position, err error, now time.Duration) time.D
 	return now - u.since[pos]
 }
 
+// storage reads a replica's entries back from the shared log, and keeps them from pinning it. It implements raft.Storage, whose
+// methods the library calls with the replica's lock held.
+type storage struct {
+	r           *Replica
+	failedReads unreadable
+
+	// The replica's lock guards these.
+	collecting bool          // the library is collecting committed entries, and needs no ordinary entry's data
+	restUntil  time.Duration // no entry is read from the disk for a follower before this
+}
+
 // load returns a slot's data, or false if the caller should try again. An entry that stays unreadable is lost, and
 // the replica stands aside.
-func (r *Replica) load(s slot) ([]byte, bool) {
-	if s.data != nil || s.size == 0 {
-		return s.data, true
+func (s *storage) load(entry slot) ([]byte, bool) {
+	r := s.r
+	if entry.data != nil || entry.size == 0 {
+		return entry.data, true
 	}
-	data, err := r.host.wal.Read(s.pos)
+	data, err := r.host.wal.Read(entry.pos)
 	patience := readErrorPatience
 	if durable.IsDamage(err) {
 		patience = checksumPatience
 	}
-	if r.failedReads.note(s.pos, err, r.host.Runtime.Elapsed()) > patience {
+	if s.failedReads.note(entry.pos, err, r.host.Runtime.Elapsed()) > patience {
 		r.standAside(quarantine.Doubt{Reason: err.Error()})
 	}
 	return data, err == nil
 }
 
-// storage is a Replica as the Raft library reads it, always with the Replica's lock held.
-type storage struct{ *Replica }
-
-func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.hard.Term), Vote: new(s.hard.Vote), Commit: new(s.hard.Commit)},
-		snapshotOf(s.note.Checkpoint).Metadata.ConfState, nil
+func (s *storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	return &pb.HardState{Term: new(s.r.hard.Term), Vote: new(s.r.hard.Vote), Commit: new(s.r.hard.Commit)},
+		snapshotOf(s.r.note.Checkpoint).Metadata.ConfState, nil
 }
 
-func (s storage) FirstIndex() (uint64, error) { return s.log.base + 1, nil }
+func (s *storage) FirstIndex() (uint64, error) { return s.r.log.base + 1, nil }
 
-func (s storage) LastIndex() (uint64, error) { return s.log.last(), nil }
+func (s *storage) LastIndex() (uint64, error) { return s.r.log.last(), nil }
 
-func (s storage) Term(index uint64) (uint64, error) { return s.log.term(index) }
+func (s *storage) Term(index uint64) (uint64, error) { return s.r.log.term(index) }
 
 // Entries leaves out the data of ordinary entries unless they are for a follower. The library's other
 // readers look only for changes of membership, and the state machine reads the log at its own pace.
-func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	if lo <= s.log.base {
+func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
+	if lo <= s.r.log.base {
 		return nil, raft.ErrCompacted
 	}
-	sending := s.leading && !s.collecting
-	if first := s.log.at(lo); sending && len(first.data) < int(first.size) {
+	sending := s.r.leading && !s.collecting
+	if first := s.r.log.at(lo); sending && len(first.data) < int(first.size) {
 		// These come from the disk while live writes wait for the lock. So read little, and then rest as long.
-		started := s.host.Runtime.Elapsed()
+		started := s.r.host.Runtime.Elapsed()
 		maxSize = min(maxSize, s.readAllowance(started))
 		if maxSize == 0 {
 			return nil, nil // the next acknowledgment, proposal or heartbeat asks again
 		}
-		defer func() { s.readsRestUntil = 2*s.host.Runtime.Elapsed() - started }()
+		defer func() { s.restUntil = 2*s.r.host.Runtime.Elapsed() - started }()
 	}
 	var entries []*pb.Entry
 	for index, size := lo, uint64(0); index < hi && (index == lo || size < maxSize); index++ {
-		held := *s.log.at(index)
+		held := *s.r.log.at(index)
 		e := &pb.Entry{Index: new(index), Term: new(held.term), Type: pb.EntryType(held.kind).Enum()}
 		if !held.ordinary() || sending {
 			data, ok := s.load(held)
@@ -206,24 +215,24 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 
 // readAllowance returns how many bytes may now be read from the disk for a follower. Where there is no room, each new entry
 // lets twice its size go, so the follower gains however busy the leader is.
-func (s storage) readAllowance(now time.Duration) (bytes uint64) {
-	if last := s.log.last(); last != s.log.readFor {
-		s.log.readFor, bytes = last, 2*(uint64(s.log.at(last).size)+slotBytes)
+func (s *storage) readAllowance(now time.Duration) (bytes uint64) {
+	if last := s.r.log.last(); last != s.r.log.readFor {
+		s.r.log.readFor, bytes = last, 2*(uint64(s.r.log.at(last).size)+slotBytes)
 	}
-	if bytes < diskReadBytes && now >= s.readsRestUntil && s.host.Scheduler.MaySend(diskReadBytes) {
+	if bytes < diskReadBytes && now >= s.restUntil && s.r.host.Scheduler.MaySend(diskReadBytes) {
 		return diskReadBytes
 	}
 	return bytes
 }
 
 // Snapshot only tells a follower to come and copy the checkpoint.
-func (s storage) Snapshot() (*pb.Snapshot, error) {
+func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	// A follower refuses a snapshot from before it was added.
-	if added := s.confs[len(s.confs)-1].index; s.note.Checkpoint.Index < added {
-		s.wantCheckpoint(added)
+	if added := s.r.confs[len(s.r.confs)-1].index; s.r.note.Checkpoint.Index < added {
+		s.r.checkpointer.want(added)
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	return snapshotOf(s.note.Checkpoint), nil
+	return snapshotOf(s.r.note.Checkpoint), nil
 }
 
 func snapshotOf(c durable.Checkpoint) *pb.Snapshot {

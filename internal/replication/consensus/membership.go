@@ -75,3 +75,21 @@ func (r *Replica) changeConf(index uint64, change *pb.ConfChangeV2) {
 	r.confs = append(r.confs, confAt{index, next})
 	r.logger.Info("membership changed", "voters", len(next.Voters), "learners", len(next.Learners), "exchanging", next.Exchanging())
 }
+
+// confAt is a membership, and the index from which it holds.
+type confAt struct {
+	index uint64
+	conf  durable.Membership
+}
+
+// confHistory is the membership at the checkpoint, and each change since.
+type confHistory []confAt
+
+// from returns the history that begins with the membership as of an index.
+func (h confHistory) from(index uint64) confHistory {
+	i := len(h) - 1
+	for h[i].index > index {
+		i--
+	}
+	return h[i:]
+}

@@ -65,7 +65,7 @@ func (h *Host) recoverLog() (err error) {
 			h.wal.Close()
 			return err
 		}
-		r.finished = true // until it is launched
+		r.applier.finished = true // until it is launched
 		h.stored = append(h.stored, r)
 	}
 	return n.Err

@@ -31,8 +31,9 @@ const (
 // quietLogger drops the library's chatter and keeps its panics.
 var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// Replica is one member of one group. It has no task for Raft: whoever brings a message, a proposal, a tick
-// or a finished sync takes the lock and steps it. Its own task applies what is committed.
+// Replica is one member of one group. It has no task for Raft: whoever brings a message, a proposal, a tick or a finished
+// sync takes the lock and steps the library. The Replica itself holds the state that Raft defines, and how far the machine has come.
+// Each of its parts holds the state of one job.
 type Replica struct {
 	Group timeline.GroupID
 	ID    uint64
@@ -42,52 +43,53 @@ type Replica struct {
 	logger  *slog.Logger
 	dir     string
 	hardKey string
-	wake    sched.Signal // wakes the applying task
+	wake    sched.Signal // wakes the applier
 	changed sched.Watch  // the machine applied entries, opened or closed, or a read or checkpoint finished
 	leaving atomic.Bool  // it is being set aside
 
-	failedReads unreadable
+	mu        sync.Mutex
+	stopped   bool
+	ticks     uint64
+	condition condition // the node's
 
-	mu             sync.Mutex
-	node           *raft.RawNode
-	log            *raftLog
-	lineage        durable.Lineage // of the log
-	following      uint64          // the id of the last reign that the replica led or vetted
-	keepingTail    bool            // it follows no new leader until that is done
-	hard           durable.HardState
-	note           durable.Replica
-	confs          []confAt // the membership at the checkpoint, and each change since
-	leader         uint64
-	leading        bool
-	termStart      uint64        // while leading, the index of this term's first entry
-	collecting     bool          // the library is collecting committed entries
-	committed      uint64        // committed, and durable here
-	leaderCommit   uint64        // the highest commit index in a leader's append
-	readers        int           // reads that wait for entries to be applied
-	readsRestUntil time.Duration // no entry is read from the disk for a follower before this
-	stopped        bool
-	ticks          uint64
-	commits        [lagTicks + 1]uint64 // groupCommit at each of the last ticks
-	condition      condition            // the node's
+	node        *raft.RawNode
+	log         *raftLog
+	lineage     durable.Lineage // of the log
+	following   uint64          // the id of the last leadership that the replica held or vetted
+	keepingTail bool            // it follows no new leader until its tail has been set aside
+	hard        durable.HardState
+	note        durable.Replica
+	confs       confHistory
+	leader      uint64
+	leading     bool
+	termStart   uint64 // while leading, the index of this term's first entry
 
-	peers peers
-	acks  acks.Queue
+	committed    uint64 // committed, and durable here
+	leaderCommit uint64 // the highest commit index in a leader's append
+	commits      commitHistory
 
+	machine Machine // nil while it is closed
+	applied uint64
+	tally   uint64 // the sum of the counts of all entries up to applied
+	readers int    // reads that wait for entries to be applied
+
+	// These parts only decide. They take no lock, and never call the replica.
+	peers      peers
+	acks       acks.Queue
 	rounds     rounds
+	election   election
 	contender  contender
 	succession succession
 	changes    memberChanges
+	rester     rester
+	capacity   capacity
+	echoes     echoes
 
-	applier
-	rester
-	bulks
-	election
-	echoes
-}
-
-type confAt struct {
-	index uint64
-	conf  durable.Membership
+	// These parts do the replica's work on the disk and with its peers.
+	storage      storage
+	applier      applier
+	checkpointer checkpointer
+	copier       copier
 }
 
 func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raftLog) (*Replica, error) {
@@ -107,15 +109,15 @@ func (h *Host) newReplica(note durable.Replica, hard durable.HardState, log *raf
 		log: log, hard: hard, note: note, confs: []confAt{{cp.Index, cp.Conf}}, committed: cp.Index,
 		peers: newPeers(note.ID, note.Group == cluster.ControlGroup, h),
 	}
-	r.Files = newFiles(r)
+	r.Files, r.storage.r, r.applier.r, r.checkpointer.r, r.copier.r = newFiles(r), r, r, r, r
 	r.rounds.random, r.rounds.request = h.Runtime.Rand, func(id []byte) { r.node.ReadIndex(id) }
-	r.applied, r.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
+	r.applied, r.applier.credited, r.lineage = cp.Index, cp.Tally, cp.Lineage
 	for i, s := range log.slots {
 		r.lineage = r.lineage.Put(s.entry(log.base + 1 + uint64(i)))
 	}
 	var err error
 	r.node, err = raft.NewRawNode(&raft.Config{
-		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: storage{r}, Applied: cp.Index,
+		ID: r.ID, ElectionTick: electionTicks, HeartbeatTick: 1, Storage: &r.storage, Applied: cp.Index,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInflight, MaxInflightBytes: maxInflightBytes,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
 		DisableProposalForwarding: true, Logger: quietLogger,
@@ -147,8 +149,8 @@ func (r *Replica) tick(host condition) {
 	r.drive(func() {
 		r.ticks, r.condition = r.ticks+1, host
 		r.peers.now = r.ticks
-		r.commits[r.ticks%uint64(len(r.commits))] = r.groupCommit()
-		if r.clockRuns() {
+		r.commits.record(r.ticks, r.groupCommit())
+		if r.election.clockRuns(r.ticks, r.leader == 0, host) {
 			r.node.Tick()
 		}
 		r.processReady(false)
@@ -160,9 +162,13 @@ func (r *Replica) tick(host condition) {
 			r.wake.Notify()
 		}
 		group := r.host.group(r.Group)
-		r.reviewDwelling()
+		r.applier.countDwelling()
 		r.reviewDuty(group)
-		r.reviewRoom(group)
+		if r.leading {
+			r.capacity.lead(r.host.view.Load(), group, r.conf(), &r.peers)
+		} else {
+			r.capacity.follow(r.leader, &r.peers)
+		}
 		r.reviewLead(group)
 	})
 }
@@ -170,7 +176,7 @@ func (r *Replica) tick(host condition) {
 // step takes a message from a peer.
 func (r *Replica) step(m *pb.Message, a remark, from string) {
 	r.drive(func() {
-		if r.deaf(m.GetType()) || !plausible(m, r.ID, r.leading, r.hard.Term, r.log.last()) || !r.vet(m, a) {
+		if r.election.deaf(m.GetType(), r.host.logStuck()) || !plausible(m, r.ID, r.leading, r.hard.Term, r.log.last()) || !r.vet(m, a) {
 			return
 		}
 		if m.GetType() == pb.MsgHeartbeat && m.GetTerm() >= r.hard.Term && m.GetCommit() > r.log.last() {
@@ -182,16 +188,16 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 			r.peers.hear(m.GetFrom(), a)
 		}
 		if m.GetFrom() == r.leader && r.resting() && !r.lags(r.committed) {
-			r.credit(a.tally)
+			r.applier.credit(a.tally)
 		}
 		if r.succession.hear(m, r.hard.Term) {
 			_ = r.node.ForgetLeader()
 		}
-		r.reviewVote(m)
+		r.election.hear(m, r.hard.Term)
 		if m.GetType() == pb.MsgApp {
 			r.leaderCommit = max(r.leaderCommit, m.GetCommit())
 		}
-		if m.GetType() == pb.MsgSnap && r.takeOffer(m, from) {
+		if m.GetType() == pb.MsgSnap && r.copier.takeOffer(m, from) {
 			return
 		}
 		_ = r.node.Step(m) // it refuses only messages from strangers
@@ -216,9 +222,9 @@ func (r *Replica) step(m *pb.Message, a remark, from string) {
 // bring it, which saves half of all messages.
 func (r *Replica) processReady(afterAck bool) {
 	for !r.stopped && r.node.HasReady() {
-		r.collecting = true
+		r.storage.collecting = true
 		ready := r.node.Ready()
-		r.collecting = false
+		r.storage.collecting = false
 		if ready.SoftState != nil {
 			r.changeRole(ready)
 		}
@@ -233,7 +239,7 @@ func (r *Replica) processReady(afterAck bool) {
 			case m.GetType() == pb.MsgStorageApply:
 				r.commit(m)
 			case afterAck && m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.Group != cluster.ControlGroup:
-			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.withheld(m):
+			case r.peers.needless(m), r.rounds.spares(m, r.ticks, r.conf()), r.capacity.withholds(m, &r.peers):
 			default:
 				r.send(m)
 			}
@@ -252,7 +258,7 @@ func (r *Replica) persist(m *pb.Message) {
 	}
 	var notes []wal.Note
 	if m.Snapshot != nil {
-		notes = append(notes, r.resetLog())
+		notes = append(notes, r.copier.resetLog())
 	}
 	// A new commit index alone is not worth a sync. It goes with the next entries, which is soon enough to
 	// keep the log from holding two changes of membership that both look uncommitted.
@@ -313,7 +319,7 @@ func (r *Replica) commit(m *pb.Message) {
 	if r.eager() {
 		r.wake.Notify()
 	}
-	if r.machine == nil || r.resting() || r.copying {
+	if r.machine == nil || r.resting() || r.copier.copying {
 		r.changed.Changed()
 	}
 }
@@ -335,7 +341,7 @@ func (r *Replica) stopLocked() {
 // stop returns once the replica no longer touches its files.
 func (r *Replica) stop() {
 	r.locked(r.stopLocked)
-	r.await(sched.Forever, func() bool { return r.finished })
+	r.await(sched.Forever, func() bool { return r.applier.finished })
 }
 
 func (r *Replica) locked(f func()) {

@@ -376,7 +376,7 @@ func TestLargeStrayFilesDoNotDelayAReplica(t *testing.T) {
 				_, _ = w.Seal()
 			}
 			start := g.w.Elapsed()
-			if err := c.discardStrays(c.note.Checkpoint); err != nil || g.w.Elapsed() > start+3*time.Millisecond {
+			if err := c.checkpointer.discardStrays(c.note.Checkpoint); err != nil || g.w.Elapsed() > start+3*time.Millisecond {
 				t.Errorf("discarding took %v: %v", g.w.Elapsed()-start, err)
 			}
 			sched.Sleep(c.host.Runtime, time.Second)

@@ -1,10 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -56,25 +52,3 @@ func (h *Host) room() room { return room(h.left.Load()) }
 
 // full reports whether the node's disk is down to its reserve.
 func (h *Host) full() bool { return h.room() >= full }
-
-// HasRoom reports whether the group that the replica leads can take points.
-func (r *Replica) HasRoom() bool { return !r.cramped.Load() }
-
-// reviewRoom decides, at each tick, whether a leader takes points and whether it leaves out the members that brim.
-func (r *Replica) reviewRoom(group *cluster.Group) {
-	r.reviewBulk()
-	if !r.leading || group == nil {
-		return
-	}
-	view := r.host.view.Load()
-	r.sparing = r.conf().Majority(func(id uint64) bool { return !r.peers.brims(id) && r.peers.logs(id) })
-	r.cramped.Store(slices.ContainsFunc(r.conf().Voting(), r.peers.brims) && !r.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
-		node := view.Node(m.Node)
-		return node.Full || r.peers.room(m.Replica) >= full, node.Serves() && r.peers.logs(m.Replica)
-	}))
-}
-
-// withheld reports whether a message has entries for a member that the group does without.
-func (r *Replica) withheld(m *pb.Message) bool {
-	return r.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && r.peers.brims(m.GetTo())
-}

@@ -138,8 +138,8 @@ func (h *Host) launch(replicas ...*Replica) {
 	all = slices.CompactFunc(all, func(a, b *Replica) bool { return a.Group == b.Group })
 	h.replicas.Store(&all)
 	for _, r := range replicas {
-		r.locked(func() { r.finished = false })
-		h.Runtime.Go(r.run)
+		r.locked(func() { r.applier.finished = false })
+		h.Runtime.Go(r.applier.run)
 	}
 }
 

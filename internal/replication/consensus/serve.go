@@ -41,8 +41,8 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp durable.Checkpoint, er
 		return cp, err
 	}
 	ready := r.await(transfer.Timeout/2, func() bool {
-		if cp = r.note.Checkpoint; cp.Index < req.MinIndex && r.wantedIndex < req.MinIndex {
-			r.wantCheckpoint(req.MinIndex)
+		if cp = r.note.Checkpoint; cp.Index < req.MinIndex && r.checkpointer.wantedIndex < req.MinIndex {
+			r.checkpointer.want(req.MinIndex)
 		}
 		return cp.Index >= req.MinIndex
 	})

@@ -46,34 +46,38 @@ func (r *Replica) standing() standing {
 	switch {
 	case r.condition == unable || r.peers.brims(r.ID) || r.resting() || r.machine == nil || r.Files.folder.HasDamage():
 		return unfit
-	case r.lags(r.applied) || r.condition != able || r.dwelt >= dwellTicks:
+	case r.lags(r.applied) || r.condition != able || r.applier.dwelt >= dwellTicks:
 		return behind
 	}
 	return current
 }
 
+// commitHistory is what the replica knew the group's commit index to be at each of the last ticks.
+type commitHistory [lagTicks + 1]uint64
+
+func (h *commitHistory) record(now, commit uint64) { h[now%uint64(len(h))] = commit }
+
+// ago returns the index that was recorded some ticks, at most lagTicks, before now.
+func (h *commitHistory) ago(now, ticks uint64) uint64 {
+	return h[(now+uint64(len(h))-ticks)%uint64(len(h))]
+}
+
 // lags reports whether an index is far below what the group has committed.
 func (r *Replica) lags(index uint64) bool {
-	return index+caughtUpEntries < r.groupCommit() || index < r.commitAgo(lagTicks)
+	return index+caughtUpEntries < r.groupCommit() || index < r.commits.ago(r.ticks, lagTicks)
 }
 
 // groupCommit returns the highest index that the replica knows to be committed.
 func (r *Replica) groupCommit() uint64 { return max(r.hard.Commit, r.leaderCommit) }
 
-// commitAgo returns what groupCommit was some ticks, at most lagTicks, before the last.
-func (r *Replica) commitAgo(ticks uint64) uint64 {
-	n := uint64(len(r.commits))
-	return r.commits[(r.ticks+n-ticks)%n]
-}
-
 // caughtUp reports whether the replica is all that its group needs of it.
 func (r *Replica) caughtUp() bool {
 	switch {
-	case r.leader == 0 || r.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
+	case r.leader == 0 || r.applier.unopened || r.Files.folder.HasDamage() || !r.isVoter(r.ID) || r.host.stuck.Load() || r.peers.brims(r.ID):
 		return false
 	case r.leading && r.peers.paralysed(r.conf()):
 		return false
-	case r.duty != applying && r.excused(r.peers.said(r.leader)):
+	case r.rester.duty != applying && r.rester.excused(r.peers.said(r.leader)):
 		return !r.lags(r.committed)
 	}
 	return r.machine != nil && !r.resting() && !r.lags(r.applied)
@@ -84,7 +88,11 @@ func (r *Replica) isVoter(id uint64) bool { return slices.Contains(r.conf().Voti
 // remarkFor returns what to send with a message to a peer.
 func (r *Replica) remarkFor(m *pb.Message) remark {
 	a := remark{standing: r.standing(), saved: r.note.Checkpoint.Index, tally: r.tally, following: r.following, lineage: r.lineageFor(m)}
-	r.describeBulk(&a)
+	if machine, ok := r.machine.(bulky); ok && r.leading {
+		a.bulk = uint64(machine.Bulk() / bulkUnit)
+	} else if ok {
+		a.crowding = machine.Crowding()
+	}
 	if !r.leading {
 		a.room, a.stuck, a.sought = r.host.room(), r.host.stuck.Load(), r.ticks < r.contender.soughtUntil
 		return a

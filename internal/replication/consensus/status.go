@@ -53,7 +53,7 @@ func (r *Replica) notLeader() error {
 func (r *Replica) Resting() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.resting() || r.copying
+	return r.resting() || r.copier.copying
 }
 
 // Machine returns the state machine as it is now, or nil while it is closed.
@@ -78,8 +78,9 @@ func (r *Replica) Backlog() int64 {
 func (r *Replica) Report() cluster.ReplicaReport {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	group := r.host.group(r.Group)
 	report := cluster.ReplicaReport{Group: r.Group, Replica: r.ID, Votes: r.isVoter(r.ID), CaughtUp: r.caughtUp(), Leads: r.established() && !r.peers.paralysed(r.conf())}
-	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.undeclared()
+	report.LastIndex, report.Commit, report.Lacks = r.log.last(), r.hard.Commit, r.echoes.undeclared(group)
 	report.LastTerm, _ = r.log.term(report.LastIndex)
 	if !report.CaughtUp {
 		report.Voters, report.Outgoing, report.Learners = r.conf().Voters, r.conf().Outgoing, r.conf().Learners
@@ -87,7 +88,7 @@ func (r *Replica) Report() cluster.ReplicaReport {
 	}
 	if report.Leads {
 		report.Term, report.Conf, report.ConfRevision = r.hard.Term, r.conf().All(), r.settledRevision()
-		report.Tally, report.Disproves = r.tally, r.disproved()
+		report.Tally, report.Disproves = r.tally, disproved(group, r.lineage, r.hard.Commit)
 	}
 	return report
 }

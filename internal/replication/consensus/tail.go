@@ -54,7 +54,7 @@ func (r *Replica) mustKeepTail(m *pb.Message, leader durable.Lineage) bool {
 // keepTail leaves it to the leader's next message to bring another attempt.
 func (r *Replica) keepTail(record quarantine.Record, tail []slot) {
 	for i, s := range tail {
-		data, ok := r.load(s)
+		data, ok := r.storage.load(s)
 		if !ok {
 			return
 		}

@@ -28,7 +28,7 @@ var replicationBugs = []bug{
 		{"replication/consensus/rest.go", "\tr.rester = next\n", "if r.resting() && changed {\nr.applied = r.committed\n}\nr.rester = next\n"},
 	}},
 	{"take a copy for all that has been logged", restful, []edit{
-		{"replication/consensus/rest.go", "\t\tr.adopt(cp)", "r.locked(func() { cp.Index = r.committed })\nr.adopt(cp)"},
+		{"replication/consensus/copy.go", "\t\tr.checkpointer.adopt(cp)", "r.locked(func() { cp.Index = r.committed })\nr.checkpointer.adopt(cp)"},
 	}},
 	{"follow a leader of another history", ruinous, []edit{
 		{"replication/consensus/lineage.go", "case leader.following == r.lineage.Newest().ID:", "case true:"},
@@ -46,7 +46,7 @@ var replicationBugs = []bug{
 		{"replication/consensus/marks.go", "h.setAside(slices.Concat(h.stored, h.Replicas()), quarantine.Doubt{Reason: reason}, ", "h.drop(slices.Concat(h.stored, h.Replicas()), "},
 	}},
 	{"keep the list of files only in the log", ruinous, []edit{
-		{"replication/consensus/checkpoint.go", "if r.listed == note.Checkpoint.Index ||", "if true ||"},
+		{"replication/consensus/checkpoint.go", "if c.listed == note.Checkpoint.Index ||", "if true ||"},
 	}},
 	{"a log with holes passes for the whole", directed("sim/trial", "TestAHoleThatNoCopyCouldFillIsSalvagedWhenOneReturns"), []edit{
 		{"replication/quarantine/entries.go", "if lost == 0 {", "if false {"},

@@ -1,0 +1,55 @@
+package consensus
+
+import (
+	"slices"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
+)
+
+// capacity is what a replica has concluded about the disks and the memory of its group, as of the last tick. It reads no clock
+// and takes no lock. room.go and bulk.go say why it matters.
+type capacity struct {
+	// These are a leader's, and any task may read them.
+	cramped  atomic.Bool   // the group has no room for points
+	crowding atomic.Uint64 // the highest Crowding of the followers that answer
+
+	sparing     bool  // a majority logs without the members that brim
+	leadersBulk int64 // the size of the leader's machine as last heard, or 0 in the leader itself
+}
+
+// lead is a leader's review.
+func (c *capacity) lead(view *cluster.View, group *cluster.Group, members durable.Membership, p *peers) {
+	c.crowding.Store(uint64(p.worstCrowding()))
+	c.leadersBulk = 0
+	if group == nil {
+		return
+	}
+	c.sparing = members.Majority(func(id uint64) bool { return !p.brims(id) && p.logs(id) })
+	c.cramped.Store(slices.ContainsFunc(members.Voting(), p.brims) && !c.sparing || !group.HasRoom(func(m cluster.Member) (isFull, serves bool) {
+		node := view.Node(m.Node)
+		return node.Full || p.room(m.Replica) >= full, node.Serves() && p.logs(m.Replica)
+	}))
+}
+
+// follow is a follower's review. leader is 0 if there is none.
+func (c *capacity) follow(leader uint64, p *peers) {
+	c.crowding.Store(0)
+	if leader != 0 {
+		c.leadersBulk = int64(p.said(leader).bulk) * bulkUnit
+	}
+}
+
+// withholds reports whether a message has entries for a member that the group does without.
+func (c *capacity) withholds(m *pb.Message, p *peers) bool {
+	return c.sparing && m.GetType() == pb.MsgApp && len(m.Entries) > 0 && p.brims(m.GetTo())
+}
+
+// HasRoom reports whether the group that the replica leads can take points.
+func (r *Replica) HasRoom() bool { return !r.capacity.cramped.Load() }
+
+// FollowersCrowding returns how crowded the worst off of a leader's followers is.
+func (r *Replica) FollowersCrowding() Crowding { return Crowding(r.capacity.crowding.Load()) }

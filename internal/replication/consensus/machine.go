@@ -1,0 +1,61 @@
+package consensus
+
+// This file is the contract between a replica and its state machine.
+
+// Machine is the state that a group replicates. Its methods are called from one task.
+type Machine interface {
+	// Apply carries out a committed entry, which it must not change or keep. After an error the machine is
+	// closed, opened again from its last checkpoint and given the entries since. The count adds to Host.Tally.
+	Apply(entry []byte) (result []byte, count int, err error)
+	// WantsCheckpoint is asked after every entry, unless a checkpoint is being written.
+	WantsCheckpoint() bool
+	// Crowded reports whether further entries must wait for the checkpoint that is being written.
+	Crowded() bool
+	// Freeze captures the state so far. The next call comes only after the result's Commit.
+	Freeze() Frozen
+	// Close returns once the machine no longer creates or removes files.
+	Close()
+}
+
+// floorOf returns the time below which a machine's later entries store nothing, if it has a Floor, or else 0.
+func floorOf(m Machine) int64 {
+	if floored, ok := m.(interface{ Floor() int64 }); ok {
+		return floored.Floor()
+	}
+	return 0
+}
+
+// Frozen is a machine's state on its way to becoming a checkpoint.
+type Frozen interface {
+	// Write returns the state, and the sealed files in the machine's folder that it needs. It runs beside
+	// Apply, and is called again after an error.
+	Write() (state []byte, files []string, err error)
+	// Commit tells the machine that the checkpoint is durable, so that it may remove older files.
+	Commit()
+}
+
+// Reopen has the machine closed, its damaged files checked anew, and the machine opened again. A checkpoint comes first, which
+// leaves little to replay.
+func (r *Replica) Reopen() {
+	r.locked(func() {
+		r.applier.reopenAt = r.applied
+		r.checkpointer.want(r.applied)
+	})
+}
+
+// Deviate asks whether the entry that is being applied may have an outcome that a replay would not repeat. It may if its
+// proposer is waiting, so that it was never answered before. No later entry is then applied until a checkpoint covers it.
+func (r *Replica) Deviate() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	index := r.applied + 1
+	if !r.acks.IsNext(index) {
+		return false
+	}
+	r.applier.deviated = index
+	r.checkpointer.want(index)
+	return true
+}
+
+// Applying returns the index of the entry that the machine has been given. Only its Apply may ask.
+func (r *Replica) Applying() uint64 { return r.applied + 1 }
