@@ -92,7 +92,7 @@ func (r *Replica) changeRole(ready raft.Ready) {
 		r.logger.Info("leading", "term", r.hard.Term)
 		r.termStart, r.changes.ledAt = 0, r.ticks
 		r.acks.BeginLeading()
-		r.beginReign(ready)
+		r.beginLeadership(ready)
 	}
 	if was && !r.leading {
 		r.logger.Info("no longer leading")

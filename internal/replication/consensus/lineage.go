@@ -16,9 +16,9 @@ import (
 // silentTicks is how long a follower may say nothing before heartbeats carry the lineage again.
 const silentTicks = 2
 
-// beginReign gives a new leader's first entry its id. The library has made that entry empty, and its log and its
+// beginLeadership gives a new leader's first entry its id. The library has made that entry empty, and its log and its
 // messages all point to the one that ready holds.
-func (r *Replica) beginReign(ready raft.Ready) {
+func (r *Replica) beginLeadership(ready raft.Ready) {
 	term := ready.Entries[len(ready.Entries)-1].GetTerm()
 	e := ready.Entries[slices.IndexFunc(ready.Entries, func(e *pb.Entry) bool { return e.GetTerm() == term })]
 	e.Type, e.Data = pb.EntryType(durable.EntryLeadership).Enum(), durable.LeadershipID(r.host.Runtime.Rand(), r.election.unwatched != term && r.lineage.Lists(r.following))

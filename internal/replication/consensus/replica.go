@@ -305,6 +305,7 @@ func (r *Replica) respond(m *pb.Message) {
 // commit makes changes of membership take effect at once, and leaves the other entries to the applying task.
 func (r *Replica) commit(m *pb.Message) {
 	for _, e := range m.Entries {
+		assume(checkCommitted(e, r.committed, r.log))
 		if change, _ := confChangeOf(e); change != nil { // it was checked when it arrived
 			r.changeConf(e.GetIndex(), change)
 			// In a quiet group no entry may follow. Members that all restarted would count the old voters again.

@@ -167,6 +167,9 @@ func (r *Replica) send(m *pb.Message) {
 	if addr == "" || addr == h.Endpoint.Addr() {
 		return
 	}
+	if m.GetType() == pb.MsgApp {
+		assume(checkOutgoing(m.Entries, r.log, r.lineage.Newest()))
+	}
 	h.outbox.mu.Lock()
 	i := slices.IndexFunc(h.outbox.frames, func(f frame) bool { return f.addr == addr })
 	if i < 0 {
