@@ -1,0 +1,116 @@
+package insync
+
+// prove has a member that has started on an old disk look for its proof. One on a sound disk needs no steps, since a proof only
+// takes moves away from it.
+func (m *model) prove(s *state, i int, yield func(step)) {
+	p := &s.members[i]
+	peers := votersOf(m.configs) &^ only(i)
+	if p.role == unproven {
+		m.readRegisters(s, i, yield)
+	}
+	for asked := range peers.subsets {
+		newest, term := p, max(p.term, p.learned.term)
+		for j := range asked.each {
+			peer := &s.members[j]
+			if term = max(term, peer.term); peer.log.rank() > newest.log.rank() {
+				newest = peer
+			}
+		}
+		configs, floor := m.live(newest), newest.log.rank()
+		if m.weak == trustsOwnConfig {
+			configs = m.live(p)
+		}
+		if m.weak == asksFirst && p.role == informed {
+			floor = p.floor
+		}
+		needed := votersOf(configs)
+		if m.weak != forgetsFormerVoter {
+			needed |= configs[0].former
+		}
+		allAnswered := needed.within(asked|only(i)) || m.weak == onePeerProves && asked != 0
+		if p.role == unproven && allAnswered || p.role == informed && m.witnessed(p, i, asked, configs) {
+			yield(step{what: "has its proof from", who: i, whom: asked, next: m.begin(*s, i, term, floor)})
+		}
+	}
+	if m.weak == asksFirst && p.role == unproven && p.floor == 0 {
+		for j := range peers.each {
+			n := *s
+			n.members[i].floor = s.members[j].log.rank()
+			yield(step{what: "asks", who: i, whom: only(j), next: n})
+		}
+	}
+}
+
+// readRegisters reads some witnesses and one peer's node. Reading more could only show later terms and records.
+func (m *model) readRegisters(s *state, i int, yield func(step)) {
+	witnesses, _ := witnessesOf(m.configs)
+	if m.weak != ownRegisterCounts {
+		witnesses &^= only(i)
+	}
+	for read := range witnesses.subsets {
+		covered := m.covered(s, read)
+		if covered == 0 || m.weak == asksFirst && s.members[i].floor == 0 {
+			continue
+		}
+		for j := range (votersOf(m.configs) &^ only(i)).each {
+			n := *s
+			p := &n.members[i]
+			p.role, p.source, p.covered = informed, uint8(j), covered
+			for w := range read.each {
+				p.learned = p.learned.merge(s.registers[w])
+			}
+			if m.weak != sourceUnread {
+				p.learned = p.learned.merge(s.registers[j])
+			}
+			if p.learned.record.inSync.has(j) || m.weak == anyPeerIsSource {
+				yield(step{what: "reads the registers of", who: i, whom: read | only(j), next: n})
+			}
+		}
+	}
+}
+
+// covered returns the lists of which some witnesses are a read quorum.
+func (m *model) covered(s *state, read set) (lists set) {
+	for _, c := range m.configs {
+		count := 0
+		for w := range (read & c.witnesses).each {
+			if s.registers[w].record.lists.has(c.list) || m.weak == anyListCounts && s.registers[w].record.term != 0 {
+				count++
+			}
+		}
+		if count >= c.readQuorum() || m.weak == fewWitnesses && count > 0 {
+			lists |= only(c.list)
+		}
+	}
+	return lists
+}
+
+// witnessed reports whether the record that a member has read shows that one of the peers asked since holds all that it may have forgotten.
+func (m *model) witnessed(p *member, i int, asked set, configs []config) bool {
+	source, newest := int(p.source), p.learned.record
+	if _, lists := witnessesOf(configs); !lists.within(p.covered) || asked != only(source) {
+		return false
+	}
+	covers := true
+	for _, c := range configs {
+		if !c.voting().has(source) && m.weak != removedIsSource {
+			return false
+		}
+		covers = covers && c.majority(newest.inSync&^only(i))
+	}
+	return covers || int(newest.leader) == source || int(newest.leader) == i || m.weak == sourceMayLag
+}
+
+// begin lets a member take part, with what its proof has shown.
+func (m *model) begin(s state, i int, term, floor uint8) state {
+	p := &s.members[i]
+	if m.weak == keepsOldTerm {
+		term = p.term
+	}
+	if m.weak == backsAnyLog {
+		floor = 0
+	}
+	p.follow(term)
+	p.floor, p.mayVote = floor, m.weak == votesAgain
+	return s
+}
