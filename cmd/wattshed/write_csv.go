@@ -32,7 +32,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f := &csvFlags{set: pflag.NewFlagSet("csv", pflag.ContinueOnError)}
 	o := &f.options
 	f.set.StringVar(&o.Meter, "meter", "", "CSV: the `id` of every row, if no column has it")
-	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field, by name or by position from 1")
+	f.set.StringToStringVar(&o.Columns, "column", nil, "CSV: `role=NAME` pairs that give the column of meter, time, date or a field, by name or by position from 1; or of field and value, if each row names its field")
 	f.set.StringVar(&f.zone, "tz", "", "CSV: `zone` of times that have no offset, such as UTC or Europe/Paris")
 	f.set.StringVar((*string)(&o.DateOrder), "date-order", "", "CSV: dmy, mdy or ymd, if no date in the file shows which")
 	f.set.Var(&o.TimeFormat, "time-format", "CSV: a layout such as %Y%m%d%H, or what the times count: unix, seconds, milliseconds, minutes, excel and so on")
@@ -40,6 +40,7 @@ func addCSVFlags(cmd *cobra.Command) *csvFlags {
 	f.set.StringVar(&f.decimal, "decimal", "", "CSV: the decimal `mark`, . or , if no number in the file shows which")
 	f.set.StringArrayVar(&o.Missing, "missing", nil, "CSV: one more `mark` of a missing value, such as -9999")
 	f.set.BoolVar(&o.OneHeader, "one-header", false, "CSV: no other header follows the first, so a line that only could be one is a bad row")
+	f.set.BoolVar(&o.ShortRows, "short-rows", false, "CSV: a row with too few cells lacks only empty ones at its end, if the file does not show that")
 	f.set.StringVar(&f.shiftTo, "shift-to", "", "CSV: move the first row to this `time` (now, an age such as 10m, or RFC 3339), or RECORDED=TIME as it prints, and send each row when its time comes")
 	f.set.Float64Var(&f.replay.Speed, "speed", 1, "CSV: with --shift-to, divide the time between rows by this")
 	cmd.Flags().AddFlagSet(f.set)
@@ -61,6 +62,8 @@ func (f *csvFlags) check() (err error) {
 		return fmt.Errorf("--dash %q is neither period nor offset", f.options.Dash)
 	case f.options.Meter != "" && strings.ContainsFunc(f.options.Meter, func(c rune) bool { return !unicode.IsPrint(c) }):
 		return fmt.Errorf("--meter %q holds a character that does not show", f.options.Meter)
+	case csvimport.HasQuotes(f.options.Meter):
+		return fmt.Errorf("--meter %s begins or ends with a quote; leave that out", f.options.Meter)
 	case len(f.options.Fields) == 0:
 		return errors.New("--fields is empty")
 	case !(f.replay.Speed > 0) || f.replay.Speed != 1 && f.shiftTo == "":
@@ -141,12 +144,13 @@ func (u *upload) readCSV(ctx context.Context, name string, text io.Reader, out s
 	if err != nil {
 		return 0, err
 	}
-	if unused := rows.Unused(); len(unused) > 0 {
-		u.cmd.PrintErrf("%s: leaving out the columns %q\n", name, unused)
-	}
 	defer func() { u.summary.Blank, u.summary.Titles = u.summary.Blank+rows.Blank, u.summary.Titles+rows.Titles }()
-	for anchored := u.csv.shiftTo == ""; ; {
+	for anchored, first := u.csv.shiftTo == "", true; ; first = false {
 		p, line, err := rows.Next()
+		// The first rows may show that one more column is needed.
+		if first && len(rows.Unused()) > 0 {
+			u.cmd.PrintErrf("%s: leaving out the columns %q\n", name, rows.Unused())
+		}
 		if !anchored && !rows.First.IsZero() {
 			anchored = true
 			u.anchorShift(name, rows.First)

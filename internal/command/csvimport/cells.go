@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"errors"
+	"slices"
 	"strings"
 )
 
@@ -20,7 +21,9 @@ type record struct {
 	garbled []int
 	// opensQuoted is set if the first cell is in quotes.
 	opensQuoted bool
-	err         error
+	// unended is set if the text ends within the row.
+	unended bool
+	err     error
 	// pass says which instant is meant by a time that came twice.
 	pass pass
 }
@@ -36,7 +39,7 @@ func (s *source) peekRecord(at int, cells []string, delimiter byte, isRow func([
 	text := strings.TrimPrefix(first.text, "\ufeff")
 	for n := 1; ; n++ {
 		row, closed := split(text, delimiter, cells)
-		row.line = first.number
+		row.line, row.unended = first.number, s.peek(at+n-1).unended
 		if closed && (n == 1 || row.garbled == nil) {
 			return row, n
 		}
@@ -74,8 +77,15 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 			default:
 				row.garbled = append(row.garbled, len(row.cells))
 			}
+		} else if cell != "" && cell[0] == '\'' {
+			quoted := text[strings.IndexByte(text, '\''):]
+			if whole, after, found := cutAt(quoted, delimiter, max(0, closingQuote(quoted))); inSingleQuotes(strings.TrimSpace(whole)) {
+				cell, rest, more = strings.TrimSpace(whole), after, found
+			}
 		}
-		if len(cell) > 2 && cell[0] == '=' && cell[1] == '"' && cell[len(cell)-1] == '"' {
+		if cell != "" && cell[0] == '\'' {
+			cell = withoutApostrophes(cell)
+		} else if len(cell) > 2 && cell[0] == '=' && cell[1] == '"' && cell[len(cell)-1] == '"' {
 			// This is how a cell is kept as text for a spreadsheet.
 			cell = strings.ReplaceAll(cell[2:len(cell)-1], `""`, `"`)
 		}
@@ -84,6 +94,20 @@ func split(text string, delimiter byte, cells []string) (row record, closed bool
 			return row, closed
 		}
 	}
+}
+
+func inSingleQuotes(cell string) bool { return closingQuote(cell) == len(cell)-1 }
+
+// withoutApostrophes takes a cell that begins with one. It removes a pair of single quotes, or the lone apostrophe
+// that marks a spreadsheet's cell as text. That of a Dutch name, such as 's-Gravenhage, stays.
+func withoutApostrophes(cell string) string {
+	switch {
+	case inSingleQuotes(cell):
+		return strings.TrimSpace(strings.ReplaceAll(cell[1:len(cell)-1], "''", "'"))
+	case len(cell) > 2 && slices.Contains([]string{"s-", "s ", "t-", "t "}, cell[1:3]):
+		return cell
+	}
+	return strings.TrimSpace(cell[1:])
 }
 
 // cutAt cuts text at the first delimiter from an index on.
@@ -95,11 +119,11 @@ func cutAt(text string, delimiter byte, from int) (before, after string, found b
 	return text[:from+i], text[from+i+1:], true
 }
 
-// closingQuote returns the index of the quote that ends a text's first cell, or -1.
+// closingQuote returns the index of the quote that closes the one with which a text begins, or -1.
 func closingQuote(quoted string) int {
 	for i := 1; i < len(quoted); i++ {
-		if quoted[i] == '"' {
-			if i+1 == len(quoted) || quoted[i+1] != '"' {
+		if quoted[i] == quoted[0] {
+			if i+1 == len(quoted) || quoted[i+1] != quoted[0] {
 				return i
 			}
 			i++

@@ -15,6 +15,7 @@ type clock struct {
 	// half is am or pm, and zone an offset or an abbreviation. Either may be empty.
 	half, zone string
 	bareDate   bool
+	weekday    time.Weekday
 }
 
 // stamp is the instant that a text means.
@@ -41,6 +42,8 @@ func (c clock) wall() (time.Time, error) {
 	switch _, month, day := midnight.Date(); {
 	case int(month) != c.month || day != c.day:
 		return midnight, fmt.Errorf("does not exist, read as day %d of month %d", c.day, c.month)
+	case c.weekday != noWeekday && c.weekday != midnight.Weekday():
+		return midnight, fmt.Errorf("says %s, but %s is a %s; mend the weekday or the date, or check --date-order", c.weekday, midnight.Format("2 January 2006"), midnight.Weekday())
 	case c.minute > 59 || c.second > 59 || sinceMidnight > 24*time.Hour || c.hour > 12 && strings.EqualFold(c.half, "am") || c.hour > 24:
 		return midnight, errors.New("does not exist on any clock")
 	case c.year < 1970:

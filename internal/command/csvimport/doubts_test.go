@@ -78,8 +78,8 @@ func TestNoRowIsReadAfterALineThatCouldBeAHeader(t *testing.T) {
 		{first + " / Zeit,Last,Spannung / 1801483201" + row, Options{}, "{load 1} / refused / refused / stop: line 5: line 3"},
 		{"time,load,x / 1801483200,1,7 / Zeit,,Last" + row, Options{}, stops},
 		{"1801483199,1 / 1801483200,1 / Zeit,Spannung / 1801483201,230", Options{Columns: map[string]string{"time": "1", "load": "2"}}, "{load 1} / " + stops},
-		{units + " / s,V,W" + row, Options{}, "refused: line 2 / {load 1} / refused: line 5 / stop: line 6"},
-		{"time,voltage,load / s,V,kW / time,voltage,load / s,V,W" + row, Options{}, "refused: line 2 / refused: line 4 / stop: line 5"},
+		{units + " / s,V,W" + row, Options{}, "{load 1} / refused: line 5 / stop: line 6"},
+		{"time,voltage,load / s,V,kW / time,voltage,load / s,V,W" + row, Options{}, "refused: line 4 / stop: line 5"},
 		{numbered + " / Zeit,1003,1004" + row, byNumber, stops},
 		{numbered + " / 1001,time,1002 / 230,1801483201,2", byNumber, "{load 1} / stop: line 3"},
 		{"time,1001,1002 / 0,230,1 / 1003,time,1004 / 230,1,2", Options{Columns: byNumber.Columns, Relative: true}, "{load 1} / stop: line 3"},
@@ -169,7 +169,7 @@ func TestACellOfTwoLinesIsNotTakenForTwoRows(t *testing.T) {
 func TestWhatFollowsAHeaderIsToldFromAnother(t *testing.T) {
 	const row = " / 1801483200,1,2"
 	check(t, []sample{
-		{"TIMESTAMP,RECORD,load / TS,RN,kW" + row + " / TIMESTAMP,RECORD,load / TS,RN,kW" + row, Options{}, "refused: line 2 / {load 2} / refused: line 5 / {load 2}"},
+		{"TIMESTAMP,RECORD,load / TS,RN,kW" + row + " / TIMESTAMP,RECORD,load / TS,RN,kW" + row, Options{}, "{load 2} / {load 2}"},
 		{"time,x,Load (kW)" + row + " / time,x,load" + row, Options{Columns: map[string]string{"load": "Load (kW)"}}, "{load 2} / stop: line 3"},
 		{"time,1001,1002" + row + " / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "{load 1} / stop: line 3"},
 		{"time,1001,1002 / time,1002,1001" + row, Options{Columns: map[string]string{"load": "1001"}}, "stop: line 2"},
@@ -189,11 +189,11 @@ func TestOffsetsThatChangeAreNotTakenForPeriods(t *testing.T) {
 func TestALineThatIsAHeaderOrSomethingElseStopsUntilAFlagSaysWhich(t *testing.T) {
 	const head, row = "time,voltage,load", " / 1801483201,1,230"
 	const noted, notedRow = "time,voltage,load,status / 1801483200,230,1,ok", row + ",ok"
+	for _, second := range []string{" / Zeit,Last,Spannung", " / Zeit,kW,V", " / s,V,kW / Zeit,Last,Spannung"} {
+		check(t, []sample{{head + second + row, Options{}, "refused / --one-header"}, {head + second + row, Options{OneHeader: true}, "{load 230}"}})
+	}
 	serials := Options{Columns: map[string]string{"load": "1801234568"}}
 	for _, s := range []sample{
-		{head + " / Zeit,Last,Spannung" + row, Options{}, "refused"},
-		{head + " / Zeit,kW,V" + row, Options{}, "refused"},
-		{head + " / s,V,kW / Zeit,Last,Spannung" + row, Options{}, "refused / refused"},
 		{head + " / 1801483200,230,1,Last,Spannung" + row, Options{}, "refused"},
 		{noted + "Zeit,Last,Spannung,Zustand" + notedRow, Options{}, "refused"},
 		{"voltage,load,time / 230,1,1801483200Last,Spannung,Zeit / 1,230,1801483201", Options{}, "refused"},
@@ -213,17 +213,17 @@ func TestALineThatIsAHeaderOrSomethingElseStopsUntilAFlagSaysWhich(t *testing.T)
 func TestUnitsAndNotesNeedNoFlag(t *testing.T) {
 	const row, goesOn = " / 1801483201,230,2", "refused / {load 2}"
 	samples := []sample{
-		{"time,voltage,load / TS,Volts,kW / ,Avg,Smp" + row, Options{}, "refused / " + goesOn},
+		{"time,voltage,load / TS,Volts,kW / ,Avg,Smp" + row, Options{}, "{load 2}"},
 		{"load;time / 1;2027-01-26T21:46:40Z; / 2;2027-01-26T21:46:55Z;", Options{}, "{load 1} / {load 2}"},
 		{"load;time;status / 1;1801483200;ok;; / 2;1801483201;ok;;", Options{}, "{load 1} / {load 2}"},
 		{"time;load;status / 1;1801483200;1;ok; / 2;1801483201;2;ok;", Options{}, "{load 1} / {load 2}"},
 		{"meter,time,load / 1,a,1801483200,1 / 2,a,1801483201,2", Options{}, "{load 1} / {load 2}"},
-		{"TIMESTAMP,RECORD,load / TS,RN," + row, Options{}, goesOn},
+		{"TIMESTAMP,RECORD,load / TS,RN," + row, Options{}, "{load 2}"},
 		{"time,load,note / 1801483200,1,a,b / 1801483201,2,", Options{}, goesOn},
 		{"time,load,note / 1801483200,1,fuses 1,2,3 / 1801483201,2,", Options{}, goesOn},
 	}
 	for _, units := range []string{"s,V,kW", ",[V],[BTU/h]", "Einheit,(kV),MW", "dd.mm.yyyy hh:mm,V AC,%", "UTC,-,W", "string,float64,double", ",in V,in kVA", "----,-------,----", "s,V L-N,kW (avg)", "s,Volts,kW·h"} {
-		samples = append(samples, sample{"time,voltage,load / " + units + row, Options{}, goesOn})
+		samples = append(samples, sample{"time,voltage,load / " + units + row, Options{}, "{load 2}"})
 	}
 	check(t, samples)
 }

@@ -33,6 +33,7 @@ var units = map[string]time.Duration{
 var directives = map[byte]string{
 	'Y': `\d{4}`, 'y': `\d\d`, 'm': `\d\d?`, 'b': `[a-z]{3,9}`, 'd': `\d\d?`, 'H': `\d\d?`, 'I': `\d\d?`, 'M': `\d\d`, 'S': `\d\d`,
 	'f': `\d{1,9}`, 'p': `[ap]m`, 'z': `Z|[+-]\d\d(?::?\d\d)?`,
+	'a': `\pL+`, 'A': `\pL+`, 'B': `[a-z]{3,9}`, 'e': `\d\d?`, 'Z': `[a-z]{3,5}`,
 }
 
 func (f *TimeFormat) String() string { return f.name }
@@ -49,12 +50,13 @@ func (f *TimeFormat) Set(text string) error {
 	pattern, seen := "", ""
 	for i := 0; i < len(text); i++ {
 		if text[i] != '%' {
-			pattern += regexp.QuoteMeta(text[i : i+1])
+			// A day of one digit may be padded with a space.
+			pattern += strings.Replace(regexp.QuoteMeta(text[i:i+1]), " ", " +", 1)
 			continue
 		}
 		i++
 		if i == len(text) || directives[text[i]] == "" || strings.Contains(seen, text[i:i+1]) {
-			return errors.New("a layout takes each of %Y %y %m %b %d %H %I %M %S %f %p %z at most once")
+			return errors.New("a layout takes each of %Y %y %m %b %B %d %e %a %A %H %I %M %S %f %p %z %Z at most once")
 		}
 		group := directives[text[i]]
 		if i >= 3 && text[i-3] == '%' || strings.HasPrefix(text[i+1:], "%") {
@@ -63,7 +65,7 @@ func (f *TimeFormat) Set(text string) error {
 		pattern, seen = pattern+"(?P<"+text[i:i+1]+">"+group+")", seen+text[i:i+1]
 	}
 	has := func(letters string) bool { return strings.ContainsAny(seen, letters) }
-	if !has("Yy") || !has("mb") || !has("d") || has("I") != has("p") {
+	if !has("Yy") || !has("mbB") || !has("de") || has("I") != has("p") {
 		return errors.New("want a layout with a year, a month and a day, such as %Y%m%d%H, and with %p if it has %I; " +
 			"or one of unix, seconds, milliseconds, microseconds, nanoseconds, minutes, hours and excel")
 	}
@@ -81,13 +83,16 @@ func mustLayout(text string) (f TimeFormat) {
 
 // clock takes the groups of a match of the layout.
 func (f *TimeFormat) clock(groups []string) (c clock) {
+	c.weekday = noWeekday
 	for i, name := range f.layout.SubexpNames() {
 		switch text := groups[i]; name {
 		case "Y", "y":
 			c.year = year(text)
-		case "m", "b":
+		case "a", "A":
+			c.weekday = weekdayNamed(text)
+		case "m", "b", "B":
 			c.month = max(number(text), monthNamed(text))
-		case "d":
+		case "d", "e":
 			c.day = number(text)
 		case "H", "I":
 			c.hour = number(text)
@@ -101,6 +106,8 @@ func (f *TimeFormat) clock(groups []string) (c clock) {
 			c.half = text
 		case "z":
 			c.zone = text
+		case "Z":
+			c.zone = cmp.Or(c.zone, text)
 		}
 	}
 	return c

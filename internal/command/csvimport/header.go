@@ -3,7 +3,6 @@ package csvimport
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +15,8 @@ var usualNames = map[string][]string{
 	"meter": {"meter", "meter_id"},
 	"time":  {"time", "timestamp", "date_time", "ts"},
 	"date":  {"date"},
+	"field": {"field"},
+	"value": {"value"},
 }
 
 type fieldColumn struct {
@@ -36,6 +37,10 @@ type header struct {
 
 	meter, time, date int
 	fields            []fieldColumn
+	// field is the column that names each row's field. If there is one, fields has only the column of the values.
+	field int
+	// unit is the column of each row's unit, if there is only one column of values.
+	unit int
 	// end is the column that marks a summary in Wattshed's own CSV.
 	end int
 	// problem is what is wrong with a line that has a time and a value.
@@ -66,16 +71,19 @@ func (o *Options) timeByPosition() bool {
 }
 
 func matchHeader(names []string, delimiter byte, options Options) header {
-	h := header{names: names, delimiter: delimiter}
+	h := header{names: names, delimiter: delimiter, field: -1, unit: -1}
 	h.meter, h.time, h.date = h.find("meter", options), h.find("time", options), h.find("date", options)
 	h.end = slices.Index(h.names, "end")
 	if !slices.Contains(h.names, "count") {
 		h.end = -1
 	}
-	for _, field := range options.Fields {
-		if index := h.find(field, options); index >= 0 {
-			h.fields = append(h.fields, fieldColumn{field, index})
-		}
+	if named := h; named.findNamedRows(options) {
+		h = named
+	} else {
+		h.findFields(options)
+	}
+	if len(h.fields) == 1 {
+		h.unit = h.firstNamed(unitNames)
 	}
 	if h.meter >= 0 && options.Meter != "" {
 		h.note("the column %s already gives each row's meter, so leave out --meter", h.names[h.meter])
@@ -89,6 +97,19 @@ func matchHeader(names []string, delimiter byte, options Options) header {
 		}
 	}
 	return h
+}
+
+func (h *header) findFields(options Options) {
+	for _, field := range options.Fields {
+		if index := h.find(field, options); index >= 0 {
+			h.fields = append(h.fields, fieldColumn{field, index})
+		}
+	}
+	for _, role := range []string{"field", "value"} {
+		if given := options.Columns[role]; given != "" && given != noColumn && !slices.Contains(options.Fields, role) {
+			h.note("--column %s=%s needs a column that names each row's field and one of values, as in --column field=NAME,value=NAME; there are %.40q", role, given, h.names)
+		}
+	}
 }
 
 func (h *header) note(format string, args ...any) {
@@ -128,7 +149,11 @@ func (h *header) find(role string, options Options) int {
 		for _, name := range wanted {
 			columns = append(columns, h.named(name, options)...)
 		}
-		for other := range maps.Values(options.Columns) {
+		for otherRole, other := range options.Columns {
+			if h.field >= 0 && usualNames[otherRole] == nil {
+				// It is a text in the field's column, and not a column.
+				continue
+			}
 			claimed := h.named(other, options)
 			columns = slices.DeleteFunc(columns, func(i int) bool { return slices.Contains(claimed, i) })
 		}
@@ -159,7 +184,7 @@ func (h *header) timeText(cells []string) string {
 }
 
 func (h *header) used() []int {
-	columns := []int{h.meter, h.time, h.date}
+	columns := []int{h.meter, h.time, h.date, h.field}
 	for _, c := range h.fields {
 		columns = append(columns, c.index)
 	}

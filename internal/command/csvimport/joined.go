@@ -29,6 +29,9 @@ func (r *Reader) namesFor(role string, column int) []string {
 func (r *Reader) roles(yield func(string, int) bool) {
 	h := &r.header
 	more := yield("meter", h.meter) && yield("time", h.time) && yield("date", h.date)
+	if h.field >= 0 {
+		more = more && yield("field", h.field) && yield("value", h.fields[0].index)
+	}
 	for _, field := range r.options.Fields {
 		column := -1
 		if i := slices.IndexFunc(h.fields, func(c fieldColumn) bool { return c.field == field }); i >= 0 {
@@ -91,6 +94,11 @@ func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 	if r.showsRowNames(cells) {
 		last++
 	}
+	endsInValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == len(h.names)-1 })
+	if at := r.lastUsed; r.widths.short > 0 && at < last && at+1 < len(cells) && isNumeric(cells[at]) && isLetter(cells[at][len(cells[at])-1]) {
+		// The row is a short one.
+		last, endsInValue = at, true
+	}
 	if filled(cells) <= last+1 || r.endsInHeader(cells) {
 		return nil
 	}
@@ -100,7 +108,6 @@ func (r *Reader) gluedHeaders(cells []string) (headers [][]string) {
 			headers = append(headers, glued)
 		}
 	}
-	endsInValue := slices.ContainsFunc(h.fields, func(c fieldColumn) bool { return c.index == len(h.names)-1 })
 	add(slices.Concat([]string{strings.TrimLeft(cells[last], "0123456789.,-")}, cells[last+1:]), endsInValue && r.kindOf(cells[last]) == word)
 	for at := last + 1; (r.padded || !r.begun) && (at == last+1 || cells[at-1] == ""); at++ {
 		add(cells[at:], false)
@@ -208,13 +215,10 @@ func (r *Reader) possibleName(cells []string) (name string, could bool) {
 }
 
 // weigh puts the rows that follow in doubt if a line could be a header, and returns an error if it also has the name of the time.
-// A row of units that came under the first header may come again.
 func (r *Reader) weigh(line int, cells []string) error {
 	name, could := r.possibleName(cells)
 	switch {
-	case !could || r.showsRowNames(cells) || slices.ContainsFunc(r.subheads, func(known []string) bool { return slices.Equal(known, cells) }):
-	case !r.begun && len(r.subheads) < maxTitleLines && r.mayBeSubhead(cells):
-		r.subheads = append(r.subheads, slices.Clone(cells))
+	case !could || r.showsRowNames(cells):
 	case r.hasTimesName(cells):
 		return errOtherHeader
 	case name == "" || !r.begun:
@@ -225,15 +229,6 @@ func (r *Reader) weigh(line int, cells []string) error {
 	return nil
 }
 
-// mayBeSubhead reports whether a line under the first header belongs to it. Otherwise that may have been all of an export with no rows.
-func (r *Reader) mayBeSubhead(cells []string) bool {
-	numbered := !r.header.absent && r.header.holdsValue(r.header.names)
-	if numbered && slices.ContainsFunc(cells, looksLikeNumber) {
-		return false
-	}
-	return r.options.OneHeader || r.givesUnits(cells)
-}
-
 // weighGlued puts the rows that follow in doubt if a line could run into a header.
 func (r *Reader) weighGlued(line int, cells []string) {
 	for _, glued := range r.gluedHeaders(cells) {
@@ -241,6 +236,13 @@ func (r *Reader) weighGlued(line int, cells []string) {
 			r.doubtFrom(line, "")
 		}
 	}
+}
+
+// weighWidth puts the short rows that follow in doubt if a line could be, or run into, the header of fewer columns.
+func (r *Reader) weighWidth(cells []string, isRow bool) {
+	tooFew := !isRow && filled(cells) >= 2 && len(cells) <= r.lastUsed && !r.holdsTime(cells)
+	tooMany := r.widths.short == 0 && r.shape.surveyed && filled(cells) > r.shape.rowNames+len(r.header.names)
+	r.mayBeNarrower = r.mayBeNarrower || (tooFew || tooMany) && !r.options.OneHeader
 }
 
 func (r *Reader) doubtFrom(line int, otherRemedy string) {

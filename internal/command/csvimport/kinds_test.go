@@ -131,7 +131,7 @@ func TestABrokenRowCostsOnlyItself(t *testing.T) {
 		{"time,load,voltage / " + at + ",8,25,", Options{}, "more cells than the header"},
 		{"time,load,voltage / " + at + ",8,25,", Options{Decimal: '.'}, "[{voltage 25} {load 8}]"},
 		{"time,load,voltage / " + at + ",8.5,25, / " + at + ",8,5,,", Options{}, "{load 8.5} / refused"},
-		{"time,load / Title,, / 1," + at + ",8", Options{}, "refused: line 2 / {load 8}"},
+		{"time,load / Title,, / 1," + at + ",8", Options{}, "{load 8}"},
 		{"time,load, / " + at + ",8,5 / " + at + ",8,fine", Options{}, "refused / {load 8}"},
 		{"meter,time,load / \"a," + at + ",1 / b," + at + ",2 / \"c\"," + at + ",3", Options{}, "refused: line 2: a quote / b 2 / c 2"},
 		{"time,load,note / " + at + ",1,\"a / " + at + ",2,b\" / " + at + ",3,\"c", Options{}, "refused: line 2 / {load 2} / refused: line 4"},
@@ -196,7 +196,7 @@ func TestColumnsByPosition(t *testing.T) {
 
 func TestAnIdThatOnlyLooksRightIsRefused(t *testing.T) {
 	var samples []sample
-	for _, id := range []string{"a\u00a0b", "a\u200b", "\u200ea", "a\x1f", "a\tb", "=\"a\u00a0\"", "NULL", "123456.0", "'007", `"a"b`, "a\ufffd"} {
+	for _, id := range []string{"a\u00a0b", "a\u200b", "\u200ea", "a\x1f", "a\tb", "=\"a\u00a0\"", "NULL", "123456.0", "'123456.0", `"a"b`, "a\ufffd"} {
 		samples = append(samples, sample{"meter,time,load / " + id + ",1801483200,1", Options{}, "refused: line 2: the meter id"})
 	}
 	check(t, append(samples, []sample{

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -22,7 +23,8 @@ const maxLookAhead, maxWait = 200_000, 30 * time.Second
 type Options struct {
 	// Fields are the cluster's. Each is taken from the column of its name, if there is one.
 	Fields []string
-	// Columns gives other names to look for, or positions from 1: by field, or by "meter", "time" or "date".
+	// Columns gives other names to look for, or positions from 1: by field, or by "meter", "time" or "date". In a file
+	// with a row for each field, "field" and "value" give those two columns, and a field's entry is what the file calls it.
 	Columns map[string]string
 	// Meter is the id of every row, for a file that has no column of ids.
 	Meter string
@@ -39,6 +41,8 @@ type Options struct {
 	Missing []string
 	// OneHeader means that the text is not several exports joined, so a line that only could be a header is none.
 	OneHeader bool
+	// ShortRows means that a row with too few cells lacks only empty ones at its end.
+	ShortRows bool
 	// Stream means that the text comes as another program writes it, which may pause, or die within a line.
 	Stream bool
 	// Checked means that a text which is cut short ends in an error, so that a stream's last line needs no line end.
@@ -77,13 +81,23 @@ type Reader struct {
 	shape    shape
 	// ahead begins with the row that is being read.
 	ahead []record
-	// subheads are the lines between the first header and the next row or header, after which begun is set.
-	begun    bool
-	subheads [][]string
+	// titles has the key of each line before the first row, but for the header. begun is set at that row.
+	titles map[string]bool
+	begun  bool
+	widths widths
+	// labels are watched from the first row that fits the header, after which labelsChosen is set.
+	labels       []label
+	labelsChosen bool
+	// namedFields holds the field for each text in the column that names it.
+	namedFields map[string]string
+	// firstUnits holds the unit in which each field first came.
+	firstUnits map[string]string
 	// padded is set if the last row that fitted the header ended in spare separators.
 	padded bool
 	// doubt is set while the next row may be under another header.
 	doubt error
+	// mayBeNarrower is set while a short row may be under another header.
+	mayBeNarrower bool
 	// gaveUp is set if the last look ahead ended because a stream kept it waiting.
 	gaveUp  bool
 	cells   []string
@@ -100,12 +114,13 @@ type Reader struct {
 func NewReader(text io.Reader, options Options) (*Reader, error) {
 	for role := range options.Columns {
 		if usualNames[role] == nil && !slices.Contains(options.Fields, role) {
-			return nil, fmt.Errorf("--column %s is not meter, time, date or one of the --fields %s", role, strings.Join(options.Fields, ","))
+			return nil, fmt.Errorf("--column %s is not meter, time, date, field, value or one of the fields %s", role, strings.Join(options.Fields, ","))
 		}
 	}
 	r := &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options),
+		titles: map[string]bool{}, namedFields: map[string]string{}, firstUnits: map[string]string{},
 	}
 	start, err := r.findStart()
 	if err == nil {
@@ -136,10 +151,8 @@ func (r *Reader) Next() (client.Point, int, error) {
 		} else if r.peek(0).final() {
 			return client.Point{}, line, r.peek(0).err
 		}
-		if !r.shape.surveyed {
-			if err := r.survey(); err != nil {
-				return client.Point{}, line, err
-			}
+		if err := r.inspect(); err != nil {
+			return client.Point{}, line, err
 		}
 		p, err := r.point()
 		if err != nil {
@@ -165,7 +178,30 @@ func (r *Reader) Next() (client.Point, int, error) {
 	}
 }
 
-var rowErrors = []error{errOpenQuote, errUnended, errBeforeHeader, lines.ErrTooLong}
+// inspect learns what the file's habits say of the current row. Its errors are final.
+func (r *Reader) inspect() error {
+	if !r.shape.surveyed {
+		if err := r.survey(); err != nil {
+			return err
+		}
+	}
+	r.surveyShortRows()
+	if r.labelsChosen && r.labels == nil {
+		return nil
+	}
+	cells, err := r.fit(r.peek(0))
+	if fits := err == nil && r.hasTime(r.peek(0).cells); fits && !r.labelsChosen {
+		r.labelsChosen = true
+		return r.surveyLabels(cells)
+	} else if fits {
+		if err := r.checkLabels(cells); err != nil {
+			return fmt.Errorf("line %d: %w", r.peek(0).line, err)
+		}
+	}
+	return nil
+}
+
+var rowErrors = []error{errOpenQuote, errUnended, errBeforeHeader, errMayBeNarrower, lines.ErrTooLong}
 
 // final reports whether the record stands for the end of the text, or a failure to read it.
 func (row *record) final() bool {
@@ -198,8 +234,12 @@ func (r *Reader) readRecord() {
 	switch {
 	case row.err != nil:
 	case r.isRow(text, row.cells):
-		row.err = r.doubt
+		if row.err = r.doubt; row.err == nil && r.mayBeNarrower && len(row.cells) < r.width() {
+			row.err = errMayBeNarrower
+		}
 		r.weighGlued(row.line, row.cells)
+		r.weighWidth(row.cells, true)
+		r.widths.count(row, r.width())
 		r.begun = true
 		if width := r.shape.rowNames + len(r.header.names); filled(row.cells) <= width {
 			r.padded = len(row.cells) > width
@@ -207,13 +247,17 @@ func (r *Reader) readRecord() {
 	case filled(row.cells) == 0:
 		return
 	case r.repeatsHeader(row.cells):
-		r.Titles, r.doubt, r.begun = r.Titles+1, nil, r.begun || len(r.subheads) > 0
+		r.Titles, r.doubt, r.mayBeNarrower = r.Titles+1, nil, false
+		return
+	case r.titles[titleKey(row.cells)]:
+		r.Titles++
 		return
 	case r.isOtherHeader(text, row.cells):
 		row.err = errOtherHeader
 	default:
 		row.err = r.weigh(row.line, row.cells)
 		r.weighGlued(row.line, row.cells)
+		r.weighWidth(row.cells, false)
 	}
 	r.ahead, r.cells = append(r.ahead, row), nil
 }
@@ -227,21 +271,24 @@ func (r *Reader) isRow(text string, cells []string) bool {
 }
 
 func (r *Reader) hasTime(cells []string) bool {
-	return len(cells) > r.shape.rowNames+r.lastUsed && r.times.recognises(r.header.timeText(cells[r.shape.rowNames:]))
+	return len(cells) > r.shape.rowNames+max(r.header.time, r.header.date, 1) && r.times.recognises(r.header.timeText(cells[r.shape.rowNames:]))
 }
 
 // standsAlone reports whether a line could be a row or a header, and so is no part of a cell above it.
 func (r *Reader) standsAlone(cells []string) bool {
 	closesCell := slices.ContainsFunc(cells, func(cell string) bool { return strings.HasSuffix(cell, `"`) })
-	return r.hasTime(cells) || !closesCell && len(cells) > r.lastUsed && r.namesTime(cells) && r.countNames(cells) >= 2
+	return (len(cells) > r.shape.rowNames+r.lastUsed || r.widths.short > 0) && r.hasTime(cells) ||
+		!closesCell && len(cells) > r.lastUsed && r.namesTime(cells) && r.countNames(cells) >= 2
 }
 
 // following yields the current row and those after it that fit the header, as far as it may look ahead.
-func (r *Reader) following(yield func(int, []string) bool) {
-	patience := maxWait
-	for i := 0; i < maxLookAhead && r.await(i, &patience); i++ {
-		if cells, err := r.fit(r.peek(i)); err == nil && !yield(i, cells) {
-			return
+// It waits so long in all for those of a stream.
+func (r *Reader) following(patience time.Duration) iter.Seq2[int, []string] {
+	return func(yield func(int, []string) bool) {
+		for i := 0; i < maxLookAhead && r.await(i, &patience); i++ {
+			if cells, err := r.fit(r.peek(i)); err == nil && !yield(i, cells) {
+				return
+			}
 		}
 	}
 }
@@ -251,11 +298,13 @@ func (r *Reader) settle(question undecided) bool {
 	if question.settled == nil {
 		return false
 	}
-	for _, cells := range r.following {
+	for _, cells := range r.following(maxWait) {
 		// Reading a time that has only one meaning settles how others are read.
 		_, _ = r.times.read(r.header.timeText(cells))
 		for _, column := range r.header.fields {
-			r.numbers.learn(cells[column.index])
+			if _, err := r.fieldOf(column, cells); err == nil {
+				r.numbers.learn(cells[column.index])
+			}
 		}
 		if question.settled() {
 			return true
@@ -274,6 +323,14 @@ func (r *Reader) meterOf(cells []string) string {
 	return cells[r.header.meter]
 }
 
+// seriesOf tells apart the runs of rows in which no time comes twice.
+func (r *Reader) seriesOf(cells []string) string {
+	if r.header.field < 0 {
+		return r.meterOf(cells)
+	}
+	return r.meterOf(cells) + "\x00" + cells[r.header.field]
+}
+
 func (r *Reader) point() (p client.Point, err error) {
 	cells, err := r.fit(r.peek(0))
 	if err != nil {
@@ -283,7 +340,7 @@ func (r *Reader) point() (p client.Point, err error) {
 		return p, errors.New("the row has an end and a count, so it is a summary and not a reading")
 	}
 	p.Meter = r.meterOf(cells)
-	p.Time, err = r.instant(p.Meter, cells)
+	p.Time, err = r.instant(cells)
 	if err != nil {
 		return p, err
 	}
@@ -303,12 +360,19 @@ func (r *Reader) point() (p client.Point, err error) {
 	}
 	r.values = r.values[:0]
 	for _, column := range r.header.fields {
+		field, err := r.fieldOf(column, cells)
+		if err != nil {
+			return p, err
+		}
 		value, present, err := r.numbers.read(cells[column.index], r.header.delimiter)
 		if err != nil {
 			return p, fmt.Errorf("column %s: %w", r.header.names[column.index], err)
 		}
 		if present {
-			r.values = append(r.values, client.Value{Field: column.field, Value: value})
+			if err := r.checkUnit(field, cells); err != nil {
+				return p, err
+			}
+			r.values = append(r.values, client.Value{Field: field, Value: value})
 		}
 	}
 	p.Values = r.values

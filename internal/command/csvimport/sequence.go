@@ -36,7 +36,7 @@ func (c course) then(t time.Time) course {
 }
 
 // instant reads the time of the current row.
-func (r *Reader) instant(meter string, cells []string) (time.Time, error) {
+func (r *Reader) instant(cells []string) (time.Time, error) {
 	text := r.header.timeText(cells)
 	s, err := r.times.read(text)
 	if err != nil {
@@ -50,7 +50,8 @@ func (r *Reader) instant(meter string, cells []string) (time.Time, error) {
 	}
 	if s.again.IsZero() {
 		if s.nearChange {
-			r.courses[meter] = r.courses[meter].then(s.at)
+			series := r.seriesOf(cells)
+			r.courses[series] = r.courses[series].then(s.at)
 		}
 		return s.at, nil
 	}
@@ -73,7 +74,7 @@ var clockNames = []string{"hour", "hour_ending", "minute"}
 // checkBareDates looks for signs that a column which is left out holds the time of day.
 func (r *Reader) checkBareDates() error {
 	seen, unused := map[[2]string][]string{}, r.header.unused()
-	for i, cells := range r.following {
+	for i, cells := range r.following(maxWait) {
 		text := r.header.timeText(cells)
 		if strings.Contains(text, ":") {
 			// A spreadsheet leaves out the time of midnight alone.
@@ -84,7 +85,7 @@ func (r *Reader) checkBareDates() error {
 				return fmt.Errorf("the column %q has %s", r.header.names[column], cells[column])
 			}
 		}
-		key := [2]string{r.meterOf(cells), text}
+		key := [2]string{r.seriesOf(cells), text}
 		if earlier := seen[key]; earlier != nil && !slices.Equal(earlier, cells) {
 			return fmt.Errorf("line %d has the same meter and date as a row before it", r.peek(i).line)
 		}
@@ -113,9 +114,9 @@ func (r *Reader) judgeRepeatedHour() {
 		}
 		return r.courses[meter]
 	}
-	for i, cells := range r.following {
+	for i, cells := range r.following(maxWait) {
 		s, err := r.times.read(r.header.timeText(cells))
-		meter := r.meterOf(cells)
+		meter := r.seriesOf(cells)
 		switch current := open[meter]; {
 		case err != nil:
 		case !s.again.IsZero():

@@ -13,9 +13,10 @@ var errUnended = errors.New("the input ends within this line, so it may have bee
 
 // line is one line of the text, or the error in its place.
 type line struct {
-	number int
-	text   string
-	err    error
+	number  int
+	text    string
+	unended bool
+	err     error
 }
 
 // source yields lines, and can look ahead.
@@ -30,7 +31,7 @@ type source struct {
 
 func (s *source) read() line {
 	text, err := s.lines.Next()
-	next := line{s.lines.Number, string(text), err}
+	next := line{s.lines.Number, string(text), s.lines.Unended, err}
 	if err == nil && s.stream && !s.checked && s.lines.Unended && strings.TrimSpace(next.text) != "" {
 		next.err = errUnended
 	}

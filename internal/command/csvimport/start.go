@@ -51,7 +51,11 @@ func (r *Reader) findStart() (start, error) {
 		var rows []start
 		for _, delimiter := range []byte(delimiters) {
 			row, n := r.text.peekRecord(at, nil, delimiter, r.holdsTime)
-			switch s := (start{header: matchHeader(row.cells, delimiter, r.options), at: at, length: n}); {
+			s := start{header: matchHeader(row.cells, delimiter, r.options), at: at, length: n}
+			if len(s.fields) > 0 && s.byName && !s.hasTimeAndValue() {
+				s.header = matchHeader(r.stackedNames(at, row.cells, delimiter), delimiter, r.options)
+			}
+			switch {
 			case !s.hasTimeAndValue():
 			case r.options.timeByPosition() && s.problem == nil && r.times.recognises(s.timeText(row.cells)):
 				s.isRow = true
@@ -105,7 +109,7 @@ func (r *Reader) startOfRows(ways []start, line int) (start, error) {
 		covers := len(row.cells) > slices.Max(found.used())
 		switch {
 		case filled(row.cells) == 0, found.isRow && covers && found.holdsValue(row.cells):
-		case covers && above.hasTimeAndValue() && (found.isRow || filled(row.cells) == filled(found.names)) && !r.holdsTime(row.cells):
+		case covers && above.hasTimeAndValue() && (found.isRow || filled(row.cells) == filled(found.names)) && !r.holdsTime(row.cells) && !found.holdsValue(row.cells):
 			// Of a row of names and one of units, the header is the first.
 			found = above
 		default:
@@ -126,20 +130,24 @@ func (r *Reader) begin(s start) error {
 	r.header, r.lastUsed = s.header, slices.Max(s.used())
 	names, _ := r.text.peekRecord(s.at, nil, s.delimiter, r.holdsTime)
 	r.header.opensQuoted = names.opensQuoted
+	if !s.isRow && !slices.Equal(names.cells, s.names) {
+		r.titles[titleKey(names.cells)] = true
+	}
 	for at := range s.at {
 		line := r.text.peek(at)
 		row, closed := split(strings.TrimPrefix(line.text, "\ufeff"), s.delimiter, nil)
 		switch {
 		case !closed && s.isRow && slices.ContainsFunc(row.cells, r.times.recognises):
 			r.ahead = append(r.ahead, record{line: line.number, err: errOpenQuote})
-		case len(row.cells) > r.lastUsed && s.holdsValue(row.cells) && (r.options.timeByPosition() || r.times.recognises(s.timeText(row.cells))):
+		case r.isEarlyRow(s, row.cells):
 			r.ahead = append(r.ahead, record{line: line.number, err: errBeforeHeader})
-		case filled(row.cells) > 0:
-			r.Titles++
+		default:
+			r.addTitle(row.cells)
 		}
 	}
 	if !s.isRow {
 		r.text.skip(s.at + s.length)
+		r.skipSubheads()
 		return nil
 	}
 	r.text.skip(s.at)
@@ -148,6 +156,16 @@ func (r *Reader) begin(s start) error {
 		r.header.names[i] = strconv.Itoa(i + 1)
 	}
 	return nil
+}
+
+// isEarlyRow reports whether a line before the start holds a reading, and so is no title.
+func (r *Reader) isEarlyRow(s start, cells []string) bool {
+	if len(cells) <= max(s.time, s.date) {
+		return false
+	}
+	when := s.timeText(cells)
+	cells = slices.Concat(cells, make([]string, r.lastUsed))
+	return s.holdsValue(cells) && (r.times.recognises(when) || r.options.timeByPosition() && (s.isRow || isNumeric(when)))
 }
 
 func noHeader(cells []string, options Options) error {
@@ -159,7 +177,8 @@ func noHeader(cells []string, options Options) error {
 	case !utf8.ValidString(strings.Join(cells, ",")):
 		return fmt.Errorf("the header %.40q %s", shown, notUTF8)
 	default:
-		return fmt.Errorf("no header names both a time and one of the fields %s; the columns seem to be %.40q, so name them with --column time=NAME,%s=NAME",
+		return fmt.Errorf("no header names both a time and one of the fields %s; the columns seem to be %.40q, so name them with --column time=NAME,%s=NAME, "+
+			"or with --column field=NAME,value=NAME if each row names its field",
 			strings.Join(options.Fields, ", "), shown, options.Fields[0])
 	}
 }

@@ -56,6 +56,7 @@ var (
 func isTimeOfDay(text string) bool { return strings.Contains(text[:min(len(text), 3)], ":") }
 
 func looksLikeTime(text string) bool {
+	text, _ = plainTime(text)
 	return epochTime.MatchString(text) || civilTime.MatchString(text) || basicTime.MatchString(text) || dashedTime.MatchString(text)
 }
 
@@ -182,6 +183,7 @@ func (r *timeReader) parse(text string) (stamp, error) {
 
 // parseCivil reads a date and a time of day. Of a period it reads the start.
 func (r *timeReader) parseCivil(text string) (s stamp, err error) {
+	text, weekday := plainTime(text)
 	if len(text) > 11 && text[8] == 'T' && text[11] != ':' {
 		text = basicTime.ReplaceAllString(text, "$1:$2:$3")
 	}
@@ -198,7 +200,7 @@ func (r *timeReader) parseCivil(text string) (s stamp, err error) {
 	}
 	c := clock{
 		hour: number(m[hourGroup]), minute: number(m[minuteGroup]), second: number(m[secondGroup]), nanosecond: nanoseconds(m[fractionGroup]),
-		half: m[halfGroup], zone: m[zoneGroup], bareDate: m[hourGroup] == "",
+		half: m[halfGroup], zone: m[zoneGroup], bareDate: m[hourGroup] == "", weekday: weekday,
 	}
 	if m[endHalfGroup] != "" && c.half == "" || m[endZoneGroup] != "" && c.zone == "" || c.bareDate && m[endHourGroup] != "" {
 		return s, errors.New("is a period whose start is not spelt in full")

@@ -1,10 +1,10 @@
 package csvimport
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 )
 
 // Loggers write the units of their columns under the header, or how each is sampled, or its type.
@@ -27,30 +27,49 @@ var (
 		`(float|u?int)(8|16|32|64)?|double|real|integer|long|decimal|number|numeric)$`)
 )
 
+// unitNames are those of a column that gives each row's unit.
+var unitNames = []string{"unit", "units", "uom"}
+
+// checkUnit fails if a row gives its one value in another unit than the field's first row did.
+func (r *Reader) checkUnit(field string, cells []string) error {
+	if r.header.unit < 0 {
+		return nil
+	}
+	switch unit, first := cells[r.header.unit], r.firstUnits[field]; {
+	case unit == first || !isUnit(unit):
+	case first == "":
+		r.firstUnits[field] = unit
+	case !strings.EqualFold(unit, first) || unit[0] != first[0] && strings.EqualFold(unit[:1], "m"):
+		return fmt.Errorf("the %s is in %s here, but in %s above, and units are not converted; give it in one unit", field, unit, first)
+	}
+	return nil
+}
+
 // givesUnits reports whether a line has a unit or nothing for each value, and none that belies its column's name.
 func (r *Reader) givesUnits(cells []string) bool {
 	h := &r.header
-	if len(cells) > len(h.names) {
-		cells = cells[r.shape.rowNames:]
-	}
-	isBlank := func(cell string) bool {
-		return r.kindOf(cell) == missing || !strings.ContainsFunc(cell, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsDigit(c) || c == '℃' || c == '℉' })
-	}
 	some := false
 	for _, c := range h.fields {
-		if cell := cells[c.index]; !isBlank(cell) {
+		if cell := cells[c.index]; !r.isBlank(cell) {
 			if some = true; !h.suits(c, cell) {
 				return false
 			}
 		}
 	}
 	// With nothing under the values, another column may have a value's name.
-	return some || !slices.ContainsFunc(h.unused(), func(i int) bool { return i < len(cells) && !isBlank(cells[i]) && !h.suits(fieldColumn{}, cells[i]) })
+	return some || !slices.ContainsFunc(h.unused(), func(i int) bool { return !r.isBlank(cells[i]) && !h.suits(fieldColumn{}, cells[i]) })
+}
+
+func bareUnit(cell string) string { return strings.Trim(strings.TrimPrefix(cell, "in "), "[]() ") }
+
+func isUnit(cell string) bool {
+	unit := bareUnit(cell)
+	return otherUnits.MatchString(unit) || quantities["volt"].MatchString(unit) || quantities["temp"].MatchString(unit)
 }
 
 // suits reports whether a cell could be the unit of a column.
 func (h *header) suits(column fieldColumn, cell string) bool {
-	unit := strings.Trim(strings.TrimPrefix(cell, "in "), "[]() ")
+	unit := bareUnit(cell)
 	for name, units := range quantities {
 		if isOf := func(c fieldColumn) bool { return strings.Contains(strings.ToLower(c.field), name) }; units.MatchString(unit) {
 			return isOf(column) || column.field != "load" && !slices.ContainsFunc(h.fields, isOf)

@@ -81,12 +81,17 @@ func (r *Reader) fit(row *record) ([]string, error) {
 		return nil, row.err
 	}
 	h := &r.header
-	cells, width := row.cells[r.shape.rowNames:], filled(h.names)
-	width = max(width, r.lastUsed+1)
+	cells, width := row.cells[r.shape.rowNames:], r.width()
+	if len(cells) < width {
+		return r.lengthen(row, cells)
+	}
 	tooMany := len(cells) > len(h.names)+r.shape.padding || filled(cells) > len(h.names) ||
 		filled(cells) > width && h.delimiter == ',' && (h.mayBeCut(cells) || cutNumber.MatchString(cells[width-1]+","+cells[width]))
-	if len(cells) < width || tooMany {
-		return nil, fmt.Errorf("the row has %d cells separated by %q, but the header has %d", len(cells), h.delimiter, width)
+	if tooMany {
+		return nil, fmt.Errorf("the row has %d cells separated by %q, but the header has %d; quote a cell that holds the separator", len(cells), h.delimiter, width)
+	}
+	if r.spillsOver(cells) {
+		return nil, fmt.Errorf("the row %.40q is longer than others, and may have a number that is cut at its comma; quote that, or give --decimal . if it has none", cells)
 	}
 	return cells[:width], nil
 }

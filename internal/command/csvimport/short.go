@@ -1,0 +1,91 @@
+package csvimport
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Some programs leave out a row's last cells when they are empty. But a row is also short if it was cut off, or has
+// lost a cell so that the later ones have moved. So short rows are read only where they are a habit of the file.
+
+// shortShare is the most rows that a file may have for each short one, if those are to count as a habit.
+const shortShare = 10
+
+// widths sums up the rows that have been read, those ahead included.
+type widths struct {
+	rows, short int
+	// fewest is the fewest cells in a short row that has a line end, or 0.
+	fewest int
+	// lastNumber is the last column that has had a number.
+	lastNumber int
+	// keepsEmpty is set once a row has ended in an empty cell.
+	keepsEmpty bool
+}
+
+var errMayBeNarrower = errors.New("the row is short, and follows a line that could be the header of fewer columns; import the rest as a file of its own, or give --one-header")
+
+// width is how many cells lie under the header's names.
+func (r *Reader) width() int { return max(filled(r.header.names), r.lastUsed+1) }
+
+func (w *widths) count(row record, width int) {
+	cells := row.cells
+	w.rows++
+	w.keepsEmpty = w.keepsEmpty || cells[len(cells)-1] == ""
+	for i := min(len(cells), width) - 1; i > w.lastNumber; i-- {
+		if isNumeric(cells[i]) || len(cells[i]) > 1 && cells[i][0] == '-' && isDigit(cells[i][1]) {
+			w.lastNumber = i
+		}
+	}
+	if len(cells) < width {
+		w.short++
+		if !row.unended && (w.fewest == 0 || len(cells) < w.fewest) {
+			w.fewest = len(cells)
+		}
+	}
+}
+
+// explains reports whether a short row can be taken to lack only empty cells at its end. One such row is enough if
+// it lacks nothing but notes.
+func (w *widths) explains(row *record, lastUsed int) bool {
+	if w.short*shortShare < w.rows || row.unended && (w.fewest == 0 || len(row.cells) < w.fewest) {
+		return false
+	}
+	return w.short > 1 && !w.keepsEmpty || len(row.cells) > max(lastUsed, w.lastNumber)
+}
+
+// surveyShortRows reads ahead of a short row, so that it is judged among the rows after it too.
+func (r *Reader) surveyShortRows() {
+	row := r.peek(0)
+	if row.err != nil || len(row.cells) >= r.width() || r.options.ShortRows || r.widths.rows >= surveyRows && r.widths.explains(row, r.lastUsed) {
+		return
+	}
+	patience := surveyWait
+	if r.widths.explains(row, r.lastUsed) {
+		patience = 0
+	}
+	for i := 1; i < surveyRows && r.await(i, &patience); {
+		i++
+	}
+}
+
+// lengthen gives a short row its empty last cells.
+func (r *Reader) lengthen(row *record, cells []string) ([]string, error) {
+	h, width := &r.header, r.width()
+	remedy := ""
+	switch {
+	case len(cells) <= max(h.meter, h.time, h.date, h.field) || !r.hasTime(row.cells):
+	case r.options.ShortRows || r.widths.explains(row, r.lastUsed):
+		return append(cells, make([]string, width-len(cells))...), nil
+	default:
+		remedy = "; if it lacks only empty cells at its end, give --short-rows"
+	}
+	return nil, fmt.Errorf("the row has %d cells separated by %q, but the header has %d%s", len(cells), h.delimiter, width, remedy)
+}
+
+// spillsOver reports whether the last value of a row may be a number that was cut at its comma, and so fills a cell
+// that the file's short rows lack.
+func (r *Reader) spillsOver(cells []string) bool {
+	h, w := &r.header, &r.widths
+	return w.fewest == r.lastUsed+1 && w.fewest < len(cells) && h.delimiter == ',' && !r.numbers.stated && w.short*shortShare >= w.rows &&
+		h.mayBeCut(cells)
+}
