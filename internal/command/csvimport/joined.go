@@ -229,6 +229,17 @@ func (r *Reader) weigh(line int, cells []string) error {
 	return nil
 }
 
+// weighTitle takes a title that has come again. One from above the header may itself have been a header with no rows.
+func (r *Reader) weighTitle(line int, cells []string) {
+	if r.titles[titleKey(cells)] != aboveHeader {
+		return
+	}
+	if _, could := r.possibleName(cells); could {
+		r.doubtFrom(line, "")
+	}
+	r.weighWidth(cells, false)
+}
+
 // weighGlued puts the rows that follow in doubt if a line could run into a header.
 func (r *Reader) weighGlued(line int, cells []string) {
 	for _, glued := range r.gluedHeaders(cells) {

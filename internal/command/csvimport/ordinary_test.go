@@ -1,6 +1,7 @@
 package csvimport
 
 import (
+	"strings"
 	"testing"
 	"time"
 )
@@ -141,4 +142,18 @@ func TestSeveralQuantitiesAreNeverStoredAsOne(t *testing.T) {
 		{"time,quality,x" + first + "A,1.5" + second + "F,2", asLoad, "{load 1.5} / {load 2}"},
 		{"time,meter,type,x" + first + "a,house,1.5" + first + "b,shop,2", asLoad, "{load 1.5} / {load 2}"},
 	})
+}
+
+func TestASecondQuantityStopsTheImportBeyondTheLookAheadToo(t *testing.T) {
+	o := columns("load", "x")
+	o.Meter = "m"
+	got := readAll("time,what,x\n"+strings.Repeat("1801483200,power,1\n", maxLookAhead)+"1801483201,voltage,230\n", o)
+	if last := got[strings.LastIndexByte(got, '\n')+1:]; strings.Contains(got, "{load 230}") || !strings.Contains(last, "several quantities") {
+		t.Errorf("the import ended with %q", last)
+	}
+}
+
+func TestATitleThatComesAgainWithoutTheHeaderMayBeOne(t *testing.T) {
+	const title = "Zeit,Last,Spannung"
+	check(t, []sample{{title + " / time,voltage,load / 1801483200,230,1 / " + title + " / 1801483201,1,230", Options{}, "{load 1} / stop: line 5: line 4 could be another header"}})
 }

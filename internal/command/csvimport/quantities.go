@@ -121,6 +121,7 @@ const maxLabels = 1000
 type label struct {
 	column int
 	seen   map[string]bool
+	last   string
 	// quantity is the first cell that stood for one.
 	quantity string
 }
@@ -168,7 +169,10 @@ func (r *Reader) checkLabels(cells []string) error {
 	for i := range r.labels {
 		l := &r.labels[i]
 		cell := cells[l.column]
-		if len(l.seen) >= maxLabels || l.seen[cell] {
+		if cell == l.last || len(l.seen) >= maxLabels {
+			continue
+		}
+		if l.last = cell; l.seen[cell] {
 			continue
 		}
 		l.seen[cell] = true

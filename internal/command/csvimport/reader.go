@@ -81,8 +81,8 @@ type Reader struct {
 	shape    shape
 	// ahead begins with the row that is being read.
 	ahead []record
-	// titles has the key of each line before the first row, but for the header. begun is set at that row.
-	titles map[string]bool
+	// titles has the place of each line before the first row, by its key. begun is set at that row.
+	titles map[string]place
 	begun  bool
 	widths widths
 	// labels are watched from the first row that fits the header, after which labelsChosen is set.
@@ -120,7 +120,7 @@ func NewReader(text io.Reader, options Options) (*Reader, error) {
 	r := &Reader{
 		options: options, text: source{lines: lines.NewReader(text), stream: options.Stream, checked: options.Checked}, courses: map[string]course{},
 		times: newTimeReader(options), numbers: newNumberReader(options),
-		titles: map[string]bool{}, namedFields: map[string]string{}, firstUnits: map[string]string{},
+		titles: map[string]place{}, namedFields: map[string]string{}, firstUnits: map[string]string{},
 	}
 	start, err := r.findStart()
 	if err == nil {
@@ -186,17 +186,12 @@ func (r *Reader) inspect() error {
 		}
 	}
 	r.surveyShortRows()
-	if r.labelsChosen && r.labels == nil {
+	if r.labelsChosen {
 		return nil
 	}
-	cells, err := r.fit(r.peek(0))
-	if fits := err == nil && r.hasTime(r.peek(0).cells); fits && !r.labelsChosen {
+	if cells, err := r.fit(r.peek(0)); err == nil && r.hasTime(r.peek(0).cells) {
 		r.labelsChosen = true
 		return r.surveyLabels(cells)
-	} else if fits {
-		if err := r.checkLabels(cells); err != nil {
-			return fmt.Errorf("line %d: %w", r.peek(0).line, err)
-		}
 	}
 	return nil
 }
@@ -239,17 +234,18 @@ func (r *Reader) readRecord() {
 		}
 		r.weighGlued(row.line, row.cells)
 		r.weighWidth(row.cells, true)
-		r.widths.count(row, r.width())
+		r.widths.count(&row, r.width())
 		r.begun = true
 		if width := r.shape.rowNames + len(r.header.names); filled(row.cells) <= width {
 			r.padded = len(row.cells) > width
 		}
 	case filled(row.cells) == 0:
 		return
-	case r.repeatsHeader(row.cells):
+	case r.repeatsHeader(row.cells) || r.titles[titleKey(row.cells)] == atHeader:
 		r.Titles, r.doubt, r.mayBeNarrower = r.Titles+1, nil, false
 		return
-	case r.titles[titleKey(row.cells)]:
+	case r.titles[titleKey(row.cells)] != 0:
+		r.weighTitle(row.line, row.cells)
 		r.Titles++
 		return
 	case r.isOtherHeader(text, row.cells):
@@ -357,6 +353,9 @@ func (r *Reader) point() (p client.Point, err error) {
 			}
 			r.goodID = p.Meter
 		}
+	}
+	if err := r.checkLabels(cells); err != nil {
+		return p, undecided{error: err}
 	}
 	r.values = r.values[:0]
 	for _, column := range r.header.fields {

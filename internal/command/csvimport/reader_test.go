@@ -124,9 +124,14 @@ func TestReplayKeepsTheGapsInProportion(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add("date;time;load\n01/02/2027;10:00;1,250\n13/02/2027;10:00;0,5")
 	f.Add("time,load,\n\"1\",1801483200,1,")
+	f.Add(",load,note\ntime,kW\n'Mon Feb  1st 12:00 2027',1\n(Tue) 2027-02-02,'2\n")
+	f.Add("time,field,value,unit\r1801483200,load,1,W\r1801483200,voltage,2\r")
 	f.Fuzz(func(t *testing.T, text string) {
-		if got := readAll(text, Options{Meter: "m", Zone: time.UTC}); strings.Contains(got, "Inf}") && !strings.Contains(text, "Inf}") {
-			t.Error(got)
+		for _, o := range []Options{columns(), columns("load", "3"), columns("time", "1", "load", "2"), columns("time", "2", "field", "1", "value", "3")} {
+			o.Meter, o.ShortRows = "m", len(text)%2 == 0
+			if got := readAll(text, o); strings.Contains(got, "Inf}") && !strings.Contains(text, "Inf}") {
+				t.Error(got)
+			}
 		}
 	})
 }

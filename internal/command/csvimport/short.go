@@ -27,7 +27,7 @@ var errMayBeNarrower = errors.New("the row is short, and follows a line that cou
 // width is how many cells lie under the header's names.
 func (r *Reader) width() int { return max(filled(r.header.names), r.lastUsed+1) }
 
-func (w *widths) count(row record, width int) {
+func (w *widths) count(row *record, width int) {
 	cells := row.cells
 	w.rows++
 	w.keepsEmpty = w.keepsEmpty || cells[len(cells)-1] == ""
@@ -55,6 +55,9 @@ func (w *widths) explains(row *record, lastUsed int) bool {
 
 // surveyShortRows reads ahead of a short row, so that it is judged among the rows after it too.
 func (r *Reader) surveyShortRows() {
+	if r.widths.short == 0 {
+		return
+	}
 	row := r.peek(0)
 	if row.err != nil || len(row.cells) >= r.width() || r.options.ShortRows || r.widths.rows >= surveyRows && r.widths.explains(row, r.lastUsed) {
 		return

@@ -131,7 +131,7 @@ func (r *Reader) begin(s start) error {
 	names, _ := r.text.peekRecord(s.at, nil, s.delimiter, r.holdsTime)
 	r.header.opensQuoted = names.opensQuoted
 	if !s.isRow && !slices.Equal(names.cells, s.names) {
-		r.titles[titleKey(names.cells)] = true
+		r.titles[titleKey(names.cells)] = atHeader
 	}
 	for at := range s.at {
 		line := r.text.peek(at)
@@ -142,7 +142,7 @@ func (r *Reader) begin(s start) error {
 		case r.isEarlyRow(s, row.cells):
 			r.ahead = append(r.ahead, record{line: line.number, err: errBeforeHeader})
 		default:
-			r.addTitle(row.cells)
+			r.addTitle(row.cells, aboveHeader)
 		}
 	}
 	if !s.isRow {

@@ -39,7 +39,7 @@ func (r *Reader) skipSubheads() {
 		}
 	}
 	for _, cells := range rows[:taken] {
-		r.addTitle(cells)
+		r.addTitle(cells, belowHeader)
 	}
 	r.text.skip(length)
 }
@@ -91,6 +91,15 @@ func (r *Reader) belies(cells []string) bool {
 	})
 }
 
+// A place says where a line lay before the first row. The zero value is that of any other line.
+type place int
+
+const (
+	aboveHeader place = iota + 1
+	atHeader
+	belowHeader
+)
+
 // titleKey is what a title has in common with its repeats. Of an annotation such as #datatype, that is the first cell.
 func titleKey(cells []string) string {
 	if strings.HasPrefix(cells[0], "#") && len(cells) > 1 {
@@ -100,9 +109,9 @@ func titleKey(cells []string) string {
 }
 
 // addTitle counts a line that comes before the first row, and lets it come again.
-func (r *Reader) addTitle(cells []string) {
+func (r *Reader) addTitle(cells []string, at place) {
 	if filled(cells) > 0 {
-		r.Titles, r.titles[titleKey(cells)] = r.Titles+1, true
+		r.Titles, r.titles[titleKey(cells)] = r.Titles+1, at
 	}
 }
 

@@ -43,6 +43,9 @@ func plainTime(text string) (plain string, weekday time.Weekday) {
 	}
 	weekday = noWeekday
 	for end := 0; end < len(text); end++ {
+		if text[end] < 'A' {
+			continue
+		}
 		start := end
 		for end < len(text) && isLetter(text[end]) {
 			end++
