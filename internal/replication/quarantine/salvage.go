@@ -22,7 +22,8 @@ const (
 
 // Surplus is the part of a copy that its group may lack.
 type Surplus struct {
-	Group timeline.GroupID
+	Group     timeline.GroupID
+	RebuiltAt int64 // the group's, in the history that the copy is of
 	// Dir and State are those of the copy's checkpoint, as for OpenMachine.
 	Dir   string
 	State []byte
@@ -155,7 +156,7 @@ func (c *Copy) reread() bool {
 // the replay of the copy's own state, and leaves it to the group to refuse what was refused.
 func (c *Copy) offer(a Account, quiet bool) (leftover Leftover, reach uint64, err error) {
 	k, cp, parting := c.keeper, c.Replica.Checkpoint, c.parting(a)
-	surplus := Surplus{Group: c.Replica.Group, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor, LeaveOut: c.leaveOut}
+	surplus := Surplus{Group: c.Replica.Group, RebuiltAt: c.Replica.RebuiltAt, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor, LeaveOut: c.leaveOut}
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
 	reach, err = parting, errors.Join(k.FS.RemoveAll(workDir), k.FS.MakeDir(workDir))
 	var replayed uint64 // the index up to which the machine has had every entry, or 0

@@ -327,14 +327,7 @@ func TestSalvagePlacesPointsWhoseSchemeHasBeenFolded(test *testing.T) {
 		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
 		r.loseFrom(r.writeOnce)
 		r.writeOnce()
-		agent := r.console.node.Agent
-		for agent.View().Timeline.Past().Version == 0 {
-			_ = r.ask(r.console, func() error {
-				moved := agent.View().Timeline.Place([]byte(r.meters[0]), timeline.Open-1).ID
-				_, err := agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: moved}}})
-				return err
-			})
-		}
+		r.foldSchemes()
 		r.stores[0].keptDown--
 		r.awaitSurvey("serving everything", nothingLost)
 	})

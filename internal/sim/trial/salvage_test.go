@@ -1,11 +1,17 @@
 package trial
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
 // salvageEntries has a store salvage a copy of a group whose log has only those entries, none of which the group holds.
@@ -16,7 +22,7 @@ func (r *ruin) salvageEntries(group timeline.GroupID, entries ...[]byte) (leftov
 		}
 		return err
 	}}
-	h := r.stores[0]
+	h := r.stores[2]
 	r.await("salvaging", recoveryLimit, func() error {
 		return r.ask(h, func() (err error) {
 			leftover, err = h.node.Store.Recovery.Salvage(surplus)
@@ -34,6 +40,72 @@ func TestSalvageLeavesOverTheTimeOfAnEntryThatItCannotRead(test *testing.T) {
 			if leftover.From > r.Now()-int64(time.Hour) || leftover.Until < r.Now() {
 				test.Errorf("the entry %q leaves only %+v over", data, leftover)
 			}
+		}
+	})
+}
+
+func TestAnIndexThatIsDamagedOnEveryStoreCostsNoPoint(test *testing.T) {
+	for kind, window := range map[string]time.Duration{"block-": shortWindow, "run-": salvageWindow, "roster.": salvageWindow} {
+		test.Run(kind, func(test *testing.T) {
+			stage(test, window, false, func(r *ruin) {
+				var lines []line
+				for i := range 8000 {
+					lines = append(lines, line{entry: r.newPoint(fmt.Sprintf("a%05d", i), r.Now())})
+				}
+				r.check("the writer", r.ask(r.writer, func() error { return r.write(r.writer, lines) }))
+				r.Sleep(min(5*window, checkpointLimit))
+				r.whileOff(func(i int, d *sim.Disk) {
+					file := largestFile(r.stores[i], fmt.Sprintf("groups/%d/%s", r.firstGroup(), kind))
+					garble(d, file, d.Files()[file]-70, d.Files()[file])
+				})
+				r.Sleep(4 * witnessTime)
+				// Only a block has a count of its points that can show that none is missing.
+				r.awaitSurvey("serving everything", func(missing, lost int) bool { return missing == 0 && (lost == 0 || kind != "block-") })
+			})
+		})
+	}
+}
+
+// foldSchemes moves a range until the view has folded the schemes of the time so far.
+func (r *ruin) foldSchemes() {
+	agent := r.console.node.Agent
+	for agent.View().Timeline.Past().Version == 0 {
+		_ = r.ask(r.console, func() error {
+			moved := agent.View().Timeline.Place([]byte(r.meters[0]), timeline.Open-1).ID
+			_, err := agent.Change(cluster.ChangeRequest{Changes: []cluster.Change{{Move: moved}}})
+			return err
+		})
+	}
+}
+
+func TestSalvageOfFoldedTimeNeedsNothingThatOnlyControlKeeps(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
+		r.loseFrom(r.writeOnce)
+		r.writeOnce()
+		r.foldSchemes()
+		for _, h := range r.with(cluster.Control) {
+			r.alter(h, (*sim.Disk).Wipe)
+		}
+		r.Sleep(witnessTime)
+		r.await("recovering control", recoveryLimit, func() error { return r.askRecovery(r.with(cluster.Control)[0], cluster.ControlGroup) })
+		r.stores[0].keptDown--
+		r.awaitSurvey("serving everything", nothingLost)
+	})
+}
+
+// A copy that went on by itself after its group was rebuilt may hold a point beyond the end of its partition.
+func TestAFoldedPointThatMayHaveStrayedIsLeftOver(test *testing.T) {
+	stage(test, shortWindow, false, func(r *ruin) {
+		r.changeSettings(func(s *cluster.Settings) { s.HotRetention = 2 * shortWindow })
+		r.loseFrom(r.writeOnce)
+		r.Sleep(2 * r.settings.Lead)
+		at, points := r.Now(), batch.Points{Fields: len(r.settings.Fields)}
+		p := r.routersView().Timeline.Place([]byte(r.meters[0]), at)
+		points.Add(uint32(p.ID), []byte(r.meters[0]), at, slices.Repeat([]point.Value{point.FromFloat(1)}, points.Fields))
+		r.foldSchemes()
+		if leftover := r.salvageEntries(p.Group, points.Encode([]byte{1})); leftover.From != at || leftover.Until != at+1 {
+			test.Errorf("%+v is left over of a point at %d", leftover, at)
 		}
 	})
 }

@@ -1,20 +1,28 @@
 package block
 
 import (
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+
 	"github.com/veltra-grid/wattshed/internal/data/point"
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/column"
+	"github.com/veltra-grid/wattshed/internal/storage/sift"
 )
 
-// Remains passes on, in order, the chunks of every page that is sound and has a sound index above it, until visit fails.
-func (r *Reader[T]) Remains(visit func(piece *T) error) error {
+// Remains passes on, in order, the chunks of every sound data page of a file, until visit fails. It needs neither the index nor the
+// footer, so the caller says how many fields the file has.
+func Remains[T Piece](source io.ReaderAt, size int64, fields int, visit func(piece *T) error) error {
 	var codec column.Codec
 	var piece T
 	shape, all := shapeOf[T](), &point.Selector{}
-	return r.soundPages(r.root, r.levels, func(payload []byte) error {
-		parser := &pageParser{rest: payload}
-		for len(parser.rest) > 0 && parser.advance() {
-			shape.reset(&piece, parser.key.meter, parser.partition, r.info.Fields)
+	return sift.Pages(source, size, maxPageBytes, matchPage, func(page []byte, offset int64) error {
+		payload := page[:len(page)-checksumBytes]
+		if isIndex(payload, offset) {
+			return nil
+		}
+		for parser := (&pageParser{rest: payload}); len(parser.rest) > 0 && parser.advance(); {
+			shape.reset(&piece, parser.key.meter, parser.partition, fields)
 			if shape.decode(&codec, &piece, parser.body, parser.key.time, all) != nil {
 				continue
 			}
@@ -26,27 +34,44 @@ func (r *Reader[T]) Remains(visit func(piece *T) error) error {
 	})
 }
 
-// soundPages passes on the payloads of the data pages under an index page of some level.
-func (f *file) soundPages(index *indexPage, level int, visit func(payload []byte) error) error {
-	parser := &pageParser{rest: index.payload}
-	for len(parser.rest) > 0 && parser.advance() {
-		at := index.child(parser.body)
-		page := make([]byte, at.size)
-		err := f.read(page, at.offset)
-		payload, unsound := checkedPayload(page, at.offset)
-		switch {
-		case err != nil || unsound != nil:
-			err = disk.UnlessCorrupt(err)
-		case level <= 1:
-			err = visit(payload)
-		default:
-			if below, unsound := parseIndexPage(page, at.offset); unsound == nil {
-				err = f.soundPages(below, level-1, visit)
-			}
-		}
-		if err != nil {
-			return err
+// matchPage is a sift.Matcher for pages of records. Once in 2³² records, the bytes after one match its checksum by chance, which would
+// cut a sound page short. So an end counts for more if another page follows it.
+func matchPage(data []byte, offset int64) int {
+	ends := pageEnds(data, offset)
+	for i, end := range ends {
+		if i == len(ends)-1 || len(pageEnds(data[end:], offset+int64(end))) > 0 {
+			return end
 		}
 	}
-	return nil
+	return 0
+}
+
+// pageEnds returns the sizes at which data is whole records followed by their checksum.
+func pageEnds(data []byte, offset int64) (ends []int) {
+	// A page's first record spells out its id, and shares no byte with an earlier one.
+	if len(data) < 2 || data[0]&(idRespelt|suffixMask) != idRespelt || data[1] != 0 {
+		return nil
+	}
+	parser, sum := &pageParser{rest: data}, checksum(nil, offset)
+	// No kind of page takes another record once it has indexPageBytes.
+	for start := 0; start < indexPageBytes && len(parser.rest) > 0 && parser.advance() && len(parser.rest) >= checksumBytes; {
+		end := len(data) - len(parser.rest)
+		if sum = crc32.Update(sum, castagnoli, data[start:end]); sum == binary.LittleEndian.Uint32(parser.rest) {
+			ends = append(ends, end+checksumBytes)
+		}
+		start = end
+	}
+	return ends
+}
+
+// isIndex reports whether a sound page of records points to other pages. Its records then have no partition, and
+// each one's body is the place of an earlier page.
+func isIndex(payload []byte, offset int64) bool {
+	index := &indexPage{offset: offset}
+	for parser := (&pageParser{rest: payload}); len(parser.rest) > 0 && parser.advance(); {
+		if child := index.child(parser.body); parser.partition != 0 || child.size == 0 || len(appendSpan(nil, child)) != len(parser.body) {
+			return false
+		}
+	}
+	return true
 }

@@ -2,10 +2,12 @@ package hot
 
 import (
 	"io"
+	"slices"
 
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
+	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/held"
 	"github.com/veltra-grid/wattshed/internal/storage/hot/window/run"
 )
@@ -17,35 +19,44 @@ type leftOut struct {
 }
 
 // Remains passes on what can still be read of the files that the engine was opened without, until visit fails. A point may come
-// more than once, and may have gone cold.
-func (e *Engine) Remains(visit func(*point.Series) error) error {
+// more than once, and may have gone cold. It returns the blocks that gave as many points as the catalog says that they have.
+func (e *Engine) Remains(visit func(*point.Series) error) (whole []string, _ error) {
 	files := held.Opener{FS: e.cfg.FS, Dir: e.cfg.Dir}
 	defer files.Release()
 	for _, name := range e.leftOut.blocks {
-		_, reader, err := held.Open(&files, name, func(source io.ReaderAt, size int64, where string) (*block.Reader[point.Series], error) {
-			return block.Open[point.Series](source, size, where, e.cfg.Shared.cache)
-		})
+		var points int64
+		file, err := files.Open(name)
 		if err == nil {
-			err = reader.Remains(visit)
+			err = block.Remains(file.Source, file.Size, e.cfg.Fields, func(series *point.Series) error {
+				points += int64(len(series.Times))
+				return visit(series)
+			})
 		}
 		if disk.UnlessCorrupt(err) != nil {
-			return err
+			return nil, err
+		}
+		// The count of a block that reaches into cold time is of its hot points alone.
+		c := e.Catalog()
+		if slices.ContainsFunc(c.Blocks, func(b catalog.Block) bool {
+			return b.Name == name && b.From >= c.Below && !b.Uncounted && b.Points == points
+		}) {
+			whole = append(whole, name)
 		}
 	}
 	for _, pair := range e.leftOut.runs {
 		var reader *run.Run
-		_, roster, err := held.Open(&files, pair[1], run.OpenRoster)
+		_, roster, err := held.Open(&files, pair[1], run.OpenDamagedRoster)
 		if err == nil {
 			_, reader, err = held.Open(&files, pair[0], func(source io.ReaderAt, size int64, where string) (*run.Run, error) {
-				return run.Open(source, size, where, roster, e.cfg.Fields)
+				return run.OpenDamaged(source, size, where, roster, e.cfg.Fields)
 			})
 		}
 		if err == nil {
 			err = reader.Remains(visit)
 		}
 		if disk.UnlessCorrupt(err) != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return whole, nil
 }

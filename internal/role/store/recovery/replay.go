@@ -54,8 +54,8 @@ func (r *replayer) Points(e entry.Points) error {
 	r.outcomes = slices.Grow(r.outcomes[:0], points.Len())[:points.Len()]
 	err := r.engine.Apply(points, r.outcomes)
 	for i := 0; r.surplus && err == nil && i < points.Len(); i++ {
-		if outcome := r.outcomes[i]; outcome == point.Stored || outcome == point.Conflict && (!r.exact || r.damaged) && !r.deferred {
-			err = r.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
+		if outcome := r.outcomes[i]; outcome == point.Stored || outcome == point.Conflict && (!r.exact || len(r.damaged) > 0) && !r.deferred {
+			err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
 		}
 	}
 	return err
@@ -77,7 +77,7 @@ func (r *replayer) Edit(e entry.Edit) error {
 	}
 	points, err := r.engine.AddedBy(e.Encoded)
 	for i := 0; err == nil && i < points.Len(); i++ {
-		err = r.offer(points.Meter(i), points.Times[i], points.ValuesOf(i))
+		err = r.offer(points.Partitions[i], points.Meter(i), points.Times[i], points.ValuesOf(i))
 	}
 	return err
 }

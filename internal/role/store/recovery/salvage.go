@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
@@ -45,16 +46,16 @@ var errUnsure = rpc.Errorf(rpc.Unsure, "the store is not yet sure of the scheme 
 // salvager sends the points of one copy.
 type salvager struct {
 	*Service
-	job      *sched.Job
-	engine   *hot.Engine
-	catalog  *catalog.Catalog // the copy's, as far as its log has been replayed
-	folded   foldedPartitions
-	fields   int
-	waiting  map[timeline.GroupID]*batch.Points
-	leftover quarantine.Leftover
-	group    timeline.GroupID // the copy's
-	damaged  bool             // the engine lacks some of the copy's files
-	deferred bool             // some have to be offered again
+	job       *sched.Job
+	engine    *hot.Engine
+	catalog   *catalog.Catalog // the copy's, as far as its log has been replayed
+	fields    int
+	waiting   map[timeline.GroupID]*batch.Points
+	leftover  quarantine.Leftover
+	group     timeline.GroupID // the copy's
+	rebuiltAt int64            // as the copy knew it
+	damaged   []string         // the copy's files that the engine lacks
+	deferred  bool             // some have to be offered again
 	// committed is set while the points that wait are the checkpoint's.
 	committed bool
 }
@@ -117,18 +118,17 @@ func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error
 
 func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (quarantine.Leftover, error) {
 	settings := &s.agent.View().Settings
-	v := &salvager{Service: s, group: surplus.Group, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
+	v := &salvager{Service: s, group: surplus.Group, rebuiltAt: surplus.RebuiltAt, fields: len(settings.Fields), waiting: map[timeline.GroupID]*batch.Points{}}
 	var err error
 	v.engine, err = s.store.OpenCopy(surplus, damaged)
 	if err != nil {
 		return v.leftover, err
 	}
 	defer v.engine.Close()
-	v.catalog, v.damaged = v.engine.Catalog(), len(damaged) > 0
+	v.catalog, v.damaged = v.engine.Catalog(), damaged
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
-		v.leaveOver(damaged)
 		err = v.offerCheckpoint(surplus.From, surplus.Floor)
 	}
 	if err == nil {
@@ -146,12 +146,16 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	return v.leftover, err
 }
 
-// leaveOver adds to the leftover the time of some files of the checkpoint.
-func (v *salvager) leaveOver(files []string) {
-	for _, name := range files {
-		from, until := v.engine.SpanOf(name)
-		v.leftover.Cover(from, min(until, v.agent.View().Clock.Horizon))
+// offerRemains offers what the damaged files still hold from a time on, and leaves over the time of each that may have held more.
+func (v *salvager) offerRemains(from int64) error {
+	whole, err := v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, from) })
+	for _, name := range v.damaged {
+		if !slices.Contains(whole, name) {
+			from, until := v.engine.SpanOf(name)
+			v.leftover.Cover(from, min(until, v.agent.View().Clock.Horizon))
+		}
 	}
+	return err
 }
 
 // offerCheckpoint offers the checkpoint's points from a time on, and leaves its cold time over. Open time goes first, before
@@ -170,7 +174,7 @@ func (v *salvager) offerCheckpoint(from, floor int64) error {
 	until := max(from, floor)
 	err := v.scan(snap.Scan(point.Selector{From: until, To: math.MaxInt64}))
 	if err == nil {
-		err = v.engine.Remains(func(series *point.Series) error { return v.offerSeries(series, max(from, snap.Catalog().Below)) })
+		err = v.offerRemains(max(from, snap.Catalog().Below))
 	}
 	starts := []int64{from}
 	for _, b := range snap.Catalog().BlocksIn(from, until) {
@@ -224,25 +228,23 @@ func (v *salvager) offerSeries(series *point.Series, from int64) error {
 		for field := range values {
 			values[field] = series.Values[field][i]
 		}
-		if err := v.offer(series.Meter, stamp, values); err != nil {
+		if err := v.offer(series.Partition, series.Meter, stamp, values); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// offer places a point afresh, since a copy that was cut off may have missed a scheme.
-func (v *salvager) offer(meter []byte, stamp int64, values []point.Value) error {
+// offer sends a point, which the copy had under some partition, to the group that owns it.
+func (v *salvager) offer(partition uint32, meter []byte, stamp int64, values []point.Value) error {
 	view := v.agent.View()
+	// The point is placed afresh, since a copy that was cut off may have missed a scheme.
 	p := view.Timeline.Place(meter, stamp)
 	if p != nil && stamp >= view.Sure(p) {
 		return errUnsure
 	}
-	if p == nil {
-		var err error
-		if p, err = v.folded.place(v.agent, view.Timeline, meter, stamp); err != nil {
-			return err
-		}
+	if p == nil && v.ownsFolded(view, meter, stamp) {
+		p = &timeline.Partition{ID: timeline.PartitionID(partition), Group: v.group}
 	}
 	if p == nil {
 		v.leftover.Cover(stamp, stamp+1)
@@ -257,6 +259,17 @@ func (v *salvager) offer(meter []byte, stamp int64, values []point.Value) error 
 		return nil
 	}
 	return v.send(p.Group)
+}
+
+// ownsFolded reports whether a point of time whose schemes are folded can keep the partition that the copy gave it. Reads must look for
+// it in the copy's group. And it must not be from after that group was rebuilt without the copy, which then heard of no more schemes.
+func (v *salvager) ownsFolded(view *cluster.View, meter []byte, stamp int64) bool {
+	if rebuiltAt := view.Groups[v.group].RebuiltAt; rebuiltAt != v.rebuiltAt && stamp >= rebuiltAt {
+		return false
+	}
+	return slices.ContainsFunc(view.Timeline.Past().Coarse, func(s timeline.Span) bool {
+		return s.Group == v.group && s.From <= stamp && stamp < s.Until && s.Keys.Contains(meter)
+	})
 }
 
 func (v *salvager) sendAll() (err error) {

@@ -56,19 +56,24 @@ func (o *Opener) Release() {
 // Reader is what reads a File.
 type Reader interface{ Memory() int64 }
 
-// Open opens a file, and reads its index. That is given the file, its size and its path.
-func Open[R Reader](o *Opener, name string, index func(io.ReaderAt, int64, string) (R, error)) (f *File, reader R, err error) {
-	where := path.Join(o.Dir, name)
-	source, err := disk.OpenSealed(o.FS, where)
+// Open opens a file, and reads none of it.
+func (o *Opener) Open(name string) (*File, error) {
+	source, err := disk.OpenSealed(o.FS, path.Join(o.Dir, name))
 	if err != nil {
-		return nil, reader, err
+		return nil, err
 	}
 	disk.StopReadAhead(source)
-	f = &File{Source: source, Name: name, Count: Count{Free: func() { _ = source.Close() }}}
+	f := &File{Source: source, Name: name, Count: Count{Free: func() { _ = source.Close() }}}
 	f.Retain()
 	o.held = append(o.held, f)
-	if f.Size, err = source.Size(); err == nil {
-		reader, err = index(source, f.Size, where)
+	f.Size, err = source.Size()
+	return f, err
+}
+
+// Open opens a file, and reads its index. That is given the file, its size and its path.
+func Open[R Reader](o *Opener, name string, index func(io.ReaderAt, int64, string) (R, error)) (f *File, reader R, err error) {
+	if f, err = o.Open(name); err == nil {
+		reader, err = index(f.Source, f.Size, path.Join(o.Dir, name))
 	}
 	if err == nil {
 		f.Index = reader.Memory()

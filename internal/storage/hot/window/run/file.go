@@ -15,7 +15,10 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// formatVersion is what is written. Version 1, whose pages have no head, is also read.
+	formatVersion = 2
+	// A page begins with its size and the rank of its first meter, so that it can be found and used without the index.
+	headBytes     = 4 + 4
 	checksumBytes = 4
 	trailerBytes  = 4 + 4 + 1 // the length of the index, the magic and the version
 	maxPageBytes  = 1 << 18
@@ -31,11 +34,17 @@ func checksum(offset int64, page []byte) uint32 {
 	return crc32.Update(uint32(offset), castagnoli, page)
 }
 
+func sound(offset int64, page []byte) bool {
+	body := len(page) - checksumBytes
+	return body >= 0 && checksum(offset, page[:body]) == binary.LittleEndian.Uint32(page[body:])
+}
+
 // fileWriter writes what rosters and runs share: checksummed pages, then an index of them.
 type fileWriter struct {
 	out   io.Writer
 	size  int64
 	pages uint64
+	head  [headBytes]byte
 	index []byte // each page's length and key
 	err   error
 }
@@ -47,15 +56,14 @@ func (w *fileWriter) write(data []byte) {
 	w.size += int64(len(data))
 }
 
-func (w *fileWriter) appendChecksum(page []byte) []byte {
-	return binary.LittleEndian.AppendUint32(page, checksum(w.size, page))
-}
-
 // addPage writes a page and begins its entry in the index, to which the caller appends the key.
-func (w *fileWriter) addPage(page []byte) {
-	page = w.appendChecksum(page)
-	w.write(page)
-	w.index = binary.AppendUvarint(w.index, uint64(len(page)))
+func (w *fileWriter) addPage(content []byte, firstRank uint32) {
+	size := headBytes + len(content) + checksumBytes
+	head := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.head[:0], uint32(size)), firstRank)
+	sum := crc32.Update(checksum(w.size, head), castagnoli, content)
+	w.write(head)
+	w.write(binary.LittleEndian.AppendUint32(content, sum))
+	w.index = binary.AppendUvarint(w.index, uint64(size))
 	w.pages++
 }
 
@@ -68,7 +76,7 @@ func (w *fileWriter) close(magic string, keys filter, figures ...uint64) error {
 	for _, figure := range figures {
 		index = binary.AppendUvarint(index, figure)
 	}
-	index = w.appendChecksum(index)
+	index = binary.LittleEndian.AppendUint32(index, checksum(w.size+headBytes, index))
 	index = binary.LittleEndian.AppendUint32(index, uint32(len(index)))
 	w.write(append(append(index, magic...), formatVersion))
 	return w.err
@@ -80,6 +88,7 @@ type file struct {
 	name   string
 	starts []int64 // of each page, and of the index
 	keys   filter
+	head   int // the bytes that each page has before its content
 }
 
 func (f *file) pages() int { return len(f.starts) - 1 }
@@ -99,12 +108,11 @@ func (f *file) readAt(into []byte, offset int64) error {
 	return err
 }
 
-func (f *file) verify(offset int64, page []byte) ([]byte, error) {
-	body := len(page) - checksumBytes
-	if body < 0 || checksum(offset, page[:body]) != binary.LittleEndian.Uint32(page[body:]) {
-		return nil, f.corrupt(offset, "a checksum does not match")
+func (f *file) verify(offset int64, page []byte) error {
+	if len(page) < f.head+checksumBytes || !sound(offset, page) {
+		return f.corrupt(offset, "a checksum does not match")
 	}
-	return page[:body], nil
+	return nil
 }
 
 func (f *file) readIndex(size int64, magic string) (index []byte, start int64, err error) {
@@ -117,15 +125,21 @@ func (f *file) readIndex(size int64, magic string) (index []byte, start int64, e
 	}
 	length := int64(binary.LittleEndian.Uint32(trailer[:]))
 	start = size - trailerBytes - length
-	if string(trailer[4:8]) != magic || trailer[8] != formatVersion || start < 0 {
+	if string(trailer[4:8]) != magic || trailer[8] < 1 || trailer[8] > formatVersion || start < 0 {
 		return nil, 0, f.corrupt(size-trailerBytes, "the trailer is damaged, or of an unknown version")
 	}
 	index = make([]byte, length)
 	if err := f.readAt(index, start); err != nil {
 		return nil, 0, err
 	}
-	index, err = f.verify(start, index)
-	return index, start, err
+	if trailer[8] > 1 {
+		f.head = headBytes
+	}
+	// The index's checksum depends on the size of a head, so damage to the version cannot make pages seem to have none.
+	if !sound(start+int64(f.head), index) {
+		return nil, 0, f.corrupt(start, "a checksum does not match")
+	}
+	return index[:length-checksumBytes], start, nil
 }
 
 // open reads the index. It calls key to read each page's key, and figures to read and check what follows.
@@ -176,12 +190,11 @@ func (r *pageReader) read(f *file, page int) ([]byte, error) {
 		r.file = f
 	}
 	data := r.buffer[from-r.start : to-r.start]
-	if page == r.verified {
-		return data[:len(data)-checksumBytes], nil
-	}
-	data, err := f.verify(from, data)
-	if err == nil {
+	if page != r.verified {
+		if err := f.verify(from, data); err != nil {
+			return nil, err
+		}
 		r.verified = page
 	}
-	return data, err
+	return data[f.head : len(data)-checksumBytes], nil
 }

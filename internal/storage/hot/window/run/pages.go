@@ -20,7 +20,7 @@ func NewPageWriter(out io.Writer) *PageWriter { return &PageWriter{fileWriter{ou
 
 // Add appends a page. It may write to the page's spare capacity.
 func (w *PageWriter) Add(page []byte) error {
-	w.file.addPage(page)
+	w.file.addPage(page, 0)
 	return w.file.err
 }
 

@@ -35,7 +35,7 @@ func WriteRoster(out io.Writer, next func() []byte) error {
 				hashes = append(hashes, xxhash.Sum64(id))
 			}
 		}
-		w.addPage(page)
+		w.addPage(page, uint32(w.pages)*rosterPageIDs)
 		w.index = append(append(w.index, byte(len(first))), first...)
 	}
 	if count > maxFilteredIDs {

@@ -78,7 +78,7 @@ func (w *Writer) Release(rows *Rows) {
 
 func (w *Writer) endPage() {
 	w.buffer = w.encoder.encode(w.buffer[:0])
-	w.file.addPage(w.buffer)
+	w.file.addPage(w.buffer, w.pageRank)
 	w.file.index = binary.AppendUvarint(w.file.index, uint64(w.pageGap))
 }
 

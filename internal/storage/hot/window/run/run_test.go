@@ -194,7 +194,7 @@ func TestAllDamageIsReported(t *testing.T) {
 func wrap(magic string, page, key []byte, figures ...uint64) []byte {
 	var out bytes.Buffer
 	w := fileWriter{out: &out}
-	w.addPage(slices.Clone(page))
+	w.addPage(slices.Clone(page), 0)
 	w.index = append(w.index, key...)
 	_ = w.close(magic, nil, figures...)
 	return out.Bytes()
@@ -204,7 +204,7 @@ func FuzzPagesNeverPanic(f *testing.F) {
 	for seed := range uint64(8) {
 		s := drawSample(f, seed, 5)
 		r, _ := s.open()
-		f.Add(s.roster[:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, s.run[:r.starts[1]-checksumBytes], []byte{0}, uint8(s.fields-1))
+		f.Add(s.roster[headBytes:r.Roster.starts[1]-checksumBytes], []byte{1, '0'}, s.run[headBytes:r.starts[1]-checksumBytes], []byte{0}, uint8(s.fields-1))
 	}
 	f.Fuzz(func(_ *testing.T, rosterPage, rosterKey, runPage, runKey []byte, fields uint8) {
 		s := sample{fields: 1 + int(fields)%point.MaxFields, roster: wrap(rosterMagic, rosterPage, rosterKey, 5)}
