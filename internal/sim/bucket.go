@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -59,7 +60,17 @@ func (b *Bucket) Put(name string, data io.Reader, size int64) error {
 	if _, err := io.ReadFull(data, object); err != nil {
 		return err
 	}
-	put := func() error { return b.Objects.Put(name, bytes.NewReader(object), size) }
+	return b.upload(func() error { return b.Objects.Put(name, bytes.NewReader(object), size) })
+}
+
+// PutNew implements bucket.Bucket.
+func (b *Bucket) PutNew(name string, data []byte) error {
+	object := slices.Clone(data)
+	return b.upload(func() error { return b.Objects.PutNew(name, object) })
+}
+
+// upload is a request that may still arrive long after it has failed.
+func (b *Bucket) upload(put func() error) error {
 	err := b.request(put)
 	if w := b.world; err != nil && w.Chance(0.3) {
 		w.after(w.Between(0, maxLatePut), func() { _ = put() })

@@ -14,3 +14,8 @@ const (
 	// BucketMarked has had the mark. A bucket without one is some other.
 	BucketMarked
 )
+
+// HasMarked reports whether control has recorded the mark of the bucket at a URL.
+func (v *View) HasMarked(url string) bool {
+	return v.Bucket == BucketMarked && v.Settings.ColdURL == url
+}

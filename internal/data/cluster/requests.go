@@ -14,6 +14,8 @@ type InitRequest struct {
 	Cuts []string `json:"cuts"`
 	// Restore, if set, takes the place of scheme 1.
 	Restore *Restore `json:"restore,omitempty"`
+	// BucketNonce is that of the mark which a store has just left at the cold URL, or 0. The router sets it.
+	BucketNonce uint64 `json:"bucket_nonce,omitempty,string"`
 }
 
 // ChangeRequest asks for one scheme.
@@ -100,4 +102,6 @@ const (
 // ConfigureRequest replaces the settings From by To, and fails if they have changed since From was read.
 type ConfigureRequest struct {
 	From, To Settings
+	// BucketNonce is as in an InitRequest.
+	BucketNonce uint64 `json:",omitempty"`
 }

@@ -31,6 +31,8 @@ type View struct {
 	Present int64
 	// FormerColdURL is where the bucket was before it last moved.
 	FormerColdURL string
+	// BucketNonce is that of the bucket's mark. It is 0 if an earlier release set the bucket up.
+	BucketNonce uint64
 
 	extension *extension // this node's own, and nil unless control has fallen silent
 }
@@ -112,8 +114,9 @@ type Update struct {
 	// Folded is the last folded scheme. Past is set for a holder that lacks some of those.
 	Folded timeline.Version `json:",omitempty"`
 	Past   *timeline.Past   `json:",omitempty"`
-	// FormerColdURL is empty in an update that leaves it as it is.
+	// FormerColdURL and BucketNonce are empty in an update that leaves them as they are.
 	FormerColdURL string `json:",omitempty"`
+	BucketNonce   uint64 `json:",omitempty"`
 }
 
 // Since returns the update that brings a holder of have up to v.
@@ -126,6 +129,7 @@ func (v *View) Since(have Position) *Update {
 		return u
 	}
 	u.Settings, u.Tokens, u.Revoked, u.Bucket, u.FormerColdURL = &v.Settings, v.Tokens, v.Revoked, v.Bucket, v.FormerColdURL
+	u.BucketNonce = v.BucketNonce
 	u.Schemes = v.Timeline.After(have.Version)
 	if have.Version < u.Folded {
 		u.Past = v.Timeline.Past()
@@ -202,7 +206,7 @@ func (v *View) withRevision(u *Update) (*View, error) {
 		Incarnation: u.Incarnation, Format: max(u.Format, BaseFormat),
 		Cluster: u.Cluster, Revision: u.Revision, Settings: *u.Settings, Tokens: u.Tokens, Revoked: u.Revoked, Timeline: line, Clock: u.Clock,
 		Nodes: slices.Clone(v.Nodes), Groups: slices.Clone(v.Groups), Bucket: max(v.Bucket, u.Bucket),
-		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL),
+		FormerColdURL: cmp.Or(u.FormerColdURL, v.FormerColdURL), BucketNonce: cmp.Or(u.BucketNonce, v.BucketNonce),
 	}
 	next.Settings.Series = next.Settings.upgraded()
 	for _, n := range u.Nodes {

@@ -76,6 +76,15 @@ func (a Admin) Configure(from, to cluster.Settings) error {
 	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
 }
 
+// ConfigureBucket is Configure for a change of the cold URL. It has a store prepare that bucket first.
+func (a Admin) ConfigureBucket(from, to cluster.Settings) error {
+	nonce, err := a.PrepareBucket(cluster.BucketRequest{URL: to.ColdURL})
+	if err != nil {
+		return err
+	}
+	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to, BucketNonce: nonce})
+}
+
 // Token adds or revokes a client's token.
 func (a Admin) Token(req cluster.TokenRequest) error { return order(a, rpc.KindToken, req) }
 
@@ -99,8 +108,9 @@ func (a Admin) Maintain(req cluster.MaintenanceRequest) ([]string, error) {
 // AcceptClocks has cluster time follow a jump of the clocks now.
 func (a Admin) AcceptClocks() error { return order(a, rpc.KindAcceptClocks, struct{}{}) }
 
-// PrepareBucket has a store do the work, since no other node has the bucket's key.
-func (a Admin) PrepareBucket(req cluster.BucketRequest) error {
+// PrepareBucket has a store do the work, since no other node has the bucket's key. It returns the nonce of the mark, if the
+// store has made the bucket the cluster's own.
+func (a Admin) PrepareBucket(req cluster.BucketRequest) (nonce uint64, _ error) {
 	var stores []string
 	a.agent.Await(statusTimeout, func(view *cluster.View) bool {
 		for _, n := range view.Nodes {
@@ -111,9 +121,8 @@ func (a Admin) PrepareBucket(req cluster.BucketRequest) error {
 		return len(stores) > 0
 	})
 	if len(stores) == 0 {
-		return rpc.Errorf(rpc.Unavailable, "waiting for stores: none is up to try the bucket")
+		return 0, rpc.Errorf(rpc.Unavailable, "waiting for stores: none is up to try the bucket")
 	}
 	store := stores[a.agent.Runtime.Rand()%uint64(len(stores))]
-	_, err := rpc.OrderJSON[struct{}](a.agent.Endpoint, store, rpc.KindBucket, bucketTimeout, req, a.token)
-	return err
+	return rpc.OrderJSON[uint64](a.agent.Endpoint, store, rpc.KindBucket, bucketTimeout, req, a.token)
 }

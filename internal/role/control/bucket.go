@@ -6,8 +6,16 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// recordBucket remembers for the whole cluster what single groups cannot know of the bucket: that some group has
-// seen its mark, or that none has any data there.
+// recordMark drafts the nonce of the mark that a store has left at a URL, which is to be the cold URL. The first mark of a URL stands.
+func (d *draft) recordMark(url string, nonce uint64) {
+	if nonce != 0 && !d.view.HasMarked(url) {
+		d.revise()
+		d.Bucket, d.BucketNonce = cluster.BucketMarked, nonce
+	}
+}
+
+// recordBucket is for a cluster of an earlier release, whose mark control has not recorded. It remembers what single groups
+// cannot know of the bucket: that some group has seen its mark, or that none has any data there.
 func (l *leader) recordBucket(d *draft) error {
 	if d.view.Bucket == cluster.BucketMarked || d.view.Settings.ColdURL == "" || !d.view.Formed() {
 		return nil

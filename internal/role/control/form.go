@@ -150,12 +150,14 @@ func (l *leader) form(d *draft, req cluster.InitRequest) error {
 	if view.Formed() {
 		req.Settings.Series = req.Settings.Repeated(view.Settings.Series)
 	}
-	if !reflect.DeepEqual(view.Settings, req.Settings) {
-		if len(view.Groups) > 1 && !onlyKeepsLonger(view, req) {
+	changed := !reflect.DeepEqual(view.Settings, req.Settings)
+	if changed || !view.Formed() && req.BucketNonce != 0 && !view.HasMarked(req.Settings.ColdURL) {
+		if changed && len(view.Groups) > 1 && !onlyKeepsLonger(view, req) {
 			return rpc.Errorf(rpc.Conflict, "the cluster was already formed, with other settings")
 		}
 		d.revise()
 		d.Settings = &req.Settings
+		d.recordMark(req.Settings.ColdURL, req.BucketNonce)
 		if err := l.commit(d.Update); err != nil {
 			return err
 		}

@@ -36,6 +36,7 @@ func (l *leader) configure(req cluster.ConfigureRequest) (none, error) {
 		d.Settings = &settings
 		if settings.ColdURL != d.view.Settings.ColdURL {
 			d.FormerColdURL = d.view.Settings.ColdURL
+			d.recordMark(settings.ColdURL, req.BucketNonce)
 		}
 		return nil
 	})

@@ -130,6 +130,7 @@ func (w *agingWorld) CallGroup(id timeline.GroupID, _ rpc.Kind, _ time.Duration,
 }
 
 func (g *agingGroup) ID() (string, string)         { return "aging", fmt.Sprint("aging/", g.id) }
+func (g *agingGroup) BucketNonce() uint64          { return 0 }
 func (g *agingGroup) Bucket() cluster.BucketState  { return cluster.BucketUnused }
 func (g *agingGroup) Receipt() catalog.Receipt     { return catalog.Receipt{} }
 func (g *agingGroup) Format() cluster.Format       { return cluster.NewestFormat }

@@ -49,6 +49,8 @@ func (m *machine) ID() (clusterID, folder string) {
 
 func (m *machine) Bucket() cluster.BucketState { return m.store.agent.View().Bucket }
 
+func (m *machine) BucketNonce() uint64 { return m.store.agent.View().BucketNonce }
+
 func (m *machine) group() *cluster.Group { return &m.store.agent.View().Groups[m.replica.Group] }
 
 func (m *machine) RebuiltAt() int64 { return m.group().RebuiltAt }

@@ -43,6 +43,10 @@ func (c *currentBucket) Put(name string, data io.Reader, size int64) error {
 	return c.call(func(b bucket.Bucket) error { return b.Put(name, data, size) })
 }
 
+func (c *currentBucket) PutNew(name string, data []byte) error {
+	return c.call(func(b bucket.Bucket) error { return b.PutNew(name, data) })
+}
+
 func (c *currentBucket) ReadAt(name string, p []byte, offset int64) error {
 	return c.call(func(b bucket.Bucket) error { return b.ReadAt(name, p, offset) })
 }

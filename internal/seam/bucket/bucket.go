@@ -9,6 +9,9 @@ import (
 // ErrNotFound means that the bucket answered, and has no such object.
 var ErrNotFound = errors.New("no such object")
 
+// ErrExists means that the bucket answered, and already has an object of that name.
+var ErrExists = errors.New("the object exists already")
+
 // A Bucket holds named, immutable objects. Its methods are safe for concurrent use, and each gives
 // up after a bounded time. Names are paths of non-empty segments, and no name is a directory of another.
 type Bucket interface {
@@ -16,6 +19,9 @@ type Bucket interface {
 	// error the object may still appear, even later. Data that is not an io.ReaderAt and an io.Seeker
 	// is held in memory whole.
 	Put(name string, data io.Reader, size int64) error
+	// PutNew is like Put, but gives ErrExists if there is such an object. Of calls that race, at most one stores its data. A
+	// call whose first request lost its answer may get ErrExists for its own object, so only reading it shows who won.
+	PutNew(name string, data []byte) error
 	// ReadAt fills p from the offset. An object that ends too soon, or whose bytes the service has lost,
 	// gives io.ErrUnexpectedEOF. A broken connection never does.
 	ReadAt(name string, p []byte, off int64) error
@@ -44,7 +50,7 @@ func DeleteBeside(b Bucket, name, witness string) error {
 type Versioned interface {
 	// KeepsVersions reports whether it has given a version to an object that this process put.
 	KeepsVersions() bool
-	// Purge removes for good the deleted objects whose names start with prefix, and that are chosen. Its error says
-	// what keeps them.
+	// Purge removes for good the deleted objects whose names start with prefix, and that are chosen. It succeeds only if
+	// no version of those is left, and its error says what keeps them.
 	Purge(prefix string, chosen func(name string) bool) error
 }

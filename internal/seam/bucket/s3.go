@@ -36,6 +36,9 @@ const (
 // CodeUnreadable is the error code of a cold-store for bytes of an object that its disk does not give.
 const CodeUnreadable = "ObjectUnreadable"
 
+// ErrUnconditional is the outcome of PutNew on a service that does not have it.
+var ErrUnconditional = errors.New("the service must support conditional writes, with the header If-None-Match")
+
 var (
 	errShort = fmt.Errorf("the object ends too soon: %w", io.ErrUnexpectedEOF)
 	errCut   = errors.New("the connection broke off")
@@ -130,19 +133,34 @@ func (s *S3) Create() error {
 
 // Put sends the object in one request, with an MD5 that the service checks before it keeps anything.
 func (s *S3) Put(name string, data io.Reader, size int64) error {
+	return s.put(name, data, size, minio.PutObjectOptions{})
+}
+
+// PutNew sends the condition If-None-Match.
+func (s *S3) PutNew(name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	err := s.put(name, bytes.NewReader(data), int64(len(data)), options)
+	switch answer, _ := errors.AsType[minio.ErrorResponse](err); answer.StatusCode {
+	case http.StatusPreconditionFailed:
+		return s.describe("put", name, ErrExists)
+	case http.StatusNotImplemented:
+		return fmt.Errorf("%w: %w", ErrUnconditional, err)
+	}
+	return err
+}
+
+func (s *S3) put(name string, data io.Reader, size int64, options minio.PutObjectOptions) error {
 	ctx := s.newTransfer(size)
 	defer ctx.end()
 	source, start, err := rewindable(data, size)
 	if err != nil {
 		return s.describe("put", name, err)
 	}
+	options.SendContentMd5, options.DisableContentSha256, options.DisableMultipart = true, true, true
+	options.Progress = uploaded{ctx, &s.pacer}
 	return s.describe("put", name, patiently(ctx, func() error {
-		info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, minio.PutObjectOptions{
-			SendContentMd5:       true,
-			DisableContentSha256: true,
-			DisableMultipart:     true,
-			Progress:             uploaded{ctx, &s.pacer},
-		})
+		info, err := s.core.Client.PutObject(ctx, s.bucket, s.folder+name, io.NewSectionReader(source, start, size), size, options)
 		if info.VersionID != "" {
 			s.versioning.Store(true)
 		}

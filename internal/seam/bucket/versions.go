@@ -34,8 +34,8 @@ func (s *S3) Purge(prefix string, chosen func(name string) bool) error {
 			return nil
 		})
 	})
-	if err != nil && !s.versioning.Load() {
-		return nil // A service or a key that knows nothing of versions is no fault where there are none.
+	if answer, _ := errors.AsType[minio.ErrorResponse](err); answer.Code == minio.NotImplemented && !s.versioning.Load() {
+		return nil // The service has answered that it has no versions at all, as a cold-store does.
 	}
 	if err != nil {
 		return fmt.Errorf("its versions cannot be listed, which needs s3:ListBucketVersions: %w", err)

@@ -38,7 +38,7 @@ func (s backups) advance(r *http.Request) (any, error) {
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not formed yet")
 	case b.ID == "":
-		if err := adminOf(s.control, r).PrepareBucket(cluster.BucketRequest{URL: b.URL, Backup: true}); err != nil {
+		if _, err := adminOf(s.control, r).PrepareBucket(cluster.BucketRequest{URL: b.URL, Backup: true}); err != nil {
 			return nil, err
 		}
 		b.ID, b.Began, b.Groups = rand.Text(), view.Clock.Now(), liveGroups(view)

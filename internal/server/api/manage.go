@@ -42,8 +42,11 @@ func (m manager) form(r *http.Request) (any, error) {
 			return nil, err
 		}
 	}
-	if url != "" && !m.control.View().Formed() {
-		if err := admin.PrepareBucket(cluster.BucketRequest{URL: url}); err != nil {
+	// Once control has recorded a mark, the repeats of the request must not mark whatever the URL then leads to.
+	request.BucketNonce = 0
+	if view := m.control.View(); url != "" && !view.Formed() && !view.HasMarked(url) {
+		var err error
+		if request.BucketNonce, err = admin.PrepareBucket(cluster.BucketRequest{URL: url}); err != nil {
 			return nil, err
 		}
 	}
@@ -162,9 +165,7 @@ func (m manager) configure(r *http.Request) (any, error) {
 		return nil, rpc.Errorf(rpc.Conflict, `%s To go ahead, add "allow_loss":true.`, strings.Join(losses, " "))
 	}
 	if next.ColdURL != view.Settings.ColdURL {
-		if err := adminOf(m.control, r).PrepareBucket(cluster.BucketRequest{URL: next.ColdURL}); err != nil {
-			return nil, err
-		}
+		return next, adminOf(m.control, r).ConfigureBucket(view.Settings, next)
 	}
 	return next, adminOf(m.control, r).Configure(view.Settings, next)
 }

@@ -19,8 +19,8 @@ const uploadsDir = ".uploads"
 // no name or symbolic link leads outside it.
 type directory struct {
 	root *os.Root
-	// pruning is held alone to remove empty folders, and shared to put a file into one.
-	pruning sync.RWMutex
+	// naming is held alone to remove empty folders or to take a name that must be new, and shared to put any other file.
+	naming  sync.RWMutex
 	folders folderCache
 }
 
@@ -56,15 +56,16 @@ func (d *directory) checkBucket(bucket string) error {
 	return err
 }
 
-// put makes the object appear whole and durable, if its content reads to the end without an error.
-func (d *directory) put(name string, content io.Reader) error {
+// put makes the object appear whole and durable, if its content reads to the end without an error. With onlyNew it
+// replaces no object.
+func (d *directory) put(name string, content io.Reader, onlyNew bool) error {
 	upload := path.Join(uploadsDir, rand.Text())
 	err := d.root.MkdirAll(uploadsDir, 0o700)
 	if err == nil {
 		err = d.writeSynced(upload, content)
 	}
 	if err == nil {
-		err = d.publish(upload, name)
+		err = d.publish(upload, name, onlyNew)
 	}
 	if err != nil {
 		// An upload that stays behind goes at the next start.
@@ -85,9 +86,19 @@ func (d *directory) writeSynced(name string, content io.Reader) error {
 	return file.Sync()
 }
 
-func (d *directory) publish(upload, name string) error {
-	d.pruning.RLock()
-	defer d.pruning.RUnlock()
+func (d *directory) publish(upload, name string, onlyNew bool) error {
+	if onlyNew {
+		d.naming.Lock()
+		defer d.naming.Unlock()
+		if info, err := d.root.Stat(name); err == nil && !info.IsDir() {
+			return errExists
+		} else if err != nil && !isMissing(err) {
+			return err
+		}
+	} else {
+		d.naming.RLock()
+		defer d.naming.RUnlock()
+	}
 	err := d.root.MkdirAll(path.Dir(name), 0o700)
 	if err == nil {
 		err = d.root.Rename(upload, name)
@@ -141,12 +152,12 @@ func (d *directory) open(name string) (*os.File, fs.FileInfo, error) {
 
 // remove deletes the object durably, with the folders that it leaves empty.
 func (d *directory) remove(name string) error {
-	d.pruning.Lock()
+	d.naming.Lock()
 	err := d.root.Remove(name)
 	for folder := path.Dir(name); err == nil && strings.Contains(folder, "/"); folder = path.Dir(folder) {
 		err = d.root.Remove(folder)
 	}
-	d.pruning.Unlock()
+	d.naming.Unlock()
 	if err != nil && !isMissing(err) && !errors.Is(err, syscall.ENOTEMPTY) {
 		return err
 	}

@@ -27,6 +27,7 @@ var (
 	errKey          = refusal(http.StatusBadRequest, "InvalidArgument", "a key is at most 1,024 bytes of UTF-8, in segments of 1 to 255 bytes other than . and ..")
 	errKeyClash     = refusal(http.StatusConflict, "InvalidArgument", "one key cannot be both an object and a folder of other objects")
 	errNoWitness    = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the bucket lacks the object on which this deletion depends, and may be an older copy")
+	errExists       = refusal(http.StatusPreconditionFailed, "PreconditionFailed", "the object exists already")
 	errMaxKeys      = refusal(http.StatusBadRequest, "InvalidArgument", "max-keys must be a positive integer")
 	errBadDigest    = refusal(http.StatusBadRequest, "BadDigest", "the content does not match its Content-MD5")
 	errNoDigest     = refusal(http.StatusBadRequest, "InvalidDigest", "an upload needs a Content-MD5")
@@ -35,7 +36,7 @@ var (
 	errTooLarge     = refusal(http.StatusBadRequest, "EntityTooLarge", "an object holds at most 5 GiB")
 	errSignature    = refusal(http.StatusForbidden, "AccessDenied", "the request is not signed with the cold store's AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	errSkewed       = refusal(http.StatusForbidden, "RequestTimeTooSkewed", "the request's time is more than 15 minutes from the cold store's")
-	errUnsupported  = refusal(http.StatusNotImplemented, "NotImplemented", "cold-store supports creating a bucket, whole uploads, reads, deletes and ListObjectsV2 without a delimiter")
+	errUnsupported  = refusal(http.StatusNotImplemented, "NotImplemented", "cold-store supports creating a bucket, whole uploads with no condition but If-None-Match: *, reads, deletes and ListObjectsV2 without a delimiter")
 )
 
 type listedObject struct {

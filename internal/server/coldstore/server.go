@@ -176,17 +176,21 @@ func (s *Server) get(w http.ResponseWriter, r *http.Request, name string) error 
 
 func (s *Server) put(w http.ResponseWriter, r *http.Request, name string) error {
 	digest, err := base64.StdEncoding.DecodeString(r.Header.Get("Content-MD5"))
+	condition := r.Header.Get("If-None-Match")
 	switch {
 	case strings.HasPrefix(r.Header.Get("X-Amz-Content-Sha256"), "STREAMING-"):
 		return errUnsupported
 	case err != nil || len(digest) != md5.Size:
 		return errNoDigest
+	case r.Header.Get("If-Match") != "" || condition != "" && condition != "*":
+		return errUnsupported
 	case r.ContentLength < 0:
 		return errNoLength
 	case r.ContentLength > maxObjectBytes:
 		return errTooLarge
 	}
-	if err := s.dir.put(name, &checkedBody{body: s.whileMoving(w, r.Body, r.ContentLength), sum: md5.New(), want: digest}); err != nil {
+	body := &checkedBody{body: s.whileMoving(w, r.Body, r.ContentLength), sum: md5.New(), want: digest}
+	if err := s.dir.put(name, body, condition == "*"); err != nil {
 		return err
 	}
 	w.Header().Set("ETag", strconv.Quote(hex.EncodeToString(digest)))

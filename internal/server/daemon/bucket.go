@@ -44,11 +44,11 @@ func (p *process) vetColdStore(certificate *x509.Certificate) error {
 
 // prepareBucket makes sure that a URL leads to a bucket that the cluster may use. A cluster with no bucket yet takes
 // one that is no other's, and leaves its mark. Any other takes only its own, at a new address. A backup's bucket
-// must be neither the cluster's own nor another's, nor that of this cluster at another site.
-func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, error) {
+// must be neither the cluster's own nor another's, nor that of this cluster at another site. The nonce is 0 unless it has left a mark.
+func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (nonce uint64, _ error) {
 	objects, err := p.openBucket(req.URL)
 	if err != nil {
-		return struct{}{}, rpc.Errorf(rpc.Invalid, "%v", err)
+		return 0, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	view, err := p.agent.Fresh(freshTimeout)
 	switch {
@@ -56,19 +56,24 @@ func (p *process) prepareBucket(_ string, req cluster.BucketRequest) (struct{}, 
 	case req.Backup && strings.TrimSuffix(req.URL, "/") == strings.TrimSuffix(view.Settings.ColdURL, "/"):
 		err = objstore.ErrOwnBucket
 	case req.Backup:
-		err = p.claimBucket(view, objects, req.URL, func(b bucket.Bucket, id string) error { return backup.Mark(b, id, p.agent.Site()) })
+		if err = p.requireFree(view, objects, req.URL); err == nil {
+			err = backup.Mark(objects, view.Cluster, p.agent.Site())
+		}
 	case view.Formed() && view.Settings.ColdURL != "" && view.Bucket != cluster.BucketUnused:
 		err = p.recognizeBucket(view, objects)
 	default:
-		err = p.claimBucket(view, objects, req.URL, objstore.Mark)
+		if err = p.requireFree(view, objects, req.URL); err == nil {
+			nonce, err = objstore.Mark(objects, view.Cluster, p.agent.Runtime.Rand())
+		}
 	}
-	return struct{}{}, final(err)
+	return nonce, final(err)
 }
 
 // final keeps a caller from retrying a refusal.
 func final(err error) error {
 	switch {
-	case errors.Is(err, objstore.ErrBackup) || errors.Is(err, objstore.ErrOwnBucket) || errors.Is(err, backup.ErrOtherSite):
+	case errors.Is(err, objstore.ErrBackup) || errors.Is(err, objstore.ErrOwnBucket) || errors.Is(err, backup.ErrOtherSite),
+		errors.Is(err, objstore.ErrClaimed) || errors.Is(err, objstore.ErrWrongBucket) || errors.Is(err, bucket.ErrUnconditional):
 		return rpc.Errorf(rpc.Conflict, "%v", err)
 	case bucket.Refused(err):
 		return rpc.Errorf(rpc.Conflict, "every store needs a key that may write, read, list and delete in the bucket: %v", err)
@@ -85,11 +90,16 @@ func (p *process) recognizeBucket(view *cluster.View, objects *bucket.S3) error 
 		return err
 	case !own:
 		return rpc.Errorf(rpc.Conflict, "that bucket is not this cluster's; copy all the objects of %s into it first", view.Settings.ColdURL)
+	case view.BucketNonce != 0:
+		if err := objstore.Recognize(objects, view.Cluster, view.BucketNonce); err != nil {
+			return err
+		}
 	}
 	return p.prove(objects)
 }
 
-func (p *process) claimBucket(view *cluster.View, objects *bucket.S3, url string, mark func(bucket.Bucket, string) error) error {
+// requireFree creates the bucket if need be, and fails if another cluster uses it or the key lacks a right.
+func (p *process) requireFree(view *cluster.View, objects *bucket.S3, url string) error {
 	if err := objects.Create(); err != nil {
 		return err
 	}
@@ -104,10 +114,7 @@ func (p *process) claimBucket(view *cluster.View, objects *bucket.S3, url string
 	if bucket.MayBeFull(err) && objstore.HoldsBackups(objects, view.Cluster) {
 		err = nil // A backup makes room, or fails by itself.
 	}
-	if err != nil {
-		return err
-	}
-	return mark(objects, view.Cluster)
+	return err
 }
 
 func (p *process) prove(objects *bucket.S3) error {

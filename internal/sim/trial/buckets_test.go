@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -16,6 +17,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket/membucket"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
+	"github.com/veltra-grid/wattshed/internal/storage/objstore"
 )
 
 // bucketFaults are lasting faults that put another bucket behind the cluster, or another cluster in front of the bucket.
@@ -251,4 +253,14 @@ func (s *site) exercise(meters []string, shorten bool, length time.Duration) {
 			h.router.Write(line, time.Nanosecond)
 		})
 	}
+}
+
+// init does what a router does with one request to form the cluster.
+func (s *site) init(h *host, request cluster.InitRequest) (err error) {
+	if view, url := h.node.Agent.View(), request.Settings.ColdURL; url != "" && view.Cluster != "" && !view.Formed() && !view.HasMarked(url) {
+		if request.BucketNonce, err = objstore.Mark(cmp.Or(s.buckets[url], s.cold).Objects, view.Cluster, s.Rand()); err != nil {
+			return err
+		}
+	}
+	return h.node.Agent.Init(request)
 }

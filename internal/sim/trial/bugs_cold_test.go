@@ -19,7 +19,7 @@ var coldBugs = []bug{
 		{"storage/cold/sweep.go", " || !v.settled && !v.tier.signed(o.Writer)", ""},
 	}},
 	{"write to a bucket without the mark", ordinary.under("empty bucket", "busy store"), []edit{
-		{"storage/cold/mark.go", "marked || state == cluster.BucketUnused", "true"},
+		{"storage/cold/mark.go", "return err == nil, err", "return true, nil"},
 	}},
 	{"sweep a bucket that lacks the replacement", ordinary, []edit{
 		{"storage/cold/sweep.go", "replaced := o.Revision > v.unsoundFrom", "replaced := true"},

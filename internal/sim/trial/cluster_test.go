@@ -180,7 +180,7 @@ func (s *site) form(settings cluster.Settings, cuts []string, limit time.Duratio
 	request := cluster.InitRequest{Settings: settings, Stores: len(s.with(cluster.Store)), Cuts: cuts}
 	s.await("forming the cluster", limit, func() error {
 		h := pick(s.World, s.with(cluster.Control)...)
-		return s.ask(h, func() error { return h.node.Agent.Init(request) })
+		return s.ask(h, func() error { return s.init(h, request) })
 	})
 }
 

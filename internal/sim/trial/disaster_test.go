@@ -313,7 +313,7 @@ func (s *site) formBy(plan *backup.Plan, source *sim.Bucket) {
 	for _, request.Restore = range steps {
 		s.await("restoring", deadline.Left(), func() error {
 			request.Restore.Time = s.Now()
-			return s.ask(s.hosts[0], func() error { return s.hosts[0].node.Agent.Init(request) })
+			return s.ask(s.hosts[0], func() error { return s.init(s.hosts[0], request) })
 		})
 	}
 }

@@ -26,6 +26,8 @@ func NewArchive(rt sched.Runtime, b bucket.Bucket) *Archive {
 type Group interface {
 	// ID returns the cluster's id, and the group's folder in a bucket.
 	ID() (cluster, folder string)
+	// BucketNonce is that of the mark of the cluster's own bucket, or 0.
+	BucketNonce() uint64
 	Settings() *cluster.Settings
 	// Time is cluster time. Aged, by which retention is judged, is earlier while the clocks are behind that.
 	Time() int64

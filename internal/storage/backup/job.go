@@ -280,7 +280,7 @@ func (b *Job) isLost(s, copied catalog.Segment) bool {
 		}
 		return l.Verify(s)
 	})
-	if marked, _ := objstore.IsMarked(b.Own.Bucket, b.clusterID); !marked || !errors.Is(outcome, objstore.ErrDamaged) {
+	if objstore.Recognize(b.Own.Bucket, b.clusterID, b.Group.BucketNonce()) != nil || !errors.Is(outcome, objstore.ErrDamaged) {
 		return false
 	}
 	_, err := b.Editor.Propose(catalog.Edit{Kind: catalog.Damaged, Inputs: []string{s.Name}})

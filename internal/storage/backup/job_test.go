@@ -31,6 +31,13 @@ func (r *refusing) Put(name string, data io.Reader, size int64) error {
 	return r.Bucket.Put(name, data, size)
 }
 
+func (r *refusing) PutNew(name string, data []byte) error {
+	if r.text != "" && strings.Contains(name, r.text) {
+		return errors.New("the bucket is full")
+	}
+	return r.Bucket.PutNew(name, data)
+}
+
 func TestAttemptsThatFailAreNoProgressThoughTheOpenWindowGrows(t *testing.T) {
 	for _, refused := range []string{objstore.CopySuffix, objstore.ManifestPrefix} {
 		target := &refusing{membucket.New(), refused}
@@ -137,10 +144,10 @@ func TestAFullBucketFromBeforeTheMarksOfSitesGetsOneWithItsFirstRecord(t *testin
 	target := &refusing{Bucket: membucket.New()}
 	g := backingUpTo(coldtest.New(t, time.Second), target)
 	g.backUpInFormat1(1, 2)
-	if err := target.Delete(sitePrefix + coldtest.ClusterID + "-0"); err != nil {
+	if err := target.Delete(objstore.ClaimName); err != nil {
 		t.Fatal(err)
 	}
-	target.text = sitePrefix
+	target.text = objstore.ClaimName
 	if err := Mark(target, coldtest.ClusterID, 0); err != nil {
 		t.Errorf("no backup begins that could make room: %v", err)
 	}

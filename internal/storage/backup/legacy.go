@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -39,17 +40,35 @@ func madeTooSoon(group timeline.GroupID, m *catalog.Manifest) (from int64, err e
 	return from, fmt.Errorf("an earlier release backed up group %d soon after it was rebuilt, perhaps before it had taken its data back from the cold store", group)
 }
 
-// refuseEarlierBackups takes backups with no record, whose release left no mark of a site, for those of site 0.
-func refuseEarlierBackups(b bucket.Bucket, clusterID, mark string) error {
-	recorded := false
-	err := b.List(clusterID+recordPrefix, func(string, int64) error {
-		recorded = true
+// sitePrefix begins the name of the object by which cluster format 2 said which site backs up to a bucket.
+const sitePrefix = "wattshed-site-"
+
+// claimedEarlier reports whether an earlier release has given the bucket to a site, and fails if it has given it to another.
+// Backups with no record, no claim and no such object are of cluster format 1, and count as those of site 0.
+func claimedEarlier(b bucket.Bucket, clusterID string, site uint64) (claimed bool, err error) {
+	own := fmt.Sprintf("%s%s-%d", sitePrefix, clusterID, site)
+	err = b.List(sitePrefix+clusterID+"-", func(name string, _ int64) error {
+		if claimed = name == own; !claimed {
+			return otherSite(name)
+		}
 		return nil
 	})
-	if err != nil || recorded {
-		return err
+	if err != nil || claimed || site == 0 {
+		return claimed, err
 	}
-	return objstore.Refuse(b, objstore.BackupPrefix+clusterID, fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, mark))
+	marked, err := objstore.Has(b, objstore.BackupPrefix+clusterID)
+	for _, prefix := range []string{objstore.ClaimName, clusterID + recordPrefix} {
+		if marked && err == nil {
+			err = b.List(prefix, func(string, int64) error { return objstore.ErrFound })
+		}
+	}
+	switch {
+	case errors.Is(err, objstore.ErrFound):
+		return false, nil
+	case marked && err == nil:
+		err = fmt.Errorf("%w; give another bucket or prefix or, if they are this one's, create the empty object %s in it", ErrOtherSite, own)
+	}
+	return false, err
 }
 
 // standInFor returns the index of the first of the parts that can take the place of a missing one, or -1. A store of format 1

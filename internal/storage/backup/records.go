@@ -101,9 +101,9 @@ func (b *Job) Record() error {
 		return err
 	}
 	r.Volumes = len(volumes)
-	if b.Group.Receipt().Site == 0 { // MarkBackup may have had no room.
-		if err := putMark(b.to.Bucket, siteMark(b.clusterID, 0), siteText); err != nil {
-			return b.makeRoom(fmt.Errorf("%w: %w", objstore.ErrNotPut, err))
+	if b.Group.Receipt().Site == 0 { // Mark may have had no room.
+		if err := claim(b.to.Bucket, b.clusterID, 0); err != nil {
+			return b.makeRoom(err)
 		}
 	}
 	return b.makeRoom(b.put(name, r.Encode()))

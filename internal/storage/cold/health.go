@@ -46,7 +46,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 	switch {
 	case h.WrongBucket():
 		add("wrong_bucket", "Nothing goes cold and cold reads fail, since %v. Put the right bucket back. If it is lost for good, "+
-			"create that object to go on with this one.", h.reaching)
+			"put an empty object of that name to go on with this one.", h.reaching)
 	case (h.writing != nil || h.Refused) && h.reaching == nil:
 		add("cold_store_failing", "The cold store refuses writes, so nothing goes cold. It may be full; the stores' logs have its answer.")
 	}
@@ -63,7 +63,7 @@ func (h Health) Problems() (problems []cluster.Problem) {
 			"borrows is not deleted until a day after it has stopped, or has copied it.")
 	}
 	if h.purging != nil {
-		add("versions_kept", "The bucket keeps versions of expired data: %v", h.purging)
+		add("versions_kept", "The bucket may keep versions of expired data: %v", h.purging)
 	}
 	return problems
 }

@@ -21,6 +21,8 @@ type Group interface {
 	ID() (cluster, folder string)
 	// Bucket is what the cluster knows of its bucket.
 	Bucket() cluster.BucketState
+	// BucketNonce is that of the bucket's mark, or 0 if control has recorded none.
+	BucketNonce() uint64
 	// AwaitedFrom is the first time for which lost points may still be salvaged; math.MaxInt64 if there is none.
 	AwaitedFrom() int64
 	Settings() *cluster.Settings

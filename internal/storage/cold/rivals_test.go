@@ -200,7 +200,7 @@ func unsigned(r *coldtest.Rig) {
 	if err != nil {
 		r.T.Fatal(err)
 	}
-	r.Applied, r.Objects, r.BucketState = &old, renamed, cluster.BucketUnknown
+	r.Applied, r.Objects, r.BucketState, r.Nonce = &old, renamed, cluster.BucketUnknown, 0
 }
 
 func TestAnUpgradedClusterMarksOnlyTheBucketWithItsObjects(t *testing.T) {

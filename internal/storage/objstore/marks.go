@@ -2,6 +2,7 @@ package objstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 	"strings"
@@ -9,11 +10,12 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
 )
 
-// A bucket carries a mark with the id of its cluster. What is handed to another bucket is gone once the right
-// one is back, so nothing is written where the mark is missing.
+// A bucket carries a mark with the id of its cluster. It is written once, and control records its nonce. What is handed to another bucket
+// is gone once the right one is back, so nothing is written where the mark is missing.
 
 const (
 	MarkPrefix = "wattshed-cluster-"
+	nonceLabel = "nonce "
 	markText   = "This bucket holds the cold tier of the Wattshed cluster whose id is in this object's name.\n"
 	// A backup has a mark of another name. The cluster must never take it for its own bucket, or it would sweep it.
 	BackupPrefix = "wattshed-backup-"
@@ -33,12 +35,38 @@ var (
 	clusterFolder = regexp.MustCompile(`^([0-9a-f]{16})/[0-9]+/[^/]+$`)
 )
 
-// Mark makes a bucket the cluster's own.
-func Mark(b bucket.Bucket, clusterID string) error {
+// Mark makes a bucket the cluster's own, and returns the nonce by which to know it. That is the given one, unless the cluster has
+// marked this bucket before.
+func Mark(b bucket.Bucket, clusterID string, nonce uint64) (uint64, error) {
 	if err := Refuse(b, BackupPrefix+clusterID, ErrBackup); err != nil {
-		return err
+		return 0, err
 	}
-	return b.Put(MarkPrefix+clusterID, strings.NewReader(markText), int64(len(markText)))
+	claim, err := Claim{Cluster: clusterID, Nonce: nonce | 1}.Stake(b)
+	if err != nil {
+		return 0, err
+	}
+	text := nonceLine(claim.Nonce) + markText
+	return claim.Nonce, b.Put(MarkPrefix+clusterID, strings.NewReader(text), int64(len(text)))
+}
+
+func nonceLine(nonce uint64) string { return fmt.Sprintf("%s%016x\n", nonceLabel, nonce) }
+
+// Recognize returns an ErrWrongBucket unless the bucket has the cluster's mark. If both that and the caller have a nonce, they must
+// be the same. A mark that an operator or an earlier release made has none.
+func Recognize(b bucket.Bucket, clusterID string, nonce uint64) error {
+	name, want := MarkPrefix+clusterID, nonceLine(nonce)
+	line := make([]byte, len(want))
+	for range 2 { // One read may be garbled.
+		switch err := b.ReadAt(name, line, 0); {
+		case errors.Is(err, bucket.ErrNotFound):
+			return fmt.Errorf("%w: it lacks the object %s", ErrWrongBucket, name)
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			return nil
+		case err != nil || nonce == 0 || string(line) == want || !strings.HasPrefix(string(line), nonceLabel):
+			return err
+		}
+	}
+	return fmt.Errorf("%w: its object %s is not the one that the cluster has recorded", ErrWrongBucket, name)
 }
 
 // Refuse returns refusal if the bucket has a mark.

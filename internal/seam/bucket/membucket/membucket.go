@@ -73,3 +73,14 @@ func (b *Bucket) List(prefix string, visit func(name string, size int64) error) 
 	}
 	return nil
 }
+
+// PutNew stores a copy of the data, unless the name is taken.
+func (b *Bucket) PutNew(name string, data []byte) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if _, taken := b.objects[name]; taken {
+		return fmt.Errorf("put %s: %w", name, bucket.ErrExists)
+	}
+	b.objects[name] = slices.Clone(data)
+	return nil
+}

@@ -38,6 +38,7 @@ func (l *Leader) Format() cluster.Format { return cmp.Or(l.ClusterFormat, cluste
 
 func (l *Leader) Bucket() cluster.BucketState { return l.BucketState }
 
+func (l *Leader) BucketNonce() uint64         { return l.Nonce }
 func (l *Leader) Settings() *cluster.Settings { return &l.Config }
 
 func (l *Leader) Aged() int64 { return l.Clock + min(0, l.Ahead) }
@@ -106,6 +107,10 @@ func (l *Leader) Put(name string, data io.Reader, size int64) error {
 		return errors.New("the bucket is full")
 	}
 	return errors.Join(l.Before("put"), l.Objects.Put(name, data, size))
+}
+
+func (l *Leader) PutNew(name string, data []byte) error {
+	return errors.Join(l.Before("put"), l.Objects.PutNew(name, data))
 }
 
 func (l *Leader) ReadAt(name string, p []byte, off int64) error {

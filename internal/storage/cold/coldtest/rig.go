@@ -37,6 +37,7 @@ type Rig struct {
 	QuietFrom      int64
 	Meters         int
 	Commits        int
+	Nonce          uint64
 	BucketState    cluster.BucketState
 	Rebuilt        int64
 	ClusterFormat  cluster.Format // the newest, if it is 0
@@ -55,7 +56,8 @@ func New(t *testing.T, unit time.Duration) *Rig {
 		T: t, Rng: rand.New(rand.NewPCG(1, 2)), Config: s, Objects: membucket.New(), Applied: &catalog.Catalog{},
 		Clock: Origin, Interval: int64(3 * unit), QuietFrom: math.MaxInt64, Meters: 3, Awaited: math.MaxInt64, BucketState: cluster.BucketMarked,
 	}
-	if err := objstore.Mark(r.Objects, ClusterID); err != nil {
+	var err error
+	if r.Nonce, err = objstore.Mark(r.Objects, ClusterID, 7); err != nil {
 		t.Fatal(err)
 	}
 	return r
