@@ -15,5 +15,4 @@
 **Both zeros in one window.** The minimum was -0 and the maximum 0, where Prometheus gives whichever came first. The router now keeps the first where it folds points itself, which it does for cells of under a minute unless it pools meters.
 The API also spelt the value `-0.0`, and now has Prometheus's `-0`. `TestTheExtremeOfAShortWindowIsTheFirstOfTwoZeros` and `TestNegativeZeroIsSpeltAsPrometheusSpellsIt` fail without these fixes.
 
-**Still open** where the stores reduce the cells, as `test/known/promql-orders-the-two-zeros.py` shows: a summary keeps no order. The two are equal as numbers.
-Reading the points again whenever an extreme is zero was considered and not built. Any meter that exports power and rests at 0 would cause it, and a query that fits its limits as summaries could then fail.
+Longer windows and extremes over meters were mended later: see [the two zeros](promql-orders-the-two-zeros.md).

@@ -25,6 +25,8 @@ const (
 const (
 	// Missing stands for a field that a point does not have.
 	Missing Value = 1<<64 - 1
+	// Zero and NegativeZero are the only two Values that are the same number.
+	Zero, NegativeZero Value = decimalTag, 1 << 63
 
 	decimalTag   = 0x7ff8 << 48
 	mantissaBits = 47
@@ -83,3 +85,6 @@ func (v Value) Float() float64 {
 	}
 	return math.Float64frombits(uint64(v))
 }
+
+// IsZero reports whether v is 0 or -0.
+func (v Value) IsZero() bool { return v == Zero || v == NegativeZero }

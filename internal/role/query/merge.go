@@ -14,6 +14,7 @@ type merger struct {
 	streams   streamHeap
 	steps     *steps
 	sum       *tally
+	zeros     *firstZeros // nil unless the query is for Parts
 	part, out Rows
 }
 
@@ -36,8 +37,8 @@ func (h streamHeap) Less(i, j int) bool {
 		len(a.rows.Values)-len(b.rows.Values)) < 0
 }
 
-func merge(streams []*stream, s *steps, fields int) cursor {
-	m := &merger{streams: make(streamHeap, 0, len(streams)), steps: s, sum: newTally(fields)}
+func merge(streams []*stream, s *steps, fields int, zeros *firstZeros) cursor {
+	m := &merger{streams: make(streamHeap, 0, len(streams)), steps: s, sum: newTally(fields), zeros: zeros}
 	return func() (*Rows, error) {
 		for ; len(streams) > 0; streams = streams[1:] {
 			if s := streams[0]; s.more() {
@@ -97,18 +98,23 @@ func (m *merger) fold(top *stream) (_ *Rows, err error) {
 	start, end := m.steps.span(top.time())
 	m.out.copyRow(top.rows, top.at)
 	top.at++
+	firstGroup := top.group
 	overlaps := func() bool { return top != nil && top.time() < end && bytes.Equal(top.rows.Meter, m.out.Meter) }
 	top, err = m.first()
 	if !overlaps() {
 		return &m.out, err
 	}
 	m.sum.add(&m.out, 0, 1)
+	m.zeros.begin(start)
+	m.zeros.add(firstGroup, &m.out, 0, 1)
 	m.out.reset(m.out.Meter, len(m.sum.Fields))
 	for overlaps() {
 		m.out.mixed = m.out.mixed || top.rows.Raw()
+		m.zeros.add(top.group, top.rows, top.at, top.rows.reach(top.at, end))
 		top.addBefore(end, m.sum)
 		top, err = m.first()
 	}
 	m.sum.moveTo(&m.out, start)
+	m.zeros.setExtremes(&m.out)
 	return &m.out, err
 }

@@ -72,8 +72,6 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 	case !view.Formed():
 		return nil, rpc.Errorf(rpc.Unavailable, "the cluster has not been formed, or this router has not joined it yet")
 	}
-	// An older store would ignore the request for parts.
-	q.Parts = q.Parts && view.Format >= cluster.Format2
 	known, deadline := edgesOf(view), sched.After(r.rt, cmp.Or(q.Timeout, DefaultTimeout))
 	grain := coldGrain(op, &view.Settings)
 	large := false
@@ -86,7 +84,7 @@ func (r *Reader) open(ctx context.Context, q Query, op operation, g Grouping) (*
 		a.begin()
 		a.calls.cold = a.From < known.cold
 		a.steps.width, a.steps.edged = int64(view.Settings.ColdBucket), q.Parts
-		streams, err := a.start(request{op: op, sel: q.Selector, large: large}, g, q.Wanted)
+		streams, err := a.start(request{op: op, sel: q.Selector, large: large, watchZeros: g.WatchZeros}, g, q.Wanted)
 		if err == nil && a.cost.flags&flagShifted == 0 {
 			a.coldBelow = known.cold
 			for _, s := range streams {
@@ -228,7 +226,11 @@ func (a *Answer) combine(op operation, streams []*stream) error {
 	if op == opSumOverall {
 		a.rows = sumOverall(inTurn(streams), &a.steps, fields, func() error { return a.Reserve(stepBytes(fields)) })
 	} else {
-		a.rows = merge(streams, &a.steps, fields)
+		var zeros *firstZeros
+		if op == opReadings && a.sel.Parts {
+			zeros = &firstZeros{partitions: a.partitions, fields: make([][]groupZero, fields)}
+		}
+		a.rows = merge(streams, &a.steps, fields, zeros)
 	}
 	return nil
 }

@@ -83,6 +83,8 @@ type Grouping struct {
 	// Lag, if set, lets a Step cut cold buckets. Each counts whole in the step that holds its start plus
 	// Lag, which must be less than a bucket.
 	Lag time.Duration
+	// WatchZeros makes the stores look out for -0, for Answer.MayHoldNegativeZero.
+	WatchZeros bool
 }
 
 // Readings returns each chosen point, as a raw row or counted in one cold summary.

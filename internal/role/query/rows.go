@@ -24,6 +24,15 @@ type cursor func() (*Rows, error)
 // Raw reports whether the rows are points rather than summaries.
 func (r *Rows) Raw() bool { return len(r.Values) > 0 }
 
+// hasNegativeZero reports whether a value, or the maximum of a summary, is -0.
+func (r *Rows) hasNegativeZero() bool {
+	has := func(values []point.Value) bool { return slices.Contains(values, point.NegativeZero) }
+	if r.Raw() {
+		return slices.ContainsFunc(r.Values, has)
+	}
+	return slices.ContainsFunc(r.Fields, func(f point.FieldSummaries) bool { return has(f.Max) })
+}
+
 // setSeries makes r share the points of s.
 func (r *Rows) setSeries(s *point.Series, skip point.FieldSet) {
 	r.Meter, r.Times, r.Values = s.Meter, s.Times, kept(r.Values, s.Values, skip)

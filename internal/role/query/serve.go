@@ -178,6 +178,10 @@ func (p *pager) sumInOrder(fields int) cursor {
 
 // countSums notes that the page has taken the points of the sums, and returns their steps.
 func (p *pager) countSums(sums *block.Sums) []*block.Step {
+	if p.req.watchZeros {
+		// The totals that files keep do not show a -0 between their extremes.
+		p.flags |= flagNegativeZero
+	}
 	steps := sums.Steps()
 	for _, step := range steps {
 		p.flags, p.scanned = p.flags|flagHot, p.scanned+step.Count
@@ -208,6 +212,9 @@ func (p *pager) nextRows() (*Rows, error) {
 		p.flags |= flagCold
 	}
 	p.count(p.run.view(tier.rows, from, to))
+	if p.req.watchZeros && p.run.hasNegativeZero() {
+		p.flags |= flagNegativeZero
+	}
 	// Any run of cold rows may have waited for the bucket.
 	if p.work >= p.pauseAt || tier == &p.tiers.cold {
 		if err := p.pause(); err != nil {

@@ -61,9 +61,10 @@ func (t *tiers) openCold(src Source, req *request, sel point.Selector, await fun
 	default:
 		// Steps of whole buckets add up the parts anyway.
 		cold.Parts = sel.Parts || req.op.stepped() && req.steps.lag == 0
-		t.cold.source = t.summaries(src.ColdSummaries(cold))
-		if sel.Parts {
-			t.cold.source = t.stampParts(t.cold.source)
+		if stored := src.ColdSummaries(cold); sel.Parts {
+			t.cold.source = t.stampParts(t.summaries(block.WholeRests(stored)))
+		} else {
+			t.cold.source = t.summaries(stored)
 		}
 		await(func() { t.cold.more() })
 		if req.op == opLastOfSteps && t.cold.more() {

@@ -71,17 +71,20 @@ type request struct {
 	inOrder bool
 	// large is set if the answer is large. Otherwise a page ends early.
 	large bool
+	// watchZeros asks for flagNegativeZero.
+	watchZeros bool
 }
 
 // The flags of a page.
 const (
 	flagHot = 1 << iota // it read the hot tier
 	flagCold
-	flagShifted // the group's tiers no longer allow an exact answer for the range, and the page has no rows
-	flagInOrder // it is a sum over meters that could not be made in any order
-	flagLarge   // it is a sum that a small page cannot make, and has no rows
-	flagParts   // the request is for the parts of cold buckets
-	flagWhole   // it was, and the page has a bucket that was not stored in parts
+	flagShifted      // the group's tiers no longer allow an exact answer for the range, and the page has no rows
+	flagInOrder      // it is a sum over meters that could not be made in any order
+	flagLarge        // it is a sum that a small page cannot make, and has no rows
+	flagParts        // the request is for the parts of cold buckets
+	flagWhole        // it was, and the page has a bucket that was not stored in parts
+	flagNegativeZero // the request asks whether a value is -0, or the page may have added one up
 )
 
 // page is a store's answer to a request.
@@ -144,6 +147,9 @@ func (r *request) encode() []byte {
 	if r.sel.Parts {
 		flags |= flagParts
 	}
+	if r.watchZeros {
+		flags |= flagNegativeZero
+	}
 	out := appendInts(make([]byte, 0, 256), int64(r.op), int64(r.pageBytes), flags, int64(r.sel.Skip), r.sel.From, r.sel.To, r.resume.time)
 	out = appendText(appendText(appendText(out, r.resume.meter), r.sel.Keys.Start), r.sel.Keys.End)
 	out = appendInts(out, int64(len(r.sel.Meters)))
@@ -178,7 +184,7 @@ func decodeRequest(body []byte) (*request, error) {
 		return nil, errMalformed
 	}
 	r.sel.Newest, r.sel.Parts = r.op == opNewest, flags&flagParts != 0
-	r.steps.parts = r.sel.Parts
+	r.steps.parts, r.watchZeros = r.sel.Parts, flags&flagNegativeZero != 0
 	return r, nil
 }
 

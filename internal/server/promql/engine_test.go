@@ -207,7 +207,8 @@ func TestAnAnswerOverSummariesIsExactOrWarnsOrIsRefused(t *testing.T) {
 	const meanText = "cold data is shown as the mean of each 1m bucket, which hides dips and peaks; " +
 		"min_over_time, max_over_time, avg_over_time, sum_over_time and count_over_time of whole buckets are exact"
 	const means, both = "answered [" + meanText + "]", "answered [" + edgesWarning + " " + meanText + "]"
-	engine, _ := halfCold()
+	engine, c := halfCold()
+	c.SetTiers(querytest.Tiers{ColdBelow: hour / 2, Unparted: true})
 	for expr, want := range map[string]string{
 		`voltage`: means, `sum(load) * 1000`: means, `avg by (meter) (-load)`: means, `sum(load) / count(load)`: means,
 		`last_over_time(load[2m])`: means, `avg_over_time(load[5m:1m])`: means, `count(voltage) > 2`: means,

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/query/querytest"
@@ -135,7 +134,7 @@ func TestAnAnswerThatChangesOnceItIsColdWarnsOrIsRefused(t *testing.T) {
 				r.Expr = fmt.Sprintf(form, selector)
 				var hot map[string]float64
 				for _, coldBelow := range []int64{0, 600e9, 660e9, hour} {
-					cluster.SetTiers(querytest.Tiers{ColdBelow: coldBelow})
+					cluster.SetTiers(querytest.Tiers{ColdBelow: coldBelow, Unparted: true})
 					_ = engine.Evaluate(t.Context(), r, func(result parser.Value, notes Notes) {
 						if got := samplesOf(result); coldBelow == 0 {
 							hot = got
@@ -174,7 +173,6 @@ func onEdges() (points []querytest.Point) {
 
 func TestAPointOnABucketsEdgeStaysInItsWindowOnceItIsCold(t *testing.T) {
 	c := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9), onEdges())
-	c.Current.Format = cluster.Format2
 	engine := NewEngine(query.NewReader(sched.Real{}, c))
 	evaluate := func(r Request, tiers querytest.Tiers) (samples map[string]float64, warnings []string) {
 		c.SetTiers(tiers)
@@ -217,7 +215,6 @@ func TestAPointOnABucketsEdgeKeepsItsBitsOnceItIsCold(t *testing.T) {
 		points = append(points, querytest.Point{Meter: "007", Time: int64(i+1) * 60e9, Values: querytest.Values(v, math.Copysign(math.MaxFloat64, v), 1)})
 	}
 	c := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters), points)
-	c.Current.Format = cluster.Format2
 	engine := NewEngine(query.NewReader(sched.Real{}, c))
 	for _, expr := range []string{
 		`voltage`, `load`, `1 / voltage`, `min(voltage)`, `sum(voltage)`, `last_over_time(voltage[1m])`, `quantile_over_time(1, voltage[1m])`,

@@ -76,6 +76,8 @@ func (f *fold) result() prom.Series {
 		switch {
 		case s.count == 0:
 			figure = math.Float64frombits(value.StaleNaN)
+		case f.op == parser.MIN || f.op == parser.MAX:
+			figure = s.value // Adding 0 would turn -0 into 0.
 		case f.op == parser.COUNT:
 			figure = float64(s.count)
 		case f.op == parser.AVG && math.IsInf(figure, 0):

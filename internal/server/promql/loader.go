@@ -46,6 +46,7 @@ type loader struct {
 	answer *query.Answer
 	// reduced is set if the answer's rows are cells, and not points and cold buckets.
 	reduced bool
+	zeros   zeroCells
 	// atStart and atEnd are set once a window's edge has been the first or last millisecond of a cold bucket with points.
 	atStart, atEnd bool
 	// meanAt holds, for each field of the current meter, the evaluation that will show a bucket's mean unless a point
@@ -112,8 +113,9 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 	if err := l.open(ctx, query.Query{Selector: place}); err != nil {
 		return err
 	}
-	defer l.answer.Close()
-	if err := l.addAnswer(place); err != nil {
+	err := l.addAnswer(place)
+	l.answer.Close()
+	if err != nil {
 		return err
 	}
 	if l.reduced && l.answer.ReadCold() && !l.settings.KeepRaw {
@@ -125,7 +127,7 @@ func (l *loader) loadPlace(ctx context.Context, place point.Selector) error {
 		addOnce(&l.notes.Warnings, edgesWarning)
 	}
 	l.notes.add(l.answer)
-	return nil
+	return l.settleZeros(ctx, place)
 }
 
 // open lets the stores reduce wide cells. A summary cannot stand for a cell's last point, nor for a part of its bucket, and raw
@@ -134,6 +136,7 @@ func (l *loader) open(ctx context.Context, q query.Query) (err error) {
 	pooled := l.pooled && l.choice.exact && len(l.choice.fields) == 1 &&
 		(l.grid.last-l.grid.first+l.grid.reach)/l.cellWidth <= maxPooledCells
 	cells := query.Grouping{Step: time.Duration(l.cellWidth * millisecond), Origin: after(l.cellEnd(0)), ByMeter: !pooled}
+	cells.WatchZeros, l.zeros = l.statistic == query.Max, zeroCells{pooled: pooled}
 	if l.need == needFigures && !l.settings.KeepRaw && l.cellsAreWholeBuckets() {
 		cells.Lag = l.settings.ColdBucket - time.Millisecond
 	}
@@ -249,6 +252,9 @@ func (l *loader) addRows(rows *query.Rows, field int) error {
 		t, value, count := l.sample(rows, field, i)
 		if count == 0 {
 			continue
+		}
+		if value == 0 && l.reduced && (l.statistic == query.Min || l.statistic == query.Max) {
+			l.noteZero(cellID{string(rows.Meter), field, t}, series, rows.Fields[field].Min[i])
 		}
 		if l.statistic == query.Sum && l.sumsMeans {
 			if l.magnitude += math.Abs(value); !(l.magnitude <= math.MaxFloat64) {

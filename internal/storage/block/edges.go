@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,14 @@ const (
 	Rest              // those after the start
 )
 
+// A summary's extremes put -0 below 0, so that they do not depend on order, but PromQL wants the zero that came first. Where
+// the two differ, a Rest is stored as pieces in order of time, cut so that each field's first zero shows in one. All
+// pieces but the last are numbered from firstPiece on. Each field causes one cut at most.
+const (
+	firstPiece Part = Rest + 1
+	lastPiece  Part = 1000
+)
+
 // PartAt returns the start of the bucket whose summary is stored at a time, and the part that it holds.
 func PartAt(t int64) (start int64, _ Part) {
 	start = point.AlignDown(t, int64(time.Millisecond))
@@ -33,45 +42,81 @@ func partOf(t int64) Part {
 	return part
 }
 
-// WholeBuckets adds up the parts of each bucket, which must be in one piece. Closing the result closes the source.
+// WholeBuckets adds up the parts of each bucket, which the source must yield together. Closing the result closes the source.
 func WholeBuckets(source point.Cursor[point.Summaries]) point.Cursor[point.Summaries] {
-	return &wholeBuckets{Cursor: source}
+	return &joinedParts{Cursor: source, into: Whole}
 }
 
-type wholeBuckets struct {
+// WholeRests is WholeBuckets, but adds up only the pieces of each Rest. An extreme that is zero is then the first zero.
+func WholeRests(source point.Cursor[point.Summaries]) point.Cursor[point.Summaries] {
+	return &joinedParts{Cursor: source, into: Rest}
+}
+
+type joinedParts struct {
 	point.Cursor[point.Summaries]
-	out point.Summaries
+	into Part
+	out  point.Summaries
+}
+
+// joinsNext reports whether row i and the next are added up into one.
+func (j *joinedParts) joinsNext(times []int64, i int) bool {
+	return i+1 < len(times) && times[i+1]-times[i] < int64(lastPiece) && (j.into == Whole || partOf(times[i]) != Edge)
 }
 
 // Next implements point.Cursor.
-func (w *wholeBuckets) Next() (*point.Summaries, error) {
-	in, err := w.Cursor.Next()
-	if in == nil || in.Times[0] == point.Milestone {
+func (j *joinedParts) Next() (*point.Summaries, error) {
+	in, err := j.Cursor.Next()
+	if in == nil || in.Times[0] == point.Milestone ||
+		j.into == Rest && !slices.ContainsFunc(in.Times, func(t int64) bool { return partOf(t) > Rest }) {
 		return in, err
 	}
-	out, shape := &w.out, summariesShape{}
+	out, shape := &j.out, summariesShape{}
 	shape.reset(out, in.Meter, 0, len(in.Fields))
-	paired := func(i int) bool { return i+1 < len(in.Times) && in.Times[i+1]-in.Times[i] == int64(Rest-Edge) }
 	for from, to := 0, 0; to < len(in.Times); from = to {
-		for to < len(in.Times) && !paired(to) {
+		for to < len(in.Times) && !j.joinsNext(in.Times, to) {
 			to++
 		}
 		if to > from {
 			shape.extend(out, in, from, to)
 			continue
 		}
-		to += 2
-		out.Times, out.Counts = append(out.Times, in.Times[from]), append(out.Counts, in.Counts[from]+in.Counts[from+1])
-		for f := range in.Fields {
-			var total Total
-			total.AddSummaries(&in.Fields[f], from, to)
-			total.AppendTo(&out.Fields[f])
+		for to++; j.joinsNext(in.Times, to-1); {
+			to++
 		}
+		j.appendSum(in, from, to)
 	}
 	for i, t := range out.Times {
-		out.Times[i], _ = PartAt(t)
+		start, part := PartAt(t)
+		out.Times[i] = start + int64(min(part, j.into))
 	}
 	return out, err
+}
+
+// appendSum appends one row for those from index from up to to.
+func (j *joinedParts) appendSum(in *point.Summaries, from, to int) {
+	var count int64
+	for _, n := range in.Counts[from:to] {
+		count += n
+	}
+	row := len(j.out.Times)
+	j.out.Times, j.out.Counts = append(j.out.Times, in.Times[from]), append(j.out.Counts, count)
+	for f := range in.Fields {
+		var total Total
+		parts, sum := &in.Fields[f], &j.out.Fields[f]
+		total.AddSummaries(parts, from, to)
+		total.AppendTo(sum)
+		if j.into == Rest {
+			sum.Min[row], sum.Max[row] = firstEqual(parts.Min[from:to], sum.Min[row]), firstEqual(parts.Max[from:to], sum.Max[row])
+		}
+	}
+}
+
+// firstEqual returns the first of the values that is the same number as v, or else v.
+func firstEqual(values []point.Value, v point.Value) point.Value {
+	if i := slices.IndexFunc(values, func(other point.Value) bool { return other.Float() == v.Float() }); i >= 0 {
+		return values[i]
+	}
+	return v
 }
 
 // Edges and rests are each regular, but not in turn. So a chunk with rows of several parts is coded as two.
@@ -133,7 +178,10 @@ func (shape summariesShape) decode(c *column.Codec, s *point.Summaries, chunk []
 	return nil
 }
 
-func (summariesShape) leads(t int64) bool { return partOf(t) == Edge }
+func (summariesShape) leads(t int64) bool {
+	part := partOf(t)
+	return part == Edge || firstPiece <= part && part < lastPiece
+}
 
 func (summariesShape) versionOf(chunk record) uint16 {
 	if _, halved := column.CutHalvedHead(chunk.body); halved || partOf(chunk.key.time) != Whole {

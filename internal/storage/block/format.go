@@ -17,8 +17,9 @@ import (
 
 const (
 	magic = "WSBK"
-	// Version 1 has no totals and no packed chunks, and is read as it is. Only a file with parts of buckets needs version 3.
-	plainVersion, partedVersion = 2, 3
+	// Version 1 has no totals and no packed chunks, and is read as it is. Only a file with parts of buckets needs version 4.
+	// Version 3 differs from that only in that no Rest is cut into pieces.
+	plainVersion, partedVersion = 2, 4
 
 	checksumBytes = 4
 	// trailerBytes is the footer's length, the version and the magic.

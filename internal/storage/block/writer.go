@@ -78,7 +78,8 @@ const longChunk = 160
 func (w *Writer[T]) room(held, coming []int64) int {
 	coming = coming[:min(len(coming), column.MaxRows-len(held))]
 	if len(coming) > 0 && len(held)+len(coming) == column.MaxRows && w.shape.leads(coming[len(coming)-1]) {
-		coming = coming[:len(coming)-1]
+		start, _ := PartAt(coming[len(coming)-1])
+		coming = coming[:sort.Search(len(coming), func(i int) bool { return coming[i] >= start })]
 	}
 	short := longChunk - len(held)
 	if short >= len(coming) {

@@ -1,0 +1,38 @@
+# PromQL put -0 below 0, where Prometheus keeps the first
+
+**How it showed.** Of a window with both zeros, `min_over_time` gave -0 and `max_over_time` 0. Prometheus compares with `<`, so the first stays: by time within a series, and by series in `min` and `max`. The sign shows in `1 / x`.
+
+**Cause.** A summary's extremes use a total order, so that stores can add points in any order and `/v1` gets the same bits from either tier. PromQL took those extremes as they were.
+A test that compares bits with Prometheus's engine on plain samples found two more causes. `min(voltage)` never gave -0 at all, because the fold added its rounding error, 0, to an extreme. And the router joined two groups' halves of one cold bucket by the total order.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Make every summary keep the first zero | Rejected. A sum over meters has no order, so `/v1/aggregate` would change its bits when data goes cold |
+| Have the stores keep the first zero for PromQL | Not enough. A meter may leave a group and come back within one step, and a pooled window's zero is that of the lowest meter, which no cell of time knows |
+| Read the points again whenever an extreme is zero | Rejected before: every meter that exports power and rests at 0 would pay |
+| Read again only where a -0 was seen | Chosen for reduced cells. A minimum shows a -0 by itself. A maximum may hide one, so the request asks the stores to look out for it |
+| A bit for each field in a summary's time, or a third kind of zero among the values | Rejected for cold data. The first has room for 19 fields, and the second would reach every reader of a value |
+| Cut a bucket's summary where one zero would displace the other | Chosen. `/v1` adds the pieces by the total order and PromQL in order of time, so each gets its own answer from the same rows. This is version 4 of the block format |
+
+For an extreme over meters, the second read goes through them in order of id, and stops once each cell with a zero has had one. Those zeros go to the engine as a few series in front of the pooled one, where they win ties and change nothing else.
+
+## Cost
+
+`BenchmarkExtremesOfZero`: 800 meters for an hour, a third of the values zero, three runs each on two shared cores.
+
+| Query | Zeros | Before | After |
+|---|---|---|---|
+| `max_over_time` | Only 0 | 6.1 to 6.4 ms | 6.3 to 8.1 ms, with no second read |
+| `max_over_time` | Both, in every window | 12 to 15 ms | 36 to 48 ms |
+| `max(max_over_time)` | Only 0 | 3.1 to 3.6 ms | 3.9 to 5.5 ms. A file's totals do not show a hidden -0, so one page is read again |
+| `max(max_over_time)` | Both | 15 to 16 ms | 21 to 22 ms |
+
+Summarizing took 14.6 to 16.9 ns a point, and takes 16.2 to 20.4. The worst case is a fleet whose extreme is zero in only a few meters with high ids: the second read then passes all the points before them.
+
+## What remains
+
+A bucket that went cold under an earlier format has lost the order for good. So has one in which the meter left a group and came back, since that group's summary covers both stays. Where several groups share a bucket, their order comes from the timeline, which is only coarse for folded schemes. In all three cases the answer is a zero that was in the window.
+
+**Tests.** `TestAnExtremeOfZeroHasTheSignThatPrometheusGivesIt` fails without each of the second read, its series, the cut, the fold's fix and the order of groups. `TestMetersThatRestAtAPlainZeroAreReadOnce` and `TestStoredBucketsKeepBothTheirOrderedExtremesAndTheirFirstZeros` hold the rest.
