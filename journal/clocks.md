@@ -1,5 +1,7 @@
 # Believing a clock slowly
 
+Cluster time no longer follows a large jump after an hour: see [wrong-clocks.md](wrong-clocks.md).
+
 ## The problem
 
 Cluster time was the highest time that a majority of control's clocks had reached, and it never fell. Two clocks that were a day ahead for 6 s made
