@@ -32,7 +32,7 @@ mtype = {
 	NEWCOMER_FENCES,     /* a new member may fence at once */
 	EARLY_REPORT,        /* a member vouches for a new one before it holds the revision that added it */
 	LEAVER_VOUCHES,      /* a member that was leaving before the new one was added vouches for it */
-	NO_INHERITANCE       /* WitnessFrom is the voucher's promise alone */
+	NO_INHERITANCE       /* FencesFrom is the voucher's promise alone */
 };
 
 #ifndef FOUNDERS
@@ -106,7 +106,7 @@ inline store(s) {
 	fi
 }
 
-/* Control gives a new member its WitnessFrom. The member that it replaces may vouch for it too. */
+/* Control gives a new member its FencesFrom. The member that it replaces may vouch for it too. */
 inline admit(s) {
 	if
 	:: (addedAt[s] != NEVER && witnessFrom[s] == NEVER && witnessFrom[reportFrom] != NEVER &&

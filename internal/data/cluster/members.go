@@ -101,9 +101,9 @@ type Member struct {
 	Boot uint64 `json:",omitempty"`
 	// Inherits is set by a recovery: the replica, or the copy set aside, on the same disk whose log this one takes over.
 	Inherits uint64 `json:",omitempty"`
-	// WitnessFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
+	// FencesFrom is the lowest threshold that this member may fence. It is timeline.Open for a new member
 	// until control knows a bound on all that the earlier members pledged.
-	WitnessFrom int64
+	FencesFrom int64 `json:"WitnessFrom"`
 }
 
 // Name returns what messages call the group.

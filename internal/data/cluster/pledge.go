@@ -7,7 +7,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// Pledges keep writes going while control is away. Control may end a partition only with a fence from ANY ONE
+// Pledges keep writes going while control is away. Control may end a partition only with a fence from SOME
 // staying member of its group, and a store never fences below what it has pledged. So whoever holds pledges
 // from ALL those members knows that the group's partitions do not end below the lowest of them.
 
@@ -27,20 +27,25 @@ type Pledge struct {
 	Fences   []Fence `json:",omitempty"`
 }
 
-// PledgeAnswer is a store's answer to a node that asks for its pledge.
+// PledgeAnswer is a store's answer to a node that asks for its pledge. It has no Disk while the store may have forgotten a fence.
 type PledgeAnswer struct {
 	Pledge
 	// Horizon is control's, in the store's view. It shows an asker that has lost touch with control who has not.
 	Horizon int64 `json:",omitempty"`
-	// Confirmed is set by a store that knows its disk to be no old copy.
-	Confirmed bool `json:",omitempty"`
 }
 
-// FenceRequest asks the store on a disk for a fence. The reply is its Pledge, which lists the fence if it
-// was given.
+// FenceRequest asks the store on a disk for a fence.
 type FenceRequest struct {
 	Disk  uint64
 	Fence Fence
+	Peers []uint64 // the disks of the group's other staying members
+}
+
+// FenceAnswer is the store's pledge, which lists the fence if it was given.
+type FenceAnswer struct {
+	Pledge
+	// Alone is set if the fence holds even if this store forgets it. Otherwise control needs it from a second store.
+	Alone bool
 }
 
 // Lists reports whether the pledge holds a fence.

@@ -26,7 +26,8 @@ type Report struct {
 	Problems      []Problem // for the cluster's status
 	Aside         []AsideReport
 	Uptime        time.Duration // of its process
-	Witness       bool          // it is a router whose view a working control has confirmed, in this process or an earlier one
+	// NotedScheme is the newest scheme that the cold store knew of when the node started, or 0. Only a store with the control role asks.
+	NotedScheme timeline.Version
 	// Forgetful is set by a store that leads a group of which the cold store shows a later history.
 	Forgetful bool
 }

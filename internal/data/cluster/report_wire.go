@@ -82,7 +82,7 @@ func (r *Report) code(c *coder) {
 	list(c, &r.Replicas, func(replica *ReplicaReport) { replica.code(c) })
 	list(c, &r.Aside, func(aside *AsideReport) { aside.code(c) })
 	numbers(c, &r.Uptime)
-	c.flag(&r.Witness)
+	numbers(c, &r.NotedScheme)
 	c.flag(&r.Forgetful)
 }
 

@@ -22,7 +22,9 @@ import (
 
 const (
 	// clearTimeout is how long a starting node waits for witnesses that do not answer.
-	clearTimeout   = 4 * time.Second
+	clearTimeout = 4 * time.Second
+	// controlTimeout takes its place for control members that share no group with it, since reads must go on while control is down.
+	controlTimeout = 300 * time.Millisecond
 	markAskTimeout = time.Second
 	markAskPause   = 100 * time.Millisecond
 	// lateWitnessPause is the pause between questions once the node runs without a witness's answer.
@@ -142,13 +144,14 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 	var mu sync.Mutex
 	var answered sched.Watch
 	witnesses := h.witnesses(view, control)
-	waiting, behind, cleared := len(witnesses), "", false
+	waiting, behind, cleared := slices.Clone(witnesses), "", false
 	for _, addr := range witnesses {
 		h.Runtime.Go(func() {
 			seen := h.askMark(addr, last.Disk)
 			mu.Lock()
 			defer mu.Unlock()
-			if waiting--; !h.marks.remembers(seen) {
+			waiting = slices.DeleteFunc(waiting, func(other string) bool { return other == addr })
+			if !h.marks.remembers(seen) {
 				behind = addr + " has seen this disk further along, so it is an old copy"
 				if cleared && h.Disk() == last.Disk {
 					h.forgetSoon(behind)
@@ -157,11 +160,18 @@ func (h *Host) clearDisk(view *cluster.View, control []string) {
 			answered.Changed()
 		})
 	}
-	answered.Await(h.Runtime, clearTimeout, func() bool {
-		mu.Lock()
-		defer mu.Unlock()
-		return waiting == 0 || behind != ""
-	})
+	await := func(timeout time.Duration, addrs []string) {
+		answered.Await(h.Runtime, timeout, func() bool {
+			mu.Lock()
+			defer mu.Unlock()
+			return behind != "" || !slices.ContainsFunc(addrs, func(addr string) bool { return slices.Contains(waiting, addr) })
+		})
+	}
+	await(controlTimeout, witnesses)
+	if peers := h.witnesses(view, nil); len(peers) > 0 {
+		witnesses = peers
+	}
+	await(clearTimeout-controlTimeout, witnesses)
 	boot := cluster.Mark{Disk: last.Disk, Boot: last.Boot + 1, Nonce: h.Runtime.Rand()}
 	h.writeAndWait(durable.Note(durable.SelfKey, durable.Identity{Name: h.Name, Boots: slices.Concat(earlier[max(0, len(earlier)-bootsKept):], []cluster.Mark{boot})}))
 	mu.Lock()

@@ -68,9 +68,7 @@ type Agent struct {
 	waits    waits
 	shutOut  shutOut
 	fresh    rounds
-	startup  startup
 	present  atomic.Int64 // from the last round
-	witness  atomic.Bool
 }
 
 // viewRequest asks for what a view has beyond a position and a horizon, and lets the answer wait for that.
@@ -84,15 +82,13 @@ type viewRequest struct {
 // Start loads the node's stored copy of the view, and keeps it fresh from then on.
 func Start(cfg Config) (*Agent, error) {
 	a := &Agent{Config: cfg, renewed: cfg.Runtime.Elapsed(), pledges: map[string]cluster.Pledge{}}
-	a.waitAnew()
 	a.Admin = a.As("")
 	a.hearsay = hearsay{share: map[string]cluster.Pledge{}, arrived: map[string]cluster.Pledge{}, asking: map[string]bool{}}
-	view, err := loadView(cfg.FS)
+	view, err := readView(cfg.FS)
 	if err != nil {
 		return nil, err
 	}
 	a.transferTurn = sched.NewSemaphore(cfg.Runtime, 1)
-	a.startup.waited.Store(!view.Formed()) // a new node has nothing to forget
 	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
@@ -107,7 +103,6 @@ func Start(cfg Config) (*Agent, error) {
 	cfg.Runtime.Go(a.pledgeLoop)
 	if cfg.Identity.Has(cluster.Router) {
 		cfg.Runtime.Go(a.awaitPresent)
-		cfg.Runtime.Go(func() { a.becomeWitness(view) })
 	}
 	return a, nil
 }

@@ -215,7 +215,7 @@ func (a *Agent) insteadOf(group timeline.GroupID, silent, asked string) string {
 // silent. If the node does still lead, the others redirect to it. A control that has fallen silent may have only that member left.
 func (a *Agent) unlessDown(group timeline.GroupID, addr string) string {
 	view := a.View()
-	if int(group) >= len(view.Groups) || group == cluster.ControlGroup && a.overdue() {
+	if int(group) >= len(view.Groups) || group == cluster.ControlGroup && a.Overdue() {
 		return addr
 	}
 	down, other := false, addr

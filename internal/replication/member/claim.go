@@ -56,7 +56,7 @@ func (a *Agent) SettleClaim(name string) (string, error) {
 
 // canvass offers a name to the stores, if enough of them answer. Otherwise nothing is kept in its ballot.
 func (a *Agent) canvass(view *cluster.View, name string, enough func(ballot) bool) (b ballot) {
-	stores := witnesses(view.Groups[1:min(len(view.Groups), 1+claimGroups)])
+	stores := stayingStores(view.Groups[1:min(len(view.Groups), 1+claimGroups)])
 	b.stores, b.spare = len(stores), (min(len(stores), view.Settings.Replicas)-1)/2
 	stores, b.kept = a.offer(view, stores, "")
 	if len(stores) == 0 || !enough(b) {

@@ -81,7 +81,7 @@ func (a *Agent) borrowFrom(peer string) {
 // deputy, so that no other node can keep a scheme from them.
 func (a *Agent) viewDeputy() string {
 	deputy := a.section().deputy
-	if a.View().Formed() && a.overdue() {
+	if a.View().Formed() && a.Overdue() {
 		return ""
 	}
 	a.deputies.mu.Lock()

@@ -3,7 +3,6 @@ package member
 import (
 	"encoding/binary"
 	"encoding/json"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -95,13 +94,6 @@ func (a *Agent) askPledgeAnyWay(addr string, wanted int64, timeout time.Duration
 		a.seekDetour(addr)
 	}
 	return pledge
-}
-
-// any reports whether some store is reached through another router.
-func (d *detours) any() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(d.ways)), func(way *detour) bool { return way.via != "" })
 }
 
 var errBypassed = rpc.Errorf(rpc.Unavailable, "the store does not answer this router")

@@ -30,15 +30,6 @@ const (
 	savePause  = time.Second
 )
 
-func loadView(fsys disk.FS) (*cluster.View, error) {
-	view, err := readView(fsys)
-	// The view that control had confirmed is lost, and the next may come from old disks. A disk that refuses this stores no other.
-	if err == nil && !view.Formed() && fsys.Remove(witnessFile) == nil {
-		_ = fsys.SyncDir(".")
-	}
-	return view, err
-}
-
 func readView(fsys disk.FS) (*cluster.View, error) {
 	view := cluster.EmptyView()
 	file, err := fsys.Open(viewFile)

@@ -36,7 +36,7 @@ func TestTheViewFileIsReadAsFarAsItIsWhole(t *testing.T) {
 		if err := os.WriteFile(path, damaged, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if got, err := loadView(disk.OS(dir)); err != nil || got.Revision != want {
+		if got, err := readView(disk.OS(dir)); err != nil || got.Revision != want {
 			t.Errorf("with damage at byte %d, loaded %+v, %v; want revision %d", offset, got, err, want)
 		}
 	}
@@ -62,7 +62,7 @@ func TestALongTimelineIsStoredAndLoadedWithoutCopiesOfItsText(t *testing.T) {
 	if err := w.save(fsys, view); err != nil {
 		t.Fatal(err)
 	}
-	got, err := loadView(fsys)
+	got, err := readView(fsys)
 	if err != nil || !reflect.DeepEqual(got.Timeline.Schemes(), view.Timeline.Schemes()) || fsys.bytes > 4*reasonBytes {
 		t.Errorf("it took a buffer of %d bytes, or came back changed: %v", fsys.bytes, err)
 	}

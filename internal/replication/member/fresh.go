@@ -25,6 +25,8 @@ const (
 	roundGapPerNode, maxRoundGap = 250 * time.Microsecond, 100 * time.Millisecond
 )
 
+var errUnconfirmed = rpc.Errorf(rpc.Unavailable, "the control group did not confirm the timeline in time")
+
 // rounds lets many callers share one call: each is served by the first round that starts after it came.
 type rounds struct {
 	mu                    sync.Mutex
@@ -44,7 +46,7 @@ func (r *rounds) enter(rt sched.Runtime, gap time.Duration, call func() error) f
 		rt.Go(func() { r.run(rt, gap, call) })
 	}
 	return func(timeout time.Duration) error {
-		err := rpc.Errorf(rpc.Unavailable, "the control group did not confirm the timeline in time")
+		err := errUnconfirmed
 		r.finished.Await(rt, timeout, func() bool {
 			r.mu.Lock()
 			defer r.mu.Unlock()
@@ -121,26 +123,29 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 	if view.Formed() && sel.To <= view.Horizon() {
 		return view, nil
 	}
-	if !a.overdue() {
+	if !a.Overdue() {
 		if view, err := a.Fresh(min(controlPatience, timeout)); err == nil && view.Formed() {
 			return view, nil
 		}
 	}
-	if view := a.coveringByPledges(sel, min(pledgePatience, deadline.Left())); view != nil {
-		return view, nil
-	}
-	// While control is asked, another way may be found to a store that was silent.
-	confirmed := a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
-	if confirmed(min(2*scoutTime, deadline.Left())) != nil && a.detours.any() {
-		if view := a.coveringByPledges(sel, min(pledgePatience/2, deadline.Left())); view != nil {
+	// While control is asked, a store that was silent may have started, or another way to it may have been found.
+	var confirmed func(time.Duration) error
+	for patience := pledgePatience; ; patience = pledgePatience / 2 {
+		if view := a.coveringByPledges(sel, min(patience, deadline.Left())); view != nil {
 			return view, nil
 		}
+		if confirmed == nil {
+			confirmed = a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
+		}
+		view, err := a.viewAfter(confirmed(min(2*scoutTime, deadline.Left())))
+		switch {
+		case errors.Is(err, errUnconfirmed) && deadline.Left() > 0:
+		case !view.Formed():
+			return view, ErrNotFormed
+		default:
+			return view, err
+		}
 	}
-	view, err := a.viewAfter(confirmed(deadline.Left()))
-	if !view.Formed() {
-		err = ErrNotFormed
-	}
-	return view, err
 }
 
 // coveringByPledges returns nil unless every open partition that sel touches is shown to have no end that
@@ -155,7 +160,7 @@ func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cl
 		return partitions, groups
 	}
 	_, groups := doubtful(a.View())
-	pledges := a.gather(a.View(), witnesses(groups), timeout, a.askPledgeAnyWay)
+	pledges := a.gather(a.View(), stayingStores(groups), timeout, a.askPledgeAnyWay)
 	view := a.View()
 	partitions, _ := doubtful(view)
 	pledged := view.WithPledges(pledges)

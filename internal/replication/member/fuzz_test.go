@@ -21,7 +21,7 @@ func FuzzViewFile(f *testing.F) {
 		if err := os.WriteFile(filepath.Join(dir, viewFile), append(content, rest...), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if view, err := loadView(disk.OS(dir)); err == nil && view == nil {
+		if view, err := readView(disk.OS(dir)); err == nil && view == nil {
 			t.Fatal("there is neither a view nor an error")
 		}
 	})

@@ -75,9 +75,7 @@ func (a *Agent) gatherShared(view *cluster.View, stores, routers []string, self 
 
 // sureOf returns the time below which a store can end no partition that this node does not know of.
 func (a *Agent) sureOf(store string) int64 {
-	a.adoptMu.Lock()
-	defer a.adoptMu.Unlock()
-	return max(a.View().Clock.Horizon, a.pledges[store].Below)
+	return max(a.View().Clock.Horizon, a.HeldPledge(store).Below)
 }
 
 // ask makes a call in the background, unless the last one with the same key is still open.

@@ -19,8 +19,8 @@ const (
 	pledgeWidth      = 128
 )
 
-// overdue reports whether control has fallen silent.
-func (a *Agent) overdue() bool {
+// Overdue reports whether control has fallen silent.
+func (a *Agent) Overdue() bool {
 	a.adoptMu.Lock()
 	defer a.adoptMu.Unlock()
 	return a.Runtime.Elapsed()-a.renewed > overduePulses*a.View().Settings.Pulse()
@@ -34,7 +34,7 @@ func (a *Agent) pledgeLoop() {
 		pulse := view.Settings.Pulse()
 		next := sched.After(a.Runtime, pulse)
 		a.wallSteadyFor()
-		if view.Formed() && (a.overdue() || a.aheadOfControl()) {
+		if view.Formed() && (a.Overdue() || a.aheadOfControl()) {
 			a.keepPledges(a.renewPledges(view, next))
 		} else {
 			a.hearsay.forget()
@@ -46,7 +46,7 @@ func (a *Agent) pledgeLoop() {
 
 // renewPledges makes one round of asking, which should end by the next.
 func (a *Agent) renewPledges(view *cluster.View, next sched.Deadline) map[string]cluster.Pledge {
-	stores := witnesses(a.servedGroups(view))
+	stores := stayingStores(a.servedGroups(view))
 	if routers, self := a.sharers(view, len(stores)); routers != nil {
 		return a.gatherShared(view, stores, routers, self, next)
 	}
@@ -65,8 +65,8 @@ func (a *Agent) servedGroups(view *cluster.View) []cluster.Group {
 	})
 }
 
-// witnesses returns the names of the groups' staying members, in order.
-func witnesses(groups []cluster.Group) (names []string) {
+// stayingStores returns the names of the groups' staying members, in order.
+func stayingStores(groups []cluster.Group) (names []string) {
 	for _, g := range groups {
 		for _, m := range g.Staying() {
 			names = append(names, m.Node)
@@ -99,14 +99,18 @@ func (a *Agent) askPledge(addr string, wanted int64, timeout time.Duration) clus
 	deadline := sched.After(a.Runtime, timeout)
 	answer, _ := rpc.CallJSON[cluster.PledgeAnswer](a.Endpoint, addr, rpc.KindPledge, timeout, wanted)
 	// A store's own pledge rises only when others ask for it, and they do not while they hear control.
-	if a.Identity.Has(cluster.Store) && answer.Horizon > a.View().Clock.Horizon && a.overdue() && a.Pull(addr, deadline.Left()) == nil {
+	if a.Identity.Has(cluster.Store) && answer.Horizon > a.View().Clock.Horizon && a.Overdue() && a.Pull(addr, deadline.Left()) == nil {
 		a.borrowFrom(addr)
 	}
 	a.catchUp(addr, answer.Revision, deadline)
-	if answer.Confirmed && answer.Revision <= a.View().Revision {
-		a.startup.vouched.Store(true)
-	}
 	return answer.Pledge
+}
+
+// HeldPledge returns the pledge of a store that extends this node's view, if there is one.
+func (a *Agent) HeldPledge(store string) cluster.Pledge {
+	a.adoptMu.Lock()
+	defer a.adoptMu.Unlock()
+	return a.pledges[store]
 }
 
 // catchUp pulls a peer's view if its pledges need a newer one. Until that has come, they count for nothing.

@@ -34,20 +34,17 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 			pause = eagerPause
 		}
 		next := sched.After(a.Runtime, pause)
-		if report == nil {
-			a.waitAnew()
-		} else {
+		if report != nil {
 			view := a.View()
 			report.Position, report.Hash, report.Horizon = view.Position(), view.Timeline.Hash(), view.Clock.Horizon
 			if a.Following() {
 				report.Reckoned = a.Reckon()
 			}
-			report.Uptime, report.Witness = a.Runtime.Elapsed()-started, a.witness.Load()
+			report.Uptime = a.Runtime.Elapsed() - started
 			a.waits.keepOnly(view)
 			report.Slow, report.Silent = a.waits.takeSlow()
 			err := a.report(section.deputy, report.Encode())
 			if err == nil {
-				a.waitAnew()
 				a.borrowFrom("")
 			}
 			a.stopIfOutcast(err)

@@ -55,16 +55,16 @@ func TestWhoMayVouchForANewMember(t *testing.T) {
 		want   int64
 	}{
 		"a staying member":          {cluster.Member{}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 70},
-		"one that came late itself": {cluster.Member{WitnessFrom: 90}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 90},
+		"one that came late itself": {cluster.Member{FencesFrom: 90}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 90},
 		"the one that it replaces":  {cluster.Member{Leaving: true, Since: 5}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, 70},
 		"one that left before":      {cluster.Member{Leaving: true, Since: 4}, cluster.Pledge{Disk: 1, Below: 70, Revision: 5}, timeline.Open},
 		"one that has not heard":    {cluster.Member{}, cluster.Pledge{Disk: 1, Below: 70, Revision: 4}, timeline.Open},
 		"one on a new disk":         {cluster.Member{}, cluster.Pledge{Disk: 2, Below: 70, Revision: 5}, timeline.Open},
 	} {
 		c.old.Node, c.old.Disk = "a", 1
-		g := cluster.Group{Members: []cluster.Member{c.old, {Node: "b", Disk: 3, Since: 5, WitnessFrom: timeline.Open}}}
+		g := cluster.Group{Members: []cluster.Member{c.old, {Node: "b", Disk: 3, Since: 5, FencesFrom: timeline.Open}}}
 		waiting := vouch(&g, map[string]*cluster.Report{"a": {Pledge: c.pledge}})
-		if got := g.Members[1].WitnessFrom; got != c.want || waiting != (got == timeline.Open) {
+		if got := g.Members[1].FencesFrom; got != c.want || waiting != (got == timeline.Open) {
 			t.Errorf("%s: the new member may fence from %d", name, got)
 		}
 	}

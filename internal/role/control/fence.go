@@ -16,8 +16,8 @@ import (
 // fenceTimeout is short, since the horizon waits while fences are gathered.
 const fenceTimeout = 500 * time.Millisecond
 
-// fence returns a threshold, from the earliest on, at which a witness of each group has agreed that the
-// partitions may end.
+// fence returns a threshold, from the earliest on, at which enough stores of each group have agreed that
+// the partitions may end.
 func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest int64) (int64, error) {
 	byGroup := map[timeline.GroupID][]timeline.PartitionID{}
 	for _, id := range ends {
@@ -41,14 +41,44 @@ func (l *leader) fence(view *cluster.View, ends []timeline.PartitionID, earliest
 	for _, id := range lacking {
 		l.planner.NoteUnfenced(id, l.rt.Elapsed())
 	}
-	return 0, rpc.Errorf(rpc.Failed, "partition %d cannot end now: none of its replicas can be reached and consent", byGroup[lacking[0]][0])
+	return 0, rpc.Errorf(rpc.Failed, "partition %d cannot end now: too few of its replicas can be reached and consent", byGroup[lacking[0]][0])
 }
 
-// fencing collects the witnesses' answers for one threshold.
+// never stands for the threshold that a store accepts when it does not answer.
+const never = math.MaxInt64
+
+// consent is one store's answer to a request for a fence.
+type consent struct {
+	from    int64 // the lowest threshold that the store has accepted, or would
+	alone   bool  // its fence needs no second one
+	seconds bool  // it may be one of two stores that fence together
+}
+
+// fencedFrom returns the lowest threshold that one store accepts alone, or two together.
+func fencedFrom(consents []consent) int64 {
+	alone, first, second := int64(never), int64(never), int64(never)
+	for _, c := range consents {
+		if c.alone {
+			alone = min(alone, c.from)
+		}
+		if c.seconds {
+			first, second = min(first, c.from), min(second, max(first, c.from))
+		}
+	}
+	return min(alone, second)
+}
+
+// maySecond reports whether a member may be one of two that fence together. One that is still replacing another may
+// not, since a node with an older view does not ask for its pledge.
+func maySecond(g *cluster.Group, m cluster.Member) bool {
+	return !slices.ContainsFunc(g.Members, func(old cluster.Member) bool { return old.Leaving && m.Since >= old.Since })
+}
+
+// fencing collects the stores' answers for one threshold.
 type fencing struct {
 	mu       sync.Mutex
 	waiting  int
-	lowest   map[timeline.GroupID]int64 // the lowest threshold that some witness has accepted, or would
+	consents map[timeline.GroupID][]consent
 	answered sched.Watch
 }
 
@@ -56,36 +86,40 @@ type fencing struct {
 func (f *fencing) worst() (groups []timeline.GroupID, needed int64, final bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(f.lowest)) {
-		if f.lowest[id] > needed {
-			groups, needed = nil, f.lowest[id]
+	for _, id := range slices.Sorted(maps.Keys(f.consents)) {
+		from := fencedFrom(f.consents[id])
+		if from > needed {
+			groups, needed = nil, from
 		}
-		if f.lowest[id] == needed {
+		if from == needed {
 			groups = append(groups, id)
 		}
 	}
 	return groups, needed, f.waiting == 0
 }
 
-func (f *fencing) note(group timeline.GroupID, accepts int64) {
+func (f *fencing) note(group timeline.GroupID, c consent) {
 	f.mu.Lock()
-	f.lowest[group] = min(f.lowest[group], accepts)
+	f.consents[group] = append(f.consents[group], c)
 	f.waiting--
 	f.mu.Unlock()
 	f.answered.Changed()
 }
 
-// gatherFences asks all the witnesses at once. needed is the threshold itself if every group is fenced.
+// gatherFences asks all the stores at once. needed is the threshold itself if every group is fenced.
 func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][]timeline.PartitionID, threshold int64) (worst []timeline.GroupID, needed int64) {
-	f := &fencing{lowest: map[timeline.GroupID]int64{}}
+	f := &fencing{consents: map[timeline.GroupID][]consent{}}
 	groups := slices.Sorted(maps.Keys(byGroup))
 	for _, id := range groups {
-		f.lowest[id] = math.MaxInt64
+		f.consents[id] = nil
 		f.waiting += len(view.Groups[id].Staying())
 	}
 	for _, id := range groups {
-		for _, m := range view.Groups[id].Staying() {
-			l.rt.Go(func() { f.note(id, l.askFence(view, m, cluster.Fence{Threshold: threshold, Partitions: byGroup[id]})) })
+		g := &view.Groups[id]
+		for _, m := range g.Staying() {
+			l.rt.Go(func() {
+				f.note(id, l.askFence(view, g, m, cluster.Fence{Threshold: threshold, Partitions: byGroup[id]}))
+			})
 		}
 	}
 	f.answered.Await(l.rt, sched.Forever, func() (final bool) {
@@ -95,23 +129,29 @@ func (l *leader) gatherFences(view *cluster.View, byGroup map[timeline.GroupID][
 	return worst, needed
 }
 
-// askFence returns the fence's threshold if the member gave it, and otherwise a higher one that it might give.
-func (l *leader) askFence(view *cluster.View, m cluster.Member, fence cluster.Fence) int64 {
-	if m.WitnessFrom > fence.Threshold {
-		return m.WitnessFrom
+// askFence returns a consent from the fence's threshold if the member gave it, and otherwise from a higher one that it might give.
+func (l *leader) askFence(view *cluster.View, g *cluster.Group, m cluster.Member, fence cluster.Fence) consent {
+	if m.FencesFrom > fence.Threshold {
+		return consent{from: m.FencesFrom, alone: true}
 	}
 	if view.Node(m.Node).Down && !l.hears(m.Node) {
-		return math.MaxInt64 // every other change would wait out the call
+		return consent{from: never} // every other change would wait out the call
 	}
 	request := cluster.FenceRequest{Disk: m.Disk, Fence: fence}
-	pledge, err := rpc.CallJSON[cluster.Pledge](l.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindFence, fenceTimeout, request)
-	switch {
-	case err != nil || pledge.Disk != m.Disk:
-		return math.MaxInt64
-	case pledge.Lists(fence):
-		return fence.Threshold
+	for _, peer := range g.Staying() {
+		if peer.Disk != m.Disk && view.Intact(peer) {
+			request.Peers = append(request.Peers, peer.Disk)
+		}
 	}
-	return max(pledge.Below, fence.Threshold+1)
+	answer, err := rpc.CallJSON[cluster.FenceAnswer](l.agent.Endpoint, view.Node(m.Node).Addr, rpc.KindFence, fenceTimeout, request)
+	if err != nil || answer.Disk != m.Disk {
+		return consent{from: never}
+	}
+	c := consent{from: fence.Threshold, alone: answer.Alone, seconds: maySecond(g, m)}
+	if !answer.Lists(fence) {
+		c.from = max(answer.Below, fence.Threshold+1)
+	}
+	return c
 }
 
 // vouch lets a group's new members fence, from a threshold on that no one can have passed on the pledges of
@@ -119,17 +159,17 @@ func (l *leader) askFence(view *cluster.View, m cluster.Member, fence cluster.Fe
 func vouch(g *cluster.Group, reports map[string]*cluster.Report) (waiting bool) {
 	for i := range g.Members {
 		joined := &g.Members[i]
-		if joined.WitnessFrom != timeline.Open || joined.Leaving {
+		if joined.FencesFrom != timeline.Open || joined.Leaving {
 			continue
 		}
 		for _, m := range g.Members {
-			// Every view from before the new member needs m's pledge, or is covered by m's own WitnessFrom.
+			// Every view from before the new member needs m's pledge, or is covered by m's own FencesFrom.
 			needed, report := !m.Leaving || m.Since >= joined.Since, reports[m.Node]
 			if needed && report != nil && report.Pledge.Disk == m.Disk && report.Pledge.Revision >= joined.Since {
-				joined.WitnessFrom = min(joined.WitnessFrom, max(m.WitnessFrom, report.Pledge.Below))
+				joined.FencesFrom = min(joined.FencesFrom, max(m.FencesFrom, report.Pledge.Below))
 			}
 		}
-		waiting = waiting || joined.WitnessFrom == timeline.Open
+		waiting = waiting || joined.FencesFrom == timeline.Open
 	}
 	return waiting
 }

@@ -113,7 +113,7 @@ func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.Gr
 		}
 		// No one has needed its pledge since it began to leave, so it may fence only as a new member may.
 		if slices.Contains(change.Keep, m.Replica) {
-			m.Leaving, m.Away, m.Since, m.WitnessFrom = false, false, view.Revision+1, timeline.Open
+			m.Leaving, m.Away, m.Since, m.FencesFrom = false, false, view.Revision+1, timeline.Open
 			g.Members[i] = m
 		}
 	}
@@ -123,7 +123,7 @@ func (s *Service) changed(view *cluster.View, g cluster.Group, change planner.Gr
 		if change.New {
 			g.Founders = append(g.Founders, m.Replica)
 		} else if g.ID != cluster.ControlGroup {
-			m.WitnessFrom = timeline.Open
+			m.FencesFrom = timeline.Open
 		}
 		g.Members, place = slices.Insert(g.Members, place, m), place+1
 	}

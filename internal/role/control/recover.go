@@ -292,7 +292,7 @@ func (l *leader) rebuild(d *draft, w wreck) error {
 	g := w.successor(horizon)
 	g = l.changed(d.view, g, planner.GroupChange{New: w.heir.node == "", Add: []string{home}, Leader: home})
 	g.Members[0].Disk = w.reports[home].Disk // its record may not show a new identity yet
-	g.Members[0].Inherits, g.Members[0].WitnessFrom = w.heir.ID, horizon
+	g.Members[0].Inherits, g.Members[0].FencesFrom = w.heir.ID, horizon
 	if gap := w.gap(); gap.Needed > 0 {
 		gap.ID, gap.Until = rebuildingGap(&g), bound
 		switch {

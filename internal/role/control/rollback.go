@@ -5,22 +5,15 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
 // Control's disks may all have been put back to an earlier state, which its members cannot tell from each other. The
-// other nodes' views show it. So control that has just started issues nothing until it has heard from the stores, and
-// control that meets a newer view issues nothing until that is in its log.
-
-const (
-	// fewStoresPatience is how long control that has just started waits for most stores, once it has heard from one.
-	fewStoresPatience = 10 * time.Second
-	// ownStoresPatience is how long it waits if most stores are silent, and the rest are on its members' own disks.
-	ownStoresPatience = time.Minute
-)
+// other nodes' views show it. So control that has just started issues nothing until it has heard from a quorum of the
+// stores outside it, and control that meets a newer view issues nothing until that is in its log.
 
 // assurance is how far a leader knows that its log is the cluster's newest history.
 type assurance int
@@ -103,8 +96,7 @@ func (l *leader) setAssurance(a assurance) {
 	l.lookout.assurance = a
 }
 
-var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits to hear from the stores that its state is the newest; "+
-	"if those that are silent are lost, and control's disks are not old copies, run `wattshed recover --control`")
+var errUnassured = rpc.Errorf(rpc.Unavailable, "control has just started, and waits for the stores to show that its state is the newest")
 
 // mayIssue returns why the leader may neither commit nor confirm anything now, or nil.
 func (l *leader) mayIssue() error {
@@ -117,43 +109,47 @@ func (l *leader) mayIssue() error {
 	return nil
 }
 
-// heardEnough reports whether the nodes that would hold a newer view have had their say, or time enough for it. A node
-// on a member's own disk is no witness, since it would have been put back too. Where all other stores are silent, most of the
-// routers that were following control stand in for them, unless some view or the cold store shows that disks are old. Time alone shows nothing.
-func (l *leader) heardEnough() bool {
-	view, reports, listened := l.view(), l.fresh(downAfter), l.listened()
-	var heard, silent struct{ nodes, stores, witnesses int }
-	var routers, vouching int
+// quorumOf returns the stores outside control that it has not heard, and whether it may go on without them. That takes
+// half of those stores, with the cold store counted as one if it has shown its newest scheme. It takes all of them if the cold
+// store shows that some disks are old. A node with the control role does not count, since it would have been put back too.
+func quorumOf(view *cluster.View, reports map[string]*cluster.Report) (silent []string, quorate bool) {
+	var heard int
+	var noted timeline.Version
+	var forgetful bool
 	for _, n := range view.Nodes {
-		count := &heard
-		if reports[n.Name] == nil {
-			if n.Down || n.Retiring && !view.HoldsReplica(n.Name) {
-				continue
-			}
-			count = &silent
+		report := reports[n.Name]
+		if report != nil {
+			noted, forgetful = max(noted, report.NotedScheme), forgetful || report.Forgetful
 		}
-		if !n.Down && !n.Has(cluster.Store) && !n.Has(cluster.Control) {
-			if routers++; count == &heard && reports[n.Name].Witness {
-				vouching++
-			}
-		}
-		count.nodes++
-		if n.Has(cluster.Store) {
-			count.stores++
-		}
-		if n.Has(cluster.Store) && !n.Has(cluster.Control) {
-			count.witnesses++
+		switch {
+		case !n.Has(cluster.Store) || n.Has(cluster.Control):
+		case report != nil:
+			heard++
+		case isAwaited(view, n):
+			silent = append(silent, n.Name)
 		}
 	}
-	forgetful := slices.ContainsFunc(slices.Collect(maps.Values(reports)), func(r *cluster.Report) bool { return r.Forgetful })
-	if forgetful && silent.witnesses > 0 {
-		return false // those that have answered may have been put back too
+	if forgetful || noted > view.Timeline.Version() {
+		return silent, len(silent) == 0
 	}
-	vouched := 2*vouching > routers && len(l.newerViews()) == 0
-	return silent.nodes == 0 ||
-		listened >= currentFor && (silent.witnesses == 0 || heard.witnesses > silent.witnesses) ||
-		listened >= fewStoresPatience && (heard.witnesses > 0 || vouched && heard.stores > silent.stores) ||
-		listened >= ownStoresPatience && vouched && heard.stores > 0
+	if noted > 0 {
+		heard++
+	}
+	return silent, heard >= len(silent)
+}
+
+// isAwaited reports whether a node was at work as far as the log knows.
+func isAwaited(view *cluster.View, n cluster.Node) bool {
+	return !n.Down && (!n.Retiring || view.HoldsReplica(n.Name))
+}
+
+// heardEnough reports whether control may take its log for the newest history. With a quorum it still gives the other
+// nodes one round of reports. Without one, no length of time ends the wait.
+func (l *leader) heardEnough() bool {
+	view, reports := l.view(), l.fresh(downAfter)
+	_, quorate := quorumOf(view, reports)
+	someSilent := slices.ContainsFunc(view.Nodes, func(n cluster.Node) bool { return reports[n.Name] == nil && isAwaited(view, n) })
+	return quorate && (!someSilent || l.listened() >= currentFor)
 }
 
 // pulse renews the horizon, once the log is known to hold the newest view.
@@ -227,7 +223,11 @@ func (l *leader) catchUp(newer []*cluster.Report) error {
 // historyProblems describes what keeps control from issuing, and the nodes that it refuses.
 func (l *leader) historyProblems() (problems []cluster.Problem) {
 	if err := l.mayIssue(); err != nil {
-		problems = append(problems, cluster.Problem{Kind: "control_waits", Message: fmt.Sprintf("Nothing changes, and the horizon stands still: %v.", err)})
+		message := fmt.Sprintf("Nothing changes, and the horizon stands still: %v.", err)
+		if silent, quorate := quorumOf(l.view(), l.fresh(downAfter)); !quorate {
+			message += fmt.Sprintf(" Start %s. If their disks are lost, and control's are not old copies, run `wattshed recover --control`.", cluster.Named("store", silent))
+		}
+		problems = append(problems, cluster.Problem{Kind: "control_waits", Message: message})
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -224,7 +224,8 @@ func (p *Probe) Problems() (problems []cluster.Problem) {
 	}
 	if p.unsure.lasts() {
 		problems = append(problems, cluster.Problemf("no_horizon",
-			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Bring back a majority of control, or the router's link to it.",
+			"Router %s has no current horizon for %v, and refuses their new points as scheme_unsure. Without control, that takes a pledge from every store of the group, and a store that restarted with its peers cannot prove one. "+
+				"Bring back a majority of control, or the router's link to it; if control's disks are lost, run `wattshed recover --control`.",
 			name, p.unsure.err))
 	}
 	if p.refused.lasts() && len(problems) == 0 {

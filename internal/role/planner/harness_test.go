@@ -238,7 +238,7 @@ func (w *world) planGroups() {
 		if g.Live = true; w.clock-w.changed[g.ID] >= copyTime && (w.farm == nil || !w.farm.copying(g)) {
 			g.Members = g.Staying()
 			for j := range g.Members {
-				g.Members[j].WitnessFrom = 0
+				g.Members[j].FencesFrom = 0
 			}
 		}
 	}
@@ -260,7 +260,7 @@ func (w *world) planGroups() {
 			}
 		}
 		for _, name := range change.Add {
-			g.Members = append(g.Members, cluster.Member{Replica: w.rng.Uint64(), Node: name, Disk: w.view.Node(name).Disk, WitnessFrom: witnessFrom, Since: w.view.Revision})
+			g.Members = append(g.Members, cluster.Member{Replica: w.rng.Uint64(), Node: name, Disk: w.view.Node(name).Disk, FencesFrom: witnessFrom, Since: w.view.Revision})
 			if w.farm != nil && !change.New {
 				w.farm.copied[g.Members[len(g.Members)-1].Replica] = 0
 			}

@@ -84,7 +84,7 @@ func whole(view *cluster.View, g *cluster.Group) bool {
 // witnessed reports whether some member could agree to the end of one of the group's partitions.
 func witnessed(view *cluster.View, g *cluster.Group) bool {
 	return slices.ContainsFunc(g.Members, func(m cluster.Member) bool {
-		return !m.Leaving && m.WitnessFrom != timeline.Open && alive(view, m)
+		return !m.Leaving && m.FencesFrom != timeline.Open && alive(view, m)
 	})
 }
 

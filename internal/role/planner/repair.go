@@ -93,7 +93,7 @@ func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }
 
 // allWitness reports whether every member has been vouched for. Until then the older ones must stay to do it.
 func (t *team) allWitness() bool {
-	return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.WitnessFrom == timeline.Open })
+	return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.FencesFrom == timeline.Open })
 }
 
 // steady reports whether the group can spare a member for a move that is not urgent.

@@ -22,6 +22,7 @@ const coldCacheBytes = 128 << 20
 type coldSide struct {
 	tier           *cold.Tier
 	sourceTroubles sourceTroubles
+	schemeNote     schemeNote
 }
 
 func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)) {
@@ -29,6 +30,10 @@ func (s *Store) startColdSide(openBucket func(url string) (bucket.Bucket, error)
 	s.tier = cold.NewTier(s.rt, current, coldCacheBytes)
 	s.tier.Former = func() string { return s.agent.View().FormerColdURL }
 	s.tier.Open, s.sourceTroubles.byGroup = openBucket, map[timeline.GroupID]sourceTrouble{}
+	if s.agent.Identity.Has(cluster.Control) {
+		s.schemeNote.agent, s.schemeNote.bucket = s.agent, current
+		s.rt.Go(s.schemeNote.run)
+	}
 	s.agent.Endpoint.Handle(rpc.KindCatalog, s.serveCatalog)
 	s.agent.Endpoint.HandleBlocking(rpc.KindBackup, s.serveBackup)
 	s.rt.Go(func() {

@@ -5,6 +5,7 @@ package store
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/replication/pledge"
 	"github.com/veltra-grid/wattshed/internal/role/query"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/bucket"
@@ -28,7 +30,7 @@ type Store struct {
 	log     *slog.Logger
 	agent   *member.Agent
 	host    *consensus.Host
-	witness *witness
+	pledges *pledge.Keeper
 	shared  *hot.Shared
 	coldSide
 
@@ -42,13 +44,14 @@ type Store struct {
 
 // New returns a Store, which serves requests as soon as the host runs its replicas.
 func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) (bucket.Bucket, error)) (*Store, error) {
-	w, err := startWitness(agent, host)
+	pledges, err := pledge.Start(agent, host, func() bool { return mayBeOld(host) })
 	if err != nil {
 		return nil, err
 	}
+	serveClaims(agent, host)
 	rt := agent.Runtime
 	s := &Store{
-		rt: rt, log: agent.Log, agent: agent, host: host, witness: w, shared: hot.NewShared(),
+		rt: rt, log: agent.Log, agent: agent, host: host, pledges: pledges, shared: hot.NewShared(),
 		checking: sched.NewSemaphore(rt, maxCheckingBytes), pages: query.NewServer(rt, host.Scheduler),
 		coldPages: &coldPlaces{rt: rt, free: sched.NewSemaphore(rt, maxColdPages)},
 	}
@@ -60,6 +63,14 @@ func New(agent *member.Agent, host *consensus.Host, openBucket func(url string) 
 	agent.Endpoint.Handle(rpc.KindProbe, s.serveProbe)
 	agent.Endpoint.Handle(rpc.KindQuery, s.serveQuery)
 	return s, nil
+}
+
+// mayBeOld reports whether the bucket shows a later history of a group that the store leads. Its disk may then have forgotten a fence too.
+func mayBeOld(host *consensus.Host) bool {
+	return slices.ContainsFunc(host.Replicas(), func(r *consensus.Replica) bool {
+		m, ok := r.Machine().(*machine)
+		return ok && m.coldHealth().Doubts
+	})
 }
 
 // leaderFor returns the replica that a group call is for, if it leads, and the call's body.
@@ -90,8 +101,8 @@ func (s *Store) machine(group timeline.GroupID) *machine {
 
 // Describe adds what the store knows to a report. It starts a new period of counting load.
 func (s *Store) Describe(report *cluster.Report) {
-	report.PointsApplied, report.Pledge = s.host.Tally(), s.witness.pledge()
-	report.Pledge.Fences = nil
+	report.PointsApplied, report.Pledge = s.host.Tally(), s.pledges.Pledge()
+	report.Pledge.Fences, report.NotedScheme = nil, timeline.Version(s.schemeNote.found.Load())
 	report.Problems = append(report.Problems, s.overdueWork()...)
 	s.describeBudget(report)
 	s.describeReach(report)

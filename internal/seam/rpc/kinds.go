@@ -62,6 +62,8 @@ const (
 	KindReadDetour   // or at a page
 	KindPledgeDetour // or at a store's standing pledge
 	KindWitness      // merge this into your record of the group, and show the result
+	KindDeposit      // keep my pledge, give it up, or show it
+	KindConfirm      // ask control for its horizon, for me
 	kindsEnd
 )
 

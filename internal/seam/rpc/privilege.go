@@ -62,6 +62,8 @@ var rules = [1 << 8]rule{
 	KindStrangers: {callers: Store, answerers: Store},
 	KindSalvage:   {callers: Store, answerers: Store},
 	KindFound:     {callers: Control, answerers: Control},
+	KindDeposit:   {callers: Store, answerers: Store},
+	KindConfirm:   {callers: Store, answerers: Store},
 	KindFence:     {callers: Control, answerers: Store},
 
 	// A view holds the tokens, the settings and the voters, so none is taken from a router.

@@ -122,28 +122,6 @@ func TestAControlNodeThatDiesWhileJoiningStopsNoClock(test *testing.T) {
 	})
 }
 
-func TestAfterAPowerCutControlDoesNotWaitForGoodForDeadStores(test *testing.T) {
-	for stores, limit := range map[int]time.Duration{4: 25 * time.Second, 6: 80 * time.Second} {
-		play(test, controlOnStores(stores, 1), func(t *trial) {
-			t.lose(t.hosts[3:stores]...)
-			t.restart(t.where(func(*host) bool { return true }), time.Second)
-			t.Sleep(8 * time.Second)
-			if t.routersView().Horizon() > t.Now() {
-				t.Fail(errors.New("control did not wait for the stores that could show its disks to be old"))
-			}
-			t.await("a current horizon", limit, func() error {
-				if behind := time.Duration(t.Now() - t.routersView().Clock.Horizon); behind > 0 {
-					return fmt.Errorf("it is %v behind", behind)
-				}
-				return nil
-			})
-			if stores == 4 {
-				t.requireNoRefusal(time.Second)
-			}
-		})
-	}
-}
-
 func TestAStoreThatIsCutOffFromControlRefusesNoWriteAndGivesUpWhatItLeads(test *testing.T) {
 	play(test, controlApart(3), func(t *trial) {
 		store := t.with(cluster.Store)[0]

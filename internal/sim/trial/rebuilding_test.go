@@ -376,13 +376,18 @@ func TestACopyFromBeforeARebuildingCostsNoColdPointAfterASecondLoss(test *testin
 func TestALateEchoDeclaresALossFromBeforeTheLastRebuilding(test *testing.T) {
 	stage(test, shortWindow, false, func(r *ruin) {
 		r.writeFor(2*shortWindow, time.Second)
+		// A change has the stores save the horizon.
+		r.check("control", r.ask(r.writer, func() error {
+			_, err := r.writer.node.Agent.Maintain(cluster.MaintenanceRequest{})
+			return err
+		}))
+		r.Sleep(time.Second)
 		// Unseen by control, the stores elect a leader, take points, and are put back to before both.
-		reconnect := r.cutWhere(func(from, to *host) bool {
-			return from.Has(cluster.Control) && to.Has(cluster.Store) || from.Has(cluster.Store) && to.Has(cluster.Control)
-		})
+		reconnect := r.sever(r.with(cluster.Control), append(r.with(cluster.Store), r.writer))
 		var images []sim.Image
+		lines := r.liveLines() // below the horizon, since stores that start without control pledge nothing
 		r.whileOff(func(_ int, d *sim.Disk) { images = append(images, d.Copy()) })
-		r.writeOnce()
+		r.await("taking writes", recoveryLimit, func() error { return r.ask(r.writer, func() error { return r.write(r.writer, lines) }) })
 		mend := r.isolate([]*host{r.writer})
 		r.whileOff(func(i int, d *sim.Disk) { d.Restore(images[i]) })
 		r.Sleep(2 * witnessTime)

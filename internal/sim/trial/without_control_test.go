@@ -43,11 +43,16 @@ func TestStoresThatRestartWithFastClocksStillWaitBeforeTheyPledgeByThem(test *te
 	})
 }
 
-// stopAllAndKeepControlAway leaves no node that has carried cluster time, so control will take its absence for a jump.
+// stopAllAndKeepControlAway leaves no node that has carried cluster time, so control will take its absence for a jump. The
+// other nodes restart in turn, since stores that all stop together pledge nothing until control is back.
 func (t *trial) stopAllAndKeepControlAway(away time.Duration) {
+	back := t.Elapsed() + away
 	t.Go(func() { t.restart(t.with(cluster.Control), away) })
-	t.restart(t.where(func(h *host) bool { return !h.Has(cluster.Control) }), time.Second)
-	t.Sleep(away - 2*time.Second)
+	for _, h := range t.where(func(h *host) bool { return !h.Has(cluster.Control) }) {
+		t.Sleep(3 * time.Second)
+		t.restart([]*host{h}, 200*time.Millisecond)
+	}
+	t.Sleep(back - t.Elapsed() - time.Second)
 }
 
 func TestControlsLateReturnAfterAStopOfAllNodesRefusesNoWrite(test *testing.T) {

@@ -12,9 +12,11 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
 
-// lacksWitnesses reports whether control has nodes outside it to wait for, and all of those are lost for good.
+// lacksWitnesses reports whether control has stores outside it to wait for, and all of those are lost for good.
 func (t *trial) lacksWitnesses(view *cluster.View) bool {
-	awaited := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool { return n.Has(cluster.Control) || n.Down || n.Retiring })
+	awaited := slices.DeleteFunc(slices.Clone(view.Nodes), func(n cluster.Node) bool {
+		return n.Has(cluster.Control) || !n.Has(cluster.Store) || n.Down || n.Retiring
+	})
 	return len(awaited) > 0 && !slices.ContainsFunc(awaited, func(n cluster.Node) bool {
 		return len(t.where(func(h *host) bool { return h.Name == n.Name })) > 0
 	})
@@ -49,6 +51,7 @@ func TestControlThatRestartsAsItsLastWitnessIsLostSaysSoAndIsRecovered(test *tes
 		if t.lacksWitnesses(t.routersView()) {
 			t.Fail(errors.New("a store that runs is taken for lost"))
 		}
+		t.cold.Failure = 1
 		t.loseStore(t.hosts[3])
 		t.restart(t.hosts[:3], time.Second)
 		t.endWaitForLostWitnesses()

@@ -1,0 +1,64 @@
+package pledge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+const (
+	confirmTimeout = time.Second
+	confirmPause   = 100 * time.Millisecond
+)
+
+// proven reports whether the store knows of every fence that it has given alone.
+func (k *Keeper) proven(view *cluster.View) bool {
+	mark := k.host.Mark()
+	if k.confirmed.Load() || mark.Boot == 1 { // a disk in its first boot has no past to forget
+		return true
+	}
+	groups := peersByGroup(view, mark.Disk)
+	return len(groups) > 0 && !slices.ContainsFunc(groups, func(peers []cluster.Member) bool {
+		return !slices.ContainsFunc(peers, func(m cluster.Member) bool { return k.peers.get(m.Disk).vouched })
+	})
+}
+
+// peersByGroup returns the other staying members of each data group in which the disk has a staying member.
+func peersByGroup(view *cluster.View, disk uint64) (groups [][]cluster.Member) {
+	for i := range view.Groups {
+		g := &view.Groups[i]
+		if own := g.On(disk); disk != 0 && g.ID != cluster.ControlGroup && own != nil && !own.Leaving {
+			groups = append(groups, slices.DeleteFunc(g.Staying(), func(m cluster.Member) bool { return m.Disk == disk || !view.Intact(m) }))
+		}
+	}
+	return groups
+}
+
+// confirm ends once control has confirmed the view. Control may have held a fence from the store's last process when it
+// answered. It commits one change at a time, so by the next horizon it has used that fence or never will.
+func (k *Keeper) confirm() {
+	k.agent.Await(sched.Forever, (*cluster.View).Formed)
+	for turn := 0; k.host.Mark().Boot != 1; turn++ {
+		horizon, err := k.serveConfirm("", struct{}{})
+		if peers := k.peerList(k.agent.View()); err != nil && len(peers) > 0 && !k.agent.Overdue() {
+			// The view comes through a peer, so some peer reaches control.
+			addr := k.agent.View().Node(peers[turn%len(peers)].Node).Addr
+			horizon, err = rpc.CallJSON[int64](k.agent.Endpoint, addr, rpc.KindConfirm, confirmTimeout, struct{}{})
+		}
+		if err == nil {
+			k.agent.Await(sched.Forever, func(view *cluster.View) bool { return view.Clock.Horizon > horizon })
+			break
+		}
+		sched.Sleep(k.agent.Runtime, confirmPause)
+	}
+	k.confirmed.Store(true)
+}
+
+// serveConfirm returns a horizon that is no lower than control's was when the call began.
+func (k *Keeper) serveConfirm(string, struct{}) (int64, error) {
+	view, err := k.agent.Fresh(confirmTimeout)
+	return view.Clock.Horizon, err
+}
