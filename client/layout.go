@@ -138,6 +138,11 @@ func (c *Client) Retire(ctx context.Context, node string) error {
 	return c.Call(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/retire", nil, nil)
 }
 
+// Reinstate lets a node that is retiring or retired serve again.
+func (c *Client) Reinstate(ctx context.Context, node string) error {
+	return c.Call(ctx, http.MethodPost, "/v1/nodes/"+url.PathEscape(node)+"/reinstate", nil, nil)
+}
+
 func withRange(path string, from, to time.Time) string {
 	values := url.Values{}
 	for name, bound := range map[string]time.Time{"from": from, "to": to} {

@@ -18,25 +18,26 @@ import (
 func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover",
-		Short: "Rebuild a replica group, or control, that has lost its majority, or accept a loss",
+		Short: "Rebuild a replica group, or control, that cannot go on without lost nodes, or accept a loss",
 		Long: "Recover gives up on the missing members, and with them on any point that only they had.\n" +
 			"If they can still come back, start them instead. --dry-run says what would be lost.\n\n" +
 			"Reads that touch points which are known to be missing say so, until --accept-loss.\n" +
 			"That also removes the copies that were kept for those points.",
 		GroupID: groupManage,
 		Args:    noArguments,
-		Example: "  wattshed recover --dry-run\n  wattshed recover --group 3,4\n  wattshed recover --control\n  wattshed recover --accept-loss",
+		Example: "  wattshed recover --dry-run\n  wattshed recover --without s3\n  wattshed recover --group 3,4\n  wattshed recover --control\n  wattshed recover --accept-loss",
 	}
-	dryRun := cmd.Flags().Bool("dry-run", false, "list the groups without a majority and the known losses, and change nothing")
+	dryRun := cmd.Flags().Bool("dry-run", false, "list the groups that cannot go on and the known losses, and change nothing")
 	control := cmd.Flags().Bool("control", false, "rebuild the control group")
 	groups := cmd.Flags().UintSlice("group", nil, "rebuild these replica `groups`")
+	without := cmd.Flags().StringSlice("without", nil, "rebuild control and every group that waits only for these lost `nodes`")
 	accept := cmd.Flags().Bool("accept-loss", false, "give up on the spans that are known to lack points")
 	// A node's settings have a "control" too, and must never start a recovery.
-	commandLineOnly(cmd.Flags(), "control", "group", "accept-loss")
-	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "accept-loss")
+	commandLineOnly(cmd.Flags(), "control", "group", "without", "accept-loss")
+	cmd.MarkFlagsOneRequired("dry-run", "control", "group", "without", "accept-loss")
 	show := addJSONFlag(cmd)
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, _ []string) error {
-		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, AcceptLoss: *accept}
+		request := cluster.RecoverRequest{Groups: []timeline.GroupID{}, Without: *without, AcceptLoss: *accept}
 		for _, id := range *groups {
 			request.Groups = append(request.Groups, timeline.GroupID(id))
 		}
@@ -44,7 +45,7 @@ func newRecoverCommand() *cobra.Command {
 			request.Groups = append(request.Groups, cluster.ControlGroup)
 		}
 		if *dryRun {
-			request.Groups, request.AcceptLoss = request.Groups[:0], false
+			request = cluster.RecoverRequest{Groups: []timeline.GroupID{}}
 		}
 		var plan cluster.Recovery
 		if err := api.Call(cmd.Context(), http.MethodPost, "/v1/recover", request, &plan); err != nil {

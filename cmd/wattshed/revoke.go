@@ -54,7 +54,7 @@ func describeRevoked(out io.Writer, request cluster.RevokeRequest, done cluster.
 	}
 	for _, name := range done.Nodes {
 		if slices.Contains(done.Retiring, name) {
-			fmt.Fprintf(out, "Node %s is cut off, and retiring. Keep its folder until `wattshed status` shows it retired; it can then return with a new certificate and an empty one.\n", name)
+			fmt.Fprintf(out, "Node %s is cut off, and retiring. Keep its folder until `wattshed status` shows it retired; it can then return with a new certificate, an empty folder and `wattshed retire --undo`.\n", name)
 		} else {
 			fmt.Fprintf(out, "Node %s is cut off. Keep its folder, which may hold a last copy. Give it a new certificate, or replace it and retire it.\n", name)
 		}

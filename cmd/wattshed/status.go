@@ -87,11 +87,20 @@ func newRetireCommand() *cobra.Command {
 		Short:   "Move every replica off a node, so that its disk can go",
 		GroupID: groupManage,
 		Args:    positional(1, 1, "the name of one node (`wattshed status` lists them)"),
-		Example: "  wattshed retire s4 --wait 12h",
+		Example: "  wattshed retire s4 --wait 12h\n  wattshed retire s4 --undo",
 	}
 	wait := cmd.Flags().Duration("wait", 0, "wait up to this long for the node to be retired, and fail if it is not")
+	undo := cmd.Flags().Bool("undo", false, "let a node that is retiring or retired serve again")
+	commandLineOnly(cmd.Flags(), "undo")
 	return withClient(cmd, func(cmd *cobra.Command, api *client.Client, args []string) error {
 		name := args[0]
+		if *undo {
+			err := api.Reinstate(cmd.Context(), name)
+			if err == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s is not retired, and serves whenever it runs.\n", name)
+			}
+			return err
+		}
 		if err := api.Retire(cmd.Context(), name); err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ const WitnessFailing = "witness_failing"
 // Kinds says what each kind of Problem does to the cluster's health. docs/troubleshooting.md has their cures.
 var Kinds = map[string]Health{
 	"group_down":          Failing,
+	"awaiting_proof":      Failing,
 	"unreachable":         Failing,
 	"no_horizon":          Failing,
 	"no_router":           Failing,
@@ -60,6 +61,13 @@ var Kinds = map[string]Health{
 // Problemf returns a Problem. Its message should say what is at risk and what to do, and blame the part that failed.
 func Problemf(kind, format string, args ...any) Problem {
 	return Problem{Kind: kind, Message: fmt.Sprintf(format, args...)}
+}
+
+// AwaitingProof returns the problem of groups that cannot go on without some silent nodes. effect says what that stops.
+func AwaitingProof(effect string, silent []string) Problem {
+	silent = slices.Compact(slices.Sorted(slices.Values(silent)))
+	return Problemf("awaiting_proof", "%s, since only %s can prove that the other members hold all that was acknowledged. Start or reconnect what is silent. "+
+		"If it is lost for good, run `wattshed recover --without %s`, which gives up whatever only it had.", effect, Named("node", silent), strings.Join(silent, ","))
 }
 
 // Health returns what the problem does to the cluster. A kind of a later release counts as Degraded.

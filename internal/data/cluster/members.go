@@ -119,6 +119,16 @@ func (g *Group) Staying() []Member {
 	return slices.DeleteFunc(slices.Clone(g.Members), func(m Member) bool { return m.Leaving })
 }
 
+// NodesOf returns the nodes of those members that have one of the replica ids.
+func (g *Group) NodesOf(replicas []uint64) (nodes []string) {
+	for _, m := range g.Members {
+		if slices.Contains(replicas, m.Replica) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
 // On returns the newest member that lives on the given disk, or nil.
 func (g *Group) On(disk uint64) *Member {
 	for i := range slices.Backward(g.Members) {

@@ -7,10 +7,12 @@ import (
 )
 
 // RecoverRequest gives up on the missing members of groups that have lost their majority, or on the points that
-// are known to be missing. With neither, it only asks what that would cost.
+// are known to be missing. With none of its fields, it only asks what that would cost.
 type RecoverRequest struct {
-	Groups     []timeline.GroupID `json:"groups"` // ControlGroup stands for control
-	AcceptLoss bool               `json:"accept_loss,omitempty"`
+	Groups []timeline.GroupID `json:"groups"` // ControlGroup stands for control
+	// Without names nodes that are lost for good. Control and every group that waits only for those go on without them.
+	Without    []string `json:"without,omitempty"`
+	AcceptLoss bool     `json:"accept_loss,omitempty"`
 }
 
 // Recovery is the answer to a RecoverRequest.

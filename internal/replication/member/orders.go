@@ -6,6 +6,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
 const (
@@ -71,6 +72,9 @@ func (a Admin) Change(req cluster.ChangeRequest) (cluster.ChangeResult, error) {
 // Retire starts to move every replica off a node.
 func (a Admin) Retire(name string) error { return order(a, rpc.KindRetire, name) }
 
+// Reinstate undoes Retire.
+func (a Admin) Reinstate(name string) error { return order(a, rpc.KindReinstate, name) }
+
 // Configure changes the settings, unless they are no longer from.
 func (a Admin) Configure(from, to cluster.Settings) error {
 	return order(a, rpc.KindConfigure, cluster.ConfigureRequest{From: from, To: to})
@@ -91,10 +95,30 @@ func (a Admin) Token(req cluster.TokenRequest) error { return order(a, rpc.KindT
 // Recover describes the groups that have lost their majority and the known losses, and does what the request says.
 func (a Admin) Recover(req cluster.RecoverRequest) (cluster.Recovery, error) {
 	plan, err := send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
-	if err == nil && (req.AcceptLoss || len(req.Groups) > 0) {
+	if err == nil && len(req.Without) > 0 && len(plan.Losses) == 1 && plan.Losses[0].Group == cluster.ControlGroup {
+		plan, err = a.recoverAfterControl(req, plan.Losses[0])
+	}
+	if err == nil && (req.AcceptLoss || len(req.Groups)+len(req.Without) > 0) {
 		_, _ = a.agent.Fresh(statusTimeout) // so that this node's next read shows it
 	}
 	return plan, err
+}
+
+// recoverAfterControl repeats a request for the data groups, once the control that it has just rebuilt is at work.
+func (a Admin) recoverAfterControl(req cluster.RecoverRequest, control cluster.Loss) (plan cluster.Recovery, err error) {
+	deadline := sched.After(a.agent.Runtime, recoverTimeout)
+	for _, err = a.agent.Fresh(freshTimeout); err != nil && deadline.Left() > 0; _, err = a.agent.Fresh(freshTimeout) {
+		sched.Sleep(a.agent.Runtime, failurePause)
+	}
+	if err == nil {
+		req.Groups = nil
+		plan, err = send[cluster.Recovery](a, rpc.KindRecover, recoverTimeout, req)
+	}
+	if err != nil {
+		return plan, rpc.Errorf(rpc.CodeOf(err), "control is recovered, but no group is; repeat the command: %v", err)
+	}
+	plan.Losses = append([]cluster.Loss{control}, plan.Losses...)
+	return plan, nil
 }
 
 // Maintain starts or ends the maintenance of some nodes, or of this one if the request names none. It returns their names.

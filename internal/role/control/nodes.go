@@ -5,7 +5,6 @@ import (
 	"maps"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 )
@@ -20,7 +19,7 @@ func (l *leader) recordNodes(d *draft) error {
 	reports := l.fresh(downAfter)
 	for _, name := range slices.Sorted(maps.Keys(reports)) {
 		old := d.view.Node(name)
-		n := recordOf(reports[name], old, d.view)
+		n := recordOf(reports[name], old)
 		n.GivenUp = stillGivenUp(n.GivenUp, reports[name], d.view)
 		switch {
 		case old == nil:
@@ -66,16 +65,12 @@ func (l *leader) recordRetired(d *draft) error {
 }
 
 // recordOf returns the record that follows from a node's report and its old record, which may be nil.
-func recordOf(report *cluster.Report, old *cluster.Node, view *cluster.View) cluster.Node {
+func recordOf(report *cluster.Report, old *cluster.Node) cluster.Node {
 	n := cluster.Node{Identity: report.Identity, Full: report.Usage.Full(old != nil && old.Full)}
 	n.Stuck = slices.ContainsFunc(report.Problems, func(p cluster.Problem) bool { return p.Kind == "log_stuck" || p.Kind == "store_cut_off" })
 	if old != nil {
 		n.MaintenanceUntil, n.GivenUp = old.MaintenanceUntil, old.GivenUp
-		// A new disk under a retired node's name is a new node. A router has no disk to tell by, so one is that has started since it was down.
-		paused := report.Reckoned != 0 || old.DownSince != 0 && report.Uptime > time.Duration(view.Clock.Time-old.DownSince)
-		same := old.Disk == n.Disk && (n.Disk != 0 || !old.Down || paused)
-		n.Retiring = old.Retiring && (same || view.HoldsReplica(n.Name))
-		n.Retired = n.Retiring && old.Retired
+		n.Retiring, n.Retired = old.Retiring, old.Retired // on any disk, until an operator reinstates it
 	}
 	return n
 }

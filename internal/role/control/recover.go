@@ -23,8 +23,11 @@ const electionPatience = 3 * time.Second
 const reportPoll = 50 * time.Millisecond
 
 func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan cluster.Recovery, err error) {
+	if i := slices.IndexFunc(req.Without, func(name string) bool { return s.agent.View().Node(name) == nil }); i >= 0 && s.agent.View().Formed() {
+		return plan, rpc.Errorf(rpc.NotFound, "the cluster has no node named %.140q, so nothing was recovered", req.Without[i])
+	}
 	if _, err := s.agent.Fresh(electionPatience); err != nil {
-		loss, err := s.recoverControl(slices.Contains(req.Groups, cluster.ControlGroup))
+		loss, err := s.recoverControl(req)
 		if err == nil && req.AcceptLoss && !loss.Recovered {
 			err = rpc.Errorf(rpc.Conflict, "control has no majority, so no loss was accepted; see `wattshed recover --dry-run`")
 		}
@@ -40,11 +43,11 @@ func (s *Service) serveRecover(_ string, req cluster.RecoverRequest) (plan clust
 	if l.listened() < downAfter {
 		return plan, rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 	}
-	if len(req.Groups) > 0 {
+	if len(req.Groups)+len(req.Without) > 0 {
 		l.awaitReports()
 	}
 	err = l.amend(func(d *draft) (err error) {
-		plan.Losses, err = l.recoverGroups(d, req.Groups)
+		plan.Losses, err = l.recoverGroups(d, req.Groups, req.Without)
 		return err
 	})
 	if err != nil {
@@ -73,14 +76,16 @@ func (l *leader) awaitReports() {
 	}
 }
 
-// recoverGroups describes every data group that has lost its majority, and drafts the recovery of the chosen.
-func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID) (losses []cluster.Loss, err error) {
+// recoverGroups describes every data group that has lost its majority or is stalled. It drafts the recovery of the chosen,
+// and of those that lack only some lost nodes.
+func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []string) (losses []cluster.Loss, err error) {
 	reports := l.fresh(downAfter)
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups[1:] {
 		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
 		switch {
-		case cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting():
+		case cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting(), len(stalledOn(&g, reports)) > 0:
+			wanted = wanted || w.lacksOnly(lost)
 			losses = append(losses, w.describe(d.view, wanted))
 			if wanted {
 				err = cmp.Or(err, l.rebuild(d, w))
@@ -220,6 +225,12 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 		w.heir.Whole = false
 	}
 	return w
+}
+
+// lacksOnly reports whether some members are silent, and all of those are on the lost nodes.
+func (w wreck) lacksOnly(lost []string) bool {
+	silent := slices.DeleteFunc(slices.Clone(w.absent), func(m cluster.Member) bool { return w.reports[m.Node] != nil })
+	return len(silent) > 0 && !slices.ContainsFunc(silent, func(m cluster.Member) bool { return !slices.Contains(lost, m.Node) })
 }
 
 // starting reports whether the group has just been founded or rebuilt, on stores that are up and have yet to show all of it.

@@ -20,7 +20,7 @@ const (
 
 // recoverControl describes a recovery of control, and makes it if asked to. It refuses while the other nodes show that
 // this member is merely cut off from the rest.
-func (s *Service) recoverControl(apply bool) (cluster.Loss, error) {
+func (s *Service) recoverControl(req cluster.RecoverRequest) (cluster.Loss, error) {
 	return s.restartControl(func(missing []string) (bool, error) {
 		before := s.agent.View()
 		answered := func(n cluster.Node) bool {
@@ -40,8 +40,26 @@ func (s *Service) recoverControl(apply bool) (cluster.Loss, error) {
 			return false, rpc.Errorf(rpc.Conflict, "no router or other node is looking for control at %s, so it may be cut off from a control that still works; "+
 				"if all of them are lost, first start a router, or one of them on an empty disk, that reaches it", s.host.Name)
 		}
-		return apply, nil
+		if asked := slices.Contains(req.Groups, cluster.ControlGroup); asked || len(req.Without) == 0 {
+			return asked, nil
+		}
+		return true, checkWithout(before, missing, req.Without)
 	})
+}
+
+// checkWithout returns an error unless an operator has named every missing node that may hold a later state of control's.
+func checkWithout(view *cluster.View, missing, lost []string) error {
+	unnamed := slices.DeleteFunc(slices.Clone(missing), func(name string) bool {
+		n := view.Node(name)
+		return slices.Contains(lost, name) || n == nil || !n.Has(cluster.Control) && (n.Down || !n.Has(cluster.Store))
+	})
+	switch {
+	case len(unnamed) > 0:
+		return rpc.Errorf(rpc.Conflict, "control also lacks %s, so nothing was recovered; start what is missing, or name it too", cluster.Named("node", unnamed))
+	case !slices.ContainsFunc(lost, func(name string) bool { return slices.Contains(missing, name) }):
+		return rpc.Errorf(rpc.Conflict, "control does not lack %s, so nothing was recovered; see `wattshed recover --dry-run`", cluster.Named("node", lost))
+	}
+	return nil
 }
 
 // othersLackControl reports whether some other node cannot find a leader either: one without the control role, if the
@@ -117,7 +135,7 @@ func (s *Service) nextIncarnation(view *cluster.View, founders []founder, missin
 	d.Incarnation = view.Incarnation.Next(s.rt.Rand())
 	group := planner.GroupChange{New: true, Leader: s.host.Name}
 	for _, f := range founders {
-		d.setNode(recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name), view))
+		d.setNode(recordOf(&cluster.Report{Identity: f.Identity}, view.Node(f.Name)))
 		group.Add = append(group.Add, f.Name)
 	}
 	d.setGroup(withBoots(s.changed(&cluster.View{Nodes: d.Nodes, Revision: leap.Revision}, cluster.Group{}, group), group, marksOf(founders)))

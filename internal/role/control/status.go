@@ -52,7 +52,7 @@ func (l *leader) status(none) (*cluster.Status, error) {
 		if !control {
 			leads[leaders[g.ID].node]++
 		}
-		whole := control || leaders[g.ID].Leads && len(g.Members) >= view.Settings.Replicas
+		whole := control || leaders[g.ID].Leads && len(leaders[g.ID].Awaits) == 0 && len(g.Members) >= view.Settings.Replicas
 		for _, m := range g.Members {
 			holding[m.Node] = true
 			behind[m.Node] = behind[m.Node] || !view.Intact(m) || !m.Leaving && !replicaOf(reports[m.Node], m).CaughtUp
@@ -145,5 +145,5 @@ func problemsOf(view *cluster.View, reports map[string]*cluster.Report) (problem
 		shared = shared && time.Duration(report.Clock-view.Clock.Time) > view.Clock.Jump/2
 	}
 	problems = append(problems, view.ClockProblems(shared)...)
-	return slices.Concat(problems, nodeProblems(view, reports), groupProblems(view, reports))
+	return slices.Concat(problems, nodeProblems(view, reports), groupProblems(view, reports), stallProblems(view, reports))
 }

@@ -102,6 +102,21 @@ func (l *leader) retire(name string) (none, error) {
 	})
 }
 
+// reinstate lets a node that is retiring or retired take replicas and traffic again.
+func (l *leader) reinstate(name string) (none, error) {
+	return none{}, l.amend(func(d *draft) error {
+		old := d.view.Node(name)
+		if old == nil {
+			return rpc.Errorf(rpc.NotFound, "the cluster has no node of that name")
+		}
+		if n := *old; n.Retiring {
+			n.Retiring, n.Retired = false, false
+			d.setNode(n)
+		}
+		return nil
+	})
+}
+
 var errUnheard = rpc.Errorf(rpc.Unavailable, "the new control leader has not heard from every node yet")
 
 // asHeard returns a copy of the view in which the nodes are down that the status shows so. Their records lag behind that.

@@ -2,11 +2,15 @@ package health
 
 import (
 	"slices"
+	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
+
+const awaitedTimeout = 300 * time.Millisecond
 
 // Status returns control's picture of the cluster, with this node's own problems, which control may be unable to hear.
 // Without control it answers from the node's last view.
@@ -14,12 +18,29 @@ func Status(agent *member.Agent, own []cluster.Problem) (*cluster.Status, error)
 	status, err := agent.Status()
 	if view := agent.View(); rpc.CodeOf(err) == rpc.Unavailable && view.Formed() {
 		status, err = withoutControl(view, agent.Identity.Name, err), nil
+		if silent := awaitedByControl(agent); len(silent) > 0 {
+			status.Problems = append(status.Problems, cluster.AwaitingProof("Control cannot go on", silent))
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	status.Problems = cluster.Ranked(slices.Concat(status.Problems, own))
 	return status, nil
+}
+
+// awaitedByControl returns the silent nodes that the members of control say they cannot do without.
+func awaitedByControl(agent *member.Agent) []string {
+	addrs := agent.ControlAddrs()
+	awaited, errs := make([][]string, len(addrs)), make([]error, len(addrs))
+	_ = sched.Parallel(agent.Runtime, len(addrs), len(addrs), func(i int) error {
+		awaited[i], errs[i] = rpc.CallJSON[[]string](agent.Endpoint, addrs[i], rpc.KindAwaited, awaitedTimeout, struct{}{})
+		return nil
+	})
+	return slices.DeleteFunc(slices.Concat(awaited...), func(name string) bool {
+		node := agent.View().Node(name)
+		return node == nil || slices.Contains(addrs, node.Addr) && errs[slices.Index(addrs, node.Addr)] == nil
+	})
 }
 
 func withoutControl(view *cluster.View, self string, cause error) *cluster.Status {

@@ -31,7 +31,7 @@ func (l *layout) evacuate() string {
 	var reasons []string
 	for _, record := range dataGroups(l.view) {
 		g := l.groups[record.ID]
-		if len(g.pieces) == 0 || !witnessed(l.view, &record) || l.planner.unfenced(record.ID) {
+		if len(g.pieces) == 0 || !canFence(l.view, &record) || l.planner.unfenced(record.ID) {
 			continue
 		}
 		reason, homes := l.eviction(g, &record)

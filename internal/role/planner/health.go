@@ -73,6 +73,10 @@ func mostAlive(view *cluster.View, g *cluster.Group) bool {
 // one that is leaving may no longer. So where most members are gone, a leader that has outlasted their loss decides.
 func (p *Planner) hasMajority(view *cluster.View, g *cluster.Group) bool {
 	state := peek(p.groups, g.ID)
+	// A group that waits for proof has most of its members, and no leader.
+	if p.now-state.led >= leaderSilence && slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return alive(view, m) && state.copies[m.Node].stalled }) {
+		return false
+	}
 	return mostAlive(view, g) || state.short.on && state.led >= state.short.first+stepDownTime && p.now-state.led < leaderSilence
 }
 
@@ -81,8 +85,8 @@ func whole(view *cluster.View, g *cluster.Group) bool {
 	return !slices.ContainsFunc(g.Members, func(m cluster.Member) bool { return !m.Leaving && !alive(view, m) })
 }
 
-// witnessed reports whether some member could agree to the end of one of the group's partitions.
-func witnessed(view *cluster.View, g *cluster.Group) bool {
+// canFence reports whether some member could agree to the end of one of the group's partitions.
+func canFence(view *cluster.View, g *cluster.Group) bool {
 	return slices.ContainsFunc(g.Members, func(m cluster.Member) bool {
 		return !m.Leaving && m.FencesFrom != timeline.Open && alive(view, m)
 	})

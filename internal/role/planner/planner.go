@@ -58,6 +58,7 @@ type groupState struct {
 // copyState is what a node last said of its replica of a group.
 type copyState struct {
 	caughtUp bool
+	stalled  bool // it waits for a silent member
 	bytes    int64
 }
 
@@ -99,7 +100,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		if g.copies == nil {
 			g.copies = map[string]copyState{}
 		}
-		g.copies[r.Name] = copyState{replica.CaughtUp, replica.HotBytes}
+		g.copies[r.Name] = copyState{replica.CaughtUp, len(replica.Awaits) > 0, replica.HotBytes}
 		// After a stop of all nodes the planner is new too, and has seen none of them leave.
 		if !replica.CaughtUp && replica.Commit > youngLog && now-node.firstHeard < effectTime {
 			node.returned = now
@@ -107,7 +108,7 @@ func (p *Planner) Observe(now time.Duration, r *cluster.Report) {
 		if !replica.CaughtUp && node.returned != 0 && now-node.returned < longestReturn {
 			p.weather.shakenAt = now
 		}
-		if !replica.Leads || replica.Term < g.term {
+		if !replica.Leads || len(replica.Awaits) > 0 || replica.Term < g.term {
 			continue
 		}
 		g.term, g.led, g.leader, g.conf = replica.Term, now, r.Name, replica.Conf

@@ -69,7 +69,7 @@ func (r *roster) repair() {
 		}
 	}
 	for _, t := range able {
-		if t.change.Reason == "" && !t.changing() && t.allWitness() {
+		if t.change.Reason == "" && !t.changing() && t.allMayFence() {
 			r.replaceMisplaced(t)
 		}
 	}
@@ -91,14 +91,14 @@ func (r *roster) fill(t *team) bool {
 
 func (t *team) changing() bool { return len(t.record.Members) > len(t.members) }
 
-// allWitness reports whether every member has been vouched for. Until then the older ones must stay to do it.
-func (t *team) allWitness() bool {
+// allMayFence reports whether every member has been vouched for. Until then the older ones must stay to do it.
+func (t *team) allMayFence() bool {
 	return !slices.ContainsFunc(t.record.Members, func(m cluster.Member) bool { return m.FencesFrom == timeline.Open })
 }
 
 // steady reports whether the group can spare a member for a move that is not urgent.
 func (r *roster) steady(t *team) bool {
-	return t.record.Live && !t.changing() && whole(r.view, t.record) && t.allWitness()
+	return t.record.Live && !t.changing() && whole(r.view, t.record) && t.allMayFence()
 }
 
 func (r *roster) replaceMissing(t *team) {

@@ -64,6 +64,8 @@ const (
 	KindWitness      // merge this into your record of the group, and show the result
 	KindDeposit      // keep my pledge, give it up, or show it
 	KindConfirm      // ask control for its horizon, for me
+	KindAwaited      // whose silence stops your replica of control?
+	KindReinstate
 	kindsEnd
 )
 

@@ -89,6 +89,7 @@ var rules = [1 << 8]rule{
 	KindRouterReady:  {callers: Router, answerers: Router},
 
 	KindStatus:  {callers: anyNode, answerers: Control},
+	KindAwaited: {callers: anyNode, answerers: Control},
 	KindLoad:    {callers: anyNode, answerers: Control},
 	KindPlan:    {callers: anyNode, answerers: Control},
 	KindHistory: {callers: anyNode, answerers: Control},
@@ -100,6 +101,7 @@ var rules = [1 << 8]rule{
 	KindInit:         {callers: anyNode, answerers: Control, order: true},
 	KindChange:       {callers: anyNode, answerers: Control, order: true},
 	KindRetire:       {callers: anyNode, answerers: Control, order: true},
+	KindReinstate:    {callers: anyNode, answerers: Control, order: true},
 	KindConfigure:    {callers: anyNode, answerers: Control, order: true},
 	KindRecover:      {callers: anyNode, answerers: Control, order: true},
 	KindToken:        {callers: anyNode, answerers: Control, order: true},

@@ -20,6 +20,7 @@ func ManageRoutes(control Control) []Route {
 	return []Route{
 		{"POST /v1/init", auth.Admin, answerLargeJSON(http.StatusOK, rpc.MaxBodyBytes, m.form)},
 		{"POST /v1/nodes/{name}/retire", auth.Admin, answerJSON(http.StatusAccepted, withoutBody(m.retire))},
+		{"POST /v1/nodes/{name}/reinstate", auth.Admin, answerJSON(http.StatusOK, withoutBody(m.reinstate))},
 		{"POST /v1/recover", auth.Admin, answerJSON(http.StatusOK, m.recover)},
 		{"GET /v1/fields", auth.Write, answerJSON(http.StatusOK, m.fields)},
 		{"GET /v1/settings", auth.Read, answerJSON(http.StatusOK, m.settings)},
@@ -56,6 +57,11 @@ func (m manager) form(r *http.Request) (any, error) {
 func (m manager) retire(r *http.Request) (any, error) {
 	name := r.PathValue("name")
 	return map[string]any{"name": name, "state": cluster.Retiring}, adminOf(m.control, r).Retire(name)
+}
+
+func (m manager) reinstate(r *http.Request) (any, error) {
+	name := r.PathValue("name")
+	return map[string]any{"name": name}, adminOf(m.control, r).Reinstate(name)
 }
 
 func (m manager) recover(r *http.Request) (any, error) {

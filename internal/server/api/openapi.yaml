@@ -205,12 +205,12 @@ paths:
         default: *error
   /v1/recover:
     post:
-      summary: Rebuild the named groups (0 is control) without their missing members. With accept_loss, give up on the spans that are known to lack points. With neither, only list what that would cost
+      summary: Rebuild the named groups (0 is control) without their missing members. With without, rebuild control and every group that waits only for those nodes. With accept_loss, give up on the spans that are known to lack points. With none, only list what that would cost
       x-scope: admin
       requestBody:
         content:
           application/json:
-            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, accept_loss: {type: boolean}}}
+            schema: {type: object, properties: {groups: {type: array, items: {type: integer}}, without: {type: array, items: {type: string}}, accept_loss: {type: boolean}}}
             example: {groups: []}
       responses:
         "200": {description: "The groups without a majority, the known losses and the copies that are set aside", content: {application/json: {schema: {$ref: "#/components/schemas/Losses"}}}}
@@ -282,6 +282,12 @@ paths:
       x-scope: admin
       parameters: [{name: name, in: path, required: true, schema: {type: string}, example: r2}]
       responses: {"202": {$ref: "#/components/responses/Object"}, default: *error}
+  /v1/nodes/{name}/reinstate:
+    post:
+      summary: Let a node that is retiring or retired serve again
+      x-scope: admin
+      parameters: [{name: name, in: path, required: true, schema: {type: string}, example: r2}]
+      responses: {"200": {$ref: "#/components/responses/Object"}, default: *error}
   /v1/maintenance:
     post:
       summary: Excuse nodes, or with none the node that is asked, for a time; 0 ends it. A 409 if a group would lose its majority

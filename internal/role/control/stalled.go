@@ -1,0 +1,48 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// A group is stalled if most of its members run, and yet it cannot go on: nothing but a silent member could prove that they
+// hold all that was acknowledged. Only that member's return or an operator's recovery ends that.
+
+// stalledOn returns the silent nodes that keep a group from going on, in order of name.
+func stalledOn(g *cluster.Group, reports map[string]*cluster.Report) (silent []string) {
+	for _, m := range g.Members {
+		r := replicaOf(reports[m.Node], m)
+		if r.Leads && len(r.Awaits) == 0 {
+			return nil
+		}
+		silent = append(silent, slices.DeleteFunc(g.NodesOf(r.Awaits), func(node string) bool { return reports[node] != nil })...)
+	}
+	slices.Sort(silent)
+	return slices.Compact(silent)
+}
+
+// stallProblems names the stalled data groups, and the command that goes on without the nodes that they wait for.
+func stallProblems(view *cluster.View, reports map[string]*cluster.Report) []cluster.Problem {
+	var stalled []timeline.GroupID
+	var silent []string
+	for i := 1; i < len(view.Groups); i++ {
+		if nodes := stalledOn(&view.Groups[i], reports); len(nodes) > 0 {
+			stalled, silent = append(stalled, view.Groups[i].ID), append(silent, nodes...)
+		}
+	}
+	if len(stalled) == 0 {
+		return nil
+	}
+	return []cluster.Problem{cluster.AwaitingProof("The points of "+cluster.Named("group", stalled)+" can be neither written nor read", silent)}
+}
+
+// serveAwaited returns the nodes whose silence keeps this member of control from going on.
+func (s *Service) serveAwaited(string, none) ([]string, error) {
+	r, view := s.host.Replica(cluster.ControlGroup), s.agent.View()
+	if r == nil || len(view.Groups) == 0 {
+		return nil, nil
+	}
+	return view.Groups[cluster.ControlGroup].NodesOf(r.Report().Awaits), nil
+}
