@@ -14,7 +14,8 @@ import (
 // can do without one slow follower, so the cause is the leader's own: its disk, its link or its share of a CPU.
 
 const (
-	// A leader is slow if its answers take over longWait on average, and waitRatio times as long as most leaders'.
+	// An answer is late if it takes over longWait, and waitRatio times as long as most leaders' do. A leader is slow if its
+	// answers are late on average, or a quarter of them are, as when it is stopped for a part of each second.
 	longWait, waitRatio = 100 * time.Millisecond, 3
 	// It is named only after leastLong long waits. Among many stores each gets few calls, and a lost packet would decide its average.
 	leastLong = 3
@@ -28,12 +29,13 @@ type waits struct {
 	period map[string]waitSum       // since the last report, by address
 	means  map[string]time.Duration // of each store's last period with a write
 	mute   map[string]bool          // it has left a probe unanswered, and answered nothing since
+	usual  time.Duration            // the median of the means, at the last report
 	long   map[string]int           // its waits over longWait, since its last period that was not slow
 }
 
 type waitSum struct {
-	total           time.Duration
-	calls, answered int
+	total                 time.Duration
+	calls, answered, late int
 }
 
 // note takes one attempt at a call. A probe counts only if it gets no answer, since it does none of a write's work.
@@ -64,8 +66,13 @@ func (w *waits) note(addr string, kind rpc.Kind, waited time.Duration, err error
 		w.long[addr]++
 	}
 	sum := w.period[addr]
-	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1, sum.answered + answered}
+	if waited > w.lateFrom() {
+		sum.late++
+	}
+	w.period[addr] = waitSum{sum.total + waited, sum.calls + 1, sum.answered + answered, sum.late}
 }
+
+func (w *waits) lateFrom() time.Duration { return max(longWait, waitRatio*w.usual) }
 
 // keepOnly forgets the addresses at which no node is up. Their last waits would pass for what is usual.
 func (w *waits) keepOnly(view *cluster.View) {
@@ -94,10 +101,13 @@ func (w *waits) takeSlow() (slow, silent []string) {
 		w.means[addr] = sum.total / time.Duration(sum.calls)
 	}
 	means := slices.Sorted(maps.Values(w.means))
-	usual := means[(len(means)-1)/2]
+	before := w.lateFrom()
+	w.usual = means[(len(means)-1)/2]
 	for addr, sum := range w.period {
 		// Most stores may be beyond a cut. That is not this node's own fault while it reaches some.
-		if cut := w.mute[addr] && means[0] < unanswered; !cut && w.means[addr] <= max(longWait, waitRatio*usual) {
+		cut := w.mute[addr] && means[0] < unanswered
+		// If all have slowed down, the late answers were counted against too low a bound.
+		if often := 4*sum.late >= sum.calls && w.lateFrom() < 2*before; !cut && !often && w.means[addr] <= w.lateFrom() {
 			delete(w.long, addr)
 		} else if w.long[addr] >= leastLong || sum.answered == 0 {
 			slow = append(slow, addr)

@@ -24,3 +24,20 @@ func TestAStoreThatGetsFewCallsIsNamedOnlyForSeveralLongWaitsInARow(t *testing.T
 		}
 	}
 }
+
+func TestAStoreThatIsStoppedForAPartOfEachSecondIsNamed(t *testing.T) {
+	const quick, stopped = 45 * time.Millisecond, 250 * time.Millisecond
+	var w waits
+	var slow []string
+	for range leastLong {
+		for _, wait := range []time.Duration{quick, quick, quick, stopped} {
+			w.note("a", rpc.KindWrite, quick, nil)
+			w.note("b", rpc.KindWrite, quick, nil)
+			w.note("c", rpc.KindWrite, wait, nil)
+		}
+		slow, _ = w.takeSlow()
+	}
+	if !slices.Equal(slow, []string{"c"}) {
+		t.Errorf("%v are slow", slow)
+	}
+}
