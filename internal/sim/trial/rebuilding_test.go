@@ -287,13 +287,7 @@ func TestASilentStoreIsNotRetiredWhileALossMayWaitForItsDisk(test *testing.T) {
 
 func (r *ruin) requireState(h *host, state cluster.State) {
 	r.Sleep(witnessTime)
-	r.check("control", r.ask(r.console, func() error {
-		status, err := r.console.node.Agent.Status()
-		if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == state }) {
-			err = fmt.Errorf("%s is not %s: %+v", h.Name, state, status.Nodes)
-		}
-		return err
-	}))
+	r.check("control", r.hasState(r.console, h, state))
 }
 
 func TestAStoreThatWasGivenUpIsNotRetiredUntilItsCopiesAreGone(test *testing.T) {

@@ -11,8 +11,7 @@ import (
 )
 
 // hasState returns nil if control's status gives a node that state.
-func (t *trial) hasState(h *host, want cluster.State) error {
-	via := t.with(cluster.Router)[0]
+func (t *trial) hasState(via, h *host, want cluster.State) error {
 	return t.ask(via, func() error {
 		status, err := via.node.Agent.Status()
 		if err == nil && !slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.Name == h.Name && n.State == want }) {
@@ -37,15 +36,15 @@ func TestARetiredNameReturnsOnlyByCommand(test *testing.T) {
 				earlier := h.machine.Disk.Copy()
 				t.requireNoRefusal(3 * time.Second)
 				t.retire(h)
-				t.await("retiring", recoveryLimit, func() error { return t.hasState(h, cluster.Retired) })
+				t.await("retiring", recoveryLimit, func() error { return t.hasState(via, h, cluster.Retired) })
 				t.takeDown(h, true)
 				c.change(h.machine.Disk, earlier)
 				t.Sleep(10 * time.Second)
 				h.keptDown--
 				t.Sleep(30 * time.Second)
-				t.check("control", t.hasState(h, cluster.Retired))
+				t.check("control", t.hasState(via, h, cluster.Retired))
 				t.check("control", t.ask(via, func() error { return via.node.Agent.Reinstate(h.Name) }))
-				t.await("serving again", recoveryLimit, func() error { return t.hasState(h, cluster.Up) })
+				t.await("serving again", recoveryLimit, func() error { return t.hasState(via, h, cluster.Up) })
 			})
 		})
 	}

@@ -65,7 +65,10 @@ func TestARetiredRouterThatIsBroughtBackCountsAgain(test *testing.T) {
 		router.machine.Disk.Wipe()
 		t.Sleep(5 * time.Second)
 		router.keptDown--
-		t.Sleep(5 * time.Second)
+		if t.Sleep(5 * time.Second); len(t.routersView().Routers()) != 0 {
+			t.Fail(errors.New("an empty folder has ended its retirement"))
+		}
+		t.check("control", t.ask(router, func() error { return router.node.Agent.Reinstate(router.Name) }))
 		if len(t.routersView().Routers()) != 1 {
 			t.Fail(errors.New("it is still retired"))
 		}
