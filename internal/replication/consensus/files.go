@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"path"
@@ -50,31 +51,33 @@ func (f *Files) Fits(bytes, whole int64) bool { return f.r.host.fits(int(bytes),
 func (f *Files) Fetch(name string) bool {
 	leader := f.peer(rpc.LeaderOf(f.r.Redirect()))
 	leader.Scheduler = nil
-	return leader.Addr != "" && f.folder.Fetch(name, f.whileOpen(), leader) == nil
+	return leader.Addr != "" && f.folder.Fetch(name, f.until(f.closed, 0), leader) == nil
 }
 
-// Obtain copies a file from the leader, or else from any peer that has it whole. It reports whether it could before the
-// machine closed.
-func (f *Files) Obtain(name string) bool {
-	addrs := f.peerAddresses()
-	if i := slices.Index(addrs, rpc.LeaderOf(f.r.Redirect())); i > 0 {
-		addrs[0], addrs[i] = addrs[i], addrs[0]
-	}
+// Obtain copies a file for the machine from the first source that has it whole: the leader, another peer, or one of some
+// others. It gives up once stopped returns an error, or the machine is being closed.
+func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Source) error {
 	var sources []transfer.Source
-	for _, addr := range addrs {
-		sources = append(sources, f.peer(addr))
+	terms := transfer.Terms{Stopped: stopped}
+	if f.r.Machine() != nil { // otherwise it is still being opened, or stopped will soon say so
+		addrs := f.peerAddresses()
+		if i := slices.Index(addrs, rpc.LeaderOf(f.r.Redirect())); i > 0 {
+			addrs[0], addrs[i] = addrs[i], addrs[0]
+		}
+		for _, addr := range addrs {
+			sources = append(sources, f.peer(addr))
+		}
+		closing := f.until(f.closed, 0).Stopped
+		terms.Stopped = func() error { return cmp.Or(stopped(), closing()) }
 	}
-	if f.r.Machine() == nil || f.folder.Fetch(name, f.whileOpen(), sources...) != nil {
-		return false
+	err := f.folder.Fetch(name, terms, append(sources, others...)...)
+	if err == nil {
+		f.r.host.noteObtained()
 	}
-	f.r.host.noteObtained()
-	return true
+	return err
 }
 
-// whileOpen returns the terms of a copy for the open machine.
-func (f *Files) whileOpen() transfer.Terms {
-	return f.until(func() bool { return f.r.machine == nil }, 0)
-}
+func (f *Files) closed() bool { return f.r.machine == nil }
 
 // until returns the terms of a copy that ends once needless holds, which is called with the replica's lock held.
 func (f *Files) until(needless func() bool, keepFree float64) transfer.Terms {

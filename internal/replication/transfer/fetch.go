@@ -5,15 +5,16 @@
 package transfer
 
 import (
-	"errors"
+	"fmt"
 	"io"
 	"path"
+	"syscall"
 
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
-// A Source has copies of sealed files: a Peer, or a bucket.
+// A Source has copies of sealed files: a Peer, or a bucket as cold.Download.
 type Source interface {
 	// Send writes all of a file to w, at a pace that leaves room for live writes. Before each write it calls proceed with the
 	// number of bytes, and returns that call's error if there is one. It fails with the code rpc.NotFound if it knows that it
@@ -24,7 +25,7 @@ type Source interface {
 }
 
 // ErrNoRoom ends a copy that would take more of the disk than its Terms allow.
-var ErrNoRoom = errors.New("the disk has no room for the copy")
+var ErrNoRoom = fmt.Errorf("the disk has no room for the copy: %w", syscall.ENOSPC)
 
 // Terms say when a copy is given up.
 type Terms struct {
@@ -52,11 +53,16 @@ type Fetcher struct {
 }
 
 // Fetch copies a file from the first of some sources that has it whole, in place of any file of that name. The file is durable
-// when Fetch returns nil. Otherwise nothing of the attempt is left, and the error is that of the last source tried.
+// when Fetch returns nil. Otherwise nothing of the attempt is left, and the error is the last source's, or the one that stopped the copy.
 func (f Fetcher) Fetch(name string, terms Terms, sources ...Source) error {
 	err := rpc.Errorf(rpc.NotFound, "there is no source for %s", name)
 	for i, source := range sources {
-		if err = f.fetchFrom(source, name, terms); err == nil || i+1 < len(sources) && terms.stopped() != nil {
+		if i > 0 {
+			if err := terms.stopped(); err != nil {
+				return err
+			}
+		}
+		if err = f.fetchFrom(source, name, terms); err == nil {
 			break
 		}
 	}

@@ -224,9 +224,9 @@ func (d *downloader) step() (more bool, err error) {
 		}
 		return false, nil
 	}
-	if err = d.roomFor(block.Bytes); err == nil && !d.replica.Files.Obtain(block.Name) {
-		// Other groups fill the disk meanwhile.
-		err = d.borrower.source.Download(block.Copy, d.borrower.FS, d.dir, d.store.host.Scheduler, func() error { return cmp.Or(d.stopped(), d.roomFor(0)) })
+	if err = d.roomFor(block.Bytes); err == nil {
+		stopped := func() error { return cmp.Or(d.stopped(), d.roomFor(0)) } // other groups fill the disk meanwhile
+		err = d.replica.Files.Obtain(block.Name, stopped, d.borrower.source.Download(block.Copy, d.store.host.Scheduler))
 	}
 	d.store.noteSource(d.replica.Group, err)
 	if err == nil {

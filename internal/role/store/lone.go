@@ -13,6 +13,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
 	"github.com/veltra-grid/wattshed/internal/data/point"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/block"
@@ -110,7 +111,8 @@ func (m *machine) replace(copied catalog.Copy) error {
 	defer m.downloading.Release(1)
 	err := m.stopped()
 	if err == nil {
-		err = m.store.tier.Source("").Download(copied, m.borrower.FS, m.dir, m.store.host.Scheduler, m.stopped)
+		bucket := m.store.tier.Source("").Download(copied, m.store.host.Scheduler)
+		err = m.store.host.Fetcher(m.dir).Fetch(copied.Name, transfer.Terms{Stopped: m.stopped}, bucket)
 	}
 	if err == nil {
 		m.store.log.Info("mended a file from the cold store", "group", m.replica.Group, "file", copied.Name)

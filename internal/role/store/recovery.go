@@ -7,6 +7,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
@@ -65,13 +66,13 @@ func (m *machine) AwaitTails(floor int64) { m.recovery.AwaitTails(floor) }
 
 // Obtain turns to the bucket for a block that no peer gives, if it is or was stranded.
 func (m *machine) Obtain(name string) bool {
-	if m.replica.Files.Obtain(name) {
-		return true
-	}
 	c := m.Catalog()
 	copies := slices.Concat(c.Stranded, slices.DeleteFunc(slices.Clone(c.Copies), func(c catalog.Copy) bool { return !c.Reclaimed }))
-	i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name })
-	return i >= 0 && m.store.tier.Source("").Download(copies[i], m.store.host.FS, m.dir, m.store.host.Scheduler, m.stopped) == nil
+	var bucket []transfer.Source
+	if i := slices.IndexFunc(copies, func(c catalog.Copy) bool { return c.Name == name }); i >= 0 {
+		bucket = append(bucket, m.store.tier.Source("").Download(copies[i], m.store.host.Scheduler))
+	}
+	return m.replica.Files.Obtain(name, m.stopped, bucket...) == nil
 }
 
 // coldGroup is the cold.Group of a machine.

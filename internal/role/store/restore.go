@@ -14,6 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/backup"
@@ -45,7 +46,7 @@ func (s *Store) restoredState(r *consensus.Replica, dir string, origin *cluster.
 		}
 		// Apply reads it, and must not wait for a bucket.
 		err = s.download(r, func() error {
-			return s.tier.Source(origin.URL).Download(copied, s.host.FS, dir, nil, func() error { return nil })
+			return s.host.Fetcher(dir).Fetch(copied.Name, transfer.Terms{}, s.tier.Source(origin.URL).Download(copied, nil))
 		})
 		if err != nil {
 			return saved, err

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"time"
 
-	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/catalog"
 	"github.com/veltra-grid/wattshed/internal/storage/objstore"
@@ -37,43 +35,45 @@ func (r copyReader) ReadAt(p []byte, offset int64) (int, error) {
 	return n, objstore.BlameBucket(err)
 }
 
-// Download puts a copy into a folder, under its block's name. It asks stopped after each object.
-func (s Source) Download(copied catalog.Copy, fsys disk.FS, dir string, scheduler *sched.Scheduler, stopped func() error) error {
-	err := s.download(copied, fsys, dir, scheduler, stopped)
+// Download is one block's copy in a bucket. It implements transfer.Source, for that block's name alone.
+type Download struct {
+	source    Source
+	copied    catalog.Copy
+	scheduler *sched.Scheduler
+}
+
+// Download returns a copy as a source to fetch its block from. The scheduler is nil if the work is not to wait for spare time.
+func (s Source) Download(copied catalog.Copy, scheduler *sched.Scheduler) Download {
+	return Download{s, copied, scheduler}
+}
+
+// Send writes the block to w, one object at a time, and asks proceed before each.
+func (d Download) Send(w io.Writer, _ string, proceed func(bytes int) error) error {
+	tier := d.source.tier
+	err := tier.Labour(d.scheduler, time.Minute+time.Duration(d.copied.Bytes/leastDownloadRate)*time.Second, func(l *objstore.Labour) error {
+		return objstore.FileOfCopy(d.copied).CopyTo(pacedWriter{w, l, proceed}, l.ReaderOf(segment{Source: d.source.url}))
+	})
 	if errors.Is(err, objstore.ErrDamaged) {
-		s.tier.suspect(copied.Object)
+		tier.suspect(d.copied.Object)
 	}
 	return err
 }
 
-func (s Source) download(copied catalog.Copy, fsys disk.FS, dir string, scheduler *sched.Scheduler, stopped func() error) error {
-	w, err := disk.CreateSealed(fsys, dir, disk.LabelOf(copied.Name))
-	if err != nil {
-		return err
-	}
-	err = s.tier.Labour(scheduler, time.Minute+time.Duration(copied.Bytes/leastDownloadRate)*time.Second, func(l *objstore.Labour) error {
-		return objstore.FileOfCopy(copied).CopyTo(pacedWriter{w, l, stopped}, l.ReaderOf(segment{Source: s.url}))
-	})
-	if err != nil {
-		w.Abandon()
-		return err
-	}
-	got, err := w.Seal()
-	if err == nil && got != copied.Name {
-		err = errors.Join(fmt.Errorf("%w: %s does not match the hash in its name", objstore.ErrDamaged, copied.Object), fsys.Remove(path.Join(dir, got)))
-	}
-	return err
+// Reject has the object checked, and returns objstore.ErrDamaged.
+func (d Download) Reject(string) error {
+	d.source.tier.suspect(d.copied.Object)
+	return fmt.Errorf("%w: %s does not match the hash in its name", objstore.ErrDamaged, d.copied.Object)
 }
 
 // pacedWriter writes outside its labour's slices, since the disk may keep it waiting, and takes a turn for each write.
 type pacedWriter struct {
 	to      io.Writer
 	labour  *objstore.Labour
-	stopped func() error
+	proceed func(bytes int) error
 }
 
 func (w pacedWriter) Write(p []byte) (n int, err error) {
-	if err := w.stopped(); err != nil {
+	if err := w.proceed(len(p)); err != nil {
 		return 0, err
 	}
 	err = w.labour.Aside(func() error {

@@ -13,6 +13,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
+	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -105,7 +106,7 @@ func (s *Service) mendCopy(surplus quarantine.Surplus, name string) error {
 			return objstore.ErrDamaged
 		}
 	}
-	return s.tier.Source("").Download(copied, s.host.FS, surplus.Dir, s.host.Scheduler, func() error { return nil })
+	return s.host.Fetcher(surplus.Dir).Fetch(name, transfer.Terms{}, s.tier.Source("").Download(copied, s.host.Scheduler))
 }
 
 func (s *Service) groupsCatalog(group timeline.GroupID) (*catalog.Catalog, error) {
