@@ -72,11 +72,6 @@ type Settlement struct {
 	After uint64 `json:",omitempty"`
 }
 
-// Mending is a leader's notice that it is about to store points below its group's floor. See Group.Mended.
-type Mending struct {
-	From int64 // no such point is older
-}
-
 // Reclaimed is a leader's notice that the cold history which a rebuilding lost has come back whole, so that the known loss of that
 // rebuilding can begin later.
 type Reclaimed struct {
@@ -113,8 +108,9 @@ func AsideFolder(group timeline.GroupID, id uint64) string {
 	return fmt.Sprintf("aside/%d-%016x", group, id)
 }
 
-// Gap is a stretch of time in which a group is known to lack points that may have been acknowledged. It stands
-// until salvage has brought them back, or an operator accepts the loss.
+// Gap is a known loss: a stretch of time in which a group may lack points that were acknowledged. It stands
+// until salvage has brought them back, or an operator accepts the loss. Any entry can add points to time that is still hot,
+// so the loss of unseen entries begins where cold time ended before them.
 type Gap struct {
 	ID          uint64
 	From, Until int64

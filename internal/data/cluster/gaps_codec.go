@@ -44,12 +44,4 @@ func (r *ReplicaReport) codeLosses(c *coder) {
 	r.Lacks.code(c)
 	numbers(c, &r.Reclaimed.Loss)
 	numbers(c, &r.Reclaimed.Below)
-	mending := r.Mending != nil
-	c.flag(&mending)
-	if mending {
-		if c.decoding {
-			r.Mending = new(Mending)
-		}
-		numbers(c, &r.Mending.From)
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
@@ -82,8 +81,6 @@ type Group struct {
 	// histories that need no new gap.
 	Closed  []uint64     `json:",omitempty"`
 	Settled []Settlement `json:",omitempty"`
-	// Salvage stores points below the floor. It has stored none below Mended.From, and none since the time Mended.To.
-	Mended point.Span `json:",omitzero"`
 	// AcceptedAt is when an operator last gave up on a gap, and ReckonedAt when one was last declared or given up on.
 	ReckonedAt int64 `json:",omitempty"`
 	AcceptedAt int64 `json:",omitempty"`

@@ -46,7 +46,8 @@ type AsideReport struct {
 	// HoleEnd is set if the copy would be whole but for entries of that reign above LastIndex and up to HoleEnd. It has
 	// those from there up to End.
 	HoleEnd, End uint64
-	Floor        int64 // it holds every point that its group accepted below this
+	// Floor and Final are as in a ReplicaReport, at the copy's checkpoint.
+	Floor, Final int64
 	// Surplus is the gap that the copy shows in its group, with the copy's ID. Its ID is 0 if none is known.
 	Surplus Gap
 	// Settled is set in place of Surplus if salvage has left nothing missing of the copy's last entries, which the group has replaced.
@@ -85,7 +86,8 @@ type ReplicaReport struct {
 	Voters, Learners    []uint64 // as far as it knows, unless it is CaughtUp
 	Outgoing            []uint64 // likewise the former voters, while an exchange needs most of them too
 	Reign               uint64   // that made the end of its log, unless it is CaughtUp
-	Floor               int64    // it holds every point that its group ever accepts below this
+	Floor               int64    // its open window takes no point below this
+	Final               int64    // it holds every point that its group ever stores below this
 	Meters              int64
 	HotBytes            int64
 	// Awaits are the voters whose silence stops this replica, since nothing else can prove that it holds all that is committed.
@@ -104,7 +106,6 @@ type ReplicaReport struct {
 	// Lacks is a loss that control has yet to declare, such as one that a router's last acknowledgment shows. Its ID is 0 if
 	// there is none.
 	Lacks     Gap
-	Mending   *Mending  `json:",omitempty"`
 	Reclaimed Reclaimed `json:",omitzero"`
 	// Disproves is the id of a gap whose entries the leader holds after all, since the group was rebuilt from their history; or 0.
 	Disproves uint64

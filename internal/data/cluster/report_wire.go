@@ -89,7 +89,7 @@ func (r *Report) code(c *coder) {
 func (a *AsideReport) code(c *coder) {
 	numbers(c, &a.Group)
 	numbers(c, &a.ID, &a.Replica, &a.Disk, &a.LastTerm, &a.LastIndex, &a.Commit, &a.Reign, &a.HoleEnd, &a.End)
-	numbers(c, &a.Floor)
+	numbers(c, &a.Floor, &a.Final)
 	texts(c, &a.Reason)
 	c.flag(&a.Sound)
 	c.flag(&a.Whole)
@@ -119,7 +119,7 @@ func (r *ReplicaReport) code(c *coder) {
 	numbers(c, &r.Group)
 	numbers(c, &r.Replica, &r.LastTerm, &r.LastIndex, &r.Commit, &r.Term, &r.ConfRevision, &r.Tally, &r.Disproves)
 	r.codeLosses(c)
-	numbers(c, &r.Floor, &r.Meters, &r.HotBytes)
+	numbers(c, &r.Floor, &r.Final, &r.Meters, &r.HotBytes)
 	c.flag(&r.Votes)
 	r.codeVoters(c)
 	list(c, &r.Learners, func(id *uint64) { numbers(c, id) })

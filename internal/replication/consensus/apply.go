@@ -167,13 +167,13 @@ func (a *applier) apply(entry slot) (err error) {
 		}
 	}
 	if entry.kind == durable.EntryLeadership {
-		begun := durable.Leadership{Floor: floorOf(r.machine)}
+		begun := durable.Leadership{Floors: floorsOf(r.machine)}
 		r.locked(func() {
 			begun.ID = r.lineage.Stamp(r.applied + 1).Reign
 			r.lineage = r.lineage.WithFloors(begun)
 		})
-		if awaiting, ok := r.machine.(interface{ AwaitTails(floor int64) }); ok && begun.Floor > 0 && !begun.Seamless() {
-			awaiting.AwaitTails(begun.Floor)
+		if awaiting, ok := r.machine.(interface{ AwaitTails(from int64) }); ok && begun.Floor > 0 && !begun.Seamless() {
+			awaiting.AwaitTails(begun.Final)
 		}
 	}
 	r.mu.Lock()

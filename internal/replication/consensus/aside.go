@@ -78,7 +78,7 @@ func (h *Host) serveAccount(_ string, req quarantine.AccountRequest) (a quaranti
 	if err != nil {
 		return a, err
 	}
-	floor, group := floorOf(machine), cmp.Or(h.group(req.Group), &cluster.Group{})
+	floor, group := floorsOf(machine).Floor, cmp.Or(h.group(req.Group), &cluster.Group{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a = quarantine.Account{Lineage: r.lineage, Commit: r.hard.Commit, Floor: floor, Voters: 1, Revision: group.Revision}

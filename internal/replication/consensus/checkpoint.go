@@ -59,11 +59,11 @@ func (c *checkpointer) beginIfDue() {
 	if saving || !due && !r.machine.WantsCheckpoint() {
 		return
 	}
-	frozen, floor := r.machine.Freeze(), floorOf(r.machine)
+	frozen, floors := r.machine.Freeze(), floorsOf(r.machine)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	cp := durable.Checkpoint{Index: r.applied, Term: r.applier.appliedTerm, Since: saved, Tally: r.tally, Conf: r.confs.from(r.applied)[0].conf}
-	cp.Floor, cp.Lineage = floor, r.lineage.UpTo(r.applied)
+	cp.Floors, cp.Lineage = floors, r.lineage.UpTo(r.applied)
 	c.saving, c.cut, c.savedAt, c.unsavedBytes = true, stretchOf(cp), r.ticks, 0
 	r.host.Runtime.Go(func() {
 		c.save(cp, frozen)

@@ -84,7 +84,7 @@ func (r *Replica) judge(echo cluster.Echo) {
 		// rebuilding, or wherever else a member may have forgotten.
 		from := min(group.RebuiltFrom, r.lineage.FirstSeam())
 		if i := r.lineage.Index(echo.Reign); i >= 0 {
-			from = r.lineage[min(i+1, len(r.lineage)-1)].Floor
+			from = r.lineage[min(i+1, len(r.lineage)-1)].Final
 		}
 		r.echoes.lacks = cluster.Gap{ID: r.host.Runtime.Rand() | 1, From: from, Shown: echo.Stamp}
 		r.logger.Error("a router was told of entries that the log does not hold", "index", echo.Index)

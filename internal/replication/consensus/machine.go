@@ -1,5 +1,7 @@
 package consensus
 
+import "github.com/veltra-grid/wattshed/internal/replication/durable"
+
 // This file is the contract between a replica and its state machine.
 
 // Machine is the state that a group replicates. Its methods are called from one task.
@@ -17,12 +19,12 @@ type Machine interface {
 	Close()
 }
 
-// floorOf returns the time below which a machine's later entries store nothing, if it has a Floor, or else 0.
-func floorOf(m Machine) int64 {
-	if floored, ok := m.(interface{ Floor() int64 }); ok {
-		return floored.Floor()
+// floorsOf returns a machine's present floors, which are 0 if it has none.
+func floorsOf(m Machine) durable.Floors {
+	if floored, ok := m.(interface{ Floors() durable.Floors }); ok {
+		return floored.Floors()
 	}
-	return 0
+	return durable.Floors{}
 }
 
 // Frozen is a machine's state on its way to becoming a checkpoint.

@@ -25,12 +25,25 @@ const (
 	forgotten = 1
 )
 
+// Floors say which times the entries after some place in a log can still change. Both only rise along a log.
+type Floors struct {
+	// Floor is the time below which those entries store no point in the open window. They may still add points to closed time.
+	Floor int64 `json:",omitempty"`
+	// Final is the time below which they store no point at all, so a loss of those entries begins there. Earlier releases did not record it.
+	Final int64 `json:",omitempty"`
+}
+
+// Max returns the higher of each.
+func (f Floors) Max(other Floors) Floors {
+	return Floors{max(f.Floor, other.Floor), max(f.Final, other.Final)}
+}
+
 // Leadership is one member's time as the leader. Entries from before the first have the id 0.
 type Leadership struct {
 	ID, Term uint64
 	First    uint64 // the index of its first entry
-	// Floor is the machine's floor when the leadership began, or 0 until that entry has been applied.
-	Floor int64 `json:",omitempty"`
+	// Floors are the machine's when the leadership began, or 0 until that entry has been applied.
+	Floors
 }
 
 // Lineage lists the leaderships of a log, oldest first. It is never changed in place.
@@ -59,11 +72,11 @@ func (l Lineage) Disowns(other Lineage, parting uint64) bool {
 	return replacing.Seamless() && replacing.Term > other.Newest().Term
 }
 
-// FirstSeam returns the floor of the first leadership that may have replaced committed entries. The group's very first, which
+// FirstSeam returns the Final of the first leadership that may have replaced committed entries. The group's very first, which
 // begins at index 2, had none to replace.
 func (l Lineage) FirstSeam() int64 {
 	if i := slices.IndexFunc(l, func(r Leadership) bool { return !r.Seamless() && r.First != 2 }); i >= 0 {
-		return l[i].Floor
+		return l[i].Final
 	}
 	return math.MaxInt64
 }
@@ -126,7 +139,7 @@ func (l Lineage) WithFloors(other ...Leadership) Lineage {
 	l = slices.Clone(l)
 	for _, known := range other {
 		if i := l.Index(known.ID); i >= 0 {
-			l[i].Floor = max(l[i].Floor, known.Floor)
+			l[i].Floors = l[i].Max(known.Floors)
 		}
 	}
 	return l
@@ -152,10 +165,10 @@ func (l Lineage) Common(other Lineage, limit uint64) (index uint64) {
 	return index
 }
 
-// FloorAfter returns a time below which no entry after an index has stored a point.
-func (l Lineage) FloorAfter(index uint64) (floor int64) {
+// FloorsAfter returns floors that hold for all the entries after an index.
+func (l Lineage) FloorsAfter(index uint64) (floors Floors) {
 	for _, r := range l.UpTo(index + 1) {
-		floor = max(floor, r.Floor)
+		floors = floors.Max(r.Floors)
 	}
-	return floor
+	return floors
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestLineagesShowWhereHistoriesPart(t *testing.T) {
-	own := Lineage{{ID: 10, Term: 2, First: 2}, {ID: 11, Term: 3, First: 50, Floor: 7}}
+	own := Lineage{{ID: 10, Term: 2, First: 2}, {ID: 11, Term: 3, First: 50, Floors: Floors{Floor: 7}}}
 	for name, c := range map[string]struct {
 		other   Lineage
 		common  uint64

@@ -38,8 +38,8 @@ type Checkpoint struct {
 	Conf        Membership
 	State       string   // the file that holds the machine's state; empty for a new machine
 	Files       []string // all the files that it needs, State first
-	Floor       int64    `json:",omitempty"` // the time below which later entries store nothing
-	Lineage     Lineage  `json:",omitempty"`
+	Floors
+	Lineage Lineage `json:",omitempty"`
 }
 
 // Membership is the members of a group as of some index.

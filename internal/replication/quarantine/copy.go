@@ -127,6 +127,7 @@ func (c *Copy) report() *cluster.AsideReport {
 	// A group goes on only from a copy that shows a log.
 	if c.Tail == nil && !c.Unusable && !c.superseded() {
 		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
+		report.Final = c.Replica.Checkpoint.Final
 		report.Reign, report.HoleEnd, report.End = c.Lineage.Stamp(c.Reach).Reign, c.HoleEnd, c.End
 	}
 	return report

@@ -162,12 +162,12 @@ func (c *Copy) review(view *cluster.View, group *cluster.Group) bool {
 // surplusVerdict is for a copy that its group does not hold. Once its own gap stands for all that salvage could not add, the
 // copy counts as heard from, for the gap of a rebuilding.
 func (c *Copy) surplusVerdict(group *cluster.Group, a Account) verdict {
-	s, own := c.salvaging, cluster.Gap{ID: c.ID, From: c.partingFloor(a), Shown: c.last()}
+	s, own := c.salvaging, cluster.Gap{ID: c.ID, From: c.partingFloors(a).Final, Shown: c.last()}
 	switch {
 	case s.state != salvaged || s.leftover.Until == 0:
 	case s.reach >= c.End:
 		own.From, own.Until = s.leftover.From, s.leftover.Until
-	default: // the entries of a hole may have had points of any time that was open
+	default: // the entries of a hole may have had points of any time that was not final
 		own.From = min(own.From, s.leftover.From)
 	}
 	v := verdict{surplus: own}
@@ -182,14 +182,14 @@ func (c *Copy) surplusVerdict(group *cluster.Group, a Account) verdict {
 // parting returns the index up to which the copy and its group agree.
 func (c *Copy) parting(a Account) uint64 { return c.Lineage.Common(a.Lineage, min(a.Commit, c.End)) }
 
-// partingFloor returns a time below which the copy has no point that its group lacks.
-func (c *Copy) partingFloor(a Account) int64 {
+// partingFloors returns floors that hold for all the entries of the copy that its group lacks.
+func (c *Copy) partingFloors(a Account) durable.Floors {
 	parting := c.parting(a)
-	floor := max(c.Lineage.FloorAfter(parting), a.Lineage.FloorAfter(parting))
+	floors := c.Lineage.FloorsAfter(parting).Max(a.Lineage.FloorsAfter(parting))
 	if cp := c.Replica.Checkpoint; cp.Index <= parting {
-		floor = max(floor, cp.Floor)
+		floors = floors.Max(cp.Floors)
 	}
-	return floor
+	return floors
 }
 
 // closable returns the gaps that the copy fills, or brings nearer to that. A gap that an entry shows needs the group

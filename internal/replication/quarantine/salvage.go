@@ -27,10 +27,10 @@ type Surplus struct {
 	// Dir and State are those of the copy's checkpoint, as for OpenMachine.
 	Dir   string
 	State []byte
-	// InCheckpoint is set if the checkpoint itself holds some of it. All of it is stamped at or after From.
+	// InCheckpoint is set if the checkpoint itself holds some of it.
 	InCheckpoint bool
-	From         int64
-	Floor        int64 // the group's, below which its log takes no point
+	Parting      durable.Floors // hold for all of it
+	Floor        int64          // the group's, below which its log takes no point
 	// LeaveOut is told of each damaged file that the salvage does without.
 	LeaveOut func(*disk.CorruptError)
 	// Replay passes on the entries after the checkpoint until apply fails, and says of each whether it is surplus.
@@ -156,7 +156,7 @@ func (c *Copy) reread() bool {
 // the replay of the copy's own state, and leaves it to the group to refuse what was refused.
 func (c *Copy) offer(a Account, quiet bool) (leftover Leftover, reach uint64, err error) {
 	k, cp, parting := c.keeper, c.Replica.Checkpoint, c.parting(a)
-	surplus := Surplus{Group: c.Replica.Group, RebuiltAt: c.Replica.RebuiltAt, Dir: workDir, From: c.partingFloor(a), Floor: a.Floor, LeaveOut: c.leaveOut}
+	surplus := Surplus{Group: c.Replica.Group, RebuiltAt: c.Replica.RebuiltAt, Dir: workDir, Parting: c.partingFloors(a), Floor: a.Floor, LeaveOut: c.leaveOut}
 	entries := func(visit func(wal.Entry) error) error { return c.entries(parting, visit) }
 	reach, err = parting, errors.Join(k.FS.RemoveAll(workDir), k.FS.MakeDir(workDir))
 	var replayed uint64 // the index up to which the machine has had every entry, or 0

@@ -25,7 +25,6 @@ type findings struct {
 	copies    []relic
 	losses    []cluster.Gap
 	settled   []cluster.Settlement
-	mending   []cluster.Mending
 	reclaimed []cluster.Reclaimed
 }
 
@@ -61,16 +60,13 @@ func (f *findings) addReplica(r *cluster.ReplicaReport, g *cluster.Group, view *
 	if r.Lacks.ID != 0 {
 		f.losses = append(f.losses, bounded(r.Lacks, g, 0, view))
 	}
-	if r.Mending != nil {
-		f.mending = append(f.mending, *r.Mending)
-	}
 	if r.Reclaimed.Loss != 0 {
 		f.reclaimed = append(f.reclaimed, r.Reclaimed)
 	}
 }
 
 func (f *findings) empty() bool {
-	return len(f.copies)+len(f.losses)+len(f.mending)+len(f.reclaimed) == 0
+	return len(f.copies)+len(f.losses)+len(f.reclaimed) == 0
 }
 
 // recordCopies acts on what the nodes say of the copies that they have set aside, and the leaders of their groups' losses.
@@ -100,7 +96,6 @@ func (l *leader) recordCopies(d *draft) error {
 			g.Gaps = slices.Delete(g.Gaps, i, i+1)
 		}
 		g.Gaps = slices.DeleteFunc(g.Gaps, func(gap cluster.Gap) bool { return len(gap.GivenUp) > 0 && isVoid(gap, g, d.view) })
-		l.noteMended(&g, old.Gaps, d.view)
 		if !reflect.DeepEqual(g, old) {
 			d.setGroup(g)
 		}
@@ -159,9 +154,6 @@ func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 			g.Gaps[i].Until = horizon
 		}
 	}
-	for _, notice := range f.mending {
-		l.mend(g, notice.From, view)
-	}
 	for _, tail := range f.settled {
 		noteSettled(g, tail)
 	}
@@ -197,32 +189,7 @@ func raiseRebuildingGap(g *cluster.Group, raised cluster.Reclaimed, f *findings)
 	}
 }
 
-// noteMended remembers the gaps that have ended or shrunk, in which salvage may have stored points.
-func (l *leader) noteMended(g *cluster.Group, before []cluster.Gap, view *cluster.View) {
-	for _, old := range before {
-		if slices.ContainsFunc(g.Gaps, func(gap cluster.Gap) bool {
-			return gap.ID == old.ID && gap.From <= old.From && (gap.Until >= old.Until || old.Until == timeline.Open)
-		}) {
-			continue
-		}
-		l.mend(g, old.From, view)
-	}
-}
-
-func (l *leader) mend(g *cluster.Group, from int64, view *cluster.View) {
-	now := l.nextHorizon()
-	if g.Mended.To < now-int64(view.Settings.HotRetention) {
-		g.Mended.From = from
-	}
-	g.Mended = point.Span{From: min(g.Mended.From, from), To: now}
-}
-
-// declare adds a gap, which begins at the floor of the last state that the group still has. If salvage has stored points
-// since then, the group may have lost those too.
 func (l *leader) declare(g *cluster.Group, gap cluster.Gap) {
-	if gap.From < g.Mended.To {
-		gap.From = min(gap.From, g.Mended.From)
-	}
 	l.log.Warn("a group is known to lack points", "group", g.ID, "from", time.Unix(0, gap.From).UTC())
 	g.Gaps = slices.Concat(g.Gaps, []cluster.Gap{gap})
 	g.ReckonedAt = max(l.nextHorizon(), g.ReckonedAt+1)
@@ -291,7 +258,6 @@ func (l *leader) reviewGaps(d *draft, accept bool) (lost []cluster.Missing, asid
 			}
 			g.Gaps, g.AcceptedAt = nil, max(l.nextHorizon(), g.AcceptedAt+1, g.ReckonedAt+1)
 			g.ReckonedAt = g.AcceptedAt
-			l.noteMended(&g, gaps, d.view)
 			d.setGroup(g)
 		}
 	}

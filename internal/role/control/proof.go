@@ -12,7 +12,7 @@ import (
 // among any half of them, so whole copies of a half hold all that was acknowledged. An operator who goes on from
 // sound copies of fewer has given up on the others, and only evidence of a loss makes a gap then.
 func (w wreck) gap() cluster.Gap {
-	gap := cluster.Gap{From: w.heir.Floor}
+	gap := cluster.Gap{From: w.heir.Final}
 	for _, m := range w.group.Members {
 		if m.Replica != w.heir.Replica || !w.heir.Whole {
 			gap.GivenUp = append(gap.GivenUp, m.Replica)

@@ -204,7 +204,7 @@ func assess(view *cluster.View, g cluster.Group, reports map[string]*cluster.Rep
 			w.live = append(w.live, r)
 			w.running = append(w.running, relic{cluster.AsideReport{
 				ID: m.Replica, Replica: m.Replica, Sound: true, Whole: r.Votes,
-				LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Reign: r.Reign, Floor: r.Floor,
+				LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Reign: r.Reign, Floor: r.Floor, Final: r.Final,
 			}, m.Node})
 		case r.Replica == 0: // a newcomer that runs is not absent, though it has nothing yet
 			w.absent = append(w.absent, m)
@@ -273,11 +273,11 @@ func (w wreck) describe(view *cluster.View, recovered bool) cluster.Loss {
 		loss.Missing = append(loss.Missing, m.Node)
 	}
 	for _, p := range view.Timeline.Partitions() {
-		if p.Group == w.group.ID && p.Until > w.heir.Floor {
+		if p.Group == w.group.ID && p.Until > w.heir.Final {
 			loss.Partitions = append(loss.Partitions, p.ID)
 		}
 	}
-	from := time.Unix(0, w.heir.Floor).UTC().Format(time.RFC3339)
+	from := time.Unix(0, w.heir.Final).UTC().Format(time.RFC3339)
 	switch {
 	case w.heir.node == "":
 		loss.Effect = "No copy is left. The group starts again, empty, and reads of its past say that points are missing."
@@ -333,7 +333,7 @@ func (w wreck) markGivenUp(d *draft) {
 // successor returns the record of the group once it is rebuilt, as yet with no member.
 func (w wreck) successor(horizon int64) cluster.Group {
 	old, g := w.group, w.group
-	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Floor
+	g.Members, g.Founders, g.Witnesses, g.RebuiltAt, g.RebuiltFrom = nil, nil, nil, max(horizon, old.RebuiltAt+1), w.heir.Final
 	if w.heir.node == "" {
 		g.Origin = nil // its source may be long gone, and all of its past is declared
 	}

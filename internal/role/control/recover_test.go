@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
-	"github.com/veltra-grid/wattshed/internal/data/point"
 )
 
 func TestOnlyAGroupWhoseVotersCannotElectIsRebuilt(t *testing.T) {
@@ -34,7 +33,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	old := cluster.Group{
 		ID: 1, Revision: 2, Members: []cluster.Member{{Replica: 3}}, Founders: []uint64{3}, Leader: "s1", Live: true, Witnesses: []string{"s4"},
 		Origin: &cluster.Origin{URL: "backup"}, RebuiltAt: 4, RebuiltFrom: 5, Gaps: []cluster.Gap{{ID: 6}}, Closed: []uint64{7},
-		Settled: []cluster.Settlement{{After: 8}}, Mended: point.Span{To: 9}, ReckonedAt: 10, AcceptedAt: 10,
+		Settled: []cluster.Settlement{{After: 8}}, ReckonedAt: 10, AcceptedAt: 10,
 	}
 	for field, value := range reflect.ValueOf(old).Fields() {
 		if value.IsZero() {
@@ -43,7 +42,7 @@ func TestARebuiltGroupKeepsAllOfItsRecordButItsMembers(t *testing.T) {
 	}
 	want := old
 	want.Members, want.Founders, want.Witnesses, want.RebuiltAt, want.RebuiltFrom = nil, nil, nil, 20, 15
-	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 15}, "s1"}}
+	w := wreck{group: old, heir: relic{cluster.AsideReport{Floor: 18, Final: 15}, "s1"}}
 	if got := w.successor(20); !reflect.DeepEqual(got, want) {
 		t.Errorf("the record is %+v, want %+v", got, want)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/role/store/recovery"
@@ -58,11 +59,13 @@ func (recoveryStore) CatalogOfCopy(surplus quarantine.Surplus) (*catalog.Catalog
 	return hot.CatalogOf(saved.Hot, surplus.Dir)
 }
 
-// Floor tells consensus from when on a history that parts here can differ.
-func (m *machine) Floor() int64 { return m.engine.Floor() }
+// Floors tells consensus from when on a history that parts here can differ. Cold time takes no points.
+func (m *machine) Floors() durable.Floors {
+	return durable.Floors{Floor: m.engine.Floor(), Final: m.Catalog().Below}
+}
 
 // AwaitTails is called by consensus when a leadership begins that may have replaced acknowledged entries.
-func (m *machine) AwaitTails(floor int64) { m.recovery.AwaitTails(floor) }
+func (m *machine) AwaitTails(from int64) { m.recovery.AwaitTails(from) }
 
 // Obtain turns to the bucket for a block that no peer gives, if it is or was stranded.
 func (m *machine) Obtain(name string) bool {

@@ -111,7 +111,8 @@ func (s *Store) Describe(report *cluster.Report) {
 		s.describeSource(report, r.Group)
 		if m := s.machine(r.Group); m != nil {
 			stats := m.engine.Stats()
-			r.Meters, r.HotBytes, r.Floor = stats.Meters, stats.DiskBytes, m.engine.Floor()
+			floors := m.Floors()
+			r.Meters, r.HotBytes, r.Floor, r.Final = stats.Meters, stats.DiskBytes, floors.Floor, floors.Final
 			if load := m.load.take(s.rt.Elapsed()); r.Leads {
 				load.Thin(len(s.agent.View().Groups))
 				r.Load = load

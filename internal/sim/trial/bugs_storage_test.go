@@ -61,7 +61,7 @@ var storageBugs = []bug{
 		{"storage/hot/sealed/added.go", "s.unwritten[b.Name] = bodies[i]", ""},
 	}},
 	{"a later loss leaves out what salvage had added", directed("sim/trial", "TestPointsThatWereAddedAndThenRolledBackAreDeclared"), []edit{
-		{"role/control/gaps.go", "if gap.From < g.Mended.To {", "if false {"},
+		{"role/store/recovery.go", "Final: m.Catalog().Below", "Final: m.engine.Floor()"},
 	}},
 	{"an addition overlooks another", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
 		{"storage/catalog/added.go", " || !slices.Equal(Names(c.BlocksIn(e.From, e.To)), e.Inputs)", ""},

@@ -31,7 +31,7 @@ func (r *ruin) returnLate() {
 }
 
 // The copy has missed a scheme, and no gap stands in the group that now owns its point.
-func TestSalvageAddsClosedPointsToAnotherGroupOnceControlHasNotedThat(test *testing.T) {
+func TestSalvageAddsClosedPointsToAnotherGroup(test *testing.T) {
 	stage(test, shortWindow, false, func(r *ruin) {
 		r.writeOnce()
 		e, h, owner := r.newPoint(r.meters[0], r.Now()-1), r.stores[0], r.firstGroup()
@@ -49,13 +49,15 @@ func TestSalvageAddsClosedPointsToAnotherGroupOnceControlHasNotedThat(test *test
 				return err
 			})
 		})
-		if mended := r.routersView().Groups[owner].Mended; leftover.Until != 0 || mended.From > e.time || mended.To < e.time {
-			test.Errorf("%+v is left over, and %+v is mended", leftover, mended)
+		if leftover.Until != 0 {
+			test.Errorf("%+v is left over", leftover)
 		}
+		e.stored = r.Elapsed()
+		r.awaitSurvey("serving it", nothingLost)
 	})
 }
 
-// A gap begins at the floor of the state that survived, and salvage has stored points below that.
+// Salvage has stored points below the floor of the state that survives.
 func TestPointsThatWereAddedAndThenRolledBackAreDeclared(test *testing.T) {
 	err := sim.Run(3, func(w *sim.World) {
 		r := &ruin{trial: &trial{site: newSite(w, nil), counts: map[string]int{}}, keptBefore: never, staysHot: true}

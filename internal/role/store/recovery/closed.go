@@ -1,12 +1,9 @@
 package recovery
 
 import (
-	"math"
 	"slices"
-	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
-	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
@@ -14,12 +11,6 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 	"github.com/veltra-grid/wattshed/internal/storage/hot"
 )
-
-// A gap begins at the floor of the state that survived. So control has to know of every addition to closed time, which a later
-// loss might take again: see cluster.Group.Mended. It infers that from a group's gaps, and is told of any other.
-
-// mendingTimeout outlasts a report, and control's round of chores.
-const mendingTimeout = 3 * time.Second
 
 // serveSalvage commits an entry of refusals, or one of salvaged points. It answers with their outcomes unless all were accepted.
 func (s *Service) serveSalvage(req *rpc.Request) ([]byte, error) {
@@ -73,18 +64,11 @@ func (s *Service) salvageClosed(r *consensus.Replica, points *batch.Points, outc
 	}
 	// Mirrored blocks may hold more than the copy, and come back most cheaply where the group has no layer.
 	c, searching := snap.Catalog(), m.Searching(snap.Catalog())
-	heldBack, own := searching || len(c.Stranded) > 0, source&fromOwnGroup != 0
-	from := int64(math.MaxInt64)
-	for i, outcome := range outcomes {
-		if outcome == point.TooOld && points.Times[i] >= c.Below {
-			from = min(from, points.Times[i])
-		}
-	}
+	heldBack := searching || len(c.Stranded) > 0
 	// While the cold store is away a checkpoint's points are served all the same. Those of a log may never have been acknowledged,
 	// and would displace values that were. The search may yet show that their time is cold, so the copy has to offer them again.
-	provisional := searching && source&fromCheckpoint != 0 && s.tier.Unreachable() != nil
-	inferred := own && len(m.group().Gaps) > 0
-	err = closed.Add(heldBack && !provisional || from != math.MaxInt64 && !inferred && !m.announceMending(from))
+	provisional := searching && source == fromCheckpoint && s.tier.Unreachable() != nil
+	err = closed.Add(heldBack && !provisional)
 	for i, outcome := range outcomes {
 		if searching && outcome.Accepted() {
 			outcomes[i] = point.Unavailable
@@ -121,16 +105,4 @@ func (s *Service) compare(snap *hot.Snapshot, points *batch.Points, outcomes []p
 	job := s.host.Scheduler.Begin(sched.CatchUp, salvageTimeout/4)
 	defer job.End()
 	return snap.Compare(points, outcomes, job)
-}
-
-// announceMending reports whether control has noted that the group stores points from a time on, which is below its floor.
-func (m *Replica) announceMending(from int64) bool {
-	noted := func(view *cluster.View) bool {
-		mended := view.Groups[m.replica.Group].Mended
-		return mended.From <= from && mended.To > m.engine.Floor()+int64(view.Settings.LateWindow/2)
-	}
-	notice := &cluster.Mending{From: from}
-	m.mending.Store(notice)
-	defer m.mending.CompareAndSwap(notice, nil)
-	return noted(m.agent.Await(mendingTimeout, noted))
 }

@@ -18,8 +18,8 @@ type expected struct {
 	until time.Duration
 }
 
-// AwaitTails keeps the time from a floor on hot for a while. It is for when a leadership begins that may have replaced acknowledged entries.
-func (m *Replica) AwaitTails(floor int64) { m.expect(floor, offerPatience) }
+// AwaitTails keeps time hot for a while. It is for when a leadership begins that may have replaced acknowledged entries.
+func (m *Replica) AwaitTails(from int64) { m.expect(from, offerPatience) }
 
 func (m *Replica) expect(from int64, patience time.Duration) {
 	a, now := &m.expected, m.rt.Elapsed()

@@ -25,8 +25,7 @@ type Replica struct {
 	engine  *hot.Engine
 
 	expected   expected
-	undeclared atomic.Pointer[cluster.Gap]     // what a stranded copy has left
-	mending    atomic.Pointer[cluster.Mending] // see announceMending
+	undeclared atomic.Pointer[cluster.Gap] // what a stranded copy has left
 }
 
 // NewReplica returns the Replica for a state machine that has opened an engine.
@@ -94,5 +93,4 @@ func (m *Replica) Describe(replica *cluster.ReplicaReport) {
 		len(gaps) > 0 && len(gaps[0].GivenUp) > 0 && gaps[0].From < min(below, gaps[0].Until-1) {
 		replica.Reclaimed = cluster.Reclaimed{Loss: gaps[0].ID, Below: below}
 	}
-	replica.Mending = m.mending.Load()
 }

@@ -24,7 +24,7 @@ func (v *salvager) replay(surplus quarantine.Surplus) error {
 		v.job.Yield()
 		r.surplus, r.exact = isSurplus, exact
 		if isSurplus {
-			v.engine.RaiseFloor(surplus.From) // the entries that had raised it may not be among these
+			v.engine.RaiseFloor(surplus.Parting.Floor) // the entries that had raised it may not be among these
 		}
 		e, err := entry.Decode(data)
 		if err != nil {

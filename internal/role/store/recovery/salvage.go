@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/entry"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
 	"github.com/veltra-grid/wattshed/internal/replication/quarantine"
 	"github.com/veltra-grid/wattshed/internal/replication/transfer"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
@@ -36,10 +37,10 @@ const (
 	salvageRetries = 10
 )
 
-// The first byte of a request of salvage has flags that say where the points are from.
+// The first byte of a request of salvage says where the entry after it is from.
 const (
-	fromOwnGroup   = 1 << iota // only such a copy is followed by a gap in this group
-	fromCheckpoint             // so they were committed
+	fromLog byte = iota // its points may never have been committed
+	fromCheckpoint
 )
 
 var errUnsure = rpc.Errorf(rpc.Unsure, "the store is not yet sure of the scheme at a point's timestamp")
@@ -130,7 +131,7 @@ func (s *Service) salvageWithout(damaged []string, surplus quarantine.Surplus) (
 	v.job = s.host.Scheduler.Begin(sched.CatchUp, salvageDue)
 	defer v.job.End()
 	if surplus.InCheckpoint {
-		err = v.offerCheckpoint(surplus.From, surplus.Floor)
+		err = v.offerCheckpoint(surplus.Parting, surplus.Floor)
 	}
 	if err == nil {
 		err = v.replay(surplus)
@@ -159,17 +160,21 @@ func (v *salvager) offerRemains(from int64) error {
 	return err
 }
 
-// offerCheckpoint offers the checkpoint's points from a time on, and leaves its cold time over. Open time goes first, before
-// it closes. Closed time goes a block at a time, so that a batch makes few layers.
-func (v *salvager) offerCheckpoint(from, floor int64) error {
+// offerCheckpoint offers the checkpoint's points of the time that has changed since the parting, and leaves over what is cold of that.
+// Open time goes first, before it closes. Closed time goes a block at a time, so that a batch makes few layers.
+func (v *salvager) offerCheckpoint(parting durable.Floors, floor int64) error {
 	snap := v.engine.Snapshot()
 	defer snap.Release()
 	v.committed = true
 	defer func() { v.committed = false }()
-	from = snap.Catalog().ChangedFrom(from)
+	from := snap.Catalog().ChangedFrom(parting.Floor)
+	coldFrom := from
+	if from < parting.Floor { // The catalog forgets where points were added once that time is cold.
+		coldFrom = min(from, parting.Final)
+	}
 	for _, segment := range snap.Catalog().Segments {
-		if segment.To > from {
-			v.leftover.Cover(max(from, segment.From), segment.To)
+		if segment.To > coldFrom {
+			v.leftover.Cover(max(coldFrom, segment.From), segment.To)
 		}
 	}
 	until := max(from, floor)
@@ -285,13 +290,11 @@ func (v *salvager) sendAll() (err error) {
 func (v *salvager) send(group timeline.GroupID) (err error) {
 	points := v.waiting[group]
 	delete(v.waiting, group)
-	head := append([]byte{0}, entry.Points{}.Encode()...)
-	if group == v.group {
-		head[0] |= fromOwnGroup
-	}
+	source := fromLog
 	if v.committed {
-		head[0] |= fromCheckpoint
+		source = fromCheckpoint
 	}
+	head := append([]byte{source}, entry.Points{}.Encode()...)
 	var outcomes []byte
 	v.job.Aside(func() { outcomes, err = v.callSalvage(group, salvageTimeout, points.Encode(head)) })
 	for i, outcome := range outcomes {
