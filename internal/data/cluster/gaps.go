@@ -72,11 +72,10 @@ type Settlement struct {
 	After uint64 `json:",omitempty"`
 }
 
-// Reclaimed is a leader's notice that the cold history which a rebuilding lost has come back whole, so that the known loss of that
-// rebuilding can begin later.
+// Reclaimed is a leader's notice that a known loss can begin later, since the cold history that a rebuilding lost has come back.
 type Reclaimed struct {
-	Loss  uint64 // the id of that loss; 0 if there is no notice
-	Below int64  // the end of the cold history
+	Loss  uint64 // its id
+	Below int64  // the group has all the points below this that the loss stands for
 }
 
 // Strays returns the known loss of a group that has taken points beyond the ends of its partitions, from a threshold on.

@@ -42,6 +42,8 @@ func (s *Settlement) code(c *coder) { numbers(c, &s.Reign, &s.Index, &s.After) }
 
 func (r *ReplicaReport) codeLosses(c *coder) {
 	r.Lacks.code(c)
-	numbers(c, &r.Reclaimed.Loss)
-	numbers(c, &r.Reclaimed.Below)
+	list(c, &r.Reclaimed, func(notice *Reclaimed) {
+		numbers(c, &notice.Loss)
+		numbers(c, &notice.Below)
+	})
 }

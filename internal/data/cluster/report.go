@@ -106,7 +106,7 @@ type ReplicaReport struct {
 	// Lacks is a loss that control has yet to declare, such as one that a router's last acknowledgment shows. Its ID is 0 if
 	// there is none.
 	Lacks     Gap
-	Reclaimed Reclaimed `json:",omitzero"`
+	Reclaimed []Reclaimed
 	// Disproves is the id of a gap whose entries the leader holds after all, since the group was rebuilt from their history; or 0.
 	Disproves uint64
 }

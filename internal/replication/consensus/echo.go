@@ -27,6 +27,13 @@ func (r *Replica) Stamp() cluster.Stamp {
 	return *cmp.Or(r.echoes.stored.Load(), &cluster.Stamp{})
 }
 
+// Lineage returns that of the replica's log.
+func (r *Replica) Lineage() durable.Lineage {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lineage
+}
+
 // Admit is Redirect for a router's write or read. A leader also refuses them all from when an echo shows that the log
 // has lost acknowledged entries until control has declared the gap, and a read until its router has heard of that.
 func (r *Replica) Admit(echo cluster.Echo, read bool) error {

@@ -60,9 +60,7 @@ func (f *findings) addReplica(r *cluster.ReplicaReport, g *cluster.Group, view *
 	if r.Lacks.ID != 0 {
 		f.losses = append(f.losses, bounded(r.Lacks, g, 0, view))
 	}
-	if r.Reclaimed.Loss != 0 {
-		f.reclaimed = append(f.reclaimed, r.Reclaimed)
-	}
+	f.reclaimed = append(f.reclaimed, r.Reclaimed...)
 }
 
 func (f *findings) empty() bool {
@@ -170,22 +168,15 @@ func (l *leader) openGaps(g *cluster.Group, f *findings, view *cluster.View) {
 		}
 	}
 	for _, notice := range f.reclaimed {
-		raiseRebuildingGap(g, notice, f)
+		raiseGap(g, notice, f)
 	}
 }
 
-// raiseRebuildingGap has the gap of a rebuilding begin where its group's leader says, after the cold history that has come back.
-// The gaps that echoes have shown of the same loss follow it. With an earlier loss beside it, nothing is proved.
-func raiseRebuildingGap(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
-	if len(g.Gaps) == 0 || g.Gaps[0].ID != raised.Loss || g.Gaps[0].From >= raised.Below {
-		return
-	}
-	from := g.Gaps[0].From
-	for i, gap := range g.Gaps {
-		ofCopy := slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == gap.ID && c.Differs() })
-		if i == 0 || gap.From == from && gap.Shown.Index != 0 && !ofCopy {
-			g.Gaps[i].From = min(raised.Below, gap.Until-1)
-		}
+// raiseGap has a gap begin where its group's leader says. That of a copy is left to the copy's own reports.
+func raiseGap(g *cluster.Group, raised cluster.Reclaimed, f *findings) {
+	i := slices.IndexFunc(g.Gaps, func(gap cluster.Gap) bool { return gap.ID == raised.Loss })
+	if i >= 0 && !slices.ContainsFunc(f.copies, func(c relic) bool { return c.ID == raised.Loss && c.Differs() }) {
+		g.Gaps[i].From = max(g.Gaps[i].From, min(raised.Below, g.Gaps[i].Until-1))
 	}
 }
 

@@ -73,7 +73,10 @@ func (m *machine) Leading() bool { return !m.closed.Load() && m.replica.Leads() 
 func (m *machine) Catalog() *catalog.Catalog { return m.engine.Catalog() }
 
 func (m *machine) Receipt() catalog.Receipt {
-	return catalog.Receipt{Site: m.store.agent.Site(), Clock: m.store.rt.Now(), Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt}}
+	return catalog.Receipt{
+		Site: m.store.agent.Site(), Clock: m.store.rt.Now(), Ancestry: m.replica.Lineage().Ancestry(),
+		Echo: cluster.Echo{Stamp: m.replica.Stamp(), ReckonedAt: m.group().ReckonedAt},
+	}
 }
 
 func (m *machine) Portrait() *cluster.Portrait { return m.store.agent.View().Portrait() }

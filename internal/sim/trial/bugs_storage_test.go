@@ -63,6 +63,9 @@ var storageBugs = []bug{
 	{"a later loss leaves out what salvage had added", directed("sim/trial", "TestPointsThatWereAddedAndThenRolledBackAreDeclared"), []edit{
 		{"role/store/recovery.go", "Final: m.Catalog().Below", "Final: m.engine.Floor()"},
 	}},
+	{"cold history that comes back excuses an earlier loss", directed("sim/trial", "TestColdHistoryThatComesBackHidesNoEarlierLoss"), []edit{
+		{"role/store/recovery/reclaim.go", "min(below, c.LostAncestry.WholeBelow(gap.Shown))", "min(below)"},
+	}},
 	{"an addition overlooks another", directed("storage/hot", "TestPointsOfSealedTimeAreAddedOnce"), []edit{
 		{"storage/catalog/added.go", " || !slices.Equal(Names(c.BlocksIn(e.From, e.To)), e.Inputs)", ""},
 	}},

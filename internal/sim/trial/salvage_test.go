@@ -109,3 +109,46 @@ func TestAFoldedPointThatMayHaveStrayedIsLeftOver(test *testing.T) {
 		}
 	})
 }
+
+// Only the router knows of the rollback. The history that comes back from the bucket is whole, but for what that had cost it.
+func TestColdHistoryThatComesBackHidesNoEarlierLoss(test *testing.T) {
+	for _, rolledBack := range []bool{true, false} {
+		stage(test, shortWindow, true, func(r *ruin) {
+			r.writeFor(4*shortWindow, 200*time.Millisecond)
+			away := r.where(func(h *host) bool { return h.Has(cluster.Control) })
+			mend := r.isolate(away)
+			r.cold.Failure = 1
+			r.Sleep(time.Second)
+			var images []sim.Image
+			for _, h := range r.stores {
+				images = append(images, h.machine.Disk.Copy())
+			}
+			r.writeOnce()
+			at, reconnect := r.Now(), r.isolate([]*host{r.writer})
+			r.whileOff(func(i int, d *sim.Disk) {
+				if rolledBack {
+					d.Restore(images[i])
+				}
+			})
+			r.cold.Failure = 0
+			mend()
+			r.Sleep(10 * shortWindow)
+			r.cold.Failure = 1 // so that the router is heard before the history is back
+			r.whileOff(func(_ int, d *sim.Disk) { d.Wipe() })
+			r.rebuild()
+			reconnect()
+			r.writeOnce()
+			r.cold.Failure = 0
+			r.await("taking the history back", recoveryLimit, func() error {
+				if gaps := r.routersView().Groups[r.firstGroup()].Gaps; len(gaps) < 2 || gaps[0].From < at {
+					return fmt.Errorf("the known losses are %+v", gaps)
+				}
+				return nil
+			})
+			r.Sleep(witnessTime)
+			if lost := r.routersView().Lost(point.Selector{From: at - int64(time.Second), To: at}); (len(lost) > 0) != rolledBack {
+				test.Errorf("the write was rolled back: %v; its time has the losses %v", rolledBack, lost)
+			}
+		})
+	}
+}

@@ -53,6 +53,8 @@ type Catalog struct {
 	// has been searched for the history that was lost.
 	RebuiltAt int64  `json:"rebuilt_at,omitempty"`
 	Survived  *Stamp `json:"survived,omitempty"`
+	// LostAncestry is that of the lost history which it then found, if any.
+	LostAncestry *cluster.Ancestry `json:"lost_ancestry,omitempty"`
 	// Written is the cluster time of the last manifest.
 	Written int64   `json:"written,omitempty"`
 	Receipt Receipt `json:"receipt,omitzero"`
@@ -65,9 +67,10 @@ type Catalog struct {
 
 // Receipt says where and when the last manifest was written, and what the group had stored by then.
 type Receipt struct {
-	Site  uint64       `json:"site,omitempty,string"`
-	Clock int64        `json:"clock,omitempty"` // the writer's wall clock
-	Echo  cluster.Echo `json:"echo"`
+	Site     uint64            `json:"site,omitempty,string"`
+	Clock    int64             `json:"clock,omitempty"` // the writer's wall clock
+	Echo     cluster.Echo      `json:"echo"`
+	Ancestry *cluster.Ancestry `json:"ancestry,omitempty"` // of the log
 	// StoredAt is the site at which the Echo's leadership was first announced. No later site of the history has stored points.
 	StoredAt uint64 `json:"stored_at,omitempty,string"`
 	// Moves counts the history's changes of site. A copy has made one more than its original.

@@ -336,7 +336,7 @@ func (c *Catalog) mark(names []string, damaged bool) {
 // survivor's own, less what that history has made cold.
 func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	survived := c.Survived
-	c.Survived = nil
+	c.Survived, c.LostAncestry = nil, nil
 	switch {
 	case survived == nil:
 		return ErrOvertaken
@@ -351,7 +351,7 @@ func (c *Catalog) resume(lost *Catalog, floor int64) error {
 	c.Edition, c.Intents, c.Lineage, c.Unsigned = c.Revision, nil, lost.Lineage, lost.Unsigned
 	c.Receipt.Site, c.Receipt.Moves, c.Receipt.Announced = lost.Receipt.Site, lost.Receipt.Moves, lost.Receipt.Announced
 	c.Segments, c.Merging, c.RetainedFrom, c.Inherited = lost.Segments, lost.Merging, lost.RetainedFrom, lost.Inherited
-	c.Receipt.StoredAt, c.InheritedUntil = lost.Receipt.StoredAt, lost.InheritedUntil
+	c.Receipt.StoredAt, c.InheritedUntil, c.LostAncestry = lost.Receipt.StoredAt, lost.InheritedUntil, lost.Receipt.Ancestry
 	// The lost history may have deleted the survivor's copies.
 	c.Copies, c.Mirrored = nil, 0
 	c.strand(lost)

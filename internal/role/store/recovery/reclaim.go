@@ -88,9 +88,24 @@ func (m *Replica) Describe(replica *cluster.ReplicaReport) {
 	case replica.Lacks.ID == 0:
 		replica.Lacks = *gap
 	}
-	// Nothing goes cold past the start of a gap. So a cold tier that reaches further is the lost history's, which had it whole.
-	if gaps, below := m.group().Gaps, m.engine.Catalog().Below; replica.Lacks.ID == 0 &&
-		len(gaps) > 0 && len(gaps[0].GivenUp) > 0 && gaps[0].From < min(below, gaps[0].Until-1) {
-		replica.Reclaimed = cluster.Reclaimed{Loss: gaps[0].ID, Below: below}
+	replica.Reclaimed = reclaimed(m.group().Gaps, m.engine.Catalog())
+}
+
+// reclaimed returns the known losses that can begin later. Nothing goes cold past the start of a rebuilding's loss, so a cold tier
+// that reaches further is the lost history's, which had it whole. That history may itself have lost the entry that another loss stands for,
+// which its ancestry shows. With an earlier loss beside the rebuilding's, nothing is proved.
+func reclaimed(gaps []cluster.Gap, c *catalog.Catalog) (notices []cluster.Reclaimed) {
+	if len(gaps) == 0 || len(gaps[0].GivenUp) == 0 {
+		return nil
 	}
+	for i, gap := range gaps {
+		below := c.Below
+		if i > 0 {
+			below = min(below, c.LostAncestry.WholeBelow(gap.Shown))
+		}
+		if (i == 0 || gap.Shown.Index != 0) && gap.From < min(below, gap.Until-1) {
+			notices = append(notices, cluster.Reclaimed{Loss: gap.ID, Below: below})
+		}
+	}
+	return notices
 }
