@@ -415,7 +415,10 @@ func TestACopyThatHasBeenSalvagedLeavesAFullDiskAfterARestart(test *testing.T) {
 		for range 100 {
 			t.check("a router", t.writeEverywhere())
 		}
-		t.alter(store, func(d *sim.Disk) { d.FlipBit(file, d.Files()[file]-12) })
+		t.alter(store, func(d *sim.Disk) {
+			d.FlipBit(file, d.Files()[file]-12) // the index, so that the replica cannot open
+			d.FlipBit(file, 20)                 // a page, whose points are lost
+		})
 		w.Sleep(time.Minute)
 		var before int
 		r.awaitSurvey("declaring the loss", func(missing, _ int) bool { before = missing; return missing > 0 })

@@ -396,8 +396,8 @@ func TestALateEchoDeclaresALossFromBeforeTheLastRebuilding(test *testing.T) {
 	})
 }
 
-func TestALateEchoAfterAPlainRebuildingLeavesEarlierHistoryWhole(test *testing.T) {
-	stage(test, shortWindow, false, func(r *ruin) {
+func TestALateEchoAfterAPlainRebuildingLeavesColdHistoryWhole(test *testing.T) {
+	stage(test, shortWindow, true, func(r *ruin) {
 		r.writeFor(6*shortWindow, time.Second)
 		survivor := r.leaderOf(r.firstGroup()) // it misses the election that its death causes
 		r.takeDown(survivor, true)

@@ -104,6 +104,7 @@ func TestAFoldedPointThatMayHaveStrayedIsLeftOver(test *testing.T) {
 		p := r.routersView().Timeline.Place([]byte(r.meters[0]), at)
 		points.Add(uint32(p.ID), []byte(r.meters[0]), at, slices.Repeat([]point.Value{point.FromFloat(1)}, points.Fields))
 		r.foldSchemes()
+		r.Sleep(witnessTime) // until the stores have heard of the fold
 		if leftover := r.salvageEntries(p.Group, points.Encode([]byte{1})); leftover.From != at || leftover.Until != at+1 {
 			test.Errorf("%+v is left over of a point at %d", leftover, at)
 		}
