@@ -1,5 +1,5 @@
 // Package member is every node's link to its cluster. It keeps the node's copy of the view fresh, passes it
-// on to whoever asks, and finds the leaders of control and of the data groups.
+// on to whoever asks, and brings reports and orders to control.
 package member
 
 import (
@@ -12,6 +12,7 @@ import (
 
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/seam/disk"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
@@ -41,6 +42,7 @@ type Agent struct {
 	Config
 	// Admin gives orders with no token. See As.
 	Admin
+	*groupcall.Caller
 	view    atomic.Pointer[cluster.View]
 	changed sched.Watch
 
@@ -62,10 +64,7 @@ type Agent struct {
 	offers   offers
 	sites    sites
 	deputies deputies
-	leaders  leaders
-	detours  detours
 	hearsay  hearsay
-	waits    waits
 	shutOut  shutOut
 	fresh    rounds
 	present  atomic.Int64 // from the last round
@@ -92,7 +91,7 @@ func Start(cfg Config) (*Agent, error) {
 	a.findSite(view)
 	a.join(view)
 	a.view.Store(view)
-	a.startDetours()
+	a.Caller = groupcall.New(cfg.Runtime, cfg.Endpoint, a)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindSite, a.serveSite)
 	cfg.Endpoint.HandleBlocking(rpc.KindTimeline, a.servePage)
 	rpc.HandleJSON(cfg.Endpoint, rpc.KindView, a.serveView)
@@ -109,6 +108,12 @@ func Start(cfg Config) (*Agent, error) {
 
 // View returns the newest copy.
 func (a *Agent) View() *cluster.View { return a.view.Load() }
+
+// Beat returns the node's copy of the cluster's beat.
+func (a *Agent) Beat() *rpc.Beat { return a.Endpoint.Beat() }
+
+// Congested returns for how long so far large messages have been reaching this node slowly.
+func (a *Agent) Congested() time.Duration { return a.Endpoint.Congested() }
 
 // Await waits until the view meets a condition or the timeout passes, and returns the newest view either way.
 func (a *Agent) Await(timeout time.Duration, done func(*cluster.View) bool) *cluster.View {
@@ -246,7 +251,7 @@ func (a *Agent) followLoop() {
 		err := a.poll(addr, wait, timeout)
 		if after := a.View(); after.Revision == before.Revision && after.Clock == before.Clock {
 			turn++
-		} else if addr != spared && addr == a.leaders.get(cluster.ControlGroup) {
+		} else if addr != spared && addr == a.LeaderAddr(cluster.ControlGroup) {
 			spared = addr
 			turn++
 		}

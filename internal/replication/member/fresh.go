@@ -10,6 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
@@ -95,7 +96,7 @@ func (a *Agent) viewAfter(err error) (*cluster.View, error) {
 func (a *Agent) confirm() error {
 	var confirmed Delivery
 	var leader string
-	err := a.callLeader(cluster.ControlGroup, freshTimeout, func(addr string, timeout time.Duration) (err error) {
+	err := a.CallLeader(cluster.ControlGroup, freshTimeout, func(addr string, timeout time.Duration) (err error) {
 		have := a.View().Position()
 		if have.Cluster == "" {
 			return ErrNotFormed // which cluster is this node's is for followLoop to find
@@ -137,7 +138,7 @@ func (a *Agent) Covering(sel point.Selector, timeout time.Duration) (*cluster.Vi
 		if confirmed == nil {
 			confirmed = a.fresh.enter(a.Runtime, a.roundGap(), a.confirm)
 		}
-		view, err := a.viewAfter(confirmed(min(2*scoutTime, deadline.Left())))
+		view, err := a.viewAfter(confirmed(min(2*groupcall.ScoutTime, deadline.Left())))
 		switch {
 		case errors.Is(err, errUnconfirmed) && deadline.Left() > 0:
 		case !view.Formed():
@@ -160,7 +161,9 @@ func (a *Agent) coveringByPledges(sel point.Selector, timeout time.Duration) *cl
 		return partitions, groups
 	}
 	_, groups := doubtful(a.View())
-	pledges := a.gather(a.View(), stayingStores(groups), timeout, a.askPledgeAnyWay)
+	pledges := a.gather(a.View(), stayingStores(groups), timeout, func(addr string, wanted int64, timeout time.Duration) cluster.Pledge {
+		return a.PledgeAnyWay(addr, timeout, func() cluster.Pledge { return a.askPledge(addr, wanted, timeout) })
+	})
 	view := a.View()
 	partitions, _ := doubtful(view)
 	pledged := view.WithPledges(pledges)

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"os"
@@ -23,17 +22,6 @@ func FuzzViewFile(f *testing.F) {
 		}
 		if view, err := readView(disk.OS(dir)); err == nil && view == nil {
 			t.Fatal("there is neither a view nor an error")
-		}
-	})
-}
-
-func FuzzOpenGroupCall(f *testing.F) {
-	f.Add(append([]byte{groupCallVersion}, make([]byte, groupCallHead)...))
-	f.Fuzz(func(t *testing.T, request []byte) {
-		group, echo, body, err := new(Agent).OpenGroupCall(request)
-		again := append(echo.Append(binary.LittleEndian.AppendUint32([]byte{groupCallVersion}, uint32(group))), body...)
-		if err == nil && !bytes.Equal(again, request) {
-			t.Fatalf("%x was read as %x", request, again)
 		}
 	})
 }

@@ -28,7 +28,7 @@ type Admin struct {
 func (a *Agent) As(token string) Admin { return Admin{agent: a, token: token} }
 
 func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any) (reply Reply, err error) {
-	err = a.agent.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+	err = a.agent.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
 		if a.avoids(addr) {
 			return &rpc.Error{Code: rpc.NotLeader}
 		}
@@ -36,6 +36,10 @@ func send[Reply any](a Admin, kind rpc.Kind, timeout time.Duration, request any)
 		return err
 	})
 	return reply, err
+}
+
+func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (Reply, error) {
+	return send[Reply](a.As(""), kind, timeout, request)
 }
 
 // command asks control for a change, and lets this node's own view show it before returning.

@@ -41,8 +41,7 @@ func (a *Agent) KeepReporting(describe func() *cluster.Report) {
 				report.Reckoned = a.Reckon()
 			}
 			report.Uptime = a.Runtime.Elapsed() - started
-			a.waits.keepOnly(view)
-			report.Slow, report.Silent = a.waits.takeSlow()
+			report.Slow, report.Silent = a.SlowStores()
 			err := a.report(section.deputy, report.Encode())
 			if err == nil {
 				a.borrowFrom("")
@@ -71,7 +70,7 @@ func (a *Agent) report(deputy string, body []byte) error {
 }
 
 func (a *Agent) tellLeader(kind rpc.Kind, timeout time.Duration, body []byte) (reply []byte, err error) {
-	err = a.callLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
+	err = a.CallLeader(cluster.ControlGroup, timeout, func(addr string, timeout time.Duration) (err error) {
 		allowed := sched.After(a.Runtime, timeout)
 		reply, err = a.Endpoint.Call(addr, kind, timeout, body)
 		// The members do not wait, since a new leader needs their clocks.

@@ -14,7 +14,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/point"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
-	"github.com/veltra-grid/wattshed/internal/replication/member"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/seam/rpc"
 )
 
@@ -181,7 +181,7 @@ func (l *lane) bypass(joint *call, doubted bool) {
 		r.rt.Go(func() {
 			reply, err := r.forward(bytes.Join(c.encode(), nil), c.deadline-r.rt.Elapsed(), 0)
 			if doubted {
-				reply, err = member.Doubted(reply, err)
+				reply, err = groupcall.Doubted(reply, err)
 			}
 			l.conclude(c, reply, err)
 		})

@@ -12,6 +12,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/cluster"
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/replication/consensus"
+	"github.com/veltra-grid/wattshed/internal/replication/groupcall"
 	"github.com/veltra-grid/wattshed/internal/replication/member"
 	"github.com/veltra-grid/wattshed/internal/replication/pledge"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -80,7 +81,7 @@ func (s *Store) leaderFor(req *rpc.Request) (*consensus.Replica, []byte, error) 
 
 // admit is leaderFor for a call that may be no read.
 func (s *Store) admit(req *rpc.Request, read bool) (*consensus.Replica, []byte, error) {
-	group, echo, body, err := s.agent.OpenGroupCall(req.Body)
+	group, echo, body, err := groupcall.Open(req.Body)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,4 +1,4 @@
-package member
+package groupcall
 
 import (
 	"errors"
@@ -10,18 +10,24 @@ import (
 	"github.com/veltra-grid/wattshed/internal/sim"
 )
 
+type withoutControl struct{ view *cluster.View }
+
+func (v withoutControl) View() *cluster.View  { return v.view }
+func (withoutControl) Overdue() bool          { return true }
+func (withoutControl) ControlAddrs() []string { return []string{"a", "b", "c"} }
+
 // Each call has time for one silent member, so the one that was last seen down only ever comes up at the start of a call.
 func TestWithoutControlAMemberThatWasLastSeenDownIsStillTried(t *testing.T) {
 	err := sim.Run(1, func(w *sim.World) {
-		a, view := &Agent{Config: Config{Runtime: w}}, cluster.EmptyView()
+		view := cluster.EmptyView()
 		view.Groups = []cluster.Group{{}}
 		for _, name := range []string{"a", "b", "c"} {
 			view.Nodes = append(view.Nodes, cluster.Node{Identity: cluster.Identity{Name: name, Addr: name}, Down: name == "b"})
 			view.Groups[0].Members = append(view.Groups[0].Members, cluster.Member{Node: name})
 		}
-		a.view.Store(view)
+		c := &Caller{rt: w, view: withoutControl{view}}
 		for range 6 {
-			if a.callLeader(cluster.ControlGroup, time.Second, func(addr string, timeout time.Duration) error {
+			if c.CallLeader(cluster.ControlGroup, time.Second, func(addr string, timeout time.Duration) error {
 				if addr == "b" {
 					return nil
 				}

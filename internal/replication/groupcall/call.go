@@ -1,4 +1,5 @@
-package member
+// Package groupcall finds the leader of a group and gets an answer from it, across elections, slow disks and broken links.
+package groupcall
 
 import (
 	"cmp"
@@ -6,7 +7,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/veltra-grid/wattshed/internal/data/batch"
@@ -31,88 +32,70 @@ const (
 
 var errNoLeader = errors.New("it has no leader")
 
-// leaders remembers for each group which node to try first, and the last acknowledgment.
-type leaders struct {
-	mu     sync.Mutex
-	addrs  map[timeline.GroupID]string
-	echoes map[timeline.GroupID]acknowledged
-
-	patience patience
+// A Viewer is the node's link to its cluster.
+type Viewer interface {
+	View() *cluster.View
+	// Overdue reports whether control has fallen silent.
+	Overdue() bool
+	// ControlAddrs returns the addresses of the control members.
+	ControlAddrs() []string
 }
 
-// acknowledged is a write's stamp, and when a loss had last been accepted in its group.
-type acknowledged struct {
-	cluster.Stamp
-	acceptedAt int64
+// Caller makes one node's calls to the leaders of groups.
+type Caller struct {
+	rt       sched.Runtime
+	endpoint *rpc.Endpoint
+	view     Viewer
+	groups   groups
+	health   PeerHealth
+
+	scoutTurn atomic.Int64     // the place among the other routers of the last that was asked to scout
+	spare     *sched.Semaphore // bytes of the writes that this node passes on for others
+	pages     *sched.Semaphore // the pages that it passes on
 }
 
-// echo leaves out an acknowledgment from before an operator accepted a loss.
-func (l *leaders) echo(group timeline.GroupID, view *cluster.View) cluster.Echo {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	echo := cluster.Echo{ReckonedAt: view.ReckonedAt(group)}
-	if last := l.echoes[group]; last.acceptedAt == view.AcceptedAt(group) {
-		echo.Stamp = last.Stamp
-	}
-	return echo
+// New returns a Caller, which also makes attempts for other routers.
+func New(rt sched.Runtime, endpoint *rpc.Endpoint, view Viewer) *Caller {
+	c := &Caller{rt: rt, endpoint: endpoint, view: view}
+	c.serveDetours()
+	return c
 }
 
-// remember keeps a stamp, unless it is empty or a later one of the same leadership has overtaken it.
-func (l *leaders) remember(group timeline.GroupID, stamp cluster.Stamp, view *cluster.View) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.echoes == nil {
-		l.echoes = map[timeline.GroupID]acknowledged{}
-	}
-	if last := l.echoes[group]; stamp.Index != 0 && (stamp.Reign != last.Reign || stamp.Index >= last.Index) {
-		l.echoes[group] = acknowledged{stamp, view.AcceptedAt(group)}
-	}
-}
+// LeaderAddr returns the address that the next call to a group tries first, or "".
+func (c *Caller) LeaderAddr(group timeline.GroupID) string { return c.groups.get(group).leader }
 
-func (l *leaders) get(group timeline.GroupID) string {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.addrs[group]
+// SlowStores returns the addresses of the stores that have been slow since the last call, in order, and those of them that gave no answer.
+func (c *Caller) SlowStores() (slow, silent []string) {
+	c.health.keepOnly(c.view.View())
+	return c.health.takeSlow()
 }
-
-func (l *leaders) set(group timeline.GroupID, addr string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.addrs == nil {
-		l.addrs = map[timeline.GroupID]string{}
-	}
-	l.addrs[group] = addr
-}
-
-// Beat returns the node's copy of the cluster's beat.
-func (a *Agent) Beat() *rpc.Beat { return a.Endpoint.Beat() }
 
 // CallGroup sends a request to the leader of a data group, and retries across changes of leader until the
 // timeout. The request may take effect more than once. The body is the caller's again afterwards.
 //
 // The reply to a write ends in a Stamp, which CallGroup takes off and repeats in its later calls.
-func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
-	if int(group) >= len(a.View().Groups) {
+func (c *Caller) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Duration, body ...[]byte) ([]byte, error) {
+	if int(group) >= len(c.view.View().Groups) {
 		return nil, rpc.Errorf(rpc.Unavailable, "this node has not heard of group %d yet", group)
 	}
 	request := append([][]byte{make([]byte, groupCallHead)}, body...)
 	var reply []byte
 	doubt := false
 	try := func(addr string, timeout time.Duration, more func() time.Duration) (err error) {
-		request[0] = a.appendHead(request[0][:0], group)
-		reply, err = a.callStore(addr, kind, timeout, more, request)
+		request[0] = c.appendHead(request[0][:0], group)
+		reply, err = c.callStore(addr, kind, timeout, more, request)
 		doubt = doubt || rpc.CodeOf(err) == rpc.Unavailable
 		return err
 	}
 	attempt := func(addr string, timeout time.Duration) error { return try(addr, timeout, nil) }
 	if kind == rpc.KindWrite {
-		attempt = a.patiently(group, timeout, try)
-	} else if kind == rpc.KindQuery && a.View().Settings.Replicas >= 5 {
-		attempt = a.warily(attempt)
+		attempt = c.patiently(group, timeout, try)
+	} else if kind == rpc.KindQuery && c.view.View().Settings.Replicas >= 5 {
+		attempt = c.warily(attempt)
 	}
-	err := a.callLeader(group, timeout, attempt)
+	err := c.CallLeader(group, timeout, attempt)
 	if end := len(reply) - cluster.StampBytes; err == nil && kind == rpc.KindWrite && end >= 0 {
-		a.leaders.remember(group, cluster.ReadStamp(reply[end:]), a.View())
+		c.groups.remember(group, cluster.ReadStamp(reply[end:]), c.view.View())
 		reply = reply[:end]
 	}
 	if doubt && kind == rpc.KindWrite {
@@ -121,8 +104,8 @@ func (a *Agent) CallGroup(group timeline.GroupID, kind rpc.Kind, timeout time.Du
 	return reply, err
 }
 
-func (a *Agent) appendHead(to []byte, group timeline.GroupID) []byte {
-	return a.leaders.echo(group, a.View()).Append(binary.LittleEndian.AppendUint32(append(to, groupCallVersion), uint32(group)))
+func (c *Caller) appendHead(to []byte, group timeline.GroupID) []byte {
+	return c.groups.lastAcknowledgment(group, c.view.View()).Append(binary.LittleEndian.AppendUint32(append(to, groupCallVersion), uint32(group)))
 }
 
 // Doubted corrects the answer to a write of which an earlier attempt went unanswered. That attempt may have
@@ -141,58 +124,54 @@ func Doubted(reply []byte, err error) ([]byte, error) {
 	return reply, err
 }
 
-// OpenGroupCall returns the parts of a request that CallGroup sent.
-func (a *Agent) OpenGroupCall(request []byte) (group timeline.GroupID, echo cluster.Echo, body []byte, err error) {
+// Open returns the parts of a request that CallGroup sent.
+func Open(request []byte) (group timeline.GroupID, echo cluster.Echo, body []byte, err error) {
 	if len(request) < groupCallHead || request[0] != groupCallVersion {
 		return 0, echo, nil, rpc.Errorf(rpc.Unavailable, "the store runs another version than the caller")
 	}
 	return timeline.GroupID(binary.LittleEndian.Uint32(request[1:])), cluster.ReadEcho(request[5:]), request[groupCallHead:], nil
 }
 
-func callControl[Reply any](a *Agent, kind rpc.Kind, timeout time.Duration, request any) (Reply, error) {
-	return send[Reply](a.As(""), kind, timeout, request)
-}
-
-// callLeader tries the group's members, and follows their redirects, until one gives an answer that another
+// CallLeader tries the group's members, and follows their redirects, until one gives an answer that another
 // could not better.
-func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attempt attemptFunc) error {
-	deadline, attemptTime := sched.After(a.Runtime, timeout), max(minAttempt, timeout/3)
-	addr, silent, shunned := a.leaders.get(group), "", deadline
+func (c *Caller) CallLeader(group timeline.GroupID, timeout time.Duration, attempt Attempt) error {
+	deadline, attemptTime := sched.After(c.rt, timeout), max(minAttempt, timeout/3)
+	addr, silent, shunned := c.LeaderAddr(group), "", deadline
 	failure := errNoLeader
 	if addr == "" {
-		addr = a.candidateAfter(group, "")
+		addr = c.candidateAfter(group, "")
 	}
-	if up := a.unlessDown(group, addr); up != addr {
+	if up := c.unlessDown(group, addr); up != addr {
 		addr = up
-		a.leaders.set(group, up)
+		c.groups.setLeader(group, up)
 	}
 	for tries, pause := 0, minRetry; deadline.Left() > 0; tries++ {
-		allowed := sched.After(a.Runtime, min(attemptTime, deadline.Left()))
+		allowed := sched.After(c.rt, min(attemptTime, deadline.Left()))
 		err := attempt(addr, allowed.Left())
 		switch code := rpc.CodeOf(err); {
 		case code != rpc.Unavailable && code != rpc.NotLeader:
 			// An error may be this node's own, as when a call that hung is withdrawn, and says nothing of who leads.
 			if err == nil {
-				a.leaders.set(group, addr)
+				c.groups.setLeader(group, addr)
 			}
 			return err
 		case code == rpc.Unavailable:
 			failure = err
 			if allowed.Left() <= 0 {
-				silent, shunned = addr, sched.After(a.Runtime, shunFor)
+				silent, shunned = addr, sched.After(c.rt, shunFor)
 			}
 		}
 		redirect := rpc.LeaderOf(err)
-		next := cmp.Or(redirect, a.candidateAfter(group, addr))
+		next := cmp.Or(redirect, c.candidateAfter(group, addr))
 		if next == silent && shunned.Left() > 0 {
-			next = a.insteadOf(group, silent, addr)
+			next = c.insteadOf(group, silent, addr)
 		}
 		// The search is shared, so a call that runs out of time on silent members leaves the next further on.
-		if a.leaders.get(group) == addr || a.leaders.get(group) == "" {
-			a.leaders.set(group, next)
+		if first := c.LeaderAddr(group); first == addr || first == "" {
+			c.groups.setLeader(group, next)
 		}
 		if redirect == "" || tries > 2 {
-			sched.Sleep(a.Runtime, min(pause, deadline.Left()))
+			sched.Sleep(c.rt, min(pause, deadline.Left()))
 			pause = min(2*pause, maxRetry)
 		}
 		addr = next
@@ -202,9 +181,9 @@ func (a *Agent) callLeader(group timeline.GroupID, timeout time.Duration, attemp
 
 // insteadOf returns the member to ask while a silent one is shunned. Whoever is asked passes on that the leader is missed, which
 // this node's own replica cannot do over the same link. So that is not asked twice in a row.
-func (a *Agent) insteadOf(group timeline.GroupID, silent, asked string) string {
-	next := a.candidateAfter(group, silent)
-	if other := a.candidateAfter(group, next); next == asked && next == a.Endpoint.Addr() && other != silent {
+func (c *Caller) insteadOf(group timeline.GroupID, silent, asked string) string {
+	next := c.candidateAfter(group, silent)
+	if other := c.candidateAfter(group, next); next == asked && next == c.endpoint.Addr() && other != silent {
 		return other
 	}
 	return next
@@ -213,9 +192,9 @@ func (a *Agent) insteadOf(group timeline.GroupID, silent, asked string) string {
 // unlessDown returns addr or, if control has lost touch with that member of the group, one that is up.
 // Otherwise each caller would wait out an attempt for each group that the node led, however long ago it fell
 // silent. If the node does still lead, the others redirect to it. A control that has fallen silent may have only that member left.
-func (a *Agent) unlessDown(group timeline.GroupID, addr string) string {
-	view := a.View()
-	if int(group) >= len(view.Groups) || group == cluster.ControlGroup && a.Overdue() {
+func (c *Caller) unlessDown(group timeline.GroupID, addr string) string {
+	view := c.view.View()
+	if int(group) >= len(view.Groups) || group == cluster.ControlGroup && c.view.Overdue() {
 		return addr
 	}
 	down, other := false, addr
@@ -233,17 +212,17 @@ func (a *Agent) unlessDown(group timeline.GroupID, addr string) string {
 }
 
 // candidateAfter returns the address of the member to try after addr, or of the first if addr is none of them.
-func (a *Agent) candidateAfter(group timeline.GroupID, addr string) string {
-	addrs := a.candidates(group)
+func (c *Caller) candidateAfter(group timeline.GroupID, addr string) string {
+	addrs := c.candidates(group)
 	return addrs[(slices.Index(addrs, addr)+1)%len(addrs)]
 }
 
 // candidates returns the addresses of a group's members, starting with the preferred leader. It leaves out those that are down
 // if they are a minority: each may cost a whole attempt, and any majority has another member, which knows the leader.
-func (a *Agent) candidates(group timeline.GroupID) (addrs []string) {
-	view := a.View()
+func (c *Caller) candidates(group timeline.GroupID) (addrs []string) {
+	view := c.view.View()
 	if group == cluster.ControlGroup {
-		return a.controlAddrs(view)
+		return c.view.ControlAddrs()
 	}
 	members := view.Groups[group].Members
 	up := slices.DeleteFunc(slices.Clone(members), func(m cluster.Member) bool { return view.Node(m.Node).Down })

@@ -1,0 +1,169 @@
+package groupcall
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+	"github.com/veltra-grid/wattshed/internal/seam/sched"
+)
+
+// A leader that only some routers miss keeps its lead until control has heard of that, which takes longer than a call may wait, and control hears nothing of reads.
+// Meanwhile such a router has another make its attempts. It takes that detour only to a store that answers the other and not itself,
+// so one that is dead or merely slow gets no more calls than before.
+
+const (
+	// ScoutTime is how long a store gets to answer by each way. It ends just before a call comes back to a silent store.
+	ScoutTime = shunFor - 20*time.Millisecond
+	// scouts is how many other routers are asked at a time.
+	scouts = 3
+	// maxPassingBytes bounds the writes that a router holds for others, and maxPassingPages the pages, of a megabyte at most.
+	maxPassingBytes, maxPassingPages = 64 << 20, 64
+
+	detourVersion = 1
+	detourHead    = 11
+)
+
+func (c *Caller) serveDetours() {
+	c.spare, c.pages = sched.NewSemaphore(c.rt, maxPassingBytes), sched.NewSemaphore(c.rt, maxPassingPages)
+	c.endpoint.HandleBlocking(rpc.KindDetour, func(req *rpc.Request) ([]byte, error) {
+		return c.serveDetour(req.Body, rpc.KindWrite, c.spare, int64(len(req.Body)))
+	})
+	c.endpoint.HandleBlocking(rpc.KindReadDetour, func(req *rpc.Request) ([]byte, error) {
+		return c.serveDetour(req.Body, rpc.KindQuery, c.pages, 1)
+	})
+	c.endpoint.HandleBlocking(rpc.KindPledgeDetour, func(req *rpc.Request) ([]byte, error) {
+		return c.serveDetour(req.Body, rpc.KindPledge, c.spare, int64(len(req.Body)))
+	})
+}
+
+// detourOf returns the kind in which another router passes on a call, if one does.
+func detourOf(kind rpc.Kind) (_ rpc.Kind, ok bool) {
+	if kind == rpc.KindQuery {
+		return rpc.KindReadDetour, true
+	}
+	return rpc.KindDetour, kind == rpc.KindWrite
+}
+
+// callStore makes one attempt at a call to a group, and notes how the store's own link served it.
+func (c *Caller) callStore(addr string, kind rpc.Kind, timeout time.Duration, more func() time.Duration, request [][]byte) ([]byte, error) {
+	sent := c.rt.Elapsed()
+	passed, passable := detourOf(kind)
+	if passable {
+		if via := c.health.detour(addr, sent); via != "" {
+			c.health.note(addr, kind, 0, errBypassed)
+			return c.callVia(via, addr, passed, timeout, request...)
+		}
+	}
+	reply, err := c.endpoint.CallLonger(addr, kind, timeout, more, request...)
+	c.health.note(addr, kind, c.rt.Elapsed()-sent, err)
+	if passable && rpc.CodeOf(err) == rpc.Unavailable {
+		c.seekDetour(addr)
+	}
+	return reply, err
+}
+
+// PledgeAnyWay returns a store's standing pledge, which has no Disk if the store is silent. It calls ask unless the store is
+// reached through another router.
+func (c *Caller) PledgeAnyWay(addr string, timeout time.Duration, ask func() cluster.Pledge) (pledge cluster.Pledge) {
+	if via := c.health.detour(addr, c.rt.Elapsed()); via != "" {
+		if answer, err := c.callVia(via, addr, rpc.KindPledgeDetour, timeout, []byte("0")); err != nil || json.Unmarshal(answer, &pledge) != nil {
+			return cluster.Pledge{}
+		}
+	} else if pledge = ask(); pledge.Disk == 0 {
+		c.seekDetour(addr)
+	}
+	return pledge
+}
+
+var errBypassed = rpc.Errorf(rpc.Unavailable, "the store does not answer this router")
+
+// seekDetour keeps trying the ways to a store in the background, for as long as calls need another than its own.
+func (c *Caller) seekDetour(addr string) {
+	if !c.health.beginScouting(addr, c.rt.Elapsed()) {
+		return
+	}
+	c.rt.Go(func() {
+		for via := c.scout(addr, ""); via != ""; {
+			via = c.scout(addr, via)
+		}
+		c.health.endScouting(addr)
+	})
+}
+
+// ping returns a call that any store refuses at once, since it does not lead control as a data group.
+func ping() []byte {
+	call := make([]byte, groupCallHead)
+	call[0] = groupCallVersion
+	return call
+}
+
+// scout tries the ways to a store once. It is given the router that calls go through, or "", and returns the one that they go through next.
+func (c *Caller) scout(addr, via string) string {
+	round := sched.After(c.rt, ScoutTime)
+	routers := append([]string{""}, c.nextScouts(via)...)
+	reached := make([]bool, len(routers))
+	_ = sched.Parallel(c.rt, len(routers), len(routers), func(i int) (err error) {
+		if i == 0 {
+			_, err = c.endpoint.Call(addr, rpc.KindProbe, round.Left(), ping())
+		} else {
+			_, err = c.callVia(routers[i], addr, rpc.KindDetour, round.Left(), ping())
+		}
+		reached[i] = rpc.CodeOf(err) == rpc.NotLeader
+		return nil
+	})
+	var ways []string
+	for i, router := range routers {
+		if reached[i] {
+			ways = append(ways, router)
+		}
+	}
+	via = c.health.scouted(addr, ways, c.rt.Elapsed())
+	// The round takes its whole time, so that calls which fail at once start no more scouts than those that wait.
+	sched.Sleep(c.rt, round.Left())
+	return via
+}
+
+// nextScouts returns the router that a detour goes through, if any, and then others in their turn.
+func (c *Caller) nextScouts(via string) (addrs []string) {
+	if via != "" {
+		addrs = append(addrs, via)
+	}
+	routers, self := c.view.View().Routers(), c.endpoint.Addr()
+	own := max(0, slices.IndexFunc(routers, func(n *cluster.Node) bool { return n.Addr == self }))
+	for left := len(routers); left > 0 && len(addrs) < scouts; left-- {
+		if n := routers[(own+int(c.scoutTurn.Add(1)))%len(routers)]; !n.Down && n.Addr != self && n.Addr != via {
+			addrs = append(addrs, n.Addr)
+		}
+	}
+	return addrs
+}
+
+// callVia has another router make one attempt at a call.
+func (c *Caller) callVia(router, store string, kind rpc.Kind, timeout time.Duration, request ...[]byte) ([]byte, error) {
+	head := binary.LittleEndian.AppendUint64([]byte{detourVersion}, uint64(max(timeout, 0)))
+	head = append(binary.LittleEndian.AppendUint16(head, uint16(len(store))), store...)
+	return c.endpoint.Call(router, kind, timeout, append([][]byte{head}, request...)...)
+}
+
+// serveDetour takes no detour itself, so no call goes round in a circle. The call holds a share of room meanwhile.
+func (c *Caller) serveDetour(body []byte, kind rpc.Kind, room *sched.Semaphore, share int64) ([]byte, error) {
+	const longest = 10 * time.Second
+	if len(body) < detourHead || body[0] != detourVersion {
+		return nil, rpc.Errorf(rpc.Unavailable, "the other router runs another version")
+	}
+	timeout := time.Duration(min(binary.LittleEndian.Uint64(body[1:]), uint64(longest)))
+	end := min(detourHead+int(binary.LittleEndian.Uint16(body[9:])), len(body))
+	store := string(body[detourHead:end])
+	if !slices.ContainsFunc(c.view.View().Nodes, func(n cluster.Node) bool { return n.Addr == store && n.Has(cluster.Store) }) {
+		return nil, rpc.Errorf(rpc.Unavailable, "the other router knows no store at that address")
+	}
+	if !room.Acquire(share, 0) {
+		return nil, rpc.Errorf(rpc.Overloaded, "the other router holds as many calls as it may")
+	}
+	defer room.Release(share)
+	return c.endpoint.Call(store, kind, timeout, body[end:])
+}

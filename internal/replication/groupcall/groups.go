@@ -1,0 +1,82 @@
+package groupcall
+
+import (
+	"sync"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+)
+
+// group is what this node remembers of its calls to one group.
+type group struct {
+	leader string // the address to try first
+	// stamp is of the last acknowledged write, and acceptedAt is when a loss had last been accepted in the group by then.
+	stamp      cluster.Stamp
+	acceptedAt int64
+	slow       string        // the member whose attempts at a write get all the time, if any
+	took       time.Duration // by the last attempt at a write that succeeded
+}
+
+type groups struct {
+	mu   sync.Mutex
+	byID map[timeline.GroupID]group
+}
+
+func (g *groups) get(id timeline.GroupID) group {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.byID[id]
+}
+
+func (g *groups) change(id timeline.GroupID, edit func(group) group) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.byID == nil {
+		g.byID = map[timeline.GroupID]group{}
+	}
+	g.byID[id] = edit(g.byID[id])
+}
+
+func (g *groups) setLeader(id timeline.GroupID, addr string) {
+	g.change(id, func(known group) group {
+		known.leader = addr
+		return known
+	})
+}
+
+// noteWrite takes how long an attempt took that succeeded. After a quick one, no member gets all the time.
+func (g *groups) noteWrite(id timeline.GroupID, took time.Duration) {
+	g.change(id, func(known group) group {
+		if known.took = took; took < minAttempt/2 {
+			known.slow = ""
+		}
+		return known
+	})
+}
+
+func (g *groups) noteSlow(id timeline.GroupID, addr string) {
+	g.change(id, func(known group) group {
+		known.slow = addr
+		return known
+	})
+}
+
+// lastAcknowledgment leaves out one from before an operator accepted a loss.
+func (g *groups) lastAcknowledgment(id timeline.GroupID, view *cluster.View) cluster.Echo {
+	echo := cluster.Echo{ReckonedAt: view.ReckonedAt(id)}
+	if last := g.get(id); last.acceptedAt == view.AcceptedAt(id) {
+		echo.Stamp = last.stamp
+	}
+	return echo
+}
+
+// remember keeps a stamp, unless it is empty or a later one of the same leadership has overtaken it.
+func (g *groups) remember(id timeline.GroupID, stamp cluster.Stamp, view *cluster.View) {
+	g.change(id, func(known group) group {
+		if stamp.Index != 0 && (stamp.Reign != known.stamp.Reign || stamp.Index >= known.stamp.Index) {
+			known.stamp, known.acceptedAt = stamp, view.AcceptedAt(id)
+		}
+		return known
+	})
+}
