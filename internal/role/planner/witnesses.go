@@ -82,8 +82,11 @@ func (p *witnessPool) choose(g *cluster.Group) (chosen []string) {
 	if size < 3 {
 		return nil // it cannot go on without a member anyway
 	}
-	// Five members may be each other's witnesses, since enough are left when none counts itself.
-	candidates := slices.DeleteFunc(slices.Clone(p.nodes), func(n *cluster.Node) bool { return size < 5 && isMember(g, n.Name) })
+	// No member counts its own node. Five may still be each other's witnesses, and a witness that is copying a replica can go on serving the others.
+	candidates := slices.DeleteFunc(slices.Clone(p.nodes), func(n *cluster.Node) bool {
+		joining := size < len(g.Members) && slices.Contains(g.Witnesses, n.Name)
+		return size < 5 && !joining && isMember(g, n.Name)
+	})
 	inZone := map[string]int{}
 	for len(chosen) < witnessesPerGroup && len(candidates) > 0 {
 		best := slices.MinFunc(candidates, func(a, b *cluster.Node) int {

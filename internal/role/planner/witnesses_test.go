@@ -10,7 +10,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 )
 
-// nodesOf reads names such as s1a: the first letter of a role, a number and perhaps a zone. A ! marks a node that is down.
+// nodesOf reads names such as s1a: the first letter of a role, a number and perhaps a zone. A ! marks a node that is down, and leaving its group.
 func nodesOf(names string) (nodes []cluster.Node) {
 	roles := map[byte]cluster.Role{'s': cluster.Store, 'r': cluster.Router, 'c': cluster.Control}
 	for _, word := range strings.Fields(names) {
@@ -23,7 +23,8 @@ func nodesOf(names string) (nodes []cluster.Node) {
 
 func groupOf(members ...string) (g cluster.Group) {
 	for _, name := range members {
-		g.Members = append(g.Members, cluster.Member{Node: name})
+		name, down := strings.CutSuffix(name, "!")
+		g.Members = append(g.Members, cluster.Member{Node: name, Leaving: down})
 	}
 	return g
 }
@@ -54,6 +55,7 @@ func TestWhichNodesAreAGroupsWitnesses(t *testing.T) {
 		"one's disk fails":       {members: "s1 s2 s3", others: "s4 s5 s6 s7", before: "s5 s6 s7", failing: "s6", want: "s4 s5 s7"},
 		"the only one is down":   {members: "s1 s2 s3", others: "r1!", before: "r1"},
 		"one has become member":  {members: "s1 s2 s4", others: "s3 s5 s6", before: "s4 s5 s6", want: "s3 s5 s6"},
+		"it replaces a member":   {members: "s1! s2 s3 s4", before: "s4", want: "s4"},
 		"five witness their own": {members: "s1 s2 s3 s4 s5", others: "r1", want: "r1 s1 s2"},
 	} {
 		g := groupOf(strings.Fields(c.members)...)
