@@ -1,0 +1,56 @@
+# Repair reads what survives
+
+**Problem.** Three known issues had one cause: repair depended on a single record that the same disaster could take, although the facts were
+still there beside the data. Each had a script that showed it on real processes.
+
+| The record | What its loss cost | Where the facts survive |
+|---|---|---|
+| A file's index | All 200,000 points of a block whose pages were sound | In the pages |
+| Control's archive of folded schemes | A returning store's points stayed declared lost | Each point has its partition |
+| The log's lineage, which was only on the disks | A read of a forgotten write said `complete` | Nowhere yet. It now goes into each manifest |
+
+## Pages without an index
+
+| Option | Result |
+|---|---|
+| Write the index twice | A new format, and no help for the week of blocks that exist. One bad stretch at the end of a file would take both |
+| Try the checksum at every byte | After a damaged page the start is unknown too, so 4 KiB of damage means 4,096 starts of up to 2 MiB each. One byte in 2³² also ends a page by chance, which is twice in a block of 8.7 GB |
+| Parse records, and try the checksum only between them | Chosen. A page's first record must spell out its id, which rules out all but one start in 8,192. A chance match is left at one record in 2³², so an end that another page follows is preferred |
+
+The danger that we had not seen at first is an index page. It is made of records too, has a sound checksum, and a pointer can decode as a chunk: salvage would
+have invented points. An index page has no partition and only pointers to earlier pages, and every stored point has a partition. The walk by the index is gone, so the one
+way that is left is used by every salvage and not only by the rarest. A block that gives as many points as the catalog counts now leaves no loss at all.
+
+We had guessed that runs would need no new format either. They did: a page of a run gives ranks as steps from its first, and that first was only in the index.
+Guessing it would give points to the wrong meters. Version 2 puts the size and the first rank in front of each page, for 8 bytes in up to 512 rows or 128 ids. A run has no count to prove it whole,
+so its time is still declared, though every point is served.
+
+## Folded time
+
+Keeping the copy's own partition for every such point closed the script, but it would have been a step back. A copy that was given up, and went on taking writes, may hold
+points beyond the end of their partition, and control's archive had placed those rightly. Stored under the old partition they could be missing from a read with no word. So a point keeps its
+partition only if the coarse map sends reads to its group, and it is not from after a rebuilding that the copy missed. Any other stays declared. The record has only the
+last rebuilding, so after two of them a stray from between could still be stored in the old group. Reads find it there.
+
+## A late acknowledgment
+
+A group that loses every disk has its whole past declared lost, and that shrinks when the cold history comes back. The losses that routers had shown meanwhile shrank with it,
+on the guess that they were of the same disaster. One could be of a rollback that the returned history had itself suffered.
+
+Never shrinking them would be safe, but every router shows one after every such disaster, so years would stay declared. The first seam alone would do that too, for any cluster
+that has had a power cut. A manifest now has the last 64 leaderships, and the end of cold time at each. An entry that this history held, or that came after its last manifest, is covered by it.
+One that it had replaced is dated by the leadership that replaced it. An entry of a leadership that began after the last manifest cannot be told from a forgotten one, and is dated by the first seam: too wide, never too narrow.
+
+## Where a loss begins
+
+Losses began at the floor, on the assumption that nothing is stored below it. Salvage already broke that, and `Group.Mended` patched it: a leader told control before it added
+to closed time. `recover --dry-run` did not know the patch, and promised that earlier points were "all there". Late writes break the assumption all day.
+
+| Option | Cost |
+|---|---|
+| Tell control of late writes too | They stop when control does. With any trickle of old points the bound is a week back anyway |
+| Note the first late write in the log | That entry can be lost with the rest |
+| Begin where cold time ended | Chosen. It needs no message, and deletes `Mended`, its notices and their wait |
+
+The price is that a loss now covers the whole hot retention, and all time in a cluster with no cold store, until salvage narrows it to what a copy could not give back.
+Nothing goes cold while it stands. Only disasters declare one. Salvage still starts its scan at the floor, or where the catalog says that points were added, since reading a week would take days.
