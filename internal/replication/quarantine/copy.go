@@ -53,9 +53,9 @@ type Copy struct {
 	sifted  bool
 	refused []string
 
-	mu sync.Mutex
-	verdict
-	salvaging salvaging
+	mu        sync.Mutex
+	verdict   Verdict // of the last review
+	salvaging Salvaging
 }
 
 // Keep makes the folder of a copy, which appears whole or not at all. The caller holds the Roster, and the replica has
@@ -122,7 +122,7 @@ func (k *Keeper) linkFiles(from, to string) error {
 func (c *Copy) report() *cluster.AsideReport {
 	report := &cluster.AsideReport{
 		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
-		Surplus: c.surplus, Settled: c.settled, Closes: c.closes,
+		Surplus: c.verdict.Loss, Settled: c.verdict.Settled, Closes: c.verdict.Closes,
 	}
 	// A group goes on only from a copy that shows a log.
 	if c.Tail == nil && !c.Unusable && !c.superseded() {

@@ -121,11 +121,11 @@ func (k *Keeper) loadCopies() error {
 	return err
 }
 
-// Reports describes the copies that the node has set aside, but for tails that have no bearing on a gap.
+// Reports describes the copies that the node has set aside, but for tails that have no bearing on a known loss.
 func (k *Keeper) Reports() (reports []cluster.AsideReport) {
 	for _, c := range k.copies() {
 		c.mu.Lock()
-		if c.Tail == nil || c.report().Differs() || len(c.closes) > 0 {
+		if c.Tail == nil || c.report().Differs() || len(c.verdict.Closes) > 0 {
 			reports = append(reports, *c.report())
 		}
 		c.mu.Unlock()

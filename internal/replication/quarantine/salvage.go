@@ -66,8 +66,8 @@ func (NotYet) Error() string {
 	return "the group cannot take some of its points until it has sealed their time"
 }
 
-// salvaging is how far the salvage of a copy has come.
-type salvaging struct {
+// Salvaging is how far the salvage of a copy has come.
+type Salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
 	quiet    bool  // it offers only a tail, of which nothing shows that it was committed
@@ -93,7 +93,7 @@ func (c *Copy) salvage(a Account, quiet bool) {
 	k.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
 	// Only its own state shows which lines were refused at the time. Any other that is left over may be a loss.
-	if quiet && err == nil && leftover.Until != 0 && c.suspect(a) {
+	if quiet && err == nil && leftover.Until != 0 && c.suspect(k.group(c.Replica.Group), a) {
 		leftover, reach, err = c.offer(a, false)
 		// A sender that had no answer may well send another value, so a clash alone is no sign of one.
 		quiet = leftover.onlyClashes
@@ -148,7 +148,7 @@ func (c *Copy) reread() bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.salvaging = salvaging{into: s.into}
+	c.salvaging = Salvaging{into: s.into}
 	return true
 }
 

@@ -34,10 +34,10 @@ var replicationBugs = []bug{
 		{"replication/consensus/lineage.go", "case leader.following == r.lineage.Newest().ID:", "case true:"},
 	}},
 	{"take a longer log for the same history", ruinous, []edit{
-		{"replication/quarantine/release.go", " && a.Lineage.Allows(s) }", " }"},
+		{"replication/quarantine/account.go", " && a.Lineage.Allows(s) }", " }"},
 	}},
 	{"release a copy before salvage", ruinous, []edit{
-		{"replication/quarantine/release.go", "held := a.holds(c.last()) ||", "held := true ||"},
+		{"replication/quarantine/review.go", "return c.Account.holds(c.last()) ||", "return true ||"},
 	}},
 	{"delete a replica that the view no longer names", ruinous, []edit{
 		{"replication/consensus/roster.go", "needed[i] = !h.Quarantine.Superfluous(replicas[i].record(quarantine.Doubt{}), view)", "needed[i] = false"},

@@ -1,0 +1,82 @@
+package quarantine
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/veltra-grid/wattshed/internal/data/cluster"
+	"github.com/veltra-grid/wattshed/internal/data/timeline"
+	"github.com/veltra-grid/wattshed/internal/replication/durable"
+	"github.com/veltra-grid/wattshed/internal/seam/rpc"
+)
+
+// This file asks a group's leader what its log holds, and compares that with a copy's.
+
+// AccountTimeout is how long a leader may take to confirm that it leads.
+const AccountTimeout = time.Second
+
+// AccountRequest asks a group's leader for its Account.
+type AccountRequest struct {
+	Group   timeline.GroupID
+	Replica uint64 // the member that is asked, so that no replica from before a rebuilding answers
+}
+
+// Account describes the log of a leader that a majority has just confirmed.
+type Account struct {
+	Lineage durable.Lineage
+	Commit  uint64
+	Floor   int64 // the time below which the log takes no point
+	Voters  int   // those that keep up
+	// Revision is that of the group's record, as far as the leader has heard.
+	Revision uint64
+}
+
+// holds reports whether the group has committed an entry.
+func (a Account) holds(s cluster.Stamp) bool { return s.Index <= a.Commit && a.Lineage.Allows(s) }
+
+// askAccount tries the members of a group until one answers as its leader.
+func (k *Keeper) askAccount(view *cluster.View, group *cluster.Group) (a Account, err error) {
+	err = errors.New("no member of the group is up")
+	for _, m := range group.Members {
+		if node := view.Node(m.Node); err != nil && !node.Down && view.Intact(m) {
+			a, err = rpc.CallJSON[Account](k.Endpoint, node.Addr, rpc.KindLineage, AccountTimeout, AccountRequest{group.ID, m.Replica})
+		}
+	}
+	if err == nil && a.Revision > group.Revision {
+		err = errors.New("this node may not have heard of a known loss yet")
+	}
+	return a, err
+}
+
+// last returns the copy's last entry.
+func (r *Record) last() cluster.Stamp { return r.Lineage.Stamp(r.End) }
+
+// parting returns the index up to which the copy and its group agree.
+func (r *Record) parting(a Account) uint64 { return r.Lineage.Common(a.Lineage, min(a.Commit, r.End)) }
+
+// partingFloors returns floors that hold for all the entries of the copy that its group lacks.
+func (r *Record) partingFloors(a Account) durable.Floors {
+	parting := r.parting(a)
+	floors := r.Lineage.FloorsAfter(parting).Max(a.Lineage.FloorsAfter(parting))
+	if cp := r.Replica.Checkpoint; cp.Index <= parting {
+		floors = floors.Max(cp.Floors)
+	}
+	return floors
+}
+
+// quiet reports whether nothing shows that the group has lost an entry of the copy. The group then holds all that the copy
+// knows to be committed, and may have replaced the rest in the ordinary way.
+func (r *Record) quiet(group *cluster.Group, a Account) bool {
+	concerns := func(loss cluster.Gap) bool {
+		return loss.ID == r.ID || loss.Shown.Index != 0 && r.Lineage.Allows(loss.Shown) && !a.holds(loss.Shown)
+	}
+	committed := r.Lineage.Stamp(min(r.Hard.Commit, r.Reach))
+	return group.RebuiltAt == r.Replica.RebuiltAt && !slices.ContainsFunc(group.Gaps, concerns) && a.holds(committed)
+}
+
+// suspect reports whether the group has replaced entries of the copy that may have been committed, and control has yet to
+// record that they were salvaged.
+func (r *Record) suspect(group *cluster.Group, a Account) bool {
+	return !group.HasSettled(r.last()) && !a.Lineage.Allows(r.last()) && !a.Lineage.Disowns(r.Lineage, r.parting(a))
+}
