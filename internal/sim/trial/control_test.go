@@ -64,10 +64,20 @@ func (t *trial) askRecovery(via *host, groups ...timeline.GroupID) error {
 	return t.awaitRecovery(via, groups...)
 }
 
+// goOnWithout has an operator give up on some nodes.
+func (t *trial) goOnWithout(via *host, lost ...string) error {
+	t.onEvent = func(*host) { clear(t.elected) } // A rebuilt group counts its terms anew.
+	return t.requestRecovery(via, cluster.RecoverRequest{Without: lost})
+}
+
 func (t *trial) awaitRecovery(via *host, groups ...timeline.GroupID) error {
+	return t.requestRecovery(via, cluster.RecoverRequest{Groups: groups})
+}
+
+func (t *trial) requestRecovery(via *host, request cluster.RecoverRequest) error {
 	err, done := errors.New("no answer"), t.NewSignal()
 	via.spawn(func() {
-		_, err = via.node.Agent.Recover(cluster.RecoverRequest{Groups: groups})
+		_, err = via.node.Agent.Recover(request)
 		done.Notify()
 	})
 	done.Wait(time.Minute)
@@ -295,7 +305,11 @@ func TestMembersThatOnlyRenewedTheHorizonBeyondACutGoOverToTheRecoveredControl(t
 	play(test, controlApart(3), func(t *trial) {
 		lost, router := t.hosts[:2], t.with(cluster.Router)[0]
 		t.Sleep(3 * time.Second)
+		// They go on without the third member only if they can first tell their witnesses.
+		mendFirst := t.sever(lost, t.hosts[2:3])
+		t.Sleep(2 * time.Second)
 		mend := t.sever(lost, t.hosts[2:])
+		mendFirst()
 		t.Sleep(5 * time.Second)
 		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
 		t.await("moving a partition", 20*time.Second, func() error { return t.move(router, t.meters[0]) })

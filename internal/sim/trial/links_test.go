@@ -318,11 +318,12 @@ func TestANewControlLeaderCallsNoNodeDownThatIsStillLookingForIt(test *testing.T
 		leader, router := t.controlLeader(), t.with(cluster.Router)[0]
 		members := slices.DeleteFunc(t.with(cluster.Control), func(h *host) bool { return h == leader })
 		t.sever(t.with(cluster.Store), members) // as if they were still waiting for their deputy
-		t.takeDown(leader, false)
+		// The stores are control's witnesses, so it could not go on without a member.
+		leader.spawn(func() { leader.node.Drain(time.Second) })
 		t.Sleep(2200 * time.Millisecond)
 		t.check(router.Name, t.ask(router, func() error {
 			status, err := router.node.Agent.Status()
-			if err == nil && (cluster.HealthOf(status.Problems) == cluster.Failing ||
+			if err == nil && (status.Leaders[cluster.ControlGroup] == leader.Name || cluster.HealthOf(status.Problems) == cluster.Failing ||
 				slices.ContainsFunc(status.Nodes, func(n cluster.NodeStatus) bool { return n.State == cluster.Down })) {
 				err = fmt.Errorf("the status is %+v", status)
 			}

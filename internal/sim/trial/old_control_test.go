@@ -174,7 +174,7 @@ func TestAnOperatorEndsControlsWaitWhenNoWitnessIsLeft(test *testing.T) {
 		t.restart(t.hosts[:3], time.Second)
 		router := t.addHost("", cluster.Router)
 		t.Sleep(20 * time.Second)
-		t.check(router.Name, t.askRecovery(router, cluster.ControlGroup))
+		t.check(router.Name, t.goOnWithout(router, t.hosts[3].Name))
 		t.await("writing", 15*time.Second, t.writeEverywhere)
 		t.check(router.Name, t.readAll())
 	})
