@@ -106,9 +106,12 @@ func describeLosses(out io.Writer, losses []cluster.Loss) {
 		if loss.Group == cluster.ControlGroup {
 			name, flag = "Control", "--control"
 		}
-		if loss.Recovered {
+		switch {
+		case loss.Recovered:
 			fmt.Fprintf(out, "%s is recovered.\n", name)
-		} else {
+		case loss.AwaitingProof:
+			fmt.Fprintf(out, "%s waits for proof that its members are whole. With `wattshed recover %s`:\n", name, flag)
+		default:
 			fmt.Fprintf(out, "%s has no majority. With `wattshed recover %s`:\n", name, flag)
 		}
 		fmt.Fprintf(out, "  %s\n", loss.Effect)

@@ -22,9 +22,11 @@ type Recovery struct {
 	SetAside []SetAside `json:"set_aside"`
 }
 
-// Loss describes a group without a majority, and what recovering it gives up.
+// Loss describes a group that cannot go on, and what recovering it gives up.
 type Loss struct {
 	Group timeline.GroupID `json:"group"`
+	// AwaitingProof is set if most members run, and cannot prove without the missing ones that they are whole.
+	AwaitingProof bool `json:"awaiting_proof,omitempty"`
 	// Missing are the nodes whose copies are given up. For control, they are all that cannot be reached.
 	Missing []string `json:"missing"`
 	// Survivor is the node whose copy goes on. A data group may have none.

@@ -83,10 +83,12 @@ func (l *leader) recoverGroups(d *draft, chosen []timeline.GroupID, lost []strin
 	leaders := leadersOf(reports)
 	for _, g := range d.view.Groups[1:] {
 		w, wanted := assess(d.view, g, reports), slices.Contains(chosen, g.ID)
-		switch {
-		case cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting(), len(stalledOn(&g, reports)) > 0:
+		switch minority := cannotElect(w.live) && !leaders[g.ID].Leads && !w.starting(); {
+		case minority || len(stalledOn(&g, reports)) > 0:
 			wanted = wanted || w.lacksOnly(lost)
-			losses = append(losses, w.describe(d.view, wanted))
+			loss := w.describe(d.view, wanted)
+			loss.AwaitingProof = !minority
+			losses = append(losses, loss)
 			if wanted {
 				err = cmp.Or(err, l.rebuild(d, w))
 			}

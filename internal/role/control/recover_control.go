@@ -103,6 +103,8 @@ func (s *Service) restartControl(decide func(missing []string) (bool, error)) (l
 	}
 	s.gatherViews() // the first round may bring word of more nodes
 	loss = cluster.Loss{Missing: s.gatherViews(), Survivor: s.host.Name}
+	awaited, _ := s.serveAwaited("", none{})
+	loss.AwaitingProof = len(awaited) > 0 && 2*len(founders) > len(s.agent.ControlAddrs())
 	if !s.agent.View().Formed() {
 		return loss, rpc.Errorf(rpc.Conflict, "no node that can be reached has a timeline to recover from")
 	}

@@ -552,6 +552,7 @@ components:
               partitions: {type: array, nullable: true, items: {type: integer}}
               effect: {type: string}
               recovered: {type: boolean}
+              awaiting_proof: {type: boolean}
         lost:
           type: array
           items:
