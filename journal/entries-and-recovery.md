@@ -21,7 +21,7 @@ time over, so the copy stays and the loss is declared.
 
 The simulator's fingerprint hashes every step and every frame. 72 seeds, of every kind of trial, kept theirs through the entries and through the move of recovery.
 
-The parts of `Gap` got their own fields in a report, which changes its bytes. So the old layout was patched back in for the comparison. Our first run still differed in 38 seeds, and we suspected
+The parts of `Gap` got their own fields in a report, which changes its bytes. So the old layout was patched back in for the comparison. Our first run still differed in 41 seeds, and we suspected
 control's order of work. The cause was that founders of control exchange a replica's report as JSON, where the new fields showed.
 
 A merge then dropped one line of that commit, by which a store reports a settled tail, and the comparison had been made before the merge. It was on main for two minutes. Later we landed the search for pages

@@ -17,8 +17,8 @@ still there beside the data. Each had a script that showed it on real processes.
 | Try the checksum at every byte | After a damaged page the start is unknown too, so 4 KiB of damage means 4,096 starts of up to 2 MiB each. One byte in 2³² also ends a page by chance, which is twice in a block of 8.7 GB |
 | Parse records, and try the checksum only between them | Chosen. A page's first record must spell out its id, which rules out all but one start in 8,192. A chance match is left at one record in 2³², so an end that another page follows is preferred |
 
-The danger that we had not seen at first is an index page. It is made of records too, has a sound checksum, and a pointer can decode as a chunk: salvage would
-have invented points. An index page has no partition and only pointers to earlier pages, and every stored point has a partition. The walk by the index is gone, so the one
+The danger is an index page. It is made of records too, has a sound checksum, and a pointer can decode as a chunk: with no check for that, a file of 245,384 rows
+gave 1,633 invented ones. An index page has no partition and only pointers to earlier pages, and every stored point has a partition. The walk by the index is gone, so the one
 way that is left is used by every salvage and not only by the rarest. A block that gives as many points as the catalog counts now leaves no loss at all.
 
 We had guessed that runs would need no new format either. They did: a page of a run gives ranks as steps from its first, and that first was only in the index.
