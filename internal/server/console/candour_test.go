@@ -97,7 +97,7 @@ func checkEstimates(p page) {
 	got := p.run(`import("./console/map.js").then(({showMap}) => {
 		const step = (rate, i) => ({from: i * 2000, to: i * 2000 + 2000, stored: 2, partitions: [1], rates: [rate], groups: [1]});
 		const steps = Array.from({length: 60}, (_, i) => step([2, 0, 2, 4, 1][i % 5], i));
-		showMap([{id: 1, start: "", end: "", from: 0, until: null, group: 1, replicas: []}], {time: 120e3, steps, latest: step(4.8, 59)}, 120e3, "");
+		showMap([{id: 1, start: "", end: "", from: 0, until: null, group: 1, replicas: []}], {time: 120e3, steps, latest: step(4.8, 59)}, 120e3, "", {partitions: [], steps: {}});
 		return [map.querySelectorAll(".risen").length, ...[...map.querySelectorAll(".number"), busiest.querySelector(".number")].map((e) => e.textContent)];
 	})`)
 	if want := "0,≈4.8,≈×2.4,≈4.8"; got != want {

@@ -45,43 +45,50 @@ function bandStarts(partitions, zoom, from) {
  */
 export function bandsOf(partitions, steps, zoom, from) {
   const ranges = bandStarts(partitions, zoom, from).map((start, i, starts) => ({ start, end: starts[i + 1] ?? zoom.end }));
+  const cells = cellsOf(ranges, partitions, steps, zoom);
+  return ranges.map((range, i) => {
+    const members = partitions.filter((p) => overlap(p, range));
+    return { ...range, open: members.filter((p) => p.until === null), changes: members.map((p) => p.from), cells: cells[i] };
+  });
+}
+
+/**
+ * Returns each range's load in each step, or undefined where it is not known.
+ * @param {Keys[]} ranges together they are the zoom
+ * @param {Partition[]} partitions those that overlap the zoom
+ * @param {LoadStep[]} steps @param {Keys} zoom
+ * @returns {(Cell | undefined)[][]}
+ */
+export function cellsOf(ranges, partitions, steps, zoom) {
   const members = ranges.map((range) => partitions.filter((p) => overlap(p, range)));
   // Each end of a partition that lies outside the zoom takes a share of its load, like a band.
   const shares = new Map(partitions.map((p) =>
     [p, Number(compareIds(p.start, zoom.start) < 0) + Number(zoom.end !== "" && below(zoom.end, p.end))]));
   for (const p of members.flat()) shares.set(p, (shares.get(p) ?? 0) + 1);
   const seen = steps.map((step) => ({ step, rates: ratesOf(step), groups: new Set(step.groups) }));
-  return ranges.map((range, i) => ({
-    ...range,
-    open: members[i].filter((p) => p.until === null),
-    changes: members[i].map((p) => p.from),
-    cells: seen.map(({ step, rates, groups }) => {
-      let rate = 0, doubt = 0, heard = false, missed = false;
-      for (const p of members[i]) {
-        const ways = shares.get(p) ?? 1, share = (rates.get(p.id) ?? 0) / ways;
-        if (ways > 1) doubt += share;
-        else rate += share;
-        if (p.from >= step.to || (p.until ?? Infinity) <= step.from) continue;
-        if (groups.has(p.group)) heard = true;
-        else missed = true;
-      }
-      return heard && doubt <= rate * doubtShare ? { rate, partial: missed } : undefined;
-    }),
+  return members.map((own) => seen.map(({ step, rates, groups }) => {
+    let rate = 0, doubt = 0, heard = false, missed = false;
+    for (const p of own) {
+      const ways = shares.get(p) ?? 1, share = (rates.get(p.id) ?? 0) / ways;
+      if (ways > 1) doubt += share;
+      else rate += share;
+      if (p.from >= step.to || (p.until ?? Infinity) <= step.from) continue;
+      if (groups.has(p.group)) heard = true;
+      else missed = true;
+    }
+    return heard && doubt <= rate * doubtShare ? { rate, partial: missed } : undefined;
   }));
 }
 
-/** @param {LoadStep} step */
-export function ratesOf(step) {
-  return new Map(step.partitions.map((id, i) => [id, step.rates[i]]));
-}
+/** @type {WeakMap<LoadStep, Map<number, number>>} */
+const ratesByStep = new WeakMap();
 
 /**
- * Returns the load that a rise is measured from, which is the median of the first third of the cells that have any, and
- * how far above it those went. Rates come from a sample, so they scatter even if the load is steady.
- * @param {(Cell | undefined)[]} cells
+ * Returns a step's rates by partition.
+ * @param {LoadStep} step
  */
-export function baseline(cells) {
-  const rates = cells.flatMap((cell) => cell && !cell.partial && cell.rate > 0 ? [cell.rate] : []);
-  const early = rates.slice(0, Math.floor(rates.length / 3)).sort((a, b) => a - b), base = early.at(early.length >> 1);
-  return { base, scatter: (early.at(-1) ?? 0) - (base ?? 0) };
+export function ratesOf(step) {
+  const rates = ratesByStep.get(step) ?? new Map(step.partitions.map((id, i) => [id, step.rates[i]]));
+  ratesByStep.set(step, rates);
+  return rates;
 }

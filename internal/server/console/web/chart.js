@@ -1,21 +1,25 @@
 // The chart of one field of one meter.
 
 import { get, nanosPerMilli } from "./api.js";
+import { findGaps, stretch } from "./gaps.js";
 import { byId, figure, instant } from "./page.js";
 
 /** @import {Partition, Row, Rows, Settings, Summary} from "./api.js" */
 /** @typedef {{meter: string, field: string, from: number, to: number}} Choice */
 /** @typedef {{time: number, span: number, summary: boolean, mean: number, min: number, max: number, count: number}} Sample */
 /** @typedef {{time: number, sample: Sample | undefined}} ChartRow one with no sample is a gap */
-/** @typedef {{field: string, samples: Sample[], cutovers: number[], from: number, to: number}} Series */
+/**
+ * @typedef {{field: string, samples: Sample[], before?: Sample[], after?: Sample[], cutovers: number[], from: number, to: number}} Series
+ * before and after lie outside the range, and only help to judge its gaps
+ */
 
 // A range up to longestRaw is read point by point. A longer one is read in at most maxSteps steps.
 const longestRaw = 6 * 3600 * 1000, maxSteps = 700;
-// The line breaks where two samples are over gapFactor times as far apart as is usual on either side, by so many neighbours.
-const gapFactor = 2.5, neighbours = 4;
 const height = 280, line = "#2f86d4", faint = "#778796", rule = "#77879633", cutover = "#c98a14";
+// Beside its widest label, an axis needs tickRoom for its ticks.
+const axisFont = "12px system-ui, sans-serif", tickRoom = 20;
 
-const box = byId("chart", HTMLElement);
+const box = byId("chart", HTMLElement), ruler = new OffscreenCanvas(0, 0).getContext("2d");
 /** @type {{plot: uPlot, series: Series, rows: ChartRow[]} | undefined} */
 let shown;
 
@@ -30,28 +34,47 @@ function samplesOf(row, field) {
 /** @param {Choice} choice @param {Settings} settings @param {AbortSignal} signal @returns {Promise<Series>} */
 export async function fetchSeries({ meter, field, from, to }, settings, signal) {
   const bucket = settings.cold_bucket / nanosPerMilli, step = Math.ceil((to - from) / maxSteps / bucket) * bucket;
+  /** @param {number} start @param {number} end @returns {Promise<Rows>} */
+  const read = (start, end) => to - from <= longestRaw ? get("v1/readings", { meter, from: start, to: end }, signal)
+    : get("v1/aggregate", { meter, from: start, to: end, step: `${step}ms` }, signal);
   /** @type {[Rows, {partitions: Partition[]}]} */
   const [answer, { partitions }] = await Promise.all([
-    to - from <= longestRaw ? get("v1/readings", { meter, from, to }, signal) : get("v1/aggregate", { meter, from, to, step: `${step}ms` }, signal),
+    read(from, to),
     // The readings are worth showing without their cutovers, of which the old ones need control.
     get("v1/partitions", { meter, from, to }, signal).catch(() => ({ partitions: [] })),
   ]);
-  const samples = answer.rows.flatMap((row) => samplesOf(row, field));
-  return { field, samples, cutovers: partitions.map((p) => p.from).filter((time) => time > from), from: answer.from, to: answer.to };
+  const samplesIn = (/** @type {Rows} */ { rows }) => rows.flatMap((row) => samplesOf(row, field));
+  const samples = samplesIn(answer), margin = Math.min(marginFor(samples), Math.max(longestRaw, to - from));
+  // A failure beyond the range, such as a known loss, is no reason to hide the range.
+  const [before, after] = await Promise.all([[answer.from - margin, answer.from], [answer.to, answer.to + margin]]
+    .map(([start, end]) => margin > 0 ? read(start, end).then(samplesIn, () => []) : []));
+  return {
+    field, samples, cutovers: partitions.map((p) => p.from).filter((time) => time > from), from: answer.from, to: answer.to,
+    // A step that a bound cuts comes back on both of its sides.
+    before: before.filter((s) => s.time < samples[0].time), after: after.filter((s) => s.time > samples[samples.length - 1].time),
+  };
 }
 
 /**
- * Puts a row in each gap. A meter may change its rate, and summaries have another, so each distance is judged by those near it.
- * @param {Sample[]} samples @returns {ChartRow[]}
+ * Returns how far to read beyond the range. What looks like a gap near an end may be a rate that the meter holds outside, and
+ * what looks like the rate of a few samples may be outages.
+ * @param {Sample[]} samples
  */
-function rowsOf(samples) {
-  const distances = samples.slice(1).map((s, i) => s.time - samples[i].time);
-  const median = (/** @type {number[]} */ some) => some.sort((a, b) => a - b)[some.length >> 1] ?? 0;
-  return samples.flatMap((s, i) => {
-    const before = samples[i - 1], row = { time: s.time, sample: s };
-    if (!before) return [row];
-    const usual = Math.max(before.span, s.span, median(distances.slice(Math.max(0, i - 1 - neighbours), i - 1)), median(distances.slice(i, i + neighbours)));
-    return usual > 0 && distances[i - 1] > gapFactor * usual ? [{ time: (before.time + s.time) / 2, sample: undefined }, row] : [row];
+function marginFor(samples) {
+  const doubtful = findGaps(samples).flatMap((gap, i) =>
+    i > 0 && (samples.length <= stretch || gap && (i <= stretch || i >= samples.length - stretch)) ? [samples[i].time - samples[i - 1].time] : []);
+  return Math.ceil((stretch + 1) * Math.max(0, ...doubtful));
+}
+
+/**
+ * Returns a row for each sample, and one in each gap.
+ * @param {Series} series @returns {ChartRow[]}
+ */
+function rowsOf({ samples, before = [], after = [] }) {
+  const gaps = findGaps([...before, ...samples, ...after]).slice(before.length);
+  return samples.flatMap((sample, i) => {
+    const row = { time: sample.time, sample };
+    return i > 0 && gaps[i] ? [{ time: (samples[i - 1].time + sample.time) / 2, sample: undefined }, row] : [row];
   });
 }
 
@@ -87,9 +110,22 @@ function spanOf(sample) {
   return sample.summary ? `${instant(sample.time - sample.span / 2)} to ${instant(sample.time + sample.span / 2)}` : instant(sample.time);
 }
 
+/** @param {number} value */
+function labelOf(value) {
+  const extreme = value !== 0 && (Math.abs(value) >= 1e15 || Math.abs(value) < 1e-6);
+  return value.toLocaleString("en", { maximumSignificantDigits: 15, notation: extreme ? "scientific" : "standard" });
+}
+
+/** @param {string[]} labels */
+function axisWidth(labels) {
+  if (!ruler) throw new Error("This browser cannot draw a chart.");
+  ruler.font = axisFont;
+  return tickRoom + Math.ceil(Math.max(0, ...labels.map((label) => ruler.measureText(label).width)));
+}
+
 /** @param {string} field @returns {uPlot.Options} */
 function options(field) {
-  const axis = { stroke: faint, grid: { stroke: rule, width: 1 }, ticks: { stroke: rule } };
+  const axis = { font: axisFont, stroke: faint, grid: { stroke: rule, width: 1 }, ticks: { stroke: rule } };
   // A sample with no neighbour has no line, so it needs its dot however dense the others are.
   /** @type {uPlot.Series.Points} */
   const points = {
@@ -103,7 +139,7 @@ function options(field) {
     fmtDate: (template) => uPlot.fmtDate(template.replace("{h}{aa}", "{HH}:00").replace("{h}", "{HH}").replace("{aa}", "").replace(/\{M\}\/\{D\}(\/\{YY\})?/, "{D} {MMM}")),
     cursor: { drag: { x: false, y: false } },
     scales: { x: { range: (_, min, max) => [shown?.series.from ?? min, shown?.series.to ?? max] } },
-    axes: [{ ...axis, space: 70 }, { ...axis, size: 56, values: (_, splits) => splits.map((split) => split.toLocaleString("en", { maximumSignificantDigits: 12 })) }],
+    axes: [{ ...axis, space: 70 }, { ...axis, size: (_, labels) => axisWidth(labels ?? []), values: (_, splits) => splits.map(labelOf) }],
     series: [
       { label: "UTC", value: (_plot, _time, _series, at) => spanOf(shown?.rows[at ?? -1]?.sample) }, { label: field, value, stroke: line, width: 1.5, points },
       { label: "max", value, stroke: `${line}77`, points: { ...points, size: 3 } }, { label: "min", value, stroke: `${line}77`, points: { ...points, size: 3 } },
@@ -123,7 +159,7 @@ export function clearChart() {
  * @param {Series} series
  */
 export function drawChart(series) {
-  const { samples, cutovers } = series, rows = rowsOf(samples), columns = columnsOf(rows);
+  const { samples, cutovers } = series, rows = rowsOf(series), columns = columnsOf(rows);
   shown = { plot: shown?.plot ?? new uPlot(options(series.field), columns, box), series, rows };
   shown.plot.setData(columns);
   const points = samples.reduce((total, s) => total + s.count, 0), gaps = columns[0].length - samples.length;

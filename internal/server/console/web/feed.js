@@ -1,7 +1,9 @@
 import { messageOf, Unauthorized } from "./api.js";
 
-// An answer is current for this long after it came.
+// An answer is current for this long after it came, or for two of its pauses if that is longer.
 const currentFor = 6000;
+// A question that was not answered is asked again at least this soon.
+const retryPause = 2000;
 
 /**
  * A question that is asked again and again. Each has its own loop, so a slow one holds up no other.
@@ -26,7 +28,7 @@ export class Feed {
 
   /** The last answer, unless it is old or a later request has failed. */
   get current() {
-    return Math.abs(Date.now() - this.#answeredAt) < currentFor ? this.#answer : undefined;
+    return Math.abs(Date.now() - this.#answeredAt) < Math.max(currentFor, 2 * this.pause) ? this.#answer : undefined;
   }
 
   /** Drops the answer, and asks at once. */
@@ -40,16 +42,18 @@ export class Feed {
 
   /** @param {AbortSignal} signal */
   async #poll(signal) {
+    let fresh = false;
     if (!document.hidden) {
       const [result] = await Promise.allSettled([this.ask(signal)]);
       if (signal.aborted) return;
       const answered = result.status === "fulfilled";
       this.#answer = answered ? result.value : undefined;
       this.#answeredAt = Date.now();
+      fresh = answered;
       this.trouble = answered ? "waiting for the router" : messageOf(result.reason);
       this.unauthorized = !answered && result.reason instanceof Unauthorized;
     }
-    this.#timer = setTimeout(() => this.#poll(signal), this.pause);
+    this.#timer = setTimeout(() => this.#poll(signal), fresh ? this.pause : Math.min(this.pause, retryPause));
     this.changed();
   }
 }

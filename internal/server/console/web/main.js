@@ -9,6 +9,7 @@ import { byId, show } from "./page.js";
 import { bind, spans, view } from "./view.js";
 
 /** @import {Load, Partition, Settings, Status, Timeline} from "./api.js" */
+/** @import {Past} from "./map.js" */
 
 const second = 1000;
 const signIn = byId("sign-in", HTMLFormElement), signOut = byId("sign-out", HTMLButtonElement);
@@ -34,7 +35,15 @@ const control = new Feed(async (signal) => {
   // The horizon is read after the time that it is compared with, or its age would pass for a shortfall.
   return { load, timeline: await get("v1/schemes", { from: load.time }, signal) };
 }, refresh, 2 * second);
-const feeds = [status, settings, partitions, timeline, control];
+/** @type {Feed<Past>} */
+const past = new Feed(async (signal) => {
+  /** @type {Past["steps"]} */
+  const steps = {};
+  for (const span of Object.keys(spans)) steps[span] = (await get("v1/load", { span }, signal)).steps;
+  const from = Math.min(now(), ...Object.values(steps).flat().map((step) => step.from));
+  return { steps, partitions: (await get("v1/partitions", { from }, signal)).partitions };
+}, refresh, 30 * second);
+const feeds = [status, settings, partitions, timeline, control, past];
 
 /** @type {unknown[]} */
 let mapped = [];
@@ -52,8 +61,8 @@ function refresh() {
   byId("bounds", HTMLElement).hidden = chosen.last !== "between";
   showHealth(status.current, status.trouble);
   showFigures(timeline.current, partitions.current, control.current);
-  const trouble = load ? partitions.trouble : control.trouble, inputs = [partitions.current, load, trouble, location.hash];
-  if (inputs.some((input, i) => input !== mapped[i])) showMap(partitions.current, load, load?.time ?? now(), trouble);
+  const trouble = load ? partitions.trouble : control.trouble, inputs = [partitions.current, load, trouble, past.current, location.hash];
+  if (inputs.some((input, i) => input !== mapped[i])) showMap(partitions.current, load, load?.time ?? now(), trouble, past.current);
   mapped = inputs;
   if (!locked && !document.hidden) tendMeter(settings.current && { settings: settings.current, partitions: partitions.current, now: now(), secured }, settings.trouble);
 }

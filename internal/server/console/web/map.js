@@ -1,11 +1,14 @@
 // The map of load, with ranges of meters down and time across, and the list of the busiest partitions.
 
-import { bandsOf, baseline, overlap, ratesOf } from "./bands.js";
+import { bandsOf, overlap, ratesOf } from "./bands.js";
 import { byId, element, figure, instant, show, tableRow } from "./page.js";
+import { baselines, joinSteps } from "./rise.js";
 import { link, spans, view } from "./view.js";
 
 /** @import {Load, LoadStep, Partition} from "./api.js" */
 /** @import {Band, Cell, Keys} from "./bands.js" */
+/** @import {Baseline, History} from "./rise.js" */
+/** @typedef {{partitions: Partition[], steps: Record<string, LoadStep[]>}} Past the last day's partitions, and the steps of each span */
 
 // A rise stands out from notableRise on, if it is clear of the scatter, and has the deepest colour at fullRise.
 const notableRise = 1.5, fullRise = 4, partitionsListed = 10;
@@ -19,10 +22,11 @@ const chartLink = (p) => link({ meter: "", partition: String(p.id) });
 
 /**
  * @param {Band} band whose last cell is the latest load, and whose others go with the steps
+ * @param {Baseline | undefined} baseline
  * @param {{steps: LoadStep[], x: (time: number) => number, heaviest: number, total: number, byRise: boolean}} scales
  */
-function bandRow(band, { steps, x, heaviest, total, byRise }) {
-  const latest = band.cells.at(steps.length), { base, scatter } = baseline(band.cells.slice(0, steps.length));
+function bandRow(band, baseline, { steps, x, heaviest, total, byRise }) {
+  const latest = band.cells.at(steps.length), { base, scatter = 0 } = baseline ?? {};
   const heat = (/** @type {number} */ rate) => byRise ? Math.min(1, Math.max(0, (rate / (base ?? Infinity) - 1) / (fullRise - 1))) : rate / heaviest;
   const cells = steps.flatMap(({ from, to }, i) => {
     const cell = band.cells[i];
@@ -43,7 +47,22 @@ function bandRow(band, { steps, x, heaviest, total, byRise }) {
   element("span", {}, band.start || "lowest id", element("span", { class: "note" }, divided ? ` (${figure(band.open.length)})` : "")),
   element("span", { class: "strip unseen", "aria-hidden": "true" }, ...cells, ...cuts),
   element("span", { class: "number" }, latest ? estimate(latest) : "unknown"),
-  element("span", { class: `number${risen ? " risen" : ""}` }, rise === undefined ? "–" : `≈×${rise.toFixed(1)}`));
+  element("span", {
+    class: `number${risen ? " risen" : ""}`,
+    ...baseline && { title: `Compared with ≈${figure(baseline.base)} points a second at ${instant(baseline.since)} UTC` },
+  }, rise === undefined ? "–" : `≈×${rise.toFixed(1)}${baseline?.shared ? "*" : ""}`));
+}
+
+/**
+ * Returns all that is known of the load. The map's own partitions and steps are newer than those of the past.
+ * @param {Past} past @param {Partition[]} partitions @param {LoadStep[]} steps @returns {History}
+ */
+function historyOf(past, partitions, steps) {
+  const { span } = view();
+  return {
+    partitions: [...new Map([...past.partitions, ...partitions].map((p) => [p.id, p])).values()],
+    steps: joinSteps(Object.keys(spans).map((name) => name === span ? steps : past.steps[name] ?? [])),
+  };
 }
 
 /** @param {Partition[]} partitions @param {LoadStep | undefined} latest @param {number} now */
@@ -57,18 +76,25 @@ function showBusiest(partitions, latest, now) {
   ])));
 }
 
-/** @param {Partition[] | undefined} all @param {Load | undefined} load @param {number} now @param {string} trouble why one is missing */
-export function showMap(all, load, now, trouble) {
+/**
+ * @param {Partition[] | undefined} all @param {Load | undefined} load @param {number} now @param {string} trouble why one is missing
+ * @param {Past | undefined} past without it, no rise is shown
+ */
+export function showMap(all, load, now, trouble, past) {
   const chosen = view(), span = spans[chosen.span], from = now - span, byRise = chosen.colour === "rise";
   const partitions = (all ?? []).filter((p) => overlap(p, chosen)), steps = load?.steps ?? [];
   const bands = all ? bandsOf(partitions, load?.latest ? [...steps, load.latest] : steps, chosen, from) : [];
   const heaviest = Math.max(0, ...bands.flatMap((band) => band.cells.map((cell) => cell?.rate ?? 0)));
   const total = bands.reduce((sum, band) => sum + (band.cells.at(steps.length)?.rate ?? 0), 0);
   const x = (/** @type {number} */ time) => Math.round(Math.min(1, Math.max(0, (time - from) / span)) * 1000) / 10;
-  show("map", ...bands.map((band) => bandRow(band, { steps, x, heaviest: heaviest || 1, total: total || 1, byRise })));
+  const history = past && all && load && historyOf(past, all, steps), bases = history ? bands.map(baselines(history)) : [];
+  const [earliest] = history?.steps ?? [];
+  show("rise-note", earliest ? `Rise: against each range's earliest load since ${instant(earliest.from)} UTC` : "");
+  byId("shared-note", HTMLElement).hidden = !bases.some((baseline) => baseline?.shared);
+  show("map", ...bands.map((band, i) => bandRow(band, bases[i], { steps, x, heaviest: heaviest || 1, total: total || 1, byRise })));
   const clock = (/** @type {number} */ time) => instant(time).slice(...span > spans["1h"] ? [5, 16] : [11]);
   show("times", ...[clock(from), clock(from + span / 2), `${clock(now)} UTC`].map((text) => element("span", {}, text)));
-  show("scale", byRise ? `×1 to ×${fullRise} of the range's early load` : `0 to ${figure(heaviest)} points stored a second`);
+  show("scale", byRise ? `×1 to ×${fullRise} of the range's earliest load` : `0 to ${figure(heaviest)} points stored a second`);
   show("map-note", all && load ? "Choose a range to zoom in, or to chart one of its meters." : `Load unknown: ${trouble}`);
   const zoomed = chosen.start !== "" || chosen.end !== "";
   show("zoomed", zoomed ? `From ${describe(chosen)}.` : "");
