@@ -136,10 +136,6 @@ func (a *Answer) spend(rows int) {
 // ReadCold reports whether any page so far had a row from the cold tier.
 func (a *Answer) ReadCold() bool { return a.cost.flags&flagCold != 0 }
 
-// ReadWholeBuckets reports whether any page so far had a cold bucket that may hold a point at its start among its others.
-// The query must have asked for Parts.
-func (a *Answer) ReadWholeBuckets() bool { return a.cost.flags&flagWhole != 0 }
-
 // MayHoldNegativeZero reports, of an aggregate with WatchZeros, whether a maximum of 0 among the rows so far may hide a -0.
 func (a *Answer) MayHoldNegativeZero() bool { return a.cost.flags&flagNegativeZero != 0 }
 

@@ -8,13 +8,8 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/column"
 )
 
-// Summarize turns raw points into one summary for each meter and epoch-aligned bucket that has any.
+// SummarizeParts turns raw points into the parts of each meter's epoch-aligned buckets, which must be whole milliseconds.
 // Closing the result closes the source.
-func Summarize(source point.Cursor[point.Series], bucket int64) point.Cursor[point.Summaries] {
-	return &summarizer{source: source, bucket: bucket}
-}
-
-// SummarizeParts is Summarize, but gives each bucket as its Edge and its Rest. A bucket must be whole milliseconds.
 func SummarizeParts(source point.Cursor[point.Series], bucket int64) point.Cursor[point.Summaries] {
 	return &summarizer{source: source, bucket: bucket, parted: true}
 }
