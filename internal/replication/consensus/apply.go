@@ -69,8 +69,8 @@ func (a *applier) goesOn() bool {
 	return !r.resting() && !r.copier.copying && !a.settling()
 }
 
-// troubled reports whether the machine has to be closed. A lone replica has no one to mend from, so it goes on
-// with what is undamaged.
+// troubled reports whether the machine has to be closed. A lone replica has no peer to mend from, so damage does not close its
+// machine.
 func (a *applier) troubled() bool {
 	r := a.r
 	return r.stopped || r.copier.offer != nil || r.Files.folder.HasDamage() && !r.alone() || a.reopenAt != 0 && r.note.Checkpoint.Index >= a.reopenAt
@@ -98,7 +98,8 @@ func (a *applier) applyUntilTrouble() error {
 			return nil
 		}
 		replay.set(backlog && !a.awaited())
-		// Resting drops what was applied, and the first entries after an opening are slow.
+		// The check comes before each entry, since the work is wasted once the replica rests, and the first entries after an opening are
+		// slow.
 		for i := 0; i < len(batch) && a.goesOn(); i++ {
 			if err := a.apply(batch[i]); err != nil {
 				return err
@@ -270,8 +271,7 @@ func (a *applier) openMachine() error {
 		return err
 	}
 	r.checkpointer.saveList(note)
-	err := r.checkpointer.discardStrays(cp)
-	if err != nil {
+	if err := r.checkpointer.discardStrays(cp); err != nil {
 		return err
 	}
 	state, err := cp.ReadState(r.host.FS, r.dir)

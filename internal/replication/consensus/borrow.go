@@ -27,8 +27,9 @@ type stateRequest struct {
 	stretch
 }
 
-// LeadersState is for Frozen.Write. It returns the state of the leader's checkpoint, if that added just the
-// entries that the frozen one adds. It waits while the leader is on its way there, and otherwise returns nil.
+// LeadersState may be called only by Frozen.Write. It returns the state of the leader's checkpoint, if that covers exactly the
+// same new entries as the frozen one. It waits, for at most patience, while the leader may still take such a checkpoint.
+// Otherwise it returns nil.
 func (f *Files) LeadersState(patience time.Duration) []byte {
 	r := f.r
 	request := stateRequest{Caller: f.caller()}
@@ -46,7 +47,8 @@ func (f *Files) LeadersState(patience time.Duration) []byte {
 	return nil
 }
 
-// serveState returns nil if, after some wait, the checkpoint may still come.
+// serveState answers LeadersState. It returns no state and no error if the checkpoint may still come, so that the caller asks
+// again.
 func (h *Host) serveState(_ string, req stateRequest) ([]byte, error) {
 	r, err := h.replicaFor(req.Caller)
 	if err != nil {

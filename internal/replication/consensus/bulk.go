@@ -1,7 +1,8 @@
 package consensus
 
-// Only a leader can keep out of the log what would not fit in memory, and every member has to apply it. So followers say
-// how short of memory their nodes are. A leader says how large its machine is, which a follower that rests has yet to become.
+// Every member has to apply what the leader logs, so only the leader can refuse what would not fit in memory. Followers
+// therefore tell it how short of memory their nodes are. The leader tells them the size of its machine, since a resting
+// follower's machine grows to that size when it is roused.
 
 // Crowding is a machine's own measure, from 0 to 3, of how short its node is of memory.
 type Crowding uint64

@@ -99,8 +99,9 @@ func (c *checkpointer) save(cp durable.Checkpoint, frozen Frozen) {
 	}
 }
 
-// saveList writes the replica's note beside its files, before any file of the last checkpoint is removed. The log
-// is then not the only record of which are live. A disk too full for it must still be able to free space.
+// saveList writes the replica's record beside its files, so that the log is not the only record of which files are live. It must
+// come before any file of the previous checkpoint is removed. A failure is ignored, since a disk that is too full for the list
+// must still be able to free space.
 func (c *checkpointer) saveList(note durable.Replica) {
 	r := c.r
 	if c.listed == note.Checkpoint.Index || len(note.Checkpoint.Files) == 0 {
@@ -129,7 +130,7 @@ func (c *checkpointer) adopt(cp durable.Checkpoint) (previous durable.Checkpoint
 	r.note, r.applied, r.lineage = note, max(r.applied, cp.Index), r.lineage.WithFloors(cp.Lineage...)
 	r.confs = r.confs.from(cp.Index)
 	c.earlier = append(c.earlier[max(0, len(c.earlier)+1-checkpointsHeld):], previous.Index)
-	if r.alone() { // Any other finds this out when it reopens.
+	if r.alone() { // A replica with peers clears such reports when it reopens.
 		r.Files.folder.Clear(func(name string) bool { return !slices.Contains(cp.Files, name) })
 	}
 	return previous

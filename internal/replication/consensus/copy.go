@@ -22,7 +22,8 @@ import (
 // copyTicks is the least time between two checkpoints that a resting replica takes.
 const copyTicks = 10
 
-// offer is a leader's word that this replica is too far behind for its log.
+// offer is a leader's snapshot message. It says that the leader's log no longer has the entries that this replica needs, so the
+// replica must copy the leader's checkpoint.
 type offer struct {
 	message *pb.Message
 	addr    string
@@ -84,12 +85,12 @@ func (c *copier) copyOffered(o *offer) (durable.Checkpoint, error) {
 	r := c.r
 	cp, err := c.image(o.addr, imageRequest{r.Files.caller(), o.message.GetIndex(), true})
 	if err == nil {
-		err = r.Files.folder.Complete(cp.Files, r.Files.until(c.stopped, wholeReserve), r.Files.peer(o.addr))
+		err = r.Files.complete(cp.Files, o.addr, wholeReserve, c.stopped)
 	}
 	if !errors.Is(err, transfer.ErrNoRoom) {
 		return cp, err
 	}
-	return cp, cmp.Or(c.dropOutdated(cp), r.Files.folder.Complete(cp.Files, r.Files.until(c.stopped, leastReserve), r.Files.peer(o.addr)))
+	return cp, cmp.Or(c.dropOutdated(cp), r.Files.complete(cp.Files, o.addr, leastReserve, c.stopped))
 }
 
 // dropOutdated removes the files that cp does not name, unless that would add next to nothing to the disk's room.
@@ -134,7 +135,7 @@ func (c *copier) mend(cp durable.Checkpoint, attempt int) error {
 	r.host.mending.Add(1)
 	defer r.host.mending.Add(-1)
 	for _, addr := range peers {
-		if r.Files.folder.Complete(cp.Files, r.Files.until(c.stopped, leastReserve), r.Files.peer(addr)) == nil {
+		if r.Files.complete(cp.Files, addr, leastReserve, c.stopped) == nil {
 			r.logger.Info("mended files from a peer", "files", len(lacking))
 			return nil
 		}
@@ -179,7 +180,7 @@ func (c *copier) copyCheckpoint(addr string, image imageRequest, needless func()
 	if err != nil {
 		return cp, err
 	}
-	return cp, r.Files.folder.Complete(cp.Files, r.Files.until(needless, leastReserve), r.Files.peer(addr))
+	return cp, r.Files.complete(cp.Files, addr, leastReserve, needless)
 }
 
 func (c *copier) image(addr string, request imageRequest) (durable.Checkpoint, error) {
@@ -194,8 +195,9 @@ func (c *copier) due() bool {
 		r.peers.said(r.leader).saved > r.note.Checkpoint.Index && r.ticks-r.checkpointer.savedAt >= copyTicks
 }
 
-// rest returns once the replica is roused or in trouble, or has copied a newer checkpoint. The machine must not
-// have applied anything. If files were copied, it has to be opened again, which removes those of no use.
+// rest is what the applier does while the replica rests. It returns once the replica is roused or in trouble, or has copied the
+// files of a newer checkpoint. The machine must not have applied anything since it opened. If copied is set, the caller must
+// close and open the machine, which removes the copied files that are of no use.
 func (c *copier) rest() (newer *durable.Checkpoint, copied bool) {
 	r := c.r
 	over := func() bool { return !r.resting() || r.applier.troubled() }
@@ -211,10 +213,11 @@ func (c *copier) rest() (newer *durable.Checkpoint, copied bool) {
 			return nil, copied
 		}
 		if wanted != nil {
-			// The next copy of a checkpoint discards these unless it names them. It then still has their inputs.
-			_ = r.Files.folder.Complete(wanted, r.Files.until(over, leastReserve), r.Files.peer(addr)) // the leader asks again
+			// Taking a checkpoint that does not name these files discards them. That loses nothing, since such a checkpoint still has the
+			// files that they were made from.
+			_ = r.Files.complete(wanted, addr, leastReserve, over) // the leader asks again
 			r.host.noteObtained()
-			// The leader has to find them here before such a copy.
+			// So that they are not discarded before the leader has seen them here, no checkpoint is copied for a moment.
 			r.await(2*holdingWait, over)
 		}
 		if !due {

@@ -45,14 +45,14 @@ type situation struct {
 	called         bool // control, or the leader itself, wants it to take over from a leader that lives
 	full           bool // its disk has no room for a copy beside the files that it replaces
 	borrows        bool // its machine has to finish a download, and then take a checkpoint
-	open           bool // its machine is
+	open           bool // its machine is open
 	lagging        bool // its machine is far behind
 
-	applied, committed uint64 // the second is what it has logged of groupCommit
+	applied, committed uint64 // committed is as much of groupCommit as it has logged
 	groupCommit        uint64
 	saved, savedAt     uint64 // the index of its checkpoint, and when it got that
 
-	leader    remark // the last, or zero
+	leader    remark // the leader's last remark, or the zero one
 	leaderFit bool   // the leader has been heard lately, and its machine is open
 }
 
@@ -65,7 +65,7 @@ type rester struct {
 	// rousedIndex is what it had logged when roused, which a checkpoint must cover before it rests again. Resting
 	// drops what was applied since the last one, so it could otherwise replay an ever longer log and never save any.
 	rousedIndex uint64
-	sparedAt    uint64 // when the group last did not need its machine
+	sparedAt    uint64 // the last tick in which the group could do without its machine
 
 	// unproven is set from a restart until the replica or a majority without it has been current.
 	unproven bool
@@ -154,8 +154,9 @@ func (s rester) roused(now, committed uint64) rester {
 	return s
 }
 
-// excused reports whether a replica that is not applying may count as caught up. One that has restarted may only
-// once the group can afford to lose its leader, which may be next. A spare's node must not seem to fail when a peer does.
+// excused reports whether a replica that is not applying may count as caught up. A replica that has restarted may not until the
+// group could afford to lose its leader, since a rolling restart may take the leader next. One that has not restarted stays
+// excused when a peer dies, so that its node does not seem to fail too.
 func (s rester) excused(leader remark) bool {
 	return leader.cover == current || !s.unproven && s.skipTo == 0 && (s.duty == logOnly || leader.bereaved)
 }

@@ -77,6 +77,11 @@ func (f *Files) Obtain(name string, stopped func() error, others ...transfer.Sou
 	return err
 }
 
+// complete copies those of some files that are lacking from a peer, on the terms that until describes.
+func (f *Files) complete(names []string, addr string, keepFree float64, needless func() bool) error {
+	return f.folder.Complete(names, f.until(needless, keepFree), f.peer(addr))
+}
+
 func (f *Files) closed() bool { return f.r.machine == nil }
 
 // until returns the terms of a copy that ends once needless holds, which is called with the replica's lock held.

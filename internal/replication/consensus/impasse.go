@@ -15,8 +15,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/seam/sched"
 )
 
-// Replicas mend each other's files. When each has a damaged one that no other can give, they would wait for good. They stand
-// aside instead, as copies that no group can go on from. The group starts again, and salvage gives it all that can be read.
+// Replicas mend each other's files. A group is at an impasse when each replica has a damaged file that no other can give, so
+// that all would wait for ever. They are then set aside as copies that no group can go on from. Control starts the group again
+// empty, and salvage gives it all that can still be read.
 
 const (
 	impassePause = time.Second
@@ -26,7 +27,7 @@ const (
 	salvageGrowth = 4
 )
 
-// inventory is the files of a replica's checkpoint.
+// inventory lists the files of a replica's checkpoint by their health, or says that the replica is gone.
 type inventory struct {
 	Sound, Damaged []string
 	Gone           bool // it has been set aside, or its disk is lost
@@ -83,9 +84,11 @@ func (f *Files) giveUp() {
 	f.r.standAside(quarantine.Doubt{Reason: "no replica has a sound copy of one of its files", Sound: true, Unusable: true})
 }
 
-// NoCopy tells a lone voter that nothing has a copy of a damaged file. If its group is to have more, as one has that was rebuilt from it,
-// the others could never copy it, which is an impasse too. With one replica it goes on beside the file, until its machine says that this
-// is inTheWay.
+// NoCopy tells a lone voter that no peer and no bucket has a copy of a damaged file. inTheWay says that the file keeps other
+// points from being sealed, going cold or moving.
+//
+// If the group is to have more members, they could never copy that file, so the replica gives up as at an impasse. If the group
+// is to have only this one, the replica goes on beside the file unless it is in the way.
 func (f *Files) NoCopy(name string, inTheWay bool) {
 	r := f.r
 	view, group := r.host.view.Load(), r.host.group(r.Group)
@@ -110,7 +113,8 @@ func (f *Files) canStartAgain(view *cluster.View, group *cluster.Group, without 
 	if view.Node(r.host.Name).Retiring {
 		return len(group.Members) > 1 // its successor was given the room
 	}
-	// Any other replica with damage may start again too, or has done so. In this order none is missed.
+	// Other damaged replicas may start again too, and those that have done so are copies. Replicas are counted before copies, so
+	// that one which is set aside meanwhile is not missed.
 	h, files := r.host, int64(0)
 	for _, other := range h.Replicas() {
 		if other.Files.folder.HasDamage() {
@@ -126,7 +130,7 @@ func (f *Files) canStartAgain(view *cluster.View, group *cluster.Group, without 
 	return wait == roomWait{}
 }
 
-// roomWait is the damaged file that a group last had no room to start again without, and the bytes that this takes.
+// roomWait says that a group would start again without a damaged file, and is waiting for so many bytes of room.
 type roomWait struct {
 	file  string
 	bytes int64
@@ -173,7 +177,8 @@ func (f *Files) atImpasse() bool {
 			return false
 		}
 	}
-	// Control rebuilds no group by itself that has an emptied member, so giving up beside one would spoil an absent voter's return.
+	// Control does not by itself rebuild a group that has an emptied member. So an emptied member does not count toward the
+	// majority: if the others gave up, the return of an absent voter could no longer save the group.
 	return len(voters) == len(members.Voting()) || members.Majority(func(id uint64) bool {
 		held, answered := voters[id]
 		return answered && !held.Emptied

@@ -45,8 +45,9 @@ func (r *Replica) Reopen() {
 	})
 }
 
-// Deviate asks whether the entry that is being applied may have an outcome that a replay would not repeat. It may if its
-// proposer is waiting, so that it was never answered before. No later entry is then applied until a checkpoint covers it.
+// Deviate may be called only by the machine's Apply. It asks whether the entry may have an outcome that a replay would not
+// repeat. That is allowed if the entry's proposer is waiting on this replica, since the entry was then never answered before. No
+// later entry is applied until a checkpoint covers it.
 func (r *Replica) Deviate() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -41,8 +41,8 @@ func (h *Host) spaceLoop() {
 	}
 }
 
-// fits reports whether the disk can take some bytes, and still have a share of its reserve, or as much as the whole copy that they
-// are part of. So a disk that something else has filled still takes what is small.
+// fits reports whether the disk can take some bytes of a copy. What is then free must be at least the share keepFree of the
+// reserve, or the size of the whole copy if that is less. So a disk that something else has filled still takes small copies.
 func (h *Host) fits(bytes int, keepFree float64, whole int64) bool {
 	usage := h.space()
 	return usage.DiskTotal == 0 || usage.DiskFree-int64(bytes) >= min(int64(keepFree*float64(usage.Reserve())), whole)

@@ -10,12 +10,14 @@ import (
 
 // This file serves a replica's checkpoint to its peers.
 
+// imageRequest asks for the description of a checkpoint at or above an index.
 type imageRequest struct {
 	transfer.Caller
 	MinIndex uint64
-	Lend     bool `json:",omitempty"` // the caller has no checkpoint to go on from, and needs all the files
+	Pin      bool `json:",omitempty"` // the caller needs all the files, so they must outlast the checkpoint
 }
 
+// replicaFor returns the node's replica of a group, if the caller is a member of that.
 func (h *Host) replicaFor(req transfer.Caller) (*Replica, error) {
 	known, r := false, h.Replica(req.Group)
 	if r != nil {
@@ -35,6 +37,7 @@ func (h *Host) holderFor(caller transfer.Caller) (transfer.Holder, error) {
 	return r.Files, nil
 }
 
+// serveImage has a checkpoint taken if the present one is too old, and waits briefly for it.
 func (h *Host) serveImage(_ string, req imageRequest) (cp durable.Checkpoint, err error) {
 	r, err := h.replicaFor(req.Caller)
 	if err != nil {
@@ -49,8 +52,8 @@ func (h *Host) serveImage(_ string, req imageRequest) (cp durable.Checkpoint, er
 	if !ready {
 		return cp, rpc.Errorf(rpc.Unavailable, "%s has no checkpoint at index %d yet", h.Name, req.MinIndex)
 	}
-	if req.Lend {
-		h.fileServer.Lend(req.Caller, r.dir, cp.Files)
+	if req.Pin {
+		h.fileServer.Pin(req.Caller, r.dir, cp.Files)
 	}
 	return cp, nil
 }

@@ -38,18 +38,19 @@ type Record struct {
 	Lineage durable.Lineage
 	// The log has every entry up to Reach, whose term is ReachTerm. Past damage, it has others up to End.
 	Reach, ReachTerm, End uint64
-	Whole                 bool   // it is sound, and voted
+	Whole                 bool   // the replica is Sound, and was a voter
 	HoleEnd               uint64 // as in cluster.AsideReport
-	// Tail is set if the replica went on, and replaced these entries above Hard.Commit in the log that the copy shares.
+	// Tail is set if the replica was not set aside, and only had its last entries replaced by a new leader. The record holds those
+	// entries, all above Hard.Commit, because the log that the copy links to no longer does.
 	Tail []wal.Entry `json:",omitempty"`
 }
 
-// Copy is what remains of a replica that was set aside.
+// Copy is what remains of a replica that was set aside. Its Record never changes.
 type Copy struct {
 	Record
 	keeper *Keeper
 	dir    string
-	// sifted is set once keepRest has read the log, but for the refused segments.
+	// sifted is set once keepRest has read the log. refused has the segments that the device did not give then.
 	sifted  bool
 	refused []string
 
@@ -124,7 +125,7 @@ func (c *Copy) report() *cluster.AsideReport {
 		ID: c.ID, Group: c.Replica.Group, Replica: c.Replica.ID, Disk: c.Disk, Reason: c.Reason, Sound: c.Sound, Whole: c.Whole,
 		Surplus: c.verdict.Loss, Settled: c.verdict.Settled, Closes: c.verdict.Closes,
 	}
-	// A group goes on only from a copy that shows a log.
+	// Control rebuilds a group only from a copy whose report describes a log.
 	if c.Tail == nil && !c.Unusable && !c.superseded() {
 		report.LastTerm, report.LastIndex, report.Commit, report.Floor = c.ReachTerm, c.Reach, min(c.Hard.Commit, c.Reach), c.Replica.Checkpoint.Floor
 		report.Final = c.Replica.Checkpoint.Final

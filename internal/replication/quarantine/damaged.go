@@ -15,7 +15,7 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
-// This file makes what it can of a log that is damaged or gone.
+// This file turns a log that is damaged or gone into copies of its replicas.
 
 // fragment is the readable entries of one stream, in order of index.
 type fragment struct {
@@ -42,7 +42,7 @@ func slotOf(e wal.Entry, pos wal.Position) slot {
 type remains struct {
 	streams map[uint64]*fragment
 	notes   *durable.Notes
-	marred  bool // its bytes show damage
+	marred  bool // the bytes of the log show damage
 }
 
 // cutAll notes that any stream may have had more entries than those read so far.
@@ -89,7 +89,8 @@ func (f *fragment) record(note durable.Replica, hard durable.HardState, reason s
 	ended, voted := !f.cut && c.Hard.Commit <= c.End, slices.Contains(cp.Conf.Voters, note.ID)
 	c.Sound = ended && holeEnd == 0
 	c.Whole = c.Sound && voted
-	// Within one term no entry is replaced, so a hole hides only its own.
+	// Within one term no entry is replaced. So if the log is of one term from the hole on, the hole hides no replacement of an
+	// earlier entry, and other copies can fill it.
 	if ended && voted && f.slots[len(f.slots)-1].Term == c.ReachTerm {
 		c.HoleEnd = holeEnd
 	}
@@ -103,7 +104,7 @@ func (k *Keeper) KeepDamagedLog(damage error) error {
 		return err
 	}
 	streams, n := log.streams, log.notes
-	// A log that was cut short looks sound. Only what it lacks gives it away, and then no stream's end is known.
+	// A log that has lost its end shows no damage in its bytes. Then any stream may have had more entries.
 	if !log.marred || k.outlived(streams) {
 		log.cutAll()
 	}
@@ -178,7 +179,7 @@ func (c *Copy) keepRest(group *cluster.Group) bool {
 	if err != nil {
 		return !disk.Exhausted(err)
 	}
-	log.cutAll() // It stays in doubt.
+	log.cutAll() // The further copy cannot be sure of its end either.
 	record := log.streams[c.Replica.Stream].record(c.Replica, c.Hard, c.Reason)
 	record.Disk = c.Disk
 	if !slices.ContainsFunc(k.copies(), func(other *Copy) bool {

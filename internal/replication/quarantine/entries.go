@@ -22,7 +22,7 @@ func (c *Copy) entries(above uint64, visit func(wal.Entry) error) error {
 	return c.logged(above, math.MaxUint64, visit)
 }
 
-// logged is entries for those in the copy's segments of the log, up to an index.
+// logged is like entries, but reads only the copy's segments of the log, and only up to the index last.
 func (c *Copy) logged(above, last uint64, visit func(wal.Entry) error) error {
 	dir := path.Join(c.dir, durable.LogDir)
 	refused := func(segment string) { c.noteUnread(path.Join(durable.LogDir, segment)) }

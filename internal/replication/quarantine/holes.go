@@ -14,9 +14,9 @@ import (
 	"github.com/veltra-grid/wattshed/internal/storage/wal"
 )
 
-// An entry's outcome depends on all those before it: without one, a line that was refused as a conflict would be stored. So
-// before a copy's log is applied, its holes are filled from the other copies of its history. Past one that none can fill, the lines
-// that the log itself lists as refused are left out.
+// A hole is a run of entries that a damaged log has lost. An entry's outcome depends on all those before it: without one, a line
+// that was refused as a conflict would be stored. So before a copy's log is applied, its holes are filled from the other copies
+// of its history. After a hole that none can fill, the lines that the log itself lists as refused are left out.
 
 const (
 	// fillPatience is how long a store that is up may take to read its copies through.
@@ -57,7 +57,7 @@ func (k *Keeper) serveHole(_ string, req holeRequest) (runs [][]wal.Entry, _ err
 	return runs, nil
 }
 
-// askHole returns the runs that the stores have. No view says which of them keep a copy.
+// askHole returns the runs that the stores have. It asks them all, since the view does not say which of them keep a copy.
 func (k *Keeper) askHole(req holeRequest) [][]wal.Entry {
 	view := k.View()
 	answers := make([][][]wal.Entry, len(view.Nodes))
@@ -78,8 +78,9 @@ func (k *Keeper) askHole(req holeRequest) [][]wal.Entry {
 	return slices.Concat(answers...)
 }
 
-// between returns the longest run of entries that is known to follow one of some term in the log that has next. Within a
-// term no entry is replaced. Across terms it takes a run that ends in next itself.
+// between returns the longest run of entries that is known to belong in a hole. The entry before the hole is of some term, and
+// next is the entry after it. A run that contains next belongs there. So does a run of that term if next is of it too, since no
+// entry is replaced within a term.
 func between(term uint64, next wal.Entry, runs [][]wal.Entry) (longest []wal.Entry) {
 	for _, run := range runs {
 		n := slices.IndexFunc(run, func(e wal.Entry) bool {
@@ -125,17 +126,18 @@ func (c *Copy) striker() (func(wal.Entry) wal.Entry, error) {
 	}, err
 }
 
-// filledEntries is entries for all that follow the checkpoint, with those of the holes that other copies have.
+// filledEntries is like entries for all that follow the checkpoint, and also passes on the entries of holes that other copies
+// have.
 func (c *Copy) filledEntries(visit func(wal.Entry) error) error {
 	cp := c.Replica.Checkpoint
-	index, term, reigns := cp.Index, cp.Term, cp.Lineage
+	index, term, lineage := cp.Index, cp.Term, cp.Lineage
 	take := func(e wal.Entry) error {
-		index, term, reigns = e.Index, e.Term, reigns.Put(e)
+		index, term, lineage = e.Index, e.Term, lineage.Put(e)
 		return visit(e)
 	}
 	return c.entries(cp.Index, func(next wal.Entry) error {
 		for index+1 < next.Index {
-			found := between(term, next, c.keeper.askHole(holeRequest{c.Replica.Group, reigns.Stamp(index), next.Index}))
+			found := between(term, next, c.keeper.askHole(holeRequest{c.Replica.Group, lineage.Stamp(index), next.Index}))
 			if len(found) == 0 {
 				break
 			}

@@ -70,7 +70,7 @@ func (NotYet) Error() string {
 type Salvaging struct {
 	state    salvageState
 	into     int64 // the RebuiltAt of the group that took the points
-	quiet    bool  // it offers only a tail, of which nothing shows that it was committed
+	quiet    bool  // the copy was quiet, so only its last entries were offered
 	putOff   bool  // it has failed through no fault of the copy, so more of it may be taken later
 	leftover Leftover
 	reach    uint64 // the group has been offered every entry of the copy's history up to here
@@ -92,10 +92,11 @@ func (c *Copy) salvage(a Account, quiet bool) {
 	k := c.keeper
 	k.salvageTurn.Acquire(1, sched.Forever)
 	leftover, reach, err := c.offer(a, quiet)
-	// Only its own state shows which lines were refused at the time. Any other that is left over may be a loss.
+	// A quiet offer cannot tell a point that the group has lost from one that was refused at the time. So if it leaves any over, the
+	// copy's own state is replayed, which can.
 	if quiet && err == nil && leftover.Until != 0 && c.suspect(k.group(c.Replica.Group), a) {
 		leftover, reach, err = c.offer(a, false)
-		// A sender that had no answer may well send another value, so a clash alone is no sign of one.
+		// A sender that had no answer may have sent another value, so a clash does not show that the copy's value was acknowledged.
 		quiet = leftover.onlyClashes
 	}
 	k.removeGently(workDir)
@@ -152,8 +153,9 @@ func (c *Copy) reread() bool {
 	return true
 }
 
-// offer returns what the group could not take, and how far the surplus reached with no hole. While all is quiet, it spares itself
-// the replay of the copy's own state, and leaves it to the group to refuse what was refused.
+// offer passes the copy's surplus to Salvage. It returns what the group could not take, and the index up to which the surplus
+// had no hole. A quiet offer does not replay the copy's own state, and leaves it to the group to refuse the lines that were
+// refused before.
 func (c *Copy) offer(a Account, quiet bool) (leftover Leftover, reach uint64, err error) {
 	k, cp, parting := c.keeper, c.Replica.Checkpoint, c.parting(a)
 	surplus := Surplus{Group: c.Replica.Group, RebuiltAt: c.Replica.RebuiltAt, Dir: workDir, Parting: c.partingFloors(a), Floor: a.Floor, LeaveOut: c.leaveOut}
@@ -184,7 +186,8 @@ func (c *Copy) offer(a Account, quiet bool) (leftover Leftover, reach uint64, er
 			if e.Index == replayed+1 {
 				replayed++
 			}
-			// Past a hole a line may be stored whose refusal the log does not list, which is a price to pay only for a known loss.
+			// After a hole, a line might be stored that had been refused. Only a known loss is worth that risk, so a quiet offer stops
+			// there.
 			e = strike(e)
 			if e.Type != durable.EntryOrdinary || len(e.Data) == 0 || quiet && e.Index > reach {
 				return nil

@@ -32,7 +32,7 @@ type Server struct {
 	// Holder returns the replica that shares a group with a caller, or the error to answer with.
 	Holder func(Caller) (Holder, error)
 
-	loans loans
+	pins pins
 }
 
 // Serve handles rpc.KindFile.
@@ -69,8 +69,8 @@ func (s *Server) answer(request []byte) ([]byte, error) {
 }
 
 func (s *Server) read(holder Holder, req chunkRequest) ([]byte, error) {
-	if lent := s.loans.file(req.Caller, req.Name); lent != nil {
-		return chunkOf(lent, req.Offset)
+	if pinned := s.pins.file(req.Caller, req.Name); pinned != nil {
+		return chunkOf(pinned, req.Offset)
 	}
 	file, err := s.FS.Open(path.Join(holder.Dir(), req.Name))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -18,18 +18,18 @@ func TestACheckpointStaysReadableForTheMemberThatCopiesItAndNoLonger(t *testing.
 			g.processes[0].Go(task)
 			g.w.Sleep(time.Second)
 		}
-		checkpointFor := func(peer transfer.Caller, lend bool) (cp durable.Checkpoint) {
+		checkpointFor := func(peer transfer.Caller, pin bool) (cp durable.Checkpoint) {
 			g.write(time.Second)
-			onLeader(func() { cp, _ = leader.serveImage("", imageRequest{peer, g.replica(0).Report().Commit, lend}) })
+			onLeader(func() { cp, _ = leader.serveImage("", imageRequest{peer, g.replica(0).Report().Commit, pin}) })
 			return cp
 		}
-		lent := checkpointFor(copier, true)
+		pinned := checkpointFor(copier, true)
 		read := func(when string, peer transfer.Caller, want rpc.Code) {
 			g.processes[1].Go(func() {
 				var state bytes.Buffer
 				source := g.replica(1).Files.peer("a")
 				source.Caller = peer
-				if err := source.Send(&state, lent.State, func(int) error { return nil }); rpc.CodeOf(err) != want || err == nil && state.Len() == 0 {
+				if err := source.Send(&state, pinned.State, func(int) error { return nil }); rpc.CodeOf(err) != want || err == nil && state.Len() == 0 {
 					g.w.Fail(fmt.Errorf("%s, member %d read %d bytes: %w", when, peer.From, state.Len(), err))
 				}
 			})
