@@ -22,3 +22,4 @@ So it gets the share of the wider range's base that it had just after the cut. I
 **Limits.** A new control leader remembers nothing, so rises count from its election. A rise that began over a day ago is not shown.
 
 **Tests.** `TestAChartHasWholeLabelsAndGapsOnlyWhereReadingsAreMissing` and `TestARiseOutlastsTheMapsSpanAndASplit` run in Chromium, and each step fails without its fix. The second uses a stand-in for an hour of control's history.
+On a real cluster, with a range tripled for 155 s, the 2-minute map showed ×3.0, and its halves ×3.0 and ×3.3 about 17 s after a split.

@@ -73,21 +73,26 @@ func samplesOf(value any) map[string]float64 {
 	return samples
 }
 
+// bothAnswers returns the engine's answer, and that of Prometheus over the plain points.
+func bothAnswers(t *testing.T, engine *Engine, points []querytest.Point, r Request) (got, want map[string]float64, _ error) {
+	plain := &Engine{engine: prom.NewEngine(prom.EngineOpts{MaxSamples: maxSamples, Timeout: Timeout, EnableAtModifier: true})}
+	reference, err := plain.prepare(t.Context(), r, plainStore{storage.NoopQuerier(), points}, lookback)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = samplesOf(result) })
+	return got, samplesOf(reference.Exec(t.Context()).Value), err
+}
+
 // compare evaluates each expression on a cluster whose first hour has the given tiers, and on the plain points.
 func compare(t *testing.T, points []querytest.Point, tiers querytest.Tiers, requests []Request, exprs ...string) {
 	cluster := querytest.New(querytest.Settings(time.Minute), querytest.Timeline(rand.New(rand.NewPCG(1, 1)), 3, meters, 754e9, 1999e9, 2500e9), points)
 	cluster.SetTiers(tiers)
 	engine := NewEngine(query.NewReader(sched.Real{}, cluster))
-	plain := &Engine{engine: prom.NewEngine(prom.EngineOpts{MaxSamples: maxSamples, Timeout: Timeout, EnableAtModifier: true})}
 	for _, expr := range exprs {
 		for _, r := range requests {
 			r.Expr = expr
-			reference, err := plain.prepare(t.Context(), r, plainStore{storage.NoopQuerier(), points}, lookback)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var got, want map[string]float64 = nil, samplesOf(reference.Exec(t.Context()).Value)
-			err = engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = samplesOf(result) })
+			got, want, err := bothAnswers(t, engine, points, r)
 			near := func(a, b float64) bool { return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b)) }
 			if err != nil || len(want) == 0 || !maps.EqualFunc(got, want, near) {
 				t.Errorf("%s at steps of %v: %v\n got %.400v\nwant %.400v", expr, r.Step, err, fmt.Sprint(got), fmt.Sprint(want))

@@ -8,9 +8,7 @@ import (
 	"testing"
 	"time"
 
-	prom "github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/veltra-grid/wattshed/internal/data/timeline"
 	"github.com/veltra-grid/wattshed/internal/role/query"
@@ -43,7 +41,6 @@ func TestAnExtremeOfZeroHasTheSignThatPrometheusGivesIt(t *testing.T) {
 		`max(max_over_time(load{meter=~"north/.*|s.*"}[5m]))`, `min(min_over_time(voltage{meter=~"é|a.b"}[5m]))`, `min(min_over_time(voltage{meter="007"}[20m] @ 1800))`,
 		`max_over_time(max(max_over_time(load[2m]))[10m:3m])`, `max by (meter) (max_over_time(load[4m]))`,
 	}
-	plain := &Engine{engine: prom.NewEngine(prom.EngineOpts{MaxSamples: maxSamples, Timeout: Timeout, EnableAtModifier: true})}
 	for seed, oneIn := range []int{2, 7, 40} {
 		points := restingMeters(rand.New(rand.NewPCG(uint64(seed), 9)), oneIn, 0, math.Copysign(0, -1))
 		for coldBelow, exprs := range map[int64][]string{0: append(hotOnly, anyTier...), hour / 2: anyTier, hour: anyTier} {
@@ -61,12 +58,7 @@ func TestAnExtremeOfZeroHasTheSignThatPrometheusGivesIt(t *testing.T) {
 			for _, expr := range exprs {
 				for _, r := range []Request{every(0, 0, 2040), every(time.Minute, 0, 3600), every(10*time.Minute, 0, 3600)} {
 					r.Expr = expr
-					reference, err := plain.prepare(t.Context(), r, plainStore{storage.NoopQuerier(), points}, lookback)
-					if err != nil {
-						t.Fatal(err)
-					}
-					var got, want map[string]float64 = nil, samplesOf(reference.Exec(t.Context()).Value)
-					err = engine.Evaluate(t.Context(), r, func(result parser.Value, _ Notes) { got = samplesOf(result) })
+					got, want, err := bothAnswers(t, engine, points, r)
 					if err != nil || !maps.EqualFunc(got, want, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }) {
 						t.Errorf("%s by %v, one zero in %d, cold below %d: %v\n got %.300v\nwant %.300v", expr, r.Step, oneIn, coldBelow, err, fmt.Sprint(got), fmt.Sprint(want))
 					}
