@@ -14,7 +14,7 @@ removed. The rule for acknowledging, elections and repair all had to change next
 | Lines of `quarantine`, `durable`, `transfer` and `acks` | | 1,313, 499, 466 and 185 |
 | Places that create, check and seal a fetched file | 2 | 1 |
 
-The total grew by 1,100 lines, which are mostly imports, the inputs of pure functions, and comments. Fourteen of the 46 fields are parts
+The total grew by 1,100 lines, which are mostly imports, the inputs of pure functions, and comments. Fifteen of the 46 fields are parts
 with fields of their own, so the state has been divided, and has not shrunk.
 
 ## What went where
